@@ -1,0 +1,1 @@
+//! What admin commands ask a node, and what it answers.

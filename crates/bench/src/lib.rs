@@ -1,0 +1,1 @@
+//! Load generator with checked answers, for any Redis Cluster.

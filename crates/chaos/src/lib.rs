@@ -1,0 +1,1 @@
+//! Records clients' histories under faults, and checks them.

@@ -1,0 +1,1 @@
+//! The seat-hold store's commands, evaluated against one partition.

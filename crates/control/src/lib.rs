@@ -1,0 +1,1 @@
+//! Runs the controller on an embedded Raft group.

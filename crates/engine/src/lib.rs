@@ -1,0 +1,1 @@
+//! One node's data path, free of I/O.

@@ -1,0 +1,1 @@
+//! The Redis Cluster client port.

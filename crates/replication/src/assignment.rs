@@ -1,0 +1,117 @@
+//! What a controller tells the copies of a partition, and what they tell it.
+
+use arrayvec::ArrayVec;
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, Incarnation, NodeId, Seqno};
+
+/// The most nodes that may hold one partition at a time, learners included.
+pub const MAX_COPIES: usize = 10;
+
+/// Some of a partition's nodes.
+pub type NodeList = ArrayVec<NodeId, MAX_COPIES>;
+
+/// The process that is a partition's active.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Appointment {
+    pub node: NodeId,
+    pub incarnation: Incarnation,
+}
+
+/// One partition's entry in the cluster map. Every node is given the same one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assignment {
+    pub epoch: Epoch,
+    /// `None` is an election: every holder promises `epoch` and reports its [`Position`].
+    pub active: Option<Appointment>,
+    /// The copies of which a majority commits.
+    pub copies: NodeList,
+    /// In a move's joint phase, the new copies, of which a majority is needed too.
+    pub next_copies: NodeList,
+    /// Nodes being filled. They count in no majority.
+    pub learners: NodeList,
+    /// Copies that missed the election. They still enlarge a majority, but cannot be part of one.
+    pub excluded: NodeList,
+    /// Asks the active to stop admitting requests until this node holds its whole log.
+    pub handover_to: Option<NodeId>,
+    /// The last epoch whose election an operator forced. Copies from before it may be discarded.
+    pub forced_epoch: Epoch,
+}
+
+impl Assignment {
+    /// Every node that should hold the partition, once each.
+    pub fn holders(&self) -> NodeList {
+        let mut holders = NodeList::new();
+        for &node in self.copies.iter().chain(&self.next_copies).chain(&self.learners) {
+            if !holders.contains(&node) {
+                holders.push(node);
+            }
+        }
+        holders
+    }
+
+    pub fn is_held_by(&self, node: NodeId) -> bool {
+        self.counts(node) || self.excluded.contains(&node) || self.learners.contains(&node)
+    }
+
+    /// Whether `node` can be part of a majority.
+    pub fn counts(&self, node: NodeId) -> bool {
+        (self.copies.contains(&node) || self.next_copies.contains(&node))
+            && !self.excluded.contains(&node)
+    }
+
+    /// The highest value that a majority has reached, in both memberships during a move.
+    pub fn majority_value(&self, value_of: impl Fn(NodeId) -> u64) -> u64 {
+        let reached_by = |members: &NodeList| {
+            let mut values: ArrayVec<u64, MAX_COPIES> = members
+                .iter()
+                .map(|&node| if self.excluded.contains(&node) { 0 } else { value_of(node) })
+                .collect();
+            values.sort_unstable();
+            values.get(members.len().saturating_sub(1) / 2).copied().unwrap_or(0)
+        };
+        if self.next_copies.is_empty() {
+            reached_by(&self.copies)
+        } else {
+            reached_by(&self.copies).min(reached_by(&self.next_copies))
+        }
+    }
+}
+
+/// A copy's answer in an election, given once its promise and its whole log are synced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    /// The epoch of the copy's last branch record, or 0 if it is empty.
+    pub branch_epoch: Epoch,
+    pub seqno: Seqno,
+    /// Since its node started, the copy has been elected or has caught up with an active.
+    pub proven: bool,
+    /// Loading found damage, and the copy has not been proven since.
+    pub damaged: bool,
+}
+
+impl Position {
+    /// The copy with the highest rank wins an election.
+    pub fn rank(&self) -> (Epoch, Seqno) {
+        (self.branch_epoch, self.seqno)
+    }
+}
+
+/// How far an active's epoch has got.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The active's branch record is committed.
+    pub established: bool,
+    /// The holders, the active included, that have synced this epoch's branch record, are proven,
+    /// and follow the live log.
+    pub in_step: NodeList,
+    /// In a handover, the final seqno, once it is committed and synced on the successor.
+    pub drained_at: Option<Seqno>,
+}
+
+/// What a copy has to say in one epoch. A later report replaces an earlier one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Report {
+    Position(Epoch, Position),
+    Progress(Epoch, Progress),
+}

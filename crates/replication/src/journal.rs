@@ -1,0 +1,40 @@
+//! What the host must keep on disk: batches of entries, each about one partition.
+
+use crate::codec::{Reader, put_bytes, put_varint};
+use crate::{Malformed, PartitionId};
+
+/// Appends one entry to a batch.
+pub fn put_entry(batch: &mut Vec<u8>, partition: PartitionId, entry: &[u8]) {
+    put_varint(batch, partition.into());
+    put_bytes(batch, entry);
+}
+
+/// Splits a batch into its entries. Batches laid end to end are a batch too.
+pub fn entries(batch: &[u8]) -> impl Iterator<Item = Result<(PartitionId, &[u8]), Malformed>> {
+    let mut reader = Reader(batch);
+    std::iter::from_fn(move || {
+        if reader.is_empty() {
+            return None;
+        }
+        let entry = reader.narrow().and_then(|partition| Ok((partition, reader.bytes()?)));
+        if entry.is_err() {
+            reader.rest();
+        }
+        Some(entry)
+    })
+}
+
+/// Rebuilds one copy from its entries, on any thread. `Default` is a node that has no copy.
+pub trait Replay: Default + Send + 'static {
+    /// Takes the copy's next entry: first those of its [`Image`], then those journaled after it.
+    fn replay(&mut self, entry: &[u8]) -> Result<(), Malformed>;
+
+    /// Notes that entries after the ones replayed so far were lost.
+    fn mark_damaged(&mut self);
+}
+
+/// A copy frozen between two batches, as entries that replace all of its earlier ones.
+pub trait Image: Send + 'static {
+    /// Appends the next entry, without [`put_entry`]'s header. Returns whether more follow.
+    fn next_entry(&mut self, out: &mut Vec<u8>) -> bool;
+}

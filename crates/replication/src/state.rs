@@ -1,0 +1,40 @@
+//! The state machine that an embedder supplies.
+
+use crate::{Malformed, Seqno};
+
+/// The largest change that can be proposed.
+pub const MAX_CHANGE_BYTES: usize = 16 << 20;
+/// The size that a snapshot's chunks should aim for. One may reach [`MAX_CHANGE_BYTES`].
+pub const SNAPSHOT_CHUNK_BYTES: usize = 64 << 10;
+
+/// One partition's committed state. `Default` is the state before any change.
+pub trait State: Default + Send + 'static {
+    type Snapshot: Snapshot;
+
+    /// Whether [`State::apply`] can take this change. A peer that sends another loses its stream.
+    fn is_valid_change(change: &[u8]) -> bool;
+
+    /// Applies a committed change. Seqnos rise, and skip the records that change nothing.
+    fn apply(&mut self, seqno: Seqno, change: &[u8]);
+
+    /// Freezes what has changed after `since`, or everything if that is no longer known.
+    fn snapshot(&self, since: Seqno) -> Self::Snapshot;
+
+    /// An independent copy of the committed state, on which an arriving snapshot is assembled.
+    fn fork(&self) -> Self;
+
+    /// Takes a snapshot's next chunk. A state that refuses one is thrown away.
+    ///
+    /// A full snapshot is absorbed by the default state. A partial one is absorbed by a fork of a
+    /// state that stood anywhere from the snapshot's start to its end.
+    fn absorb(&mut self, chunk: &[u8]) -> Result<(), Malformed>;
+}
+
+/// A state, frozen at one seqno, that is read out in chunks while changes go on.
+pub trait Snapshot: Send + 'static {
+    /// The seqno after which it holds every change: the one asked for, or 0 if it is a full image.
+    fn since(&self) -> Seqno;
+
+    /// Appends the next chunk, which may be empty, in a short time. Returns whether more follow.
+    fn next_chunk(&mut self, out: &mut Vec<u8>) -> bool;
+}

@@ -1,0 +1,1 @@
+//! The shared log, checkpoints and loading.
