@@ -1,1 +1,50 @@
-//! The RESP2 and RESP3 encodings.
+//! The RESP2 and RESP3 encodings, for servers and for clients.
+//!
+//! A server reads with [`RequestParser`] and answers with the functions in [`write`]. A client
+//! sends with [`write::request`] and reads with [`parse_reply`], or uses [`Connection`].
+
+mod args;
+mod connection;
+mod inline;
+mod reply;
+mod request;
+mod slot;
+pub mod write;
+
+pub use args::{Args, ArgsBuf, Span};
+pub use connection::Connection;
+pub use reply::{MAX_REPLY_DEPTH, OwnedReply, Reply, ReplyError, Value, parse_reply};
+pub use request::{
+    MAX_ARGS, MAX_INLINE_BYTES, MAX_REQUEST_BYTES, MAX_VALUE_BYTES, Request, RequestError,
+    RequestParser,
+};
+pub use slot::{SLOT_COUNT, key_slot};
+
+/// The protocol version that a connection has chosen with `HELLO`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Protocol {
+    #[default]
+    Resp2,
+    Resp3,
+}
+
+/// Parses a decimal integer as strictly as Valkey: no `+`, spaces, leading zeros or `-0`.
+pub fn parse_integer(text: &[u8]) -> Option<i64> {
+    let (negative, digits) = match text {
+        [b'0'] => return Some(0),
+        [b'-', digits @ ..] => (true, digits),
+        digits => (false, digits),
+    };
+    // Nineteen digits cannot overflow a u64.
+    if !matches!(digits.first(), Some(b'1'..=b'9')) || digits.len() > 19 {
+        return None;
+    }
+    let mut magnitude = 0u64;
+    for digit in digits {
+        if !digit.is_ascii_digit() {
+            return None;
+        }
+        magnitude = magnitude * 10 + u64::from(digit - b'0');
+    }
+    if negative { 0i64.checked_sub_unsigned(magnitude) } else { i64::try_from(magnitude).ok() }
+}
