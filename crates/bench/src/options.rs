@@ -1,0 +1,104 @@
+//! What a run does, as flags and as a library struct.
+
+use clap::{Args, FromArgMatches, ValueEnum, value_parser};
+use serde::{Deserialize, Serialize};
+
+/// The traffic that a run sends. Each definition is fixed, so that figures stay comparable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum WorkloadName {
+    /// Buyers hold 1 to 4 seats, then confirm them, release them or let them expire
+    OnSale,
+    /// SET with 100-byte values, Zipf 0.99 over 4 million keys
+    Plain,
+    /// On-sale, with 95% of the buyers in 4 sections
+    HotPartitions,
+    /// INCR on one key
+    Counter,
+    /// On-sale over 512 connections a node, without pipelining
+    ManyConnections,
+    /// Plain, with one value in 1,000 of 256 KiB
+    LargeValues,
+    /// On-sale, after placing a million holds that all expire 15 s after the first was placed
+    MassExpiry,
+    /// On-sale that starts at its full rate after 3 idle seconds
+    Jump,
+    /// On-sale, with 90% of the requests reads or refused holds; --rate counts all of them
+    MostlyReads,
+    /// On-sale, with holds made by a Lua script
+    Lua,
+    /// Plain at 20 writes/s, for the latency of one write on an idle cluster
+    Idle,
+}
+
+/// The settings of one run. `Options::default()` has the flags' defaults.
+#[derive(Args, Clone, Debug)]
+pub struct Options {
+    /// Any node's client address
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7000")]
+    pub node: String,
+
+    /// The client password
+    #[arg(long, env = "BRAIDSTREAM_PASSWORD", hide_env_values = true)]
+    pub password: Option<String>,
+
+    /// The traffic to send
+    #[arg(long, value_enum, default_value = "on-sale", ignore_case = true)]
+    pub workload: WorkloadName,
+
+    /// Writes a second, arriving at random whatever the answers do [default: flat out]
+    #[arg(long, value_parser = value_parser!(u64).range(1..=100_000_000))]
+    pub rate: Option<u64>,
+
+    /// Seconds of measured load
+    #[arg(long, default_value_t = 10, value_parser = value_parser!(u32).range(1..=86_400))]
+    pub duration: u32,
+
+    /// Seconds of load before the measured ones
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(..=3_600))]
+    pub warmup: u32,
+
+    /// Chooses the keys and values. A cluster must not have seen it before [default: random]
+    #[arg(long)]
+    pub seed: Option<u64>,
+
+    /// Load threads [default: one per 400,000 writes/s, and at most a quarter of the cores]
+    #[arg(long, value_parser = value_parser!(u32).range(1..=256))]
+    pub threads: Option<u32>,
+
+    /// Connections to each node [default: 16; 64 with --waitaof]
+    #[arg(long, value_parser = value_parser!(u32).range(1..=10_000))]
+    pub connections: Option<u32>,
+
+    /// Most requests in flight on one connection [default: 1024]
+    #[arg(long, value_parser = value_parser!(u32).range(1..=65_536))]
+    pub pipeline: Option<u32>,
+
+    /// Least microseconds between a thread's sends. Raise it where packets are dear
+    #[arg(long, default_value_t = 400, value_parser = value_parser!(u32).range(..=100_000))]
+    pub pace_us: u32,
+
+    /// Requests kept in flight when running flat out
+    #[arg(long, default_value_t = 32_768, value_parser = value_parser!(u32).range(1..=1_000_000))]
+    pub in_flight: u32,
+
+    /// For Valkey: follow each batch with WAITAOF 1 1, and count its writes when that returns
+    #[arg(long)]
+    pub waitaof: bool,
+
+    /// Percentage of the keys to read back and check at the end
+    #[arg(long, value_name = "PERCENT", default_value_t = 100)]
+    #[arg(value_parser = value_parser!(u32).range(..=100))]
+    pub read_back: u32,
+
+    /// Start the load at this Unix time, to line up runs on several machines
+    #[arg(long, value_name = "SECONDS")]
+    pub start_at: Option<u64>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        let matches = Self::augment_args(clap::Command::new("bench")).get_matches_from(["bench"]);
+        Self::from_arg_matches(&matches).expect("every flag has a default")
+    }
+}
