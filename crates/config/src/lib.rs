@@ -1,1 +1,249 @@
-//! A node's configuration file.
+//! A node's configuration file: one TOML file per node, described in docs/configuration.md.
+//!
+//! The fields of [`Config`] mirror the file. A setting whose default depends on the machine or on
+//! other settings is an `Option`, and the method of the same name gives the value in effect.
+
+mod check;
+mod file;
+mod values;
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::time::Duration;
+
+pub use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+
+pub use crate::check::Problem;
+pub use crate::file::{Error, write_private};
+pub use crate::values::{Address, ClusterId, Secret};
+
+/// The version of the file's format that this build reads and writes.
+pub const FORMAT_VERSION: u32 = 1;
+/// One partition for each Redis Cluster hash slot.
+pub const MAX_PARTITIONS: u32 = 16_384;
+pub const DEFAULT_PARTITIONS: u32 = 4096;
+pub const DEFAULT_CLIENT_PORT: u16 = 7000;
+/// How far above its client port a generated config puts a node's other ports.
+pub const LINK_PORT_OFFSET: u16 = 200;
+pub const CONTROL_PORT_OFFSET: u16 = 400;
+pub const HTTP_PORT_OFFSET: u16 = 600;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    #[serde(default = "format_version")]
+    pub version: u32,
+    pub cluster_id: ClusterId,
+    pub node_id: u32,
+    #[serde(default = "default_partitions")]
+    pub partitions: u32,
+    /// [`Config::load`] resolves this, and every other path, against the file's folder.
+    #[serde(default = "default_data_dir")]
+    pub data_dir: PathBuf,
+    /// What clients and admin commands must send with `AUTH`.
+    pub password: Option<Secret>,
+    pub memory_limit: Option<ByteSize>,
+    /// How long a node stays dead before its copies are rebuilt elsewhere.
+    #[serde(default = "default_rebuild_delay", with = "humantime_serde")]
+    pub rebuild_delay: Duration,
+    pub client_threads: Option<usize>,
+    #[serde(default = "default_max_connections")]
+    pub max_connections: usize,
+    #[serde(default)]
+    pub log_format: LogFormat,
+    #[serde(default)]
+    pub listen: Listen,
+    /// Mutual TLS on the link and control ports.
+    pub tls: Option<NodeTls>,
+    /// TLS on the client port.
+    pub client_tls: Option<ClientTls>,
+    /// This node, if it is not one of `members`. It founds nothing, and waits to be added.
+    pub join: Option<Member>,
+    /// The nodes that founded the cluster. The list is the same in every file and never changes.
+    pub members: Vec<Member>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub routes: Vec<Route>,
+}
+
+/// A node, and the addresses that it advertises.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    pub id: u32,
+    pub client: Address,
+    pub link: Address,
+    pub control: Address,
+    pub rack: Option<String>,
+}
+
+/// Where to bind. An unset address is loopback, on the port that the node advertises.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Listen {
+    pub client: Option<SocketAddr>,
+    pub link: Option<SocketAddr>,
+    pub control: Option<SocketAddr>,
+    /// Metrics and health checks. Unset means no HTTP port.
+    pub http: Option<SocketAddr>,
+}
+
+/// Where this node dials a peer, in place of the peer's advertised addresses.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Route {
+    pub node: u32,
+    pub link: Option<Address>,
+    pub control: Option<Address>,
+}
+
+/// PEM files. Whoever holds a certificate signed by `ca` counts as a node of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeTls {
+    pub ca: PathBuf,
+    pub cert: PathBuf,
+    pub key: PathBuf,
+}
+
+/// PEM files.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClientTls {
+    pub cert: PathBuf,
+    pub key: PathBuf,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogFormat {
+    #[default]
+    Text,
+    Json,
+}
+
+impl Member {
+    /// A member with all its ports at the usual offsets from `client`, or `None` if they don't fit.
+    pub fn at(id: u32, client: Address) -> Option<Self> {
+        client.port.checked_add(HTTP_PORT_OFFSET)?;
+        let above = |offset| Address::new(&client.host, client.port + offset);
+        let (link, control) = (above(LINK_PORT_OFFSET), above(CONTROL_PORT_OFFSET));
+        Some(Self { id, client, link, control, rack: None })
+    }
+}
+
+impl Config {
+    /// A config with every default.
+    pub fn new(cluster_id: ClusterId, node_id: u32, members: Vec<Member>) -> Self {
+        Self {
+            version: FORMAT_VERSION,
+            cluster_id,
+            node_id,
+            partitions: DEFAULT_PARTITIONS,
+            data_dir: default_data_dir(),
+            password: None,
+            memory_limit: None,
+            rebuild_delay: default_rebuild_delay(),
+            client_threads: None,
+            max_connections: default_max_connections(),
+            log_format: LogFormat::default(),
+            listen: Listen::default(),
+            tls: None,
+            client_tls: None,
+            join: None,
+            members,
+            routes: Vec::new(),
+        }
+    }
+
+    /// This node's own entry. Panics on a config that [`Config::check`] refuses.
+    pub fn me(&self) -> &Member {
+        let mut known = self.join.iter().chain(&self.members);
+        known.find(|member| member.id == self.node_id).expect("a checked config lists its node")
+    }
+
+    pub fn client_listen(&self) -> SocketAddr {
+        self.listen.client.unwrap_or_else(|| loopback_for(&self.me().client))
+    }
+
+    pub fn link_listen(&self) -> SocketAddr {
+        self.listen.link.unwrap_or_else(|| loopback_for(&self.me().link))
+    }
+
+    pub fn control_listen(&self) -> SocketAddr {
+        self.listen.control.unwrap_or_else(|| loopback_for(&self.me().control))
+    }
+
+    /// The `host:port` to dial for a link to `node`, which advertises `advertised`.
+    pub fn link_route(&self, node: u32, advertised: &str) -> String {
+        let route = self.route(node).and_then(|route| route.link.as_ref());
+        route.map_or_else(|| advertised.to_owned(), Address::to_string)
+    }
+
+    /// The `host:port` to dial for the control port of `node`, which advertises `advertised`.
+    pub fn control_route(&self, node: u32, advertised: &str) -> String {
+        let route = self.route(node).and_then(|route| route.control.as_ref());
+        route.map_or_else(|| advertised.to_owned(), Address::to_string)
+    }
+
+    /// The bytes of data above which writes are refused.
+    pub fn memory_limit(&self) -> u64 {
+        self.memory_limit.map_or_else(default_memory_limit, |limit| limit.as_u64())
+    }
+
+    pub fn client_threads(&self) -> usize {
+        self.client_threads.unwrap_or_else(|| default_client_threads(cores()))
+    }
+
+    fn route(&self, node: u32) -> Option<&Route> {
+        self.routes.iter().find(|route| route.node == node)
+    }
+}
+
+/// 60% of the machine's memory, or of the cgroup's if that is less. The rest is for buffers,
+/// copy-on-write snapshots and the allocator's slack.
+pub fn default_memory_limit() -> u64 {
+    let mut system = sysinfo::System::new().expect("Linux is a supported system");
+    system.refresh_memory();
+    let own_process = sysinfo::Pid::from_u32(std::process::id());
+    system.refresh_processes(sysinfo::ProcessesToUpdate::Some(&[own_process]), false);
+    let cgroup = system.process(own_process).and_then(sysinfo::Process::cgroup_limits);
+    let allowed = cgroup.map_or(u64::MAX, |limits| limits.total_memory);
+    system.total_memory().min(allowed) / 5 * 3
+}
+
+/// Leaves cores for the data, log and checkpoint threads. One data thread cannot keep more than a
+/// few client threads busy.
+pub fn default_client_threads(cores: usize) -> usize {
+    (cores / 4).clamp(1, 4)
+}
+
+/// The cores that this process may use.
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+fn loopback_for(advertised: &Address) -> SocketAddr {
+    let ip = advertised.ip().filter(IpAddr::is_loopback);
+    SocketAddr::new(ip.unwrap_or(Ipv4Addr::LOCALHOST.into()), advertised.port)
+}
+
+fn format_version() -> u32 {
+    FORMAT_VERSION
+}
+
+fn default_partitions() -> u32 {
+    DEFAULT_PARTITIONS
+}
+
+fn default_data_dir() -> PathBuf {
+    "data".into()
+}
+
+fn default_rebuild_delay() -> Duration {
+    Duration::from_secs(600)
+}
+
+fn default_max_connections() -> usize {
+    20_000
+}

@@ -1,1 +1,46 @@
 //! Sockets and TLS.
+//!
+//! Nodes reach each other through a [`Transport`], which dials, accepts and shakes hands on a tokio
+//! runtime. The resulting [`AsyncStream`] either stays there (the control plane), or becomes a
+//! non-blocking [`Stream`] for a mio event loop (links). The client port makes its [`Stream`]s
+//! directly from accepted sockets.
+
+mod stream;
+mod tls;
+mod transport;
+
+use std::io;
+use std::net::SocketAddr;
+
+pub use crate::stream::Stream;
+pub use crate::tls::{NODE_NAME, TlsError, client_port_tls, trusting};
+pub use crate::transport::{AsyncStream, HANDSHAKE_TIMEOUT, Transport};
+
+/// Connections that may wait to be accepted. Thousands of clients reconnect at once after a restart.
+const BACKLOG: i32 = 4096;
+
+/// Binds a non-blocking listener, even while the last process's connections linger on the port.
+///
+/// Needs no runtime. Wrap the result with `from_std` of mio's or tokio's `TcpListener`.
+pub fn bind(address: SocketAddr) -> io::Result<std::net::TcpListener> {
+    let listen = || {
+        let socket = socket2::Socket::new(
+            socket2::Domain::for_address(address),
+            socket2::Type::STREAM,
+            None,
+        )?;
+        socket.set_reuse_address(true)?;
+        socket.set_nonblocking(true)?;
+        socket.bind(&address.into())?;
+        socket.listen(BACKLOG)?;
+        Ok(socket.into())
+    };
+    listen().map_err(|error: io::Error| {
+        io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
+    })
+}
+
+/// [`bind`], for the current tokio runtime.
+pub fn listen(address: SocketAddr) -> io::Result<tokio::net::TcpListener> {
+    tokio::net::TcpListener::from_std(bind(address)?)
+}

@@ -1,0 +1,153 @@
+//! The rules that a well-formed file must also keep.
+
+use std::collections::HashSet;
+
+use crate::{ByteSize, Config, FORMAT_VERSION, MAX_PARTITIONS};
+
+/// Higher ids name observers of the replication streams.
+const MAX_NODE_ID: u32 = (1 << 31) - 1;
+const MAX_CLIENT_THREADS: usize = 256;
+/// Catches a limit written without its unit.
+const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(1);
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("`{key}` {fault}; {fix}")]
+pub struct Problem {
+    pub key: String,
+    fault: String,
+    fix: String,
+}
+
+fn require(
+    holds: bool,
+    key: &str,
+    fault: impl Into<String>,
+    fix: impl Into<String>,
+) -> Result<(), Problem> {
+    if holds {
+        return Ok(());
+    }
+    Err(Problem { key: key.into(), fault: fault.into(), fix: fix.into() })
+}
+
+impl Config {
+    pub fn check(&self) -> Result<(), Problem> {
+        self.check_limits()?;
+        self.check_members()?;
+        self.check_own_entry()?;
+        self.check_exposure()
+    }
+
+    fn check_limits(&self) -> Result<(), Problem> {
+        require(
+            self.version == FORMAT_VERSION,
+            "version",
+            format!("is {}, and this build reads {FORMAT_VERSION}", self.version),
+            "run the build that wrote the file",
+        )?;
+        require(
+            self.partitions.is_power_of_two() && self.partitions <= MAX_PARTITIONS,
+            "partitions",
+            format!("is {}, which does not divide the {MAX_PARTITIONS} slots", self.partitions),
+            format!("use a power of two up to {MAX_PARTITIONS}"),
+        )?;
+        require(
+            self.client_threads.is_none_or(|count| (1..=MAX_CLIENT_THREADS).contains(&count)),
+            "client_threads",
+            "is out of range",
+            format!("use 1 to {MAX_CLIENT_THREADS}, or remove the key"),
+        )?;
+        require(self.max_connections > 0, "max_connections", "is 0", "use 1 or more")?;
+        require(
+            self.memory_limit.is_none_or(|limit| limit >= MIN_MEMORY_LIMIT),
+            "memory_limit",
+            format!("is under {MIN_MEMORY_LIMIT}"),
+            "give a unit, as in \"16 GiB\", or remove the key",
+        )?;
+        require(
+            self.password.as_ref().is_none_or(|password| !password.0.is_empty()),
+            "password",
+            "is empty",
+            "set one, or remove the key",
+        )
+    }
+
+    fn check_members(&self) -> Result<(), Problem> {
+        require(!self.members.is_empty(), "members", "is empty", "list the founding nodes")?;
+        let mut ids = HashSet::new();
+        for member in &self.members {
+            let fault = format!("has {} twice", member.id);
+            require(ids.insert(member.id), "members.id", fault, "give each node its own id")?;
+        }
+        let founders = self.members.iter().map(|member| ("members", member));
+        for (table, member) in founders.clone().chain(self.join.iter().map(|me| ("join", me))) {
+            let fix = format!("use 0 to {MAX_NODE_ID}");
+            require(member.id <= MAX_NODE_ID, &format!("{table}.id"), "is too large", fix)?;
+            let addresses = [&member.client, &member.link, &member.control];
+            require(
+                !addresses.iter().any(|address| address.ip().is_some_and(|ip| ip.is_unspecified())),
+                table,
+                format!("gives node {} an address that nobody can dial", member.id),
+                "name the node's host here, and put the wildcard address under [listen]",
+            )?;
+        }
+        let mut taken = HashSet::new();
+        for address in self.members.iter().flat_map(|m| [&m.client, &m.link, &m.control]) {
+            let fault = format!("uses {address} twice");
+            require(taken.insert(address), "members", fault, "give each port its own address")?;
+        }
+        let mut routed = HashSet::new();
+        for route in &self.routes {
+            let fault = format!("has {} twice", route.node);
+            require(routed.insert(route.node), "routes.node", fault, "merge the two entries")?;
+        }
+        Ok(())
+    }
+
+    fn check_own_entry(&self) -> Result<(), Problem> {
+        let id = self.node_id;
+        let is_founder = self.members.iter().any(|member| member.id == id);
+        let Some(join) = &self.join else {
+            return require(
+                is_founder,
+                "node_id",
+                format!("is {id}, which is not in `members`"),
+                "use a founding node's id, or describe a node added later under [join]",
+            );
+        };
+        let fault = format!("is {}, but `node_id` is {id}", join.id);
+        require(join.id == id, "join.id", fault, "make them equal")?;
+        require(
+            !is_founder,
+            "join",
+            format!("is set, but node {id} is in `members`"),
+            "remove [join] from a founding node, or give a new node an unused id",
+        )
+    }
+
+    /// Nothing that can read or change data leaves the machine unprotected.
+    fn check_exposure(&self) -> Result<(), Problem> {
+        let me = self.me();
+        for (key, bound, advertised) in [
+            ("listen.client", self.client_listen(), &me.client),
+            ("listen.link", self.link_listen(), &me.link),
+            ("listen.control", self.control_listen(), &me.control),
+        ] {
+            require(
+                bound.ip().is_loopback() || (self.tls.is_some() && self.password.is_some()),
+                key,
+                format!("is {bound}, which other machines can reach"),
+                "set both `password` and [tls] (`braidstream init` writes them), or use 127.0.0.1",
+            )?;
+            let is_chosen =
+                [self.listen.client, self.listen.link, self.listen.control].contains(&Some(bound));
+            require(
+                is_chosen || advertised.is_loopback(),
+                key,
+                format!("defaults to loopback, but this node advertises {advertised}"),
+                format!("set it, for example to \"0.0.0.0:{}\"", advertised.port),
+            )?;
+        }
+        Ok(())
+    }
+}

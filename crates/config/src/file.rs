@@ -1,0 +1,61 @@
+//! Reading and writing the file.
+
+use std::fs::{self, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use crate::{Config, Problem};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("cannot read {path}: {cause}")]
+    Unreadable { path: PathBuf, cause: io::Error },
+    #[error("cannot write {path}: {cause}")]
+    Unwritable { path: PathBuf, cause: io::Error },
+    /// The parser's message quotes the line and lists the keys or values that it expected.
+    #[error("{path}: {cause}")]
+    Malformed { path: PathBuf, cause: Box<toml::de::Error> },
+    #[error("{path}: {problem}")]
+    Invalid { path: PathBuf, problem: Problem },
+}
+
+impl Config {
+    /// Reads and checks a file, and resolves its relative paths against the file's folder.
+    pub fn load(path: &Path) -> Result<Self, Error> {
+        let mut config = Self::load_as_written(path)?;
+        let folder = path.parent().unwrap_or(Path::new(""));
+        let node_tls = config.tls.iter_mut().flat_map(|t| [&mut t.ca, &mut t.cert, &mut t.key]);
+        let client_tls = config.client_tls.iter_mut().flat_map(|t| [&mut t.cert, &mut t.key]);
+        for relative in node_tls.chain(client_tls).chain([&mut config.data_dir]) {
+            *relative = folder.join(&*relative);
+        }
+        Ok(config)
+    }
+
+    /// Reads and checks a file, leaving its paths alone, for a caller that will save it again.
+    pub fn load_as_written(path: &Path) -> Result<Self, Error> {
+        let text = fs::read_to_string(path)
+            .map_err(|cause| Error::Unreadable { path: path.into(), cause })?;
+        let config: Self = toml::from_str(&text)
+            .map_err(|cause| Error::Malformed { path: path.into(), cause: Box::new(cause) })?;
+        config.check().map_err(|problem| Error::Invalid { path: path.into(), problem })?;
+        Ok(config)
+    }
+
+    /// Checks the config, and writes it for its owner's eyes only, since it may hold the password.
+    pub fn save(&self, path: &Path) -> Result<(), Error> {
+        self.check().map_err(|problem| Error::Invalid { path: path.into(), problem })?;
+        toml::to_string(self)
+            .map_err(io::Error::other)
+            .and_then(|text| write_private(path, &text))
+            .map_err(|cause| Error::Unwritable { path: path.into(), cause })
+    }
+}
+
+/// Writes a file that, if it is new, only its owner can read.
+pub fn write_private(path: &Path, text: &str) -> io::Result<()> {
+    let mut options = OpenOptions::new();
+    options.write(true).create(true).truncate(true).mode(0o600);
+    options.open(path)?.write_all(text.as_bytes())
+}

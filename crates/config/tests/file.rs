@@ -1,0 +1,92 @@
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use braidstream_config::{Address, ByteSize, Config, Secret};
+
+const MEMBERS: &str = r#"
+[[members]]
+id = 0
+client = "127.0.0.1:7000"
+link = "127.0.0.1:7200"
+control = "127.0.0.1:7400"
+
+[[members]]
+id = 1
+client = "DB1.example:7000"
+link = "db1.example:7200"
+control = "[::1]:7400"
+rack = "b"
+"#;
+
+fn text(node_id: u32, settings: &str) -> String {
+    format!("cluster_id = \"00Ff\"\nnode_id = {node_id}\n{settings}\n{MEMBERS}")
+}
+
+fn load(text: &str) -> Result<Config, String> {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("node.toml");
+    fs::write(&path, text).unwrap();
+    Config::load(&path).map_err(|error| error.to_string())
+}
+
+#[test]
+fn a_minimal_file_listens_on_loopback_and_keeps_data_beside_itself() {
+    let config = load(&text(0, "")).unwrap();
+    assert_eq!((config.cluster_id.0, config.partitions), (255, 4096));
+    assert_eq!(config.link_listen().to_string(), "127.0.0.1:7200");
+    assert!(config.data_dir.is_absolute() && config.data_dir.ends_with("data"));
+    assert_eq!(config.members[1].client, Address::new("db1.example", 7000));
+    assert!(config.memory_limit() > 1 << 20);
+}
+
+#[test]
+fn a_file_saved_on_windows_reads_the_same() {
+    let windows = format!("\u{feff}{}", text(0, "").replace('\n', "\r\n"));
+    assert_eq!(load(&windows).unwrap().members, load(&text(0, "")).unwrap().members);
+}
+
+#[test]
+fn errors_name_the_file_the_key_and_the_fix() {
+    let tls = "[tls]\nca = 'a'\ncert = 'b'\nkey = 'c'";
+    let exposed = "[listen]\nlink = '0.0.0.0:7200'";
+    for (node_id, settings, key, fix) in [
+        (0, "partitons = 8", "partitons", "`partitions`"),
+        (0, "partitions = 100", "`partitions`", "power of two"),
+        (0, "memory_limit = 16", "`memory_limit`", "give a unit"),
+        (0, "[[routes]]\nnode = 1\nlink = 'host'", "link = 'host'", "write host:port"),
+        (5, "", "`node_id`", "[join]"),
+        (1, "", "`listen.client`", "0.0.0.0:7000"),
+        (0, exposed, "`listen.link`", "braidstream init"),
+        (0, &format!("password = 'x'\n{exposed}"), "`listen.link`", "[tls]"),
+        (0, &format!("{tls}\n{exposed}"), "`listen.link`", "`password`"),
+    ] {
+        let message = load(&text(node_id, settings)).unwrap_err();
+        for part in ["node.toml", key, fix] {
+            assert!(message.contains(part), "{part:?} is missing from {message:?}");
+        }
+    }
+    load(&text(0, &format!("password = 'x'\n{tls}\n{exposed}"))).unwrap();
+}
+
+#[test]
+fn a_joining_node_describes_itself_and_routes_override_addresses() {
+    let settings = "[join]\nid = 9\nclient = 'localhost:1'\nlink = 'localhost:2'\n\
+                    control = 'localhost:3'\n[[routes]]\nnode = 1\nlink = 'proxy:9'";
+    let config = load(&text(9, settings)).unwrap();
+    assert_eq!(config.control_listen().port(), 3);
+    assert_eq!(config.link_route(1, "db1.example:7200"), "proxy:9");
+    assert_eq!(config.control_route(1, "db1.example:7400"), "db1.example:7400");
+}
+
+#[test]
+fn a_saved_file_is_private_and_loads_unchanged() {
+    let mut config = load(&text(0, "")).unwrap();
+    config.password = Some(Secret("hunter2".into()));
+    config.memory_limit = Some(ByteSize::gib(3));
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("node.toml");
+    config.save(&path).unwrap();
+    assert_eq!(Config::load(&path).unwrap(), config);
+    assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+    assert!(!format!("{config:?}").contains("hunter2"));
+}

@@ -1,0 +1,181 @@
+//! A non-blocking connection for a mio event loop.
+
+use std::io::{self, BufReader, ErrorKind, Read, Write};
+use std::sync::Arc;
+
+use mio::event::Source;
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+use rustls::{Connection, ServerConfig, ServerConnection};
+
+/// The most encrypted bytes that wait for the socket.
+const TLS_SEND_BUFFER_BYTES: usize = 128 << 10;
+/// rustls asks for 4 KiB at a time, so a buffer in between saves most of the system calls.
+const LINK_RECEIVE_BUFFER_BYTES: usize = 128 << 10;
+/// Smaller, since clients come in thousands.
+const CLIENT_RECEIVE_BUFFER_BYTES: usize = 16 << 10;
+
+/// Plain TCP or TLS, behaving alike under edge-triggered events. Register it once, for both
+/// `READABLE` and `WRITABLE`.
+///
+/// - A `read` that fills less than its buffer, or gives `WouldBlock`, has drained the connection:
+///   an event follows the next bytes. After a full read, read again without waiting for one.
+///   The end of the connection (`Ok(0)` or an error) can hide behind a short read, so on an
+///   event that `is_read_closed` or `is_error`, read on until you meet it.
+/// - A `write` that takes less than it was offered, or gives `WouldBlock`, has filled the socket:
+///   an event follows when there is room.
+/// - TLS may keep bytes that `write` took, or that a handshake owes the peer. So on every writable
+///   event call `flush`, which does nothing unless [`Stream::wants_write`], and ignore its
+///   `WouldBlock`.
+#[derive(Debug)]
+pub struct Stream {
+    /// Only TLS uses the buffer.
+    socket: BufReader<TcpStream>,
+    session: Option<Box<Connection>>,
+}
+
+impl Stream {
+    /// Wraps a client's socket. With `tls`, the handshake runs inside the first reads.
+    pub fn accept(socket: TcpStream, tls: Option<&Arc<ServerConfig>>) -> io::Result<Self> {
+        let session = tls.map(|config| ServerConnection::new(config.clone())).transpose();
+        let session = session.map_err(io::Error::other)?.map(Connection::from);
+        Self::with_buffer(socket, session, CLIENT_RECEIVE_BUFFER_BYTES)
+    }
+
+    pub(crate) fn new(socket: TcpStream, session: Option<Connection>) -> io::Result<Self> {
+        Self::with_buffer(socket, session, LINK_RECEIVE_BUFFER_BYTES)
+    }
+
+    fn with_buffer(
+        socket: TcpStream,
+        mut session: Option<Connection>,
+        tls_receive_bytes: usize,
+    ) -> io::Result<Self> {
+        socket.set_nodelay(true)?;
+        let mut capacity = 0;
+        if let Some(session) = &mut session {
+            session.set_buffer_limit(Some(TLS_SEND_BUFFER_BYTES));
+            capacity = tls_receive_bytes;
+        }
+        Ok(Self {
+            socket: BufReader::with_capacity(capacity, socket),
+            session: session.map(Box::new),
+        })
+    }
+
+    /// For addresses and socket options. Reading or writing it directly would corrupt TLS.
+    pub fn socket(&self) -> &TcpStream {
+        self.socket.get_ref()
+    }
+
+    /// Whether bytes are still waiting for `flush`.
+    pub fn wants_write(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| session.wants_write())
+    }
+}
+
+impl Read for Stream {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let Some(session) = &mut self.session else { return self.socket.get_mut().read(buffer) };
+        let mut filled = 0;
+        while filled < buffer.len() {
+            match read_tls(session, &mut self.socket, &mut buffer[filled..]) {
+                Ok(0) => break,
+                Ok(count) => filled += count,
+                // What came before a failure is still good, and the next read fails again.
+                Err(_) if filled > 0 => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(filled)
+    }
+}
+
+impl Write for Stream {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let socket = self.socket.get_mut();
+        let Some(session) = &mut self.session else { return socket.write(bytes) };
+        let mut taken = 0;
+        let mut has_room = send_some(session, socket)?;
+        while has_room && taken < bytes.len() {
+            let count = session.writer().write(&bytes[taken..])?;
+            taken += count;
+            has_room = send_some(session, socket)? && count > 0;
+        }
+        if taken == 0 && !bytes.is_empty() {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        Ok(taken)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        let Some(session) = &mut self.session else { return Ok(()) };
+        if send_some(session, self.socket.get_mut())? {
+            Ok(())
+        } else {
+            Err(ErrorKind::WouldBlock.into())
+        }
+    }
+}
+
+fn read_tls(
+    session: &mut Connection,
+    socket: &mut BufReader<TcpStream>,
+    buffer: &mut [u8],
+) -> io::Result<usize> {
+    loop {
+        match session.reader().read(buffer) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+            // Our protocols frame their own messages, so a close without notice is just a close.
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(0),
+            result => return result,
+        }
+        // A failure sticks in the session; without this it would wait behind an empty socket.
+        process_records(session, socket.get_mut())?;
+        session.read_tls(socket)?;
+        let was_handshaking = session.is_handshaking();
+        process_records(session, socket.get_mut())?;
+        if was_handshaking {
+            send_some(session, socket.get_mut())?;
+        }
+    }
+}
+
+fn process_records(session: &mut Connection, socket: &mut TcpStream) -> io::Result<()> {
+    let Err(error) = session.process_new_packets() else { return Ok(()) };
+    // The alert that tells the peer why is a courtesy.
+    let _ = send_some(session, socket);
+    Err(io::Error::new(ErrorKind::InvalidData, error))
+}
+
+/// Sends waiting TLS records. False means that the socket filled up first.
+fn send_some(session: &mut Connection, socket: &mut TcpStream) -> io::Result<bool> {
+    while session.wants_write() {
+        match session.write_tls(socket) {
+            Ok(0) => return Err(ErrorKind::WriteZero.into()),
+            Ok(_) => {}
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(true)
+}
+
+impl Source for Stream {
+    fn register(&mut self, registry: &Registry, token: Token, wanted: Interest) -> io::Result<()> {
+        self.socket.get_mut().register(registry, token, wanted)
+    }
+
+    fn reregister(
+        &mut self,
+        registry: &Registry,
+        token: Token,
+        wanted: Interest,
+    ) -> io::Result<()> {
+        self.socket.get_mut().reregister(registry, token, wanted)
+    }
+
+    fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
+        self.socket.get_mut().deregister(registry)
+    }
+}
