@@ -33,8 +33,8 @@ pub enum RequestError {
     TooManyArgs,
     #[error("ERR Protocol error: invalid bulk length, the limit is {MAX_VALUE_BYTES} bytes")]
     ValueTooLong,
-    #[error("ERR Protocol error: request too big, the limit is {MAX_REQUEST_BYTES} bytes")]
-    RequestTooLong,
+    #[error("ERR Protocol error: request too big, the limit is {0} bytes")]
+    RequestTooLong(usize),
 }
 
 /// One whole request.
@@ -47,8 +47,9 @@ pub struct Request<'a> {
 }
 
 /// Parses one connection's requests, and remembers how far it got in an incomplete one.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct RequestParser {
+    max_request_bytes: usize,
     /// How much of the current request has been examined.
     position: usize,
     /// How many of its arguments are still to come.
@@ -57,7 +58,24 @@ pub struct RequestParser {
     inline: ArgsBuf,
 }
 
+impl Default for RequestParser {
+    fn default() -> Self {
+        Self {
+            max_request_bytes: MAX_REQUEST_BYTES,
+            position: 0,
+            missing_args: 0,
+            spans: Vec::new(),
+            inline: ArgsBuf::default(),
+        }
+    }
+}
+
 impl RequestParser {
+    /// Sets a limit of up to [`MAX_REQUEST_BYTES`] on multibulk requests, as before `AUTH`.
+    pub fn set_max_request_bytes(&mut self, limit: usize) {
+        self.max_request_bytes = limit.min(MAX_REQUEST_BYTES);
+    }
+
     /// Parses the request at the start of `input`.
     ///
     /// After `Ok(None)`, call again with the same bytes and more; the buffer may move meanwhile.
@@ -88,7 +106,9 @@ impl RequestParser {
             self.position = length;
         }
         while self.missing_args > 0 {
-            let Some((span, next)) = bulk(input, self.position)? else { return Ok(None) };
+            let Some((span, next)) = bulk(input, self.position, self.max_request_bytes)? else {
+                return Ok(None);
+            };
             self.spans.push(span);
             self.position = next;
             self.missing_args -= 1;
@@ -112,7 +132,11 @@ impl RequestParser {
 
 /// The bulk string at `position`, and the position after it.
 #[inline]
-fn bulk(input: &[u8], position: usize) -> Result<Option<(Span, usize)>, RequestError> {
+fn bulk(
+    input: &[u8],
+    position: usize,
+    limit: usize,
+) -> Result<Option<(Span, usize)>, RequestError> {
     match input.get(position) {
         None => return Ok(None),
         Some(b'$') => {}
@@ -128,8 +152,8 @@ fn bulk(input: &[u8], position: usize) -> Result<Option<(Span, usize)>, RequestE
     }
     let start = position + header_bytes;
     let end = start + length;
-    if end + 2 > MAX_REQUEST_BYTES {
-        return Err(RequestError::RequestTooLong);
+    if end + 2 > limit {
+        return Err(RequestError::RequestTooLong(limit));
     }
     match input.get(end..end + 2) {
         None => Ok(None),
