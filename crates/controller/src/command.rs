@@ -1,0 +1,64 @@
+//! The entries of the Raft log.
+
+use braidstream_replication::{Epoch, Incarnation, NodeId, PartitionId};
+use serde::{Deserialize, Serialize};
+
+use crate::{MAX_PARTITIONS, MemberState, NodeInfo, Plan, Step};
+
+/// A change to the map. Each names the state it was made for, so a late or repeated one is
+/// harmless.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// Creates the cluster. Each partition has its first election once all its nodes have started.
+    Bootstrap { members: Vec<NodeInfo>, partitions: u32 },
+    /// Gives a starting process a new incarnation, which is the death of the one before (F2).
+    ///
+    /// `token` is random, and the same in all of one process's attempts. `replaces` is the node's
+    /// incarnation as last seen, or 0; on [`Refusal::StaleIncarnation`] try again with `current`.
+    /// A dead process's late attempt cannot name its successor, so it cannot displace it.
+    /// Afterwards [`Map::incarnation_of`](crate::Map::incarnation_of) gives the result.
+    Register { info: NodeInfo, token: u64, replaces: Incarnation },
+    /// Changes a member's state, if it is still at `revision`.
+    SetState { node: NodeId, revision: u64, state: MemberState },
+    /// Drops a member that is being removed and holds nothing any more.
+    Forget { node: NodeId },
+    /// Steps that no longer apply are skipped, and the others are taken.
+    Steps(Vec<PartitionStep>),
+    /// Queues the moves of a plan.
+    Rebalance(Plan),
+    /// Cancels all moves and removals, if [`Map::plan_id`](crate::Map::plan_id) is still this.
+    CancelMoves { plan_id: u64 },
+}
+
+/// A step that is taken only while the partition is in `epoch`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartitionStep {
+    pub partition: PartitionId,
+    pub epoch: Epoch,
+    pub step: Step,
+}
+
+/// Why a command left the map as it was.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the cluster already exists")]
+    AlreadyBootstrapped,
+    #[error("the cluster does not exist yet")]
+    NotBootstrapped,
+    #[error("a cluster needs at least one node")]
+    NoMembers,
+    #[error("the partition count must be from 1 to {MAX_PARTITIONS}, not {0}")]
+    PartitionCount(u32),
+    #[error("node id {0} is too large")]
+    IdTooLarge(NodeId),
+    #[error("two nodes have the id {0}")]
+    IdTaken(NodeId),
+    #[error("the address {address} already belongs to node {owner}")]
+    AddressTaken { address: String, owner: NodeId },
+    #[error("node {0} is not a member of the cluster")]
+    UnknownNode(NodeId),
+    #[error("the node's incarnation is now {current}")]
+    StaleIncarnation { current: Incarnation },
+    #[error("the cluster changed in the meantime; try again")]
+    Stale,
+}

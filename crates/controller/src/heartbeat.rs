@@ -1,0 +1,114 @@
+//! What each node tells the coordinator.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use braidstream_replication::{Incarnation, Millis, NodeId, PartitionId, Report};
+use serde::{Deserialize, Serialize};
+
+/// The state of a node as a whole.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vitals {
+    /// The node has finished loading its data.
+    pub loaded: bool,
+    /// The node wants to exit, and will once the map calls it stopped.
+    pub stopping: bool,
+    /// The peers to which it has a working link.
+    pub links_up: Vec<NodeId>,
+    /// The worst lag of its live streams. Streams that are catching up do not count.
+    pub lag_ms: Millis,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub node: NodeId,
+    pub incarnation: Incarnation,
+    /// Counts this incarnation's heartbeats, so that a lost or late one is noticed.
+    pub sequence: u64,
+    pub vitals: Vitals,
+    /// `reports` has every report, and not only those since the previous heartbeat.
+    pub complete: bool,
+    pub reports: Vec<(PartitionId, Report)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeartbeatReply {
+    /// The coordinator is new, or has missed a heartbeat.
+    pub wants_all: bool,
+}
+
+/// Keeps a node's latest report for each partition, and builds its heartbeats.
+///
+/// Send a heartbeat at once when there is news, and otherwise every
+/// [`heartbeat_interval`](crate::Settings::heartbeat_interval). Send none while the data path is
+/// stuck. Heartbeats and replies may be lost, repeated or reordered.
+#[derive(Clone, Debug)]
+pub struct Reporter {
+    node: NodeId,
+    incarnation: Incarnation,
+    sequence: u64,
+    vitals: Vitals,
+    vitals_are_news: bool,
+    latest: BTreeMap<PartitionId, Report>,
+    unsent: BTreeSet<PartitionId>,
+    send_all: bool,
+}
+
+impl Reporter {
+    pub fn new(node: NodeId, incarnation: Incarnation) -> Self {
+        Self {
+            node,
+            incarnation,
+            sequence: 0,
+            vitals: Vitals::default(),
+            vitals_are_news: false,
+            latest: BTreeMap::new(),
+            unsent: BTreeSet::new(),
+            send_all: true,
+        }
+    }
+
+    pub fn record(&mut self, partition: PartitionId, report: Report) {
+        if self.latest.get(&partition) != Some(&report) {
+            self.latest.insert(partition, report);
+            self.unsent.insert(partition);
+        }
+    }
+
+    /// Any change but that of the lag is news.
+    pub fn set_vitals(&mut self, vitals: Vitals) {
+        self.vitals.lag_ms = vitals.lag_ms;
+        self.vitals_are_news |= self.vitals != vitals;
+        self.vitals = vitals;
+    }
+
+    /// Call this when the Raft leader changes: it saves the new one a round trip.
+    pub fn resend_all(&mut self) {
+        self.send_all = true;
+    }
+
+    pub fn handle_reply(&mut self, reply: HeartbeatReply) {
+        self.send_all |= reply.wants_all;
+    }
+
+    pub fn has_news(&self) -> bool {
+        self.send_all || self.vitals_are_news || !self.unsent.is_empty()
+    }
+
+    pub fn heartbeat(&mut self) -> Heartbeat {
+        let complete = std::mem::take(&mut self.send_all);
+        let mut partitions = std::mem::take(&mut self.unsent);
+        if complete {
+            partitions.extend(self.latest.keys());
+        }
+        self.vitals_are_news = false;
+        self.sequence += 1;
+        Heartbeat {
+            node: self.node,
+            incarnation: self.incarnation,
+            sequence: self.sequence,
+            vitals: self.vitals.clone(),
+            complete,
+            reports: partitions.into_iter().map(|id| (id, self.latest[&id].clone())).collect(),
+        }
+    }
+}

@@ -1,0 +1,225 @@
+//! How each command changes the map.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use braidstream_replication::{Appointment, FIRST_OBSERVER_ID, Incarnation, NodeId, PartitionId};
+
+use super::{CHUNK, MAX_PARTITIONS, Map};
+use crate::placement::ring_layout;
+use crate::{
+    Command, Member, MemberState, NodeInfo, Partition, PartitionStep, Plan, Refusal, Step,
+};
+
+impl Map {
+    /// Applies a committed command. A refused one changes nothing.
+    pub fn apply(&mut self, command: &Command) -> Result<(), Refusal> {
+        match command {
+            Command::Bootstrap { members, partitions } => self.bootstrap(members, *partitions)?,
+            _ if !self.is_bootstrapped() => return Err(Refusal::NotBootstrapped),
+            Command::Register { info, token, replaces } => {
+                self.register(info, *token, *replaces)?
+            }
+            Command::SetState { node, revision, state } => {
+                self.set_state(*node, *revision, *state)?
+            }
+            Command::Forget { node } => self.forget(*node)?,
+            Command::Steps(steps) => steps.iter().for_each(|step| self.take_step(step)),
+            Command::Rebalance(plan) => self.queue_moves(plan)?,
+            Command::CancelMoves { plan_id } => self.cancel_moves(*plan_id)?,
+        }
+        self.version += 1;
+        Ok(())
+    }
+
+    fn bootstrap(&mut self, nodes: &[NodeInfo], partitions: u32) -> Result<(), Refusal> {
+        if self.is_bootstrapped() {
+            return Err(Refusal::AlreadyBootstrapped);
+        }
+        if nodes.is_empty() {
+            return Err(Refusal::NoMembers);
+        }
+        if !(1..=MAX_PARTITIONS).contains(&partitions) {
+            return Err(Refusal::PartitionCount(partitions));
+        }
+        self.members = Arc::new(self.members_with(nodes)?);
+        let nodes: Vec<&NodeInfo> = self.members().map(|member| &member.info).collect();
+        self.chunks = ring_layout(&nodes, partitions as usize)
+            .chunks(CHUNK)
+            .map(|chunk| Arc::new(chunk.iter().cloned().map(Partition::new).collect()))
+            .collect();
+        Ok(())
+    }
+
+    /// The members there would be with `added`.
+    pub(crate) fn members_with(
+        &self,
+        added: &[NodeInfo],
+    ) -> Result<BTreeMap<NodeId, Member>, Refusal> {
+        let mut members = (*self.members).clone();
+        for info in added {
+            if info.id >= FIRST_OBSERVER_ID {
+                return Err(Refusal::IdTooLarge(info.id));
+            }
+            check_addresses_are_free(&members, info)?;
+            if members.insert(info.id, Member::new(info.clone())).is_some() {
+                return Err(Refusal::IdTaken(info.id));
+            }
+        }
+        Ok(members)
+    }
+
+    fn register(
+        &mut self,
+        info: &NodeInfo,
+        token: u64,
+        replaces: Incarnation,
+    ) -> Result<(), Refusal> {
+        let current = self.member(info.id).ok_or(Refusal::UnknownNode(info.id))?.incarnation;
+        if self.incarnation_of(info.id, token).is_some() {
+            return Ok(());
+        }
+        if current != replaces {
+            return Err(Refusal::StaleIncarnation { current });
+        }
+        check_addresses_are_free(&self.members, info)?;
+        if current != 0 {
+            self.raise_epochs_of(info.id);
+        }
+        self.last_incarnation += 1;
+        let incarnation = self.last_incarnation;
+        let member = self.change_state(info.id, MemberState::Up)?;
+        member.info = info.clone();
+        member.incarnation = incarnation;
+        member.token = token;
+        Ok(())
+    }
+
+    fn set_state(&mut self, node: NodeId, revision: u64, to: MemberState) -> Result<(), Refusal> {
+        let member = self.member(node).ok_or(Refusal::UnknownNode(node))?;
+        if member.revision != revision {
+            return Err(Refusal::Stale);
+        }
+        if member.state.is_alive() && !to.is_alive() {
+            self.raise_epochs_of(node);
+        }
+        self.change_state(node, to).map(drop)
+    }
+
+    fn change_state(&mut self, node: NodeId, to: MemberState) -> Result<&mut Member, Refusal> {
+        let members = Arc::make_mut(&mut self.members);
+        let member = members.get_mut(&node).ok_or(Refusal::UnknownNode(node))?;
+        self.share_owed |= member.state == MemberState::Lost && to.is_alive();
+        member.state = to;
+        member.revision += 1;
+        Ok(member)
+    }
+
+    fn raise_epochs_of(&mut self, node: NodeId) {
+        self.change_where(|partition| partition.depends_on(node), Partition::raise);
+    }
+
+    fn forget(&mut self, node: NodeId) -> Result<(), Refusal> {
+        if !self.member(node).ok_or(Refusal::UnknownNode(node))?.removing || self.uses(node) {
+            return Err(Refusal::Stale);
+        }
+        Arc::make_mut(&mut self.members).remove(&node);
+        Ok(())
+    }
+
+    fn take_step(&mut self, PartitionStep { partition: id, epoch, step }: &PartitionStep) {
+        let applies = self.partition(*id).is_some_and(|partition| {
+            partition.assignment.epoch == *epoch
+                && partition.allows(step)
+                && self.names_live_nodes(partition, step)
+        });
+        if applies {
+            self.partition_mut(*id).take(step);
+        }
+    }
+
+    /// A dead node must not come to count, because no death would follow to raise the epoch.
+    fn names_live_nodes(&self, partition: &Partition, step: &Step) -> bool {
+        let is_running = |process: &Appointment| {
+            self.member(process.node).is_some_and(|member| {
+                member.state.is_alive() && member.incarnation == process.incarnation
+            })
+        };
+        match step {
+            Step::Publish { active, excluded } => {
+                let is_accounted_for = |&node| excluded.contains(&node) || self.is_alive(node);
+                is_running(active) && partition.all_copies().iter().all(is_accounted_for)
+            }
+            Step::Readmit(copy) => is_running(copy),
+            Step::Force { copies } => copies.iter().all(|&node| self.member(node).is_some()),
+            _ => true,
+        }
+    }
+
+    fn queue_moves(&mut self, plan: &Plan) -> Result<(), Refusal> {
+        let mut members = self.members_with(&plan.added)?;
+        let fits = plan.moves.iter().all(|(id, to)| {
+            self.partition(*id).is_some_and(|partition| !partition.is_joint())
+                && to.copies.iter().all(|node| members.contains_key(node))
+        });
+        if plan.replaces != self.plan_id || !fits {
+            return Err(Refusal::Stale);
+        }
+        for node in &plan.removed {
+            members.get_mut(node).ok_or(Refusal::UnknownNode(*node))?.removing = true;
+        }
+        self.members = Arc::new(members);
+        let before = self.move_counts();
+        for (id, to) in &plan.moves {
+            self.partition_mut(*id).set_move(Some(to.clone()));
+        }
+        let done = if before.remaining() == 0 { 0 } else { before.done() };
+        self.planned_moves = done + self.move_counts().remaining();
+        self.share_owed &= !plan.evens_out;
+        self.plan_id += 1;
+        Ok(())
+    }
+
+    fn cancel_moves(&mut self, plan_id: u64) -> Result<(), Refusal> {
+        if plan_id != self.plan_id {
+            return Err(Refusal::Stale);
+        }
+        let done = self.move_counts().done();
+        self.change_where(|partition| partition.movement.is_some(), Partition::cancel_move);
+        for member in Arc::make_mut(&mut self.members).values_mut() {
+            member.removing = false;
+        }
+        self.planned_moves = done + self.move_counts().remaining();
+        self.share_owed = false;
+        self.plan_id += 1;
+        Ok(())
+    }
+
+    fn change_where(&mut self, test: impl Fn(&Partition) -> bool, change: fn(&mut Partition)) {
+        for chunk in self.chunks.iter_mut().filter(|chunk| chunk.iter().any(&test)) {
+            Arc::make_mut(chunk).iter_mut().filter(|partition| test(partition)).for_each(change);
+        }
+    }
+
+    fn partition_mut(&mut self, id: PartitionId) -> &mut Partition {
+        let index = usize::from(id);
+        &mut Arc::make_mut(&mut self.chunks[index / CHUNK])[index % CHUNK]
+    }
+}
+
+fn check_addresses_are_free(
+    members: &BTreeMap<NodeId, Member>,
+    info: &NodeInfo,
+) -> Result<(), Refusal> {
+    fn addresses(info: &NodeInfo) -> [&String; 3] {
+        [&info.client_address, &info.link_address, &info.control_address]
+    }
+    for other in members.values().map(|member| &member.info).filter(|other| other.id != info.id) {
+        let is_taken =
+            |address: &&String| !address.is_empty() && addresses(other).contains(address);
+        if let Some(address) = addresses(info).into_iter().find(is_taken) {
+            return Err(Refusal::AddressTaken { address: address.clone(), owner: other.id });
+        }
+    }
+    Ok(())
+}

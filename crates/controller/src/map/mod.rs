@@ -1,0 +1,150 @@
+//! The cluster map: the state that Raft replicates.
+
+mod apply;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use braidstream_replication::{Assignment, Incarnation, NodeId, PartitionId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Member, MemberState, Partition};
+
+pub const MAX_PARTITIONS: u32 = 16_384;
+/// The copies of each partition, in a cluster with at least that many nodes.
+pub const COPIES: usize = 3;
+/// Partitions are shared between versions of the map in chunks of this many.
+const CHUNK: usize = 64;
+
+/// Members and partitions. The default is the map of a cluster that does not exist yet.
+///
+/// A clone shares its contents with the original, so cloning and comparing versions is cheap.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Map {
+    version: u64,
+    members: Arc<BTreeMap<NodeId, Member>>,
+    chunks: Vec<Arc<Vec<Partition>>>,
+    /// One counter for all nodes, so that a reused node id never repeats an incarnation.
+    last_incarnation: Incarnation,
+    plan_id: u64,
+    /// How many moves have been queued since there were last none.
+    planned_moves: usize,
+    /// A lost node has returned, and has not been given its share yet.
+    share_owed: bool,
+}
+
+/// The progress of the current rebalance, or of the last one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MoveCounts {
+    pub total: usize,
+    pub queued: usize,
+    pub running: usize,
+}
+
+impl MoveCounts {
+    pub fn remaining(&self) -> usize {
+        self.queued + self.running
+    }
+
+    pub fn done(&self) -> usize {
+        self.total.saturating_sub(self.remaining())
+    }
+}
+
+impl Map {
+    /// Rises with every command that is not refused.
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn is_bootstrapped(&self) -> bool {
+        !self.chunks.is_empty()
+    }
+
+    /// Rises whenever moves are queued or cancelled.
+    pub fn plan_id(&self) -> u64 {
+        self.plan_id
+    }
+
+    /// The members in id order.
+    pub fn members(&self) -> impl Iterator<Item = &Member> {
+        self.members.values()
+    }
+
+    pub fn member(&self, node: NodeId) -> Option<&Member> {
+        self.members.get(&node)
+    }
+
+    pub fn is_alive(&self, node: NodeId) -> bool {
+        self.member(node).is_some_and(|member| member.state.is_alive())
+    }
+
+    /// The incarnation of the process that registered with `token`, while it is the node's latest.
+    pub fn incarnation_of(&self, node: NodeId, token: u64) -> Option<Incarnation> {
+        let member = self.member(node)?;
+        (member.token == token && member.incarnation != 0).then_some(member.incarnation)
+    }
+
+    /// Whether a node that has asked to stop has handed over all that it can.
+    pub fn may_exit(&self, node: NodeId) -> bool {
+        self.member(node).is_none_or(|member| member.state == MemberState::Stopped)
+    }
+
+    pub fn partition_count(&self) -> usize {
+        self.chunks.last().map_or(0, |last| (self.chunks.len() - 1) * CHUNK + last.len())
+    }
+
+    pub fn partition(&self, id: PartitionId) -> Option<&Partition> {
+        self.chunks.get(usize::from(id) / CHUNK)?.get(usize::from(id) % CHUNK)
+    }
+
+    pub fn assignment(&self, id: PartitionId) -> Option<&Assignment> {
+        self.partition(id).map(|partition| &partition.assignment)
+    }
+
+    pub fn partitions(&self) -> impl Iterator<Item = (PartitionId, &Partition)> {
+        (0..).zip(self.chunks.iter().flat_map(|chunk| chunk.iter()))
+    }
+
+    /// The partitions whose entry differs from that in `older`, which may be any other map.
+    pub fn changed_since<'a>(
+        &'a self,
+        older: &'a Map,
+    ) -> impl Iterator<Item = (PartitionId, &'a Partition)> {
+        self.chunks
+            .iter()
+            .enumerate()
+            .filter(|(index, chunk)| {
+                !older.chunks.get(*index).is_some_and(|old| Arc::ptr_eq(old, chunk))
+            })
+            .flat_map(|(index, chunk)| ((index * CHUNK) as PartitionId..).zip(chunk.iter()))
+            .filter(|(id, partition)| older.partition(*id) != Some(partition))
+    }
+
+    pub fn members_changed_since(&self, older: &Map) -> bool {
+        self.members != older.members
+    }
+
+    pub fn move_counts(&self) -> MoveCounts {
+        let mut counts = MoveCounts { total: self.planned_moves, ..MoveCounts::default() };
+        for (_, partition) in self.partitions().filter(|(_, entry)| entry.movement.is_some()) {
+            if partition.is_moving() {
+                counts.running += 1;
+            } else {
+                counts.queued += 1;
+            }
+        }
+        counts
+    }
+
+    /// Whether `node` holds a partition, or is about to.
+    pub fn uses(&self, node: NodeId) -> bool {
+        self.partitions().any(|(_, partition)| {
+            partition.assignment.is_held_by(node) || partition.newcomers().contains(&node)
+        })
+    }
+
+    pub(crate) fn is_share_owed(&self) -> bool {
+        self.share_owed
+    }
+}

@@ -1,0 +1,108 @@
+//! The nodes of the cluster, and which of them vote in the Raft group.
+
+use std::collections::BTreeSet;
+
+use braidstream_replication::{Incarnation, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::Map;
+
+pub const MAX_VOTERS: usize = 5;
+
+/// What a node's config says about it. Addresses are `host:port`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeInfo {
+    pub id: NodeId,
+    pub client_address: String,
+    pub link_address: String,
+    pub control_address: String,
+    pub rack: Option<String>,
+}
+
+impl NodeInfo {
+    pub(crate) fn shares_rack_with(&self, other: &NodeInfo) -> bool {
+        self.rack.is_some() && self.rack == other.rack
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MemberState {
+    Up,
+    /// Handing over its actives before a clean stop.
+    Stopping,
+    /// Has handed over, and may exit.
+    Stopped,
+    /// Declared dead, or never started. Its heartbeats bring it back.
+    Down,
+    /// Dead for so long that its copies are rebuilt elsewhere and its Raft seat is refilled.
+    Lost,
+}
+
+impl MemberState {
+    pub fn is_alive(self) -> bool {
+        matches!(self, Self::Up | Self::Stopping)
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Up => "up",
+            Self::Stopping => "stopping",
+            Self::Stopped => "stopped",
+            Self::Down => "down",
+            Self::Lost => "lost",
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub info: NodeInfo,
+    /// 0 until the node first registers.
+    pub incarnation: Incarnation,
+    /// The random number with which that incarnation's process registered.
+    pub token: u64,
+    pub state: MemberState,
+    /// Rises with each change of `state` or `incarnation`.
+    pub revision: u64,
+    /// Its copies are moving away, and then it leaves the map.
+    pub removing: bool,
+}
+
+impl Member {
+    pub(crate) fn new(info: NodeInfo) -> Self {
+        let state = MemberState::Down;
+        Self { info, incarnation: 0, token: 0, state, revision: 0, removing: false }
+    }
+
+    /// Whether placement may count on this node.
+    pub(crate) fn is_staying(&self) -> bool {
+        !self.removing && self.state != MemberState::Lost
+    }
+}
+
+/// The nodes that should be Raft voters, given those that are (none, for a new cluster).
+///
+/// A lost voter keeps its seat until a live node can take it. Free seats go to the racks that
+/// have the fewest.
+pub fn voters(map: &Map, current: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+    let mut candidates: Vec<&Member> = map
+        .members()
+        .filter(|member| !member.removing)
+        .filter(|member| {
+            current.is_empty()
+                || current.contains(&member.info.id)
+                || member.state == MemberState::Up
+        })
+        .collect();
+    let mut seated: Vec<&NodeInfo> = Vec::new();
+    while seated.len() < MAX_VOTERS {
+        let next = candidates.iter().enumerate().min_by_key(|(_, member)| {
+            let in_rack = seated.iter().filter(|info| info.shares_rack_with(&member.info)).count();
+            (member.state == MemberState::Lost, !current.contains(&member.info.id), in_rack)
+        });
+        let Some((index, _)) = next else { break };
+        seated.push(&candidates.remove(index).info);
+    }
+    seated.iter().map(|info| info.id).collect()
+}

@@ -1,0 +1,65 @@
+//! The coordinator's timeouts and bounds. None of them bears on safety.
+
+use braidstream_replication::Millis;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Settings {
+    /// How often a node with no news sends a heartbeat.
+    pub heartbeat_interval: Millis,
+    /// A node that is silent for this long is dead, whatever its peers say.
+    pub silence_timeout: Millis,
+    /// A node that is silent for this long is dead if no peer has a link to it.
+    pub unlinked_timeout: Millis,
+    /// How long an election that could be decided waits for a live copy's answer.
+    pub answer_grace: Millis,
+    /// The same for the previous active and its successor, whose absence clients would notice.
+    pub favourite_grace: Millis,
+    /// How long an active may lack links to a majority before it is replaced.
+    pub cut_off_timeout: Millis,
+    /// The least time between two such replacements in one partition.
+    pub replacement_damping: Millis,
+    /// A handover that has not drained after this long is withdrawn.
+    pub handover_timeout: Millis,
+    /// The least time between the starts of two handovers in one partition.
+    pub handover_damping: Millis,
+    /// How long a returned node stays up before it gets its actives back. Flapping doubles it.
+    pub return_delay: Millis,
+    /// How long a stopping node is kept for partitions that still need it.
+    pub stop_timeout: Millis,
+    /// How long a node is dead before its copies are rebuilt elsewhere.
+    pub rebuild_delay: Millis,
+    /// Steps that no client waits for are gathered for this long into one map change.
+    pub wave_interval: Millis,
+    /// A proposal that has not changed the map after this long is made again.
+    pub proposal_timeout: Millis,
+    /// The most copies that one node sends, or receives, at a time.
+    pub moves_per_node: usize,
+    /// The most partitions that one node hands over at a time.
+    pub handovers_per_node: usize,
+    /// Each multiple of this in the worst live lag halves `moves_per_node`, down to one.
+    pub lag_step: Millis,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            heartbeat_interval: 100,
+            silence_timeout: 1200,
+            unlinked_timeout: 300,
+            answer_grace: 20,
+            favourite_grace: 300,
+            cut_off_timeout: 400,
+            replacement_damping: 3000,
+            handover_timeout: 300,
+            handover_damping: 1000,
+            return_delay: 2000,
+            stop_timeout: 10_000,
+            rebuild_delay: 600_000,
+            wave_interval: 20,
+            proposal_timeout: 250,
+            moves_per_node: 16,
+            handovers_per_node: 32,
+            lag_step: 100,
+        }
+    }
+}
