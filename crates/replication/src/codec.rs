@@ -28,6 +28,23 @@ pub fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
     out.extend_from_slice(bytes);
 }
 
+/// The shape of every message and journal entry: some integers, then some bytes.
+#[derive(Clone, Copy)]
+pub(crate) struct Body<'a>(pub &'a [u64], pub &'a [u8]);
+
+impl Body<'_> {
+    #[inline]
+    pub fn len(self) -> usize {
+        self.0.iter().map(|&number| varint_len(number)).sum::<usize>() + self.1.len()
+    }
+
+    #[inline]
+    pub fn put(self, out: &mut Vec<u8>) {
+        self.0.iter().for_each(|&number| put_varint(out, number));
+        out.extend_from_slice(self.1);
+    }
+}
+
 /// Reads what the `put_` functions wrote, and never panics.
 #[derive(Clone, Copy, Debug)]
 pub struct Reader<'a>(pub &'a [u8]);

@@ -1,12 +1,44 @@
-//! Multiplexed partition replication streams, free of I/O.
+//! Keeps the copies of thousands of partitions current, over one connection per node pair.
+//!
+//! The library has no sockets, files, clocks or threads, and treats a change as opaque bytes.
+//! To embed it, supply four things to a [`Replicator`]:
+//!
+//! - a [`State`], which applies committed changes and can be copied by snapshots;
+//! - connections, whose bytes it reads and writes in the [`wire`] format;
+//! - a [`journal`] on disk, which [`StoredCopy`] replays after a restart;
+//! - a controller, which gives every node each partition's [`Assignment`] and reads its
+//!   [`Report`]s.
+//!
+//! Rule names in comments, such as W1, refer to docs/architecture.md.
 
 mod assignment;
 pub mod codec;
+mod copy;
+mod credit;
+mod entry;
+mod event;
+mod history;
 mod ids;
 pub mod journal;
+mod link;
+mod log;
+mod outbound;
+mod record;
+mod replicator;
+mod restore;
+mod settings;
 mod state;
+mod tail;
+pub mod wire;
 
 pub use assignment::{Appointment, Assignment, MAX_COPIES, NodeList, Position, Progress, Report};
 pub use codec::Malformed;
+pub use event::{Event, LinkError, LinkId, Side};
+pub use history::{Branch, History, HistoryId};
 pub use ids::{Epoch, FIRST_OBSERVER_ID, Incarnation, Millis, NodeId, PartitionId, Seqno};
+pub use replicator::{
+    Admission, Checkpoint, CopyStatus, Counters, LinkStatus, Outcome, ReadTicket, Replicator, dials,
+};
+pub use restore::{CopyImage, StoredCopy};
+pub use settings::{Identity, Settings};
 pub use state::{MAX_CHANGE_BYTES, SNAPSHOT_CHUNK_BYTES, Snapshot, State};

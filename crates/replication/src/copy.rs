@@ -1,0 +1,135 @@
+//! One node's instance of a partition, and the role that it plays.
+
+use crate::credit::ReceiveWindow;
+use crate::log::Log;
+use crate::outbound::Outbound;
+use crate::wire::StreamId;
+use crate::{
+    Assignment, Epoch, LinkId, Millis, NodeId, Position, Progress, Seqno, State, StoredCopy,
+};
+
+/// A node has one of these for every partition. Those that it does not hold are empty and idle.
+#[derive(Default)]
+pub(crate) struct Copy<S: State> {
+    pub role: Role<S>,
+    pub stored: StoredCopy<S>,
+    pub assignment: Assignment,
+    /// Rule F3.
+    pub is_proven: bool,
+    /// It has committed whatever an earlier incarnation may have shown to a reader.
+    pub is_readable: bool,
+    /// The first and last epoch of this incarnation's latest run as active, in which no other
+    /// node's records came between its own.
+    pub reign: (Epoch, Epoch),
+    /// Streams that ended in a row, which sets the back-off.
+    pub failures: u32,
+    pub catch_up_bytes: u64,
+}
+
+#[derive(Default)]
+pub(crate) enum Role<S: State> {
+    /// Not held, in an election, or waiting to open a stream.
+    #[default]
+    Idle,
+    Consumer(Inbound),
+    Active(Active<S>),
+}
+
+/// The consumer's side of a stream.
+pub(crate) struct Inbound {
+    pub link: LinkId,
+    pub id: StreamId,
+    /// Where the active's log ended when it accepted.
+    pub log_end: Option<Seqno>,
+    pub window: ReceiveWindow,
+    /// How much of `window` the acknowledgements sent or queued so far return.
+    pub returned: u64,
+    pub opened_at: Millis,
+    pub heard_at: Millis,
+}
+
+pub(crate) struct Active<S: State> {
+    pub streams: Vec<Outbound<S::Snapshot>>,
+    /// The seqno of this epoch's branch record.
+    pub branch: Seqno,
+    pub journaled: Seqno,
+    pub synced: Seqno,
+    /// A copy that counts has no stream. It is expected back, so its records stay in memory.
+    pub misses_a_stream: bool,
+    /// When a handover's pause ends by itself.
+    pub paused_until: Option<Millis>,
+}
+
+impl<S: State> Active<S> {
+    pub fn stream_to(&self, node: NodeId) -> Option<&Outbound<S::Snapshot>> {
+        self.streams.iter().find(|stream| stream.peer == node)
+    }
+
+    pub fn stream(&mut self, link: LinkId, id: StreamId) -> Option<&mut Outbound<S::Snapshot>> {
+        self.streams.iter_mut().find(|stream| stream.id == id && stream.link == link)
+    }
+
+    /// Rule W2.
+    pub fn is_established(&self, log: &Log<S>) -> bool {
+        log.commit() >= self.branch
+    }
+
+    /// Frees the committed records that no consumer still needs.
+    pub fn trim(&self, log: &mut Log<S>) {
+        if !self.misses_a_stream {
+            let base = log.tail.base();
+            let needed = self.streams.iter().filter_map(|stream| stream.needs_after(base)).min();
+            log.trim(needed.unwrap_or(Seqno::MAX));
+        }
+    }
+}
+
+impl<S: State> Copy<S> {
+    pub fn active(&self) -> Option<&Active<S>> {
+        match &self.role {
+            Role::Active(active) => Some(active),
+            _ => None,
+        }
+    }
+
+    /// The inbound stream, if it is the one named.
+    pub fn inbound(&mut self, link: LinkId, id: StreamId) -> Option<&mut Inbound> {
+        match &mut self.role {
+            Role::Consumer(inbound) if inbound.id == id && inbound.link == link => Some(inbound),
+            _ => None,
+        }
+    }
+
+    /// Whether the journal holds anything about this copy.
+    pub fn is_stored(&self) -> bool {
+        self.stored.promised > 0 || self.stored.damaged || self.stored.log.last() > 0
+    }
+
+    pub fn position(&self) -> Position {
+        Position {
+            branch_epoch: self.stored.log.history().last_epoch(),
+            seqno: self.stored.log.last(),
+            proven: self.is_proven,
+            damaged: self.stored.damaged,
+        }
+    }
+
+    /// `None` unless this copy, on `own_node`, is the active.
+    pub fn progress(&self, own_node: NodeId) -> Option<Progress> {
+        let (active, log) = (self.active()?, &self.stored.log);
+        let mut in_step = self.assignment.holders();
+        in_step.retain(|&mut node| match active.stream_to(node) {
+            Some(stream) => stream.is_in_step,
+            None => node == own_node && active.synced >= active.branch,
+        });
+        let successor = self.assignment.handover_to.and_then(|node| active.stream_to(node));
+        let is_drained = active.paused_until.is_some()
+            && log.commit() == log.last()
+            && successor.is_some_and(|stream| stream.acked == log.last());
+        Some(Progress {
+            established: active.is_established(log),
+            in_step,
+            drained_at: is_drained.then(|| log.last()),
+        })
+    }
+}

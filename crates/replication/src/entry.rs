@@ -1,0 +1,68 @@
+//! The encoding of journal entries: a kind byte, then a body.
+
+use crate::codec::{Body, Reader, put_varint};
+use crate::wire::Data;
+use crate::{Epoch, Malformed, PartitionId, Seqno};
+
+// Data entries have the kinds that they have on the wire.
+const PROMISE: u8 = 0x01;
+const ROLLBACK: u8 = 0x02;
+const DAMAGED: u8 = 0x03;
+const REPAIRED: u8 = 0x04;
+const DELETE: u8 = 0x05;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Entry<'a> {
+    Data(Data<'a>),
+    Promise(Epoch),
+    Rollback(Seqno),
+    /// Keeps the knowledge that entries were lost, through restarts, until `Repaired`.
+    Damaged,
+    Repaired,
+    Delete,
+}
+
+impl<'a> Entry<'a> {
+    #[inline]
+    fn encode(&self, put: impl FnOnce(u8, Body)) {
+        match *self {
+            Self::Data(ref data) => data.encode(put),
+            Self::Promise(epoch) => put(PROMISE, Body(&[epoch], &[])),
+            Self::Rollback(last) => put(ROLLBACK, Body(&[last], &[])),
+            Self::Damaged => put(DAMAGED, Body(&[], &[])),
+            Self::Repaired => put(REPAIRED, Body(&[], &[])),
+            Self::Delete => put(DELETE, Body(&[], &[])),
+        }
+    }
+
+    pub fn put(&self, out: &mut Vec<u8>) {
+        self.encode(|kind, body| {
+            out.push(kind);
+            body.put(out);
+        });
+    }
+
+    /// Does what [`crate::journal::put_entry`] does, without first assembling the entry elsewhere.
+    #[inline]
+    pub fn put_in_batch(&self, batch: &mut Vec<u8>, partition: PartitionId) {
+        self.encode(|kind, body| {
+            put_varint(batch, partition.into());
+            put_varint(batch, 1 + body.len() as u64);
+            batch.push(kind);
+            body.put(batch);
+        });
+    }
+
+    pub fn read(entry: &'a [u8]) -> Result<Self, Malformed> {
+        let mut reader = Reader(entry);
+        let entry = match reader.byte()? {
+            PROMISE => Self::Promise(reader.varint()?),
+            ROLLBACK => Self::Rollback(reader.varint()?),
+            DAMAGED => Self::Damaged,
+            REPAIRED => Self::Repaired,
+            DELETE => Self::Delete,
+            kind => Self::Data(Data::read(kind, reader.rest())?),
+        };
+        reader.finish().map(|()| entry)
+    }
+}

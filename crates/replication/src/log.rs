@@ -1,0 +1,206 @@
+//! One copy's log and committed state. Streams and loading change it by the same code.
+
+use std::ops::Range;
+
+use crate::codec::Reader;
+use crate::record::Record;
+use crate::tail::Tail;
+use crate::wire::{Data, EndReason};
+use crate::{Branch, Epoch, History, Seqno, State};
+
+/// Far above any real seqno, and far below where arithmetic on one could overflow.
+const MAX_SEQNO: Seqno = 1 << 62;
+
+#[derive(Default)]
+pub(crate) struct Log<S> {
+    /// Holds at least every record after `commit`.
+    pub tail: Tail,
+    commit: Seqno,
+    /// The prepares that each abort in `tail` cancels. A range ends at its abort's own seqno.
+    aborted: Vec<Range<Seqno>>,
+    pub state: S,
+    history: History,
+    arriving: Option<Box<ArrivingSnapshot<S>>>,
+}
+
+/// Assembled beside the state, so that readers see all of it or none (rule S3).
+struct ArrivingSnapshot<S> {
+    to: Seqno,
+    history: History,
+    state: S,
+}
+
+impl<S: State> Log<S> {
+    /// A log of which only the committed `state` at `seqno` is held.
+    pub fn at(seqno: Seqno, history: History, state: S) -> Self {
+        let tail = Tail::after(seqno);
+        Self { tail, commit: seqno, aborted: Vec::new(), state, history, arriving: None }
+    }
+
+    pub fn last(&self) -> Seqno {
+        self.tail.last()
+    }
+
+    pub fn commit(&self) -> Seqno {
+        self.commit
+    }
+
+    pub fn history(&self) -> &History {
+        &self.history
+    }
+
+    pub fn has_pending_abort(&self) -> bool {
+        self.aborted.last().is_some_and(|range| range.end > self.commit)
+    }
+
+    pub fn is_receiving_snapshot(&self) -> bool {
+        self.arriving.is_some()
+    }
+
+    /// Returns the half-built state, if there was one.
+    pub fn abandon_snapshot(&mut self) -> Option<S> {
+        self.arriving.take().map(|arriving| arriving.state)
+    }
+
+    pub fn append(&mut self, record: Record) -> Seqno {
+        self.tail.push(record);
+        let seqno = self.last();
+        match record {
+            Record::Branch(id) => self.history.push(Branch { id, first: seqno }, self.commit),
+            Record::Abort { first } => self.aborted.push(first..seqno),
+            Record::Prepare(_) => {}
+        }
+        seqno
+    }
+
+    /// The highest commit point up to `seqno` that parts no prepare from its abort (rule W4).
+    pub fn commit_point_within(&self, seqno: Seqno) -> Seqno {
+        self.abort_covering(seqno).map_or(seqno, |range| range.start - 1)
+    }
+
+    fn abort_covering(&self, seqno: Seqno) -> Option<&Range<Seqno>> {
+        self.aborted.iter().find(|range| range.contains(&seqno))
+    }
+
+    /// Applies the prepares up to `commit`, which is a commit point above the present one.
+    pub fn commit_to(&mut self, commit: Seqno) {
+        let mut reader = Reader(self.tail.range(self.commit, commit));
+        for seqno in self.commit + 1..=commit {
+            let record = Record::read(&mut reader).expect("the tail holds whole records");
+            if let Record::Prepare(change) = record
+                && self.abort_covering(seqno).is_none()
+            {
+                self.state.apply(seqno, change);
+            }
+        }
+        self.commit = commit;
+    }
+
+    /// Frees the committed records up to `seqno`.
+    pub fn trim(&mut self, seqno: Seqno) {
+        self.tail.trim(seqno.min(self.commit));
+        self.aborted.retain(|range| range.end > self.tail.base());
+    }
+
+    /// Drops the records after `last`, unless one of them is committed (rule S1).
+    pub fn roll_back(&mut self, last: Seqno) -> Result<(), EndReason> {
+        if last < self.commit || last > self.last() {
+            return Err(EndReason::OutOfOrder);
+        }
+        self.tail.truncate(last);
+        self.aborted.retain(|range| range.end <= last);
+        self.history = self.history.up_to(last);
+        Ok(())
+    }
+
+    /// Takes what a producer of `epoch` sent, or changes nothing that a reader can see.
+    /// Returns a state that this has replaced.
+    pub fn receive(&mut self, data: &Data, epoch: Epoch) -> Result<Option<S>, EndReason> {
+        match *data {
+            Data::Changes { after, commit, records } => {
+                self.receive_changes(after, commit, records, epoch)?;
+                Ok(self.abandon_snapshot())
+            }
+            Data::SnapshotStart { since, to, ref history } => {
+                if !history.fits(to) || history.last_epoch() > epoch || to > MAX_SEQNO {
+                    return Err(EndReason::Undecodable);
+                }
+                if since > self.commit || to <= self.last() {
+                    return Err(EndReason::OutOfOrder);
+                }
+                let state = if since == 0 { S::default() } else { self.state.fork() };
+                let arriving = ArrivingSnapshot { to, history: history.clone(), state };
+                Ok(self.arriving.replace(Box::new(arriving)).map(|abandoned| abandoned.state))
+            }
+            Data::SnapshotChunk(chunk) => {
+                let arriving = self.arriving.as_mut().ok_or(EndReason::OutOfOrder)?;
+                arriving.state.absorb(chunk)?;
+                Ok(None)
+            }
+            Data::SnapshotEnd => {
+                let arrived = self.arriving.take().ok_or(EndReason::OutOfOrder)?;
+                let installed = Self::at(arrived.to, arrived.history, arrived.state);
+                Ok(Some(std::mem::replace(self, installed).state))
+            }
+        }
+    }
+
+    fn receive_changes(
+        &mut self,
+        after: Seqno,
+        commit: Seqno,
+        records: &[u8],
+        epoch: Epoch,
+    ) -> Result<(), EndReason> {
+        if after != self.last() {
+            return Err(EndReason::OutOfOrder);
+        }
+        if let Err(reason) = self.append_checked(records, commit, epoch) {
+            self.roll_back(after).expect("nothing of the batch was committed");
+            return Err(reason);
+        }
+        // A new active's commit point can trail the one that its predecessor announced.
+        if commit > self.commit {
+            self.commit_to(commit);
+            self.trim(commit);
+        }
+        Ok(())
+    }
+
+    fn append_checked(
+        &mut self,
+        records: &[u8],
+        commit: Seqno,
+        epoch: Epoch,
+    ) -> Result<(), EndReason> {
+        let mut reader = Reader(records);
+        while !reader.is_empty() {
+            let record = Record::read(&mut reader)?;
+            self.check_next(record, epoch)?;
+            self.append(record);
+        }
+        if commit > self.last() || self.commit_point_within(commit) != commit {
+            return Err(EndReason::CommitWithoutPrepare);
+        }
+        Ok(())
+    }
+
+    fn check_next(&self, record: Record, epoch: Epoch) -> Result<(), EndReason> {
+        let (is_valid, reason) = match record {
+            Record::Prepare(change) => {
+                (self.last() > 0 && S::is_valid_change(change), EndReason::Undecodable)
+            }
+            Record::Branch(id) => {
+                (self.history.last_epoch() < id.epoch && id.epoch <= epoch, EndReason::OutOfOrder)
+            }
+            Record::Abort { first } => {
+                // Only this epoch's pending prepares can be aborted (rule W3), and only once.
+                let branch = self.history.0.last().map_or(0, |branch| branch.first);
+                let last_abort = self.aborted.last().map_or(0, |range| range.end);
+                let settled = self.commit.max(branch).max(last_abort);
+                (settled < first && first <= self.last(), EndReason::AbortWithoutPrepare)
+            }
+        };
+        if is_valid { Ok(()) } else { Err(reason) }
+    }
+}

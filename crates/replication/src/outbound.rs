@@ -1,0 +1,174 @@
+//! The producer's side of one stream: what it has sent, and what it sends next.
+
+use std::collections::VecDeque;
+
+use crate::credit::SendWindow;
+use crate::link::Link;
+use crate::log::Log;
+use crate::wire::{Data, Open, StreamId, put_data};
+use crate::{LinkId, Millis, NodeId, PartitionId, SNAPSHOT_CHUNK_BYTES, Seqno, Snapshot, State};
+
+/// Samples kept of a lagging stream. Past this they are thinned out.
+const MAX_LAG_SAMPLES: usize = 32;
+
+pub(crate) struct Outbound<T> {
+    pub link: LinkId,
+    pub id: StreamId,
+    pub peer: NodeId,
+    pub sent: Seqno,
+    /// What the consumer has synced, as told on this stream (rule W1).
+    pub acked: Seqno,
+    /// The commit point that the consumer has, or will have once it has read what was sent.
+    pub told_commit: Seqno,
+    pub window: SendWindow,
+    /// It is in its link's `live` or `catching_up` queue.
+    pub is_queued: bool,
+    pub is_notice_queued: bool,
+    pub is_in_step: bool,
+    /// Acknowledging this puts the stream in step.
+    pub step_target: Seqno,
+    pub sending: Option<Box<SendingSnapshot<T>>>,
+    /// Commit points that the consumer has not reached, and when each was seen.
+    lag_samples: VecDeque<(Seqno, Millis)>,
+}
+
+pub(crate) struct SendingSnapshot<T> {
+    /// `None` once only the end is left to send.
+    unread: Option<T>,
+    to: Seqno,
+    pub advanced_at: Millis,
+}
+
+impl<T: Snapshot> Outbound<T> {
+    pub fn new(link: LinkId, id: StreamId, peer: NodeId, open: &Open, log_end: Seqno) -> Self {
+        Self {
+            link,
+            id,
+            peer,
+            sent: open.last,
+            acked: 0,
+            told_commit: open.commit,
+            window: SendWindow { sent: 0, limit: open.credit },
+            is_queued: false,
+            is_notice_queued: false,
+            is_in_step: false,
+            step_target: log_end,
+            sending: None,
+            lag_samples: VecDeque::new(),
+        }
+    }
+
+    /// Whether the records that it needs next have left a tail that starts after `base`.
+    pub fn has_lost_its_place(&self, base: Seqno) -> bool {
+        self.sent < base
+    }
+
+    /// Notes that only a snapshot can put it in step again. Returns whether it was in step.
+    pub fn fall_out_of_step(&mut self) -> bool {
+        self.step_target = Seqno::MAX;
+        std::mem::take(&mut self.is_in_step)
+    }
+
+    /// The seqno after which this stream wants the tail kept. Records that were sent are kept
+    /// until they are acknowledged, so that a reopened stream can resume from memory.
+    pub fn needs_after(&self, base: Seqno) -> Option<Seqno> {
+        match &self.sending {
+            Some(sending) => (sending.to >= base).then_some(sending.to),
+            None => (!self.has_lost_its_place(base)).then_some(self.acked),
+        }
+    }
+
+    /// Gives the stream a turn on its link.
+    pub fn wake(&mut self, partition: PartitionId, link: &mut Link) {
+        if !self.is_queued && self.window.available() > 0 {
+            self.is_queued = true;
+            link.live.push_back((partition, self.id));
+        }
+    }
+
+    /// The commit point to announce once the consumer holds `held`.
+    fn commit_notice<S: State>(log: &Log<S>, held: Seqno) -> Seqno {
+        if held >= log.commit() { log.commit() } else { log.commit_point_within(held) }
+    }
+
+    pub fn has_news<S: State>(&self, log: &Log<S>) -> bool {
+        self.sent < log.last() || self.told_commit < log.commit()
+    }
+
+    /// Appends the next batch of records, with the commit point. Returns its cost in credit.
+    pub fn put_changes<S: State>(
+        &mut self,
+        out: &mut Vec<u8>,
+        partition: PartitionId,
+        log: &Log<S>,
+        batch_bytes: usize,
+    ) -> u64 {
+        let (after, end) = (self.sent, log.tail.batch_end(self.sent, batch_bytes));
+        let commit = Self::commit_notice(log, end);
+        let changes = Data::Changes { after, commit, records: log.tail.range(after, end) };
+        let bytes = put_data(out, partition, self.id, &changes);
+        self.sent = end;
+        self.told_commit = self.told_commit.max(commit);
+        self.window.sent += bytes;
+        bytes
+    }
+
+    /// Appends a snapshot's next message, if one is ready. Returns its cost in credit, and the
+    /// snapshot if that has been read to its end.
+    pub fn put_snapshot_step<S: State<Snapshot = T>>(
+        &mut self,
+        out: &mut Vec<u8>,
+        partition: PartitionId,
+        log: &Log<S>,
+        now: Millis,
+    ) -> (u64, Option<T>) {
+        let (mut chunk, mut finished) = (Vec::new(), None);
+        let data = match self.sending.as_deref_mut() {
+            None => Some(self.start_snapshot(log, now)),
+            Some(SendingSnapshot { unread: unread @ Some(_), advanced_at, .. }) => {
+                *advanced_at = now;
+                chunk.reserve(2 * SNAPSHOT_CHUNK_BYTES);
+                finished = unread.take_if(|snapshot| !snapshot.next_chunk(&mut chunk));
+                (!chunk.is_empty()).then_some(Data::SnapshotChunk(&chunk))
+            }
+            Some(&mut SendingSnapshot { to, .. }) => {
+                self.sending = None;
+                (self.sent, self.told_commit, self.step_target) = (to, to, log.last());
+                Some(Data::SnapshotEnd)
+            }
+        };
+        let bytes = data.map_or(0, |data| put_data(out, partition, self.id, &data));
+        self.window.sent += bytes;
+        (bytes, finished)
+    }
+
+    fn start_snapshot<S: State<Snapshot = T>>(
+        &mut self,
+        log: &Log<S>,
+        now: Millis,
+    ) -> Data<'static> {
+        // A consumer from before the remembered branches cannot be compared with this log.
+        let is_comparable = self.told_commit > log.history().forgotten_up_to();
+        let snapshot = log.state.snapshot(if is_comparable { self.told_commit } else { 0 });
+        let (since, to) = (snapshot.since(), log.commit());
+        let sending = SendingSnapshot { unread: Some(snapshot), to, advanced_at: now };
+        self.sending = Some(Box::new(sending));
+        Data::SnapshotStart { since, to, history: log.history().up_to(to) }
+    }
+
+    /// The age of the oldest committed record that the consumer has not acknowledged.
+    pub fn lag(&self, now: Millis) -> Millis {
+        let oldest = self.lag_samples.iter().find(|&&(commit, _)| commit > self.acked);
+        oldest.map_or(0, |&(_, seen_at)| now - seen_at)
+    }
+
+    pub fn sample_lag(&mut self, commit: Seqno, now: Millis) {
+        while self.lag_samples.pop_front_if(|&mut (seen, _)| seen <= self.acked).is_some() {}
+        if self.lag_samples.len() == MAX_LAG_SAMPLES {
+            self.lag_samples = self.lag_samples.iter().copied().step_by(2).collect();
+        }
+        if commit > self.lag_samples.back().map_or(self.acked, |&(seen, _)| seen) {
+            self.lag_samples.push_back((commit, now));
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! The three kinds of record in a partition's log, encoded alike in memory, on disk and on the wire.
+
+use crate::codec::{Reader, put_varint};
+use crate::{HistoryId, MAX_CHANGE_BYTES, Malformed, Seqno};
+
+const BRANCH: u64 = 0;
+const ABORT: u64 = 1;
+/// A prepare's header is this plus the length of its change.
+const PREPARE: u64 = 2;
+
+/// One seqno's worth of log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Record<'a> {
+    /// Starts an epoch.
+    Branch(HistoryId),
+    /// Cancels the prepares from `first` up to itself.
+    Abort { first: Seqno },
+    /// A change, which takes effect when it is committed.
+    Prepare(&'a [u8]),
+}
+
+impl<'a> Record<'a> {
+    #[inline]
+    pub fn put(self, out: &mut Vec<u8>) {
+        match self {
+            Self::Branch(id) => {
+                put_varint(out, BRANCH);
+                id.put(out);
+            }
+            Self::Abort { first } => {
+                put_varint(out, ABORT);
+                put_varint(out, first);
+            }
+            Self::Prepare(change) => {
+                put_varint(out, PREPARE + change.len() as u64);
+                out.extend_from_slice(change);
+            }
+        }
+    }
+
+    #[inline]
+    pub fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
+        match reader.varint()? {
+            BRANCH => Ok(Self::Branch(HistoryId::read(reader)?)),
+            ABORT => Ok(Self::Abort { first: reader.varint()? }),
+            header if header - PREPARE > MAX_CHANGE_BYTES as u64 => Err(Malformed),
+            header => Ok(Self::Prepare(reader.take((header - PREPARE) as usize)?)),
+        }
+    }
+}

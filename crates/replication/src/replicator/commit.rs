@@ -1,0 +1,171 @@
+//! The active's work: prepare, commit, abort, and confirming reads.
+
+use super::Replicator;
+use crate::copy::Role;
+use crate::record::Record;
+use crate::{Epoch, MAX_CHANGE_BYTES, NodeId, PartitionId, Seqno, State};
+
+/// Whether this node can take a request for a partition now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    /// It can, as the active of this epoch.
+    Open(Epoch),
+    /// Not yet: an election, a handover, an abort or a slow disk has to finish.
+    Wait,
+    /// Another node is the active.
+    Elsewhere(NodeId),
+}
+
+/// What became of a record, or of a read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Pending,
+    Committed,
+    /// This node cannot vouch for it. A read may be tried again; a write's outcome is unknown.
+    Unknown,
+}
+
+/// An answer that was computed from an active's log, and may not be given until it is confirmed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReadTicket {
+    epoch: Epoch,
+    seqno: Seqno,
+    round: u64,
+}
+
+impl<S: State> Replicator<S> {
+    #[inline]
+    pub fn admission(&self, partition: PartitionId) -> Admission {
+        let copy = self.copy(partition);
+        let log = &copy.stored.log;
+        if let Some(active) = copy.active() {
+            let is_open = active.is_established(log)
+                && active.paused_until.is_none()
+                && !log.has_pending_abort()
+                && self.journal.backlog_bytes() < self.settings.journal_backlog_bytes;
+            return if is_open { Admission::Open(copy.stored.promised) } else { Admission::Wait };
+        }
+        match copy.assignment.active {
+            Some(active) if active.node != self.identity.node => Admission::Elsewhere(active.node),
+            _ => Admission::Wait,
+        }
+    }
+
+    /// Logs a prepare, and returns its seqno. [`outcome`](Self::outcome) tells when it commits.
+    ///
+    /// # Panics
+    /// If admission is not open, or the change is longer than [`MAX_CHANGE_BYTES`].
+    #[inline]
+    pub fn propose(&mut self, partition: PartitionId, change: &[u8]) -> Seqno {
+        assert!(matches!(self.admission(partition), Admission::Open(_)));
+        assert!(change.len() <= MAX_CHANGE_BYTES);
+        self.proposed_bytes_since_sweep += change.len();
+        self.append_own(partition, Record::Prepare(change))
+    }
+
+    /// Logs an abort of every pending prepare of this epoch, and returns whether there were any.
+    /// Their outcome is unknown: a later active that lacks the abort will commit them.
+    pub fn abort_pending(&mut self, partition: PartitionId) -> bool {
+        let copy = self.copy(partition);
+        let log = &copy.stored.log;
+        // Until the branch commits, the pending prepares are inherited ones (rule W3).
+        let can_abort = copy.active().is_some_and(|active| active.is_established(log))
+            && log.commit() < log.last()
+            && !log.has_pending_abort();
+        if can_abort {
+            self.append_own(partition, Record::Abort { first: log.commit() + 1 });
+            self.counters.aborts += 1;
+        }
+        can_abort
+    }
+
+    fn append_own(&mut self, partition: PartitionId, record: Record) -> Seqno {
+        let copy = &mut self.copies[usize::from(partition)];
+        if copy.active().is_some_and(|active| active.journaled == copy.stored.log.last()) {
+            self.proposed.push(partition);
+        }
+        copy.stored.log.append(record)
+    }
+
+    /// What became of the record that this node logged at `seqno` as the active of `epoch`.
+    /// Ask no more about it after [`abort_pending`](Self::abort_pending) has returned true.
+    #[inline]
+    pub fn outcome(&self, partition: PartitionId, epoch: Epoch, seqno: Seqno) -> Outcome {
+        let stored = &self.copy(partition).stored;
+        if stored.promised < epoch {
+            Outcome::Unknown
+        } else if stored.log.commit() < seqno {
+            Outcome::Pending
+        } else if stored.promised == epoch || stored.log.history().epoch_at(seqno) == Some(epoch) {
+            Outcome::Committed
+        } else {
+            Outcome::Unknown
+        }
+    }
+
+    /// Starts to confirm an answer that was just computed, under open admission, from the
+    /// committed state and any pending prepares (rules W5 and W6).
+    pub fn begin_read(&mut self, partition: PartitionId) -> ReadTicket {
+        if std::mem::take(&mut self.is_round_sent) {
+            self.round += 1;
+        }
+        let stored = &self.copy(partition).stored;
+        ReadTicket { epoch: stored.promised, seqno: stored.log.last(), round: self.round }
+    }
+
+    /// `Committed` once the answer may be given. It survives an election that this node wins again.
+    pub fn read_outcome(&self, partition: PartitionId, ticket: ReadTicket) -> Outcome {
+        let copy = self.copy(partition);
+        let Some(active) = copy.active() else {
+            let is_election = copy.assignment.active.is_none();
+            return if is_election { Outcome::Pending } else { Outcome::Unknown };
+        };
+        if ticket.epoch < copy.reign.0 {
+            return Outcome::Unknown;
+        }
+        let confirmed_round = copy.assignment.majority_value(|node| match active.stream_to(node) {
+            Some(stream) => self.links[&stream.link].confirmed_round,
+            None if node == self.identity.node => u64::MAX,
+            None => 0,
+        });
+        if confirmed_round < ticket.round || !active.is_established(&copy.stored.log) {
+            return Outcome::Pending;
+        }
+        self.outcome(partition, ticket.epoch, ticket.seqno)
+    }
+
+    /// Commits what a majority has synced, and frees what every consumer has.
+    pub(super) fn advance_commit(&mut self, partition: PartitionId) {
+        let copy = &mut self.copies[usize::from(partition)];
+        let (Role::Active(active), log) = (&mut copy.role, &mut copy.stored.log) else { return };
+        if active.paused_until.is_some() {
+            self.unreported.insert(partition);
+        }
+        if log.commit() < log.last() {
+            let synced = copy.assignment.majority_value(|node| match active.stream_to(node) {
+                Some(stream) => stream.acked,
+                None if node == self.identity.node => active.synced,
+                None => 0,
+            });
+            let commit = log.commit_point_within(synced);
+            // Earlier epochs' records commit only together with this one's branch (rule W2).
+            if commit > log.commit() && commit >= active.branch {
+                if !active.is_established(log) {
+                    copy.is_readable = true;
+                    self.unreported.insert(partition);
+                }
+                log.commit_to(commit);
+                self.advanced.push_back(partition);
+                for stream in active.streams.iter_mut().filter(|stream| !stream.is_notice_queued) {
+                    let link = self.links.get_mut(&stream.link).expect("a stream has a link");
+                    if link.notices.is_empty() {
+                        link.notices_due = self.now + self.settings.notice_delay;
+                    }
+                    link.notices.push((partition, stream.id));
+                    stream.is_notice_queued = true;
+                }
+            }
+        }
+        active.trim(log);
+    }
+}

@@ -1,0 +1,201 @@
+//! A stream as its consumer sees it: open, rollback, data, acknowledgements, close.
+
+use super::Replicator;
+use super::journaling::AfterSync;
+use crate::copy::{Inbound, Role};
+use crate::credit::ReceiveWindow;
+use crate::entry::Entry;
+use crate::wire::{Data, EndReason, Open, Part, StreamId, ToConsumer, ToProducer};
+use crate::{Event, LinkId, Millis, PartitionId, Seqno, Side, State};
+
+/// The wait before reopening starts at 1 ms, because the usual cause is a map that has not yet
+/// reached the producer, and doubles up to this. A stream that lasts this long resets it.
+const MAX_BACK_OFF: Millis = 1 << 10;
+
+impl<S: State> Replicator<S> {
+    /// Opens a stream to the active, if this copy needs one and the link is up.
+    pub(super) fn open_stream(&mut self, partition: PartitionId) {
+        let copy = &mut self.copies[usize::from(partition)];
+        let (Role::Idle, Some(active)) = (&copy.role, copy.assignment.active) else { return };
+        let Some(peer) = self.peers.get(&active.node) else { return };
+        let Some(link_id) = peer.link.filter(|_| peer.name.0 == active.incarnation) else { return };
+        let epoch = copy.assignment.epoch;
+        if copy.stored.promised != epoch || !copy.assignment.is_held_by(self.identity.node) {
+            return;
+        }
+        self.last_stream += 1;
+        let (log, window) =
+            (&copy.stored.log, ReceiveWindow::new(self.settings.stream_window_bytes));
+        let open = Open {
+            epoch,
+            last: log.last(),
+            commit: log.commit(),
+            credit: window.limit(),
+            history: log.history().clone(),
+        };
+        let link = self.links.get_mut(&link_id).expect("a peer's link exists");
+        ToProducer::Open(open).put(&mut link.control, partition, self.last_stream);
+        link.inbound_streams += 1;
+        copy.role = Role::Consumer(Inbound {
+            link: link_id,
+            id: self.last_stream,
+            log_end: None,
+            window,
+            returned: 0,
+            opened_at: self.now,
+            heard_at: self.now,
+        });
+    }
+
+    fn inbound(&mut self, link: LinkId, part: Part) -> Option<&mut Inbound> {
+        self.copies.get_mut(usize::from(part.partition))?.inbound(link, part.stream)
+    }
+
+    pub(super) fn handle_from_producer(&mut self, link: LinkId, part: Part) {
+        let partition = part.partition;
+        let Some(inbound) = self.inbound(link, part) else { return };
+        let is_opening = inbound.log_end.is_none();
+        match ToConsumer::read(part) {
+            Ok(ToConsumer::Accept { log_end }) if is_opening => {
+                inbound.log_end = Some(log_end);
+                // The active may never have heard what this copy synced before the stream opened.
+                self.note_received(partition, true);
+            }
+            Ok(ToConsumer::Accept { .. }) => self.close_inbound(partition, EndReason::OutOfOrder),
+            Ok(ToConsumer::End { reason, seqno }) => {
+                self.end_inbound(partition, reason);
+                if reason == EndReason::Rollback && is_opening {
+                    self.roll_back(partition, seqno);
+                }
+            }
+            Err(malformed) => self.close_inbound(partition, malformed.into()),
+        }
+    }
+
+    fn roll_back(&mut self, partition: PartitionId, to: Seqno) {
+        let copy = &mut self.copies[usize::from(partition)];
+        let log = &mut copy.stored.log;
+        let (from, commit) = (log.last(), log.commit());
+        if to >= from {
+            return;
+        }
+        if log.roll_back(to).is_ok() {
+            self.journal.append(partition, &Entry::Rollback(to));
+            self.events.push_back(Event::RolledBack { partition, from, to });
+            return self.open_stream(partition);
+        }
+        let discarded = log.history().last_epoch() < copy.assignment.forced_epoch;
+        self.events.push_back(Event::Diverged { partition, commit, shared: to, discarded });
+        if discarded {
+            self.discard_copy(partition);
+        }
+    }
+
+    pub(super) fn handle_data(&mut self, link: LinkId, part: Part, wire_bytes: u64) {
+        let had_link_credit = self.link(link).receive.charge(wire_bytes);
+        let now = self.now;
+        let Some(inbound) = self.inbound(link, part) else { return };
+        inbound.heard_at = now;
+        let result = match (inbound.window.charge(wire_bytes) && had_link_credit, inbound.log_end) {
+            (false, _) => Err(EndReason::CreditOverspent),
+            (true, None) => Err(EndReason::OutOfOrder),
+            (true, Some(log_end)) => self.take_data(part, log_end, wire_bytes),
+        };
+        if let Err(reason) = result {
+            self.close_inbound(part.partition, reason);
+        }
+    }
+
+    fn take_data(&mut self, part: Part, log_end: Seqno, wire_bytes: u64) -> Result<(), EndReason> {
+        let partition = part.partition;
+        let copy = &mut self.copies[usize::from(partition)];
+        let (log, data) = (&mut copy.stored.log, Data::read(part.kind, part.body)?);
+        let is_catch_up = log.last() < log_end || !matches!(data, Data::Changes { .. });
+        let replaced = log.receive(&data, copy.stored.promised)?;
+        if is_catch_up {
+            copy.catch_up_bytes += wire_bytes;
+            self.counters.catch_up_bytes_received += wire_bytes;
+        }
+        // A bare commit notice is not journaled: the next entry or the next stream repeats it.
+        let is_notice = matches!(data, Data::Changes { records: [], .. });
+        match data {
+            Data::SnapshotStart { .. } => {
+                let commit =
+                    Data::Changes { after: log.last(), commit: log.commit(), records: &[] };
+                self.journal.append(partition, &Entry::Data(commit));
+            }
+            Data::SnapshotEnd => {
+                self.events.push_back(Event::SnapshotInstalled { partition, to: log.last() });
+            }
+            Data::Changes { .. } | Data::SnapshotChunk(_) => {}
+        }
+        if !is_notice {
+            self.journal.append(partition, &Entry::Data(data));
+        }
+        self.retire(replaced);
+        self.note_received(partition, !is_notice);
+        Ok(())
+    }
+
+    /// Arranges an acknowledgement for when the journal is synced, if one is called for.
+    fn note_received(&mut self, partition: PartitionId, has_news: bool) {
+        let copy = &mut self.copies[usize::from(partition)];
+        let (Role::Consumer(inbound), log) = (&mut copy.role, &copy.stored.log) else { return };
+        copy.is_readable |= inbound.log_end.is_some_and(|log_end| log.commit() >= log_end);
+        let received = inbound.window.received;
+        if has_news || inbound.window.is_worth_returning(received - inbound.returned) {
+            inbound.returned = received;
+            let (stream, seqno) = (inbound.id, log.last());
+            self.journal.after_sync(AfterSync::Acknowledge { partition, stream, seqno, received });
+        }
+    }
+
+    /// Acknowledgements die with their stream (rule W1).
+    pub(super) fn acknowledge(
+        &mut self,
+        partition: PartitionId,
+        stream: StreamId,
+        synced: Seqno,
+        received: u64,
+    ) {
+        let copy = &mut self.copies[usize::from(partition)];
+        let Role::Consumer(inbound) = &mut copy.role else { return };
+        if inbound.id != stream {
+            return;
+        }
+        inbound.window.freed = received;
+        let link = self.links.get_mut(&inbound.link).expect("a stream has a link");
+        let ack = ToProducer::Ack { synced, credit: inbound.window.limit() };
+        ack.put(&mut link.control, partition, stream);
+        if !copy.is_proven && inbound.log_end.is_some_and(|log_end| synced >= log_end) {
+            self.prove(partition);
+        }
+    }
+
+    /// Asks the producer to end the stream, and ignores it from now on.
+    pub(super) fn close_inbound(&mut self, partition: PartitionId, reason: EndReason) {
+        if let Role::Consumer(Inbound { link, id, .. }) = self.copy(partition).role {
+            ToProducer::Close(reason).put(&mut self.link(link).control, partition, id);
+            self.end_inbound(partition, reason);
+        }
+    }
+
+    /// The one way that a stream ends on this side (rule S4). Another is opened after a back-off,
+    /// if the copy then still belongs here.
+    pub(super) fn end_inbound(&mut self, partition: PartitionId, reason: EndReason) {
+        let copy = &mut self.copies[usize::from(partition)];
+        let Role::Consumer(Inbound { link, id: stream, opened_at, .. }) = copy.role else { return };
+        copy.role = Role::Idle;
+        if self.now - opened_at >= MAX_BACK_OFF {
+            copy.failures = 0;
+        }
+        self.reopens.insert((self.now + (1 << copy.failures), partition));
+        copy.failures = (copy.failures + 1).min(MAX_BACK_OFF.ilog2());
+        let abandoned = copy.stored.log.abandon_snapshot();
+        self.retire(abandoned);
+        self.link(link).inbound_streams -= 1;
+        let peer = self.link(link).peer_node().expect("streams follow the hello");
+        let side = Side::Consumer;
+        self.events.push_back(Event::StreamEnded { partition, link, peer, stream, side, reason });
+    }
+}

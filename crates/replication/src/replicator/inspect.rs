@@ -1,0 +1,153 @@
+//! Reading a replicator's state.
+
+use std::collections::BTreeMap;
+
+use super::Replicator;
+use crate::copy::Role;
+use crate::{
+    Assignment, History, Incarnation, LinkId, Millis, NodeId, PartitionId, Position, Progress,
+    Seqno, State,
+};
+
+/// Totals since the replicator was made.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters {
+    /// Links to other nodes, not to observers.
+    pub links_opened: u64,
+    /// Snapshots, and records that already existed when their stream opened.
+    pub catch_up_bytes_received: u64,
+    /// Snapshots.
+    pub catch_up_bytes_sent: u64,
+    pub aborts: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CopyStatus {
+    pub position: Position,
+    pub commit: Seqno,
+    /// `Some` on the active.
+    pub progress: Option<Progress>,
+    /// On a consumer: the active has accepted its stream.
+    pub is_streaming: bool,
+    /// On the active: the worst lag of the holders that have a stream.
+    pub lag: Millis,
+    pub catch_up_bytes_received: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LinkStatus {
+    pub link: LinkId,
+    pub peer: NodeId,
+    pub incarnation: Incarnation,
+    pub silent_for: Millis,
+    pub inbound_streams: usize,
+    pub outbound_streams: usize,
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
+    /// Data bytes sent, and the limit that the peer has set for them.
+    pub credit_spent: u64,
+    pub credit_limit: u64,
+    /// Data bytes received, and how many of those are synced or dropped.
+    pub credit_received: u64,
+    pub credit_freed: u64,
+    /// The worst lag of the outbound streams, and of those among them that are in step.
+    pub lag: Millis,
+    pub live_lag: Millis,
+}
+
+impl<S: State> Replicator<S> {
+    pub fn is_loaded(&self) -> bool {
+        self.is_loaded
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.counters
+    }
+
+    pub fn assignment(&self, partition: PartitionId) -> &Assignment {
+        &self.copy(partition).assignment
+    }
+
+    /// The partition's committed state. It is the default if this node has no copy.
+    #[inline]
+    pub fn state(&self, partition: PartitionId) -> &S {
+        &self.copy(partition).stored.log.state
+    }
+
+    /// For what the host keeps beside the committed state. Only `apply` may change that state.
+    #[inline]
+    pub fn state_mut(&mut self, partition: PartitionId) -> &mut S {
+        &mut self.copies[usize::from(partition)].stored.log.state
+    }
+
+    /// The seqno up to which `state` is current.
+    pub fn commit(&self, partition: PartitionId) -> Seqno {
+        self.copy(partition).stored.log.commit()
+    }
+
+    pub fn history(&self, partition: PartitionId) -> &History {
+        self.copy(partition).stored.log.history()
+    }
+
+    pub fn is_active(&self, partition: PartitionId) -> bool {
+        self.copy(partition).active().is_some()
+    }
+
+    /// Whether `state` is at least as new as anything that this node showed before it restarted.
+    pub fn is_readable(&self, partition: PartitionId) -> bool {
+        self.copy(partition).is_readable
+    }
+
+    pub fn copy_status(&self, partition: PartitionId) -> CopyStatus {
+        let copy = self.copy(partition);
+        let streams = copy.active().into_iter().flat_map(|active| &active.streams);
+        let to_holders = streams.filter(|stream| copy.assignment.is_held_by(stream.peer));
+        CopyStatus {
+            position: copy.position(),
+            commit: copy.stored.log.commit(),
+            progress: copy.progress(self.identity.node),
+            is_streaming: matches!(&copy.role, Role::Consumer(inbound) if inbound.log_end.is_some()),
+            lag: to_holders.map(|stream| stream.lag(self.now)).max().unwrap_or(0),
+            catch_up_bytes_received: copy.catch_up_bytes,
+        }
+    }
+
+    /// The links whose handshake is done. This looks at every stream.
+    pub fn link_statuses(&self) -> Vec<LinkStatus> {
+        let mut lags: BTreeMap<LinkId, (Millis, Millis)> = BTreeMap::new();
+        for stream in self.copies.iter().filter_map(|copy| copy.active()).flat_map(|a| &a.streams) {
+            let lag = stream.lag(self.now);
+            if lag > 0 {
+                let worst = lags.entry(stream.link).or_default();
+                *worst = (worst.0.max(lag), worst.1.max(if stream.is_in_step { lag } else { 0 }));
+            }
+        }
+        let statuses = self.links.iter().filter_map(|(&id, link)| {
+            let (lag, live_lag) = lags.get(&id).copied().unwrap_or_default();
+            link.peer.map(|hello| LinkStatus {
+                link: id,
+                peer: hello.node,
+                incarnation: hello.incarnation,
+                silent_for: self.now - link.heard_at,
+                inbound_streams: link.inbound_streams,
+                outbound_streams: link.outbound_streams,
+                bytes_sent: link.bytes_sent,
+                bytes_received: link.bytes_received,
+                credit_spent: link.send.sent,
+                credit_limit: link.send.limit,
+                credit_received: link.receive.received,
+                credit_freed: link.receive.freed,
+                lag,
+                live_lag,
+            })
+        });
+        statuses.collect()
+    }
+
+    /// The memory held for records, unsynced journal and queued messages.
+    pub fn buffer_bytes(&self) -> usize {
+        let tails: usize = self.copies.iter().map(|c| c.stored.log.tail.capacity_bytes()).sum();
+        let control: usize = self.links.values().map(|link| link.control.capacity()).sum();
+        tails + control + self.journal.backlog_bytes()
+    }
+}

@@ -1,0 +1,150 @@
+//! What is written to the journal, and what waits for it to be synced.
+
+use std::collections::VecDeque;
+
+use super::Replicator;
+use crate::copy::Role;
+use crate::entry::Entry;
+use crate::wire::{Data, StreamId};
+use crate::{CopyImage, Epoch, LinkId, PartitionId, Seqno, State};
+
+/// The entries of all partitions, in numbered batches. The first batch of a run is 1.
+#[derive(Default)]
+pub(super) struct Journal {
+    open_batch: Vec<u8>,
+    last_issued: u64,
+    last_synced: u64,
+    /// The size of each batch that is issued but not synced, and their sum.
+    unsynced_sizes: VecDeque<usize>,
+    unsynced_bytes: usize,
+    /// Each with the batch that it waits for. Credit and admission bound the queue.
+    waiting: VecDeque<(u64, AfterSync)>,
+}
+
+pub(super) enum AfterSync {
+    CountOwnRecords { partition: PartitionId, epoch: Epoch, seqno: Seqno },
+    Acknowledge { partition: PartitionId, stream: StreamId, seqno: Seqno, received: u64 },
+    ReturnLinkCredit { link: LinkId, received: u64 },
+    AnswerElection { partition: PartitionId, epoch: Epoch },
+}
+
+impl Journal {
+    #[inline]
+    pub fn append(&mut self, partition: PartitionId, entry: &Entry) {
+        entry.put_in_batch(&mut self.open_batch, partition);
+    }
+
+    /// Does `work` once everything appended so far is synced.
+    #[inline]
+    pub fn after_sync(&mut self, work: AfterSync) {
+        let batch = self.last_issued + u64::from(!self.open_batch.is_empty());
+        self.waiting.push_back((batch, work));
+    }
+
+    pub fn backlog_bytes(&self) -> usize {
+        self.unsynced_bytes + self.open_batch.len()
+    }
+
+    pub fn has_open_batch(&self) -> bool {
+        !self.open_batch.is_empty()
+    }
+}
+
+/// A copy's part in a checkpoint.
+pub enum Checkpoint<S: State> {
+    /// Replaces the copy's entries up to the end of batch `after_batch`.
+    /// `image` is `None` if the node has no copy.
+    Ready { image: Option<CopyImage<S>>, after_batch: u64 },
+    /// A snapshot is arriving, or entries are waiting for `poll_journal`. Ask again later.
+    Busy,
+}
+
+impl<S: State> Replicator<S> {
+    /// Takes the entries logged since the last call, if any, leaving `spare()` to collect the next.
+    /// The host writes batches in order, and passes their numbers to `handle_synced`.
+    pub fn poll_journal(&mut self, spare: impl FnOnce() -> Vec<u8>) -> Option<(u64, Vec<u8>)> {
+        self.finish_synced_work();
+        self.flush_proposals();
+        let journal = &mut self.journal;
+        if journal.open_batch.is_empty() {
+            return None;
+        }
+        let batch = std::mem::replace(&mut journal.open_batch, spare());
+        journal.open_batch.clear();
+        journal.last_issued += 1;
+        journal.unsynced_sizes.push_back(batch.len());
+        journal.unsynced_bytes += batch.len();
+        Some((journal.last_issued, batch))
+    }
+
+    /// Every batch up to this one is on the disk. If a sync fails, stop the process (rule W1).
+    pub fn handle_synced(&mut self, batch: u64) {
+        let journal = &mut self.journal;
+        let newly_synced = batch.saturating_sub(journal.last_synced);
+        journal.unsynced_bytes -=
+            journal.unsynced_sizes.drain(..newly_synced as usize).sum::<usize>();
+        journal.last_synced += newly_synced;
+        self.finish_synced_work();
+    }
+
+    /// Freezes a copy. Call it right after `poll_journal`.
+    pub fn checkpoint(&self, partition: PartitionId) -> Checkpoint<S> {
+        let copy = self.copy(partition);
+        let is_between_batches = !self.journal.has_open_batch() && self.proposed.is_empty();
+        if !self.is_loaded || !is_between_batches || copy.stored.log.is_receiving_snapshot() {
+            return Checkpoint::Busy;
+        }
+        let image = copy.is_stored().then(|| copy.stored.freeze());
+        Checkpoint::Ready { image, after_batch: self.journal.last_issued }
+    }
+
+    /// Journals each active's new records as one run, and offers them to its streams.
+    pub(super) fn flush_proposals(&mut self) {
+        for partition in self.proposed.drain(..) {
+            let copy = &mut self.copies[usize::from(partition)];
+            let (Role::Active(active), log) = (&mut copy.role, &copy.stored.log) else { continue };
+            let (after, seqno, epoch) = (active.journaled, log.last(), copy.stored.promised);
+            let records = log.tail.range(after, seqno);
+            let changes = Data::Changes { after, commit: log.commit(), records };
+            self.journal.append(partition, &Entry::Data(changes));
+            self.journal.after_sync(AfterSync::CountOwnRecords { partition, epoch, seqno });
+            active.journaled = seqno;
+            for stream in &mut active.streams {
+                stream.wake(partition, self.links.get_mut(&stream.link).expect("it has a link"));
+            }
+        }
+    }
+
+    fn finish_synced_work(&mut self) {
+        let synced = self.journal.last_synced;
+        while let Some((_, work)) = self.journal.waiting.pop_front_if(|next| next.0 <= synced) {
+            match work {
+                AfterSync::CountOwnRecords { partition, epoch, seqno } => {
+                    self.count_own_records(partition, epoch, seqno);
+                }
+                AfterSync::Acknowledge { partition, stream, seqno, received } => {
+                    self.acknowledge(partition, stream, seqno, received);
+                }
+                AfterSync::ReturnLinkCredit { link, received } => {
+                    self.links.entry(link).and_modify(|link| link.receive.freed = received);
+                }
+                AfterSync::AnswerElection { partition, epoch } => {
+                    self.answer_election(partition, epoch);
+                }
+            }
+        }
+    }
+
+    fn count_own_records(&mut self, partition: PartitionId, epoch: Epoch, seqno: Seqno) {
+        let copy = &mut self.copies[usize::from(partition)];
+        if let Role::Active(active) = &mut copy.role
+            && copy.stored.promised == epoch
+        {
+            if active.synced < active.branch {
+                self.unreported.insert(partition);
+            }
+            active.synced = seqno;
+            self.advance_commit(partition);
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! A link's life: the handshake, the frames that arrive, and its end.
+
+use super::journaling::AfterSync;
+use super::{Peer, Replicator};
+use crate::codec::Reader;
+use crate::copy::Role;
+use crate::link::{Link, MAX_CONTROL_BYTES};
+use crate::wire::{Direction, EndReason, Hello, LinkMessage, MAX_FRAME_BYTES, Part, split_frame};
+use crate::{Event, FIRST_OBSERVER_ID, LinkError, LinkId, NodeId, State};
+
+/// A stranger cannot make the host buffer more than this.
+const MAX_HELLO_FRAME_BYTES: usize = 1 << 10;
+
+/// Whether `node` is the one that dials the link to `peer`.
+pub fn dials(node: NodeId, peer: NodeId) -> bool {
+    peer < FIRST_OBSERVER_ID && (node < peer || node >= FIRST_OBSERVER_ID)
+}
+
+impl<S: State> Replicator<S> {
+    /// Takes a new connection: one that this node `dialed`, or else one that it accepted.
+    pub fn handle_connected(&mut self, dialed: Option<NodeId>) -> LinkId {
+        self.last_link += 1;
+        let hello = Hello {
+            cluster: self.identity.cluster,
+            partitions: self.copies.len() as u64,
+            node: self.identity.node,
+            incarnation: self.identity.incarnation,
+            dialed: dialed.unwrap_or(0),
+            attempt: dialed.map_or(0, |_| self.last_link),
+            credit: self.settings.link_window_bytes,
+        };
+        self.links.insert(LinkId(self.last_link), Link::new(hello, self.now));
+        LinkId(self.last_link)
+    }
+
+    pub fn handle_disconnected(&mut self, link: LinkId) {
+        self.end_link(link, LinkError::Disconnected);
+    }
+
+    /// Takes the whole frames at the start of `bytes`, and returns their length.
+    /// The host keeps the rest, and passes it again with what arrives next.
+    pub fn handle_bytes(&mut self, id: LinkId, bytes: &[u8]) -> usize {
+        let Some(link) = self.links.get_mut(&id) else { return bytes.len() };
+        link.heard_at = self.now;
+        let received_before = link.receive.received;
+        let mut rest = bytes;
+        if let Err(cause) = self.handle_frames(id, &mut rest) {
+            self.end_link(id, cause);
+            return bytes.len();
+        }
+        let link = self.link(id);
+        link.bytes_received += (bytes.len() - rest.len()) as u64;
+        // The link's credit comes back here alone, whatever became of the streams (rule S4).
+        let received = link.receive.received;
+        if received > received_before {
+            self.journal.after_sync(AfterSync::ReturnLinkCredit { link: id, received });
+        }
+        bytes.len() - rest.len()
+    }
+
+    pub(super) fn link(&mut self, id: LinkId) -> &mut Link {
+        self.links.get_mut(&id).expect("streams end before their link does")
+    }
+
+    fn handle_frames(&mut self, id: LinkId, input: &mut &[u8]) -> Result<(), LinkError> {
+        if self.link(id).peer.is_none() {
+            let frame = split_frame(input, MAX_HELLO_FRAME_BYTES).or(Err(LinkError::NoHello))?;
+            let Some(payload) = frame else { return Ok(()) };
+            self.handle_hello(id, read_hello(payload)?)?;
+        }
+        while let Some(payload) = split_frame(input, MAX_FRAME_BYTES).map_err(LinkError::Frame)? {
+            let mut reader = Reader(payload);
+            while !reader.is_empty() {
+                let length_before = reader.0.len();
+                let part = Part::read(&mut reader).or(Err(LinkError::Framing))?;
+                match part.direction() {
+                    Direction::Link => self.handle_link_message(id, part)?,
+                    Direction::ToProducer => self.handle_from_consumer(id, part),
+                    Direction::ToConsumer => self.handle_from_producer(id, part),
+                    Direction::Data => {
+                        self.handle_data(id, part, (length_before - reader.0.len()) as u64);
+                    }
+                }
+            }
+            if self.link(id).control.len() > MAX_CONTROL_BYTES {
+                return Err(LinkError::NotReading);
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_hello(&mut self, id: LinkId, hello: Hello) -> Result<(), LinkError> {
+        let own = self.link(id).own_hello;
+        check_hello(&own, &hello)?;
+        let name = (hello.incarnation, own.attempt.max(hello.attempt));
+        if let Some(known) = self.peers.get(&hello.node) {
+            if known.name >= name {
+                return Err(LinkError::Superseded);
+            }
+            if let Some(loser) = known.link {
+                self.end_link(loser, LinkError::Superseded);
+            }
+        }
+        self.peers.insert(hello.node, Peer { name, link: Some(id) });
+        let link = self.link(id);
+        link.peer = Some(hello);
+        link.raise_credit(hello.credit);
+        self.counters.links_opened += u64::from(hello.node < FIRST_OBSERVER_ID);
+        self.events.push_back(Event::LinkUp { link: id, peer: hello.node });
+        self.partitions().for_each(|partition| self.open_stream(partition));
+        Ok(())
+    }
+
+    fn handle_link_message(&mut self, id: LinkId, part: Part) -> Result<(), LinkError> {
+        let link = self.link(id);
+        match LinkMessage::read(part).or(Err(LinkError::Framing))? {
+            Some(LinkMessage::Ping(round)) => LinkMessage::Pong(round).put(&mut link.control),
+            Some(LinkMessage::Pong(round)) => {
+                link.confirmed_round = link.confirmed_round.max(round.min(link.pinged_round));
+            }
+            Some(LinkMessage::Credit(limit)) => link.raise_credit(limit),
+            Some(LinkMessage::Hello(_) | LinkMessage::OtherVersion(_)) | None => {}
+        }
+        Ok(())
+    }
+
+    /// Ends this link's streams, and no other link's (rule S8).
+    pub(super) fn end_link(&mut self, id: LinkId, cause: LinkError) {
+        let Some(link) = self.links.get(&id) else { return };
+        let peer = link.peer_node();
+        if let Some(peer) = peer {
+            for partition in self.partitions() {
+                match &self.copy(partition).role {
+                    Role::Consumer(inbound) if inbound.link == id => {
+                        self.end_inbound(partition, EndReason::LinkLost);
+                    }
+                    _ => self.end_outbound_where(partition, EndReason::LinkLost, |stream| {
+                        stream.link == id
+                    }),
+                }
+            }
+            if peer >= FIRST_OBSERVER_ID {
+                self.peers.remove(&peer);
+            }
+            self.peers.entry(peer).and_modify(|known| known.link = None);
+        }
+        self.links.remove(&id);
+        self.events.push_back(Event::LinkDown { link: id, peer, cause });
+    }
+}
+
+/// A hello is alone in the first frame.
+fn read_hello(payload: &[u8]) -> Result<Hello, LinkError> {
+    let mut reader = Reader(payload);
+    match Part::read(&mut reader).and_then(LinkMessage::read) {
+        Ok(Some(LinkMessage::Hello(hello))) if reader.is_empty() => Ok(hello),
+        Ok(Some(LinkMessage::OtherVersion(version))) => Err(LinkError::OtherVersion(version)),
+        _ => Err(LinkError::NoHello),
+    }
+}
+
+fn check_hello(own: &Hello, peer: &Hello) -> Result<(), LinkError> {
+    let (dialer, acceptor) = if own.attempt > 0 { (own, peer) } else { (peer, own) };
+    if peer.cluster != own.cluster {
+        Err(LinkError::OtherCluster)
+    } else if peer.partitions != own.partitions {
+        Err(LinkError::OtherPartitionCount(peer.partitions))
+    } else if dialer.dialed != acceptor.node || !dials(dialer.node, acceptor.node) {
+        Err(LinkError::WrongNode(peer.node))
+    } else {
+        Ok(())
+    }
+}

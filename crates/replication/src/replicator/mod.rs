@@ -1,0 +1,144 @@
+//! One node's copies, streams and links. Each file here adds one side of [`Replicator`].
+
+mod commit;
+mod consumer;
+mod inspect;
+mod journaling;
+mod links;
+mod producer;
+mod roles;
+mod timers;
+mod transmit;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+pub use commit::{Admission, Outcome, ReadTicket};
+pub use inspect::{CopyStatus, Counters, LinkStatus};
+pub use journaling::Checkpoint;
+pub use links::dials;
+
+use crate::copy::Copy;
+use crate::link::{Link, LinkName};
+use crate::wire::StreamId;
+use crate::{Event, Identity, LinkId, Millis, NodeId, PartitionId, Report, Settings, State};
+use journaling::Journal;
+
+/// Keeps one node's copies in step with its peers'. It has no sockets, files, clocks or threads.
+///
+/// The host runs it in turns:
+///
+/// 1. [`handle_time`](Self::handle_time).
+/// 2. Whatever has happened: [`assign`](Self::assign) for changes of the map,
+///    [`handle_connected`](Self::handle_connected), [`handle_bytes`](Self::handle_bytes) and
+///    [`handle_disconnected`](Self::handle_disconnected) for the network,
+///    [`handle_loaded`](Self::handle_loaded) and [`handle_synced`](Self::handle_synced) for the
+///    disk, and [`propose`](Self::propose) and [`begin_read`](Self::begin_read) for clients.
+/// 3. [`poll_journal`](Self::poll_journal), [`poll_transmit`](Self::poll_transmit) for each link
+///    that can take bytes, then [`poll_advanced`](Self::poll_advanced) and
+///    [`poll_event`](Self::poll_event) until they are empty.
+/// 4. Sleep until something happens, or until [`next_deadline`](Self::next_deadline).
+///
+/// The more that happens in one turn, the larger its batches are. Methods that take a partition
+/// panic if it is out of range. Nothing that a peer sends causes a panic.
+pub struct Replicator<S: State> {
+    identity: Identity,
+    settings: Settings,
+    now: Millis,
+    is_loaded: bool,
+    copies: Vec<Copy<S>>,
+    journal: Journal,
+
+    links: BTreeMap<LinkId, Link>,
+    peers: BTreeMap<NodeId, Peer>,
+    /// Numbers this node's connections, and so its attempts too.
+    last_link: u64,
+    last_stream: StreamId,
+    /// When to open a stream again.
+    reopens: BTreeSet<(Millis, PartitionId)>,
+
+    /// The round of pings that confirms the reads begun last.
+    round: u64,
+    /// A ping of `round` has left, so a later read needs the next round (rule W6).
+    is_round_sent: bool,
+
+    /// Actives with records that are not yet journaled or offered to their streams.
+    proposed: Vec<PartitionId>,
+    advanced: VecDeque<PartitionId>,
+    /// Actives whose progress may have changed since they last reported it.
+    unreported: BTreeSet<PartitionId>,
+    events: VecDeque<Event>,
+
+    snapshot_steps_left: u32,
+    sweep_due: Millis,
+    proposed_bytes_since_sweep: usize,
+    counters: Counters,
+}
+
+/// The newest link that a peer has had. Its name outlives it, so that an older one never wins.
+struct Peer {
+    name: LinkName,
+    link: Option<LinkId>,
+}
+
+impl<S: State> Replicator<S> {
+    /// A replicator that is loading: until [`handle_loaded`](Self::handle_loaded) it makes links,
+    /// but refuses streams and answers no election (rule S9).
+    ///
+    /// Its assignments must come from a map that already names this incarnation (rule F2).
+    pub fn new(identity: Identity, settings: Settings, now: Millis) -> Self {
+        Self {
+            identity,
+            settings,
+            now,
+            is_loaded: false,
+            copies: (0..identity.partitions).map(|_| Copy::default()).collect(),
+            journal: Journal::default(),
+            links: BTreeMap::new(),
+            peers: BTreeMap::new(),
+            last_link: 0,
+            last_stream: 0,
+            reopens: BTreeSet::new(),
+            round: 0,
+            is_round_sent: true,
+            proposed: Vec::new(),
+            advanced: VecDeque::new(),
+            unreported: BTreeSet::new(),
+            events: VecDeque::new(),
+            snapshot_steps_left: timers::SNAPSHOT_STEPS_PER_TURN,
+            sweep_due: now,
+            proposed_bytes_since_sweep: 0,
+            counters: Counters::default(),
+        }
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        if let Some(event) = self.events.pop_front() {
+            return Some(event);
+        }
+        while let Some(partition) = self.unreported.pop_first() {
+            let copy = self.copy(partition);
+            if let Some(progress) = copy.progress(self.identity.node) {
+                let report = Report::Progress(copy.stored.promised, progress);
+                return Some(Event::Report(partition, report));
+            }
+        }
+        None
+    }
+
+    /// The next active whose commit point has moved. One may be named more than once.
+    pub fn poll_advanced(&mut self) -> Option<PartitionId> {
+        self.advanced.pop_front()
+    }
+
+    fn copy(&self, partition: PartitionId) -> &Copy<S> {
+        &self.copies[usize::from(partition)]
+    }
+
+    fn partitions(&self) -> impl Iterator<Item = PartitionId> + use<S> {
+        (0..self.copies.len()).map(|index| index as PartitionId)
+    }
+
+    fn retire(&mut self, garbage: Option<impl Send + 'static>) {
+        self.events.extend(garbage.map(|garbage| Event::Retired(Box::new(garbage))));
+    }
+}

@@ -1,0 +1,161 @@
+//! A stream as its producer sees it: open, acknowledgements, end.
+
+use super::Replicator;
+use crate::copy::Role;
+use crate::outbound::Outbound;
+use crate::wire::{EndReason, Open, Part, StreamId, ToConsumer, ToProducer};
+use crate::{Event, FIRST_OBSERVER_ID, LinkId, NodeId, PartitionId, Seqno, Side, State};
+
+/// Why an open is refused, and the seqno to roll back to, if that is why.
+type Refusal = (EndReason, Seqno);
+
+impl<S: State> Replicator<S> {
+    pub(super) fn handle_from_consumer(&mut self, link: LinkId, part: Part) {
+        let Part { partition, stream: id, .. } = part;
+        let message = ToProducer::read(part);
+        if ToProducer::is_open(part) && id > self.link(link).last_opened {
+            self.link(link).last_opened = id;
+            let opened = match message {
+                Ok(ToProducer::Open(open)) => self.accept(link, partition, id, &open),
+                _ => Err((EndReason::Undecodable, 0)),
+            };
+            if let Err((reason, seqno)) = opened {
+                self.send_end(link, partition, id, reason, seqno);
+            }
+            return;
+        }
+        if usize::from(partition) >= self.copies.len() {
+            return;
+        }
+        let result = match message {
+            Ok(ToProducer::Ack { synced, credit }) => {
+                self.handle_ack(link, partition, id, synced, credit)
+            }
+            Ok(ToProducer::Close(_)) => Err(EndReason::Closed),
+            Ok(ToProducer::Open(_)) => Err(EndReason::OutOfOrder),
+            Err(malformed) => Err(malformed.into()),
+        };
+        // If the stream has ended already, this matches nothing, and the message is dropped.
+        if let Err(reason) = result {
+            self.end_outbound_where(partition, reason, |stream| {
+                stream.link == link && stream.id == id
+            });
+        }
+    }
+
+    fn accept(
+        &mut self,
+        link_id: LinkId,
+        partition: PartitionId,
+        id: StreamId,
+        open: &Open,
+    ) -> Result<(), Refusal> {
+        let peer = self.link(link_id).peer_node().expect("messages follow the hello");
+        self.check_open(partition, peer, open)?;
+        self.end_outbound_where(partition, EndReason::Superseded, |stream| stream.peer == peer);
+        let copy = &mut self.copies[usize::from(partition)];
+        let Role::Active(active) = &mut copy.role else { unreachable!("the open was checked") };
+        let link = self.links.get_mut(&link_id).expect("a message came on it");
+        let log_end = copy.stored.log.last();
+        ToConsumer::Accept { log_end }.put(&mut link.control, partition, id);
+        let mut stream = Outbound::new(link_id, id, peer, open, log_end);
+        stream.wake(partition, link);
+        link.outbound_streams += 1;
+        active.streams.push(stream);
+        self.note_streams_changed(partition);
+        Ok(())
+    }
+
+    fn check_open(&self, partition: PartitionId, peer: NodeId, open: &Open) -> Result<(), Refusal> {
+        if !self.is_loaded {
+            return Err((EndReason::Loading, 0));
+        }
+        if open.commit > open.last || !open.history.fits(open.last) {
+            return Err((EndReason::Undecodable, 0));
+        }
+        let copy = self
+            .copies
+            .get(usize::from(partition))
+            .filter(|copy| copy.active().is_some() && copy.stored.promised == open.epoch)
+            .ok_or((EndReason::NotActive, 0))?;
+        if peer < FIRST_OBSERVER_ID && !copy.assignment.is_held_by(peer) {
+            return Err((EndReason::NotAHolder, 0));
+        }
+        let (history, last) = (copy.stored.log.history(), copy.stored.log.last());
+        let shared = history
+            .shared_seqno(last, &open.history, open.last)
+            .unwrap_or_else(|| open.commit.min(history.forgotten_up_to()));
+        if shared < open.last { Err((EndReason::Rollback, shared)) } else { Ok(()) }
+    }
+
+    fn handle_ack(
+        &mut self,
+        link: LinkId,
+        partition: PartitionId,
+        id: StreamId,
+        synced: Seqno,
+        credit: u64,
+    ) -> Result<(), EndReason> {
+        let copy = &mut self.copies[usize::from(partition)];
+        let Role::Active(active) = &mut copy.role else { return Ok(()) };
+        let Some(stream) = active.stream(link, id) else { return Ok(()) };
+        if synced > stream.sent {
+            return Err(EndReason::AckBeyondSent);
+        }
+        stream.acked = stream.acked.max(synced);
+        let was_blocked = stream.window.available() == 0;
+        stream.window.raise(credit);
+        if was_blocked {
+            stream.wake(partition, self.links.get_mut(&link).expect("a message came on it"));
+        }
+        if !stream.is_in_step && stream.acked >= stream.step_target {
+            stream.is_in_step = true;
+            self.unreported.insert(partition);
+        }
+        self.advance_commit(partition);
+        Ok(())
+    }
+
+    /// The one way that an accepted stream ends (rule S4). Its acknowledgements go with it.
+    pub(super) fn end_outbound_where(
+        &mut self,
+        partition: PartitionId,
+        reason: EndReason,
+        mut matches: impl FnMut(&Outbound<S::Snapshot>) -> bool,
+    ) {
+        let Role::Active(active) = &mut self.copies[usize::from(partition)].role else { return };
+        let ended: Vec<_> = active.streams.extract_if(.., |stream| matches(stream)).collect();
+        for stream in ended {
+            self.link(stream.link).outbound_streams -= 1;
+            self.send_end(stream.link, partition, stream.id, reason, 0);
+            self.retire(stream.sending);
+            self.note_streams_changed(partition);
+        }
+    }
+
+    /// Data is drawn from streams only as a frame is built, so none can follow this.
+    fn send_end(
+        &mut self,
+        link: LinkId,
+        partition: PartitionId,
+        stream: StreamId,
+        reason: EndReason,
+        seqno: Seqno,
+    ) {
+        ToConsumer::End { reason, seqno }.put(&mut self.link(link).control, partition, stream);
+        let peer = self.link(link).peer_node().expect("streams follow the hello");
+        let side = Side::Producer;
+        self.events.push_back(Event::StreamEnded { partition, link, peer, stream, side, reason });
+    }
+
+    pub(super) fn note_streams_changed(&mut self, partition: PartitionId) {
+        let copy = &mut self.copies[usize::from(partition)];
+        let Role::Active(active) = &mut copy.role else { return };
+        active.misses_a_stream = copy.assignment.holders().into_iter().any(|node| {
+            node != self.identity.node
+                && copy.assignment.counts(node)
+                && active.stream_to(node).is_none()
+        });
+        self.unreported.insert(partition);
+    }
+}

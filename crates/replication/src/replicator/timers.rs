@@ -1,0 +1,125 @@
+//! What happens because time passes. No stream has a timer of its own.
+
+use super::Replicator;
+use crate::copy::Role;
+use crate::wire::EndReason;
+use crate::{LinkError, Millis, PartitionId, Seqno, State};
+
+/// Reading out a snapshot is the host's longest piece of work, so a turn does little of it.
+pub(super) const SNAPSHOT_STEPS_PER_TURN: u32 = 8;
+const SWEEP_INTERVAL: Millis = 100;
+
+impl<S: State> Replicator<S> {
+    /// Starts a turn.
+    pub fn handle_time(&mut self, now: Millis) {
+        let elapsed = now.saturating_sub(self.now);
+        self.now += elapsed;
+        self.snapshot_steps_left = SNAPSHOT_STEPS_PER_TURN;
+        // If this process was the one that stood still, its peers were not silent.
+        if elapsed > self.settings.silence_limit / 2 {
+            self.links.values_mut().for_each(|link| link.heard_at = self.now);
+        }
+        while let Some(&(due, partition)) = self.reopens.first()
+            && due <= self.now
+        {
+            self.reopens.pop_first();
+            self.open_stream(partition);
+        }
+        self.wake_due_notices();
+        let may_be_over_budget = self.proposed_bytes_since_sweep > self.settings.retained_bytes / 2;
+        if self.now >= self.sweep_due || may_be_over_budget {
+            self.sweep();
+        }
+    }
+
+    /// When the next turn is due, if nothing else happens first.
+    pub fn next_deadline(&self) -> Millis {
+        if self.snapshot_steps_left == 0 || self.journal.has_open_batch() {
+            return self.now;
+        }
+        let owing_notices = self.links.values().filter(|link| !link.notices.is_empty());
+        let reopen = self.reopens.first().map(|&(due, _)| due);
+        owing_notices.map(|link| link.notices_due).chain(reopen).fold(self.sweep_due, Millis::min)
+    }
+
+    fn wake_due_notices(&mut self) {
+        for (&id, link) in self.links.iter_mut().filter(|(_, link)| link.notices_due <= self.now) {
+            while let Some((partition, stream_id)) = link.notices.pop() {
+                if let Role::Active(active) = &mut self.copies[usize::from(partition)].role
+                    && let Some(stream) = active.stream(id, stream_id)
+                {
+                    stream.is_notice_queued = false;
+                    stream.wake(partition, link);
+                }
+            }
+        }
+    }
+
+    fn sweep(&mut self) {
+        self.sweep_due = self.now + SWEEP_INTERVAL;
+        self.proposed_bytes_since_sweep = 0;
+        while let Some((&silent, _)) = (self.links.iter())
+            .find(|(_, link)| self.now - link.heard_at > self.settings.silence_limit)
+        {
+            self.end_link(silent, LinkError::Silence);
+        }
+        let mut retained = Vec::new();
+        for partition in self.partitions() {
+            let copy = &mut self.copies[usize::from(partition)];
+            let log = &mut copy.stored.log;
+            match &copy.role {
+                Role::Idle => continue,
+                Role::Consumer(inbound) => {
+                    log.tail.shrink();
+                    let expects_more = inbound.log_end.is_none() || log.is_receiving_snapshot();
+                    if expects_more && self.now - inbound.heard_at > self.settings.stall_limit {
+                        self.close_inbound(partition, EndReason::Stalled);
+                    }
+                }
+                Role::Active(_) => {
+                    log.tail.shrink();
+                    if log.tail.base() < log.commit() {
+                        retained
+                            .push((log.tail.range(log.tail.base(), log.commit()).len(), partition));
+                    }
+                    self.sweep_active(partition);
+                }
+            }
+        }
+        self.enforce_retention_budget(retained);
+    }
+
+    fn sweep_active(&mut self, partition: PartitionId) {
+        let copy = &mut self.copies[usize::from(partition)];
+        let Role::Active(active) = &mut copy.role else { return };
+        if active.paused_until.take_if(|until| *until <= self.now).is_some() {
+            self.unreported.insert(partition);
+        }
+        let mut stalled = Vec::new();
+        for stream in &mut active.streams {
+            stream.sample_lag(copy.stored.log.commit(), self.now);
+            // A frozen snapshot pins memory. The stream starts another when it has credit again.
+            let limit = self.settings.stall_limit;
+            stalled
+                .extend(stream.sending.take_if(|sending| self.now - sending.advanced_at > limit));
+            if stream.has_lost_its_place(copy.stored.log.tail.base()) && stream.fall_out_of_step() {
+                self.unreported.insert(partition);
+            }
+        }
+        self.retire((!stalled.is_empty()).then_some(stalled));
+    }
+
+    /// Consumers that are furthest behind lose their place in memory (rule S6).
+    fn enforce_retention_budget(&mut self, mut retained: Vec<(usize, PartitionId)>) {
+        let mut total: usize = retained.iter().map(|&(bytes, _)| bytes).sum();
+        if total > self.settings.retained_bytes {
+            retained.sort_unstable();
+        }
+        while total > self.settings.retained_bytes
+            && let Some((bytes, partition)) = retained.pop()
+        {
+            self.copies[usize::from(partition)].stored.log.trim(Seqno::MAX);
+            total -= bytes;
+        }
+    }
+}

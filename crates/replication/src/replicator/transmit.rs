@@ -1,0 +1,115 @@
+//! Building a frame: control messages, then live changes, then catch-up data (rule S7).
+
+use super::Replicator;
+use crate::copy::Role;
+use crate::wire::{FRAME_HEADER_BYTES, LinkMessage, begin_frame, finish_frame};
+use crate::{Event, LinkId, State};
+
+impl<S: State> Replicator<S> {
+    /// Appends one frame for the link, and returns whether there was anything to send.
+    ///
+    /// Call it only while the socket takes what it is given: what is not asked for stays in the
+    /// copies' logs, and costs no memory per link.
+    pub fn poll_transmit(&mut self, id: LinkId, out: &mut Vec<u8>) -> bool {
+        self.flush_proposals();
+        let Some(link) = self.links.get_mut(&id) else { return false };
+        let start = begin_frame(out);
+        if !std::mem::replace(&mut link.is_hello_sent, true) {
+            LinkMessage::Hello(link.own_hello).put(out);
+        } else if link.peer.is_some() {
+            out.append(&mut link.control);
+            self.put_ping(id, out);
+            // The largest record must still fit, so a flood of control messages travels alone.
+            let full = start + self.settings.frame_bytes;
+            self.put_live(id, out, full);
+            self.put_catch_up(id, out, full + 2 * self.settings.batch_bytes);
+            self.put_link_credit(id, out, start);
+        }
+        if out.len() == start {
+            out.truncate(start - FRAME_HEADER_BYTES);
+            return false;
+        }
+        finish_frame(out, start);
+        self.link(id).bytes_sent += (FRAME_HEADER_BYTES + out.len() - start) as u64;
+        true
+    }
+
+    fn put_ping(&mut self, id: LinkId, out: &mut Vec<u8>) {
+        let link = self.links.get_mut(&id).expect("it is being served");
+        let has_reads_to_confirm = link.pinged_round < self.round && link.outbound_streams > 0;
+        if has_reads_to_confirm || self.now >= link.pinged_at + self.settings.heartbeat_interval {
+            LinkMessage::Ping(self.round).put(out);
+            (link.pinged_round, link.pinged_at) = (self.round, self.now);
+            self.is_round_sent = true;
+        }
+    }
+
+    /// Credit travels with other messages, unless the peer may be running short.
+    fn put_link_credit(&mut self, id: LinkId, out: &mut Vec<u8>, start: usize) {
+        let link = self.link(id);
+        let owed = link.receive.limit() - link.announced_limit;
+        if owed > 0 && (out.len() > start || link.receive.is_worth_returning(owed)) {
+            link.announced_limit = link.receive.limit();
+            LinkMessage::Credit(link.announced_limit).put(out);
+        }
+    }
+
+    /// Gives waiting streams a batch each, in turn, until `out` is `full` bytes long.
+    fn put_live(&mut self, id: LinkId, out: &mut Vec<u8>, full: usize) {
+        let link = self.links.get_mut(&id).expect("it is being served");
+        while out.len() < full && link.has_credit_for_live() {
+            let Some((partition, stream_id)) = link.live.pop_front() else { break };
+            let copy = &mut self.copies[usize::from(partition)];
+            let (Role::Active(active), log) = (&mut copy.role, &copy.stored.log) else { continue };
+            let Some(stream) = active.stream(id, stream_id) else { continue };
+            if stream.has_lost_its_place(log.tail.base()) {
+                if stream.fall_out_of_step() {
+                    self.unreported.insert(partition);
+                }
+                link.catching_up.push_back((partition, stream_id));
+                continue;
+            }
+            stream.is_queued = false;
+            if stream.has_news(log) {
+                link.send.sent +=
+                    stream.put_changes(out, partition, log, self.settings.batch_bytes);
+            }
+            if stream.sent < log.last() {
+                stream.wake(partition, link);
+            }
+        }
+    }
+
+    /// Sends snapshots, one at a time, so that few are pinned and each is soon of use.
+    fn put_catch_up(&mut self, id: LinkId, out: &mut Vec<u8>, full: usize) {
+        let link = self.links.get_mut(&id).expect("it is being served");
+        while let Some(&(partition, stream_id)) = link.catching_up.front()
+            && out.len() < full
+            && self.snapshot_steps_left > 0
+            && link.has_credit_for_catch_up(self.settings.catch_up_window_bytes)
+        {
+            let copy = &mut self.copies[usize::from(partition)];
+            let stream = match &mut copy.role {
+                Role::Active(active) => active.stream(id, stream_id),
+                _ => None,
+            };
+            let Some(stream) = stream else {
+                link.catching_up.pop_front();
+                continue;
+            };
+            self.snapshot_steps_left -= 1;
+            let log = &copy.stored.log;
+            let (bytes, finished) = stream.put_snapshot_step(out, partition, log, self.now);
+            self.events.extend(finished.map(|snapshot| Event::Retired(Box::new(snapshot))));
+            self.counters.catch_up_bytes_sent += bytes;
+            if bytes > 0 {
+                link.charge_catch_up(bytes);
+            }
+            if stream.sending.is_none() || stream.window.available() == 0 {
+                link.catching_up.pop_front();
+                stream.is_queued = false;
+                stream.wake(partition, link);
+            }
+        }
+    }
+}

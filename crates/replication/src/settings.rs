@@ -1,0 +1,63 @@
+//! Who a replicator is, and the bounds that it works within.
+
+use crate::{Incarnation, Millis, NodeId};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Identity {
+    /// Peers with another value are refused.
+    pub cluster: u128,
+    pub node: NodeId,
+    /// Must be higher than that of any earlier run of this node, whatever its disk remembers.
+    pub incarnation: Incarnation,
+    /// From 1 to 65,536.
+    pub partitions: usize,
+    /// Random bits for the tags of history ids.
+    pub random: u64,
+}
+
+/// The defaults suit a real network. Tests shrink them to reach the limits with little data.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// Unsynced data that a peer may send on one link.
+    pub link_window_bytes: u64,
+    /// How much of that one stream may hold.
+    pub stream_window_bytes: u64,
+    /// How much of that may be snapshots, which live changes have to queue behind.
+    pub catch_up_window_bytes: u64,
+    /// One stream's turn on a link.
+    pub batch_bytes: usize,
+    /// A frame takes no more batches once it is this long.
+    pub frame_bytes: usize,
+    /// Committed records that the node keeps in memory for consumers that are behind.
+    pub retained_bytes: usize,
+    /// Unsynced journal at which the node stops admitting changes.
+    pub journal_backlog_bytes: usize,
+    /// How long a commit notice waits for a batch to travel with.
+    pub notice_delay: Millis,
+    pub heartbeat_interval: Millis,
+    /// A link that is silent for this long is ended.
+    pub silence_limit: Millis,
+    /// A snapshot or an open that makes no progress for this long is given up.
+    pub stall_limit: Millis,
+    /// A handover's pause ends by itself after this long.
+    pub pause_limit: Millis,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            link_window_bytes: 8 << 20,
+            stream_window_bytes: 2 << 20,
+            catch_up_window_bytes: 512 << 10,
+            batch_bytes: 64 << 10,
+            frame_bytes: 256 << 10,
+            retained_bytes: 32 << 20,
+            journal_backlog_bytes: 64 << 20,
+            notice_delay: 25,
+            heartbeat_interval: 200,
+            silence_limit: 3_000,
+            stall_limit: 10_000,
+            pause_limit: 500,
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! The newest records of one log, in memory.
+
+use std::collections::VecDeque;
+
+use crate::Seqno;
+use crate::record::Record;
+
+/// A buffer up to this size is kept for reuse, however little it holds.
+const KEPT_CAPACITY: usize = 8 << 10;
+
+/// Encoded records laid end to end, so that sending or journaling a run of them is one copy.
+#[derive(Debug, Default)]
+pub(crate) struct Tail {
+    bytes: Vec<u8>,
+    /// Where the first record starts in `bytes`.
+    start: usize,
+    /// Where each record ends in `bytes`.
+    ends: VecDeque<usize>,
+    /// The seqno before the first record.
+    base: Seqno,
+}
+
+impl Tail {
+    pub fn after(base: Seqno) -> Self {
+        Self { base, ..Self::default() }
+    }
+
+    pub fn base(&self) -> Seqno {
+        self.base
+    }
+
+    pub fn last(&self) -> Seqno {
+        self.base + self.ends.len() as u64
+    }
+
+    pub fn capacity_bytes(&self) -> usize {
+        self.bytes.capacity() + self.ends.capacity() * size_of::<usize>()
+    }
+
+    pub fn push(&mut self, record: Record) {
+        record.put(&mut self.bytes);
+        self.ends.push_back(self.bytes.len());
+    }
+
+    /// The records after `after`, up to and including `to`.
+    pub fn range(&self, after: Seqno, to: Seqno) -> &[u8] {
+        &self.bytes[self.end_of(after)..self.end_of(to)]
+    }
+
+    /// Where a batch that follows `after` ends: within `max_bytes`, or after its first record.
+    pub fn batch_end(&self, after: Seqno, max_bytes: usize) -> Seqno {
+        let limit = self.end_of(after) + max_bytes;
+        if self.bytes.len() <= limit {
+            return self.last();
+        }
+        (self.base + self.ends.partition_point(|&end| end <= limit) as u64).max(after + 1)
+    }
+
+    /// Drops the records after `last`.
+    pub fn truncate(&mut self, last: Seqno) {
+        self.bytes.truncate(self.end_of(last));
+        self.ends.truncate((last - self.base) as usize);
+    }
+
+    /// Drops the records up to and including `base`.
+    pub fn trim(&mut self, base: Seqno) {
+        if base <= self.base {
+            return;
+        }
+        self.start = self.end_of(base);
+        self.ends.drain(..(base - self.base) as usize);
+        self.base = base;
+        // Moving the rest only when it is the smaller part keeps the cost per byte constant.
+        if self.start >= 2 * (self.bytes.len() - self.start) {
+            self.bytes.drain(..self.start);
+            self.ends.iter_mut().for_each(|end| *end -= self.start);
+            self.start = 0;
+        }
+    }
+
+    /// Gives back half of the memory that a burst left unused.
+    pub fn shrink(&mut self) {
+        if self.bytes.capacity() > KEPT_CAPACITY.max(8 * self.bytes.len()) {
+            self.bytes.shrink_to(self.bytes.capacity() / 2);
+            self.ends.shrink_to(self.ends.capacity() / 2);
+        }
+    }
+
+    fn end_of(&self, seqno: Seqno) -> usize {
+        match (seqno - self.base).checked_sub(1) {
+            Some(index) => self.ends[index as usize],
+            None => self.start,
+        }
+    }
+}

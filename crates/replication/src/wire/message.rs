@@ -1,0 +1,281 @@
+//! The messages, and their encodings as the bodies of parts.
+
+use super::frame::put_part_header;
+use super::{EndReason, Part, StreamId};
+use crate::codec::{Body, Reader};
+use crate::{Epoch, History, Incarnation, Malformed, NodeId, PartitionId, Seqno};
+
+pub const WIRE_VERSION: u64 = 1;
+
+const HELLO: u8 = 0x00;
+const PING: u8 = 0x01;
+const PONG: u8 = 0x02;
+const CREDIT: u8 = 0x03;
+const OPEN: u8 = 0x10;
+const ACK: u8 = 0x11;
+const CLOSE: u8 = 0x12;
+const ACCEPT: u8 = 0x20;
+const END: u8 = 0x21;
+const CHANGES: u8 = 0x30;
+const SNAPSHOT_START: u8 = 0x31;
+const SNAPSHOT_CHUNK: u8 = 0x32;
+const SNAPSHOT_END: u8 = 0x33;
+
+/// Who a part is for. The high bits of its kind say so, even if the kind is unknown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    Link,
+    ToProducer,
+    ToConsumer,
+    /// To the consumer, and charged to its credit.
+    Data,
+}
+
+impl Part<'_> {
+    pub fn direction(&self) -> Direction {
+        match self.kind >> 4 {
+            1 => Direction::ToProducer,
+            2 => Direction::ToConsumer,
+            3 => Direction::Data,
+            _ => Direction::Link,
+        }
+    }
+}
+
+#[inline]
+fn put_part(out: &mut Vec<u8>, kind: u8, partition: PartitionId, stream: StreamId, body: Body) {
+    put_part_header(out, kind, partition, stream, body.len());
+    body.put(out);
+}
+
+/// The first message in each direction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hello {
+    pub cluster: u128,
+    pub partitions: u64,
+    pub node: NodeId,
+    pub incarnation: Incarnation,
+    /// The node that was dialed, or 0 from the side that accepted.
+    pub dialed: NodeId,
+    /// Rises with each connection that an incarnation dials. 0 from the side that accepted.
+    pub attempt: u64,
+    /// The sender's budget for data on this link, which is also its first credit limit.
+    pub credit: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LinkMessage {
+    Hello(Hello),
+    /// A hello of another version, of which nothing more can be read.
+    OtherVersion(u64),
+    /// A heartbeat, and a request to confirm every open stream for this round of reads.
+    Ping(u64),
+    Pong(u64),
+    /// Raises the link's credit limit.
+    Credit(u64),
+}
+
+impl LinkMessage {
+    pub fn put(&self, out: &mut Vec<u8>) {
+        let mut put = |kind, numbers: &[u64], rest| put_part(out, kind, 0, 0, Body(numbers, rest));
+        match *self {
+            Self::Hello(hello) => {
+                let numbers = [
+                    WIRE_VERSION,
+                    hello.partitions,
+                    hello.node.into(),
+                    hello.incarnation,
+                    hello.dialed.into(),
+                    hello.attempt,
+                    hello.credit,
+                ];
+                put(HELLO, &numbers, &hello.cluster.to_be_bytes());
+            }
+            Self::OtherVersion(version) => put(HELLO, &[version], &[]),
+            Self::Ping(round) => put(PING, &[round], &[]),
+            Self::Pong(round) => put(PONG, &[round], &[]),
+            Self::Credit(limit) => put(CREDIT, &[limit], &[]),
+        }
+    }
+
+    /// `None` for a kind that this version does not know.
+    pub fn read(part: Part) -> Result<Option<Self>, Malformed> {
+        let mut reader = Reader(part.body);
+        let message = match part.kind {
+            HELLO => match reader.varint()? {
+                WIRE_VERSION => Self::Hello(Hello {
+                    partitions: reader.varint()?,
+                    node: reader.narrow()?,
+                    incarnation: reader.varint()?,
+                    dialed: reader.narrow()?,
+                    attempt: reader.varint()?,
+                    credit: reader.varint()?,
+                    cluster: u128::from_be_bytes(reader.rest().try_into().or(Err(Malformed))?),
+                }),
+                version => return Ok(Some(Self::OtherVersion(version))),
+            },
+            PING => Self::Ping(reader.varint()?),
+            PONG => Self::Pong(reader.varint()?),
+            CREDIT => Self::Credit(reader.varint()?),
+            _ => return Ok(None),
+        };
+        reader.finish().map(|()| Some(message))
+    }
+}
+
+/// A consumer's request for the records after the ones it holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Open {
+    pub epoch: Epoch,
+    pub last: Seqno,
+    pub commit: Seqno,
+    /// The stream's first credit limit.
+    pub credit: u64,
+    pub history: History,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ToProducer {
+    Open(Open),
+    /// The consumer has synced up to `synced`, and raises the stream's credit limit.
+    Ack {
+        synced: Seqno,
+        credit: u64,
+    },
+    /// Asks for the stream's end. The consumer already ignores the stream.
+    Close(EndReason),
+}
+
+impl ToProducer {
+    #[inline]
+    pub fn put(&self, out: &mut Vec<u8>, partition: PartitionId, stream: StreamId) {
+        let mut put = |kind, body: Body| put_part(out, kind, partition, stream, body);
+        match *self {
+            Self::Open(Open { epoch, last, commit, credit, ref history }) => {
+                put(OPEN, Body(&[epoch, last, commit, credit], &history.to_bytes()));
+            }
+            Self::Ack { synced, credit } => put(ACK, Body(&[synced, credit], &[])),
+            Self::Close(reason) => put(CLOSE, Body(&[reason as u64], &[])),
+        }
+    }
+
+    #[inline]
+    pub fn read(part: Part) -> Result<Self, Malformed> {
+        let mut reader = Reader(part.body);
+        let message = match part.kind {
+            OPEN => Self::Open(Open {
+                epoch: reader.varint()?,
+                last: reader.varint()?,
+                commit: reader.varint()?,
+                credit: reader.varint()?,
+                history: History::read(&mut reader)?,
+            }),
+            ACK => Self::Ack { synced: reader.varint()?, credit: reader.varint()? },
+            CLOSE => Self::Close(EndReason::from_code(reader.varint()?)),
+            _ => return Err(Malformed),
+        };
+        reader.finish().map(|()| message)
+    }
+
+    /// Whether the part asks for a new stream, even if its body is bad.
+    pub fn is_open(part: Part) -> bool {
+        part.kind == OPEN
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ToConsumer {
+    /// `log_end` is the producer's last seqno, synced or not. Reaching it proves a copy (rule F3).
+    Accept { log_end: Seqno },
+    /// The stream's last message, and the answer to an open that is refused.
+    /// `seqno` is 0 unless the reason is [`EndReason::Rollback`].
+    End { reason: EndReason, seqno: Seqno },
+}
+
+impl ToConsumer {
+    pub fn put(self, out: &mut Vec<u8>, partition: PartitionId, stream: StreamId) {
+        let mut put = |kind, body: Body| put_part(out, kind, partition, stream, body);
+        match self {
+            Self::Accept { log_end } => put(ACCEPT, Body(&[log_end], &[])),
+            Self::End { reason, seqno } => put(END, Body(&[reason as u64, seqno], &[])),
+        }
+    }
+
+    pub fn read(part: Part) -> Result<Self, Malformed> {
+        let mut reader = Reader(part.body);
+        let message = match part.kind {
+            ACCEPT => Self::Accept { log_end: reader.varint()? },
+            END => Self::End {
+                reason: EndReason::from_code(reader.varint()?),
+                seqno: reader.varint()?,
+            },
+            _ => return Err(Malformed),
+        };
+        reader.finish().map(|()| message)
+    }
+}
+
+/// What changes a copy's log. The journal keeps these as they arrived.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Data<'a> {
+    /// The encoded records that follow `after`, which may be none, and the commit point.
+    Changes {
+        after: Seqno,
+        commit: Seqno,
+        records: &'a [u8],
+    },
+    /// Begins the committed state at `to`, as what changed after `since`, or whole if that is 0.
+    SnapshotStart {
+        since: Seqno,
+        to: Seqno,
+        history: History,
+    },
+    SnapshotChunk(&'a [u8]),
+    SnapshotEnd,
+}
+
+impl<'a> Data<'a> {
+    /// Passes the message's kind and body to `put`.
+    #[inline]
+    pub(crate) fn encode(&self, put: impl FnOnce(u8, Body)) {
+        match *self {
+            Self::Changes { after, commit, records } => {
+                put(CHANGES, Body(&[after, commit], records));
+            }
+            Self::SnapshotStart { since, to, ref history } => {
+                put(SNAPSHOT_START, Body(&[since, to], &history.to_bytes()));
+            }
+            Self::SnapshotChunk(chunk) => put(SNAPSHOT_CHUNK, Body(&[], chunk)),
+            Self::SnapshotEnd => put(SNAPSHOT_END, Body(&[], &[])),
+        }
+    }
+
+    #[inline]
+    pub fn read(kind: u8, body: &'a [u8]) -> Result<Self, Malformed> {
+        let mut reader = Reader(body);
+        let data = match kind {
+            CHANGES => Self::Changes {
+                after: reader.varint()?,
+                commit: reader.varint()?,
+                records: reader.rest(),
+            },
+            SNAPSHOT_START => Self::SnapshotStart {
+                since: reader.varint()?,
+                to: reader.varint()?,
+                history: History::read(&mut reader)?,
+            },
+            SNAPSHOT_CHUNK => Self::SnapshotChunk(reader.rest()),
+            SNAPSHOT_END => Self::SnapshotEnd,
+            _ => return Err(Malformed),
+        };
+        reader.finish().map(|()| data)
+    }
+}
+
+/// Appends a data message, and returns its size on the wire, which is what it costs in credit.
+#[inline]
+pub fn put_data(out: &mut Vec<u8>, partition: PartitionId, stream: StreamId, data: &Data) -> u64 {
+    let start = out.len();
+    data.encode(|kind, body| put_part(out, kind, partition, stream, body));
+    (out.len() - start) as u64
+}
