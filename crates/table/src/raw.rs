@@ -1,0 +1,138 @@
+//! The crate's only unsafe code: a shared byte string with a 4-byte header, and a prefetch.
+//!
+//! `Arc<[u8]>` would cost 20 more bytes an item, between its counts and its wide pointer.
+
+use std::alloc::{Layout, alloc, dealloc, handle_alloc_error};
+use std::ptr::NonNull;
+use std::sync::atomic::{AtomicU16, Ordering, fence};
+
+/// Starts to load the cache line of `target`.
+#[inline]
+pub fn prefetch<T>(target: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch is a hint that accepts any address, and every x86-64 has SSE.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch(target.cast(), std::arch::x86_64::_MM_HINT_T0);
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = target;
+}
+
+#[repr(C, align(4))]
+struct Header {
+    owners: AtomicU16,
+    /// The length, or [`LONG`] if that is in a `u32` after the header.
+    short_len: u16,
+}
+
+const LONG: u16 = u16::MAX;
+/// An owner is a table or a snapshot. Half the range is left for threads that race past the check.
+const MAX_OWNERS: u16 = u16::MAX / 2;
+
+/// Immutable bytes in one counted allocation, behind one thin pointer.
+pub struct SharedBytes(NonNull<Header>);
+
+// SAFETY: the bytes never change after `concat`, and the count is atomic.
+unsafe impl Send for SharedBytes {}
+// SAFETY: as above.
+unsafe impl Sync for SharedBytes {}
+
+#[inline]
+fn bytes_offset(len: usize) -> usize {
+    size_of::<Header>() + if len < usize::from(LONG) { 0 } else { size_of::<u32>() }
+}
+
+#[inline]
+fn layout(len: usize) -> Layout {
+    Layout::from_size_align(bytes_offset(len) + len, align_of::<Header>()).expect("under 4 GiB")
+}
+
+impl SharedBytes {
+    #[inline]
+    pub fn concat<const N: usize>(parts: [&[u8]; N]) -> Self {
+        let len = parts.iter().fold(0, |len: usize, part| len.saturating_add(part.len()));
+        let long_len = u32::try_from(len).expect("under 4 GiB");
+        let short_len = u16::try_from(len).unwrap_or(LONG);
+        // SAFETY: the layout is not empty, and has aligned room for the header, the long length
+        // if there is one, and exactly the parts.
+        unsafe {
+            let Some(start) = NonNull::new(alloc(layout(len))) else {
+                handle_alloc_error(layout(len))
+            };
+            let header = start.cast::<Header>();
+            header.write(Header { owners: AtomicU16::new(1), short_len });
+            if short_len == LONG {
+                header.add(1).cast::<u32>().write(long_len);
+            }
+            let mut next = start.add(bytes_offset(len)).as_ptr();
+            for part in parts {
+                next.copy_from_nonoverlapping(part.as_ptr(), part.len());
+                next = next.add(part.len());
+            }
+            Self(header)
+        }
+    }
+
+    #[inline]
+    fn header(&self) -> &Header {
+        // SAFETY: `self` is an owner, so the allocation is alive.
+        unsafe { self.0.as_ref() }
+    }
+
+    #[inline]
+    pub fn bytes(&self) -> &[u8] {
+        // SAFETY: this reads what `concat` wrote, while `self` keeps it alive.
+        unsafe {
+            let len = match self.header().short_len {
+                LONG => self.0.add(1).cast::<u32>().read() as usize,
+                short => usize::from(short),
+            };
+            std::slice::from_raw_parts(self.0.cast::<u8>().add(bytes_offset(len)).as_ptr(), len)
+        }
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch(self.0.as_ptr());
+    }
+}
+
+impl Clone for SharedBytes {
+    #[inline]
+    fn clone(&self) -> Self {
+        if self.header().owners.fetch_add(1, Ordering::Relaxed) > MAX_OWNERS {
+            std::process::abort();
+        }
+        Self(self.0)
+    }
+}
+
+impl Drop for SharedBytes {
+    #[inline]
+    fn drop(&mut self) {
+        let owners = &self.header().owners;
+        // Nobody can clone from a sole owner, which therefore skips the locked instruction.
+        if owners.load(Ordering::Relaxed) == 1 || owners.fetch_sub(1, Ordering::Release) == 1 {
+            fence(Ordering::Acquire);
+            let layout = layout(self.bytes().len());
+            // SAFETY: this was the last owner, and `concat` allocated with the same layout.
+            unsafe { dealloc(self.0.as_ptr().cast(), layout) }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bytes_outlive_their_first_owner_on_both_sides_of_the_long_form() {
+        for len in [0, 1, 65_533, 65_534, 65_535, 65_536, 1 << 20] {
+            let body = vec![7; len];
+            let first = SharedBytes::concat([b"a", &body]);
+            let second = first.clone();
+            std::thread::spawn(move || drop(first)).join().unwrap();
+            assert_eq!(second.bytes(), [b"a", &body[..]].concat());
+        }
+    }
+}
