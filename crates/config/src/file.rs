@@ -27,7 +27,8 @@ impl Config {
         let folder = path.parent().unwrap_or(Path::new(""));
         let node_tls = config.tls.iter_mut().flat_map(|t| [&mut t.ca, &mut t.cert, &mut t.key]);
         let client_tls = config.client_tls.iter_mut().flat_map(|t| [&mut t.cert, &mut t.key]);
-        for relative in node_tls.chain(client_tls).chain([&mut config.data_dir]) {
+        let own_files = config.pid_file.iter_mut().chain([&mut config.data_dir]);
+        for relative in node_tls.chain(client_tls).chain(own_files) {
             *relative = folder.join(&*relative);
         }
         Ok(config)

@@ -41,6 +41,8 @@ pub struct Config {
     /// [`Config::load`] resolves this, and every other path, against the file's folder.
     #[serde(default = "default_data_dir")]
     pub data_dir: PathBuf,
+    /// Where `braidstream node` writes its process id.
+    pub pid_file: Option<PathBuf>,
     /// What clients and admin commands must send with `AUTH`.
     pub password: Option<Secret>,
     pub memory_limit: Option<ByteSize>,
@@ -141,6 +143,7 @@ impl Config {
             node_id,
             partitions: DEFAULT_PARTITIONS,
             data_dir: default_data_dir(),
+            pid_file: None,
             password: None,
             memory_limit: None,
             rebuild_delay: default_rebuild_delay(),

@@ -1,0 +1,189 @@
+//! What one node says about itself. It needs no Raft leader and no peer to say it.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use braidstream_config::{Config, Member};
+use braidstream_replication::{Epoch, Incarnation, NodeId, PartitionId, Seqno};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct NodeStatus {
+    pub id: NodeId,
+    pub state: NodeState,
+    pub cluster_id: String,
+    /// The program's version.
+    pub version: String,
+    /// The node's own addresses and rack.
+    pub member: Option<Member>,
+    /// The founders' client addresses, by which to find the cluster before there is a map.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub founders: BTreeMap<NodeId, String>,
+    /// 0 until this run has registered through Raft.
+    pub incarnation: Incarnation,
+    pub loaded_bytes: u64,
+    pub bytes_to_load: u64,
+    /// 0 while the node has no map.
+    pub map_version: u64,
+    pub raft_leader: Option<NodeId>,
+    pub raft_voters: Vec<NodeId>,
+    pub actives: u32,
+    pub replicas: u32,
+    pub learners: u32,
+    /// Copies here, learners aside, that have not caught up or been elected since the start.
+    pub unproven: u32,
+    /// Actives here that are not established, or that have a copy, learners aside, not in step.
+    pub not_in_step: u32,
+    pub links: Vec<LinkStatus>,
+    #[serde(flatten)]
+    pub counters: Counters,
+    #[serde(flatten)]
+    pub usage: Usage,
+    /// Every copy here, if the request asked for them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub partitions: Vec<PartitionStatus>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    #[default]
+    Loading,
+    Up,
+    /// Handing over its actives before a clean stop.
+    Stopping,
+    /// What the asker puts down for a node that did not answer.
+    Down,
+}
+
+/// One end of a link.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct LinkStatus {
+    pub peer: NodeId,
+    pub up: bool,
+    pub streams_in: u32,
+    pub streams_out: u32,
+    pub bytes_received: u64,
+    pub bytes_sent: u64,
+    /// The bytes that the peer has granted this node, and that it has not used.
+    pub credit_available: u64,
+    /// The age of the oldest change committed here that a replica on the peer has not applied.
+    pub lag_ms: u64,
+}
+
+/// Totals since the process started.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Counters {
+    pub links_opened: u64,
+    pub catch_up_bytes_received: u64,
+    pub catch_up_bytes_sent: u64,
+    pub wire_bytes_received: u64,
+    pub wire_bytes_sent: u64,
+    /// Writes committed by actives here.
+    pub writes: u64,
+    pub reads: u64,
+    pub expiries: u64,
+    pub aborts: u64,
+    pub rollbacks: u64,
+    /// Catch-up snapshots installed here.
+    pub snapshots: u64,
+    /// By reason.
+    pub stream_ends: BTreeMap<String, u64>,
+}
+
+/// Present sizes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Usage {
+    pub replication_buffer_bytes: u64,
+    /// What counts against `memory_limit_bytes`.
+    pub memory_bytes: u64,
+    pub memory_limit_bytes: u64,
+    /// In the partitions that are active here.
+    pub keys: u64,
+    pub log_bytes: u64,
+    pub checkpoint_bytes: u64,
+    pub client_connections: u64,
+}
+
+/// One copy.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PartitionStatus {
+    pub partition: PartitionId,
+    pub role: Role,
+    pub epoch: Epoch,
+    /// The commit point.
+    pub seqno: Seqno,
+    /// On an active, the worst lag of its replicas. Otherwise 0.
+    pub lag_ms: u64,
+    /// On an active, whether it is established with all its copies in step. Otherwise, whether
+    /// this copy is proven.
+    pub in_step: bool,
+    pub catch_up_bytes_received: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Active,
+    Replica,
+    Learner,
+}
+
+impl NodeStatus {
+    /// A loading node, with everything that its config says.
+    pub fn new(config: &Config) -> Self {
+        let founders = config.members.iter().map(|member| (member.id, member.client.to_string()));
+        Self {
+            id: config.node_id,
+            cluster_id: config.cluster_id.to_string(),
+            version: env!("CARGO_PKG_VERSION").into(),
+            member: Some(config.me().clone()),
+            founders: founders.collect(),
+            usage: Usage { memory_limit_bytes: config.memory_limit(), ..Usage::default() },
+            ..Self::default()
+        }
+    }
+
+    /// The worst lag of any replica that an active here feeds.
+    pub fn max_lag_ms(&self) -> u64 {
+        self.links.iter().map(|link| link.lag_ms).max().unwrap_or(0)
+    }
+
+    pub fn links_up(&self) -> usize {
+        self.links.iter().filter(|link| link.up).count()
+    }
+
+    pub fn percent_loaded(&self) -> u64 {
+        self.loaded_bytes.saturating_mul(100) / self.bytes_to_load.max(1)
+    }
+
+    /// Why the node is not yet a full member of its cluster, if it is not.
+    pub fn unready_reason(&self) -> Option<String> {
+        match self.state {
+            NodeState::Loading => Some(format!("is loading ({}%)", self.percent_loaded())),
+            NodeState::Stopping | NodeState::Down => Some(format!("is {}", self.state)),
+            NodeState::Up if self.incarnation == 0 || self.map_version == 0 => {
+                Some("has not registered with the Raft group".into())
+            }
+            NodeState::Up if self.unproven > 0 => {
+                Some(format!("has {} copies that have not caught up", self.unproven))
+            }
+            NodeState::Up => None,
+        }
+    }
+}
+
+impl fmt::Display for NodeState {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Loading => "loading",
+            Self::Up => "up",
+            Self::Stopping => "stopping",
+            Self::Down => "down",
+        })
+    }
+}

@@ -1,0 +1,49 @@
+//! Blocks of loopback ports, one block to a cluster.
+
+use std::net::{Ipv4Addr, TcpListener};
+use std::ops::Range;
+
+use anyhow::{Context, Result};
+use braidstream_config::{CONTROL_PORT_OFFSET, HTTP_PORT_OFFSET, LINK_PORT_OFFSET};
+
+/// More would run one kind of port into the next.
+pub const MAX_NODES: u32 = LINK_PORT_OFFSET as u32;
+const BLOCK_PORTS: u16 = 1000;
+/// Below the ports that Linux hands to outgoing connections, which could take a killed node's.
+const SEARCHED: Range<u16> = 10_000..32_000;
+
+/// Holds the last port of the block, so that other launchers keep out while nodes are down.
+/// Offsets 800 to 998 are free for the caller.
+#[derive(Debug)]
+pub struct PortBlock {
+    base: u16,
+    _claim: TcpListener,
+}
+
+impl PortBlock {
+    pub fn claim(base: u16, nodes: u32) -> Result<Self> {
+        let last = base.checked_add(BLOCK_PORTS - 1).filter(|_| base > 0);
+        let last = last.with_context(|| {
+            format!("base port {base} is out of range; use 1 to {}", u16::MAX - BLOCK_PORTS + 1)
+        })?;
+        let bind = |port| braidstream_net::bind((Ipv4Addr::LOCALHOST, port).into());
+        let in_use = || format!("the ports from {base} are in use; is a cluster running there?");
+        let claim = bind(last).with_context(in_use)?;
+        for offset in [0, LINK_PORT_OFFSET, CONTROL_PORT_OFFSET, HTTP_PORT_OFFSET] {
+            for port in (base + offset..).take(nodes.min(MAX_NODES) as usize) {
+                bind(port).with_context(in_use)?;
+            }
+        }
+        Ok(Self { base, _claim: claim })
+    }
+
+    pub fn find(nodes: u32) -> Result<Self> {
+        let mut bases = SEARCHED.step_by(BLOCK_PORTS.into());
+        let free = bases.find_map(|base| Self::claim(base, nodes).ok());
+        free.with_context(|| format!("no block of {BLOCK_PORTS} ports is free in {SEARCHED:?}"))
+    }
+
+    pub fn base(&self) -> u16 {
+        self.base
+    }
+}
