@@ -1,1 +1,38 @@
-//! The shared log, checkpoints and loading.
+//! The shared log, checkpoints and loading. `docs/storage.md` describes the files.
+//!
+//! [`load`] reads a [`Disk`] and returns the copies and three parts that use no thread or clock:
+//!
+//! - a [`Store`], which takes batches and images from the data thread and never waits for the disk;
+//! - a [`Log`], which writes and syncs the batches;
+//! - a [`Checkpointer`], which writes the images and reclaims what they supersede.
+//!
+//! A node hands the last two to [`Threads`]. A simulator steps them itself, over a [`FakeDisk`].
+
+mod checkpoint;
+mod disk;
+mod error;
+mod fake;
+mod folder;
+mod frame;
+mod image_file;
+mod load;
+mod log;
+mod manifest;
+mod options;
+mod store;
+mod threads;
+
+pub use checkpoint::Checkpointer;
+pub use disk::{Disk, File, FileName};
+pub use error::Error;
+pub use fake::FakeDisk;
+pub use folder::{Folder, Identity};
+pub use frame::{encode_frame, parse_segment};
+pub use load::{Cause, Damage, LoadProgress, Loaded, load};
+pub use log::Log;
+pub use options::Options;
+pub use store::{MAX_QUEUED_BYTES, Monitor, Offer, SYNC_BUCKET_MICROS, Stats, Store};
+pub use threads::{Event, Threads};
+
+/// How many bytes of batches were ever appended before some point in the log.
+type Position = u64;

@@ -1,0 +1,74 @@
+//! What the store needs from a file system: one flat folder.
+
+use std::{fmt, io};
+
+/// A file of the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum FileName {
+    Manifest,
+    /// The next manifest, until it is complete.
+    ManifestDraft,
+    Segment(u64),
+    Checkpoint(u64),
+}
+
+impl FileName {
+    /// The inverse of `to_string`. Other names are not the store's.
+    pub(crate) fn parse(text: &str) -> Option<Self> {
+        let name = match text.split_once('-') {
+            Some(("log", number)) => Self::Segment(number.parse().ok()?),
+            Some(("checkpoint", number)) => Self::Checkpoint(number.parse().ok()?),
+            Some(_) => Self::ManifestDraft,
+            None => Self::Manifest,
+        };
+        (name.to_string() == text).then_some(name)
+    }
+}
+
+impl fmt::Display for FileName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Manifest => f.write_str("manifest"),
+            Self::ManifestDraft => f.write_str("manifest-draft"),
+            Self::Segment(number) => write!(f, "log-{number:010}"),
+            Self::Checkpoint(number) => write!(f, "checkpoint-{number:010}"),
+        }
+    }
+}
+
+/// A folder. Until [`Disk::sync_folder`], a power loss may undo any create, rename or remove.
+pub trait Disk: Send + Sync + 'static {
+    /// Every file, with its length.
+    fn list(&self) -> io::Result<Vec<(FileName, u64)>>;
+
+    /// Makes an empty file, or empties an existing one.
+    fn create(&self, name: FileName) -> io::Result<Box<dyn File>>;
+
+    fn open(&self, name: FileName) -> io::Result<Box<dyn File>>;
+
+    /// Replaces `to` in one atomic step.
+    fn rename(&self, from: FileName, to: FileName) -> io::Result<()>;
+
+    fn remove(&self, name: FileName) -> io::Result<()>;
+
+    fn sync_folder(&self) -> io::Result<()>;
+}
+
+/// An open file. Offsets, lengths and buffer addresses are multiples of the block size.
+pub trait File: Send {
+    fn length(&self) -> io::Result<u64>;
+
+    /// Fills the buffer, or as much of it as the file has left. Returns how much.
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize>;
+
+    /// Until [`File::sync`], a power loss may undo any part of a write.
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+
+    fn sync(&self) -> io::Result<()>;
+}
+
+/// Whether the device failed to return stored bytes, which is damage. Other errors, such as a
+/// lack of permission, say nothing about the data and must not make us give it up.
+pub(crate) fn is_media_error(error: &io::Error) -> bool {
+    rustix::io::Errno::from_io_error(error) == Some(rustix::io::Errno::IO)
+}

@@ -1,0 +1,200 @@
+//! The data folder on a real file system: its lock, its identity and its files.
+
+use std::fs::{self, TryLockError};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::{fmt, io};
+
+use braidstream_replication::NodeId;
+use rustix::fs::{OFlags, fcntl_setfl};
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
+
+use crate::{Disk, Error, File, FileName};
+
+/// Covers every file of the store. Raise it when any of their layouts changes.
+const FORMAT: u32 = 1;
+const IDENTITY_FILE: &str = "identity.json";
+
+/// Whose data a folder holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Identity {
+    pub cluster: u128,
+    pub node: NodeId,
+    pub partitions: usize,
+}
+
+impl fmt::Display for Identity {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { cluster, node, partitions } = self;
+        write!(f, "node {node} of cluster {cluster:032x} with {partitions} partitions")
+    }
+}
+
+/// The one field that every future identity file keeps.
+#[derive(Deserialize)]
+struct StoredFormat {
+    format: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredIdentity {
+    format: u32,
+    /// Hexadecimal, since many JSON tools round large numbers.
+    cluster: String,
+    node: NodeId,
+    partitions: usize,
+}
+
+/// A data folder, locked against other processes until this is dropped.
+#[derive(Debug)]
+pub struct Folder {
+    path: PathBuf,
+    /// The folder itself, which carries the lock.
+    handle: fs::File,
+}
+
+impl Folder {
+    /// Locks the folder and checks its identity. A new folder is created and given this one.
+    pub fn open(path: impl AsRef<Path>, expected: Identity) -> Result<Self, Error> {
+        let path = path.as_ref().to_owned();
+        let cannot_open = |error| Error::Open { path: path.clone(), error };
+        create_durably(&path).map_err(cannot_open)?;
+        let handle = fs::File::open(&path).map_err(cannot_open)?;
+        handle.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => Error::Locked(path.clone()),
+            TryLockError::Error(error) => cannot_open(error),
+        })?;
+        let folder = Self { path: path.clone(), handle };
+        match Self::identity(&path)? {
+            Some(found) if found == expected => {}
+            Some(found) => return Err(Error::WrongIdentity { path, found, expected }),
+            None if folder.list().map_err(cannot_open)?.is_empty() => {
+                folder.write_identity(expected).map_err(cannot_open)?;
+            }
+            None => {
+                let problem = format!("{IDENTITY_FILE} is missing");
+                return Err(Error::UnknownOwner { path, problem });
+            }
+        }
+        Ok(folder)
+    }
+
+    /// Reads a folder's identity without locking it. A new or absent folder has none.
+    pub fn identity(path: impl AsRef<Path>) -> Result<Option<Identity>, Error> {
+        let path = path.as_ref().to_owned();
+        let text = match fs::read(path.join(IDENTITY_FILE)) {
+            Ok(text) => text,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            Err(error) => return Err(Error::Open { path, error }),
+        };
+        let garbled = |error: &dyn fmt::Display| Error::UnknownOwner {
+            path: path.clone(),
+            problem: format!("{IDENTITY_FILE}: {error}"),
+        };
+        let StoredFormat { format } = serde_json::from_slice(&text).map_err(|e| garbled(&e))?;
+        if format != FORMAT {
+            return Err(Error::UnknownFormat { path, found: format, supported: FORMAT });
+        }
+        let stored: StoredIdentity = serde_json::from_slice(&text).map_err(|e| garbled(&e))?;
+        let cluster = u128::from_str_radix(&stored.cluster, 16).map_err(|e| garbled(&e))?;
+        Ok(Some(Identity { cluster, node: stored.node, partitions: stored.partitions }))
+    }
+
+    fn write_identity(&self, Identity { cluster, node, partitions }: Identity) -> io::Result<()> {
+        let cluster = format!("{cluster:032x}");
+        let stored = StoredIdentity { format: FORMAT, cluster, node, partitions };
+        let draft = self.path.join("identity-draft");
+        fs::write(&draft, serde_json::to_string_pretty(&stored)? + "\n")?;
+        fs::File::open(&draft)?.sync_all()?;
+        fs::rename(&draft, self.path.join(IDENTITY_FILE))?;
+        self.sync_folder()
+    }
+
+    fn path_of(&self, name: FileName) -> PathBuf {
+        self.path.join(name.to_string())
+    }
+
+    fn open_direct(&self, name: FileName, create: bool) -> io::Result<Box<dyn File>> {
+        let file = fs::File::options()
+            .read(true)
+            .write(true)
+            .create(create)
+            .truncate(create)
+            .open(self.path_of(name))
+            .map_err(|error| io::Error::new(error.kind(), format!("{name}: {error}")))?;
+        match fcntl_setfl(&file, OFlags::DIRECT) {
+            // A file system without direct I/O says INVAL. Syncs make it just as durable.
+            Ok(()) | Err(Errno::INVAL) => Ok(Box::new(file)),
+            Err(error) => Err(error.into()),
+        }
+    }
+}
+
+/// A new folder survives a power loss only once its parent is synced.
+fn create_durably(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
+    fs::create_dir_all(&path)?;
+    path.ancestors().skip(1).take(missing).try_for_each(|parent| fs::File::open(parent)?.sync_all())
+}
+
+impl Disk for Folder {
+    fn list(&self) -> io::Result<Vec<(FileName, u64)>> {
+        let mut files = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            if let Some(name) = entry.file_name().to_str().and_then(FileName::parse) {
+                files.push((name, entry.metadata()?.len()));
+            }
+        }
+        Ok(files)
+    }
+
+    fn create(&self, name: FileName) -> io::Result<Box<dyn File>> {
+        self.open_direct(name, true)
+    }
+
+    fn open(&self, name: FileName) -> io::Result<Box<dyn File>> {
+        self.open_direct(name, false)
+    }
+
+    fn rename(&self, from: FileName, to: FileName) -> io::Result<()> {
+        fs::rename(self.path_of(from), self.path_of(to))
+    }
+
+    fn remove(&self, name: FileName) -> io::Result<()> {
+        fs::remove_file(self.path_of(name))
+    }
+
+    fn sync_folder(&self) -> io::Result<()> {
+        self.handle.sync_all()
+    }
+}
+
+impl File for fs::File {
+    fn length(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        let available = self.length()?.saturating_sub(offset).min(buffer.len() as u64) as usize;
+        let mut filled = 0;
+        // Not `read_exact_at`: a direct read must ask for whole blocks, even past the end.
+        while filled < available {
+            match FileExt::read_at(self, &mut buffer[filled..], offset + filled as u64)? {
+                0 => break,
+                count => filled += count,
+            }
+        }
+        Ok(filled)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+}

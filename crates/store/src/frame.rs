@@ -1,0 +1,205 @@
+//! The checksummed, block-aligned frames that every file of the store is made of.
+
+use std::io;
+use std::ops::Range;
+
+use crc_fast::crc32_iscsi as crc32c;
+
+use crate::disk::is_media_error;
+use crate::{Disk, FakeDisk, File, FileName, Options, Position};
+
+/// Ends with the version of the frame layout.
+const MAGIC: [u8; 4] = *b"BSF\x01";
+const HEADER_BYTES: usize = 32;
+
+/// How much of a file a frame with this payload takes.
+pub(crate) fn frame_bytes(payload_bytes: usize, block_bytes: usize) -> usize {
+    (HEADER_BYTES + payload_bytes).next_multiple_of(block_bytes)
+}
+
+struct Header {
+    length: u32,
+    /// Says which file the frame was written for, so that leftovers of a file's earlier use, and
+    /// client values that look like frames, are never taken for frames.
+    tag: u64,
+    position: Position,
+    checksum: u32,
+}
+
+impl Header {
+    fn encode(&self) -> [u8; HEADER_BYTES] {
+        let mut bytes = [0; HEADER_BYTES];
+        bytes[..4].copy_from_slice(&MAGIC);
+        bytes[4..8].copy_from_slice(&self.length.to_le_bytes());
+        bytes[8..16].copy_from_slice(&self.tag.to_le_bytes());
+        bytes[16..24].copy_from_slice(&self.position.to_le_bytes());
+        bytes[24..28].copy_from_slice(&self.checksum.to_le_bytes());
+        let own_checksum = crc32c(&bytes[..28]);
+        bytes[28..].copy_from_slice(&own_checksum.to_le_bytes());
+        bytes
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let bytes: &[u8; HEADER_BYTES] = bytes.first_chunk().filter(|b| b.starts_with(&MAGIC))?;
+        let header = Self {
+            length: u32::from_le_bytes(*bytes[4..].first_chunk()?),
+            tag: u64::from_le_bytes(*bytes[8..].first_chunk()?),
+            position: u64::from_le_bytes(*bytes[16..].first_chunk()?),
+            checksum: u32::from_le_bytes(*bytes[24..].first_chunk()?),
+        };
+        let fits = header.position.checked_add(header.length.into()).is_some();
+        (fits && header.encode() == *bytes).then_some(header)
+    }
+}
+
+/// Bytes at a block-aligned address, as direct I/O requires.
+pub(crate) struct Blocks {
+    storage: Vec<u8>,
+    start: usize,
+    block_bytes: usize,
+}
+
+impl Blocks {
+    pub fn new(block_bytes: usize) -> Self {
+        Self { storage: Vec::new(), start: 0, block_bytes }
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.storage[self.start..]
+    }
+
+    pub fn clear(&mut self) {
+        self.storage.truncate(self.start);
+    }
+
+    /// Appends one frame, whose payload is the parts laid end to end.
+    pub fn put_frame(&mut self, tag: u64, position: Position, parts: &[impl AsRef<[u8]>]) {
+        let length = parts.iter().map(|part| part.as_ref().len()).sum();
+        let at = self.bytes().len();
+        let end = at + frame_bytes(length, self.block_bytes);
+        self.reserve(end);
+        self.storage.extend_from_slice(&[0; HEADER_BYTES]);
+        parts.iter().for_each(|part| self.storage.extend_from_slice(part.as_ref()));
+        let (header, payload) = self.storage[self.start + at..].split_at_mut(HEADER_BYTES);
+        let length = u32::try_from(length).expect("no batch or image entry reaches 4 GiB");
+        header
+            .copy_from_slice(&Header { length, tag, position, checksum: crc32c(payload) }.encode());
+        self.resize(end);
+    }
+
+    /// Cuts the bytes short, or pads them with zeros.
+    pub fn resize(&mut self, length: usize) {
+        self.reserve(length);
+        self.storage.resize(self.start + length, 0);
+    }
+
+    pub fn discard_front(&mut self, length: usize) {
+        self.storage.drain(self.start..self.start + length);
+    }
+
+    fn reserve(&mut self, length: usize) {
+        if self.start + length > self.storage.capacity() {
+            let mut storage = Vec::<u8>::with_capacity(2 * length + self.block_bytes);
+            let start = storage.as_ptr().addr().wrapping_neg() % self.block_bytes;
+            storage.resize(start, 0);
+            storage.extend_from_slice(self.bytes());
+            (self.storage, self.start) = (storage, start);
+        }
+    }
+}
+
+/// An intact frame.
+pub(crate) struct Frame<'a> {
+    pub position: Position,
+    pub payload: &'a [u8],
+}
+
+/// Finds frames in files. It keeps its buffer from one file to the next.
+pub(crate) struct Scanner {
+    window: Blocks,
+    /// The part of the file that the front of the window holds.
+    held: Range<u64>,
+    transfer_bytes: usize,
+    /// Whether the last scan passed over blocks that the device could not read.
+    pub hit_media_error: bool,
+}
+
+impl Scanner {
+    pub fn new(options: &Options) -> Self {
+        let (window, transfer_bytes) = (Blocks::new(options.block_bytes), options.transfer_bytes);
+        Self { window, held: 0..0, transfer_bytes, hit_media_error: false }
+    }
+
+    /// Visits every intact frame with this tag in part of a file, passing over anything else.
+    pub fn scan(
+        &mut self,
+        file: &dyn File,
+        Range { start: mut offset, end }: Range<u64>,
+        tag: u64,
+        mut visit: impl FnMut(Frame<'_>),
+    ) -> io::Result<()> {
+        let block_bytes = self.window.block_bytes;
+        (self.held, self.hit_media_error) = (offset..offset, false);
+        while offset < end {
+            let mut step = block_bytes;
+            let header = Header::decode(self.view(file, offset, HEADER_BYTES, end)?);
+            if let Some(header) = header.filter(|header| header.tag == tag) {
+                let length = header.length as usize;
+                let bytes = self.view(file, offset, HEADER_BYTES + length, end)?;
+                if let Some(payload) = bytes.get(HEADER_BYTES..HEADER_BYTES + length)
+                    && crc32c(payload) == header.checksum
+                {
+                    visit(Frame { position: header.position, payload });
+                    step = frame_bytes(length, block_bytes);
+                }
+            }
+            offset += step as u64;
+        }
+        Ok(())
+    }
+
+    /// The file from `offset` on: at least `length` bytes, unless that would pass `end`.
+    fn view(&mut self, file: &dyn File, offset: u64, length: usize, end: u64) -> io::Result<&[u8]> {
+        let needed_end = end.min(offset + length as u64);
+        if needed_end > self.held.end {
+            let kept = self.held.end.saturating_sub(offset) as usize;
+            let read_at = offset + kept as u64;
+            let read_end = end.min(needed_end.max(read_at + self.transfer_bytes as u64));
+            let total = ((read_end - offset) as usize).next_multiple_of(self.window.block_bytes);
+            self.window.resize(total.max(self.window.bytes().len()));
+            let window = &mut self.window.storage[self.window.start..];
+            let held_bytes = (self.held.end - self.held.start) as usize;
+            window.copy_within(held_bytes - kept..held_bytes, 0);
+            let fresh = &mut window[kept..total];
+            let filled = match file.read_at(fresh, read_at) {
+                Err(error) if is_media_error(&error) => {
+                    self.hit_media_error = true;
+                    0
+                }
+                result => result?,
+            };
+            fresh[filled..].fill(0);
+            self.held = offset..offset + total as u64;
+        }
+        let (from, to) = (offset - self.held.start, self.held.end - self.held.start);
+        Ok(&self.window.bytes()[from as usize..to as usize])
+    }
+}
+
+/// For fuzzing: the position and payload of each intact frame with tag 0, in 32-byte blocks.
+pub fn parse_segment(bytes: &[u8]) -> io::Result<Vec<(u64, Vec<u8>)>> {
+    let file = FakeDisk::new().create(FileName::Segment(0))?;
+    file.write_at(bytes, 0)?;
+    let mut frames = Vec::new();
+    Scanner::new(&Options::tiny(0, 0)).scan(&*file, 0..bytes.len() as u64, 0, |frame| {
+        frames.push((frame.position, frame.payload.to_vec()));
+    })?;
+    Ok(frames)
+}
+
+/// For fuzzing: a frame that [`parse_segment`] accepts.
+pub fn encode_frame(position: u64, payload: &[u8]) -> Vec<u8> {
+    let mut blocks = Blocks::new(Options::tiny(0, 0).block_bytes);
+    blocks.put_frame(0, position, &[payload]);
+    blocks.bytes().to_vec()
+}

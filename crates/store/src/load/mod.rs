@@ -1,0 +1,205 @@
+//! Loading: rebuilds every copy, records any damage, and begins a new run of the log.
+
+mod rebuild;
+mod segments;
+mod workers;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::{fmt, io};
+
+use braidstream_replication::PartitionId;
+use braidstream_replication::journal::Replay;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+
+use crate::log::add_segment;
+use crate::manifest::{Manifest, Mark, Run};
+use crate::store::{Shared, State};
+use crate::{Checkpointer, Disk, Error, FileName, Log, Options, Store};
+
+/// Everything that [`load`] returns.
+pub struct Loaded<R> {
+    /// Indexed by partition.
+    pub copies: Vec<R>,
+    /// What this load found. Copies hit by earlier damage are marked again, but not listed.
+    pub damage: Vec<Damage>,
+    pub store: Store,
+    pub log: Log,
+    pub checkpointer: Checkpointer,
+}
+
+/// Copies that lost entries, and why.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Damage {
+    pub cause: Cause,
+    pub partitions: Vec<PartitionId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Cause {
+    /// The file is missing or corrupt. For a segment, this is the last one that was read intact
+    /// or the first one after it. Copies keep what came before a bad segment, and are otherwise
+    /// reset.
+    File(FileName),
+    /// [`Replay::replay`] refused an entry of the log. The copy is reset.
+    Refused,
+}
+
+impl fmt::Display for Damage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const MAX_LISTED: usize = 8;
+        match self.cause {
+            Cause::File(name @ FileName::Segment(_)) => {
+                write!(f, "the log is missing or corrupt in or just after {name}")
+            }
+            Cause::File(name) => write!(f, "{name} is missing or corrupt"),
+            Cause::Refused => write!(f, "the log holds entries that cannot be replayed"),
+        }?;
+        let count = self.partitions.len();
+        let listed = &self.partitions[..count.min(MAX_LISTED)];
+        let more = if count > MAX_LISTED { " and more" } else { "" };
+        write!(f, "; partitions affected: {count}, {listed:?}{more}")
+    }
+}
+
+/// How far a [`load`] on another thread has come.
+#[derive(Debug, Default)]
+pub struct LoadProgress {
+    done: AtomicU64,
+    total: AtomicU64,
+}
+
+impl LoadProgress {
+    pub fn bytes_done(&self) -> u64 {
+        self.done.load(Relaxed)
+    }
+
+    /// Zero until the manifest has been read.
+    pub fn bytes_total(&self) -> u64 {
+        self.total.load(Relaxed)
+    }
+
+    fn advance(&self, bytes: u64) {
+        self.done.fetch_add(bytes, Relaxed);
+    }
+}
+
+/// The folder as loading found it.
+struct Source<'a> {
+    disk: &'a dyn Disk,
+    options: &'a Options,
+    progress: &'a LoadProgress,
+    manifest: Manifest,
+    manifest_is_lost: bool,
+    /// The length of each file, by number.
+    segments: BTreeMap<u64, u64>,
+    checkpoints: BTreeMap<u64, u64>,
+}
+
+/// Rebuilds every copy on `threads` threads, or on the caller's if that is 1, and opens the store.
+///
+/// Damage is not an error. It is on disk before this returns, so every later load calls
+/// [`Replay::mark_damaged`] at the same point, until the partition has a newer image.
+pub fn load<R: Replay, D: Disk>(
+    disk: D,
+    options: Options,
+    threads: usize,
+    progress: &LoadProgress,
+) -> Result<Loaded<R>, Error> {
+    let disk: Arc<dyn Disk> = Arc::new(disk);
+    let source = Source::survey(&*disk, &options, progress)?;
+    let (rebuilt, end) = workers::rebuild_all::<R>(&source, threads)?;
+    progress.done.store(progress.bytes_total(), Relaxed);
+    let Source { mut manifest, segments, checkpoints, .. } = source;
+
+    let (mut copies, mut last_entry) = (Vec::new(), Vec::new());
+    let mut damage = BTreeMap::<Cause, Vec<PartitionId>>::new();
+    for (index, (rebuild, slot)) in rebuilt.into_iter().zip(&mut manifest.slots).enumerate() {
+        if let Some(cause) = rebuild.cause() {
+            damage.entry(cause).or_default().push(index as PartitionId);
+        }
+        last_entry.push(AtomicU64::new(rebuild.last_entry));
+        copies.push(rebuild.finish(slot, end));
+    }
+    if !damage.is_empty() {
+        // First, because the new run's segments would hide that the last ones are missing.
+        manifest.publish(&*disk, &options)?;
+    }
+
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(options.seed);
+    let (run, state) = begin_run(&*disk, &mut manifest, &segments, end, random.random())?;
+    manifest.publish(&*disk, &options)?;
+    let shared = Arc::new(Shared::new(state, last_entry, options.segment_bytes));
+    Ok(Loaded {
+        copies,
+        damage: damage
+            .into_iter()
+            .map(|(cause, partitions)| Damage { cause, partitions })
+            .collect(),
+        store: Store { shared: Arc::clone(&shared), appended: end },
+        log: Log::open(Arc::clone(&disk), options, Arc::clone(&shared), run)?,
+        checkpointer: Checkpointer::open(disk, options, shared, random, manifest, checkpoints)?,
+    })
+}
+
+/// Starts in a new segment and fixes where the last run ended, so that no synced block is
+/// rewritten and nothing past a torn frame can come back.
+fn begin_run(
+    disk: &dyn Disk,
+    manifest: &mut Manifest,
+    segments: &BTreeMap<u64, u64>,
+    position: u64,
+    salt: u64,
+) -> io::Result<(Run, State)> {
+    let marks = manifest.runs.iter().map(|run| run.start).chain(manifest.round_cut);
+    let named = marks.chain([manifest.log_start]).map(|mark| mark.segment);
+    let segment = named.chain(segments.keys().copied()).max().unwrap_or_default() + 1;
+    let run = Run { start: Mark { segment, position }, salt };
+    if manifest.runs.is_empty() {
+        manifest.log_start = run.start;
+    }
+    manifest.runs.push(run);
+    let first_segment = manifest.log_start.segment;
+    let mut free_segments: Vec<_> = segments.range(..first_segment).map(|(at, _)| *at).collect();
+    for segment in [segment, segment + 1] {
+        add_segment(disk, segment, free_segments.pop())?;
+        // One at a time: the second without the first would look like a missing segment.
+        disk.sync_folder()?;
+    }
+    let head = run.start;
+    Ok((run, State { synced: position, head, first_segment, free_segments, ..State::default() }))
+}
+
+impl<'a> Source<'a> {
+    fn survey(
+        disk: &'a dyn Disk,
+        options: &'a Options,
+        progress: &'a LoadProgress,
+    ) -> io::Result<Self> {
+        // A killed process leaves changes that we can see, and a power loss could still undo.
+        disk.sync_folder()?;
+        let (mut segments, mut checkpoints) = (BTreeMap::new(), BTreeMap::new());
+        let (mut manifest, mut was_used) = (None, false);
+        for (name, length) in disk.list()? {
+            match name {
+                FileName::ManifestDraft => continue,
+                FileName::Manifest => manifest = Manifest::read(disk, options)?,
+                FileName::Segment(number) => segments.extend([(number, length)]),
+                FileName::Checkpoint(number) => checkpoints.extend([(number, length)]),
+            }
+            was_used |= length > 0 || name == FileName::Manifest;
+        }
+        let manifest_is_lost = was_used && manifest.is_none();
+        let manifest = manifest.unwrap_or_else(|| Manifest {
+            slots: vec![Default::default(); options.partitions],
+            ..Manifest::default()
+        });
+        let log_bytes: u64 = segments.range(manifest.log_start.segment..).map(|(_, at)| at).sum();
+        progress.done.store(0, Relaxed);
+        progress.total.store(manifest.image_bytes() + log_bytes, Relaxed);
+        Ok(Self { disk, options, progress, manifest, manifest_is_lost, segments, checkpoints })
+    }
+}

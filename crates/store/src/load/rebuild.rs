@@ -1,0 +1,119 @@
+//! One partition's way through loading: which entries it takes, and what damage does to it.
+
+use std::io;
+use std::ops::Range;
+
+use braidstream_replication::PartitionId;
+use braidstream_replication::journal::Replay;
+
+use super::{Cause, Source};
+use crate::frame::Scanner;
+use crate::image_file::read_image;
+use crate::manifest::Slot;
+use crate::{FileName, Position};
+
+pub(super) struct Rebuild<R> {
+    copy: R,
+    health: Health,
+    /// Entries before this are in the image, or were given up.
+    resume: Position,
+    /// The slot's lost stretches that replay has yet to reach, last first.
+    lost_ahead: Vec<Range<Position>>,
+    /// Where the last entry that the copy took ends.
+    pub last_entry: Position,
+}
+
+#[derive(Clone, Copy)]
+enum Health {
+    Intact,
+    /// The copy holds what came before this position, and takes nothing more.
+    Prefix(Cause, Position),
+    Reset(Cause),
+}
+
+impl<R: Replay> Rebuild<R> {
+    pub fn from_image(source: &Source, scanner: &mut Scanner, index: usize) -> io::Result<Self> {
+        let slot = &source.manifest.slots[index];
+        let copy = match slot.image {
+            None if source.manifest_is_lost => Err(FileName::Manifest),
+            None => Ok(R::default()),
+            Some(extent) if source.checkpoints.contains_key(&extent.file) => {
+                let name = FileName::Checkpoint(extent.file);
+                let (file, image) = (source.disk.open(name)?, (index as PartitionId, extent));
+                let advance = |bytes| source.progress.advance(bytes);
+                read_image(&*file, scanner, source.options, image, advance)?.ok_or(name)
+            }
+            Some(extent) => Err(FileName::Checkpoint(extent.file)),
+        };
+        let (copy, health) = match copy {
+            Ok(copy) => (copy, Health::Intact),
+            Err(name) => (R::default(), Health::Reset(Cause::File(name))),
+        };
+        let lost_ahead = slot.lost.iter().rev().cloned().collect();
+        Ok(Self { copy, health, resume: slot.position, lost_ahead, last_entry: 0 })
+    }
+
+    /// Offers an entry of the log that ends at `end`.
+    pub fn entry(&mut self, entry: &[u8], end: Position) {
+        if !matches!(self.health, Health::Intact) {
+            return;
+        }
+        self.reach(end - 1);
+        if end > self.resume {
+            self.last_entry = end;
+            if self.copy.replay(entry).is_err() {
+                // The refused entry may be half applied, so no prefix can be trusted.
+                (self.copy, self.health) = (R::default(), Health::Reset(Cause::Refused));
+            }
+        }
+    }
+
+    /// Notes a stretch of the log that cannot be read.
+    pub fn gap(&mut self, gap: &Range<Position>, cause: Cause) {
+        if matches!(self.health, Health::Intact) {
+            self.reach(gap.start);
+            if gap.end > self.resume {
+                self.health = Health::Prefix(cause, gap.start.max(self.resume));
+            }
+        }
+    }
+
+    /// Repeats what earlier loads did about damage that starts at or before a position.
+    fn reach(&mut self, position: Position) {
+        while let Some(lost) =
+            self.lost_ahead.pop_if(|lost| lost.start <= position.max(self.resume))
+        {
+            self.copy.mark_damaged();
+            self.resume = lost.end;
+        }
+    }
+
+    pub fn cause(&self) -> Option<Cause> {
+        match self.health {
+            Health::Intact => None,
+            Health::Prefix(cause, _) | Health::Reset(cause) => Some(cause),
+        }
+    }
+
+    /// Returns the copy, and changes its slot so that later loads rebuild the same one before
+    /// they go on with the new run's entries, which start at `end`.
+    pub fn finish(mut self, slot: &mut Slot, end: Position) -> R {
+        let lost_from = match self.health {
+            Health::Intact => {
+                self.reach(end);
+                return self.copy;
+            }
+            Health::Prefix(_, from) => {
+                slot.lost.truncate(slot.lost.len() - self.lost_ahead.len());
+                from
+            }
+            Health::Reset(_) => {
+                *slot = Slot { position: end, ..Slot::default() };
+                end
+            }
+        };
+        slot.lost.push(lost_from..end);
+        self.copy.mark_damaged();
+        self.copy
+    }
+}

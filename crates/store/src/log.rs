@@ -1,0 +1,190 @@
+//! Group commit into segment files.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use braidstream_replication::journal::entries;
+
+use crate::frame::{Blocks, frame_bytes};
+use crate::manifest::{Mark, Run};
+use crate::store::{Batch, Shared};
+use crate::{Disk, Error, File, FileName, Options, Position};
+
+/// A commit takes no further batch past this size, which bounds the buffers here and in loading.
+const MAX_COMMIT_BYTES: usize = 4 << 20;
+const MAX_SPARE_BUFFERS: usize = 64;
+const MAX_SPARE_BUFFER_BYTES: usize = 1 << 20;
+/// A sync costs more when the file has grown. So a frame of at most this many blocks that grows
+/// it is followed by zeros for the next frames to overwrite. Larger frames would double traffic.
+const SMALL_FRAME_BLOCKS: usize = 4;
+const ZERO_AHEAD_BLOCKS: usize = 64;
+
+/// Writes appended batches to disk. The first failure is returned; after it nothing is ever
+/// written or reported as synced again.
+pub struct Log {
+    pub(crate) shared: Arc<Shared>,
+    writer: Writer,
+}
+
+struct Writer {
+    disk: Arc<dyn Disk>,
+    options: Options,
+    run: Run,
+    head: Mark,
+    file: Box<dyn File>,
+    file_length: u64,
+    offset: u64,
+    written: Position,
+    /// The batches of the one frame that is written and not yet synced.
+    unsynced: Vec<Batch>,
+    blocks: Blocks,
+}
+
+/// Puts a segment in the folder, reusing a free one if given: overwriting changes no metadata.
+pub(crate) fn add_segment(disk: &dyn Disk, segment: u64, free: Option<u64>) -> io::Result<()> {
+    match free {
+        Some(free) => disk.rename(FileName::Segment(free), FileName::Segment(segment)),
+        None => disk.create(FileName::Segment(segment))?.sync(),
+    }
+}
+
+impl Log {
+    /// The run's first two segments must exist.
+    pub(crate) fn open(
+        disk: Arc<dyn Disk>,
+        options: Options,
+        shared: Arc<Shared>,
+        run: Run,
+    ) -> io::Result<Self> {
+        let file = disk.open(FileName::Segment(run.start.segment))?;
+        let writer = Writer {
+            disk,
+            options,
+            run,
+            head: run.start,
+            file_length: file.length()?,
+            file,
+            offset: 0,
+            written: run.start.position,
+            unsynced: Vec::new(),
+            blocks: Blocks::new(options.block_bytes),
+        };
+        Ok(Self { shared, writer })
+    }
+
+    /// Writes the queued batches as one frame, unless the last frame still awaits [`Log::sync`].
+    /// Returns whether one does now.
+    pub fn write(&mut self) -> Result<bool, Error> {
+        self.shared.unless_failed(|| {
+            if self.writer.unsynced.is_empty() {
+                self.writer.write_queued(&self.shared)?;
+            }
+            Ok(!self.writer.unsynced.is_empty())
+        })
+    }
+
+    /// Syncs what [`Log::write`] wrote, if anything, and returns the token of its last batch.
+    pub fn sync(&mut self) -> Result<Option<u64>, Error> {
+        self.shared.unless_failed(|| self.writer.sync(&self.shared))
+    }
+
+    /// Commits what is queued, then an empty frame. Since a frame now follows the last batch,
+    /// damage to that batch cannot pass for a torn write.
+    pub fn close(mut self) -> Result<Option<u64>, Error> {
+        let mut token = None;
+        while self.write()? {
+            token = self.sync()?.or(token);
+        }
+        self.shared.unless_failed(|| {
+            self.writer.write_frame(&self.shared, 0)?;
+            self.writer.file.sync().map(|()| token)
+        })
+    }
+}
+
+impl AsRef<[u8]> for Batch {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Writer {
+    fn write_queued(&mut self, shared: &Shared) -> io::Result<()> {
+        let mut length = 0;
+        let mut state = shared.state.lock();
+        while length < MAX_COMMIT_BYTES
+            && let Some(batch) = state.batches.pop_front()
+        {
+            length += batch.bytes.len();
+            self.unsynced.push(batch);
+        }
+        drop(state);
+        if length > 0 {
+            self.write_frame(shared, length)?;
+        }
+        for batch in &self.unsynced {
+            self.written += batch.bytes.len() as u64;
+            for (partition, _) in entries(&batch.bytes).flatten() {
+                shared.last_entry[usize::from(partition)].store(self.written, Relaxed);
+            }
+        }
+        Ok(())
+    }
+
+    fn write_frame(&mut self, shared: &Shared, payload_bytes: usize) -> io::Result<()> {
+        let Options { block_bytes, segment_bytes, .. } = self.options;
+        let length = frame_bytes(payload_bytes, block_bytes);
+        if self.offset > 0 && self.offset + length as u64 > segment_bytes {
+            self.rotate(shared)?;
+        }
+        self.blocks.clear();
+        self.blocks.put_frame(self.run.tag(self.head.segment), self.written, &self.unsynced);
+        let end = self.offset + length as u64;
+        if end > self.file_length && length <= SMALL_FRAME_BLOCKS * block_bytes {
+            let room = segment_bytes.saturating_sub(end) as usize / block_bytes;
+            self.blocks.resize(length + room.min(ZERO_AHEAD_BLOCKS) * block_bytes);
+        }
+        self.file.write_at(self.blocks.bytes(), self.offset)?;
+        let written_bytes = self.blocks.bytes().len() as u64;
+        self.file_length = self.file_length.max(self.offset + written_bytes);
+        self.offset = end;
+        shared.state.lock().stats.log_written_bytes += written_bytes;
+        Ok(())
+    }
+
+    /// A segment is written only once its successor exists, so loading can tell when the
+    /// newest segments have gone missing.
+    fn rotate(&mut self, shared: &Shared) -> io::Result<()> {
+        self.head = Mark { segment: self.head.segment + 1, position: self.written };
+        let free = shared.state.lock().free_segments.pop();
+        add_segment(&*self.disk, self.head.segment + 1, free)?;
+        self.disk.sync_folder()?;
+        self.file = self.disk.open(FileName::Segment(self.head.segment))?;
+        (self.file_length, self.offset) = (self.file.length()?, 0);
+        Ok(())
+    }
+
+    fn sync(&mut self, shared: &Shared) -> io::Result<Option<u64>> {
+        let Some(token) = self.unsynced.last().map(|batch| batch.token) else { return Ok(None) };
+        let length: usize = self.unsynced.iter().map(|batch| batch.bytes.len()).sum();
+        if length > 0 {
+            self.file.sync()?;
+        }
+        shared.queued_bytes.fetch_sub(length, Relaxed);
+        let mut state = shared.state.lock();
+        (state.synced, state.head, state.head_bytes) = (self.written, self.head, self.offset);
+        state.stats.syncs += u64::from(length > 0);
+        for Batch { bytes, .. } in &mut self.unsynced {
+            if state.spare_buffers.len() < MAX_SPARE_BUFFERS
+                && (1..=MAX_SPARE_BUFFER_BYTES).contains(&bytes.capacity())
+            {
+                bytes.clear();
+                state.spare_buffers.push(std::mem::take(bytes));
+            }
+        }
+        drop(state);
+        self.unsynced.clear();
+        Ok(Some(token))
+    }
+}

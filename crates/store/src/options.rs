@@ -1,0 +1,47 @@
+//! The sizes that shape a store.
+
+/// The sizes that shape a store. All but the first two may change from one start to the next.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    pub partitions: usize,
+    /// Writes start and end on multiples of this power of two, which is at least 32.
+    pub block_bytes: usize,
+    /// Salts the frames and spreads out checkpoint rounds. Clients must be unable to guess it.
+    pub seed: u64,
+    /// A segment takes no further frame past this size.
+    pub segment_bytes: u64,
+    /// The most that one read or checkpoint write moves. A multiple of `block_bytes`.
+    pub transfer_bytes: usize,
+    /// A checkpoint file takes no further image past this size.
+    pub checkpoint_file_bytes: u64,
+    /// No checkpoint round starts until the log is this large.
+    pub log_floor_bytes: u64,
+}
+
+impl Options {
+    /// The sizes for a real node.
+    pub fn new(partitions: usize, seed: u64) -> Self {
+        Self {
+            partitions,
+            block_bytes: 4096,
+            seed,
+            segment_bytes: 64 << 20,
+            transfer_bytes: 512 << 10,
+            checkpoint_file_bytes: 256 << 20,
+            log_floor_bytes: 256 << 20,
+        }
+    }
+
+    /// Sizes at which a few dozen batches reach rotation, checkpoints and reclamation.
+    pub fn tiny(partitions: usize, seed: u64) -> Self {
+        Self {
+            partitions,
+            block_bytes: 32,
+            seed,
+            segment_bytes: 512,
+            transfer_bytes: 256,
+            checkpoint_file_bytes: 256,
+            log_floor_bytes: 1024,
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! The data thread's side of the store, and the state that it shares with the other two.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+
+use braidstream_replication::PartitionId;
+use braidstream_replication::journal::Image;
+use parking_lot::{Condvar, Mutex};
+
+use crate::Position;
+use crate::manifest::Mark;
+
+/// Past this many unsynced bytes, [`Store::is_full`] asks the host to stop taking writes.
+pub const MAX_QUEUED_BYTES: usize = 64 << 20;
+/// Each frozen image pins copy-on-write memory, so only this many wait to be written.
+const MAX_QUEUED_IMAGES: usize = 3;
+/// The upper bounds of [`Stats::sync_buckets`].
+pub const SYNC_BUCKET_MICROS: [u64; 10] =
+    [250, 500, 1_000, 2_500, 5_000, 10_000, 25_000, 100_000, 1_000_000, u64::MAX];
+
+/// The answer to [`Store::wanted_image`].
+pub enum Offer {
+    /// The copy as of the batches appended so far. It replaces any record of damage too.
+    Image(Box<dyn Image>),
+    /// The partition loads as `Default` again.
+    NoCopy,
+    /// The store asks again later, and reclaims no log until then.
+    Busy,
+}
+
+/// What the store holds, and what it has done since it was loaded.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stats {
+    /// Appended and not yet synced.
+    pub queued_bytes: u64,
+    /// The log that a restart would read, counting full segments at their nominal size.
+    pub log_bytes: u64,
+    pub log_written_bytes: u64,
+    /// All checkpoint files, superseded images included.
+    pub checkpoint_bytes: u64,
+    pub checkpoint_written_bytes: u64,
+    pub checkpoints_done: u64,
+    pub checkpoint_running: bool,
+    pub syncs: u64,
+    /// The time of all group commits. Only [`crate::Threads`] has a clock to fill in these two.
+    pub sync_micros: u64,
+    /// How many commits fell in each of [`SYNC_BUCKET_MICROS`]. Not cumulative.
+    pub sync_buckets: [u64; SYNC_BUCKET_MICROS.len()],
+}
+
+pub(crate) struct Batch {
+    pub bytes: Vec<u8>,
+    pub token: u64,
+}
+
+pub(crate) struct Supplied {
+    pub partition: PartitionId,
+    pub image: Option<Box<dyn Image>>,
+    pub position: Position,
+}
+
+/// No lock on this is held across disk I/O.
+#[derive(Default)]
+pub(crate) struct State {
+    pub batches: VecDeque<Batch>,
+    pub spare_buffers: Vec<Vec<u8>>,
+    pub synced: Position,
+    /// The segment being written, and how much of it is.
+    pub head: Mark,
+    pub head_bytes: u64,
+    /// The first segment that the manifest needs.
+    pub first_segment: u64,
+    /// Segments before the first, kept for reuse.
+    pub free_segments: Vec<u64>,
+    pub wanted: VecDeque<PartitionId>,
+    pub postponed: Vec<PartitionId>,
+    pub supplied: VecDeque<Supplied>,
+    pub stopping: bool,
+    pub stats: Stats,
+}
+
+impl State {
+    pub fn wanted_image(&self) -> Option<PartitionId> {
+        self.wanted.front().copied().filter(|_| self.supplied.len() < MAX_QUEUED_IMAGES)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Shared {
+    pub state: Mutex<State>,
+    pub log_has_work: Condvar,
+    pub checkpointer_has_work: Condvar,
+    pub queued_bytes: AtomicUsize,
+    /// For each partition, where the last written batch with an entry for it ends.
+    pub last_entry: Vec<AtomicU64>,
+    pub segment_bytes: u64,
+    failed: AtomicBool,
+}
+
+impl Shared {
+    pub fn new(state: State, last_entry: Vec<AtomicU64>, segment_bytes: u64) -> Self {
+        Self { state: Mutex::new(state), last_entry, segment_bytes, ..Self::default() }
+    }
+
+    /// Runs a step that uses the disk, unless one has ever failed. After a failed sync the kernel
+    /// may have dropped the data and still let a retry succeed (W1).
+    pub fn unless_failed<T: Default>(
+        &self,
+        step: impl FnOnce() -> std::io::Result<T>,
+    ) -> Result<T, crate::Error> {
+        if self.has_failed() {
+            return Ok(T::default());
+        }
+        step().or_else(|error| {
+            let already_reported = self.failed.swap(true, Relaxed);
+            if already_reported { Ok(T::default()) } else { Err(error.into()) }
+        })
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.failed.load(Relaxed)
+    }
+}
+
+/// Takes batches and images from the data thread. No call waits for the disk.
+pub struct Store {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) appended: Position,
+}
+
+impl Store {
+    /// Queues a batch for the log, and returns an empty buffer for the next one.
+    /// Tokens must rise. An empty batch costs no write, and its token is reported in its turn.
+    pub fn append(&mut self, batch: Vec<u8>, token: u64) -> Vec<u8> {
+        self.appended += batch.len() as u64;
+        self.shared.queued_bytes.fetch_add(batch.len(), Relaxed);
+        let mut state = self.shared.state.lock();
+        state.batches.push_back(Batch { bytes: batch, token });
+        let spare = state.spare_buffers.pop();
+        drop(state);
+        self.shared.log_has_work.notify_one();
+        spare.unwrap_or_default()
+    }
+
+    /// Whether the disk is [`MAX_QUEUED_BYTES`] behind. Appends are still accepted.
+    pub fn is_full(&self) -> bool {
+        self.shared.queued_bytes.load(Relaxed) >= MAX_QUEUED_BYTES
+    }
+
+    /// The partition whose image the store wants now, until [`Store::supply_image`] answers.
+    pub fn wanted_image(&self) -> Option<PartitionId> {
+        self.shared.state.lock().wanted_image()
+    }
+
+    /// Answers [`Store::wanted_image`]. Every entry that the image reflects must have been
+    /// appended already: later batches are replayed on top of it.
+    pub fn supply_image(&mut self, partition: PartitionId, offer: Offer) {
+        let mut state = self.shared.state.lock();
+        assert_eq!(state.wanted.pop_front(), Some(partition), "an image that was not asked for");
+        let image = match offer {
+            Offer::Busy => return state.postponed.push(partition),
+            Offer::NoCopy => None,
+            Offer::Image(image) => Some(image),
+        };
+        state.supplied.push_back(Supplied { partition, image, position: self.appended });
+        drop(state);
+        self.shared.checkpointer_has_work.notify_one();
+    }
+
+    pub fn monitor(&self) -> Monitor {
+        Monitor(Arc::clone(&self.shared))
+    }
+}
+
+/// Reads a store's [`Stats`] from any thread.
+#[derive(Clone)]
+pub struct Monitor(pub(crate) Arc<Shared>);
+
+impl Monitor {
+    pub fn stats(&self) -> Stats {
+        let state = self.0.state.lock();
+        let full_segments = state.head.segment - state.first_segment;
+        Stats {
+            queued_bytes: self.0.queued_bytes.load(Relaxed) as u64,
+            log_bytes: full_segments * self.0.segment_bytes + state.head_bytes,
+            ..state.stats
+        }
+    }
+}
