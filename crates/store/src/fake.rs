@@ -88,6 +88,7 @@ impl FakeDisk {
     }
 
     /// Flips a bit in a random file, cuts one short or deletes one. Returns which file.
+    /// Harm to the very end of the log looks like a torn write, so loading may not report it.
     pub fn corrupt(&self, seed: u64) -> Option<FileName> {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
         let files = self.list().ok()?.into_iter();

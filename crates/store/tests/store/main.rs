@@ -1,0 +1,8 @@
+//! The store's tests, in one binary because they share a model.
+
+mod damage;
+mod folder;
+mod model;
+mod power_loss;
+mod rounds;
+mod writing;
