@@ -1,32 +1,30 @@
 //! The ends of the port that other threads hold: the engine's, and an admin request's.
 
 use std::mem;
+use std::sync::Arc;
 
 use braidstream_resp::write;
 use crossbeam_channel::{Receiver, Sender};
 use mio::net::TcpStream;
 
+use crate::acceptor::Admission;
 use crate::batch::{Replies, ReplyBatch, RequestBatch, Ticket};
 use crate::mailbox::{Inbox, Outbox};
+use crate::shared::Shared;
 
 /// Emptied batches kept for reuse, in each direction. More than this are freed.
 const SPARE_BATCHES: usize = 64;
 
 /// What a port thread can be sent.
 pub(crate) enum Message {
-    Accepted(TcpStream),
+    Accepted(TcpStream, Admission),
     Replies(ReplyBatch),
+    AdminReply(Ticket, Vec<u8>),
     Stop,
 }
 
 /// Emptied batches on their way back to the threads that fill them.
 pub(crate) struct Pool<T>(Sender<T>, Receiver<T>);
-
-impl<T> Clone for Pool<T> {
-    fn clone(&self) -> Self {
-        Self(self.0.clone(), self.1.clone())
-    }
-}
 
 impl<T: Default> Pool<T> {
     pub fn new() -> Self {
@@ -51,9 +49,7 @@ impl<T: Default> Pool<T> {
 /// 4. [`send`](Self::send).
 pub struct EngineEnd {
     pub(crate) requests: Inbox<RequestBatch>,
-    pub(crate) threads: Vec<Outbox<Message>>,
-    pub(crate) spare_requests: Pool<RequestBatch>,
-    pub(crate) spare_replies: Pool<ReplyBatch>,
+    pub(crate) shared: Arc<Shared>,
 }
 
 impl EngineEnd {
@@ -75,14 +71,15 @@ impl EngineEnd {
     /// Returns a batch's buffers to the port.
     pub fn recycle(&self, mut batch: RequestBatch) {
         batch.clear();
-        self.spare_requests.give(batch);
+        self.shared.spare_requests.give(batch);
     }
 
     /// Hands the replies to their port threads, and leaves `replies` empty.
     pub fn send(&self, replies: &mut Replies) {
-        for (batch, thread) in replies.by_thread.iter_mut().zip(&self.threads) {
+        for (batch, thread) in replies.by_thread.iter_mut().zip(&self.shared.threads) {
             if !batch.is_empty() {
-                thread.send(Message::Replies(mem::replace(batch, self.spare_replies.take())));
+                let full = mem::replace(batch, self.shared.spare_replies.take());
+                thread.outbox.send(Message::Replies(full));
             }
         }
     }
@@ -111,10 +108,9 @@ impl AdminReply {
 
     fn answer(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
         if let Some(thread) = self.thread.take() {
-            let (mut reply, mut batch) = (Vec::new(), ReplyBatch::default());
+            let mut reply = Vec::new();
             encode(&mut reply);
-            batch.push(self.ticket, &reply);
-            thread.send(Message::Replies(batch));
+            thread.send(Message::AdminReply(self.ticket, reply));
         }
     }
 }

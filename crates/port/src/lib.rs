@@ -4,15 +4,25 @@
 //! topology, and turn everything else into programs, which go to the engine in a [`RequestBatch`].
 //! The engine answers in any order through [`Replies`], and the port restores each connection's.
 
-#![expect(dead_code, reason = "the port's threads are not written yet")]
-
+mod acceptor;
 mod batch;
+mod connection;
+mod counters;
+mod dispatch;
 mod exchange;
+mod limits;
 mod mailbox;
+mod output;
 mod port;
+mod scripts;
+mod session;
+mod shared;
 mod topology;
+mod view;
+mod worker;
 
 pub use batch::{MAX_CONNECTIONS, MAX_THREADS, Replies, ReplyBatch, Request, RequestBatch, Ticket};
+pub use counters::Counters;
 pub use exchange::{AdminReply, EngineEnd};
-pub use port::{AdminHandler, Config, Counters, Handle, Port};
+pub use port::{AdminHandler, Config, Handle, Port};
 pub use topology::{Member, Placement, Topology, partition_of, slots_of};

@@ -1,21 +1,31 @@
 //! Starting, steering and stopping the port.
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::thread::{self, JoinHandle};
 
-use mio::Waker;
+use mio::{Interest, Poll, Waker};
+use socket2::{SockRef, TcpKeepalive};
 
-use crate::{AdminReply, EngineEnd, Topology};
+use crate::acceptor::Acceptor;
+use crate::batch::{MAX_CONNECTIONS, MAX_THREADS};
+use crate::exchange::Message;
+use crate::limits::{KEEPALIVE, RESERVED_DESCRIPTORS};
+use crate::mailbox::mailbox;
+use crate::shared::{Shared, ThreadShare};
+use crate::worker::{LISTENER, WAKER, Worker};
+use crate::{AdminReply, Counters, EngineEnd, Topology};
 
 /// Called on a port thread with the JSON of each `BRAID` command. It must not block.
 pub type AdminHandler = Box<dyn Fn(&[u8], AdminReply) + Send + Sync>;
 
 #[derive(Clone)]
 pub struct Config {
-    /// From 1 to [`crate::MAX_THREADS`].
+    /// From 1 to [`MAX_THREADS`].
     pub threads: usize,
-    /// Connections past this many are refused with an error.
+    /// Connections past this many are refused with an error. The port raises the process's limit on
+    /// open files to fit them, and takes fewer if it cannot.
     pub max_connections: usize,
     /// With a password, a connection must send `AUTH` or `HELLO ... AUTH` first.
     pub password: Option<String>,
@@ -28,58 +38,99 @@ impl Default for Config {
     }
 }
 
-/// Totals since the port started, except where noted.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Counters {
-    /// Open now.
-    pub connections: u64,
-    pub connections_accepted: u64,
-    /// Refused at the connection limit.
-    pub connections_refused: u64,
-    /// Closed because they held too much memory, or did not read their replies.
-    pub connections_evicted: u64,
-    pub requests: u64,
-    /// With the engine now.
-    pub requests_in_flight: u64,
-    pub protocol_errors: u64,
-    pub auth_failures: u64,
-    pub bytes_read: u64,
-    pub bytes_written: u64,
-}
-
 /// The port's threads. Dropping it stops them, as [`Port::stop`] does.
-pub struct Port {}
+pub struct Port {
+    shared: Arc<Shared>,
+    threads: Vec<JoinHandle<()>>,
+}
 
 impl Port {
     /// Serves `listener`. `engine_waker` interrupts the data thread's poll when requests wait.
     pub fn start(
-        _listener: TcpListener,
-        _config: Config,
-        _engine_waker: Arc<Waker>,
-        _admin: AdminHandler,
+        listener: TcpListener,
+        mut config: Config,
+        engine_waker: Arc<Waker>,
+        admin: AdminHandler,
     ) -> io::Result<(Self, EngineEnd)> {
-        Err(io::ErrorKind::Unsupported.into())
+        if !(1..=MAX_THREADS).contains(&config.threads) {
+            let problem = format!("the client port needs from 1 to {MAX_THREADS} threads");
+            return Err(io::Error::new(ErrorKind::InvalidInput, problem));
+        }
+        config.max_connections = fit_connections(config.max_connections)?;
+        let (mut loops, mut shares) = (Vec::new(), Vec::new());
+        for _ in 0..config.threads {
+            let poll = Poll::new()?;
+            let (outbox, inbox) = mailbox(Arc::new(Waker::new(poll.registry(), WAKER)?));
+            shares.push(ThreadShare::new(outbox));
+            loops.push((poll, inbox));
+        }
+        let mut acceptor = Some(listen(listener, &loops[0].0)?);
+        let (engine, requests) = mailbox(engine_waker);
+        let shared = Arc::new(Shared::new(config, admin, shares, engine));
+        let mut port = Self { shared: shared.clone(), threads: Vec::new() };
+        for (index, (poll, inbox)) in loops.into_iter().enumerate() {
+            let worker = Worker::new(index, shared.clone(), poll, inbox, acceptor.take());
+            let thread = thread::Builder::new().name(format!("port-{index}"));
+            port.threads.push(thread.spawn(move || worker.run())?);
+        }
+        Ok((port, EngineEnd { requests, shared }))
     }
 
     pub fn handle(&self) -> Handle {
-        Handle {}
+        Handle(self.shared.clone())
     }
 
     /// Stops accepting and reading, sends the replies that are owed, and joins the threads. It
     /// waits at most 3 s, during which the engine must go on answering.
-    pub fn stop(self) {}
+    pub fn stop(self) {
+        drop(self);
+    }
+}
+
+impl Drop for Port {
+    fn drop(&mut self) {
+        self.shared.threads.iter().for_each(|thread| thread.outbox.send(Message::Stop));
+        for thread in self.threads.drain(..) {
+            if thread.join().is_err() {
+                tracing::error!("a client port thread panicked");
+            }
+        }
+    }
 }
 
 /// Steers the port from any thread.
 #[derive(Clone)]
-pub struct Handle {}
+pub struct Handle(Arc<Shared>);
 
 impl Handle {
     /// Replaces what clients are told. Call it before sending a `MOVED` that relies on the change.
     /// It is cheap: replies are encoded on first use, by a port thread.
-    pub fn publish(&self, _topology: Topology) {}
+    pub fn publish(&self, topology: Topology) {
+        self.0.publish(topology);
+    }
 
     pub fn counters(&self) -> Counters {
-        Counters::default()
+        self.0.counters()
     }
+}
+
+fn listen(listener: TcpListener, poll: &Poll) -> io::Result<Acceptor> {
+    listener.set_nonblocking(true)?;
+    // Accepted sockets inherit it.
+    SockRef::from(&listener).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
+    let mut listener = mio::net::TcpListener::from_std(listener);
+    poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
+    Ok(Acceptor::new(listener))
+}
+
+/// Clients must never take the descriptors that the log and the links need.
+fn fit_connections(wanted: usize) -> io::Result<usize> {
+    let wanted = wanted.min(MAX_CONNECTIONS / 2);
+    let descriptors = rlimit::increase_nofile_limit((wanted + RESERVED_DESCRIPTORS) as u64)?;
+    let available = usize::try_from(descriptors).unwrap_or(usize::MAX);
+    let fitting = wanted.min(available - RESERVED_DESCRIPTORS.min(available / 2));
+    if fitting < wanted {
+        tracing::warn!(descriptors, fitting, "the limit on open files lowers the connection limit");
+    }
+    Ok(fitting)
 }

@@ -1,0 +1,58 @@
+//! Every bound of the port. `docs/clients.md` lists those that a client can meet.
+
+use std::time::Duration;
+
+/// What one `read` takes, and so about what a connection gets before the next one's turn.
+pub const READ_BYTES: usize = 64 << 10;
+/// The most requests that a connection starts in one turn.
+pub const TURN_REQUESTS: usize = 256;
+/// A batch leaves at this size, so that the engine works while the port reads on.
+pub const BATCH_REQUESTS: usize = 1024;
+
+/// A connection is not read while it has this many requests open...
+pub const CONNECTION_REQUESTS: usize = 4096;
+/// ...or while those, with replies of its usual size, come to this many bytes...
+pub const CONNECTION_FLIGHT_BYTES: usize = 32 << 20;
+/// ...or while this much waits for it to read. Many clients write a whole pipeline before they
+/// read any of it, and a small bound would deadlock them.
+pub const CONNECTION_UNSENT_BYTES: usize = 64 << 20;
+/// What a reply is taken to weigh until a connection has had some.
+pub const FIRST_REPLY_ESTIMATE: usize = 128 << 10;
+/// How long a connection that is closing, or past [`CONNECTION_UNSENT_BYTES`], may read nothing.
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// With this many of a thread's requests at the engine, its connections queue for their turn.
+/// Those with nothing open may go on to twice as many, so that pipelines cannot shut them out.
+pub const THREAD_REQUESTS: usize = 32 << 10;
+pub const THREAD_REQUEST_BYTES: usize = 64 << 20;
+/// When a thread's connections hold more memory than this, the one with the most is closed.
+pub const THREAD_BUFFER_BYTES: usize = 1 << 30;
+/// Buffers shrink back to this when they are no longer needed.
+pub const KEPT_BUFFER_BYTES: usize = 16 << 10;
+
+/// The longest request, and the most unsent replies, before a connection has given the password.
+pub const UNAUTHENTICATED_BYTES: usize = 16 << 10;
+/// The longest name of a client, of its library or of its version.
+pub const NAME_BYTES: usize = 1024;
+/// Admin requests of one thread that may be unanswered.
+pub const THREAD_ADMIN_REQUESTS: usize = 256;
+/// The script cache forgets its oldest scripts past either of these.
+pub const CACHED_SCRIPTS: usize = 10_000;
+pub const CACHED_SCRIPT_BYTES: usize = 64 << 20;
+
+/// Connections that are being told of the connection limit. More are dropped without a word.
+pub const REFUSALS: usize = 128;
+/// File descriptors that clients must leave to the rest of the node.
+pub const RESERVED_DESCRIPTORS: usize = 512;
+/// An idle connection is probed after this long, so that a vanished client frees its place.
+pub const KEEPALIVE: Duration = Duration::from_secs(300);
+
+/// How long input is discarded after the last reply. Closing with input unread would reset the
+/// connection, and could cost the client the error that tells it why.
+pub const LINGER: Duration = Duration::from_secs(2);
+/// How often timeouts are checked.
+pub const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// Both of those, while the port is stopping.
+pub const STOP_INTERVAL: Duration = Duration::from_millis(50);
+/// Longer than the engine takes to answer.
+pub const STOP_TIMEOUT: Duration = Duration::from_secs(3);
