@@ -12,6 +12,7 @@
 
 use braidstream_replication::Malformed;
 use braidstream_replication::codec::Reader;
+use braidstream_resp::{Args, Span};
 
 use crate::{COMMANDS, Sha, Spec};
 
@@ -28,11 +29,9 @@ pub(crate) const NO_SLOT: u16 = u16::MAX;
 pub(crate) struct Head<'a> {
     pub spec: &'static Spec,
     pub key_count: usize,
-    #[expect(dead_code)]
     pub script: Option<ScriptHead<'a>>,
 }
 
-#[expect(dead_code)]
 pub(crate) struct ScriptHead<'a> {
     pub slot: u16,
     pub sha: Sha,
@@ -54,6 +53,22 @@ impl<'a> Head<'a> {
         };
         Ok(Self { spec, key_count, script })
     }
+}
+
+/// Reads `words`, using `spans` to index them.
+#[inline]
+pub(crate) fn read_words<'a: 's, 's>(
+    reader: &mut Reader<'a>,
+    spans: &'s mut Vec<Span>,
+) -> Result<Args<'s>, Malformed> {
+    let bytes = reader.0;
+    spans.clear();
+    for _ in 0..reader.varint()? {
+        let length = reader.bytes()?.len();
+        let end = bytes.len() - reader.0.len();
+        spans.push((end - length..end).into());
+    }
+    Ok(Args::new(bytes, spans))
 }
 
 /// The keys of a program's first command, for prefetching.

@@ -19,7 +19,7 @@ pub enum Refusal {
     TransactionTooLarge,
     #[error("NOSCRIPT No matching script.")]
     NoScript,
-    #[error("ERR Error compiling script (new function): {0}")]
+    #[error("ERR {0}")]
     Compile(String),
     #[error("EXECABORT Transaction discarded because of previous errors.")]
     ExecAbort,

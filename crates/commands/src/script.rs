@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::Refusal;
+use crate::{Refusal, lua};
 
 /// The longest script. Compiling happens on the data thread.
 pub const MAX_SCRIPT_BYTES: usize = 64 << 10;
@@ -47,8 +47,7 @@ impl Script {
         if body.len() > MAX_SCRIPT_BYTES {
             return Err(Refusal::ScriptTooLong);
         }
-        let lua = mlua::Lua::new();
-        lua.load(body).into_function().map_err(|error| Refusal::Compile(error.to_string()))?;
+        lua::check(body)?;
         Ok(Self { sha: Sha::of(body), body: body.into() })
     }
 

@@ -2,107 +2,9 @@
 
 use std::sync::LazyLock;
 
-use braidstream_resp::{Args, Protocol, parse_integer, write};
-
-use crate::Refusal;
-use crate::refusal::NOT_AN_INTEGER;
-
-/// What `COMMAND` says about a command. The client port uses it for its own commands too.
-#[derive(Clone, Copy, Debug)]
-pub struct CommandInfo {
-    /// In lower case.
-    pub name: &'static str,
-    /// The number of words, name included. A negative number is a minimum.
-    pub arity: i8,
-    pub flags: &'static [&'static str],
-    pub keys: Keys,
-}
-
-/// Where a command's keys are. Word 0 is the command's name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Keys {
-    None,
-    /// Word 1.
-    One,
-    /// Every `step`th word, from word 1 to the end.
-    All {
-        step: u8,
-    },
-    /// Word `at` says how many keys follow it, `step` words apart.
-    Counted {
-        at: u8,
-        step: u8,
-    },
-}
-
-impl Keys {
-    /// The first key's position, and the distance between keys.
-    #[inline]
-    pub(crate) fn start_and_step(self) -> (usize, usize) {
-        match self {
-            Self::None | Self::One => (1, 1),
-            Self::All { step } => (1, step.into()),
-            Self::Counted { at, step } => (usize::from(at) + 1, step.into()),
-        }
-    }
-}
-
-impl CommandInfo {
-    #[inline]
-    pub fn check_arity(&self, words: usize) -> Result<(), Refusal> {
-        let wanted = usize::from(self.arity.unsigned_abs());
-        let fits = if self.arity < 0 { words >= wanted } else { words == wanted };
-        if fits { Ok(()) } else { Err(Refusal::Arity(self.name)) }
-    }
-
-    /// Checks the arity and finds the keys, as for `COMMAND GETKEYS`. `args` starts with the name.
-    #[inline]
-    pub fn keys<'a>(
-        &self,
-        args: Args<'a>,
-    ) -> Result<impl ExactSizeIterator<Item = &'a [u8]> + use<'a>, Refusal> {
-        self.check_arity(args.len())?;
-        let (start, step) = self.keys.start_and_step();
-        let count = match self.keys {
-            Keys::None => 0,
-            Keys::One => 1,
-            Keys::All { .. } => args.len(),
-            Keys::Counted { .. } => key_count(&args[start - 1], args.len() - start, step)?,
-        };
-        Ok(args.skip(start).iter().step_by(step).take(count))
-    }
-
-    /// Appends this command's entry in the reply to `COMMAND`.
-    pub fn write(&self, out: &mut Vec<u8>, protocol: Protocol) {
-        write::array(out, 10);
-        write::bulk(out, self.name);
-        write::integer(out, self.arity.into());
-        write::set(out, protocol, self.flags.len());
-        self.flags.iter().for_each(|flag| write::simple(out, flag));
-        let first_last_step = match self.keys {
-            Keys::None | Keys::Counted { .. } => [0, 0, 0],
-            Keys::One => [1, 1, 1],
-            Keys::All { step } => [1, -1, step.into()],
-        };
-        first_last_step.into_iter().for_each(|number| write::integer(out, number));
-        // ACL categories, tips, key specifications and subcommands.
-        (0..4).for_each(|_| write::set(out, protocol, 0));
-    }
-}
-
-/// Valkey words its refusals differently for scripts (step 1) and for key-value pairs.
-fn key_count(text: &[u8], words_left: usize, step: usize) -> Result<usize, Refusal> {
-    let count = parse_integer(text);
-    let fits = count.is_some_and(|count| count <= (words_left / step) as i64);
-    Err(Refusal::Syntax(match (count, step) {
-        (Some(count @ 0..), 1) | (Some(count @ 1..), _) if fits => return Ok(count as usize),
-        (None, 1) => NOT_AN_INTEGER,
-        (Some(..0), 1) => "ERR Number of keys can't be negative",
-        (_, 1) => "ERR Number of keys can't be greater than number of args",
-        (Some(1..=0x7fff_ffff), _) => crate::refusal::SYNTAX,
-        _ => "ERR invalid numkeys value or out of range",
-    }))
-}
+use crate::call::Handler;
+use crate::handlers::{expiry, hashes, keys, strings};
+use crate::{CommandInfo, Keys};
 
 /// What word 1 of a script command holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -119,6 +21,10 @@ pub struct Spec {
     pub writes: bool,
     /// Set for `EVAL` and its relatives.
     pub script: Option<ScriptSource>,
+    /// Whether it may take more memory.
+    pub(crate) grows: bool,
+    /// Set for all but the scripts.
+    pub(crate) handler: Option<Handler>,
 }
 
 impl Spec {
@@ -129,14 +35,23 @@ impl Spec {
     }
 }
 
-const fn read(name: &'static str, arity: i8, keys: Keys) -> Spec {
+const fn read(name: &'static str, arity: i8, keys: Keys, handler: Handler) -> Spec {
     let info = CommandInfo { name, arity, flags: &["readonly"], keys };
-    Spec { info, writes: false, script: None }
+    Spec { info, writes: false, script: None, grows: false, handler: Some(handler) }
 }
 
-const fn change(name: &'static str, arity: i8, keys: Keys) -> Spec {
+const fn change(name: &'static str, arity: i8, keys: Keys, handler: Handler) -> Spec {
     let info = CommandInfo { name, arity, flags: &["write"], keys };
-    Spec { info, writes: true, script: None }
+    Spec { info, writes: true, script: None, grows: false, handler: Some(handler) }
+}
+
+const fn grow(name: &'static str, arity: i8, keys: Keys, handler: Handler) -> Spec {
+    let flags: &[&str] = match keys {
+        Keys::Counted { .. } => &["write", "denyoom", "movablekeys"],
+        _ => &["write", "denyoom"],
+    };
+    let info = CommandInfo { name, arity, flags, keys };
+    Spec { info, writes: true, script: None, grows: true, handler: Some(handler) }
 }
 
 const fn script(name: &'static str, source: ScriptSource, writes: bool) -> Spec {
@@ -146,15 +61,64 @@ const fn script(name: &'static str, source: ScriptSource, writes: bool) -> Spec 
         &["readonly", "noscript", "movablekeys"]
     };
     let info = CommandInfo { name, arity: -3, flags, keys: Keys::Counted { at: 2, step: 1 } };
-    Spec { info, writes, script: Some(source) }
+    Spec { info, writes, script: Some(source), grows: false, handler: None }
 }
+
+const KEY: Keys = Keys::One;
+const KEYS: Keys = Keys::All { step: 1 };
+const PAIRS: Keys = Keys::All { step: 2 };
 
 /// Every command that this crate evaluates.
 pub static COMMANDS: &[Spec] = &[
-    read("get", 2, Keys::One),
-    change("set", -3, Keys::One),
+    read("get", 2, KEY, strings::get),
+    read("mget", -2, KEYS, strings::mget),
+    read("strlen", 2, KEY, strings::strlen),
+    grow("set", -3, KEY, strings::set),
+    grow("setex", 4, KEY, strings::setex),
+    grow("psetex", 4, KEY, strings::psetex),
+    grow("setnx", 3, KEY, strings::msetnx),
+    grow("getset", 3, KEY, strings::getset),
+    grow("mset", -3, PAIRS, strings::mset),
+    grow("msetnx", -3, PAIRS, strings::msetnx),
+    grow("msetex", -4, Keys::Counted { at: 1, step: 2 }, strings::msetex),
+    change("getdel", 2, KEY, strings::getdel),
+    change("getex", -2, KEY, strings::getex),
+    change("delifeq", 3, KEY, strings::delifeq),
+    grow("incr", 2, KEY, strings::incr),
+    grow("decr", 2, KEY, strings::decr),
+    grow("incrby", 3, KEY, strings::incrby),
+    grow("decrby", 3, KEY, strings::decrby),
+    change("del", -2, KEYS, keys::del),
+    change("unlink", -2, KEYS, keys::del),
+    read("exists", -2, KEYS, keys::exists),
+    read("type", 2, KEY, keys::kind),
+    change("expire", -3, KEY, expiry::expire),
+    change("pexpire", -3, KEY, expiry::pexpire),
+    change("expireat", -3, KEY, expiry::expireat),
+    change("pexpireat", -3, KEY, expiry::pexpireat),
+    change("persist", 2, KEY, expiry::persist),
+    read("ttl", 2, KEY, expiry::ttl),
+    read("pttl", 2, KEY, expiry::pttl),
+    read("expiretime", 2, KEY, expiry::expiretime),
+    read("pexpiretime", 2, KEY, expiry::pexpiretime),
+    grow("hset", -4, KEY, hashes::hset),
+    grow("hmset", -4, KEY, hashes::hmset),
+    grow("hsetnx", 4, KEY, hashes::hsetnx),
+    grow("hincrby", 4, KEY, hashes::hincrby),
+    change("hdel", -3, KEY, hashes::hdel),
+    read("hget", 3, KEY, hashes::hget),
+    read("hmget", -3, KEY, hashes::hmget),
+    read("hexists", 3, KEY, hashes::hexists),
+    read("hstrlen", 3, KEY, hashes::hstrlen),
+    read("hlen", 2, KEY, hashes::hlen),
+    read("hkeys", 2, KEY, hashes::hkeys),
+    read("hvals", 2, KEY, hashes::hvals),
+    read("hgetall", 2, KEY, hashes::hgetall),
+    read("hscan", -3, KEY, hashes::hscan),
     script("eval", ScriptSource::Body, true),
     script("evalsha", ScriptSource::Sha, true),
+    script("eval_ro", ScriptSource::Body, false),
+    script("evalsha_ro", ScriptSource::Sha, false),
 ];
 
 const LOOKUP_BUCKETS: usize = 256;

@@ -1,0 +1,157 @@
+//! Lua 5.1 scripts, in a sandbox that bounds their time and memory.
+
+mod bridge;
+mod budget;
+mod json;
+mod pattern;
+mod result;
+mod sandbox;
+mod source;
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use braidstream_resp::{Args, Protocol};
+use braidstream_table::UnixMillis;
+use foldhash::HashMap;
+use mlua::{Function, Lua, LuaOptions, StdLib, Table};
+
+use self::bridge::Bridge;
+use self::budget::Budget;
+use self::result::ReplyWriter;
+use self::sandbox::root_cause;
+use self::source::Compiled;
+pub(crate) use self::source::check;
+use crate::Sha;
+
+/// The interpreter's whole heap.
+const MAX_HEAP_BYTES: usize = 64 << 20;
+/// Lua does not collect when it runs out, so no script may leave more than this to the next.
+const MAX_IDLE_HEAP_BYTES: usize = 16 << 20;
+const MAX_CACHED_SCRIPTS: usize = 1024;
+const MAX_CACHED_SOURCE_BYTES: usize = 1 << 20;
+
+/// Runs the commands that a script calls.
+pub(crate) trait Host {
+    /// Appends the command's reply, or its error, in RESP2.
+    fn call(&mut self, args: Args<'_>, may_write: bool, reply: &mut Vec<u8>);
+}
+
+pub(crate) struct Invocation<'a> {
+    pub sha: Sha,
+    pub body: &'a [u8],
+    pub keys: Args<'a>,
+    pub args: Args<'a>,
+    pub may_write: bool,
+    pub protocol: Protocol,
+    pub now: UnixMillis,
+    /// The scripts of one transaction share a budget.
+    pub continues_program: bool,
+}
+
+/// What the functions that scripts call have in common.
+struct Shared {
+    budget: Budget,
+    random: RefCell<fastrand::Rng>,
+    bridge: Bridge,
+}
+
+pub(crate) struct Interpreter {
+    lua: Lua,
+    shared: Rc<Shared>,
+    environment: Table,
+    error_handler: Function,
+    scripts: HashMap<Sha, Compiled>,
+    cached_source_bytes: usize,
+    runs: u64,
+}
+
+impl Default for Interpreter {
+    fn default() -> Self {
+        Self::start().expect("the prelude is valid Lua")
+    }
+}
+
+impl Interpreter {
+    fn start() -> mlua::Result<Self> {
+        let lua = Lua::new_with(StdLib::STRING | StdLib::TABLE | StdLib::MATH, LuaOptions::new())?;
+        lua.set_memory_limit(MAX_HEAP_BYTES)?;
+        let shared = Rc::new(Shared {
+            budget: Budget::default(),
+            random: RefCell::new(fastrand::Rng::with_seed(0)),
+            bridge: Bridge::default(),
+        });
+        Ok(Self {
+            environment: sandbox::environment(&lua, &shared)?,
+            error_handler: sandbox::error_handler(&lua)?,
+            lua,
+            shared,
+            scripts: HashMap::default(),
+            cached_source_bytes: 0,
+            runs: 0,
+        })
+    }
+
+    /// Appends the script's reply. If it fails, the caller undoes its writes and the partial reply.
+    pub fn run(
+        &mut self,
+        invocation: &Invocation,
+        host: &mut dyn Host,
+        out: &mut Vec<u8>,
+    ) -> Result<(), Vec<u8>> {
+        if !invocation.continues_program {
+            self.shared.budget.reset();
+        }
+        self.runs += 1;
+        self.shared.random.borrow_mut().seed(invocation.now.rotate_left(32) ^ self.runs);
+        let outcome = self.evaluate(invocation, host, out);
+        if self.lua.used_memory() > MAX_IDLE_HEAP_BYTES {
+            // Much faster than collecting, and it also drops Lua's grown buffers.
+            *self = Self { runs: self.runs, ..Self::default() };
+        }
+        outcome
+    }
+
+    fn evaluate(
+        &mut self,
+        invocation: &Invocation,
+        host: &mut dyn Host,
+        out: &mut Vec<u8>,
+    ) -> Result<(), Vec<u8>> {
+        let script = match self.scripts.get(&invocation.sha) {
+            Some(script) => script,
+            None => {
+                self.compile(invocation)?;
+                &self.scripts[&invocation.sha]
+            }
+        };
+        let budget = &self.shared.budget;
+        let returned = bridge::run(self, script, invocation, host);
+        // Running out is final, even if the script caught the error.
+        budget.charge(0)?;
+        let written =
+            ReplyWriter { out, protocol: invocation.protocol, budget }.value(&returned?, 0);
+        budget.charge(0)?;
+        written.map_err(error_text)
+    }
+
+    #[cold]
+    fn compile(&mut self, invocation: &Invocation) -> Result<(), Vec<u8>> {
+        self.shared.budget.charge(invocation.body.len())?;
+        self.cached_source_bytes += invocation.body.len();
+        if self.scripts.len() == MAX_CACHED_SCRIPTS
+            || self.cached_source_bytes > MAX_CACHED_SOURCE_BYTES
+        {
+            self.scripts.clear();
+            self.cached_source_bytes = invocation.body.len();
+        }
+        let script = source::compile(&self.lua, invocation.body).map_err(|e| e.to_string())?;
+        script.function.set_environment(self.environment.clone()).map_err(error_text)?;
+        self.scripts.insert(invocation.sha, script);
+        Ok(())
+    }
+}
+
+fn error_text(error: mlua::Error) -> Vec<u8> {
+    format!("ERR {}", root_cause(&error)).into()
+}
