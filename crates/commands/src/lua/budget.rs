@@ -45,6 +45,10 @@ impl Budget {
         self.cpu_when_slow.set(None);
     }
 
+    pub fn steps(&self) -> usize {
+        self.steps.get()
+    }
+
     /// Once this has failed, it fails until the next script.
     #[inline]
     pub fn charge(&self, steps: usize) -> Result<(), Exhausted> {

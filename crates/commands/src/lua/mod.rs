@@ -3,6 +3,7 @@
 mod bridge;
 mod budget;
 mod json;
+mod number;
 mod pattern;
 mod result;
 mod sandbox;
@@ -14,9 +15,9 @@ use std::rc::Rc;
 use braidstream_resp::{Args, Protocol};
 use braidstream_table::UnixMillis;
 use foldhash::HashMap;
-use mlua::{Function, Lua, LuaOptions, StdLib, Table};
+use mlua::{Lua, LuaOptions, StdLib, Table, Value, ffi};
 
-use self::bridge::Bridge;
+use self::bridge::{Bridge, Buffers, CurrentRun, Run};
 use self::budget::Budget;
 use self::result::ReplyWriter;
 use self::sandbox::root_cause;
@@ -28,6 +29,8 @@ use crate::Sha;
 const MAX_HEAP_BYTES: usize = 64 << 20;
 /// Lua does not collect when it runs out, so no script may leave more than this to the next.
 const MAX_IDLE_HEAP_BYTES: usize = 16 << 20;
+/// A script that took this many steps may have left the buffers large.
+const LARGE_SCRIPT_STEPS: usize = 10_000;
 const MAX_CACHED_SCRIPTS: usize = 1024;
 const MAX_CACHED_SOURCE_BYTES: usize = 1 << 20;
 
@@ -53,14 +56,15 @@ pub(crate) struct Invocation<'a> {
 struct Shared {
     budget: Budget,
     random: RefCell<fastrand::Rng>,
-    bridge: Bridge,
+    run: CurrentRun,
 }
 
 pub(crate) struct Interpreter {
     lua: Lua,
     shared: Rc<Shared>,
     environment: Table,
-    error_handler: Function,
+    bridge: Bridge,
+    buffers: Buffers,
     scripts: HashMap<Sha, Compiled>,
     cached_source_bytes: usize,
     runs: u64,
@@ -79,11 +83,15 @@ impl Interpreter {
         let shared = Rc::new(Shared {
             budget: Budget::default(),
             random: RefCell::new(fastrand::Rng::with_seed(0)),
-            bridge: Bridge::default(),
+            run: CurrentRun::default(),
         });
+        let native = sandbox::native_functions(&lua, &shared)?;
+        // SAFETY: the interpreter keeps the `Rc` for as long as the state.
+        let bridge = unsafe { Bridge::new(&lua, &shared, &native, sandbox::error_handler(&lua)?)? };
         Ok(Self {
-            environment: sandbox::environment(&lua, &shared)?,
-            error_handler: sandbox::error_handler(&lua)?,
+            environment: lua.load(include_str!("prelude.lua")).set_name("=library").call(native)?,
+            bridge,
+            buffers: Buffers::default(),
             lua,
             shared,
             scripts: HashMap::default(),
@@ -105,6 +113,9 @@ impl Interpreter {
         self.runs += 1;
         self.shared.random.borrow_mut().seed(invocation.now.rotate_left(32) ^ self.runs);
         let outcome = self.evaluate(invocation, host, out);
+        if self.shared.budget.steps() > LARGE_SCRIPT_STEPS {
+            self.buffers = Buffers::default();
+        }
         if self.lua.used_memory() > MAX_IDLE_HEAP_BYTES {
             // Much faster than collecting, and it also drops Lua's grown buffers.
             *self = Self { runs: self.runs, ..Self::default() };
@@ -125,14 +136,28 @@ impl Interpreter {
                 &self.scripts[&invocation.sha]
             }
         };
+        let may_write = script.may_write && invocation.may_write;
+        let run = Run {
+            script: &script.function,
+            invocation,
+            may_write,
+            host,
+            buffers: &mut self.buffers,
+        };
+        // SAFETY: the bridge was made for these two, and scripts cannot call scripts.
+        let (status, value) = unsafe { self.bridge.run(&self.lua, &self.shared, run) };
         let budget = &self.shared.budget;
-        let returned = bridge::run(self, script, invocation, host);
+        let outcome = match (status, value) {
+            (ffi::LUA_OK, value) => {
+                let mut writer = ReplyWriter { out, protocol: invocation.protocol, budget };
+                writer.value(&value, 0).map_err(error_text)
+            }
+            (ffi::LUA_ERRRUN, Value::String(text)) => Err(text.as_bytes().to_vec()),
+            _ => Err(b"ERR Script exceeded its limit on memory, and had no effect".into()),
+        };
         // Running out is final, even if the script caught the error.
         budget.charge(0)?;
-        let written =
-            ReplyWriter { out, protocol: invocation.protocol, budget }.value(&returned?, 0);
-        budget.charge(0)?;
-        written.map_err(error_text)
+        outcome
     }
 
     #[cold]
@@ -143,11 +168,11 @@ impl Interpreter {
             || self.cached_source_bytes > MAX_CACHED_SOURCE_BYTES
         {
             self.scripts.clear();
+            self.lua.expire_registry_values();
             self.cached_source_bytes = invocation.body.len();
         }
-        let script = source::compile(&self.lua, invocation.body).map_err(|e| e.to_string())?;
-        script.function.set_environment(self.environment.clone()).map_err(error_text)?;
-        self.scripts.insert(invocation.sha, script);
+        let script = source::compile(&self.lua, self.environment.clone(), invocation.body);
+        self.scripts.insert(invocation.sha, script.map_err(|refusal| refusal.to_string())?);
         Ok(())
     }
 }

@@ -1,11 +1,11 @@
-//! The environment that scripts see: `prelude.lua`, and the Rust functions that it builds on.
+//! The Rust functions that `prelude.lua` builds on, and the wording of scripts' errors.
 
 use std::rc::Rc;
 
 use mlua::{Error, FromLuaMulti, Function, IntoLuaMulti, Lua, LuaString, Result, Table, Value};
 
 use super::source::CHUNK_NAME;
-use super::{Shared, bridge, json, pattern};
+use super::{Shared, json, pattern};
 use crate::Sha;
 
 /// What entering a Rust function costs.
@@ -13,7 +13,7 @@ const STEPS_PER_NATIVE_CALL: usize = 32;
 /// How many frames to search for the script's own, from the one that failed.
 const MAX_LIBRARY_FRAMES: usize = 16;
 
-pub(super) fn environment(lua: &Lua, shared: &Rc<Shared>) -> Result<Table> {
+pub(super) fn native_functions(lua: &Lua, shared: &Rc<Shared>) -> Result<Table> {
     let native = Natives { lua, shared, table: lua.create_table()? };
     native.add("find", |lua, shared, args| pattern::find(lua, &shared.budget, args))?;
     native.add("encode", |lua, shared, value| json::encode(lua, &shared.budget, value))?;
@@ -33,8 +33,7 @@ pub(super) fn environment(lua: &Lua, shared: &Rc<Shared>) -> Result<Table> {
     })?;
     native.add("describe", |lua, _, error| describe(lua, error))?;
     native.table.raw_set("null", Value::NULL)?;
-    bridge::install(lua, shared, &native.table)?;
-    lua.load(include_str!("prelude.lua")).set_name("=library").call(native.table)
+    Ok(native.table)
 }
 
 struct Natives<'a> {

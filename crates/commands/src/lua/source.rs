@@ -1,7 +1,7 @@
 //! Compiles a script's text.
 
 use mlua::chunk::ChunkMode;
-use mlua::{Function, Lua, LuaOptions, StdLib};
+use mlua::{Lua, LuaOptions, RegistryKey, StdLib, Table};
 
 use super::sandbox::root_cause;
 use crate::Refusal;
@@ -12,7 +12,7 @@ pub(super) const CHUNK_NAME: &str = "@user_script";
 const PARAMETERS: &[u8] = b"local KEYS, ARGV = ...; ";
 
 pub(super) struct Compiled {
-    pub function: Function,
+    pub function: RegistryKey,
     /// False after `#!lua flags=no-writes`.
     pub may_write: bool,
 }
@@ -20,10 +20,10 @@ pub(super) struct Compiled {
 /// Whether the script compiles, for threads that have no interpreter.
 pub(crate) fn check(body: &[u8]) -> Result<(), Refusal> {
     let lua = Lua::new_with(StdLib::NONE, LuaOptions::new()).map_err(compile_error)?;
-    compile(&lua, body).map(drop)
+    compile(&lua, lua.globals(), body).map(drop)
 }
 
-pub(super) fn compile(lua: &Lua, body: &[u8]) -> Result<Compiled, Refusal> {
+pub(super) fn compile(lua: &Lua, environment: Table, body: &[u8]) -> Result<Compiled, Refusal> {
     let (may_write, code) = match body.strip_prefix(b"#!") {
         None => (true, body),
         Some(rest) => {
@@ -32,7 +32,8 @@ pub(super) fn compile(lua: &Lua, body: &[u8]) -> Result<Compiled, Refusal> {
         }
     };
     let chunk = lua.load([PARAMETERS, code].concat()).set_name(CHUNK_NAME);
-    let function = chunk.set_mode(ChunkMode::Text).into_function().map_err(compile_error)?;
+    let function = chunk.set_mode(ChunkMode::Text).set_environment(environment).into_function();
+    let function = function.and_then(|f| lua.create_registry_value(f)).map_err(compile_error)?;
     Ok(Compiled { function, may_write })
 }
 
