@@ -1,1 +1,68 @@
-fn main() {}
+//! The `braidstream` program: one module for each subcommand.
+
+mod demo;
+mod dev;
+mod force;
+mod init;
+mod node;
+mod rebalance;
+mod status;
+mod target;
+mod terminal;
+mod top;
+mod verify;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Multiplexed partition replication, with a seat-hold store for Redis Cluster clients
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    /// Run an on-sale on 8 local nodes through a rebalance and a crash, and check every answer
+    Demo(demo::Args),
+    /// Run a local cluster in the foreground
+    Dev(dev::Args),
+    /// Run one node
+    Node(node::Args),
+    /// Write the configs, certificates and password of a cluster, or add a node to them
+    Init(init::Args),
+    /// Show nodes, links, streams, lag and moves
+    Status(status::Args),
+    /// Watch the cluster live
+    Top(top::Args),
+    /// Even out placement, add or remove nodes, or cancel moves
+    Rebalance(rebalance::Args),
+    /// Compare all the copies of each partition
+    Verify(verify::Args),
+    /// Make waiting partitions elect an active, even though writes may be lost
+    ForceElection(force::Args),
+    /// Send load to any Redis Cluster, and check the answers
+    Bench(braidstream_bench::BenchArgs),
+    /// Run the same load against Braidstream and Valkey in turn
+    Compare(braidstream_bench::CompareArgs),
+}
+
+fn main() -> ExitCode {
+    let result = match Command::parse() {
+        Command::Demo(args) => demo::run(args),
+        Command::Dev(args) => dev::run(args),
+        Command::Node(args) => node::run(args),
+        Command::Init(args) => init::run(args),
+        Command::Status(args) => status::run(args),
+        Command::Top(args) => top::run(args),
+        Command::Rebalance(args) => rebalance::run(args),
+        Command::Verify(args) => verify::run(args),
+        Command::ForceElection(args) => force::run(args),
+        Command::Bench(args) => braidstream_bench::bench(args),
+        Command::Compare(args) => braidstream_bench::compare(args),
+    };
+    match result {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

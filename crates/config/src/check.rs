@@ -7,6 +7,7 @@ use crate::{ByteSize, Config, FORMAT_VERSION, MAX_PARTITIONS};
 /// Higher ids name observers of the replication streams.
 const MAX_NODE_ID: u32 = (1 << 31) - 1;
 const MAX_CLIENT_THREADS: usize = 256;
+const MAX_CONNECTIONS: usize = 1_000_000;
 /// Catches a limit written without its unit.
 const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(1);
 
@@ -57,7 +58,12 @@ impl Config {
             "is out of range",
             format!("use 1 to {MAX_CLIENT_THREADS}, or remove the key"),
         )?;
-        require(self.max_connections > 0, "max_connections", "is 0", "use 1 or more")?;
+        require(
+            (1..=MAX_CONNECTIONS).contains(&self.max_connections),
+            "max_connections",
+            "is out of range",
+            format!("use 1 to {MAX_CONNECTIONS}"),
+        )?;
         require(
             self.memory_limit.is_none_or(|limit| limit >= MIN_MEMORY_LIMIT),
             "memory_limit",

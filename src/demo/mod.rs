@@ -1,0 +1,171 @@
+//! `braidstream demo`: the main job, from an empty folder to a checked report.
+
+mod report;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use braidstream_admin::ClusterStatus;
+use braidstream_bench::{Load, Options};
+use braidstream_config::{cores, default_memory_limit};
+use braidstream_controller::Rebalance;
+use braidstream_local::{Cluster, Plan};
+
+use self::report::{Crash, Moves, Outcome};
+use crate::terminal::{interrupt_flag, print};
+
+const NODES: u32 = 8;
+const PARTITIONS: u32 = 4096;
+const LINKS: usize = 28;
+const MOVED_PARTITIONS: usize = 300;
+
+/// The customer's peak, in writes a second.
+const PEAK_RATE: u64 = 700_000;
+/// What the demo's data takes on all the nodes together, for each write a second.
+const BYTES_PER_RATE: u64 = 20_000;
+
+const STEADY_TIME: Duration = Duration::from_secs(5);
+/// Keeps the events in different seconds of the timeline.
+const BREATHER: Duration = Duration::from_secs(2);
+const DOWNTIME: Duration = Duration::from_secs(3);
+/// The longest that any one step may take.
+const PATIENCE: Duration = Duration::from_secs(120);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// On-sale writes a second [default: what this machine's cores and memory suit]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..=100_000_000))]
+    rate: Option<u64>,
+
+    /// Where to make the temporary folder. It should be a real disk
+    #[arg(long, env = "TMPDIR", default_value = "/var/tmp")]
+    dir: PathBuf,
+
+    /// The first of the 1,000 ports to use [default: a free block]
+    #[arg(long, value_name = "PORT")]
+    base_port: Option<u16>,
+
+    /// Keep the nodes' logs and data
+    #[arg(long)]
+    keep: bool,
+}
+
+struct Demo {
+    cluster: Cluster,
+    interrupted: Arc<AtomicBool>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let interrupted = interrupt_flag()?;
+    let mut builder = tempfile::Builder::new();
+    let dir = builder.prefix("braidstream-demo-").disable_cleanup(args.keep).tempdir_in(&args.dir);
+    let dir = dir.context("cannot make a temporary folder; choose another place with --dir")?;
+    print(&format!("starting {NODES} nodes in {}", dir.path().display()))?;
+    let cluster = Cluster::open(Plan {
+        nodes: Some(NODES),
+        partitions: Some(PARTITIONS),
+        base_port: args.base_port,
+        ..Plan::new(std::env::current_exe()?, dir.path())
+    })?;
+    let rate = args.rate.unwrap_or_else(|| default_rate(cores() as u64, default_memory_limit()));
+    let outcome = Demo { cluster, interrupted }.perform(rate)?;
+    outcome.print()?;
+    outcome.verdict()
+}
+
+/// Eight nodes and the load lose much to switching until each has a core or two of its own.
+fn default_rate(cores: u64, memory_bytes: u64) -> u64 {
+    let per_core = if cores >= 16 { 20_000 } else { 5_000 };
+    (cores * per_core).min(memory_bytes / BYTES_PER_RATE).clamp(1, PEAK_RATE)
+}
+
+impl Demo {
+    fn perform(mut self, rate: u64) -> Result<Outcome> {
+        self.cluster.start_all()?;
+        let start = self.wait_until("the start", ClusterStatus::is_settled)?;
+
+        print(&format!("running an on-sale at {rate} writes/s"))?;
+        let node = self.cluster.client_address(0);
+        let options = Options {
+            node,
+            password: None,
+            rate: Some(rate),
+            duration: 3600,
+            ..Options::default()
+        };
+        let load = Load::start(options, |second| println!("{second}"))?;
+        let clock = Instant::now();
+        self.pause(STEADY_TIME)?;
+        let moves = self.move_partitions(clock)?;
+        self.pause(BREATHER)?;
+        let crash = self.crash_and_restart()?;
+        self.pause(BREATHER)?;
+
+        load.stop();
+        let load = load.finish()?;
+        let end = self.wait_until("the end", |status| status.healthy)?;
+        let verification = self.cluster.admin().verify(|_, _| {})?;
+        self.cluster.check_running()?;
+        Ok(Outcome { start, moves, crash, load, end, verification })
+    }
+
+    fn move_partitions(&mut self, clock: Instant) -> Result<Moves> {
+        print(&format!("moving {MOVED_PARTITIONS} partitions"))?;
+        let admin = self.cluster.admin();
+        let before = admin.status_with_partitions()?;
+        let began = clock.elapsed();
+        let plan = admin.rebalance(Rebalance::Shuffle(MOVED_PARTITIONS), false)?;
+        self.wait_until("the rebalance", |status| {
+            status.map.plan_id() > before.map.plan_id() && status.is_settled()
+        })?;
+        let during = began..clock.elapsed();
+        Ok(Moves { plan, before, after: admin.status_with_partitions()?, during })
+    }
+
+    fn crash_and_restart(&mut self) -> Result<Crash> {
+        let node = rand::random_range(0..NODES);
+        let was_leader = self.cluster.admin().status()?.raft_leader == Some(node);
+        print(&format!("killing node {node}"))?;
+        self.cluster.kill(node)?;
+        self.pause(DOWNTIME)?;
+        self.wait_until("the failover", |status| {
+            status.map.partitions().all(|(_, entry)| entry.active().is_some_and(|id| id != node))
+        })?;
+
+        print(&format!("restarting node {node}"))?;
+        let restarted = Instant::now();
+        self.cluster.start(node)?;
+        let status = self.wait_until("the restart", |status| status.healthy)?;
+        let catch_up_time = restarted.elapsed();
+        let counters = status.node(node).map(|node| &node.counters);
+        let catch_up_bytes = counters.map_or(0, |counters| counters.catch_up_bytes_received);
+        self.wait_until("the actives' return", ClusterStatus::is_settled)?;
+        let address = self.cluster.client_address(node);
+        Ok(Crash { node, address, was_leader, catch_up_time, catch_up_bytes })
+    }
+
+    fn wait_until(
+        &mut self,
+        step: &str,
+        wanted: impl Fn(&ClusterStatus) -> bool,
+    ) -> Result<ClusterStatus> {
+        let interrupted = || self.interrupted.load(Ordering::Relaxed);
+        let status = self.cluster.wait_until(PATIENCE, |status| interrupted() || wanted(status));
+        ensure!(!interrupted(), "interrupted");
+        status.with_context(|| format!("during {step}"))
+    }
+
+    fn pause(&mut self, time: Duration) -> Result<()> {
+        let started = Instant::now();
+        while started.elapsed() < time {
+            ensure!(!self.interrupted.load(Ordering::Relaxed), "interrupted");
+            self.cluster.check_running()?;
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        Ok(())
+    }
+}

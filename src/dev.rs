@@ -1,0 +1,91 @@
+//! `braidstream dev`: a local cluster in the foreground.
+
+use std::path::PathBuf;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use braidstream_admin::ClusterStatus;
+use braidstream_config::DEFAULT_CLIENT_PORT;
+use braidstream_local::{Cluster, Folder, Plan};
+
+use crate::terminal::{interrupt_flag, print};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How often to say what a slow start is waiting for.
+const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// [default: 8, or what the folder has]
+    #[arg(long)]
+    nodes: Option<u32>,
+
+    /// [default: 4096, or what the folder has]
+    #[arg(long)]
+    partitions: Option<u32>,
+
+    /// Where the nodes keep their files. A folder from an earlier run is reopened
+    #[arg(long, default_value = "braidstream-dev")]
+    dir: PathBuf,
+
+    /// Node i takes clients on this port plus i [default: 7000, or what the folder has]
+    #[arg(long, value_name = "PORT")]
+    base_port: Option<u16>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let interrupted = interrupt_flag()?;
+    let Args { nodes, partitions, dir, base_port } = args;
+    let is_new = Folder(dir.clone()).configs()?.is_empty();
+    let base_port = base_port.or(is_new.then_some(DEFAULT_CLIENT_PORT));
+    let binary = std::env::current_exe()?;
+    let mut cluster = Cluster::open(Plan { binary, dir, nodes, partitions, base_port })?;
+    cluster.start_all()?;
+
+    let admin = cluster.admin();
+    let (mut is_ready, mut reminded) = (false, Instant::now());
+    while !interrupted.load(Ordering::Relaxed) {
+        std::thread::sleep(POLL_INTERVAL);
+        report_exits(&mut cluster, is_ready)?;
+        if is_ready {
+            continue;
+        }
+        match admin.status() {
+            Ok(status) if status.healthy => {
+                is_ready = true;
+                print(&ready_line(&cluster, &status))?;
+            }
+            status if reminded.elapsed() > REMINDER_INTERVAL => {
+                reminded = Instant::now();
+                let why = status.map_or_else(|e| format!("{e:#}"), |s| s.problems.join("; "));
+                eprintln!("waiting: {why}");
+            }
+            _ => {}
+        }
+    }
+    // Whatever was acknowledged is synced, and there is nobody left to hand over to.
+    cluster.kill_all()
+}
+
+/// A node that gives up before the cluster is ready ends the run. One that is killed never does.
+fn report_exits(cluster: &mut Cluster, is_ready: bool) -> Result<()> {
+    for (id, exit) in cluster.take_exits()? {
+        let gave_up = exit.code().is_some_and(|code| code != 0);
+        ensure!(is_ready || !gave_up, "node {id} could not start:\n{}", cluster.log_tail(id));
+        let config = cluster.folder().config_path(id);
+        let restart = format!("braidstream node --config {}", config.display());
+        print(&format!("node {id} ended ({exit}); to restart it: {restart}"))?;
+    }
+    Ok(())
+}
+
+fn ready_line(cluster: &Cluster, status: &ClusterStatus) -> String {
+    format!(
+        "ready: {} nodes and {} partitions at 127.0.0.1:{}, with files in {}; Ctrl-C stops them",
+        status.nodes.len(),
+        status.partitions,
+        cluster.base_port(),
+        cluster.folder().0.display(),
+    )
+}

@@ -1,0 +1,83 @@
+//! `braidstream node`: prepares the process, and runs one node in it.
+
+use std::fs::{File, TryLockError};
+use std::io::{IsTerminal, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use braidstream_config::{Config, LogFormat};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tracing_subscriber::EnvFilter;
+
+/// Files and sockets other than clients' connections.
+const OWN_FILES: u64 = 1024;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node's config file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+
+    /// Only check the config and the files that it names
+    #[arg(long)]
+    check: bool,
+
+    /// What to log, as in "debug" or "info,openraft=warn"
+    #[arg(long, value_name = "FILTER", env = "BRAIDSTREAM_LOG")]
+    #[arg(default_value = "info,openraft=off")]
+    log: String,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let mut config = Config::load(&args.config)?;
+    if args.check {
+        braidstream_net::Transport::new(&config)?;
+        braidstream_net::client_port_tls(&config)?;
+        let (id, cluster, data) = (config.node_id, config.cluster_id, config.data_dir.display());
+        println!("node {id} of cluster {cluster} at {}, with data in {data}", config.me().client);
+        return Ok(());
+    }
+    start_logging(&args.log, config.log_format)?;
+    let _pid_file = config.pid_file.as_deref().map(claim_pid_file).transpose()?;
+    config.max_connections = make_room_for_connections(config.max_connections)?;
+    braidstream_node::run(config)
+}
+
+fn start_logging(filter: &str, format: LogFormat) -> Result<()> {
+    let filter = EnvFilter::try_new(filter).context("cannot understand --log")?;
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    match format {
+        LogFormat::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),
+        LogFormat::Json => logger.json().flatten_event(true).init(),
+    }
+    Ok(())
+}
+
+/// The lock keeps a second process, which will be refused anyway, from overwriting the first's id.
+fn claim_pid_file(path: &Path) -> Result<File> {
+    let unwritable = || format!("cannot write the pid file {}", path.display());
+    let mut file = File::options().create(true).append(true).open(path).with_context(unwritable)?;
+    match file.try_lock() {
+        Err(TryLockError::WouldBlock) => {
+            bail!("this node is already running; its process id is in {}", path.display())
+        }
+        locked => locked.with_context(unwritable)?,
+    }
+    file.set_len(0).with_context(unwritable)?;
+    file.write_all(format!("{}\n", std::process::id()).as_bytes()).with_context(unwritable)?;
+    Ok(file)
+}
+
+/// Raises the open-file limit, and returns how many clients fit under it. Clients must never take
+/// the descriptors that the log needs.
+fn make_room_for_connections(wanted: usize) -> Result<usize> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
+        .context("cannot raise the open-file limit")?;
+    let room = maximum.map_or(u64::MAX, |files| files - OWN_FILES.min(files / 2));
+    if room < wanted as u64 {
+        tracing::warn!(wanted, room, "the open-file limit lowers max_connections");
+        return Ok(room as usize);
+    }
+    Ok(wanted)
+}

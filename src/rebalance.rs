@@ -1,0 +1,149 @@
+//! `braidstream rebalance`. The moves live in the cluster map, so this only asks and watches.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use braidstream_admin::{Admin, ClusterStatus, node_info};
+use braidstream_config::Address;
+use braidstream_controller::{NodeInfo, Plan, Rebalance};
+
+use crate::target::Target;
+use crate::terminal::{print, progress_bar};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How long after the last move to wait for its streams to be in step.
+const SETTLING_TIME: Duration = Duration::from_secs(5);
+/// How often to say what moves that make no progress are waiting for.
+const REMINDER_INTERVAL: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Add the running node with this client address. May be repeated
+    #[arg(long, value_name = "ADDR", value_delimiter = ',')]
+    add: Vec<Address>,
+
+    /// Move everything off this node, and drop it. May be repeated
+    #[arg(long, value_name = "ID", value_delimiter = ',')]
+    remove: Vec<u32>,
+
+    /// Move the active of N partitions to nodes that hold no copy of them, keeping the balance
+    #[arg(long, value_name = "N", conflicts_with_all = ["add", "remove"])]
+    shuffle: Option<usize>,
+
+    /// Print the moves, and make none
+    #[arg(long)]
+    dry_run: bool,
+
+    /// Cancel the moves that are under way
+    #[arg(long, conflicts_with_all = ["add", "remove", "shuffle", "dry_run"])]
+    cancel: bool,
+
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let admin = args.target.admin()?;
+    let mut before = admin.status()?;
+    if args.cancel {
+        return cancel(&admin, &before);
+    }
+    let add = args.add.iter().map(|address| newcomer(&admin, &before, address));
+    let (add, remove) = (add.collect::<Result<_>>()?, args.remove);
+    let request = args.shuffle.map_or(Rebalance::EvenOut { add, remove }, Rebalance::Shuffle);
+    if args.dry_run {
+        return print_moves(&before, &admin.rebalance(request, true)?);
+    }
+    if before.moves.remaining() > 0 {
+        print(&format!("waiting for {} earlier moves", before.moves.remaining()))?;
+        before = watch(&admin, |_| true)?;
+    }
+    let started = Instant::now();
+    let plan = admin.rebalance(request, false)?;
+    print(&summary(&plan))?;
+    if plan.moves.is_empty() && plan.added.is_empty() && plan.removed.is_empty() {
+        return Ok(());
+    }
+    let after = watch(&admin, |status| status.map.plan_id() > before.map.plan_id())?;
+    check_outcome(&plan, &after)?;
+    let seconds = started.elapsed().as_secs_f64();
+    Ok(print(&format!("moved {} partitions in {seconds:.1} s", plan.moves.len()))?)
+}
+
+fn cancel(admin: &Admin, before: &ClusterStatus) -> Result<()> {
+    admin.cancel_moves()?;
+    watch(admin, |status| status.map.plan_id() > before.map.plan_id())?;
+    Ok(print(&format!("cancelled {} moves", before.moves.remaining()))?)
+}
+
+/// Asks a new node who it is.
+fn newcomer(admin: &Admin, cluster: &ClusterStatus, address: &Address) -> Result<NodeInfo> {
+    let node = admin.node_status(&address.to_string(), false);
+    let node = node.context("start the new node first; `init --add` writes its config")?;
+    ensure!(
+        cluster.nodes.iter().any(|member| member.cluster_id == node.cluster_id),
+        "{address} belongs to another cluster; write its config with `init --add`"
+    );
+    ensure!(cluster.map.member(node.id).is_none(), "node {} is already a member", node.id);
+    Ok(node_info(&node.member.context("the new node did not give its addresses")?))
+}
+
+/// Shows progress until a map that `has_begun` has no move or removal left.
+fn watch(admin: &Admin, has_begun: impl Fn(&ClusterStatus) -> bool) -> Result<ClusterStatus> {
+    let bar = progress_bar("moves");
+    let (mut last_progress, mut reminded) = (Instant::now(), Instant::now());
+    loop {
+        let status = admin.status().context("lost sight of the moves, which go on regardless")?;
+        let is_over = status.moves.remaining() == 0 && !status.map.members().any(|m| m.removing);
+        if has_begun(&status) {
+            if bar.position() != status.moves.done() as u64 {
+                (last_progress, reminded) = (Instant::now(), Instant::now());
+            }
+            bar.set_length(status.moves.total as u64);
+            bar.set_position(status.moves.done() as u64);
+            if is_over && (status.is_settled() || last_progress.elapsed() > SETTLING_TIME) {
+                return Ok(status);
+            }
+        }
+        bar.set_message(format!("lag {} ms", status.max_lag_ms));
+        if reminded.elapsed() > REMINDER_INTERVAL && !status.problems.is_empty() {
+            reminded = Instant::now();
+            bar.suspend(|| eprintln!("waiting: {}", status.problems.join("; ")));
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+fn check_outcome(plan: &Plan, after: &ClusterStatus) -> Result<()> {
+    let undone = plan.moves.iter().filter(|(id, to)| {
+        after.map.assignment(*id).is_none_or(|now| !to.copies.iter().all(|&n| now.is_held_by(n)))
+    });
+    let (undone, planned) = (undone.count(), plan.moves.len());
+    ensure!(undone == 0, "{undone} of the {planned} moves were cancelled or replaced");
+    let stayed = plan.removed.iter().find(|&&id| after.map.member(id).is_some());
+    ensure!(stayed.is_none(), "the removal of node {} was cancelled", stayed.unwrap_or(&0));
+    Ok(())
+}
+
+fn summary(plan: &Plan) -> String {
+    if plan.moves.is_empty() {
+        return "placement is even; nothing to move".into();
+    }
+    format!(
+        "{} partitions to move: {} copies to build, {} actives to hand over",
+        plan.moves.len(),
+        plan.copies_to_build,
+        plan.actives_to_move
+    )
+}
+
+fn print_moves(status: &ClusterStatus, plan: &Plan) -> Result<()> {
+    for (id, to) in &plan.moves {
+        let Some(from) = status.map.partition(*id) else { continue };
+        print(&format!(
+            "partition {id}: active {} -> {}, copies {:?} -> {:?}",
+            from.home, to.home, from.assignment.copies, to.copies
+        ))?;
+    }
+    Ok(print(&format!("dry run: {}", summary(plan)))?)
+}

@@ -1,0 +1,142 @@
+//! `braidstream status`.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use braidstream_admin::{ClusterStatus, NodeState, NodeStatus};
+use braidstream_controller::MemberState;
+use comfy_table::{CellAlignment, Table, presets};
+
+use crate::target::Target;
+use crate::terminal::{bytes, print};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+pub const NODE_COLUMNS: [&str; 12] = [
+    "node", "address", "state", "raft", "actives", "replicas", "links", "streams", "lag ms",
+    "keys", "memory", "disk",
+];
+/// The columns after these hold numbers.
+pub const TEXT_COLUMNS: usize = 4;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Print JSON, with every counter and link
+    #[arg(long)]
+    json: bool,
+
+    /// With --json, also list every copy of every partition
+    #[arg(long, requires = "json")]
+    partitions: bool,
+
+    /// Wait this long for the cluster to be healthy, and fail if it is not
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    wait_healthy: Option<Duration>,
+
+    #[command(flatten)]
+    target: Target,
+}
+
+fn parse_seconds(text: &str) -> Result<Duration> {
+    Ok(Duration::try_from_secs_f64(text.parse()?)?)
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let (admin, started) = (args.target.admin()?, Instant::now());
+    let status = loop {
+        let status = if args.partitions { admin.status_with_partitions() } else { admin.status() };
+        let is_healthy = status.as_ref().is_ok_and(|status| status.healthy);
+        if is_healthy || started.elapsed() >= args.wait_healthy.unwrap_or_default() {
+            break status?;
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    };
+    print(&if args.json { serde_json::to_string_pretty(&status)? } else { describe(&status) })?;
+    if let Some(patience) = args.wait_healthy {
+        ensure!(status.healthy, "not healthy after {patience:?}: {}", status.problems.join("; "));
+    }
+    Ok(())
+}
+
+fn describe(status: &ClusterStatus) -> String {
+    let mut table = Table::new();
+    table.load_preset(presets::NOTHING).set_header(NODE_COLUMNS);
+    table.add_rows(status.nodes.iter().map(|node| node_cells(status, node)));
+    for column in table.column_iter_mut() {
+        column.set_padding((0, 2));
+        if column.index >= TEXT_COLUMNS {
+            column.set_cell_alignment(CellAlignment::Right);
+        }
+    }
+    let notes = notes(status).join("\n");
+    format!("{}\n\n{}\n\n{notes}", headline(status), table.trim_fmt()).trim_end().into()
+}
+
+pub fn headline(status: &ClusterStatus) -> String {
+    let up = status.nodes.iter().filter(|node| node.state == NodeState::Up).count();
+    format!(
+        "{}: {up} of {} nodes up, {} partitions, {} links, {} streams, lag {} ms",
+        if status.healthy { "healthy" } else { "NOT HEALTHY" },
+        status.nodes.len(),
+        status.partitions,
+        status.links,
+        status.streams,
+        status.max_lag_ms,
+    )
+}
+
+/// What is wrong or under way, a line each.
+pub fn notes(status: &ClusterStatus) -> Vec<String> {
+    let mut notes = status.problems.clone();
+    notes.extend(status.waiting.iter().map(|waiting| format!("{waiting:?}")));
+    let moves = status.moves;
+    if moves.remaining() > 0 {
+        let (done, total, running) = (moves.done(), moves.total, moves.running);
+        notes.push(format!("moves: {done} of {total} done, {running} running"));
+    } else if status.away_from_home > 0 {
+        notes.push(format!("{} actives are away from their home node", status.away_from_home));
+    }
+    notes
+}
+
+/// One cell for each of [`NODE_COLUMNS`], or fewer for a node that is down.
+pub fn node_cells(status: &ClusterStatus, node: &NodeStatus) -> Vec<String> {
+    let address = status.address_of(node.id).unwrap_or_default();
+    let mut cells = vec![node.id.to_string(), address, state(status, node)];
+    if node.state == NodeState::Down {
+        return cells;
+    }
+    let learners = if node.learners > 0 { format!("+{}", node.learners) } else { String::new() };
+    let streams: u32 = node.links.iter().map(|link| link.streams_in + link.streams_out).sum();
+    cells.extend([
+        raft_role(status, node).into(),
+        node.actives.to_string(),
+        format!("{}{learners}", node.replicas),
+        format!("{}/{}", node.links_up(), node.links.len()),
+        streams.to_string(),
+        node.max_lag_ms().to_string(),
+        node.usage.keys.to_string(),
+        bytes(node.usage.memory_bytes),
+        bytes(node.usage.log_bytes + node.usage.checkpoint_bytes),
+    ]);
+    cells
+}
+
+fn state(status: &ClusterStatus, node: &NodeStatus) -> String {
+    match status.map.member(node.id) {
+        _ if node.state == NodeState::Loading => format!("loading {}%", node.percent_loaded()),
+        Some(member) if member.removing => format!("{}, leaving", node.state),
+        Some(member) if member.state == MemberState::Lost => format!("{}, lost", node.state),
+        _ => node.state.to_string(),
+    }
+}
+
+fn raft_role(status: &ClusterStatus, node: &NodeStatus) -> &'static str {
+    if status.raft_leader == Some(node.id) {
+        "leader"
+    } else if node.raft_voters.contains(&node.id) {
+        "voter"
+    } else {
+        ""
+    }
+}

@@ -1,0 +1,43 @@
+//! The flags by which every admin command finds its cluster.
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use braidstream_admin::Admin;
+use braidstream_config::Address;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Connection")]
+pub struct Target {
+    /// Any node's client address
+    #[arg(long, value_name = "HOST:PORT", env = "BRAIDSTREAM_NODE")]
+    #[arg(default_value = "127.0.0.1:7000")]
+    node: Address,
+
+    /// The password. Other users of the machine can see flags, but not the variable
+    #[arg(long, env = "BRAIDSTREAM_PASSWORD", hide_env_values = true)]
+    password: Option<String>,
+
+    /// A file that holds the password, such as the one that `init` wrote
+    #[arg(long, value_name = "FILE", env = "BRAIDSTREAM_PASSWORD_FILE")]
+    password_file: Option<PathBuf>,
+
+    /// Use TLS, trusting this CA certificate
+    #[arg(long, value_name = "FILE", env = "BRAIDSTREAM_CA")]
+    ca: Option<PathBuf>,
+}
+
+impl Target {
+    pub fn admin(&self) -> Result<Admin> {
+        let password = match (&self.password_file, &self.password) {
+            (Some(path), _) => {
+                let text = fs::read_to_string(path)
+                    .with_context(|| format!("cannot read the password in {}", path.display()))?;
+                Some(text.trim_end_matches(['\r', '\n']).to_owned())
+            }
+            (None, password) => password.clone(),
+        };
+        Admin::new([self.node.to_string()]).with_password(password).with_ca(self.ca.as_deref())
+    }
+}
