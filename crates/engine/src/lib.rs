@@ -1,1 +1,198 @@
-//! One node's data path, free of I/O.
+//! One node's data path, free of I/O: requests in, replies out.
+//!
+//! A write's way: `requests` evaluates it against its table and proposes the change; its reply
+//! waits in `waiters`; the replicator journals, sends and commits the change; `answers` releases
+//! the reply. `upkeep` expires keys. The real node and the simulator both drive this.
+
+mod answers;
+mod refusal;
+mod requests;
+mod upkeep;
+mod waiters;
+
+use braidstream_commands::Executor;
+use braidstream_controller::Map;
+use braidstream_port::Replies;
+use braidstream_replication::{
+    Admission, Checkpoint, Identity, Millis, PartitionId, Replicator, StoredCopy,
+};
+use braidstream_store::{Offer, Store};
+use braidstream_table::{Scratch, Table, UnixMillis, digest_mark};
+
+pub use refusal::Refusal;
+use requests::HeldRequests;
+use upkeep::Upkeep;
+use waiters::Waiters;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    pub replication: braidstream_replication::Settings,
+    /// A request that its partition does not admit within this is refused.
+    pub hold_limit: Millis,
+    /// A request that no majority has confirmed within this is given up. Clients resend after 2 s.
+    pub answer_limit: Millis,
+    /// Every table is searched for overdue keys once in this time.
+    pub expiry_interval: Millis,
+    /// Tombstones are kept for one to two times this, and for as long as a copy is away.
+    pub tombstone_age: Millis,
+    /// Once the tables take this much, commands that would grow them are refused.
+    pub memory_limit_bytes: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            replication: braidstream_replication::Settings::default(),
+            hold_limit: 1_500,
+            answer_limit: 1_750,
+            expiry_interval: 250,
+            tombstone_age: 30_000,
+            memory_limit_bytes: u64::MAX,
+        }
+    }
+}
+
+/// The two clocks, read at the start of a turn.
+#[derive(Clone, Copy, Debug)]
+pub struct Clock {
+    pub monotonic: Millis,
+    /// Decides only when keys expire.
+    pub unix: UnixMillis,
+}
+
+/// Totals since the engine was made.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters {
+    pub writes: u64,
+    pub reads: u64,
+    pub expiries: u64,
+}
+
+/// A turn goes: [`begin_turn`](Self::begin_turn); the `handle_*` calls of the engine and of its
+/// [`replicator`](Self::replicator); [`answer`](Self::answer); [`end_turn`](Self::end_turn). The host
+/// then sends the [`replies`](Self::replies), and polls the replicator for frames and events.
+pub struct Engine {
+    pub replicator: Replicator<Table>,
+    pub replies: Replies,
+    settings: Settings,
+    clock: Clock,
+    map: Map,
+    /// `None` while the node is loading.
+    store: Option<Store>,
+    spare_batch: Vec<u8>,
+
+    executor: Executor,
+    scratch: Scratch,
+    reply: Vec<u8>,
+    held: HeldRequests,
+    waiters: Waiters,
+    /// The size of this turn's answers to stale reads.
+    stale_reply_bytes: usize,
+    timeouts_due: Millis,
+    upkeep: Upkeep,
+    identity: Identity,
+    counters: Counters,
+}
+
+impl Engine {
+    /// `map` must name this incarnation (rule F2).
+    pub fn new(identity: Identity, settings: Settings, map: &Map, clock: Clock) -> Self {
+        let mut engine = Self {
+            replicator: Replicator::new(identity, settings.replication, clock.monotonic),
+            replies: Replies::default(),
+            settings,
+            clock,
+            map: Map::default(),
+            store: None,
+            spare_batch: Vec::new(),
+            executor: Executor::default(),
+            scratch: Scratch::default(),
+            reply: Vec::new(),
+            held: HeldRequests::default(),
+            waiters: Waiters::new(identity.partitions),
+            stale_reply_bytes: 0,
+            timeouts_due: clock.monotonic,
+            upkeep: Upkeep::new(identity.partitions, clock.monotonic),
+            identity,
+            counters: Counters::default(),
+        };
+        engine.handle_map(map);
+        engine
+    }
+
+    pub fn begin_turn(&mut self, clock: Clock) {
+        self.clock = clock;
+        self.stale_reply_bytes = 0;
+        self.replicator.handle_time(clock.monotonic);
+    }
+
+    /// Versions may be skipped, but never go backwards.
+    pub fn handle_map(&mut self, map: &Map) {
+        for (partition, entry) in map.changed_since(&self.map) {
+            if entry.assignment.epoch != self.replicator.assignment(partition).epoch {
+                // Nothing is evaluated again until these have committed or been rolled back.
+                self.replicator.state_mut(partition).discard_pending();
+            }
+            self.replicator.assign(partition, &entry.assignment);
+            self.waiters.watch(partition);
+        }
+        self.map = map.clone();
+    }
+
+    pub fn handle_loaded(&mut self, copies: Vec<StoredCopy<Table>>, store: Store) {
+        self.replicator.handle_loaded(copies);
+        self.store = Some(store);
+    }
+
+    /// Hands the turn's journal entries to the store, and the images that it wants.
+    pub fn end_turn(&mut self) {
+        self.do_upkeep();
+        let Some(store) = &mut self.store else { return };
+        let spare = || std::mem::take(&mut self.spare_batch);
+        if let Some((number, batch)) = self.replicator.poll_journal(spare) {
+            self.spare_batch = store.append(batch, number);
+        }
+        while let Some(partition) = store.wanted_image() {
+            let offer = match self.replicator.checkpoint(partition) {
+                Checkpoint::Ready(image) => Offer::Image(Box::new(image)),
+                Checkpoint::NoCopy => Offer::NoCopy,
+                Checkpoint::Busy => Offer::Busy,
+            };
+            store.supply_image(partition, offer);
+        }
+    }
+
+    /// When the next turn is due, if nothing else happens first.
+    pub fn next_deadline(&self) -> Millis {
+        let is_waiting = !self.waiters.is_empty() || !self.held.is_empty();
+        let timeouts = if is_waiting { self.timeouts_due } else { Millis::MAX };
+        let upkeep = if self.upkeep.is_behind() { self.clock.monotonic } else { Millis::MAX };
+        self.replicator.next_deadline().min(timeouts).min(upkeep)
+    }
+
+    /// Logs a mark at which every copy freezes its state for a digest, if this is the active.
+    pub fn mark_for_digest(&mut self, partition: PartitionId, token: u64) -> bool {
+        let is_open = matches!(self.replicator.admission(partition), Admission::Open(_));
+        if is_open {
+            self.replicator.propose(partition, &digest_mark(token));
+        }
+        is_open
+    }
+
+    pub fn identity(&self) -> Identity {
+        self.identity
+    }
+
+    pub fn map(&self) -> &Map {
+        &self.map
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.counters
+    }
+
+    /// What the tables took when they were last visited.
+    pub fn memory_bytes(&self) -> u64 {
+        self.upkeep.memory_bytes
+    }
+}

@@ -92,14 +92,12 @@ impl<S: State> Replicator<S> {
     #[inline]
     pub fn outcome(&self, partition: PartitionId, epoch: Epoch, seqno: Seqno) -> Outcome {
         let stored = &self.copy(partition).stored;
-        if stored.promised < epoch {
-            Outcome::Unknown
-        } else if stored.log.commit() < seqno {
-            Outcome::Pending
-        } else if stored.promised == epoch || stored.log.history().epoch_at(seqno) == Some(epoch) {
-            Outcome::Committed
-        } else {
-            Outcome::Unknown
+        let is_still_logged = stored.promised == epoch
+            || (seqno <= stored.log.last() && stored.log.history().epoch_at(seqno) == Some(epoch));
+        match (is_still_logged, seqno <= stored.log.commit()) {
+            (true, true) => Outcome::Committed,
+            (true, false) => Outcome::Pending,
+            (false, _) => Outcome::Unknown,
         }
     }
 

@@ -18,6 +18,8 @@ pub struct Counters {
     pub catch_up_bytes_received: u64,
     /// Snapshots.
     pub catch_up_bytes_sent: u64,
+    pub wire_bytes_received: u64,
+    pub wire_bytes_sent: u64,
     pub aborts: u64,
 }
 

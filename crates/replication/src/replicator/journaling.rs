@@ -52,9 +52,10 @@ impl Journal {
 
 /// A copy's part in a checkpoint.
 pub enum Checkpoint<S: State> {
-    /// Replaces the copy's entries up to the end of batch `after_batch`.
-    /// `image` is `None` if the node has no copy.
-    Ready { image: Option<CopyImage<S>>, after_batch: u64 },
+    /// Replaces the copy's entries in all the batches issued so far.
+    Ready(CopyImage<S>),
+    /// The node holds nothing of the partition.
+    NoCopy,
     /// A snapshot is arriving, or entries are waiting for `poll_journal`. Ask again later.
     Busy,
 }
@@ -94,8 +95,7 @@ impl<S: State> Replicator<S> {
         if !self.is_loaded || !is_between_batches || copy.stored.log.is_receiving_snapshot() {
             return Checkpoint::Busy;
         }
-        let image = copy.is_stored().then(|| copy.stored.freeze());
-        Checkpoint::Ready { image, after_batch: self.journal.last_issued }
+        if copy.is_stored() { Checkpoint::Ready(copy.stored.freeze()) } else { Checkpoint::NoCopy }
     }
 
     /// Journals each active's new records as one run, and offers them to its streams.

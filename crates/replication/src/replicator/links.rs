@@ -48,14 +48,16 @@ impl<S: State> Replicator<S> {
             self.end_link(id, cause);
             return bytes.len();
         }
+        let taken = bytes.len() - rest.len();
+        self.counters.wire_bytes_received += taken as u64;
         let link = self.link(id);
-        link.bytes_received += (bytes.len() - rest.len()) as u64;
+        link.bytes_received += taken as u64;
         // The link's credit comes back here alone, whatever became of the streams (rule S4).
         let received = link.receive.received;
         if received > received_before {
             self.journal.after_sync(AfterSync::ReturnLinkCredit { link: id, received });
         }
-        bytes.len() - rest.len()
+        taken
     }
 
     pub(super) fn link(&mut self, id: LinkId) -> &mut Link {

@@ -30,7 +30,9 @@ impl<S: State> Replicator<S> {
             return false;
         }
         finish_frame(out, start);
-        self.link(id).bytes_sent += (FRAME_HEADER_BYTES + out.len() - start) as u64;
+        let frame_bytes = (FRAME_HEADER_BYTES + out.len() - start) as u64;
+        self.link(id).bytes_sent += frame_bytes;
+        self.counters.wire_bytes_sent += frame_bytes;
         true
     }
 

@@ -1,10 +1,13 @@
 //! Why a stream ended.
 
+use strum::{Display, FromRepr, VariantArray};
+
 use crate::Malformed;
 
 /// The reason in an end or close message. A consumer whose copy still belongs on its node opens a
 /// new stream after any of them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Display, FromRepr, VariantArray)]
+#[strum(serialize_all = "snake_case")]
 pub enum EndReason {
     /// The consumer asked for it.
     Closed = 1,
@@ -40,27 +43,10 @@ pub enum EndReason {
 
 impl EndReason {
     /// Every reason, in the order of their codes.
-    pub const ALL: [Self; 16] = [
-        Self::Closed,
-        Self::Loading,
-        Self::NotActive,
-        Self::NotAHolder,
-        Self::Rollback,
-        Self::EpochChanged,
-        Self::Superseded,
-        Self::Stalled,
-        Self::LinkLost,
-        Self::Undecodable,
-        Self::OutOfOrder,
-        Self::CommitWithoutPrepare,
-        Self::AbortWithoutPrepare,
-        Self::CreditOverspent,
-        Self::AckBeyondSent,
-        Self::Unknown,
-    ];
+    pub const ALL: &[Self] = Self::VARIANTS;
 
     pub fn from_code(code: u64) -> Self {
-        Self::ALL.into_iter().find(|&reason| reason as u64 == code).unwrap_or(Self::Unknown)
+        usize::try_from(code).ok().and_then(Self::from_repr).unwrap_or(Self::Unknown)
     }
 
     /// Whether one side broke the protocol.
