@@ -19,7 +19,7 @@ pub enum WorkloadName {
     ManyConnections,
     /// Plain, with one value in 1,000 of 256 KiB
     LargeValues,
-    /// On-sale, after placing a million holds that all expire 15 s after the first was placed
+    /// On-sale, after placing a million holds that all expire 15 s after the run began
     MassExpiry,
     /// On-sale that starts at its full rate after 3 idle seconds
     Jump,

@@ -1,0 +1,52 @@
+//! Items that wait for a time, in buckets, so that adding and taking cost the same at any size.
+
+use std::collections::VecDeque;
+
+const BUCKET_MS: u32 = 10;
+
+/// Holds wait here for seconds at most, which bounds it by the rate.
+pub(super) struct Calendar<T> {
+    /// The front bucket comes due at this multiple of `BUCKET_MS`.
+    first: u32,
+    buckets: VecDeque<Vec<T>>,
+}
+
+impl<T> Calendar<T> {
+    pub fn new() -> Self {
+        Self { first: 0, buckets: VecDeque::new() }
+    }
+
+    pub fn add(&mut self, due_ms: u32, item: T) {
+        let index = due_ms.div_ceil(BUCKET_MS).saturating_sub(self.first) as usize;
+        if self.buckets.len() <= index {
+            self.buckets.resize_with(index + 1, Vec::new);
+        }
+        self.buckets[index].push(item);
+    }
+
+    /// Never yields an item before its time.
+    pub fn pop_due(&mut self, now_ms: u32) -> Option<T> {
+        while self.first * BUCKET_MS <= now_ms {
+            if let Some(item) = self.buckets.front_mut().and_then(Vec::pop) {
+                return Some(item);
+            }
+            if (self.first + 1) * BUCKET_MS > now_ms {
+                break;
+            }
+            // The emptied bucket goes to the back, where its memory will serve again.
+            self.buckets.rotate_left(self.buckets.len().min(1));
+            self.first += 1;
+        }
+        None
+    }
+
+    /// Yields any item, due or not.
+    pub fn pop(&mut self) -> Option<T> {
+        loop {
+            if let Some(item) = self.buckets.back_mut()?.pop() {
+                return Some(item);
+            }
+            self.buckets.pop_back();
+        }
+    }
+}
