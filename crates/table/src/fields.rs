@@ -1,5 +1,8 @@
 //! A hash's fields, packed into one value in the order of their creation, and edits to them.
 
+use std::collections::HashMap;
+use std::hash::BuildHasher;
+
 use braidstream_replication::Malformed;
 use braidstream_replication::codec::{Reader, put_bytes, put_varint};
 
@@ -33,6 +36,35 @@ impl<'a> Fields<'a> {
 
     pub fn is_empty(self) -> bool {
         self.0.is_empty()
+    }
+
+    /// The bytes that the fields, values and their lengths take.
+    pub fn byte_len(self) -> usize {
+        self.0.len()
+    }
+
+    /// Appends the packed result of a client's edits, which come in any order and may repeat a
+    /// field. Returns how many fields they create or remove.
+    pub(crate) fn edit(
+        self,
+        edits: &[(&[u8], Option<&[u8]>)],
+        hasher: impl BuildHasher,
+        out: &mut Vec<u8>,
+    ) -> usize {
+        let mut latest = HashMap::with_hasher(hasher);
+        latest.extend(edits.iter().copied());
+        let mut count = 0;
+        for (field, old_value) in self.iter() {
+            let value = latest.remove(field).unwrap_or(Some(old_value));
+            count += usize::from(value.is_none());
+            put_field(out, field, value);
+        }
+        for (field, _) in edits {
+            let value = latest.remove(field).flatten();
+            count += usize::from(value.is_some());
+            put_field(out, field, value);
+        }
+        count
     }
 
     /// Appends the edits that turn `self` into `new`, in the order that [`Self::patch`] needs.
@@ -79,7 +111,7 @@ impl<'a> FieldEdits<'a> {
 }
 
 /// Appends a field, unless it has no value.
-pub(crate) fn put_field(out: &mut Vec<u8>, field: &[u8], value: Option<&[u8]>) {
+fn put_field(out: &mut Vec<u8>, field: &[u8], value: Option<&[u8]>) {
     if let Some(value) = value {
         put_bytes(out, field);
         put_bytes(out, value);

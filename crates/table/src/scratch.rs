@@ -1,7 +1,5 @@
 //! A transaction's own writes, in buffers that the next transaction reuses.
 
-use std::collections::BTreeMap;
-
 use hashbrown::HashTable;
 
 use crate::change::EFFECT_OVERHEAD_BYTES;
@@ -23,16 +21,6 @@ pub struct Scratch {
     pub(crate) change: Vec<u8>,
     /// Where a hash's next value is put together.
     pub(crate) fields: Vec<u8>,
-    savepoint: Savepoint,
-}
-
-/// What it takes to go back to an earlier state of the transaction.
-#[derive(Default)]
-struct Savepoint {
-    writes: usize,
-    bytes: usize,
-    /// Earlier writes that have been replaced since, by position.
-    replaced: BTreeMap<usize, Write>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -46,7 +34,7 @@ pub(crate) enum Content {
 }
 
 /// The net result of a transaction for one key.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(crate) struct Write {
     hash: u32,
     key: Vec<u8>,
@@ -85,27 +73,6 @@ impl Scratch {
         self.index.clear();
         self.change.clear();
         self.bytes = 0;
-        self.save();
-    }
-
-    #[inline]
-    pub(crate) fn save(&mut self) {
-        (self.savepoint.writes, self.savepoint.bytes) = (self.index.len(), self.bytes);
-        if !self.savepoint.replaced.is_empty() {
-            self.savepoint.replaced.clear();
-        }
-    }
-
-    /// Goes back to the savepoint, and returns the writes to keys that had none then.
-    pub(crate) fn restore(&mut self) -> Vec<Write> {
-        let kept = self.savepoint.writes;
-        for (at, write) in std::mem::take(&mut self.savepoint.replaced) {
-            self.writes[at] = write;
-        }
-        let undone = self.writes.drain(kept..self.index.len()).collect();
-        self.index.retain(|at| *at < kept);
-        self.bytes = self.savepoint.bytes;
-        undone
     }
 
     #[inline]
@@ -122,9 +89,6 @@ impl Scratch {
     #[inline]
     pub(crate) fn write(&mut self, key: Key) -> &mut Write {
         if let Some(at) = self.position(key) {
-            if at < self.savepoint.writes {
-                self.savepoint.replaced.entry(at).or_insert_with(|| self.writes[at].clone());
-            }
             return &mut self.writes[at];
         }
         let at = self.index.len();

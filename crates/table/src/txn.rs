@@ -3,10 +3,8 @@
 use std::mem::take;
 
 use braidstream_replication::{MAX_CHANGE_BYTES, Seqno};
-use hashbrown::HashMap;
 
 use crate::change::{EFFECT_OVERHEAD_BYTES, Encoder};
-use crate::fields::put_field;
 use crate::hasher::Key;
 use crate::item::Item;
 use crate::items::PAGE_BITS;
@@ -226,14 +224,9 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         self.scratch.bytes
     }
 
-    /// Sets the one point to which [`Self::rollback`] returns. At first it is the start.
-    pub fn savepoint(&mut self) {
-        self.scratch.save();
-    }
-
-    /// Undoes the writes since the savepoint. Keys that were found overdue stay deleted (W7).
+    /// Undoes every write, but keys that were found overdue stay deleted (W7).
     pub fn rollback(&mut self) {
-        for write in self.scratch.restore() {
+        for write in take(self.scratch).writes() {
             self.touch(write.key());
         }
     }
@@ -335,20 +328,8 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
             None => (Fields::default(), None),
         };
         let edits: Vec<_> = edits.collect();
-        let mut latest = HashMap::with_capacity_and_hasher(edits.len(), hasher);
-        latest.extend(edits.iter().copied());
-        let mut count = 0;
         packed.clear();
-        for (field, old) in fields.iter() {
-            let value = latest.remove(field).unwrap_or(Some(old));
-            count += usize::from(value.is_none());
-            put_field(&mut packed, field, value);
-        }
-        for (field, _) in &edits {
-            let value = latest.remove(field).flatten();
-            count += usize::from(value.is_some());
-            put_field(&mut packed, field, value);
-        }
+        let count = fields.edit(&edits, hasher, &mut packed);
         let is_write = count > 0 || edits.iter().any(|(_, value)| value.is_some());
         if is_write && packed.is_empty() {
             self.bury(key);
