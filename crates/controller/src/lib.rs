@@ -7,8 +7,6 @@
 //!
 //! Nothing here reads a clock or draws a random number, so a simulation replays exactly.
 
-#![allow(dead_code)]
-
 mod command;
 mod coordinator;
 mod heartbeat;

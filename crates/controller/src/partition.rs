@@ -78,6 +78,10 @@ pub(crate) fn majority_of(nodes: &[NodeId]) -> usize {
     nodes.len() / 2 + 1
 }
 
+pub(crate) fn is_majority(nodes: &[NodeId], test: impl Fn(NodeId) -> bool) -> bool {
+    nodes.iter().filter(|&&node| test(node)).count() >= majority_of(nodes)
+}
+
 pub(crate) fn same_nodes(a: &[NodeId], b: &[NodeId]) -> bool {
     a.len() == b.len() && a.iter().all(|node| b.contains(node))
 }
@@ -108,6 +112,10 @@ impl Partition {
         !self.assignment.next_copies.is_empty()
     }
 
+    pub(crate) fn is_cancelled(&self) -> bool {
+        self.movement.as_ref().is_some_and(|movement| movement.cancelled)
+    }
+
     /// Whether a move is filling learners or is in its joint phase.
     pub fn is_moving(&self) -> bool {
         self.is_joint() || !self.assignment.learners.is_empty()
@@ -134,8 +142,7 @@ impl Partition {
     /// Whether the nodes that pass `test` are a majority, of both memberships in a joint phase.
     pub(crate) fn has_majority(&self, test: impl Fn(NodeId) -> bool) -> bool {
         let Assignment { copies, next_copies, .. } = &self.assignment;
-        let passes = |nodes: &[NodeId]| nodes_where(nodes, &test).len() >= majority_of(nodes);
-        passes(copies) && (next_copies.is_empty() || passes(next_copies))
+        is_majority(copies, &test) && (next_copies.is_empty() || is_majority(next_copies, &test))
     }
 
     /// Whether the death of `node` calls for a new epoch: it counted (F7), or may have answered.
@@ -172,7 +179,6 @@ impl Partition {
     /// Whether `step` makes sense now. The map has already checked the epoch.
     pub(crate) fn allows(&self, step: &Step) -> bool {
         let Assignment { copies, next_copies, learners, excluded, .. } = &self.assignment;
-        let cancelled = self.movement.as_ref().is_some_and(|movement| movement.cancelled);
         let Some(active) = self.active() else {
             return match step {
                 Step::Publish { active, excluded } => {
@@ -197,7 +203,7 @@ impl Partition {
                     && !same_nodes(copies, &self.destination().copies)
                     && same_nodes(learners, &self.newcomers())
             }
-            Step::EndJoint => !cancelled && next_copies.contains(&active),
+            Step::EndJoint => !self.is_cancelled() && next_copies.contains(&active),
             Step::UndoJoint => self.is_joint() && copies.contains(&active),
             Step::FinishMove => !self.is_joint() && same_nodes(copies, &self.destination().copies),
             Step::Publish { .. } | Step::Force { .. } => false,

@@ -1,94 +1,236 @@
 //! The Raft leader's decisions.
-#![allow(unused_variables)]
 
-use braidstream_replication::{Millis, NodeId, PartitionId, Position};
-use serde::{Deserialize, Serialize};
+mod ballot;
+mod case;
+mod election;
+mod force;
+mod health;
+mod liveness;
+mod moves;
+mod upkeep;
+mod view;
 
-use crate::{Command, Heartbeat, HeartbeatReply, Map, Settings};
+use std::collections::{BTreeMap, BTreeSet};
+
+use braidstream_replication::{Millis, NodeId, PartitionId};
+
+use case::{Case, Decision, Timers};
+pub use force::{ForcePlan, PossibleLoss};
+pub use health::{Health, WaitReason, Waiting};
+use moves::Room;
+use view::View;
+
+use crate::placement::plan_repair;
+use crate::{
+    Command, Heartbeat, HeartbeatReply, Map, PartitionStep, Rebalance, Settings, plan_rebalance,
+};
 
 /// Turns heartbeats into commands. Make a new one whenever this node becomes the Raft leader.
 ///
 /// After any `handle_*` call, and at [`Self::next_poll`], call [`Self::poll`] and propose its
 /// commands in order. Their results need not be reported: a command that is lost is made again.
-pub struct Coordinator;
+pub struct Coordinator {
+    view: View,
+    timers: Vec<Timers>,
+    /// Partitions to consider at the next poll.
+    stirred: BTreeSet<PartitionId>,
+    /// Partitions to consider in the next wave. All others cost nothing.
+    unsettled: BTreeSet<PartitionId>,
+    next_wave: Millis,
+    /// When a change of state was last proposed for a member, and for which of its revisions.
+    state_proposals: BTreeMap<NodeId, (Millis, u64)>,
+    /// Placement may need repair.
+    review_wanted: bool,
+    next_review: Millis,
+}
 
 impl Coordinator {
     pub fn new(settings: Settings, map: Map, now: Millis) -> Self {
-        todo!()
+        let mut coordinator = Self {
+            view: View { settings, map: Map::default(), now, nodes: BTreeMap::new() },
+            timers: Vec::new(),
+            stirred: BTreeSet::new(),
+            unsettled: BTreeSet::new(),
+            next_wave: now,
+            state_proposals: BTreeMap::new(),
+            review_wanted: false,
+            next_review: now,
+        };
+        coordinator.handle_map(map, now);
+        coordinator
     }
+
     /// Takes the map after commands were applied. Versions may be skipped.
-    pub fn handle_map(&mut self, map: Map, now: Millis) {}
+    pub fn handle_map(&mut self, map: Map, now: Millis) {
+        self.advance_to(now);
+        if map.version() <= self.view.map.version() {
+            return;
+        }
+        let older = self.view.replace_map(map);
+        let map = &self.view.map;
+        self.timers.resize(map.partition_count(), Timers::default());
+        for (id, partition) in map.changed_since(&older) {
+            self.timers[usize::from(id)].follow(older.partition(id), partition, self.view.now);
+            self.stirred.insert(id);
+        }
+        let changed = map.members().filter(|member| older.member(member.info.id) != Some(member));
+        for member in changed {
+            self.stirred.extend(map.partitions_using(member.info.id));
+        }
+        self.review_wanted = true;
+    }
+
     pub fn handle_heartbeat(&mut self, heartbeat: Heartbeat, now: Millis) -> HeartbeatReply {
-        todo!()
+        self.advance_to(now);
+        let Heartbeat { node, incarnation, .. } = heartbeat;
+        let is_current = incarnation >= self.view.process(node).incarnation;
+        let Some(heard) = self.view.nodes.get_mut(&node) else {
+            return HeartbeatReply { wants_all: false };
+        };
+        let condition = heard.condition();
+        self.stirred.extend(heard.take(heartbeat));
+        if heard.condition() != condition {
+            self.stirred.extend(self.view.map.partitions_using(node));
+        }
+        HeartbeatReply { wants_all: is_current && !heard.has_all_reports }
     }
+
     /// A control connection with `node` was reset or refused.
-    pub fn handle_connection_lost(&mut self, node: NodeId) {}
+    pub fn handle_connection_lost(&mut self, node: NodeId) {
+        if let Some(heard) = self.view.nodes.get_mut(&node) {
+            heard.connection_lost = true;
+        }
+    }
+
     /// Tells a new coordinator for how long its predecessor, `node`, had already been silent.
-    pub fn handle_earlier_silence(&mut self, node: NodeId, silent_for: Millis) {}
+    pub fn handle_earlier_silence(&mut self, node: NodeId, silent_for: Millis) {
+        // However long that was, the node gets some time to find the new leader.
+        let Settings { silence_timeout, unlinked_timeout, .. } = self.view.settings;
+        let most = silence_timeout.saturating_sub(unlinked_timeout);
+        if let Some(heard) = self.view.nodes.get_mut(&node).filter(|heard| heard.vitals.is_none()) {
+            heard.silent_for = heard.silent_for.max(silent_for.min(most));
+        }
+    }
+
     pub fn poll(&mut self, now: Millis) -> Vec<Command> {
-        todo!()
+        self.advance_to(now);
+        let mut commands = self.decide_members();
+        let steps = self.decide_partitions();
+        if !steps.is_empty() {
+            commands.push(Command::Steps(steps));
+        }
+        commands.extend(self.review_placement());
+        commands
     }
+
     pub fn next_poll(&self) -> Millis {
-        todo!()
+        let tick = self.view.now + self.view.settings.heartbeat_interval / 2;
+        if self.unsettled.is_empty() { tick } else { tick.min(self.next_wave) }
     }
+
     pub fn health(&self) -> Health {
-        todo!()
+        health::health(&self.view)
     }
+
     /// What forcing the elections of all waiting partitions would do.
     pub fn plan_force(&self) -> ForcePlan {
-        todo!()
+        force::plan_force(&self.view)
+    }
+
+    /// Polls are due twice per heartbeat interval. After a longer gap it is this process that was
+    /// paused, and the gap says nothing about the others.
+    fn advance_to(&mut self, now: Millis) {
+        let elapsed = now.saturating_sub(self.view.now);
+        self.view.now += elapsed;
+        let listened = elapsed.min(self.view.settings.heartbeat_interval);
+        self.view.nodes.values_mut().for_each(|heard| heard.silent_for += listened);
+    }
+
+    fn decide_members(&mut self) -> Vec<Command> {
+        let view = &self.view;
+        self.state_proposals.retain(|&node, &mut (at, revision)| {
+            view.now - at < view.settings.proposal_timeout
+                && view.map.member(node).is_some_and(|member| member.revision == revision)
+        });
+        let mut commands = Vec::new();
+        for member in view.map.members() {
+            let (node, revision) = (member.info.id, member.revision);
+            if !self.state_proposals.contains_key(&node)
+                && let Some(state) = liveness::next_state(view, member)
+            {
+                self.state_proposals.insert(node, (view.now, revision));
+                commands.push(Command::SetState { node, revision, state });
+            }
+        }
+        commands
+    }
+
+    fn decide_partitions(&mut self) -> Vec<PartitionStep> {
+        let view = &self.view;
+        let mut room = None;
+        if view.now >= self.next_wave && !(self.stirred.is_empty() && self.unsettled.is_empty()) {
+            self.next_wave = view.now + view.settings.wave_interval;
+            room = Some(room_left(view, &self.timers, self.unsettled.union(&self.stirred)));
+            self.stirred.append(&mut self.unsettled);
+        }
+        let mut steps = Vec::new();
+        for id in std::mem::take(&mut self.stirred) {
+            let Some(partition) = view.map.partition(id) else { continue };
+            let timers = &mut self.timers[usize::from(id)];
+            let decision = Case { view, id, partition, timers }.decide();
+            // A move takes up room while it rests.
+            if !matches!(decision, Decision::Rest) || partition.is_moving() {
+                self.unsettled.insert(id);
+            }
+            let step = match decision {
+                Decision::Now(step) => step,
+                Decision::InWave(step)
+                    if room.as_mut().is_some_and(|r| r.admit(partition, &step)) =>
+                {
+                    step
+                }
+                _ => continue,
+            };
+            timers.proposal = Some((view.now, step.clone()));
+            steps.push(PartitionStep { partition: id, epoch: partition.assignment.epoch, step });
+        }
+        steps
+    }
+
+    /// Rebuilds lost copies, drops removed nodes, and gives a node that was lost its share back.
+    fn review_placement(&mut self) -> Vec<Command> {
+        let view = &self.view;
+        if !self.review_wanted || view.now < self.next_review {
+            return Vec::new();
+        }
+        let map = &view.map;
+        let mut plan = plan_repair(map);
+        let all_settled = map.members().all(|m| !m.is_staying() || view.is_settled(m.info.id));
+        if plan.is_none() && map.is_share_owed() && all_settled {
+            let even_out = Rebalance::EvenOut { add: Vec::new(), remove: Vec::new() };
+            plan = plan_rebalance(map, &even_out).ok();
+        }
+        let commands: Vec<Command> = (map.members())
+            .filter(|member| member.removing && !map.uses(member.info.id))
+            .map(|member| Command::Forget { node: member.info.id })
+            .chain(plan.map(Command::Rebalance))
+            .collect();
+        self.review_wanted = !commands.is_empty() || map.is_share_owed();
+        self.next_review = view.now + view.settings.proposal_timeout;
+        commands
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Health {
-    /// Every partition has an active, and all its copies count, are proven and are in step.
-    pub healthy: bool,
-    /// Partitions that have an active, but not all their copies in step.
-    pub degraded: usize,
-    /// Partitions that have no active, grouped by cause.
-    pub waiting: Vec<Waiting>,
-    /// Partitions whose active is not their home.
-    pub away_from_home: usize,
-    /// Nodes that are up but still loading.
-    pub loading: Vec<NodeId>,
-    pub max_lag_ms: Millis,
-}
-
-/// Partitions that wait for the same nodes. `Display` says why, and what to do.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Waiting {
-    pub partitions: Vec<PartitionId>,
-    pub nodes: Vec<NodeId>,
-    pub reason: WaitReason,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum WaitReason {
-    /// The nodes are up, and about to answer.
-    Electing,
-    /// The nodes are loading their data.
-    Loading,
-    /// The nodes are down, and may hold writes that the others lack.
-    NodesDown,
-    /// The copies on these nodes are empty or damaged.
-    CopiesLost,
-}
-
-/// The dry run of a forced election, and the command that carries it out.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ForcePlan {
-    pub losses: Vec<PossibleLoss>,
-    pub command: Command,
-}
-
-/// What forcing one partition's election may lose. `Display` says it in words.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PossibleLoss {
-    pub partition: PartitionId,
-    /// The best copy left. Writes after its position may be lost; with `None`, all of them are.
-    pub survivor: Option<(NodeId, Position)>,
-    /// The copies that are down, empty or damaged.
-    pub missing: Vec<NodeId>,
+fn room_left<'a, 'b>(
+    view: &'a View,
+    timers: &[Timers],
+    busy: impl Iterator<Item = &'b PartitionId>,
+) -> Room<'a> {
+    let mut room = Room::new(view);
+    for &id in busy {
+        if let Some(partition) = view.map.partition(id) {
+            room.count(partition, timers[usize::from(id)].proposal.as_ref().map(|(_, step)| step));
+        }
+    }
+    room
 }

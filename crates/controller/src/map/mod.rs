@@ -139,9 +139,15 @@ impl Map {
 
     /// Whether `node` holds a partition, or is about to.
     pub fn uses(&self, node: NodeId) -> bool {
-        self.partitions().any(|(_, partition)| {
-            partition.assignment.is_held_by(node) || partition.newcomers().contains(&node)
-        })
+        self.partitions_using(node).next().is_some()
+    }
+
+    pub(crate) fn partitions_using(&self, node: NodeId) -> impl Iterator<Item = PartitionId> {
+        let uses = move |partition: &Partition| {
+            partition.assignment.is_held_by(node)
+                || partition.movement.as_ref().is_some_and(|plan| plan.to.copies.contains(&node))
+        };
+        self.partitions().filter(move |(_, partition)| uses(partition)).map(|(id, _)| id)
     }
 
     pub(crate) fn is_share_owed(&self) -> bool {

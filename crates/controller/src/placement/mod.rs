@@ -1,13 +1,18 @@
 //! Where partitions should live, and the plans that take them there.
 
+mod draft;
+mod even_out;
 mod ring;
+mod shuffle;
 
 use braidstream_replication::{NodeId, PartitionId};
 use serde::{Deserialize, Serialize};
 
+use draft::Draft;
 pub(crate) use ring::ring_layout;
 
-use crate::{Map, NodeInfo, Placement, Refusal};
+use crate::partition::same_nodes;
+use crate::{COPIES, Map, Member, MemberState, NodeInfo, Placement, Refusal};
 
 /// An operator's request.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +52,72 @@ pub enum PlanError {
     CannotShuffle { asked: usize, possible: usize },
 }
 
-pub fn plan_rebalance(_map: &Map, _request: &Rebalance) -> Result<Plan, PlanError> {
-    todo!()
+/// Works out the moves for an operator's request. Nothing changes until the plan is proposed.
+pub fn plan_rebalance(map: &Map, request: &Rebalance) -> Result<Plan, PlanError> {
+    if !map.is_bootstrapped() {
+        return Err(Refusal::NotBootstrapped.into());
+    }
+    match (map.move_counts().remaining(), request) {
+        (0, Rebalance::EvenOut { add, remove }) => plan_even_out(map, add, remove),
+        (0, Rebalance::Shuffle(count)) => {
+            check_all_are_up(map, |_| false)?;
+            let mut draft = Draft::new(map, map.members(), Member::is_staying);
+            shuffle::shuffle(&mut draft, *count)?;
+            Ok(plan_for(map, draft.into_placements()))
+        }
+        (remaining, _) => Err(PlanError::Busy(remaining)),
+    }
+}
+
+fn plan_even_out(map: &Map, add: &[NodeInfo], remove: &[NodeId]) -> Result<Plan, PlanError> {
+    if let Some(&unknown) = remove.iter().find(|&&node| map.member(node).is_none()) {
+        return Err(Refusal::UnknownNode(unknown).into());
+    }
+    check_all_are_up(map, |node| remove.contains(&node) || add.iter().any(|new| new.id == node))?;
+    let is_new = |info: &&NodeInfo| map.member(info.id).is_none_or(|known| known.info != **info);
+    let added: Vec<NodeInfo> = add.iter().filter(is_new).cloned().collect();
+    let members = map.members_with(&added)?;
+    let stays = |member: &Member| member.is_staying() && !remove.contains(&member.info.id);
+    let left = members.values().filter(|member| stays(member)).count();
+    let copies = COPIES.min(map.members().filter(|member| !member.removing).count());
+    if left < copies {
+        return Err(PlanError::TooFewNodes { left, copies });
+    }
+    let placements = even_out::even_out(Draft::new(map, members.values(), stays));
+    Ok(Plan { added, removed: remove.to_vec(), evens_out: true, ..plan_for(map, placements) })
+}
+
+fn check_all_are_up(map: &Map, is_exempt: impl Fn(NodeId) -> bool) -> Result<(), PlanError> {
+    map.members()
+        .filter(|member| member.is_staying() && !is_exempt(member.info.id))
+        .find(|member| member.state != MemberState::Up)
+        .map_or(Ok(()), |member| Err(PlanError::NotUp(member.info.id)))
+}
+
+/// The moves that rebuild the copies of lost or leaving nodes, and any that are missing.
+pub(crate) fn plan_repair(map: &Map) -> Option<Plan> {
+    let wanted = COPIES.min(map.members().count());
+    let is_short = map.partitions().any(|(_, entry)| entry.assignment.copies.len() < wanted);
+    if !is_short && map.members().all(Member::is_staying) {
+        return None;
+    }
+    let mut draft = Draft::new(map, map.members(), Member::is_staying);
+    draft.avoid(|node| map.member(node).is_none_or(|member| member.state != MemberState::Up));
+    for (id, partition) in map.partitions().filter(|(_, partition)| !partition.is_joint()) {
+        draft.replace_leavers(id.into(), partition.last_active);
+    }
+    Some(plan_for(map, draft.into_placements())).filter(|plan| !plan.moves.is_empty())
+}
+
+fn plan_for(map: &Map, placements: Vec<Placement>) -> Plan {
+    let mut plan = Plan { replaces: map.plan_id(), ..Plan::default() };
+    for ((id, partition), to) in map.partitions().zip(placements) {
+        let from = partition.destination();
+        if from.home != to.home || !same_nodes(&from.copies, &to.copies) {
+            plan.actives_to_move += usize::from(from.home != to.home);
+            plan.copies_to_build += to.copies.iter().filter(|n| !from.copies.contains(n)).count();
+            plan.moves.push((id, to));
+        }
+    }
+    plan
 }

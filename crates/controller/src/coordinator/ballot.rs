@@ -1,0 +1,79 @@
+//! When the answers in an election are enough to lose no committed write (F4, F7, M1).
+
+use arrayvec::ArrayVec;
+use braidstream_replication::{MAX_COPIES, NodeId, NodeList, PartitionId, Position};
+
+use super::view::View;
+use crate::Partition;
+use crate::partition::{majority_of, nodes_where};
+
+/// The answers that a partition's copies and next copies have given in its present epoch.
+pub(super) struct Ballot<'a> {
+    partition: &'a Partition,
+    pub answers: ArrayVec<(NodeId, Position), MAX_COPIES>,
+}
+
+impl<'a> Ballot<'a> {
+    pub fn collect(view: &View, id: PartitionId, partition: &'a Partition) -> Self {
+        let answer = |node| Some((node, view.position(id, partition.assignment.epoch, node)?));
+        Self { partition, answers: partition.all_copies().into_iter().filter_map(answer).collect() }
+    }
+
+    pub fn without(&self, node: Option<NodeId>) -> Self {
+        let answers = self.answers.iter().copied().filter(|answer| Some(answer.0) != node);
+        Self { partition: self.partition, answers: answers.collect() }
+    }
+
+    pub fn has_answered(&self, node: NodeId) -> bool {
+        self.answer_is(node, |_| true)
+    }
+
+    pub fn is_proven(&self, node: NodeId) -> bool {
+        self.answer_is(node, |position| position.proven)
+    }
+
+    pub fn silent(&self) -> NodeList {
+        nodes_where(&self.partition.all_copies(), |node| !self.has_answered(node))
+    }
+
+    /// The copies that are known to have lost something.
+    pub fn lost(&self) -> NodeList {
+        let has_lost = |position: &Position| {
+            !position.proven && (position.damaged || position.branch_epoch == 0)
+        };
+        nodes_where(&self.partition.assignment.copies, |node| {
+            self.partition.established && self.answer_is(node, has_lost)
+        })
+    }
+
+    /// Whether the best answer holds every committed write, no earlier epoch can commit any more,
+    /// and those who answered are enough for the new epoch to commit.
+    pub fn is_decisive(&self) -> bool {
+        self.partition.has_majority(|node| self.has_answered(node))
+            && (self.is_forced()
+                || self.covers(&self.partition.assignment.copies)
+                || (self.holds_witnessed_branch() && self.covers(&self.partition.witnesses.nodes)))
+    }
+
+    pub fn is_forced(&self) -> bool {
+        self.partition.forcing == Some(self.partition.assignment.epoch)
+    }
+
+    /// Whether every majority made only of `nodes` has a member that answered and has forgotten
+    /// nothing. A proven copy has not, and of the unproven ones at most one has.
+    fn covers(&self, nodes: &[NodeId]) -> bool {
+        let majority = majority_of(&self.partition.assignment.copies);
+        nodes_where(nodes, |node| !self.is_proven(node)).len() < majority
+            || (nodes.iter().all(|&node| self.has_answered(node)) && self.lost().len() < majority)
+    }
+
+    /// A log with such a branch has all that was committed before the witnesses took over.
+    fn holds_witnessed_branch(&self) -> bool {
+        let since = self.partition.witnesses.since;
+        self.answers.iter().any(|(_, position)| position.branch_epoch >= since)
+    }
+
+    fn answer_is(&self, node: NodeId, test: impl Fn(&Position) -> bool) -> bool {
+        self.answers.iter().any(|(from, position)| *from == node && test(position))
+    }
+}

@@ -1,0 +1,125 @@
+//! What `status` says about the partitions.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use braidstream_replication::{Millis, NodeId, NodeList, PartitionId};
+use serde::{Deserialize, Serialize};
+
+use super::ballot::Ballot;
+use super::view::View;
+use crate::Partition;
+use crate::partition::nodes_where;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Health {
+    /// Every partition has an active, and all its copies count, are proven and are in step.
+    pub healthy: bool,
+    /// Partitions that have an active, but not all their copies in step.
+    pub degraded: usize,
+    /// Partitions that have no active, grouped by cause.
+    pub waiting: Vec<Waiting>,
+    /// Partitions whose active is not their home.
+    pub away_from_home: usize,
+    /// Nodes that are up but still loading.
+    pub loading: Vec<NodeId>,
+    pub max_lag_ms: Millis,
+}
+
+/// Partitions that wait for the same nodes. `Display` says why, and what to do.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waiting {
+    pub partitions: Vec<PartitionId>,
+    pub nodes: Vec<NodeId>,
+    pub reason: WaitReason,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WaitReason {
+    /// The nodes are up, and about to answer.
+    Electing,
+    /// The nodes are loading their data.
+    Loading,
+    /// The nodes are down, and may hold writes that the others lack.
+    NodesDown,
+    /// The copies on these nodes are empty or damaged.
+    CopiesLost,
+}
+
+pub(super) fn health(view: &View) -> Health {
+    let loading = view.nodes.keys().copied().filter(|&node| view.is_loading(node)).collect();
+    let mut health = Health { loading, max_lag_ms: view.max_lag(), ..Health::default() };
+    let mut waiting: BTreeMap<(WaitReason, NodeList), Vec<PartitionId>> = BTreeMap::new();
+    for (id, partition) in view.map.partitions() {
+        let Some(active) = partition.active() else {
+            waiting.entry(wait_cause(view, id, partition)).or_default().push(id);
+            continue;
+        };
+        let in_step = view.in_step(id, partition);
+        let is_well = |&copy: &NodeId| partition.assignment.counts(copy) && in_step.contains(&copy);
+        let is_established = view.progress(id, partition).is_some_and(|p| p.established);
+        let is_whole = is_established && partition.assignment.copies.iter().all(is_well);
+        health.degraded += usize::from(!is_whole);
+        health.away_from_home += usize::from(active != partition.home);
+    }
+    for ((reason, nodes), partitions) in waiting {
+        health.waiting.push(Waiting { partitions, nodes: nodes.to_vec(), reason });
+    }
+    health.healthy =
+        view.map.is_bootstrapped() && health.degraded == 0 && health.waiting.is_empty();
+    health
+}
+
+/// Why a partition has no active. Causes that pass by themselves come first.
+pub(super) fn wait_cause(
+    view: &View,
+    id: PartitionId,
+    partition: &Partition,
+) -> (WaitReason, NodeList) {
+    let ballot = Ballot::collect(view, id, partition);
+    let mut silent = ballot.silent();
+    silent.sort_unstable();
+    let loading = nodes_where(&silent, |node| view.is_loading(node));
+    let alive = nodes_where(&silent, |node| view.map.is_alive(node));
+    if !loading.is_empty() && !ballot.is_decisive() {
+        (WaitReason::Loading, loading)
+    } else if !alive.is_empty() || ballot.is_decisive() {
+        (WaitReason::Electing, alive)
+    } else if !silent.is_empty() {
+        (WaitReason::NodesDown, silent)
+    } else {
+        let mut lost = ballot.lost();
+        lost.sort_unstable();
+        (WaitReason::CopiesLost, lost)
+    }
+}
+
+impl fmt::Display for Waiting {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let nodes = name_nodes(&self.nodes);
+        match self.partitions.as_slice() {
+            [only] => write!(f, "partition {only} has no active: ")?,
+            many => write!(f, "{} partitions have no active: ", many.len())?,
+        }
+        match self.reason {
+            WaitReason::Electing => write!(f, "an election is under way"),
+            WaitReason::Loading => write!(f, "waiting for {nodes} to finish loading"),
+            WaitReason::NodesDown => write!(
+                f,
+                "waiting for {nodes}, which may hold writes that no other copy has. Start what is \
+                 down; if it is gone for good, force an election, which may lose those writes"
+            ),
+            WaitReason::CopiesLost => write!(
+                f,
+                "the data on {nodes} is empty or damaged. Put the data folders back; if they are \
+                 gone for good, force an election, which may lose writes"
+            ),
+        }
+    }
+}
+
+pub(super) fn name_nodes(nodes: &[NodeId]) -> String {
+    let ids: Vec<String> = nodes.iter().map(NodeId::to_string).collect();
+    format!("{} {}", if ids.len() == 1 { "node" } else { "nodes" }, ids.join(", "))
+}

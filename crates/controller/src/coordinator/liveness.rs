@@ -1,0 +1,67 @@
+//! Decides which nodes are dead, back, or free to exit.
+
+use braidstream_replication::NodeId;
+
+use super::view::{Heard, View};
+use crate::{Member, MemberState};
+
+/// The state that `member` should change to, if any.
+pub(super) fn next_state(view: &View, member: &Member) -> Option<MemberState> {
+    use MemberState::{Down, Lost, Stopped, Stopping, Up};
+
+    let node = member.info.id;
+    let heard = view.nodes.get(&node)?;
+    let settings = &view.settings;
+    let in_state_for = view.now - heard.state_since;
+    let wants_to_stop = heard.vitals.as_ref().is_some_and(|vitals| vitals.stopping);
+    // A heartbeat that was already on its way when the node died does not bring it back.
+    let is_back = heard.vitals.is_some()
+        && !heard.connection_lost
+        && heard.silent_for < settings.unlinked_timeout
+        && heard.silent_for + settings.heartbeat_interval <= in_state_for;
+    match member.state {
+        Up | Stopping if is_dead(view, node, heard) => Some(Down),
+        Up if wants_to_stop => Some(Stopping),
+        Stopping if in_state_for >= settings.stop_timeout || !is_needed(view, node) => {
+            Some(Stopped)
+        }
+        Down | Lost if is_back => Some(if wants_to_stop { Stopped } else { Up }),
+        Down | Stopped if in_state_for >= settings.rebuild_delay => Some(Lost),
+        _ => None,
+    }
+}
+
+/// Overload makes heartbeats late but breaks no link, so only broken links shorten the wait.
+fn is_dead(view: &View, node: NodeId, heard: &Heard) -> bool {
+    let had_links = heard.vitals.as_ref().is_none_or(|vitals| !vitals.links_up.is_empty());
+    let is_suspect =
+        heard.connection_lost || (had_links && heard.silent_for >= view.settings.unlinked_timeout);
+    heard.silent_for >= view.settings.silence_timeout || (is_suspect && is_unlinked(view, node))
+}
+
+/// No node heard lately has a link to `node`, though at least one of them needs it.
+fn is_unlinked(view: &View, node: NodeId) -> bool {
+    let observers: Vec<NodeId> = (view.nodes.iter())
+        .filter(|(_, heard)| heard.silent_for < view.settings.unlinked_timeout)
+        .map(|(&observer, _)| observer)
+        .filter(|&observer| observer != node && view.is_loaded(observer))
+        .collect();
+    let has_link =
+        |&observer: &NodeId| view.vitals(observer).is_some_and(|v| v.links_up.contains(&node));
+    !observers.iter().any(has_link)
+        && view.map.partitions().any(|(_, partition)| {
+            let copies = &partition.assignment.copies;
+            copies.contains(&node) && copies.iter().any(|copy| observers.contains(copy))
+        })
+}
+
+/// Some partition could do without `node`, but not yet.
+fn is_needed(view: &View, node: NodeId) -> bool {
+    view.map.partitions().filter(|(_, entry)| entry.depends_on(node)).any(|(id, partition)| {
+        let in_step = view.in_step(id, partition);
+        let is_ready = |copy| partition.assignment.counts(copy) && in_step.contains(&copy);
+        partition.has_majority(|copy| view.is_up(copy))
+            && (partition.active() == Some(node)
+                || !partition.has_majority(|copy| copy != node && is_ready(copy)))
+    })
+}

@@ -1,0 +1,137 @@
+//! The stages of a move (M1 to M3), and how many may run at once.
+
+use std::collections::BTreeMap;
+
+use braidstream_replication::{NodeId, NodeList};
+
+use super::case::{Case, Decision};
+use super::view::View;
+use crate::partition::{is_majority, same_nodes};
+use crate::{Partition, Step};
+
+impl Case<'_> {
+    pub(super) fn advance_move(&self, active: NodeId, in_step: &[NodeId]) -> Decision {
+        let Case { view, partition, .. } = *self;
+        let to = partition.destination();
+        let newcomers = partition.newcomers();
+        let home_can_take_over = active != to.home && self.can_take_over(to.home, in_step);
+        if partition.is_joint() {
+            self.leave_joint(active, in_step)
+        } else if same_nodes(&to.copies, &partition.assignment.copies) {
+            if home_can_take_over {
+                self.hand_over_within(&[to.home], in_step)
+            } else {
+                // A home that cannot take over now does so later, as a returned node does.
+                Decision::InWave(Step::FinishMove)
+            }
+        } else if partition.allows(&Step::StartMove) {
+            if newcomers.iter().all(|&node| view.is_up(node) && view.is_loaded(node)) {
+                Decision::InWave(Step::StartMove)
+            } else {
+                Decision::Rest
+            }
+        } else if !self.can_enter_joint(in_step) {
+            Decision::Rest
+        } else if home_can_take_over || !to.copies.contains(&active) {
+            self.hand_over_within(&to.copies, in_step)
+        } else {
+            Decision::InWave(Step::EnterJoint)
+        }
+    }
+
+    pub(super) fn can_enter_joint(&self, in_step: &[NodeId]) -> bool {
+        self.partition.allows(&Step::EnterJoint)
+            && self.are_ready(&self.partition.destination().copies, in_step)
+    }
+
+    /// Goes forward, or back if the move was cancelled or a newcomer has died. Either way the
+    /// copies that stay must include the active, and a majority of them must hold its branch.
+    fn leave_joint(&self, active: NodeId, in_step: &[NodeId]) -> Decision {
+        let Case { view, partition, .. } = *self;
+        let goes_back = partition.is_cancelled()
+            || partition.newcomers().iter().any(|&node| !view.map.is_alive(node));
+        let (staying, step) = if goes_back {
+            (&partition.assignment.copies, Step::UndoJoint)
+        } else {
+            (&partition.assignment.next_copies, Step::EndJoint)
+        };
+        if !self.are_ready(staying, in_step) {
+            Decision::Rest
+        } else if staying.contains(&active) {
+            Decision::InWave(step)
+        } else {
+            self.hand_over_within(staying, in_step)
+        }
+    }
+
+    /// A majority of `copies` is in step, and so is every newcomer among them: a move never
+    /// trades a good copy for an unfinished one.
+    fn are_ready(&self, copies: &[NodeId], in_step: &[NodeId]) -> bool {
+        let is_old = |node| self.partition.assignment.copies.contains(node);
+        is_majority(copies, |node| in_step.contains(&node))
+            && copies.iter().all(|node| is_old(node) || in_step.contains(node))
+    }
+}
+
+/// How much of each node's room for moves and handovers is taken.
+pub(super) struct Room<'a> {
+    view: &'a View,
+    moves_per_node: usize,
+    taken: BTreeMap<(Work, NodeId), usize>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Work {
+    Sending,
+    Receiving,
+    Handover,
+}
+
+impl<'a> Room<'a> {
+    pub fn new(view: &'a View) -> Self {
+        let halvings = view.max_lag() / view.settings.lag_step.max(1);
+        let moves_per_node = (view.settings.moves_per_node >> halvings.min(31)).max(1);
+        Self { view, moves_per_node, taken: BTreeMap::new() }
+    }
+
+    /// Counts the work that is under way in `partition`, or has been proposed for it.
+    pub fn count(&mut self, partition: &Partition, proposed: Option<&Step>) {
+        let learners = &partition.assignment.learners;
+        let is_filling = learners.iter().any(|&node| self.view.map.is_alive(node));
+        let filling = is_filling.then_some(Step::StartMove);
+        let handover = Step::HandOver(partition.assignment.handover_to);
+        for step in filling.iter().chain([&handover]).chain(proposed) {
+            self.take(partition, step);
+        }
+    }
+
+    /// Takes the room for `step`, if there is any.
+    pub fn admit(&mut self, partition: &Partition, step: &Step) -> bool {
+        let fits = work_for(partition, step).all(|need| {
+            let limit = match need.0 {
+                Work::Handover => self.view.settings.handovers_per_node,
+                Work::Sending | Work::Receiving => self.moves_per_node,
+            };
+            self.taken.get(&need).is_none_or(|&taken| taken < limit)
+        });
+        if fits {
+            self.take(partition, step);
+        }
+        fits
+    }
+
+    fn take(&mut self, partition: &Partition, step: &Step) {
+        work_for(partition, step).for_each(|need| *self.taken.entry(need).or_default() += 1);
+    }
+}
+
+fn work_for(partition: &Partition, step: &Step) -> impl Iterator<Item = (Work, NodeId)> + use<> {
+    let (of_active, of_others, others) = match step {
+        Step::StartMove => (Work::Sending, Work::Receiving, partition.newcomers()),
+        Step::HandOver(to) => (Work::Handover, Work::Handover, to.iter().copied().collect()),
+        _ => (Work::Handover, Work::Handover, NodeList::new()),
+    };
+    let active = partition.active().filter(|_| !others.is_empty());
+    let others = others.into_iter().map(move |node| (of_others, node));
+    active.map(|node| (of_active, node)).into_iter().chain(others)
+}

@@ -1,0 +1,112 @@
+//! Decisions about a partition that has an active: cuts, readmissions and handovers.
+
+use braidstream_replication::NodeId;
+
+use super::case::{Case, Decision};
+use super::view::backed_off;
+use crate::Step;
+
+impl Case<'_> {
+    pub(super) fn decide_upkeep(&mut self, active: NodeId) -> Decision {
+        let Case { view, id, partition, .. } = *self;
+        let assignment = &partition.assignment;
+        let in_step = view.in_step(id, partition);
+        if let Some(successor) = assignment.handover_to {
+            return self.follow_handover(successor, &in_step);
+        }
+        if let Some(&copy) = assignment.excluded.iter().find(|copy| in_step.contains(copy)) {
+            return Decision::InWave(Step::Readmit(view.process(copy)));
+        }
+        if !partition.has_majority(|copy| assignment.counts(copy) && view.are_linked(active, copy))
+        {
+            return self.rescue_from_cut(active);
+        }
+        self.timers.cut_off_since = None;
+        if !view.progress(id, partition).is_some_and(|progress| progress.established) {
+            Decision::Rest
+        } else if !partition.established {
+            Decision::InWave(Step::MarkEstablished)
+        } else if !view.is_up(active) {
+            self.hand_over_within(&partition.all_copies(), &in_step)
+        } else if partition.movement.is_some() {
+            self.advance_move(active, &in_step)
+        } else {
+            self.return_home(active, &in_step)
+        }
+    }
+
+    /// The active is alive, but lacks links to a majority of the copies that count (F6).
+    fn rescue_from_cut(&mut self, active: NodeId) -> Decision {
+        let Case { view, partition, .. } = *self;
+        let cut_off_since = *self.timers.cut_off_since.get_or_insert(view.now);
+        if view.now - cut_off_since < view.settings.cut_off_timeout {
+            return Decision::Revisit;
+        }
+        let can_help = |&&copy: &&NodeId| view.is_loaded(copy) && view.are_linked(active, copy);
+        if let Some(&copy) = partition.assignment.excluded.iter().find(can_help) {
+            return Decision::Now(Step::Readmit(view.process(copy)));
+        }
+        let would_do_better = |&copy: &NodeId| {
+            copy != active && view.is_loaded(copy) && view.reaches_majority(partition, copy)
+        };
+        if !partition.all_copies().iter().any(would_do_better) {
+            return Decision::Rest;
+        }
+        let is_recent = |(at, _)| view.now - at < view.settings.replacement_damping;
+        if self.timers.last_replacement.is_some_and(is_recent) {
+            return Decision::Revisit;
+        }
+        self.timers.last_replacement = Some((view.now, partition.assignment.epoch));
+        Decision::Now(Step::Raise)
+    }
+
+    fn return_home(&self, active: NodeId, in_step: &[NodeId]) -> Decision {
+        let Case { view, partition, .. } = *self;
+        let home = partition.home;
+        let feeds_as_many = in_step.iter().all(|&copy| view.are_linked(home, copy));
+        if active == home || !feeds_as_many || !self.can_take_over(home, in_step) {
+            Decision::Rest
+        } else if view.is_settled(home) {
+            self.hand_over_within(&[home], in_step)
+        } else {
+            Decision::Revisit
+        }
+    }
+
+    pub(super) fn can_take_over(&self, node: NodeId, in_step: &[NodeId]) -> bool {
+        self.view.is_up(node)
+            && in_step.contains(&node)
+            && self.view.reaches_majority(self.partition, node)
+    }
+
+    /// Starts a handover to one of `candidates`, the partition's future home if possible (M2).
+    pub(super) fn hand_over_within(&self, candidates: &[NodeId], in_step: &[NodeId]) -> Decision {
+        let home = self.partition.destination().home;
+        let fit = candidates.iter().copied().filter(|&node| self.can_take_over(node, in_step));
+        let Some(successor) = fit.min_by_key(|&node| node != home) else { return Decision::Rest };
+        let damping = backed_off(self.view.settings.handover_damping, self.timers.failed_handovers);
+        if self.timers.last_handover.is_some_and(|at| self.view.now - at < damping) {
+            return Decision::Revisit;
+        }
+        Decision::InWave(Step::HandOver(Some(successor)))
+    }
+
+    fn follow_handover(&self, successor: NodeId, in_step: &[NodeId]) -> Decision {
+        let Case { view, id, partition, .. } = *self;
+        let is_drained = view.progress(id, partition).is_some_and(|p| p.drained_at.is_some());
+        let is_late = |started| view.now - started >= view.settings.handover_timeout;
+        if is_drained && view.is_up(successor) {
+            if partition.destination().copies.contains(&successor) && self.can_enter_joint(in_step)
+            {
+                return Decision::Now(Step::EnterJoint);
+            }
+            if partition.all_copies().contains(&successor) {
+                return Decision::Now(Step::Raise);
+            }
+        }
+        if !view.is_up(successor) || self.timers.last_handover.is_none_or(is_late) {
+            return Decision::Now(Step::HandOver(None));
+        }
+        Decision::Revisit
+    }
+}

@@ -1,0 +1,179 @@
+//! What the coordinator knows: the map, and what each node last said.
+
+use std::collections::BTreeMap;
+
+use braidstream_replication::{
+    Appointment, Epoch, Incarnation, Millis, NodeId, NodeList, PartitionId, Position, Progress,
+    Report,
+};
+
+use crate::partition::nodes_where;
+use crate::{Heartbeat, Map, MemberState, Partition, Settings, Vitals};
+
+/// A delay that doubles with each failure does so at most this many times.
+const MAX_DOUBLINGS: u32 = 5;
+
+pub(super) fn backed_off(delay: Millis, failures: u32) -> Millis {
+    delay << failures.min(MAX_DOUBLINGS)
+}
+
+/// One incarnation of a node, as heard by this coordinator.
+#[derive(Default)]
+pub(super) struct Heard {
+    incarnation: Incarnation,
+    sequence: u64,
+    /// `None` until a new coordinator gets the node's first heartbeat.
+    pub vitals: Option<Vitals>,
+    reports: BTreeMap<PartitionId, Report>,
+    pub has_all_reports: bool,
+    /// How long the node has been silent, leaving out pauses of the coordinator itself.
+    pub silent_for: Millis,
+    /// A control connection has failed since the last heartbeat.
+    pub connection_lost: bool,
+    /// When the member's state last changed, or else when this coordinator started.
+    pub state_since: Millis,
+    /// How many times in a row the node died soon after coming back.
+    flaps: u32,
+}
+
+impl Heard {
+    /// Returns the partitions that the heartbeat reports on.
+    pub fn take(&mut self, heartbeat: Heartbeat) -> Vec<PartitionId> {
+        if heartbeat.incarnation != self.incarnation || heartbeat.sequence <= self.sequence {
+            return Vec::new();
+        }
+        let follows = self.has_all_reports && heartbeat.sequence - 1 == self.sequence;
+        self.has_all_reports = heartbeat.complete || follows;
+        self.sequence = heartbeat.sequence;
+        self.vitals = Some(heartbeat.vitals);
+        self.silent_for = 0;
+        self.connection_lost = false;
+        let partitions = heartbeat.reports.iter().map(|(id, _)| *id).collect();
+        self.reports.extend(heartbeat.reports);
+        partitions
+    }
+
+    /// What bears on decisions about the node's partitions.
+    pub fn condition(&self) -> Option<Vitals> {
+        self.vitals.clone().map(|vitals| Vitals { lag_ms: 0, ..vitals })
+    }
+}
+
+pub(super) struct View {
+    pub settings: Settings,
+    pub map: Map,
+    pub now: Millis,
+    /// One entry for each member.
+    pub nodes: BTreeMap<NodeId, Heard>,
+}
+
+impl View {
+    /// Installs a newer map, and returns the one before.
+    pub fn replace_map(&mut self, map: Map) -> Map {
+        let older = std::mem::replace(&mut self.map, map);
+        self.nodes.retain(|&node, _| self.map.member(node).is_some());
+        for member in self.map.members() {
+            let before = older.member(member.info.id);
+            if before.is_some_and(|before| before.revision == member.revision) {
+                continue;
+            }
+            let heard = self.nodes.entry(member.info.id).or_default();
+            let mut flaps = heard.flaps;
+            if before.is_some_and(|before| before.state == MemberState::Up) {
+                let stable_after = backed_off(self.settings.return_delay, MAX_DOUBLINGS);
+                flaps = if self.now - heard.state_since < stable_after { flaps + 1 } else { 0 };
+            }
+            if heard.incarnation != member.incarnation {
+                // A process that has just registered is known to be loading.
+                let vitals = before.map(|_| Vitals::default());
+                *heard = Heard { incarnation: member.incarnation, vitals, ..Heard::default() };
+            }
+            heard.flaps = flaps;
+            heard.state_since = self.now;
+        }
+        older
+    }
+
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.map.member(node).is_some_and(|member| member.state == MemberState::Up)
+    }
+
+    /// What a live node last said about itself.
+    pub fn vitals(&self, node: NodeId) -> Option<&Vitals> {
+        self.nodes.get(&node)?.vitals.as_ref().filter(|_| self.map.is_alive(node))
+    }
+
+    pub fn is_loaded(&self, node: NodeId) -> bool {
+        self.vitals(node).is_some_and(|vitals| vitals.loaded)
+    }
+
+    pub fn is_loading(&self, node: NodeId) -> bool {
+        self.vitals(node).is_some_and(|vitals| !vitals.loaded)
+    }
+
+    /// Whether a node has been up for long enough to be given work back.
+    pub fn is_settled(&self, node: NodeId) -> bool {
+        self.is_up(node)
+            && self.nodes.get(&node).is_some_and(|heard| {
+                let delay = backed_off(self.settings.return_delay, heard.flaps.saturating_sub(1));
+                self.now - heard.state_since >= delay
+            })
+    }
+
+    /// Whether two live nodes have a link, unless either says that they have not.
+    pub fn are_linked(&self, a: NodeId, b: NodeId) -> bool {
+        let claims = |node, peer| {
+            self.map.is_alive(node)
+                && self.vitals(node).is_none_or(|vitals| vitals.links_up.contains(&peer))
+        };
+        a == b || (claims(a, b) && claims(b, a))
+    }
+
+    /// Whether `node` has links to enough copies to commit, if they all counted.
+    pub fn reaches_majority(&self, partition: &Partition, node: NodeId) -> bool {
+        partition.has_majority(|copy| self.are_linked(node, copy))
+    }
+
+    pub fn max_lag(&self) -> Millis {
+        let lags = self.nodes.keys().filter_map(|&node| self.vitals(node));
+        lags.map(|vitals| vitals.lag_ms).max().unwrap_or(0)
+    }
+
+    pub fn process(&self, node: NodeId) -> Appointment {
+        let incarnation = self.map.member(node).map_or(0, |member| member.incarnation);
+        Appointment { node, incarnation }
+    }
+
+    /// The answer of a live node's present incarnation in the election of `epoch`.
+    pub fn position(&self, id: PartitionId, epoch: Epoch, node: NodeId) -> Option<Position> {
+        match self.report(id, node)? {
+            Report::Position(answered, position) if *answered == epoch => Some(*position),
+            _ => None,
+        }
+    }
+
+    /// The active's report in the partition's present epoch.
+    pub fn progress(&self, id: PartitionId, partition: &Partition) -> Option<&Progress> {
+        match self.report(id, partition.active()?)? {
+            Report::Progress(epoch, progress) if *epoch == partition.assignment.epoch => {
+                Some(progress)
+            }
+            _ => None,
+        }
+    }
+
+    /// The holders that the active calls in step. Its report names no incarnation, so a holder's
+    /// present one must also say that it has loaded and has a link to the active.
+    pub fn in_step(&self, id: PartitionId, partition: &Partition) -> NodeList {
+        match (self.progress(id, partition), partition.active()) {
+            (Some(progress), Some(active)) => nodes_where(&progress.in_step, |node| {
+                self.is_loaded(node) && self.are_linked(active, node)
+            }),
+            _ => NodeList::new(),
+        }
+    }
+
+    fn report(&self, id: PartitionId, node: NodeId) -> Option<&Report> {
+        self.nodes.get(&node)?.reports.get(&id).filter(|_| self.map.is_alive(node))
+    }
+}

@@ -1,0 +1,197 @@
+//! A layout being edited, with the tallies that placement decisions need.
+
+use std::cmp::Reverse;
+
+use arrayvec::ArrayVec;
+use braidstream_replication::{MAX_COPIES, NodeId};
+
+use crate::{COPIES, Map, Member, NodeInfo, Placement};
+
+/// A node's place in [`Draft::nodes`].
+pub(super) type Slot = usize;
+
+pub(super) struct DraftNode {
+    pub info: NodeInfo,
+    /// It may keep the copies it has.
+    pub stays: bool,
+    /// It may be given more.
+    pub receives: bool,
+    pub homes: usize,
+    pub copies: usize,
+    /// For each node, how many replicas it holds of the partitions whose home is this one.
+    pub replicas_on: Vec<usize>,
+    /// For each node, how many partitions it shares with this one.
+    pub shared_with: Vec<usize>,
+}
+
+/// A partition's nodes, with its home first.
+pub(super) type Team = ArrayVec<Slot, MAX_COPIES>;
+
+pub(super) struct Draft {
+    pub nodes: Vec<DraftNode>,
+    teams: Vec<Team>,
+}
+
+impl Draft {
+    /// Starts from where the map's partitions are heading. `members` are in id order.
+    pub fn new<'a>(
+        map: &Map,
+        members: impl Iterator<Item = &'a Member>,
+        stays: impl Fn(&Member) -> bool,
+    ) -> Self {
+        let members: Vec<&Member> = members.collect();
+        let node_for = |member: &&Member| DraftNode {
+            info: member.info.clone(),
+            stays: stays(member),
+            receives: stays(member),
+            homes: 0,
+            copies: 0,
+            replicas_on: vec![0; members.len()],
+            shared_with: vec![0; members.len()],
+        };
+        let mut draft = Self { nodes: members.iter().map(node_for).collect(), teams: Vec::new() };
+        for (id, partition) in map.partitions() {
+            let to = partition.destination();
+            let mut team: Team = to.copies.iter().filter_map(|&id| draft.slot_of(id)).collect();
+            team.sort_by_key(|&slot| draft.nodes[slot].info.id != to.home);
+            draft.teams.push(Team::new());
+            draft.set_team(id.into(), team);
+        }
+        draft
+    }
+
+    pub fn into_placements(self) -> Vec<Placement> {
+        let id_of = |&slot: &Slot| self.nodes[slot].info.id;
+        let placement = |team: &Team| Placement {
+            home: id_of(&team[0]),
+            copies: team.iter().map(id_of).collect(),
+        };
+        self.teams.iter().map(placement).collect()
+    }
+
+    pub fn avoid(&mut self, is_unfit: impl Fn(NodeId) -> bool) {
+        self.nodes.iter_mut().for_each(|node| node.receives &= !is_unfit(node.info.id));
+    }
+
+    pub fn partition_count(&self) -> usize {
+        self.teams.len()
+    }
+
+    pub fn team(&self, partition: usize) -> &Team {
+        &self.teams[partition]
+    }
+
+    pub fn receivers(&self) -> impl Iterator<Item = Slot> {
+        (0..self.nodes.len()).filter(|&slot| self.nodes[slot].receives)
+    }
+
+    pub fn partitions_at_home(&self, slot: Slot) -> Vec<usize> {
+        (0..self.teams.len()).filter(|&partition| self.teams[partition][0] == slot).collect()
+    }
+
+    /// Puts `node` in place `index` of a partition's team, or at its end.
+    pub fn put(&mut self, partition: usize, index: usize, node: Slot) {
+        let mut team = self.teams[partition].clone();
+        match team.get_mut(index) {
+            Some(place) => *place = node,
+            None => team.push(node),
+        }
+        self.set_team(partition, team);
+    }
+
+    /// Makes the copy in place `index` the home.
+    pub fn promote(&mut self, partition: usize, index: usize) {
+        let mut team = self.teams[partition].clone();
+        team.swap(0, index);
+        self.set_team(partition, team);
+    }
+
+    /// How many other copies would be in the rack of `node`, if it took place `index`.
+    pub fn rack_clashes(&self, partition: usize, index: usize, node: Slot) -> usize {
+        let info = &self.nodes[node].info;
+        self.others(partition, index)
+            .filter(|&other| info.shares_rack_with(&self.nodes[other].info))
+            .count()
+    }
+
+    /// The best node for place `index`, among the outsiders that pass `test`.
+    pub fn best_for(
+        &self,
+        partition: usize,
+        index: usize,
+        test: impl Fn(Slot) -> bool,
+    ) -> Option<Slot> {
+        let team = &self.teams[partition];
+        let fair_share = self.fair_share_of_copies();
+        self.receivers().filter(|&slot| !team.contains(&slot) && test(slot)).min_by_key(|&slot| {
+            let node = &self.nodes[slot];
+            let new_peers = self.others(partition, index).filter(|&o| node.shared_with[o] == 0);
+            (
+                self.rack_clashes(partition, index, slot),
+                node.copies.saturating_sub(fair_share - 1),
+                new_peers.count(),
+                self.nodes[team[0]].replicas_on[slot],
+                node.copies,
+            )
+        })
+    }
+
+    /// The copies per receiving node, rounded up.
+    pub fn fair_share_of_copies(&self) -> usize {
+        (self.teams.len() * COPIES).div_ceil(self.receivers().count().max(COPIES))
+    }
+
+    /// Replaces the partition's copies on nodes that do not stay, and adds missing ones, as far
+    /// as there are nodes to take them. A home that does not stay yields to `active`.
+    pub fn replace_leavers(&mut self, partition: usize, active: Option<NodeId>) {
+        let team = &self.teams[partition];
+        let heir = (0..team.len()).max_by_key(|&index| {
+            let node = &self.nodes[team[index]];
+            (node.stays, Some(node.info.id) == active, Reverse(node.homes))
+        });
+        if let Some(heir) = heir.filter(|&heir| self.nodes[team[heir]].stays)
+            && !self.nodes[team[0]].stays
+            && self.best_for(partition, 0, |_| true).is_some()
+        {
+            self.promote(partition, heir);
+        }
+        for index in 0..COPIES {
+            if self.teams[partition].get(index).is_none_or(|&slot| !self.nodes[slot].stays)
+                && let Some(node) = self.best_for(partition, index, |_| true)
+            {
+                self.put(partition, index, node);
+            }
+        }
+    }
+
+    fn others(&self, partition: usize, index: usize) -> impl Iterator<Item = Slot> {
+        let team = &self.teams[partition];
+        (0..team.len()).filter(move |&place| place != index).map(|place| team[place])
+    }
+
+    fn slot_of(&self, id: NodeId) -> Option<Slot> {
+        self.nodes.binary_search_by_key(&id, |node| node.info.id).ok()
+    }
+
+    fn set_team(&mut self, partition: usize, team: Team) {
+        self.tally(&team, |count| *count += 1);
+        let former = std::mem::replace(&mut self.teams[partition], team);
+        self.tally(&former, |count| *count -= 1);
+    }
+
+    fn tally(&mut self, team: &[Slot], change: fn(&mut usize)) {
+        let Some((&home, replicas)) = team.split_first() else { return };
+        change(&mut self.nodes[home].homes);
+        replicas.iter().for_each(|&replica| change(&mut self.nodes[home].replicas_on[replica]));
+        for &slot in team {
+            let node = &mut self.nodes[slot];
+            change(&mut node.copies);
+            team.iter().filter(|&&o| o != slot).for_each(|&o| change(&mut node.shared_with[o]));
+        }
+    }
+}
+
+/// Splits ascending partition numbers into their contiguous runs.
+pub(super) fn runs(partitions: &[usize]) -> Vec<&[usize]> {
+    partitions.chunk_by(|a, b| a + 1 == *b).collect()
+}

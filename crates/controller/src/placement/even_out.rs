@@ -1,0 +1,129 @@
+//! Evens out actives and replicas with few moves.
+
+use std::cmp::Reverse;
+
+use super::draft::{Draft, Slot, runs};
+use super::ring_layout;
+use crate::{NodeInfo, Placement};
+
+/// A layout in which nodes average more peers than this is given up for a fresh one, because
+/// batches shrink when they are spread over many links.
+const MAX_MEAN_PEERS: usize = 16;
+
+pub(super) fn even_out(mut draft: Draft) -> Vec<Placement> {
+    even_out_homes(&mut draft);
+    for partition in 0..draft.partition_count() {
+        draft.replace_leavers(partition, None);
+        separate_racks(&mut draft, partition);
+    }
+    even_out_replicas(&mut draft);
+
+    let staying: Vec<&NodeInfo> = draft.receivers().map(|slot| &draft.nodes[slot].info).collect();
+    let peers = draft.nodes.iter().flat_map(|node| &node.shared_with).filter(|&&n| n > 0).count();
+    if peers > MAX_MEAN_PEERS * staying.len() {
+        return ring_layout(&staying, draft.partition_count());
+    }
+    draft.into_placements()
+}
+
+fn even_out_homes(draft: &mut Draft) {
+    let quotas = home_quotas(draft);
+    let mut surplus: Vec<usize> = Vec::new();
+    for (slot, node) in draft.nodes.iter().enumerate() {
+        // Giving away the shortest runs, and else the end of one, keeps slot maps small.
+        let at_home = draft.partitions_at_home(slot);
+        let mut runs = runs(&at_home);
+        runs.sort_by_key(|run| run.len());
+        let spare = runs.into_iter().flat_map(|run| run.iter().rev());
+        surplus.extend(spare.take(node.homes.saturating_sub(quotas[slot])));
+    }
+    surplus.sort_unstable();
+    for partition in surplus {
+        let neighbour = partition.checked_sub(1).map(|before| draft.team(before)[0]);
+        let receiver = (neighbour.into_iter())
+            .chain(draft.team(partition).iter().copied())
+            .chain(draft.receivers())
+            .find(|&slot| draft.nodes[slot].homes < quotas[slot]);
+        if let Some(receiver) = receiver {
+            rehome(draft, partition, receiver);
+        }
+    }
+}
+
+/// Equal shares. What is left over goes to the nodes that already have the most.
+fn home_quotas(draft: &Draft) -> Vec<usize> {
+    let mut receivers: Vec<Slot> = draft.receivers().collect();
+    receivers.sort_by_key(|&slot| Reverse(draft.nodes[slot].homes));
+    let mut quotas = vec![0; draft.nodes.len()];
+    for (rank, &slot) in receivers.iter().enumerate() {
+        quotas[slot] = (draft.partition_count() + receivers.len() - 1 - rank) / receivers.len();
+    }
+    quotas
+}
+
+fn rehome(draft: &mut Draft, partition: usize, receiver: Slot) {
+    let team = draft.team(partition);
+    let place = (0..team.len()).min_by_key(|&index| {
+        let clashes = draft.rack_clashes(partition, index, receiver);
+        (team[index] != receiver, draft.nodes[team[index]].stays, clashes)
+    });
+    if let Some(place) = place {
+        draft.put(partition, place, receiver);
+        draft.promote(partition, place);
+    }
+}
+
+fn separate_racks(draft: &mut Draft, partition: usize) {
+    for index in 1..draft.team(partition).len() {
+        let clashes = draft.rack_clashes(partition, index, draft.team(partition)[index]);
+        let is_better = |slot| draft.rack_clashes(partition, index, slot) < clashes;
+        if clashes > 0
+            && let Some(node) = draft.best_for(partition, index, is_better)
+        {
+            draft.put(partition, index, node);
+        }
+    }
+}
+
+/// Moves replicas from nodes over their share to nodes under it, first those that do the most to
+/// even out their home's spread. The last passes settle what racks and rounding left.
+fn even_out_replicas(draft: &mut Draft) {
+    let share = draft.fair_share_of_copies();
+    let mut gain = share;
+    while gain > 0 {
+        gain = gain * 3 / 4;
+        move_replicas(draft, share, |draft, home, from, to| {
+            let spread = &draft.nodes[home].replicas_on;
+            draft.nodes[to].copies < share && spread[from] > spread[to] + gain
+        });
+    }
+    move_replicas(draft, share, |draft, _, _, to| draft.nodes[to].copies < share);
+    while move_replicas(draft, 0, |_, _, _, _| true) {}
+}
+
+/// One pass over the replicas on nodes with at least `least` copies. Says whether any moved.
+fn move_replicas(
+    draft: &mut Draft,
+    least: usize,
+    allows: impl Fn(&Draft, Slot, Slot, Slot) -> bool,
+) -> bool {
+    let mut moved = false;
+    for partition in 0..draft.partition_count() {
+        for index in 1..draft.team(partition).len() {
+            let (home, from) = (draft.team(partition)[0], draft.team(partition)[index]);
+            let helps = |to: Slot| {
+                draft.nodes[to].copies + 1 < draft.nodes[from].copies
+                    && allows(draft, home, from, to)
+                    && draft.rack_clashes(partition, index, to)
+                        <= draft.rack_clashes(partition, index, from)
+            };
+            if draft.nodes[from].copies >= least
+                && let Some(to) = draft.best_for(partition, index, helps)
+            {
+                draft.put(partition, index, to);
+                moved = true;
+            }
+        }
+    }
+    moved
+}
