@@ -1,0 +1,118 @@
+//! What a leader keeps an eye on: its own fitness, and the other nodes' processes.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use braidstream_controller::{Coordinator, MemberState};
+use braidstream_replication::NodeId;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use openraft::Instant as _;
+use openraft::async_runtime::WatchReceiver;
+use tokio::time::{Instant, sleep};
+
+use super::Leader;
+use crate::node::Node;
+use crate::peers::CallError;
+use crate::types::{Ballot, Raft};
+use crate::wire::{HELD_CALL_PATIENCE, Request};
+
+pub const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Three of Raft's heartbeats, and some slack.
+const QUORUM_SILENCE: Duration = Duration::from_millis(900);
+/// A leader commits on the others' disks meanwhile, as long as they are a majority without it.
+const SLOW_DISK: Duration = Duration::from_millis(500);
+/// Raft takes no writes during a transfer, so one that fails must not be waited out.
+const TRANSFER_PATIENCE: Duration = Duration::from_millis(300);
+const ANNOUNCE_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Returns why this node should no longer act as the leader of `ballot`.
+pub async fn until_unfit(node: &Node, raft: &Raft, ballot: Ballot) -> &'static str {
+    let since = Instant::now();
+    let mut server = raft.server_metrics();
+    loop {
+        let is_replaced = {
+            let server = server.borrow_and_update();
+            !server.state.is_leader() || server.vote.leader_id != ballot
+        };
+        if is_replaced {
+            return "another election has begun";
+        }
+        if node.seat.screen.is_abandoned(ballot) {
+            return "a voter restarted during a commit";
+        }
+        if has_lost_quorum(raft, since) {
+            return "a majority of the voters does not answer";
+        }
+        if node.store.busy_for() > Some(SLOW_DISK) && hand_over(node, raft).await {
+            sleep(TRANSFER_PATIENCE).await;
+            return "its disk is slow";
+        }
+        tokio::select! {
+            Ok(()) = server.changed() => {}
+            () = sleep(CHECK_INTERVAL) => {}
+        }
+    }
+}
+
+fn has_lost_quorum(raft: &Raft, since: Instant) -> bool {
+    let metrics = raft.metrics();
+    let metrics = metrics.borrow_watched();
+    // The first acknowledgement waits for the voters' disks, and later ones do not.
+    let is_silent = match metrics.last_quorum_acked {
+        Some(acked) => acked.elapsed() > QUORUM_SILENCE && since.elapsed() > QUORUM_SILENCE,
+        None => since.elapsed() > QUORUM_SILENCE * 4,
+    };
+    is_silent && metrics.membership_config.voter_ids().count() > 1
+}
+
+/// Starts a transfer to a voter that has synced everything committed. Returns whether there is one.
+pub async fn hand_over(node: &Node, raft: &Raft) -> bool {
+    let metrics = raft.metrics().borrow_watched().clone();
+    let map = node.feed.latest().map;
+    let synced = |voter| metrics.replication.as_ref()?.get(&voter).copied()?;
+    let state = |voter| map.member(voter).map(|member| member.state);
+    let heir = metrics
+        .membership_config
+        .voter_ids()
+        .filter(|&voter| voter != node.id && synced(voter) >= metrics.last_applied)
+        .max_by_key(|&voter| (state(voter) == Some(MemberState::Up), synced(voter)));
+    match heir {
+        Some(heir) => raft.trigger().transfer_leader(heir).await.is_ok(),
+        None => false,
+    }
+}
+
+/// Tells every member who leads, and the coordinator whose process is gone.
+pub async fn members(node: &Node, leader: &Leader) -> Infallible {
+    let mut feed = node.feed.subscribe();
+    let mut watched = BTreeSet::from([node.id]);
+    let mut watches = FuturesUnordered::new();
+    loop {
+        for member in feed.borrow_and_update().applied.map.members() {
+            if watched.insert(member.info.id) {
+                node.peers.suggest_address(member.info.id, &member.info.control_address);
+                watches.push(watch_member(node, leader, member.info.id));
+            }
+        }
+        tokio::select! {
+            Some(removed) = watches.next() => drop(watched.remove(&removed)),
+            _ = feed.changed() => {}
+        }
+    }
+}
+
+async fn watch_member(node: &Node, leader: &Leader, member: NodeId) -> NodeId {
+    while node.feed.latest().map.member(member).is_some() {
+        let announce = Request::Announce(leader.ballot);
+        let Err(error) = node.peers.call(member, announce, HELD_CALL_PATIENCE).await else {
+            continue;
+        };
+        if error == CallError::Gone {
+            leader.tell(|to: &mut Coordinator| to.handle_connection_lost(member));
+        }
+        sleep(ANNOUNCE_RETRY_DELAY).await;
+    }
+    member
+}

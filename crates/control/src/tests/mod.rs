@@ -1,0 +1,7 @@
+//! Groups of nodes in one process, on real sockets and files.
+
+mod cluster;
+mod forgetting;
+mod leadership;
+mod membership;
+mod proxy;
