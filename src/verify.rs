@@ -21,7 +21,7 @@ pub fn run(args: Args) -> Result<()> {
     for (partition, copies) in &verification.different {
         print(&format!("partition {partition} DIFFERS"))?;
         for (node, copy) in copies {
-            print(&format!("  node {node}: {:032x} at seqno {}", copy.digest, copy.seqno))?;
+            print(&format!("  node {node}: {:016x} at seqno {}", copy.digest, copy.seqno))?;
         }
     }
     print(&format!(

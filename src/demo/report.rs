@@ -160,3 +160,38 @@ impl Moves {
         unmoved.map(|(copy, bytes)| bytes.abs_diff(before.get(&copy).copied().unwrap_or(0))).sum()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use braidstream_admin::{NodeStatus, PartitionStatus, Role};
+    use braidstream_controller::Placement;
+
+    use super::*;
+
+    fn status(links_opened: u64, catch_up_bytes: [u64; 2]) -> ClusterStatus {
+        let copies = (0..).zip(catch_up_bytes).map(|(partition, bytes)| PartitionStatus {
+            partition,
+            role: Role::Replica,
+            epoch: 1,
+            seqno: 1,
+            lag_ms: 0,
+            in_step: true,
+            catch_up_bytes_received: bytes,
+        });
+        let mut node = NodeStatus { partitions: copies.collect(), ..NodeStatus::default() };
+        node.counters.links_opened = links_opened;
+        ClusterStatus { nodes: vec![node], ..ClusterStatus::default() }
+    }
+
+    #[test]
+    fn a_reopened_link_and_catch_up_for_an_unmoved_partition_are_noticed() {
+        let found = |after| {
+            let mut plan = Plan::default();
+            plan.moves.push((0, Placement { home: 0, copies: Default::default() }));
+            let moves = Moves { plan, before: status(7, [0, 5]), after, during: Range::default() };
+            (moves.links_opened(), moves.resent())
+        };
+        assert_eq!(found(status(7, [900, 5])), (0, 0));
+        assert_eq!(found(status(8, [900, 25])), (1, 20));
+    }
+}

@@ -174,3 +174,62 @@ fn table(columns: &[&str], text_columns: usize, rows: Vec<(Vec<String>, Color)>)
     let rows = rows.into_iter().map(|(cells, color)| row(cells).fg(color));
     Table::new(rows, widths).header(header).column_spacing(2)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use braidstream_admin::{ClusterStatus, PartitionStatus, Role};
+    use braidstream_controller::{Command, Map, NodeInfo, PartitionStep, Step};
+    use braidstream_replication::Appointment;
+    use ratatui::Terminal;
+    use ratatui::backend::TestBackend;
+
+    use super::*;
+
+    /// One node whose partitions are busy, lagging, not in step, and without an active.
+    fn sample(at: Instant, writes: u64) -> Sample {
+        let (mut map, info) = (Map::default(), NodeInfo::default());
+        let active = Appointment { node: 0, incarnation: 1 };
+        let step = Step::Publish { active, excluded: Default::default() };
+        let steps = (0..3).map(|id| PartitionStep { partition: id, epoch: 1, step: step.clone() });
+        map.apply(&Command::Bootstrap { members: vec![info.clone()], partitions: 4 }).unwrap();
+        map.apply(&Command::Register { info, token: 1, replaces: 0 }).unwrap();
+        map.apply(&Command::Steps(steps.collect())).unwrap();
+        let copy = |partition, lag_ms, in_step| PartitionStatus {
+            partition,
+            role: Role::Active,
+            epoch: 1,
+            seqno: writes,
+            lag_ms,
+            in_step,
+            catch_up_bytes_received: 0,
+        };
+        let mut node = NodeStatus { state: NodeState::Up, ..NodeStatus::default() };
+        node.partitions = vec![copy(0, 0, true), copy(1, 900, true), copy(2, 0, false)];
+        node.counters.writes = writes;
+        Sample { at, status: ClusterStatus::judge(map, [(0, Ok(node))].into()) }
+    }
+
+    fn screen(view: &View, width: u16, height: u16) -> String {
+        let mut terminal = Terminal::new(TestBackend::new(width, height)).unwrap();
+        terminal.draw(|frame| view.draw(frame)).unwrap();
+        terminal.backend().to_string()
+    }
+
+    #[test]
+    fn the_screen_shows_rates_and_each_kind_of_trouble_at_any_size() {
+        let start = Instant::now();
+        let mut view = View::new(sample(start, 100));
+        view.update(Ok(sample(start + Duration::from_secs(2), 500)));
+        let shown = screen(&view, 120, 30);
+        for part in ["NOT HEALTHY", "200 writes/s", "│▓~!X ", "1 partitions have no active"] {
+            assert!(shown.contains(part), "{part} is missing from\n{shown}");
+        }
+        view.update(Err(anyhow::anyhow!("all gone")));
+        assert!(screen(&view, 120, 30).contains("all gone"));
+        for size in 1..12 {
+            assert!(screen(&view, size, size).contains('N') || size < 5);
+        }
+    }
+}

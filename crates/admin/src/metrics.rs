@@ -58,6 +58,7 @@ fn gauges(status: &NodeStatus) -> Vec<Row<u64>> {
         ("incarnation", "Rises with each start of the node", status.incarnation),
         ("map_version", "Version of the node's cluster map", status.map_version),
         ("raft_has_leader", "Whether the node knows a leader", status.raft_leader.is_some().into()),
+        ("partitions", "Partitions in the cluster", status.cluster_partitions.into()),
         ("actives", "Partitions that are active here", status.actives.into()),
         ("replicas", "Replica copies here", status.replicas.into()),
         ("learners", "Copies being filled here", status.learners.into()),

@@ -13,6 +13,7 @@ pub struct NodeStatus {
     pub id: NodeId,
     pub state: NodeState,
     pub cluster_id: String,
+    pub cluster_partitions: u32,
     /// The program's version.
     pub version: String,
     /// The node's own addresses and rack.
@@ -140,6 +141,7 @@ impl NodeStatus {
         Self {
             id: config.node_id,
             cluster_id: config.cluster_id.to_string(),
+            cluster_partitions: config.partitions,
             version: env!("CARGO_PKG_VERSION").into(),
             member: Some(config.me().clone()),
             founders: founders.collect(),

@@ -63,7 +63,7 @@ pub enum Response {
 pub struct Digest {
     pub partition: PartitionId,
     pub seqno: Seqno,
-    pub digest: u128,
+    pub digest: u64,
 }
 
 impl Request {

@@ -1,0 +1,73 @@
+# Prometheus rules for a scrape job named "braidstream". docs/operations.md says what to do.
+groups:
+  - name: braidstream
+    rules:
+      - alert: BraidstreamNodeDown
+        expr: up{job="braidstream"} == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer; a second failure would stop partitions"
+
+      - alert: BraidstreamPartitionsWithoutActive
+        expr: sum by (job) (braidstream_actives) < max by (job) (braidstream_partitions)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Some partitions take no requests; `braidstream status` says whom they wait for"
+
+      - alert: BraidstreamWritesWithoutMajority
+        expr: increase(braidstream_aborts_total[5m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Node {{ $labels.node }} found no majority in time; clients got AMBIGUOUS"
+
+      - alert: BraidstreamLagOverTwoSeconds
+        expr: braidstream_link_lag_milliseconds > 2000 and braidstream_link_up == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Replicas on node {{ $labels.peer }} are {{ $value }} ms behind node {{ $labels.node }}"
+
+      - alert: BraidstreamCopiesNotInStep
+        expr: braidstream_actives_not_in_step > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} actives on node {{ $labels.node }} have lacked a copy for 15 minutes"
+
+      - alert: BraidstreamProtocolViolation
+        expr: >
+          increase(braidstream_stream_ends_total{reason=~"undecodable|out_of_order|.*_without_prepare|credit_overspent|ack_beyond_sent|unknown"}[15m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Node {{ $labels.node }} ended a stream for {{ $labels.reason }}; run `braidstream verify`"
+
+      - alert: BraidstreamLinksFlapping
+        expr: >
+          increase(braidstream_links_opened_total[10m])
+          > 3 * count without (peer) (braidstream_link_up)
+        labels: {severity: ticket}
+        annotations:
+          summary: "Node {{ $labels.node }} keeps reopening its replication connections"
+
+      - alert: BraidstreamNoRaftLeader
+        expr: max by (job) (braidstream_raft_has_leader) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "The Raft group has no leader, so nothing can fail over"
+
+      - alert: BraidstreamReplicationBuffersLarge
+        expr: braidstream_replication_buffer_bytes > 256e6
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Node {{ $labels.node }} holds over 256 MB of replication buffers"
+
+      - alert: BraidstreamMemoryNearLimit
+        expr: braidstream_memory_bytes > 0.85 * braidstream_memory_limit_bytes
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Node {{ $labels.node }} will soon refuse writes for lack of memory"

@@ -1,0 +1,85 @@
+//! `braidstream init`, and what a user sees when a command is given something wrong.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::Command;
+
+use braidstream_config::Config;
+use braidstream_net::{Transport, listen};
+
+/// Its standard output, or if it failed its standard error.
+fn braidstream(folder: &Path, line: &str) -> Result<String, String> {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_braidstream"));
+    let output = command.current_dir(folder).args(line.split(' ')).output().unwrap();
+    let text = |bytes| String::from_utf8(bytes).unwrap();
+    if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+}
+
+fn config(folder: &Path, id: u32) -> Config {
+    Config::load(&folder.join(format!("c/node{id}/config.toml"))).unwrap()
+}
+
+#[test]
+fn a_cluster_across_hosts_is_protected_and_its_secrets_are_private() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    braidstream(folder, "init --dir c --hosts a.test,a.test,2001:db8::1 --racks x,y,z").unwrap();
+    let second = config(folder, 1);
+    assert_eq!(second.me().client.to_string(), "a.test:7001");
+    assert_eq!(second.me().rack.as_deref(), Some("y"));
+    assert_eq!(second.link_listen().to_string(), "0.0.0.0:7201");
+    assert!(second.listen.http.unwrap().ip().is_loopback());
+    assert_eq!(config(folder, 2).client_listen().to_string(), "[::]:7000");
+    let password = fs::read_to_string(folder.join("c/password")).unwrap();
+    assert_eq!(second.password.unwrap().0, password.trim());
+    for secret in ["", "ca.key", "password", "node0", "node0/node.key", "node0/config.toml"] {
+        let mode = fs::metadata(folder.join("c").join(secret)).unwrap().permissions().mode();
+        assert_eq!(mode & 0o077, 0, "{secret}");
+    }
+    braidstream(folder, "node --check --config c/node2/config.toml").unwrap();
+}
+
+#[tokio::test]
+async fn a_node_added_later_is_trusted_by_the_founders() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    braidstream(folder, "init --dir c --hosts a.test,b.test").unwrap();
+    let advice = braidstream(folder, "init --dir c --add --hosts b.test").unwrap();
+    assert!(advice.contains("--add b.test:7001"), "{advice}");
+    let (founder, added) = (config(folder, 0), config(folder, 2));
+    assert_eq!((&added.members, added.join.is_some()), (&founder.members, true));
+
+    let listener = listen("127.0.0.1:0".parse().unwrap()).unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let (founder, added) = (Transport::new(&founder).unwrap(), Transport::new(&added).unwrap());
+    let accept = async { founder.accept(listener.accept().await?.0).await };
+    tokio::try_join!(added.dial(&address), accept).unwrap();
+}
+
+#[test]
+fn bad_input_is_named_and_changes_nothing() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    braidstream(folder, "init --dir c --hosts a.test").unwrap();
+    let before = config(folder, 0);
+    for (line, cause) in [
+        ("init --dir c --hosts b.test", "already holds a cluster"),
+        ("init --dir c --add --hosts a.test:7200", "share a port with node 0"),
+        ("init --dir c --add", "--hosts"),
+        ("init --dir d --add --hosts a.test", "holds no cluster"),
+        ("init --dir d --hosts a.test,b.test --racks x", "2 hosts but 1 racks"),
+        ("init --dir d --hosts a/b", "not a host"),
+        ("init --dir d --hosts 0.0.0.0", "nobody can dial"),
+        ("init --dir d --hosts a.test --partitions 20000", "`partitions`"),
+        ("dev --dir d --nodes 0", "1 to 200 nodes"),
+        ("dev --dir d --base-port 65000", "out of range"),
+        ("node --config missing.toml", "cannot read missing.toml"),
+        ("status --node nowhere", "host:port"),
+    ] {
+        let message = braidstream(folder, line).unwrap_err();
+        assert!(message.contains(cause), "{line}: {message}");
+    }
+    assert_eq!(config(folder, 0), before);
+    assert!(!folder.join("d").exists() && !folder.join("c/node1").exists());
+}
