@@ -15,10 +15,8 @@ pub(super) fn next_state(view: &View, member: &Member) -> Option<MemberState> {
     let in_state_for = view.now - heard.state_since;
     let wants_to_stop = heard.vitals.as_ref().is_some_and(|vitals| vitals.stopping);
     // A heartbeat that was already on its way when the node died does not bring it back.
-    let is_back = heard.vitals.is_some()
-        && !heard.connection_lost
-        && heard.silent_for < settings.unlinked_timeout
-        && heard.silent_for + settings.heartbeat_interval <= in_state_for;
+    let is_back =
+        view.is_in_touch(heard) && heard.silent_for + settings.heartbeat_interval <= in_state_for;
     match member.state {
         Up | Stopping if is_dead(view, node, heard) => Some(Down),
         Up if wants_to_stop => Some(Stopping),
@@ -34,15 +32,15 @@ pub(super) fn next_state(view: &View, member: &Member) -> Option<MemberState> {
 /// Overload makes heartbeats late but breaks no link, so only broken links shorten the wait.
 fn is_dead(view: &View, node: NodeId, heard: &Heard) -> bool {
     let had_links = heard.vitals.as_ref().is_none_or(|vitals| !vitals.links_up.is_empty());
-    let is_suspect =
-        heard.connection_lost || (had_links && heard.silent_for >= view.settings.unlinked_timeout);
+    let is_late = had_links && heard.silent_for >= view.settings.unlinked_timeout;
+    let is_suspect = heard.connection_lost || (is_late && view.hears_others());
     heard.silent_for >= view.settings.silence_timeout || (is_suspect && is_unlinked(view, node))
 }
 
 /// No node heard lately has a link to `node`, though at least one of them needs it.
 fn is_unlinked(view: &View, node: NodeId) -> bool {
     let observers: Vec<NodeId> = (view.nodes.iter())
-        .filter(|(_, heard)| heard.silent_for < view.settings.unlinked_timeout)
+        .filter(|(_, heard)| view.is_in_touch(heard))
         .map(|(&observer, _)| observer)
         .filter(|&observer| observer != node && view.is_loaded(observer))
         .collect();
@@ -50,8 +48,8 @@ fn is_unlinked(view: &View, node: NodeId) -> bool {
         |&observer: &NodeId| view.vitals(observer).is_some_and(|v| v.links_up.contains(&node));
     !observers.iter().any(has_link)
         && view.map.partitions().any(|(_, partition)| {
-            let copies = &partition.assignment.copies;
-            copies.contains(&node) && copies.iter().any(|copy| observers.contains(copy))
+            let holds = |&holder: &NodeId| partition.assignment.is_held_by(holder);
+            holds(&node) && observers.iter().any(holds)
         })
 }
 

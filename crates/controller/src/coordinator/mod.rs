@@ -62,7 +62,7 @@ impl Coordinator {
 
     /// Takes the map after commands were applied. Versions may be skipped.
     pub fn handle_map(&mut self, map: Map, now: Millis) {
-        self.advance_to(now);
+        self.view.advance_to(now);
         if map.version() <= self.view.map.version() {
             return;
         }
@@ -81,7 +81,7 @@ impl Coordinator {
     }
 
     pub fn handle_heartbeat(&mut self, heartbeat: Heartbeat, now: Millis) -> HeartbeatReply {
-        self.advance_to(now);
+        self.view.advance_to(now);
         let Heartbeat { node, incarnation, .. } = heartbeat;
         let is_current = incarnation >= self.view.process(node).incarnation;
         let Some(heard) = self.view.nodes.get_mut(&node) else {
@@ -113,7 +113,7 @@ impl Coordinator {
     }
 
     pub fn poll(&mut self, now: Millis) -> Vec<Command> {
-        self.advance_to(now);
+        self.view.advance_to(now);
         let mut commands = self.decide_members();
         let steps = self.decide_partitions();
         if !steps.is_empty() {
@@ -135,15 +135,6 @@ impl Coordinator {
     /// What forcing the elections of all waiting partitions would do.
     pub fn plan_force(&self) -> ForcePlan {
         force::plan_force(&self.view)
-    }
-
-    /// Polls are due twice per heartbeat interval. After a longer gap it is this process that was
-    /// paused, and the gap says nothing about the others.
-    fn advance_to(&mut self, now: Millis) {
-        let elapsed = now.saturating_sub(self.view.now);
-        self.view.now += elapsed;
-        let listened = elapsed.min(self.view.settings.heartbeat_interval);
-        self.view.nodes.values_mut().for_each(|heard| heard.silent_for += listened);
     }
 
     fn decide_members(&mut self) -> Vec<Command> {

@@ -26,7 +26,7 @@ pub(super) struct Heard {
     pub vitals: Option<Vitals>,
     reports: BTreeMap<PartitionId, Report>,
     pub has_all_reports: bool,
-    /// How long the node has been silent, leaving out pauses of the coordinator itself.
+    /// How long the node has been silent, while the coordinator was able to hear it.
     pub silent_for: Millis,
     /// A control connection has failed since the last heartbeat.
     pub connection_lost: bool,
@@ -92,6 +92,29 @@ impl View {
             heard.state_since = self.now;
         }
         older
+    }
+
+    /// Counts the time since the last call as silence, as far as this coordinator was listening.
+    pub fn advance_to(&mut self, now: Millis) {
+        let elapsed = now.saturating_sub(self.now);
+        self.now += elapsed;
+        if elapsed > 0 && self.hears_others() {
+            // Polls are due twice per interval, so a longer gap was a pause of this process.
+            let listened = elapsed.min(self.settings.heartbeat_interval);
+            self.nodes.values_mut().for_each(|heard| heard.silent_for += listened);
+        }
+    }
+
+    pub fn is_in_touch(&self, heard: &Heard) -> bool {
+        heard.vitals.is_some()
+            && !heard.connection_lost
+            && heard.silent_for < self.settings.unlinked_timeout
+    }
+
+    /// A leader that hears no node but its own is more likely cut off than the last one alive.
+    pub fn hears_others(&self) -> bool {
+        self.nodes.len() <= 2
+            || self.nodes.values().filter(|h| self.is_in_touch(h)).nth(1).is_some()
     }
 
     pub fn is_up(&self, node: NodeId) -> bool {

@@ -1,0 +1,9 @@
+//! Drives the map and the coordinator against a model of the nodes, in virtual time.
+
+mod detection;
+mod elections;
+mod map;
+mod model;
+mod moves;
+mod placement;
+mod random;
