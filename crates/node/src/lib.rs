@@ -1,6 +1,193 @@
 //! The threads, sockets and files that drive one node.
+//!
+//! The data thread runs the engine and the links. The client port and the store have threads of
+//! their own. Everything that is not on a request's path runs on a small tokio runtime.
 
-/// Runs a node until it is stopped.
-pub fn run(_config: braidstream_config::Config) -> anyhow::Result<()> {
-    anyhow::bail!("the node is not written yet")
+mod admin;
+mod data_thread;
+mod dialer;
+mod event_log;
+mod inbox;
+mod sockets;
+mod status;
+mod storage;
+mod topology;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use braidstream_admin::{NodeStatus, serve_http};
+use braidstream_config::Config;
+use braidstream_control::Control;
+use braidstream_net::Transport;
+use braidstream_port::{EngineEnd, Port};
+use braidstream_replication::Identity;
+use mio::{Poll, Waker};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use crate::admin::{Admin, MAX_QUEUED_COMMANDS};
+use crate::data_thread::{WAKER, Wiring};
+use crate::dialer::Dialer;
+use crate::inbox::{Inbox, Message, Outbox};
+use crate::storage::Storage;
+
+/// A stopping node waits this long for its actives to be handed over, which needs a Raft leader.
+const HANDOVER_LIMIT: Duration = Duration::from_secs(20);
+/// It then goes on answering for this long, so that busy clients hear of the new actives.
+const REDIRECT_TIME: Duration = Duration::from_millis(500);
+/// Retired tables and snapshots that wait to be dropped off the data thread.
+const MAX_QUEUED_GARBAGE: usize = 4096;
+
+/// Runs a node until SIGTERM or SIGINT has stopped it cleanly, or it fails. The process must then
+/// exit: threads that may be stuck on the disk are left behind.
+pub fn run(config: Config) -> anyhow::Result<()> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime = builder.worker_threads(2).thread_name("control").enable_all().build()?;
+    let result = runtime.block_on(serve(Arc::new(config)));
+    runtime.shutdown_background();
+    result
+}
+
+/// Each task ends only by failing.
+type Tasks = JoinSet<anyhow::Result<()>>;
+
+async fn serve(config: Arc<Config>) -> anyhow::Result<()> {
+    let mut signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
+    let folder = storage::open(&config)?;
+    let transport = Transport::new(&config)?;
+    let link_listener = braidstream_net::listen(config.link_listen())?;
+    let poll = Poll::new()?;
+    let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
+    let (outbox, inbox) = inbox::channel(Arc::clone(&waker));
+    let (command_sender, commands) = mpsc::channel(MAX_QUEUED_COMMANDS);
+    let (port, clients) = start_port(&config, waker, command_sender)?;
+    let control = Control::start(&config).await?;
+    let admin = Arc::new(Admin {
+        blank_status: NodeStatus::new(&config),
+        outbox: outbox.clone(),
+        control: control.clone(),
+        port: port.handle(),
+        storage: Arc::new(Storage::default()),
+        digests: Default::default(),
+    });
+
+    let mut tasks = Tasks::new();
+    start_data_thread(&mut tasks, &config, poll, inbox, clients, control.clone())?;
+    tasks.spawn(Arc::clone(&admin.storage).run(folder, config.partitions as usize, outbox.clone()));
+    tokio::spawn(Arc::clone(&admin).serve(commands));
+    if let Some(address) = config.listen.http {
+        let (listener, admin) = (braidstream_net::listen(address)?, Arc::clone(&admin));
+        let status = move || {
+            let admin = Arc::clone(&admin);
+            async move { Some(admin.status(false).await) }
+        };
+        tasks.spawn(async { serve_http(listener, status).await.context("the HTTP port failed") });
+    }
+    let dialer = Dialer { config: Arc::clone(&config), transport, outbox: outbox.clone() };
+    tokio::spawn(follow_maps(admin, dialer, link_listener));
+
+    let stop_cleanly = async {
+        next_signal(&mut signals).await;
+        tokio::select! {
+            () = hand_over(&config, &control, &outbox) => {}
+            () = next_signal(&mut signals) => tracing::warn!("stopping at once"),
+        }
+    };
+    tokio::select! {
+        () = stop_cleanly => {}
+        error = control.failed() => match error {
+            braidstream_control::Error::Removed => tracing::info!("{error}"),
+            error => return Err(error.into()),
+        },
+        Some(failed) = tasks.join_next() => return failed?,
+    }
+    tokio::task::spawn_blocking(|| port.stop()).await?;
+    control.stop().await;
+    outbox.send(Message::Exit);
+    tracing::info!("stopped");
+    Ok(())
+}
+
+fn start_port(
+    config: &Config,
+    waker: Arc<Waker>,
+    commands: mpsc::Sender<(Vec<u8>, braidstream_port::AdminReply)>,
+) -> anyhow::Result<(Port, EngineEnd)> {
+    let port_config = braidstream_port::Config {
+        threads: config.client_threads(),
+        max_connections: config.max_connections,
+        password: config.password.as_ref().map(|secret| secret.0.clone()),
+        tls: braidstream_net::client_port_tls(config)?,
+    };
+    let listener = braidstream_net::bind(config.client_listen())?;
+    let on_command = move |json: &[u8], reply| drop(commands.try_send((json.to_vec(), reply)));
+    Ok(Port::start(listener, port_config, waker, Box::new(on_command))?)
+}
+
+fn start_data_thread(
+    tasks: &mut Tasks,
+    config: &Config,
+    poll: Poll,
+    inbox: Inbox,
+    clients: EngineEnd,
+    control: Control,
+) -> anyhow::Result<()> {
+    let (garbage, retired) = crossbeam_channel::bounded(MAX_QUEUED_GARBAGE);
+    std::thread::Builder::new().name("garbage".into()).spawn(move || retired.iter().count())?;
+    let wiring = Wiring { poll, inbox, clients, control, garbage, started: Instant::now() };
+    let identity = Identity {
+        cluster: config.cluster_id.0,
+        node: config.node_id,
+        incarnation: 0,
+        partitions: config.partitions as usize,
+        random: rand::random(),
+    };
+    let memory_limit_bytes = config.memory_limit();
+    let settings = braidstream_engine::Settings { memory_limit_bytes, ..Default::default() };
+    let (sender, result) = tokio::sync::oneshot::channel();
+    let body = move || sender.send(data_thread::run(wiring, identity, settings));
+    std::thread::Builder::new().name("data".into()).spawn(body)?;
+    tasks.spawn(async { result.await?.context("the data thread failed") });
+    Ok(())
+}
+
+/// Once this incarnation is registered, makes links, and passes every map on.
+async fn follow_maps(admin: Arc<Admin>, dialer: Dialer, listener: tokio::net::TcpListener) {
+    let Ok(incarnation) = admin.control.registered().await else { return };
+    tracing::info!(incarnation, "registered");
+    let (node, mut maps) = (dialer.config.node_id, admin.control.maps());
+    tokio::spawn(dialer.clone().accept(listener));
+    tokio::spawn(dialer.dial_members(maps.clone()));
+    loop {
+        let map = maps.borrow_and_update().clone();
+        // Clients must find the new map when a redirection sends them to look.
+        admin.port.publish(topology::topology(&map, node));
+        admin.outbox.send(Message::Map(map, incarnation));
+        if maps.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+async fn next_signal([terminate, interrupt]: &mut [Signal; 2]) {
+    tokio::select! {
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+    }
+}
+
+async fn hand_over(config: &Config, control: &Control, outbox: &Outbox) {
+    tracing::info!("handing over the actives before stopping");
+    if outbox.call(|data| data.is_stopping = true).await.is_none() {
+        return;
+    }
+    let mut maps = control.maps();
+    let handed_over = async { maps.wait_for(|map| map.may_exit(config.node_id)).await.is_ok() };
+    match tokio::time::timeout(HANDOVER_LIMIT, handed_over).await {
+        Ok(_) => tokio::time::sleep(REDIRECT_TIME).await,
+        Err(_) => tracing::warn!("the handover did not finish; stopping anyway"),
+    }
 }
