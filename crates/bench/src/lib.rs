@@ -5,6 +5,7 @@
 
 mod client;
 mod command;
+mod compare;
 mod connection;
 mod figures;
 mod lag;
@@ -19,16 +20,8 @@ mod worker;
 mod workload;
 
 pub use command::{BenchArgs, bench};
+pub use compare::{CompareArgs, compare};
 pub use figures::{Fault, Figures, GIVE_UP_AFTER, Waits};
 pub use load::Load;
 pub use options::{Options, WorkloadName};
 pub use report::{Checks, Outage, REPORT_FORMAT, Report, Second};
-
-/// The flags of `braidstream compare`.
-#[derive(clap::Args, Debug)]
-pub struct CompareArgs {}
-
-/// Runs `braidstream compare`.
-pub fn compare(_args: CompareArgs) -> anyhow::Result<()> {
-    anyhow::bail!("not written yet")
-}

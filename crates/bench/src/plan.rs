@@ -8,7 +8,7 @@ use crate::options::{Options, WorkloadName};
 const WRITES_PER_THREAD: u64 = 400_000;
 /// Arrivals are shed while this many requests, over all threads, are waiting or in flight.
 const MAX_BACKLOG: usize = 1 << 20;
-const IDLE_RATE: u64 = 20;
+pub(crate) const IDLE_RATE: u64 = 20;
 const SECONDS_BEFORE_JUMP: u32 = 3;
 
 pub(crate) struct Plan {
