@@ -1,0 +1,72 @@
+//! Push-back, on clients that send more than the engine takes or than they read.
+
+use std::io::Write;
+use std::thread;
+
+use crate::node::{Client, Node};
+
+/// Sends `count` copies of the line from another thread, which ends when the connection does.
+fn flood(client: &Client, line: &str, count: usize) {
+    let mut socket = client.0.stream().try_clone().unwrap();
+    let requests = format!("{line}\n").repeat(count);
+    thread::spawn(move || socket.write_all(requests.as_bytes()));
+}
+
+#[test]
+fn a_slow_engine_gets_a_bounded_queue_and_every_client_gets_its_turn() {
+    const REQUESTS: usize = 6000;
+    let node = Node::start();
+    let mut clients: Vec<_> = (0..20).map(|_| node.connect()).collect();
+    for client in &mut clients {
+        // Small replies open a connection's window.
+        client.call(&["get k"; 100].join("\n"));
+    }
+    node.set_paused(true);
+    for (id, client) in clients.iter().enumerate() {
+        flood(client, &format!("incr {id}"), REQUESTS);
+    }
+    node.wait_for(|counters| counters.requests_in_flight >= 32_768);
+    let queued = node.settled().requests_in_flight;
+    assert!(queued < 40_000, "{queued}");
+
+    let mut newcomer = node.connect();
+    assert_eq!(newcomer.call("ping"), "PONG");
+    node.set_paused(false);
+    for client in &mut clients {
+        (1..=REQUESTS).for_each(|n| assert_eq!(client.receive(), n.to_string()));
+    }
+}
+
+#[test]
+fn one_connection_cannot_fill_the_engines_queue() {
+    let node = Node::start();
+    let mut client = node.connect();
+    client.call(&["get k"; 100].join("\n"));
+    node.set_paused(true);
+    flood(&client, "incr n", 1_000_000);
+    node.wait_for(|counters| counters.requests_in_flight >= 4096);
+    let counters = node.settled();
+    assert_eq!(counters.requests_in_flight, 4096);
+    assert!(counters.bytes_read < 200_000, "{counters:?}");
+}
+
+#[test]
+fn a_client_may_write_a_long_pipeline_before_it_reads() {
+    let node = Node::start();
+    let (mut client, word) = (node.connect(), "w".repeat(1000));
+    client.send(&format!("echo {word}\n").repeat(30_000));
+    (0..30_000).for_each(|_| assert!(client.receive() == word));
+}
+
+#[test]
+fn a_client_that_does_not_read_is_held_back_and_then_closed() {
+    let node = Node::start();
+    let (mut bystander, deaf) = (node.connect(), node.connect());
+    bystander.0.call(&["set", "k", &"v".repeat(100_000)]).unwrap();
+    flood(&deaf, "get k", 100_000);
+    node.wait_for(|counters| counters.requests > 600);
+    let served = node.settled().requests;
+    assert!(served < 1500, "{served} replies of 100 kB are buffered");
+    assert_eq!(bystander.call("incr n"), "1");
+    node.wait_for(|counters| counters.connections_evicted == 1 && counters.connections == 1);
+}
