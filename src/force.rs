@@ -21,7 +21,7 @@ pub fn run(args: Args) -> Result<()> {
         return Ok(print("no partition is waiting for a lost copy; nothing was changed")?);
     }
     for loss in &losses {
-        print(&format!("{loss:?}"))?;
+        print(&loss.to_string())?;
     }
     ensure!(
         args.accept_data_loss,

@@ -11,6 +11,8 @@ use crate::target::Target;
 use crate::terminal::{print, progress_bar};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a new node that a script has only just started may take to answer.
+const STARTING_TIME: Duration = Duration::from_secs(3);
 /// How long after the last move to wait for its streams to be in step.
 const SETTLING_TIME: Duration = Duration::from_secs(5);
 /// How often to say what moves that make no progress are waiting for.
@@ -78,7 +80,14 @@ fn cancel(admin: &Admin, before: &ClusterStatus) -> Result<()> {
 
 /// Asks a new node who it is.
 fn newcomer(admin: &Admin, cluster: &ClusterStatus, address: &Address) -> Result<NodeInfo> {
-    let node = admin.node_status(&address.to_string(), false);
+    let started = Instant::now();
+    let node = loop {
+        let node = admin.node_status(&address.to_string(), false);
+        if node.is_ok() || started.elapsed() > STARTING_TIME {
+            break node;
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    };
     let node = node.context("start the new node first; `init --add` writes its config")?;
     ensure!(
         cluster.nodes.iter().any(|member| member.cluster_id == node.cluster_id),

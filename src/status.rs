@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use braidstream_admin::{ClusterStatus, NodeState, NodeStatus};
-use braidstream_controller::MemberState;
+use braidstream_controller::{MemberState, WaitReason};
 use comfy_table::{CellAlignment, Table, presets};
 
 use crate::target::Target;
@@ -88,7 +88,11 @@ pub fn headline(status: &ClusterStatus) -> String {
 /// What is wrong or under way, a line each.
 pub fn notes(status: &ClusterStatus) -> Vec<String> {
     let mut notes = status.problems.clone();
-    notes.extend(status.waiting.iter().map(|waiting| format!("{waiting:?}")));
+    notes.extend(status.waiting.iter().map(ToString::to_string));
+    let may_be_forced = [WaitReason::NodesDown, WaitReason::CopiesLost];
+    if status.waiting.iter().any(|waiting| may_be_forced.contains(&waiting.reason)) {
+        notes.push("`braidstream force-election` lists what forcing would put at risk".into());
+    }
     let moves = status.moves;
     if moves.remaining() > 0 {
         let (done, total, running) = (moves.done(), moves.total, moves.running);

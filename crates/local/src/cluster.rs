@@ -17,6 +17,8 @@ use crate::{Folder, MAX_NODES, PortBlock, Process, Signal, joining_config};
 
 pub const DEFAULT_NODES: u32 = 8;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The nodes of a launcher that was just killed keep their ports while their memory is freed.
+const DYING_TIME: Duration = Duration::from_secs(2);
 const LOG_LINES_QUOTED: usize = 5;
 
 /// What to run. If `dir` already holds a cluster, `None` means what is there, and anything else
@@ -285,7 +287,14 @@ fn reclaim_ports(plan: &Plan, configs: &[Config]) -> Result<PortBlock> {
     same(plan, "number of nodes", asked_nodes, configs.len() as u32)?;
     same(plan, "number of partitions", plan.partitions, first.partitions)?;
     same(plan, "base port", plan.base_port, base)?;
-    PortBlock::claim(base, last.node_id + 1)
+    let started = Instant::now();
+    loop {
+        let claim = PortBlock::claim(base, last.node_id + 1);
+        if claim.is_ok() || started.elapsed() > DYING_TIME {
+            return claim;
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
 }
 
 fn same<T: PartialEq + Display>(plan: &Plan, what: &str, asked: Option<T>, found: T) -> Result<()> {
