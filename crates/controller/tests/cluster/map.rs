@@ -74,6 +74,17 @@ fn a_late_readmission_does_not_admit_a_copy_that_has_restarted() {
 }
 
 #[test]
+fn the_result_of_one_election_does_not_decide_the_next() {
+    let mut world = World::running(3, 1);
+    let epoch = world.partition(0).assignment.epoch;
+    let active = world.partition(0).assignment.active.unwrap();
+    let late = Step::Publish { active, excluded: Default::default() };
+    let steps = [Step::Raise, late].map(|step| PartitionStep { partition: 0, epoch, step });
+    world.apply(Command::Steps(steps.to_vec()));
+    assert_eq!(world.partition(0).active(), None);
+}
+
+#[test]
 fn replaying_old_commands_moves_nothing() {
     let mut world = World::running(5, 10);
     world.rebalance(Rebalance::Shuffle(4));

@@ -114,6 +114,18 @@ fn the_joint_phase_lasts_until_a_new_majority_holds_the_branch() {
 }
 
 #[test]
+fn the_old_copy_is_kept_until_its_replacement_holds_the_branch() {
+    let mut world = World::running(4, 1);
+    world.rebalance(Rebalance::EvenOut { add: vec![], remove: vec![2] });
+    world.run_until(500, |world| world.partition(0).is_joint());
+    world.stalled.insert(3);
+    world.run(3000);
+    assert!(world.serves(0) && world.partition(0).assignment.counts(2));
+    world.stalled.clear();
+    world.settle();
+}
+
+#[test]
 fn cancelling_keeps_the_new_copy_until_an_old_majority_is_in_step() {
     let mut world = in_joint_phase();
     world.stalled.extend([0, 1]);
