@@ -7,7 +7,8 @@ use braidstream_replication::Seqno;
 use crate::UnixMillis;
 use crate::hasher::Key;
 use crate::item::Item;
-use crate::page::{NEVER, Page, Slot, Tick, tick};
+use crate::page::Page;
+use crate::slot::{NEVER, Slot, Tick, tick};
 
 /// The average of items per page above which a page is split. Below a quarter, two are merged.
 const ITEMS_PER_PAGE: usize = 128;
@@ -89,7 +90,7 @@ impl Items {
 
     #[inline]
     pub fn get(&self, key: Key) -> Option<&Item> {
-        self.page(key.hash).get(key)
+        self.page(key.hash).get(key)?.item()
     }
 
     #[inline]
@@ -101,8 +102,8 @@ impl Items {
         tally.bytes += weight(item);
         self.first_due = self.first_due.min(slot.due());
         let index = self.page_index(key.hash);
-        match self.pages[index].put(key, seqno, slot) {
-            Some(old) => self.forget(&old),
+        match self.pages[index].put(key, seqno, slot).item() {
+            Some(old) => self.forget(old),
             None if self.is_crowded() => self.split(),
             None => {}
         }
@@ -139,8 +140,8 @@ impl Items {
         let index = self.pages.len() - bit;
         let page = &mut self.pages[index];
         let moves = |slot: &Slot| slot.hash() as usize & bit != 0;
-        let moving = page.slots().iter().filter(|slot| moves(slot)).count();
-        let mut halves = [page.len() - moving, moving].map(|len| Page::with_room(len, page.newest));
+        let lens = [page.select(|slot| !moves(slot)).count(), page.select(moves).count()];
+        let mut halves = lens.map(|len| Page::with_room(len, page.newest));
         page.drain().for_each(|slot| halves[usize::from(moves(&slot))].adopt(slot));
         let [low, high] = halves;
         *page = low;
@@ -151,7 +152,8 @@ impl Items {
         let mut high = self.pages.pop().expect("a sparse table has several pages");
         let index = self.pages.len() - (1 << self.pages.len().ilog2());
         let low = &mut self.pages[index];
-        let mut merged = Page::with_room(low.len() + high.len(), low.newest.max(high.newest));
+        let len = low.slots().chain(high.slots()).count();
+        let mut merged = Page::with_room(len, low.newest.max(high.newest));
         low.drain().chain(high.drain()).for_each(|slot| merged.adopt(slot));
         self.first_due = self.first_due.min(merged.first_due);
         *low = merged;
@@ -196,11 +198,11 @@ impl Items {
 
     fn sweep_page(&mut self, index: usize) {
         let (page, purged) = (&mut self.pages[index], self.purged);
-        let gone = page.slots().iter().filter(|slot| slot.is_purged(purged)).count();
+        let gone = page.select(|slot| slot.is_purged(purged)).count();
         if gone == 0 {
             return;
         }
-        let swept = Page::with_room(page.len() - gone, page.newest);
+        let swept = Page::with_room(page.slots().count() - gone, page.newest);
         for slot in std::mem::replace(page, swept).drain() {
             match slot.item() {
                 Some(item) if slot.is_purged(purged) => self.forget(item),
@@ -228,12 +230,12 @@ impl Items {
         for (index, page) in self.pages.iter_mut().enumerate().skip(start) {
             let is_due = page.first_due < now;
             if is_due {
-                page.first_due = page.slots().iter().map(Slot::due).min().unwrap_or(NEVER);
+                page.refresh_first_due();
             }
             let page: &'a Page = page;
             first_due = first_due.min(page.first_due);
             if page.first_due < now {
-                for slot in page.slots().iter().filter(|slot| slot.due() < now) {
+                for slot in page.select(move |slot| slot.due() < now) {
                     if work == 0 {
                         // This page is visited again, and keeps the search alive even at index 0.
                         (self.expiry_at, self.first_due) = (index, first_due);

@@ -30,6 +30,7 @@ mod pending;
 #[allow(unsafe_code)]
 mod raw;
 mod scratch;
+mod slot;
 mod snapshot;
 mod table;
 mod txn;

@@ -1,85 +1,27 @@
 //! A small open-addressed hash table, which is the unit of copy-on-write and of growth.
+//!
+//! Copying a page touches every item's count of owners. So while a snapshot shares the slots,
+//! writes wait in a short list beside them, and most pages are never copied.
 
 use braidstream_replication::Seqno;
 use triomphe::{Arc, UniqueArc};
 
-use crate::hasher::{HASH_BITS, Key};
+use crate::hasher::Key;
 use crate::item::Item;
 use crate::raw::prefetch;
-use crate::{Record, UnixMillis};
+use crate::slot::{NEVER, Slot, Tick};
 
-/// A coarse time. A key whose expiry lies in a past tick is overdue.
-pub type Tick = u64;
-const TICK_MS: u64 = 256;
-/// The tick of a key that does not expire, or not before the year 2109.
-pub const NEVER: Tick = STAMP_MASK;
-
-const STAMP_MASK: u64 = (1 << (63 - HASH_BITS)) - 1;
-const TOMBSTONE: u64 = STAMP_MASK + 1;
-
-pub fn tick(time: UnixMillis) -> Tick {
-    (time / TICK_MS).min(NEVER)
-}
-
-/// An item, with all that growth, expiry and purging must know in order to leave it unread.
-#[derive(Clone, Default)]
-pub struct Slot {
-    /// From the top: the key's hash, the tombstone bit, and a stamp. That is the tick of a live
-    /// item's expiry, or the low bits of a tombstone's seqno.
-    word: u64,
-    item: Option<Item>,
-}
-
-impl Slot {
-    #[inline]
-    pub fn new(hash: u32, record: Record) -> Self {
-        let stamp = match record.entry {
-            Some(entry) => entry.expires_at.map_or(NEVER, tick),
-            None => TOMBSTONE | record.seqno & STAMP_MASK,
-        };
-        Self { word: u64::from(hash) << (64 - HASH_BITS) | stamp, item: Some(Item::new(record)) }
-    }
-
-    #[inline]
-    pub fn hash(&self) -> u32 {
-        (self.word >> (64 - HASH_BITS)) as u32
-    }
-
-    #[inline]
-    pub fn item(&self) -> Option<&Item> {
-        self.item.as_ref()
-    }
-
-    #[inline]
-    pub fn key(&self) -> Option<Key<'_>> {
-        self.item().map(|item| Key { bytes: item.key(), hash: self.hash() })
-    }
-
-    #[inline]
-    pub fn item_for(&self, key: Key) -> Option<&Item> {
-        self.item().filter(|item| self.hash() == key.hash && item.key() == key.bytes)
-    }
-
-    #[inline]
-    pub fn due(&self) -> Tick {
-        // The tombstone bit lifts a stamp above NEVER.
-        let stamp = (self.word & (TOMBSTONE | STAMP_MASK)).min(NEVER);
-        if self.item.is_some() { stamp } else { NEVER }
-    }
-
-    pub fn is_purged(&self, up_to: Seqno) -> bool {
-        let looks_old = up_to.wrapping_sub(self.word) & STAMP_MASK <= STAMP_MASK / 2;
-        self.word & TOMBSTONE != 0
-            && looks_old
-            && self.item().is_some_and(|item| item.record().seqno <= up_to)
-    }
-}
+/// With this many deferred writes, a shared page is copied after all.
+const MAX_DEFERRED: usize = 48;
 
 #[derive(Clone)]
 pub struct Page {
     /// At least one is empty, which ends every probe.
     slots: Arc<[Slot]>,
+    /// How many of `slots` are full.
     len: usize,
+    /// Written while `slots` was shared. Each hides the slot with its key.
+    deferred: Option<Arc<Vec<Slot>>>,
     /// No item has a higher seqno.
     pub newest: Seqno,
     /// No item is due earlier.
@@ -102,7 +44,7 @@ fn home(hash: u32, capacity: usize) -> usize {
 #[inline]
 fn probe(slots: &[Slot], hash: u32, wanted: impl Fn(&Slot) -> bool) -> usize {
     let mut index = home(hash, slots.len());
-    while slots[index].item.is_some() && !wanted(&slots[index]) {
+    while !slots[index].is_empty() && !wanted(&slots[index]) {
         index = if index + 1 == slots.len() { 0 } else { index + 1 };
     }
     index
@@ -112,61 +54,112 @@ impl Page {
     /// An empty page with room for `len` items.
     pub fn with_room(len: usize, newest: Seqno) -> Self {
         let slots: UniqueArc<[Slot]> = (0..capacity_for(len)).map(|_| Slot::default()).collect();
-        Self { slots: slots.shareable(), len: 0, newest, first_due: NEVER }
-    }
-
-    pub fn len(&self) -> usize {
-        self.len
-    }
-
-    pub fn slots(&self) -> &[Slot] {
-        &self.slots
-    }
-
-    pub fn items(&self) -> impl Iterator<Item = &Item> {
-        self.slots.iter().filter_map(Slot::item)
+        Self { slots: slots.shareable(), len: 0, deferred: None, newest, first_due: NEVER }
     }
 
     #[inline]
-    pub fn get(&self, key: Key) -> Option<&Item> {
-        self.slots[probe(&self.slots, key.hash, |slot| slot.item_for(key).is_some())].item()
+    fn deferred(&self) -> &[Slot] {
+        self.deferred.as_ref().map_or(&[], |deferred| deferred)
     }
 
-    /// Stores the key's slot, and returns the item that it replaces.
+    /// The full slots that are `wanted`.
     #[inline]
-    pub fn put(&mut self, key: Key, seqno: Seqno, slot: Slot) -> Option<Item> {
+    pub fn select(&self, wanted: impl Fn(&Slot) -> bool + Copy) -> impl Iterator<Item = &Slot> {
+        let deferred = self.deferred();
+        let is_hidden = move |slot: &Slot| {
+            let is_same_key = |newer: &Slot| newer.key().is_some_and(|key| slot.holds(key));
+            deferred.iter().any(|newer| newer.hash() == slot.hash() && is_same_key(newer))
+        };
+        (self.slots.iter().filter(move |slot| wanted(slot) && !slot.is_empty() && !is_hidden(slot)))
+            .chain(deferred.iter().filter(move |slot| wanted(slot)))
+    }
+
+    /// The full slots.
+    pub fn slots(&self) -> impl Iterator<Item = &Slot> {
+        self.select(|_| true)
+    }
+
+    #[inline]
+    pub fn get(&self, key: Key) -> Option<&Slot> {
+        if let Some(slot) = self.deferred().iter().find(|slot| slot.holds(key)) {
+            return Some(slot);
+        }
+        let slot = &self.slots[probe(&self.slots, key.hash, |slot| slot.holds(key))];
+        (!slot.is_empty()).then_some(slot)
+    }
+
+    /// Stores the key's slot, and returns the one that it replaces, which may be empty.
+    #[inline]
+    pub fn put(&mut self, key: Key, seqno: Seqno, slot: Slot) -> Slot {
+        self.newest = self.newest.max(seqno);
+        self.first_due = self.first_due.min(slot.due());
+        if !self.slots.is_unique() && self.deferred().len() < MAX_DEFERRED {
+            return self.defer(key, slot);
+        }
+        if self.deferred.is_some() {
+            self.settle();
+        }
+        self.store(key, slot)
+    }
+
+    #[cold]
+    fn defer(&mut self, key: Key, slot: Slot) -> Slot {
+        let old = self.get(key).cloned().unwrap_or_default();
+        let deferred = Arc::make_mut(self.deferred.get_or_insert_default());
+        deferred.retain(|older| !older.holds(key));
+        deferred.push(slot);
+        old
+    }
+
+    /// Moves the deferred writes into the slots.
+    #[cold]
+    fn settle(&mut self) {
+        for slot in self.deferred.take().map(Arc::unwrap_or_clone).unwrap_or_default() {
+            self.store(slot.key().expect("a full slot"), slot.clone());
+        }
+    }
+
+    #[inline]
+    fn store(&mut self, key: Key, slot: Slot) -> Slot {
         if (self.len + 1) * 5 > self.slots.len() * 4 {
             self.grow();
         }
-        self.newest = self.newest.max(seqno);
-        let index = probe(&self.slots, key.hash, |slot| slot.item_for(key).is_some());
-        self.replace(index, slot)
+        let index = probe(&self.slots, key.hash, |slot| slot.holds(key));
+        let old = std::mem::replace(&mut self.slots_mut()[index], slot);
+        self.len += usize::from(old.is_empty());
+        old
     }
 
     #[cold]
     fn grow(&mut self) {
         let mut grown = Self::with_room(self.len + 1, self.newest);
         self.drain().for_each(|slot| grown.adopt(slot));
-        *self = grown;
+        self.slots = grown.slots;
     }
 
     /// Stores a slot whose key is not here, in room reserved by [`Self::with_room`].
     #[inline]
     pub fn adopt(&mut self, slot: Slot) {
-        self.replace(probe(&self.slots, slot.hash(), |_| false), slot);
-    }
-
-    #[inline]
-    fn replace(&mut self, index: usize, slot: Slot) -> Option<Item> {
         self.first_due = self.first_due.min(slot.due());
-        let old = std::mem::replace(&mut self.slots_mut()[index], slot).item;
-        self.len += usize::from(old.is_none());
-        old
+        self.len += 1;
+        let slots = self.slots_mut();
+        let index = probe(slots, slot.hash(), |_| false);
+        slots[index] = slot;
     }
 
     /// Takes the full slots out of a page that is about to be replaced.
     pub fn drain(&mut self) -> impl Iterator<Item = Slot> {
-        self.slots_mut().iter_mut().filter(|slot| slot.item.is_some()).map(std::mem::take)
+        self.settle();
+        self.slots_mut().iter_mut().filter(|slot| !slot.is_empty()).map(std::mem::take)
+    }
+
+    /// Raises `first_due` past the items that have been replaced.
+    pub fn refresh_first_due(&mut self) {
+        if self.deferred.is_some() && self.slots.is_unique() {
+            self.settle();
+        }
+        let slots = self.slots.iter().chain(self.deferred());
+        self.first_due = slots.map(Slot::due).fold(NEVER, Tick::min);
     }
 
     #[inline]
@@ -185,7 +178,7 @@ impl Page {
 
     /// Overlaps the cache misses of a walk over all the items.
     pub fn prefetch_items(&self) {
-        self.items().for_each(Item::prefetch);
+        self.slots.iter().filter_map(Slot::item).for_each(Item::prefetch);
     }
 
     /// Starts to load the count of owners, which a write or a clone needs.

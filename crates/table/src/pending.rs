@@ -9,7 +9,7 @@ use hashbrown::hash_table::Entry;
 
 use crate::hasher::{Key, spread};
 use crate::item::Item;
-use crate::page::Slot;
+use crate::slot::Slot;
 
 /// An overlay that a burst grew beyond this gives its memory back once it is empty.
 const MAX_IDLE_CAPACITY: usize = 4096;
@@ -27,12 +27,12 @@ impl Pending {
         if self.slots.is_empty() {
             return None;
         }
-        self.slots.find(spread(key.hash), |(_, slot)| slot.item_for(key).is_some())?.1.item()
+        self.slots.find(spread(key.hash), |(_, slot)| slot.holds(key))?.1.item()
     }
 
     #[inline]
     pub fn put(&mut self, key: Key, seqno: Seqno, slot: Slot) {
-        let is_key = |(_, slot): &(Seqno, Slot)| slot.item_for(key).is_some();
+        let is_key = |(_, slot): &(Seqno, Slot)| slot.holds(key);
         match self.slots.entry(spread(key.hash), is_key, |(_, slot)| spread(slot.hash())) {
             Entry::Occupied(mut entry) => *entry.get_mut() = (seqno, slot),
             Entry::Vacant(entry) => drop(entry.insert((seqno, slot))),
@@ -45,8 +45,7 @@ impl Pending {
         if self.slots.is_empty() {
             return None;
         }
-        let is_it =
-            |(staged, slot): &(Seqno, Slot)| *staged == seqno && slot.item_for(key).is_some();
+        let is_it = |(staged, slot): &(Seqno, Slot)| *staged == seqno && slot.holds(key);
         let ((_, slot), _) = self.slots.find_entry(spread(key.hash), is_it).ok()?.remove();
         if self.slots.is_empty() && self.slots.capacity() > MAX_IDLE_CAPACITY {
             self.slots = HashTable::new();

@@ -10,6 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::Record;
 use crate::items::Items;
 use crate::page::Page;
+use crate::slot::Slot;
 
 const VERSION: u8 = 1;
 /// Bounds a step's time when few of the items are new enough to be sent.
@@ -56,7 +57,7 @@ impl TableSnapshot {
         let mut digest = 0u64;
         for page in self.pages {
             page.prefetch_items();
-            for item in page.items().filter(|item| !item.is_tombstone()) {
+            for item in page.slots().filter_map(Slot::item).filter(|item| !item.is_tombstone()) {
                 digest = digest.wrapping_add(xxh3_64(item.bytes()));
             }
         }
@@ -77,7 +78,7 @@ impl Snapshot for TableSnapshot {
         for _ in 0..MAX_PAGES_PER_CHUNK {
             let Some(page) = self.pages.as_slice().first() else { break };
             page.prefetch_items();
-            for slot in &page.slots()[self.next_slot..] {
+            for slot in page.slots().skip(self.next_slot) {
                 if out.len() >= full_at {
                     return true;
                 }

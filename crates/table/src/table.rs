@@ -6,8 +6,8 @@ use crate::change::Encoder;
 use crate::hasher::{Key, KeyHasher};
 use crate::item::Item;
 use crate::items::Items;
-use crate::page::Slot;
 use crate::pending::Pending;
+use crate::slot::Slot;
 use crate::{
     Effect, Entry, Fields, MAX_VALUE_BYTES, Record, Scratch, TableSnapshot, Txn, UnixMillis, Value,
     decode_change, decode_chunk,

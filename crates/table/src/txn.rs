@@ -8,9 +8,9 @@ use crate::change::{EFFECT_OVERHEAD_BYTES, Encoder};
 use crate::hasher::Key;
 use crate::item::Item;
 use crate::items::PAGE_BITS;
-use crate::page::Slot;
 use crate::pending::Pending;
 use crate::scratch::{Content, Write};
+use crate::slot::Slot;
 use crate::{
     Effect, Entry, FieldEdits, Fields, MAX_KEY_BYTES, MAX_VALUE_BYTES, Record, Scratch, Table,
     UnixMillis, Value,
@@ -197,7 +197,7 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
                 visit(write.key().bytes, entry);
             }
         }
-        let committed = table.items.page(position).slots().iter().filter_map(Slot::key);
+        let committed = table.items.page(position).slots().filter_map(Slot::key);
         let uncommitted =
             base.pending_keys().filter(is_here).filter(|key| table.items.get(*key).is_none());
         for key in committed.chain(uncommitted) {

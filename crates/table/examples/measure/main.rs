@@ -271,6 +271,9 @@ fn run<T: Replica>(arguments: &[&str]) {
 }
 
 fn main() {
+    if std::env::var_os("PRETOUCH").is_some() {
+        braidstream_memory::keep_headroom_ready().unwrap();
+    }
     let arguments: Vec<_> = std::env::args().skip(1).collect();
     match &arguments.iter().map(String::as_str).collect::<Vec<_>>()[..] {
         ["arena", rest @ ..] => run::<arena::ArenaTable>(rest),

@@ -1,0 +1,37 @@
+//! Notices if a new mimalloc no longer grows where the probe says that it will.
+#![cfg(target_os = "linux")]
+
+use std::time::{Duration, Instant};
+
+#[global_allocator]
+static ALLOCATOR: braidstream_memory::Allocator = braidstream_memory::Allocator;
+
+const MIB: usize = 1 << 20;
+
+fn resident_bytes() -> usize {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let line = status.lines().find(|line| line.starts_with("VmRSS")).unwrap();
+    line.split_whitespace().nth(1).unwrap().parse::<usize>().unwrap() * 1024
+}
+
+fn faults_of_this_thread() -> usize {
+    let stat = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+    stat.rsplit(')').next().unwrap().split_whitespace().nth(7).unwrap().parse().unwrap()
+}
+
+#[test]
+fn a_growing_heap_finds_its_memory_already_mapped() {
+    braidstream_memory::keep_headroom_ready().unwrap();
+    let mut blocks = Vec::with_capacity(128 * 1024);
+    let mut grow = |bytes| blocks.extend((0..bytes / 1024).map(|_| Box::new([1u8; 1024])));
+    grow(70 * MIB);
+    let deadline = Instant::now() + Duration::from_secs(30);
+    while resident_bytes() < 150 * MIB {
+        assert!(Instant::now() < deadline, "no headroom was mapped");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    let before = faults_of_this_thread();
+    grow(40 * MIB);
+    // Without headroom, even huge pages would take 20.
+    assert!(faults_of_this_thread() - before < 18);
+}
