@@ -13,11 +13,11 @@ const REQUESTS: usize = 10_000;
 const ROUNDS: usize = 50;
 
 const HOLD: &str = "
-    for i = 1, #KEYS do
-      if redis.call('EXISTS', KEYS[i]) == 1 then return 0 end
+    for _, key in ipairs(KEYS) do
+      if redis.call('EXISTS', key) == 1 then return 0 end
     end
-    for i = 1, #KEYS do
-      redis.call('SET', KEYS[i], ARGV[1], 'PX', ARGV[2])
+    for _, key in ipairs(KEYS) do
+      redis.call('SET', key, ARGV[1], 'PX', ARGV[2])
     end
     return 1";
 

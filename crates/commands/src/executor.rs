@@ -74,7 +74,8 @@ impl Executor {
         let step_count = reader.narrow()?;
         write::array(call.out, step_count);
         for _ in 0..step_count {
-            match self.step(call, reader.byte()?, &mut reader) {
+            let outcome = self.step(call, reader.byte()?, &mut reader);
+            match check_reply_size(call.out, call.reply_start).and(outcome) {
                 Err(Failure::Command(text)) => write::error(call.out, &*text),
                 Err(Failure::Program(text)) => {
                     let prefix = b"EXECABORT Transaction discarded because of: ";
@@ -82,7 +83,6 @@ impl Executor {
                 }
                 Ok(()) => {}
             }
-            check_reply_size(call.out, call.reply_start)?;
         }
         Ok(())
     }

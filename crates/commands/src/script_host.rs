@@ -5,7 +5,7 @@ use braidstream_table::Txn;
 
 use crate::call::{Call, Failure, Limits, Outcome, is_option};
 use crate::lua::Host;
-use crate::{Refusal, Spec, lookup};
+use crate::{Spec, lookup};
 
 pub(crate) struct ScriptHost<'a, 'table, 'scratch> {
     txn: &'a mut Txn<'table, 'scratch>,
@@ -35,15 +35,13 @@ impl<'a, 'table, 'scratch> ScriptHost<'a, 'table, 'scratch> {
     }
 
     fn check(&self, spec: &Spec, args: Args<'_>, may_write: bool) -> Outcome {
-        let mut keys = spec.info.keys(args).map_err(|refusal| match refusal {
-            Refusal::Arity(_) => WRONG_ARITY,
-            other => other.into(),
-        })?;
-        if spec.script.is_some() {
+        if spec.info.check_arity(args.len()).is_err() {
+            Err(WRONG_ARITY)
+        } else if spec.script.is_some() {
             Err(NOT_ALLOWED)
         } else if spec.writes && !may_write {
             Err(READ_ONLY)
-        } else if keys.any(|key| key_slot(key) != self.slot) {
+        } else if spec.info.keys(args)?.any(|key| key_slot(key) != self.slot) {
             Err(OTHER_SLOT)
         } else {
             Ok(())

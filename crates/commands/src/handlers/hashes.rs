@@ -14,7 +14,7 @@ const MAX_SEARCHED_FIELDS: usize = 8;
 fn fields<'a>(txn: &'a mut Txn, limits: &mut Limits, key: &[u8]) -> Outcome<Fields<'a>> {
     match txn.get(key).map(|entry| entry.value) {
         None => Ok(Fields::default()),
-        Some(Value::Hash(fields)) => limits.charge(16 * fields.len()).map(|()| fields),
+        Some(Value::Hash(fields)) => limits.charge(fields.byte_len()).map(|()| fields),
         Some(Value::String(_)) => Err(WRONG_TYPE),
     }
 }

@@ -12,10 +12,9 @@ use braidstream_resp::{Args, ArgsBuf, Reply, parse_integer, parse_reply};
 use mlua::ffi::{self, lua_State};
 use mlua::{Function, Lua, RegistryKey, Result, Table, Value};
 
-use super::budget::{Budget, Exhausted};
+use super::budget::{Budget, Exhausted, INSTRUCTIONS_PER_TICK};
 use super::{Host, Invocation, Shared, number};
 
-const INSTRUCTIONS_PER_TICK: c_int = 100;
 const STEPS_PER_COMMAND: usize = 50;
 const STEPS_PER_WORD: usize = 8;
 
@@ -90,7 +89,7 @@ impl Bridge {
         // and the stack is left as it was.
         let outcome = lua.exec_raw_lua(|raw| unsafe {
             let state = raw.state();
-            ffi::lua_sethook(state, Some(tick), ffi::LUA_MASKCOUNT, INSTRUCTIONS_PER_TICK);
+            ffi::lua_sethook(state, Some(tick), ffi::LUA_MASKCOUNT, INSTRUCTIONS_PER_TICK.into());
             ffi::lua_rawgeti_(state, ffi::LUA_REGISTRYINDEX, self.error_handler.id());
             ffi::lua_rawgeti_(state, ffi::LUA_REGISTRYINDEX, self.enter.id());
             let status = ffi::lua_pcall(state, 0, 1, -2);
@@ -135,7 +134,7 @@ unsafe extern "C-unwind" fn tick(state: *mut lua_State, _: *mut ffi::lua_Debug) 
     unsafe {
         ffi::lua_rawgetp(state, ffi::LUA_REGISTRYINDEX, shared_key());
         let shared = &*ffi::lua_touserdata(state, -1).cast::<Shared>();
-        if shared.budget.tick(INSTRUCTIONS_PER_TICK as usize).is_err() {
+        if shared.budget.tick().is_err() {
             stop(state);
         }
         ffi::lua_pop(state, 1);

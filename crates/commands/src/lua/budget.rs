@@ -11,6 +11,7 @@ const MAX_SCRIPT_STEPS: usize = 2_000_000;
 const MAX_CPU_TIME: Duration = Duration::from_millis(50);
 /// The CPU clock takes a system call, so it is only read for scripts that last this long.
 const SLOW_SCRIPT: Duration = Duration::from_millis(1);
+pub(super) const INSTRUCTIONS_PER_TICK: u8 = 50;
 const BYTES_PER_STEP: usize = 32;
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -62,9 +63,9 @@ impl Budget {
         self.charge(bytes / BYTES_PER_STEP)
     }
 
-    /// Charges for instructions, and checks the time.
-    pub fn tick(&self, instructions: usize) -> Result<(), Exhausted> {
-        self.charge(if self.is_overdue() { usize::MAX } else { instructions })
+    /// Charges for [`INSTRUCTIONS_PER_TICK`], and checks the time.
+    pub fn tick(&self) -> Result<(), Exhausted> {
+        self.charge(if self.is_overdue() { usize::MAX } else { INSTRUCTIONS_PER_TICK.into() })
     }
 
     fn is_overdue(&self) -> bool {

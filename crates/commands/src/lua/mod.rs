@@ -9,7 +9,7 @@ mod result;
 mod sandbox;
 mod source;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use braidstream_resp::{Args, Protocol};
@@ -55,6 +55,7 @@ pub(crate) struct Invocation<'a> {
 /// What the functions that scripts call have in common.
 struct Shared {
     budget: Budget,
+    runs: Cell<u64>,
     random: RefCell<fastrand::Rng>,
     run: CurrentRun,
 }
@@ -67,24 +68,27 @@ pub(crate) struct Interpreter {
     buffers: Buffers,
     scripts: HashMap<Sha, Compiled>,
     cached_source_bytes: usize,
-    runs: u64,
 }
 
 impl Default for Interpreter {
     fn default() -> Self {
-        Self::start().expect("the prelude is valid Lua")
+        Self::start(Rc::new(Shared {
+            budget: Budget::default(),
+            runs: Cell::new(0),
+            random: RefCell::new(fastrand::Rng::with_seed(0)),
+            run: CurrentRun::default(),
+        }))
     }
 }
 
 impl Interpreter {
-    fn start() -> mlua::Result<Self> {
+    fn start(shared: Rc<Shared>) -> Self {
+        Self::try_start(shared).expect("the prelude is valid Lua")
+    }
+
+    fn try_start(shared: Rc<Shared>) -> mlua::Result<Self> {
         let lua = Lua::new_with(StdLib::STRING | StdLib::TABLE | StdLib::MATH, LuaOptions::new())?;
         lua.set_memory_limit(MAX_HEAP_BYTES)?;
-        let shared = Rc::new(Shared {
-            budget: Budget::default(),
-            random: RefCell::new(fastrand::Rng::with_seed(0)),
-            run: CurrentRun::default(),
-        });
         let native = sandbox::native_functions(&lua, &shared)?;
         // SAFETY: the interpreter keeps the `Rc` for as long as the state.
         let bridge = unsafe { Bridge::new(&lua, &shared, &native, sandbox::error_handler(&lua)?)? };
@@ -96,7 +100,6 @@ impl Interpreter {
             shared,
             scripts: HashMap::default(),
             cached_source_bytes: 0,
-            runs: 0,
         })
     }
 
@@ -107,18 +110,22 @@ impl Interpreter {
         host: &mut dyn Host,
         out: &mut Vec<u8>,
     ) -> Result<(), Vec<u8>> {
-        if !invocation.continues_program {
-            self.shared.budget.reset();
+        let Shared { budget, runs, random, .. } = &*self.shared;
+        if invocation.continues_program {
+            // The script before may have ended before its first tick.
+            budget.tick()?;
+        } else {
+            budget.reset();
         }
-        self.runs += 1;
-        self.shared.random.borrow_mut().seed(invocation.now.rotate_left(32) ^ self.runs);
+        runs.update(|runs| runs + 1);
+        random.borrow_mut().seed(invocation.now.rotate_left(32) ^ runs.get());
         let outcome = self.evaluate(invocation, host, out);
         if self.shared.budget.steps() > LARGE_SCRIPT_STEPS {
             self.buffers = Buffers::default();
         }
         if self.lua.used_memory() > MAX_IDLE_HEAP_BYTES {
-            // Much faster than collecting, and it also drops Lua's grown buffers.
-            *self = Self { runs: self.runs, ..Self::default() };
+            // Unlike collecting, this also drops Lua's grown stack and buffers.
+            *self = Self::start(Rc::clone(&self.shared));
         }
         outcome
     }

@@ -12,6 +12,8 @@ const MAX_CAPTURES: usize = 32;
 const MAX_RECURSION: usize = 200;
 
 /// `string.find`. The prelude builds `match`, `gmatch` and `gsub` on it.
+///
+/// Like Lua's, it takes a lone `)` for plain text.
 pub(super) fn find(
     lua: &Lua,
     budget: &Budget,

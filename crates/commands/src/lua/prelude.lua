@@ -57,7 +57,7 @@ function globals.xpcall(body, handler)
 end
 
 function globals.unpack(list, first, last)
-  first, last = first or 1, last or #list
+  first, last = (first or 1) + 0, (last or #list) + 0
   -- Lua's own check overflows.
   if not (first > -2 ^ 30 and last < 2 ^ 30 and first < 2 ^ 30 and last > -2 ^ 30) then
     error("too many results to unpack", 2)
@@ -65,8 +65,32 @@ function globals.unpack(list, first, last)
   return unpack(list, first, last)
 end
 
-local strings = pick(string, "byte char format len lower reverse sub upper")
+-- Charges for a long result, which Lua has put together a byte at a time.
+local function charged(text)
+  if #text > 256 then
+    native.charge_bytes(#text)
+  end
+  return text
+end
+
+local strings = pick(string, "byte char len sub")
 strings.find = find
+
+function strings.format(...)
+  return charged(string.format(...))
+end
+
+function strings.lower(text)
+  return charged(string.lower(text))
+end
+
+function strings.upper(text)
+  return charged(string.upper(text))
+end
+
+function strings.reverse(text)
+  return charged(string.reverse(text))
+end
 
 function strings.rep(text, count)
   native.charge_bytes((#(text .. "") + 1) * count)
@@ -111,7 +135,7 @@ local function expand(template, whole, ...)
   while true do
     local percent = find(template, "%", at, true)
     if not percent then
-      return concat(parts) .. sub(template, at)
+      return charged(concat(parts)) .. sub(template, at)
     end
     local code = sub(template, percent + 1, percent + 1)
     local index = tonumber(code)
@@ -156,13 +180,17 @@ function strings.gsub(text, pattern, replacement, limit)
     parts[2 * count - 1], parts[2 * count] = sub(text, copied + 1, first - 1), value
     copied, at = last, (last < first and first or last) + 1
   end
-  return concat(parts) .. sub(text, copied + 1), count
+  return charged(concat(parts)) .. sub(text, copied + 1), count
 end
 
 local string_meta = getmetatable("")
 string_meta.__index, string_meta.__metatable = strings, false
 
-local tables = pick(table, "concat getn maxn")
+local tables = pick(table, "getn maxn")
+
+function tables.concat(...)
+  return charged(concat(...))
+end
 
 function tables.insert(list, ...)
   if select("#", ...) ~= 2 then
@@ -208,6 +236,7 @@ function maths.random(low, high)
   elseif not high then
     low, high = 1, low
   end
+  low, high = math.floor(low), math.floor(high)
   if low > high then
     error("bad argument to 'random' (interval is empty)", 2)
   end

@@ -6,6 +6,7 @@ use mlua::{Error, Result, Table, Value};
 use super::budget::Budget;
 
 const STEPS_PER_VALUE: usize = 16;
+const STEPS_PER_TABLE: usize = 128;
 
 pub(super) struct ReplyWriter<'a> {
     pub out: &'a mut Vec<u8>,
@@ -37,6 +38,7 @@ impl ReplyWriter<'_> {
     }
 
     fn table(&mut self, table: &Table, depth: usize) -> Result<()> {
+        self.budget.charge(STEPS_PER_TABLE)?;
         if let Value::String(text) = table.raw_get("err")? {
             self.budget.charge(text.as_bytes().len())?;
             write::error(self.out, &*text.as_bytes());
