@@ -61,7 +61,9 @@ impl ImageWriter {
             };
             file.write_at(&self.unwritten.bytes()[..length], self.written)?;
             // Left to pile up in the device's cache, these bytes would delay a sync of the log.
-            file.sync()?;
+            if !crate::trial("lazy") || length < self.options.transfer_bytes {
+                file.sync()?;
+            }
             self.unwritten.discard_front(length);
             self.written += length as u64;
         }
