@@ -17,6 +17,7 @@ use crate::{Disk, Error, FileName, Options};
 /// A round starts when the log is 1.5 times the size of the images, or the floor, and up to this
 /// much more at random, so that nodes under the same load drift apart.
 const MAX_JITTER_PERCENT: u64 = 33;
+const MAX_TRANSFERS_PER_WRITE: usize = 8;
 
 /// Writes images and reclaims the files that they supersede. Its failures stop the log too.
 pub struct Checkpointer {
@@ -36,6 +37,8 @@ struct Rounds {
     /// How many images this round has yet to write, or `None` between rounds.
     outstanding: Option<usize>,
     writer: ImageWriter,
+    /// How much the next write waits for.
+    write_bytes: usize,
     /// The image being written, and where it began.
     current: Option<(Supplied, Extent)>,
     unpublished: Vec<(PartitionId, Slot)>,
@@ -61,11 +64,12 @@ impl Checkpointer {
             segment_limit: 0,
             outstanding: None,
             writer: ImageWriter::new(options, next_file),
+            write_bytes: options.transfer_bytes,
             current: None,
             unpublished: Vec::new(),
         };
         rounds.draw_segment_limit();
-        rounds.remove_superseded_files(&shared)?;
+        rounds.retire_superseded_files(&shared)?;
         Ok(Self { shared, rounds })
     }
 
@@ -81,7 +85,7 @@ impl Rounds {
         let Some(outstanding) = self.outstanding else {
             return Ok(self.remove_excess_segment(shared)? || self.start_if_due(shared));
         };
-        if self.writer.has_full_transfer() {
+        if self.writer.unwritten_bytes() >= self.write_bytes {
             return self.write(shared).map(|()| true);
         }
         let file_is_full = self.writer.end().offset >= self.options.checkpoint_file_bytes;
@@ -151,8 +155,18 @@ impl Rounds {
     }
 
     fn write(&mut self, shared: &Shared) -> io::Result<()> {
-        let length = self.writer.write(&*self.disk)?;
-        shared.state.lock().stats.checkpoint_written_bytes += length;
+        let length = self.writer.unwritten_bytes() as u64;
+        let logged_before = shared.state.lock().stats.log_written_bytes;
+        self.writer.write(&*self.disk)?;
+        let stats = &mut shared.state.lock().stats;
+        stats.checkpoint_written_bytes += length;
+        // A saturated disk serves writers in turn, so only writes as large as the log's keep up.
+        let logged = (stats.log_written_bytes - logged_before) as usize;
+        let transfer_bytes = self.options.transfer_bytes;
+        if !crate::trial("fixed") {
+            self.write_bytes =
+                logged.clamp(transfer_bytes, MAX_TRANSFERS_PER_WRITE * transfer_bytes);
+        }
         Ok(())
     }
 
@@ -164,7 +178,7 @@ impl Rounds {
             return Ok(false);
         }
         self.write(shared)?;
-        self.files.extend(self.writer.close());
+        self.files.extend(self.writer.close()?);
         for (partition, slot) in self.unpublished.drain(..) {
             self.manifest.slots[usize::from(partition)] = slot;
         }
@@ -175,7 +189,7 @@ impl Rounds {
             self.manifest.log_start = cut;
         }
         self.manifest.publish(&*self.disk, &self.options)?;
-        self.remove_superseded_files(shared)?;
+        self.retire_superseded_files(shared)?;
         if let Some(cut) = cut {
             self.end_round(shared, cut)?;
         }
@@ -199,13 +213,13 @@ impl Rounds {
         Ok(())
     }
 
-    fn remove_superseded_files(&mut self, shared: &Shared) -> io::Result<()> {
+    fn retire_superseded_files(&mut self, shared: &Shared) -> io::Result<()> {
         let mut superseded = self.files.clone();
         for image in self.manifest.images() {
             superseded.remove(&image.file);
         }
         for file in superseded.into_keys() {
-            self.disk.remove(FileName::Checkpoint(file))?;
+            self.writer.retire(&*self.disk, file)?;
             self.files.remove(&file);
         }
         shared.state.lock().stats.checkpoint_bytes = self.files.values().sum();

@@ -64,6 +64,9 @@ pub trait File: Send {
     /// Until [`File::sync`], a power loss may undo any part of a write.
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
 
+    /// Shortens the file. Until [`File::sync`], a power loss may undo it.
+    fn truncate(&self, length: u64) -> io::Result<()>;
+
     fn sync(&self) -> io::Result<()>;
 }
 

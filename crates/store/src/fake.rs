@@ -200,6 +200,7 @@ impl Content {
 
     fn lose_power(&mut self, random: &mut Xoshiro256PlusPlus) {
         while let Some((offset, old)) = self.undo.pop() {
+            self.bytes.resize(self.bytes.len().max(offset + old.len()), 0);
             let lost_percent = [0, 20, 100][random.random_range(0..3)];
             let pieces = self.bytes[offset..][..old.len()].chunks_mut(TEAR_BYTES);
             for (new, old) in pieces.zip(old.chunks(TEAR_BYTES)) {
@@ -286,6 +287,14 @@ impl File for FakeFile {
         content.bytes.resize(content.bytes.len() + growth, 0);
         content.undo.push((start, content.bytes[start..end].to_vec()));
         content.bytes[start..end].copy_from_slice(bytes);
+        Ok(())
+    }
+
+    fn truncate(&self, length: u64) -> io::Result<()> {
+        let mut state = self.disk.0.lock();
+        state.admit_change()?;
+        let content = state.content(self.inode)?;
+        content.undo.push((length as usize, content.bytes.split_off(length as usize)));
         Ok(())
     }
 

@@ -198,6 +198,10 @@ impl File for fs::File {
         self.write_all_at(bytes, offset)
     }
 
+    fn truncate(&self, length: u64) -> io::Result<()> {
+        self.set_len(length)
+    }
+
     fn sync(&self) -> io::Result<()> {
         if crate::trial("dsync") { Ok(()) } else { self.sync_data() }
     }

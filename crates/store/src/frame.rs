@@ -4,6 +4,7 @@ use std::io;
 use std::ops::Range;
 
 use crc_fast::crc32_iscsi as crc32c;
+use rustix::mm::{Advice, madvise};
 
 use crate::disk::is_media_error;
 use crate::{Disk, FakeDisk, File, FileName, Options, Position};
@@ -11,6 +12,7 @@ use crate::{Disk, FakeDisk, File, FileName, Options, Position};
 /// Ends with the version of the frame layout.
 const MAGIC: [u8; 4] = *b"BSF\x01";
 const HEADER_BYTES: usize = 32;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// How much of a file a frame with this payload takes.
 pub(crate) fn frame_bytes(payload_bytes: usize, block_bytes: usize) -> usize {
@@ -93,18 +95,25 @@ impl Blocks {
         self.storage.resize(self.start + length, 0);
     }
 
-    pub fn discard_front(&mut self, length: usize) {
-        self.storage.drain(self.start..self.start + length);
-    }
-
     fn reserve(&mut self, length: usize) {
-        if self.start + length > self.storage.capacity() {
-            let mut storage = Vec::<u8>::with_capacity(2 * length + self.block_bytes);
-            let start = storage.as_ptr().addr().wrapping_neg() % self.block_bytes;
-            storage.resize(start, 0);
-            storage.extend_from_slice(self.bytes());
-            (self.storage, self.start) = (storage, start);
+        if self.start + length <= self.storage.capacity() {
+            return;
         }
+        let is_large = length >= HUGE_PAGE_BYTES / 64 && !crate::trial("small-pages");
+        let alignment = if is_large { HUGE_PAGE_BYTES } else { self.block_bytes };
+        let capacity = (2 * length).next_multiple_of(alignment);
+        let mut storage = Vec::<u8>::with_capacity(capacity + alignment);
+        let start = storage.as_ptr().addr().wrapping_neg() % alignment;
+        if is_large {
+            // Only a hint. Contiguous memory reaches the device as one piece, not one per page.
+            // SAFETY: the range lies inside `storage`, and this advice changes no contents.
+            _ = unsafe {
+                madvise(storage.as_mut_ptr().add(start).cast(), capacity, Advice::LinuxHugepage)
+            };
+        }
+        storage.resize(start, 0);
+        storage.extend_from_slice(self.bytes());
+        (self.storage, self.start) = (storage, start);
     }
 }
 

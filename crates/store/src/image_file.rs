@@ -9,12 +9,16 @@ use crate::frame::{Blocks, Frame, Scanner, frame_bytes};
 use crate::manifest::Extent;
 use crate::{Disk, File, FileName, Options};
 
+/// Freeing and allocating blocks stalls the log's syncs, so superseded files are overwritten.
+const MAX_SPARE_FILES: usize = 2;
+
 /// Streams images into one checkpoint file at a time.
 pub(crate) struct ImageWriter {
     options: Options,
     file: Option<Box<dyn File>>,
     /// The number of the open file, or else of the next one.
     number: u64,
+    spares: Vec<u64>,
     written: u64,
     unwritten: Blocks,
     entry: Vec<u8>,
@@ -24,8 +28,8 @@ pub(crate) struct ImageWriter {
 impl ImageWriter {
     pub fn new(options: Options, number: u64) -> Self {
         let unwritten = Blocks::new(options.block_bytes);
-        let (entry, payload) = Default::default();
-        Self { options, file: None, number, written: 0, unwritten, entry, payload }
+        let (spares, entry, payload) = Default::default();
+        Self { options, file: None, number, spares, written: 0, unwritten, entry, payload }
     }
 
     /// An empty extent where the next frame will go.
@@ -47,34 +51,52 @@ impl ImageWriter {
         more
     }
 
-    pub fn has_full_transfer(&self) -> bool {
-        self.unwritten.bytes().len() >= self.options.transfer_bytes
+    pub fn unwritten_bytes(&self) -> usize {
+        self.unwritten.bytes().len()
     }
 
-    /// Writes up to one transfer, and returns how many bytes that was.
-    pub fn write(&mut self, disk: &dyn Disk) -> io::Result<u64> {
-        let length = self.unwritten.bytes().len().min(self.options.transfer_bytes);
-        if length > 0 {
-            let file = match &mut self.file {
-                Some(file) => file,
-                none => none.insert(disk.create(FileName::Checkpoint(self.number))?),
-            };
-            file.write_at(&self.unwritten.bytes()[..length], self.written)?;
-            // Left to pile up in the device's cache, these bytes would delay a sync of the log.
-            if !crate::trial("lazy") || length < self.options.transfer_bytes {
-                file.sync()?;
-            }
-            self.unwritten.discard_front(length);
-            self.written += length as u64;
+    /// Writes and syncs what is buffered. Left to pile up in the device's cache, it would delay
+    /// a sync of the log.
+    pub fn write(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        if self.unwritten_bytes() == 0 {
+            return Ok(());
         }
-        Ok(length as u64)
+        let name = FileName::Checkpoint(self.number);
+        let file = match &mut self.file {
+            Some(file) => file,
+            none => none.insert(match self.spares.pop() {
+                Some(spare) => {
+                    disk.rename(FileName::Checkpoint(spare), name).and_then(|()| disk.open(name))?
+                }
+                None => disk.create(name)?,
+            }),
+        };
+        file.write_at(self.unwritten.bytes(), self.written)?;
+        file.sync()?;
+        self.written = self.end().offset;
+        self.unwritten.clear();
+        Ok(())
     }
 
     /// Moves on from a file that is fully written. Returns its number and length, if it exists.
-    pub fn close(&mut self) -> Option<(u64, u64)> {
-        self.file.take()?;
+    pub fn close(&mut self) -> io::Result<Option<(u64, u64)>> {
+        let Some(file) = self.file.take() else { return Ok(None) };
+        let written = std::mem::take(&mut self.written);
+        // Left mostly stale, a reused file would have its images moved at the next round.
+        if file.length()? > 2 * written {
+            file.truncate(written)?;
+        }
         self.number += 1;
-        Some((self.number - 1, std::mem::take(&mut self.written)))
+        Ok(Some((self.number - 1, file.length()?)))
+    }
+
+    /// Keeps a superseded file for reuse, or else removes it.
+    pub fn retire(&mut self, disk: &dyn Disk, file: u64) -> io::Result<()> {
+        if self.spares.len() == MAX_SPARE_FILES || crate::trial("delete") {
+            return disk.remove(FileName::Checkpoint(file));
+        }
+        self.spares.push(file);
+        Ok(())
     }
 }
 

@@ -10,7 +10,7 @@ pub struct Options {
     pub seed: u64,
     /// A segment takes no further frame past this size.
     pub segment_bytes: u64,
-    /// The most that one read or checkpoint write moves. A multiple of `block_bytes`.
+    /// About how much one read or checkpoint write moves. A multiple of `block_bytes`.
     pub transfer_bytes: usize,
     /// A checkpoint file takes no further image past this size.
     pub checkpoint_file_bytes: u64,

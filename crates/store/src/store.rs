@@ -38,7 +38,7 @@ pub struct Stats {
     /// The log that a restart would read, counting full segments at their nominal size.
     pub log_bytes: u64,
     pub log_written_bytes: u64,
-    /// All checkpoint files, superseded images included.
+    /// The checkpoint files in use, superseded images in them included.
     pub checkpoint_bytes: u64,
     pub checkpoint_written_bytes: u64,
     pub checkpoints_done: u64,

@@ -112,7 +112,9 @@ fn run_checkpointer(mut checkpointer: Checkpointer, notify: &Notify) -> Result<(
         }
         let mut state = shared.state.lock();
         if !worked && !state.stopping {
-            shared.checkpointer_has_work.wait_for(&mut state, IDLE_WAIT);
+            // An image that came since the step has already sent its wake-up.
+            let wait = if state.supplied.is_empty() { IDLE_WAIT } else { PACING_WAIT };
+            shared.checkpointer_has_work.wait_for(&mut state, wait);
         }
         while !state.stopping && pacer.must_wait(state.stats) {
             shared.checkpointer_has_work.wait_for(&mut state, PACING_WAIT);

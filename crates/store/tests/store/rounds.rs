@@ -1,5 +1,7 @@
 //! What checkpoint rounds write, and what they reclaim.
 
+use braidstream_store::FileName;
+
 use crate::model::{Model, PARTITIONS, entry, kind};
 
 fn change_until_rounds_done(model: &mut Model, partitions: &[usize], rounds: u64) {
@@ -51,9 +53,9 @@ fn a_small_idle_image_is_moved_out_of_a_dead_file() {
     let mut model = Model::new(1);
     model.change(0);
     change_until_rounds_done(&mut model, &[4], 1);
-    let both_images = model.stats().checkpoint_bytes;
+    assert!(model.files().contains(&FileName::Checkpoint(0)));
     change_until_rounds_done(&mut model, &[4], 5);
-    assert_eq!(model.stats().checkpoint_bytes, both_images);
+    assert!(!model.files().contains(&FileName::Checkpoint(0)));
     assert_eq!(model.images_supplied[0], 2);
 }
 
