@@ -1,7 +1,7 @@
 //! The data folder on a real file system: its lock, its identity and its files.
 
 use std::fs::{self, TryLockError};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::{fmt, io};
 
@@ -121,12 +121,8 @@ impl Folder {
             .write(true)
             .create(create)
             .truncate(create)
-            .custom_flags(if crate::trial("dsync") { OFlags::DSYNC.bits() as i32 } else { 0 })
             .open(self.path_of(name))
             .map_err(|error| io::Error::new(error.kind(), format!("{name}: {error}")))?;
-        if crate::trial("buffered") {
-            return Ok(Box::new(file));
-        }
         match fcntl_setfl(&file, OFlags::DIRECT) {
             // A file system without direct I/O says INVAL. Syncs make it just as durable.
             Ok(()) | Err(Errno::INVAL) => Ok(Box::new(file)),
@@ -203,6 +199,6 @@ impl File for fs::File {
     }
 
     fn sync(&self) -> io::Result<()> {
-        if crate::trial("dsync") { Ok(()) } else { self.sync_data() }
+        self.sync_data()
     }
 }

@@ -99,7 +99,7 @@ impl Blocks {
         if self.start + length <= self.storage.capacity() {
             return;
         }
-        let is_large = length >= HUGE_PAGE_BYTES / 64 && !crate::trial("small-pages");
+        let is_large = length >= HUGE_PAGE_BYTES / 64;
         let alignment = if is_large { HUGE_PAGE_BYTES } else { self.block_bytes };
         let capacity = (2 * length).next_multiple_of(alignment);
         let mut storage = Vec::<u8>::with_capacity(capacity + alignment);

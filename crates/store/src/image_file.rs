@@ -92,7 +92,7 @@ impl ImageWriter {
 
     /// Keeps a superseded file for reuse, or else removes it.
     pub fn retire(&mut self, disk: &dyn Disk, file: u64) -> io::Result<()> {
-        if self.spares.len() == MAX_SPARE_FILES || crate::trial("delete") {
+        if self.spares.len() == MAX_SPARE_FILES {
             return disk.remove(FileName::Checkpoint(file));
         }
         self.spares.push(file);

@@ -36,9 +36,3 @@ pub use threads::{Event, Threads};
 
 /// How many bytes of batches were ever appended before some point in the log.
 type Position = u64;
-
-/// Whether `STORE_TRIAL` names an alternative that is being measured.
-fn trial(name: &str) -> bool {
-    static TRIAL: std::sync::OnceLock<String> = std::sync::OnceLock::new();
-    TRIAL.get_or_init(|| std::env::var("STORE_TRIAL").unwrap_or_default()).contains(name)
-}

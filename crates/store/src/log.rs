@@ -43,10 +43,6 @@ struct Writer {
 
 /// Puts a segment in the folder, reusing a free one if given: overwriting changes no metadata.
 pub(crate) fn add_segment(disk: &dyn Disk, segment: u64, free: Option<u64>) -> io::Result<()> {
-    if let Some(free) = free.filter(|_| crate::trial("no-reuse")) {
-        disk.remove(FileName::Segment(free))?;
-        return add_segment(disk, segment, None);
-    }
     match free {
         Some(free) => disk.rename(FileName::Segment(free), FileName::Segment(segment)),
         None => disk.create(FileName::Segment(segment))?.sync(),
@@ -145,10 +141,7 @@ impl Writer {
         self.blocks.clear();
         self.blocks.put_frame(self.run.tag(self.head.segment), self.written, &self.unsynced);
         let end = self.offset + length as u64;
-        if !crate::trial("no-zeros")
-            && end > self.file_length
-            && length <= SMALL_FRAME_BLOCKS * block_bytes
-        {
+        if end > self.file_length && length <= SMALL_FRAME_BLOCKS * block_bytes {
             let room = segment_bytes.saturating_sub(end) as usize / block_bytes;
             self.blocks.resize(length + room.min(ZERO_AHEAD_BLOCKS) * block_bytes);
         }

@@ -141,6 +141,6 @@ impl Pacer {
         let earned = logged + (now - self.seen_at).as_secs_f64() * BASE_BYTES_PER_SECOND;
         self.allowance = (self.allowance + earned - spent).min(MAX_BURST_BYTES);
         (self.seen, self.seen_at) = (stats, now);
-        self.allowance < 0.0 && !crate::trial("unpaced")
+        self.allowance < 0.0
     }
 }
