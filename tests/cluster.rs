@@ -1,0 +1,162 @@
+//! The program's commands, against real node processes.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use braidstream_local::{Cluster, Plan, PortBlock, Process, Signal};
+use braidstream_resp::{Connection, OwnedReply, Value};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_braidstream");
+const PATIENCE: Duration = Duration::from_secs(60);
+const KEYS: usize = 200;
+
+fn command(line: &str) -> Command {
+    let mut command = Command::new(BINARY);
+    command.args(line.split(' '));
+    command
+}
+
+/// Whether it succeeded, and all that it printed.
+fn attempt(line: &str) -> (bool, String) {
+    let output = command(line).output().unwrap();
+    (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+}
+
+fn run(line: &str) -> String {
+    let (succeeded, output) = attempt(line);
+    assert!(succeeded, "{line}: {output}");
+    output
+}
+
+fn start(folder: &Path, nodes: u32) -> Cluster {
+    let plan = Plan { nodes: Some(nodes), partitions: Some(64), ..Plan::new(BINARY, folder) };
+    let mut cluster = Cluster::open(plan).unwrap();
+    cluster.start_all().unwrap();
+    cluster.wait_healthy(PATIENCE).unwrap();
+    cluster
+}
+
+/// Follows redirections.
+fn call(address: &str, words: &[&str]) -> OwnedReply {
+    let reply = Connection::connect(address, PATIENCE).unwrap().call(words).unwrap();
+    match &reply {
+        Value::Error(text) if text.starts_with(b"MOVED") => {
+            call(str::from_utf8(text).unwrap().rsplit(' ').next().unwrap(), words)
+        }
+        _ => reply,
+    }
+}
+
+fn hold_seats(address: &str) {
+    for seat in 0..KEYS {
+        let reply = call(address, &["SET", &format!("seat{seat}"), &seat.to_string(), "NX"]);
+        assert_eq!(reply.as_str(), Some("OK"), "{reply:?}");
+    }
+}
+
+fn assert_seats_are_held(address: &str) {
+    for seat in 0..KEYS {
+        let reply = call(address, &["GET", &format!("seat{seat}")]);
+        assert_eq!(reply.as_str(), Some(seat.to_string().as_str()), "{reply:?}");
+    }
+}
+
+#[test]
+fn writes_survive_killing_every_node_and_then_moving() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut cluster = start(folder.path(), 4);
+    let node = cluster.client_address(0);
+    hold_seats(&node);
+    cluster.kill_all().unwrap();
+    cluster.start_all().unwrap();
+    run(&format!("status --node {node} --wait-healthy 60"));
+    assert_seats_are_held(&node);
+
+    cluster.wait_until(PATIENCE, |status| status.is_settled()).unwrap();
+    assert!(run(&format!("rebalance --node {node} --shuffle 8")).contains("moved 8 partitions"));
+    assert_seats_are_held(&node);
+    assert!(run(&format!("verify --node {node}")).contains("64 partitions have equal copies"));
+}
+
+#[test]
+fn a_node_is_added_and_another_removed() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut cluster = start(folder.path(), 3);
+    let node = cluster.client_address(0);
+    hold_seats(&node);
+    let added = cluster.add_node().unwrap();
+    cluster.start(added).unwrap();
+    let added = cluster.client_address(added);
+    run(&format!("rebalance --node {node} --add {added}"));
+    run(&format!("rebalance --node {node} --remove 1"));
+    cluster.kill(1).unwrap();
+
+    let status = cluster.wait_healthy(PATIENCE).unwrap();
+    assert_eq!(Vec::from_iter(status.nodes.iter().map(|node| node.id)), [0, 2, 3]);
+    assert!(status.nodes.iter().all(|node| node.actives >= 21));
+    assert_seats_are_held(&added);
+    run(&format!("verify --node {added}"));
+}
+
+#[test]
+fn partitions_that_lost_two_copies_wait_until_an_operator_accepts_the_loss() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut cluster = start(folder.path(), 5);
+    let node = cluster.client_address(0);
+    cluster.pause(3).unwrap();
+    cluster.kill(4).unwrap();
+    cluster.kill(3).unwrap();
+    let is_waiting = |status: &braidstream_admin::ClusterStatus| {
+        status.waiting.iter().any(|waiting| waiting.nodes == [3, 4])
+    };
+    cluster.wait_until(PATIENCE, is_waiting).unwrap();
+    assert!(run(&format!("status --node {node}")).contains("force-election"));
+    assert!(!attempt(&format!("verify --node {node}")).0);
+
+    let (succeeded, output) = attempt(&format!("force-election --node {node}"));
+    assert!(!succeeded && output.contains("nothing was changed"), "{output}");
+    assert!(is_waiting(&cluster.admin().status().unwrap()));
+    run(&format!("force-election --node {node} --accept-data-loss"));
+    cluster.wait_until(PATIENCE, |status| status.without_active == 0).unwrap();
+    hold_seats(&node);
+}
+
+#[test]
+fn dev_outlives_a_killed_node_and_reopens_its_folder() {
+    let (folder, ports) = (tempfile::tempdir().unwrap(), PortBlock::find(100).unwrap());
+    let (dir, base_port) = (folder.path().display(), ports.base() + 50);
+    let node = format!("127.0.0.1:{base_port}");
+    let start_dev = |flags: &str| {
+        let (reader, writer) = std::io::pipe().unwrap();
+        let mut dev = command(&format!("dev --dir {dir}{flags}"));
+        dev.stdout(writer);
+        let dev = Process::spawn(dev).unwrap();
+        let mut lines = BufReader::new(reader).lines().map(Result::unwrap);
+        assert!(lines.next().unwrap().starts_with("ready"));
+        (dev, lines)
+    };
+    let (mut dev, mut lines) =
+        start_dev(&format!(" --nodes 3 --partitions 16 --base-port {base_port}"));
+    hold_seats(&node);
+
+    let restart = format!("node --config {dir}/node1/config.toml");
+    assert!(attempt(&restart).1.contains("already running"));
+    let pid = fs::read_to_string(folder.path().join("node1/pid")).unwrap();
+    let pid = rustix::process::Pid::from_raw(pid.trim().parse().unwrap()).unwrap();
+    rustix::process::kill_process(pid, Signal::KILL).unwrap();
+    assert!(lines.next().unwrap().contains(&restart));
+    assert!(!attempt(&format!("status --node {node} --wait-healthy 0.2")).0);
+    let mut restart = command(&restart);
+    restart.stderr(Stdio::null());
+    let restarted = Process::spawn(restart).unwrap();
+    run(&format!("status --node {node} --wait-healthy 60"));
+
+    drop(restarted);
+    dev.signal(Signal::TERM).unwrap();
+    assert_eq!(lines.count(), 0);
+    let _dev = start_dev("");
+    assert_seats_are_held(&node);
+}
