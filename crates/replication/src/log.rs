@@ -13,9 +13,11 @@ const MAX_SEQNO: Seqno = 1 << 62;
 
 #[derive(Default)]
 pub(crate) struct Log<S> {
-    /// Holds at least every record after `commit`.
+    /// Holds at least every record after `applied`.
     pub tail: Tail,
     commit: Seqno,
+    /// How far `state` has got. It trails `commit` only while many copies' commits are gathered.
+    applied: Seqno,
     /// The prepares that each abort in `tail` cancels. A range ends at its abort's own seqno.
     aborted: Vec<Range<Seqno>>,
     pub state: S,
@@ -34,7 +36,15 @@ impl<S: State> Log<S> {
     /// A log of which only the committed `state` at `seqno` is held.
     pub fn at(seqno: Seqno, history: History, state: S) -> Self {
         let tail = Tail::after(seqno);
-        Self { tail, commit: seqno, aborted: Vec::new(), state, history, arriving: None }
+        Self {
+            tail,
+            commit: seqno,
+            applied: seqno,
+            aborted: Vec::new(),
+            state,
+            history,
+            arriving: None,
+        }
     }
 
     pub fn last(&self) -> Seqno {
@@ -75,30 +85,35 @@ impl<S: State> Log<S> {
 
     /// The highest commit point up to `seqno` that parts no prepare from its abort (rule W4).
     pub fn commit_point_within(&self, seqno: Seqno) -> Seqno {
-        self.abort_covering(seqno).map_or(seqno, |range| range.start - 1)
+        let covering = self.aborted.iter().find(|range| range.contains(&seqno));
+        covering.map_or(seqno, |range| range.start - 1)
     }
 
-    fn abort_covering(&self, seqno: Seqno) -> Option<&Range<Seqno>> {
-        self.aborted.iter().find(|range| range.contains(&seqno))
-    }
-
-    /// Applies the prepares up to `commit`, which is a commit point above the present one.
+    /// Raises the commit point. [`Self::apply_to`] must follow before the state is read.
     pub fn commit_to(&mut self, commit: Seqno) {
-        let mut reader = Reader(self.tail.range(self.commit, commit));
-        for seqno in self.commit + 1..=commit {
-            let record = Record::read(&mut reader).expect("the tail holds whole records");
-            if let Record::Prepare(change) = record
-                && self.abort_covering(seqno).is_none()
-            {
-                self.state.apply(seqno, change);
-            }
-        }
-        self.commit = commit;
+        self.commit = self.commit.max(commit);
     }
 
-    /// Frees the committed records up to `seqno`.
+    pub fn applied(&self) -> Seqno {
+        self.applied
+    }
+
+    /// The changes that [`Self::apply_to`] would apply.
+    pub fn unapplied(&self, to: Seqno) -> impl Iterator<Item = &[u8]> {
+        effective_changes(&self.tail, &self.aborted, self.applied, to).map(|(_, change)| change)
+    }
+
+    /// Applies committed records, up to `to`.
+    pub fn apply_to(&mut self, to: Seqno) {
+        for (seqno, change) in effective_changes(&self.tail, &self.aborted, self.applied, to) {
+            self.state.apply(seqno, change);
+        }
+        self.applied = to;
+    }
+
+    /// Frees the applied records up to `seqno`.
     pub fn trim(&mut self, seqno: Seqno) {
-        self.tail.trim(seqno.min(self.commit));
+        self.tail.trim(seqno.min(self.applied));
         self.aborted.retain(|range| range.end > self.tail.base());
     }
 
@@ -128,6 +143,7 @@ impl<S: State> Log<S> {
                 if since > self.commit || to <= self.last() {
                     return Err(EndReason::OutOfOrder);
                 }
+                self.apply_to(self.commit);
                 let state = if since == 0 { S::default() } else { self.state.fork() };
                 let arriving = ArrivingSnapshot { to, history: history.clone(), state };
                 Ok(self.arriving.replace(Box::new(arriving)).map(|abandoned| abandoned.state))
@@ -160,10 +176,7 @@ impl<S: State> Log<S> {
             return Err(reason);
         }
         // A new active's commit point can trail the one that its predecessor announced.
-        if commit > self.commit {
-            self.commit_to(commit);
-            self.trim(commit);
-        }
+        self.commit_to(commit);
         Ok(())
     }
 
@@ -203,4 +216,19 @@ impl<S: State> Log<S> {
         };
         if is_valid { Ok(()) } else { Err(reason) }
     }
+}
+
+/// The prepares after `after`, up to `to`, that no abort cancels.
+fn effective_changes<'a>(
+    tail: &'a Tail,
+    aborted: &'a [Range<Seqno>],
+    after: Seqno,
+    to: Seqno,
+) -> impl Iterator<Item = (Seqno, &'a [u8])> {
+    let mut reader = Reader(tail.range(after, to));
+    (after + 1..to + 1).filter_map(move |seqno| {
+        let record = Record::read(&mut reader).expect("the tail holds whole records");
+        let Record::Prepare(change) = record else { return None };
+        (!aborted.iter().any(|range| range.contains(&seqno))).then_some((seqno, change))
+    })
 }

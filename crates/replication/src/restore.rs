@@ -52,7 +52,11 @@ impl<S: State> StoredCopy<S> {
 impl<S: State> Replay for StoredCopy<S> {
     fn replay(&mut self, entry: &[u8]) -> Result<(), Malformed> {
         match Entry::read(entry)? {
-            Entry::Data(data) => drop(self.log.receive(&data, Epoch::MAX).or(Err(Malformed))?),
+            Entry::Data(data) => {
+                self.log.receive(&data, Epoch::MAX).or(Err(Malformed))?;
+                self.log.apply_to(self.log.commit());
+                self.log.trim(Seqno::MAX);
+            }
             Entry::Promise(epoch) => self.promised = epoch,
             Entry::Rollback(last) => self.log.roll_back(last).or(Err(Malformed))?,
             Entry::Damaged => self.damaged = true,

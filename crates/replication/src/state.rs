@@ -17,6 +17,9 @@ pub trait State: Default + Send + 'static {
     /// Applies a committed change. Seqnos rise, and skip the records that change nothing.
     fn apply(&mut self, seqno: Seqno, change: &[u8]);
 
+    /// A hint that these changes are applied next, so that their cache misses can overlap.
+    fn prefetch<'a>(_changes: impl Iterator<Item = (&'a Self, &'a [u8])>) {}
+
     /// Freezes what has changed after `since`, or everything if that is no longer known.
     fn snapshot(&self, since: Seqno) -> Self::Snapshot;
 

@@ -152,8 +152,10 @@ impl<S: State> Replicator<S> {
                     copy.is_readable = true;
                     self.unreported.insert(partition);
                 }
+                if log.applied() == log.commit() {
+                    self.unapplied.push_back(partition);
+                }
                 log.commit_to(commit);
-                self.advanced.push_back(partition);
                 for stream in active.streams.iter_mut().filter(|stream| !stream.is_notice_queued) {
                     let link = self.links.get_mut(&stream.link).expect("a stream has a link");
                     if link.notices.is_empty() {

@@ -111,7 +111,11 @@ impl<S: State> Replicator<S> {
         let copy = &mut self.copies[usize::from(partition)];
         let (log, data) = (&mut copy.stored.log, Data::read(part.kind, part.body)?);
         let is_catch_up = log.last() < log_end || !matches!(data, Data::Changes { .. });
+        let was_applied = log.applied() == log.commit();
         let replaced = log.receive(&data, copy.stored.promised)?;
+        if was_applied && log.applied() < log.commit() {
+            self.unapplied.push_back(partition);
+        }
         if is_catch_up {
             copy.catch_up_bytes += wire_bytes;
             self.counters.catch_up_bytes_received += wire_bytes;

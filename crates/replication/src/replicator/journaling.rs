@@ -133,6 +133,7 @@ impl<S: State> Replicator<S> {
                 }
             }
         }
+        self.apply_commits();
     }
 
     fn count_own_records(&mut self, partition: PartitionId, epoch: Epoch, seqno: Seqno) {

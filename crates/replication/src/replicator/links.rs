@@ -44,7 +44,9 @@ impl<S: State> Replicator<S> {
         link.heard_at = self.now;
         let received_before = link.receive.received;
         let mut rest = bytes;
-        if let Err(cause) = self.handle_frames(id, &mut rest) {
+        let handled = self.handle_frames(id, &mut rest);
+        self.apply_commits();
+        if let Err(cause) = handled {
             self.end_link(id, cause);
             return bytes.len();
         }

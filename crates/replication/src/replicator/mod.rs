@@ -1,5 +1,6 @@
 //! One node's copies, streams and links. Each file here adds one side of [`Replicator`].
 
+mod apply;
 mod commit;
 mod consumer;
 mod inspect;
@@ -63,6 +64,8 @@ pub struct Replicator<S: State> {
 
     /// Actives with records that are not yet journaled or offered to their streams.
     proposed: Vec<PartitionId>,
+    /// Copies with commits to apply. It is empty between calls.
+    unapplied: VecDeque<PartitionId>,
     advanced: VecDeque<PartitionId>,
     /// Actives whose progress may have changed since they last reported it.
     unreported: BTreeSet<PartitionId>,
@@ -101,6 +104,7 @@ impl<S: State> Replicator<S> {
             round: 0,
             is_round_sent: true,
             proposed: Vec::new(),
+            unapplied: VecDeque::new(),
             advanced: VecDeque::new(),
             unreported: BTreeSet::new(),
             events: VecDeque::new(),

@@ -126,6 +126,7 @@ impl<S: State> Replicator<S> {
         });
         self.note_streams_changed(partition);
         self.advance_commit(partition);
+        self.apply_commits();
     }
 
     pub(super) fn prove(&mut self, partition: PartitionId) {
