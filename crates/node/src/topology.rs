@@ -4,7 +4,6 @@ use braidstream_controller::Map;
 use braidstream_port::{Member, Placement, Topology};
 use braidstream_replication::NodeId;
 
-/// A node that is loading already redirects clients, so they are never told to wait for it.
 pub fn topology(map: &Map, myself: NodeId) -> Topology {
     let members = map.members().filter_map(|member| {
         let (host, port) = member.info.client_address.rsplit_once(':')?;
@@ -21,7 +20,7 @@ pub fn topology(map: &Map, myself: NodeId) -> Topology {
         Placement { active, replicas: replicas.filter(|&node| Some(node) != active).collect() }
     });
     let (members, placements) = (members.collect(), placements.collect());
-    Topology { myself, version: map.version(), loading: false, members, placements }
+    Topology { myself, version: map.version(), members, placements }
 }
 
 pub fn log_member_changes(map: &Map, older: &Map) {

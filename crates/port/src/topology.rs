@@ -22,8 +22,6 @@ pub struct Topology {
     pub myself: u32,
     /// The map's version, which clients see as the configuration epoch.
     pub version: u64,
-    /// The node is still reading its data from disk.
-    pub loading: bool,
     pub members: Vec<Member>,
     /// One for each partition, in order. Empty until the node has a map.
     pub placements: Vec<Placement>,

@@ -165,10 +165,8 @@ fn info_sections(session: &Session, dispatch: &Dispatch) -> [(&'static str, Stri
     [
         ("Server", server),
         ("Clients", clients),
-        (
-            "Persistence",
-            format!("loading:{} aof_enabled:1", u8::from(shared.view().topology.loading)),
-        ),
+        // A node that is loading already redirects clients, so they are never told to wait for it.
+        ("Persistence", "loading:0 aof_enabled:1".into()),
         ("Stats", stats),
         // Replicas belong to partitions. No node is the replica of another.
         ("Replication", "role:master connected_slaves:0".into()),

@@ -70,10 +70,9 @@ fn an_election_leaves_no_slot_uncovered() {
 #[test]
 fn a_node_without_a_map_says_so() {
     let node = Node::start();
-    node.handle.publish(Topology { loading: true, ..Topology::default() });
+    node.handle.publish(Topology::default());
     assert_eq!(listing(&node, "cluster slots\nwait 1 0"), "[] | 0");
     assert!(listing(&node, "cluster info").contains("cluster_state:fail"));
-    assert!(listing(&node, "info").contains("\r\nloading:1\r\n"));
 }
 
 #[test]

@@ -1,0 +1,90 @@
+"""Seat holds on an unmodified redis-py.
+
+A request can take effect although its sender never hears so: the reply is AMBIGUOUS, or the
+connection drops and redis-py sends it again by itself. So every request here carries the buyer's
+token, and gives the same answer when it runs twice. Any doubt is then settled by asking again.
+"""
+
+import time
+from collections.abc import Sequence
+
+from redis import RedisCluster, exceptions
+
+HOLD_MS = 5 * 60_000
+PATIENCE_S = 10.0
+RETRY_PAUSE_S = 0.1
+
+# A seat that this token holds already counts as free: that is our own earlier attempt.
+HOLD = """
+local held, sold = 'held:' .. ARGV[1], 'sold:' .. ARGV[1]
+for _, seat in ipairs(KEYS) do
+  local state = redis.call('GET', seat)
+  if state and state ~= held and state ~= sold then return 0 end
+end
+for _, seat in ipairs(KEYS) do redis.call('SET', seat, held, 'NX', 'PX', ARGV[2]) end
+return 1
+"""
+
+CONFIRM = """
+local held, sold = 'held:' .. ARGV[1], 'sold:' .. ARGV[1]
+for _, seat in ipairs(KEYS) do
+  local state = redis.call('GET', seat)
+  if state ~= held and state ~= sold then return 0 end
+end
+for _, seat in ipairs(KEYS) do redis.call('SET', seat, sold) end
+return 1
+"""
+
+RELEASE = """
+for _, seat in ipairs(KEYS) do redis.call('DELIFEQ', seat, 'held:' .. ARGV[1]) end
+return 1
+"""
+
+
+class OutcomeUnknownError(Exception):
+    """The cluster gave no answer in time. Call again later, with the same token."""
+
+
+class Seats:
+    """One show's seats. Use a fresh random token for each purchase."""
+
+    def __init__(self, client: RedisCluster, show: str) -> None:
+        self._client = client
+        self._show = show
+
+    def hold(self, seats: Sequence[str], token: str) -> bool:
+        """Holds all the seats, or none if someone else has one."""
+        return self._run(HOLD, seats, token)
+
+    def confirm(self, seats: Sequence[str], token: str) -> bool:
+        """Turns the hold into a sale. False if it has expired."""
+        return self._run(CONFIRM, seats, token)
+
+    def release(self, seats: Sequence[str], token: str) -> None:
+        """Frees those of the seats that this token holds."""
+        self._run(RELEASE, seats, token)
+
+    def _run(self, script: str, seats: Sequence[str], token: str) -> bool:
+        # The braces put a show's seats in one slot, so that one script can take several.
+        keys = [f"{{{self._show}}}:seat:{seat}" for seat in seats]
+        deadline = time.monotonic() + PATIENCE_S
+        while True:
+            try:
+                return bool(self._client.eval(script, len(keys), *keys, token, HOLD_MS))
+            except (exceptions.RedisError, exceptions.RedisClusterException) as error:
+                if not _is_passing(error):
+                    raise
+                if time.monotonic() > deadline:
+                    raise OutcomeUnknownError(token) from error
+            time.sleep(RETRY_PAUSE_S)
+
+
+def _is_passing(error: Exception) -> bool:
+    """Whether the error comes from a failover, and not from the request itself."""
+    passing = (
+        exceptions.ClusterError,  # CLUSTERDOWN, or TRYAGAIN for longer than redis-py waits
+        exceptions.ConnectionError,  # LOADING too
+        exceptions.RedisClusterException,  # no node could be reached
+        exceptions.TimeoutError,
+    )
+    return isinstance(error, passing) or str(error).startswith("AMBIGUOUS")

@@ -1,0 +1,212 @@
+"""Runs the flows against a cluster, through a rebalance and a failover. See README.md."""
+
+import argparse
+import json
+import os
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+from redis import RedisCluster
+from redis.crc import key_slot
+
+from ledger import Event, audit, errors, holders, recovered_at
+
+HERE = Path(__file__).resolve().parent
+HOST = "127.0.0.1"
+NODES, PARTITIONS, SHUFFLED, SHUFFLES, KILLED_NODE = 4, 256, 32, 3, 1
+SALES_PER_STAGE = 100
+PATIENCE_S = 60
+QUIET_S = 3
+FLOWS = {
+    "redis-py": [sys.executable, str(HERE / "flow_redis_py.py")],
+    "ioredis": ["node", str(HERE / "node/ioredis.js")],
+    "node-redis": ["node", str(HERE / "node/node-redis.js")],
+    "redis-rs": [str(HERE / "redis-rs/target/debug/seat-hold-redis-rs")],
+}
+
+
+def require(problems: list[str]) -> None:
+    if problems:
+        sys.exit(f"FAILED with {len(problems)} problems:\n" + "\n".join(problems[:20]))
+
+
+def wait_until(what: str, condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + PATIENCE_S
+    while not condition():
+        if time.monotonic() > deadline:
+            sys.exit(f"FAILED: waited {PATIENCE_S} s for {what}")
+        time.sleep(0.1)
+
+
+def run(*command: object) -> str:
+    words = [str(word) for word in command]
+    done = subprocess.run(words, capture_output=True, text=True, timeout=PATIENCE_S)
+    if done.returncode != 0:
+        sys.exit(f"FAILED: {' '.join(words)}\n{done.stdout}{done.stderr}")
+    return done.stdout + done.stderr
+
+
+@contextmanager
+def process(command: list[str]) -> Iterator["subprocess.Popen[str]"]:
+    pipe = subprocess.PIPE
+    child = subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True)
+    try:
+        yield child
+    finally:
+        child.terminate()
+        child.wait()
+
+
+class Flow:
+    """One library's process, and what it has reported."""
+
+    def __init__(self, library: str, child: "subprocess.Popen[str]") -> None:
+        self.library, self.child = library, child
+        self.events: list[Event] = []
+        self.reader = threading.Thread(target=self.read, daemon=True)
+        self.reader.start()
+
+    def read(self) -> None:
+        for line in self.child.stdout or []:
+            self.events.append(Event(self.library, time.monotonic(), **json.loads(line)))
+
+    def wait_for_sales(self) -> None:
+        """Returns after more sales than now. Any error so far fails the run."""
+        start = len(self.events)
+
+        def has_sold() -> bool:
+            require(errors(self.events))
+            return sum(event.kind == "sold" for event in self.events[start:]) >= SALES_PER_STAGE
+
+        wait_until(f"{self.library} to sell", has_sold)
+
+    def wait_for_recovery(self, since: float, slots: set[int]) -> float:
+        """How long after `since` it sold on `slots` again, with no error afterwards."""
+
+        def recovery() -> float:
+            at = recovered_at(self.events, since, lambda key: key_slot(key.encode()) in slots)
+            return at or float("inf")
+
+        wait_until(f"{self.library} to recover", lambda: time.monotonic() > recovery() + QUIET_S)
+        return recovery() - since
+
+    def stop(self) -> None:
+        assert self.child.stdin
+        self.child.stdin.close()
+        if self.child.wait(PATIENCE_S) != 0:
+            sys.exit(f"FAILED: the {self.library} flow crashed")
+        self.reader.join()
+
+
+def connect(port: int) -> RedisCluster:
+    return RedisCluster(host=HOST, port=port, decode_responses=True)
+
+
+def ports_by_slot(port: int) -> dict[int, int]:
+    with connect(port) as client:
+        return {slot: nodes[0].port for slot, nodes in client.nodes_manager.slots_cache.items()}
+
+
+def check_tools(port: int) -> None:
+    cli = ("valkey-cli", "-c", "-h", HOST, "-p", port)
+    problems = []
+    for key in "abcdefgh":
+        replies = run(*cli, "set", key, key * 2) + run(*cli, "get", key)
+        if replies.split() != ["OK", key * 2]:
+            problems.append(f"valkey-cli -c printed {replies!r}")
+    run("valkey-cli", "--cluster", "check", f"{HOST}:{port}")
+    options = ["--cluster", "-q", "-t", "set,get,incr", "-n", 20_000, "-h", HOST, "-p", port]
+    report = run("valkey-benchmark", *options)
+    if report.count("requests per second") != 3 or "WARNING" in report or "Error" in report:
+        problems.append(f"valkey-benchmark printed {report}")
+    run(sys.executable, HERE / "../../examples/seat-hold/on_sale.py", f"{HOST}:{port}")
+    require(problems)
+    print("valkey-cli, valkey-benchmark and the example work")
+
+
+def check_rebalance(binary: str, port: int, flows: list[Flow]) -> None:
+    for _ in range(SHUFFLES):
+        before = ports_by_slot(port)
+        run(binary, "rebalance", "--shuffle", SHUFFLED, "--node", f"{HOST}:{port}")
+        for flow in flows:
+            flow.wait_for_sales()
+        require(["the rebalance moved no slot"] if ports_by_slot(port) == before else [])
+    require([problem for flow in flows for problem in errors(flow.events)])
+    print(f"{SHUFFLES} rebalances of {SHUFFLED} partitions caused no error")
+
+
+def check_failover(folder: Path, port: int, flows: list[Flow]) -> None:
+    slots = {slot for slot, owner in ports_by_slot(port).items() if owner == port + KILLED_NODE}
+    os.kill(int((folder / f"node{KILLED_NODE}/pid").read_text()), signal.SIGKILL)
+    # A round that was answered just before the kill may be reported just after it.
+    killed_at, margin = time.monotonic(), 0.1
+    for flow in flows:
+        took = flow.wait_for_recovery(killed_at + margin, slots) + margin
+        kinds = Counter(event.detail[:60] for event in flow.events if event.kind == "error")
+        print(f"{flow.library} recovered in {took:.1f} s, after {kinds.total()} errors")
+        for detail, count in kinds.most_common(3):
+            print(f"  {count} x {detail}")
+
+
+def check_holds(port: int, flows: list[Flow]) -> None:
+    events = [event for flow in flows for event in flow.events]
+    keys = list(holders(events))
+    with connect(port) as client, client.pipeline() as pipeline:
+        for key in keys:
+            pipeline.get(key)
+        require(audit(events, dict(zip(keys, pipeline.execute(), strict=True))))
+    print(f"{len(keys)} holds: none doubled, none lost")
+
+
+def free_base_port() -> int:
+    """A base below the ephemeral ports, where none of the ports that `dev` takes is in use."""
+
+    def is_free(port: int) -> bool:
+        with socket.socket() as probe:
+            try:
+                probe.bind((HOST, port))
+            except OSError:
+                return False
+        return True
+
+    bases = range(22_000, 32_000, 1000)
+    return next(base for base in bases if all(map(is_free, range(base, base + 1000))))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary", help="the braidstream binary")
+    parser.add_argument("--base-port", type=int, help="default: a free one")
+    arguments = parser.parse_args()
+    binary, port = arguments.binary, arguments.base_port or free_base_port()
+    with ExitStack() as stack:
+        folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="braidstream-")))
+        shape = f"--nodes {NODES} --partitions {PARTITIONS} --base-port {port}".split()
+        dev = stack.enter_context(process([binary, "dev", "--dir", str(folder), *shape]))
+        if not any(line.startswith("ready") for line in dev.stdout or []):
+            sys.exit("FAILED: the cluster did not start")
+        check_tools(port)
+        flows = [
+            Flow(library, stack.enter_context(process([*command, HOST, str(port)])))
+            for library, command in FLOWS.items()
+        ]
+        for flow in flows:
+            flow.wait_for_sales()
+        check_rebalance(binary, port, flows)
+        check_failover(folder, port, flows)
+        for flow in flows:
+            flow.stop()
+        check_holds(port, flows)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,119 @@
+//! The seat-hold flow on redis-rs. See `../README.md`.
+//!
+//! The blocking cluster client cannot send a transaction, so those go through the async one.
+
+use std::error::Error;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::{env, io, process, thread};
+
+use redis::cluster::{ClusterClient, ClusterConnection, cluster_pipe};
+use redis::{RedisResult, Script, cluster_async};
+use serde_json::json;
+use tokio::runtime::{Handle, Runtime};
+
+const WORKERS: usize = 4;
+const SHOWS: u32 = 64;
+const SEATS: u32 = 32;
+const HOLD_MS: u32 = 600_000;
+const PAUSE: Duration = Duration::from_millis(10);
+
+#[derive(Clone)]
+struct Transactions {
+    runtime: Handle,
+    connection: cluster_async::ClusterConnection,
+}
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let arguments: Vec<_> = env::args().collect();
+    let [_, host, port] = &arguments[..] else { return Err("expected HOST PORT".into()) };
+    let client = ClusterClient::new([format!("redis://{host}:{port}")])?;
+    let runtime = Runtime::new()?;
+    let connection = runtime.block_on(client.get_async_connection())?;
+    let transactions = Transactions { runtime: runtime.handle().clone(), connection };
+    for _ in 0..WORKERS {
+        let (connection, transactions) = (client.get_connection()?, transactions.clone());
+        thread::spawn(move || work(connection, transactions));
+    }
+    io::copy(&mut io::stdin(), &mut io::sink())?;
+    // Held until the process ends, so that no worker is cut off in the middle of a line.
+    let _printing = io::stdout().lock();
+    process::exit(0)
+}
+
+fn work(mut connection: ClusterConnection, mut transactions: Transactions) {
+    let script = Script::new(include_str!("../../hold.lua"));
+    loop {
+        if let Err(error) = round(&mut connection, &mut transactions, &script) {
+            println!("{}", json!({"kind": "error", "detail": error.to_string()}));
+        }
+        thread::sleep(PAUSE);
+    }
+}
+
+fn round(
+    connection: &mut ClusterConnection,
+    transactions: &mut Transactions,
+    script: &Script,
+) -> RedisResult<()> {
+    let second = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+    let show = format!("{{show:{second}:{}}}", fastrand::u32(..SHOWS));
+    let (first, token) = (fastrand::u32(..SEATS), format!("{:x}", fastrand::u128(..)));
+    let numbers = first..first + fastrand::u32(1..=2);
+    let seats: Vec<_> = numbers.map(|number| format!("{show}:seat:{number}")).collect();
+    if !hold(connection, script, &seats, &token)? {
+        return Ok(());
+    }
+    for seat in &seats {
+        println!("{}", json!({"kind": "held", "key": seat, "token": token}));
+    }
+    let order = format!("{show}:order:{token}");
+    confirm(transactions, &seats, &order, &token)?;
+    let replies = read_back(connection, &seats, &order)?;
+    let expected = (0..=seats.len()).map(|_| token.as_str()).chain(["-1"]).map(Some);
+    if !replies.iter().map(Option::as_deref).eq(expected) {
+        let detail = format!("{order} reads back as {replies:?}");
+        println!("{}", json!({"kind": "wrong", "detail": detail}));
+    }
+    println!("{}", json!({"kind": "sold", "key": order}));
+    Ok(())
+}
+
+fn hold(
+    connection: &mut ClusterConnection,
+    script: &Script,
+    seats: &[String],
+    token: &str,
+) -> RedisResult<bool> {
+    let [seat] = seats else {
+        return script.key(seats).arg(token).arg(HOLD_MS).invoke(connection);
+    };
+    let mut set = redis::cmd("SET");
+    set.arg(seat).arg(token).arg(&["NX", "GET", "PX"]).arg(HOLD_MS);
+    Ok(set.query::<Option<String>>(connection)?.is_none_or(|holder| holder == token))
+}
+
+fn confirm(
+    transactions: &mut Transactions,
+    seats: &[String],
+    order: &str,
+    token: &str,
+) -> RedisResult<()> {
+    let mut transaction = redis::pipe();
+    for seat in seats {
+        transaction.persist(seat);
+    }
+    transaction.hset(order, "buyer", token).atomic();
+    transactions.runtime.block_on(transaction.exec_async(&mut transactions.connection))
+}
+
+fn read_back(
+    connection: &mut ClusterConnection,
+    seats: &[String],
+    order: &str,
+) -> RedisResult<Vec<Option<String>>> {
+    let mut pipeline = cluster_pipe();
+    for seat in seats {
+        pipeline.get(seat);
+    }
+    pipeline.hget(order, "buyer").pttl(&seats[0]).query(connection)
+}
