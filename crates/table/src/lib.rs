@@ -27,6 +27,7 @@ mod item;
 mod items;
 mod page;
 mod pending;
+mod prefetch;
 #[allow(unsafe_code)]
 mod raw;
 mod scratch;

@@ -188,6 +188,12 @@ impl Page {
     }
 
     #[inline]
+    pub fn prefetch_item(&self, hash: u32) {
+        let slot = &self.slots[probe(&self.slots, hash, |slot| slot.hash() == hash)];
+        slot.item().inspect(|item| item.prefetch());
+    }
+
+    #[inline]
     pub fn prefetch_probe(&self, hash: u32) {
         let first = self.slots.as_ptr().cast::<Slot>().wrapping_add(home(hash, self.slots.len()));
         prefetch(first);

@@ -126,18 +126,6 @@ impl Table {
     pub fn memory_bytes(&self) -> usize {
         self.items.live.bytes + self.items.tombstones.bytes
     }
-
-    /// Starts to load what a transaction on this key will read. Call it a few requests ahead.
-    #[inline]
-    pub fn prefetch_key(&self, key: &[u8]) {
-        let hash = self.hasher.key(key).hash;
-        self.items.page(hash).prefetch_probe(hash);
-    }
-
-    /// Starts to load what applying this change will touch. Call it a few changes ahead.
-    pub fn prefetch_change(&self, change: &[u8]) {
-        for_each_effect(change, |effect| effect.key().map_or((), |key| self.prefetch_key(key)));
-    }
 }
 
 impl State for Table {
@@ -187,7 +175,7 @@ impl State for Table {
 /// Visits the effects of a change that has passed [`State::is_valid_change`]. Of any other, every
 /// copy takes the same valid start.
 #[inline]
-fn for_each_effect(change: &[u8], visit: impl FnMut(Effect)) {
+pub(crate) fn for_each_effect(change: &[u8], visit: impl FnMut(Effect)) {
     let (Ok(()) | Err(Malformed)) = decode_change(change, visit);
 }
 

@@ -18,12 +18,14 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const USAGE: &str =
-    "scenarios: active|replica plain|on-sale, memory VALUE_BYTES [ttl], hot, load, churn";
+    "scenarios: active|replica plain|on-sale, memory VALUE_BYTES [ttl], hot, load, churn, expire";
 const REQUESTS: usize = 6_000_000;
 /// Requests in one turn of a node's loop.
 const TURN: usize = 500;
 /// How many requests ahead the prefetch hooks are called.
 const AHEAD: usize = 4;
+/// Changes that are prefetched together.
+const GROUP: usize = 32;
 
 /// Changes, end to end in one buffer.
 #[derive(Default)]
@@ -133,24 +135,26 @@ fn record(requests: impl Iterator<Item = Request>) -> Active {
 }
 
 trait Replica: State {
-    fn prefetch(&self, _change: &[u8]) {}
+    fn prefetch_group<'a>(_: impl Iterator<Item = (&'a Self, &'a [u8])>) {}
 }
 
 impl Replica for Table {
-    fn prefetch(&self, change: &[u8]) {
-        self.prefetch_change(change);
+    fn prefetch_group<'a>(changes: impl Iterator<Item = (&'a Self, &'a [u8])>) {
+        Table::prefetch_changes(changes);
     }
 }
 
 fn replay<T: Replica>(tables: &mut [T], changes: &[(usize, Seqno, &[u8])]) -> Vec<Duration> {
     let prefetches = prefetches();
     let mut apply = |turn: &[(usize, Seqno, &[u8])]| {
-        for (at, &(table, seqno, change)) in turn.iter().enumerate() {
-            if let Some((table, _, change)) = turn.get(at + AHEAD).filter(|_| prefetches) {
-                tables[*table].prefetch(change);
+        for group in turn.chunks(GROUP) {
+            if prefetches {
+                T::prefetch_group(group.iter().map(|&(table, _, change)| (&tables[table], change)));
             }
-            assert!(T::is_valid_change(change));
-            tables[table].apply(seqno, change);
+            for &(table, seqno, change) in group {
+                assert!(T::is_valid_change(change));
+                tables[table].apply(seqno, change);
+            }
         }
     };
     changes.chunks(TURN).map(|turn| timed(|| apply(turn)).1).collect()
@@ -251,6 +255,27 @@ fn churn() {
     println!("; the tables' own estimate is {}", estimate >> 20);
 }
 
+/// A million keys of one table, which all expire in the same millisecond.
+fn expire() {
+    let (mut table, mut scratch) = (Table::default(), Scratch::default());
+    for number in 1..=1_000_000 {
+        let mut txn = table.begin(START_MS, &mut scratch);
+        traffic::set(number, 100, Some(1)).run(&mut txn);
+        table.apply(number as Seqno, txn.finish().unwrap());
+    }
+    let mut turns = Vec::new();
+    while !table.is_empty() {
+        let seqno = 1_000_001 + turns.len() as Seqno;
+        let step = || {
+            let change = table.expire_due(START_MS + 1_000, TURN, &mut scratch).change;
+            table.stage(seqno, change);
+            table.apply(seqno, change);
+        };
+        turns.push(timed(step).1);
+    }
+    report("expiring", turns);
+}
+
 fn run<T: Replica>(arguments: &[&str]) {
     match arguments {
         ["active", "plain"] => {
@@ -266,6 +291,7 @@ fn run<T: Replica>(arguments: &[&str]) {
         ["hot"] => hot::<T>(),
         ["load"] => load(),
         ["churn"] => churn(),
+        ["expire"] => expire(),
         _ => panic!("{USAGE}"),
     }
 }
