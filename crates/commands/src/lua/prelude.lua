@@ -153,7 +153,8 @@ local function replace(replacement, text, first, last, ...)
   if not first then
     return nil
   end
-  local whole, value = sub(text, first, last), nil
+  local whole = sub(text, first, last)
+  local value
   if type(replacement) == "function" then
     value = replacement(captures(text, first, last, ...))
   elseif type(replacement) == "table" then
@@ -267,7 +268,9 @@ end
 -- A script must not be able to flood the node's log.
 function server.log() end
 
-globals.string, globals.table, globals.math = read_only(strings), read_only(tables), read_only(maths)
+globals.string = read_only(strings)
+globals.table = read_only(tables)
+globals.math = read_only(maths)
 globals.cjson = read_only(pick(native, "encode decode null"))
 globals.redis = read_only(server)
 globals.server = globals.redis
