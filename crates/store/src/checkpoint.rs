@@ -163,9 +163,7 @@ impl Rounds {
         // A saturated disk serves writers in turn, so only writes as large as the log's keep up.
         let logged = (stats.log_written_bytes - logged_before) as usize;
         let transfer_bytes = self.options.transfer_bytes;
-
         self.write_bytes = logged.clamp(transfer_bytes, MAX_TRANSFERS_PER_WRITE * transfer_bytes);
-
         Ok(())
     }
 

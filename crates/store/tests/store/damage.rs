@@ -120,6 +120,19 @@ fn losing_any_number_of_the_newest_segments_is_damage() {
 }
 
 #[test]
+fn an_interrupted_load_does_not_cover_up_missing_segments() {
+    for changes in 0..20 {
+        let mut model = Model::new(1);
+        (0..7).for_each(|_| model.change(0));
+        model.files().iter().rev().take(2).for_each(|name| model.disk.lose(*name));
+        model.disk.fail_after(Some(changes));
+        _ = load_tiny(&model.disk, 2, 1);
+        model.lose_power();
+        assert!(load_tiny(&model.disk, 3, 1).unwrap().copies[0].damaged, "change {changes}");
+    }
+}
+
+#[test]
 fn a_refused_entry_resets_only_its_partition() {
     let mut model = Model::new(1);
     model.change(1);
