@@ -16,6 +16,9 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+#[global_allocator]
+static ALLOCATOR: braidstream_memory::Allocator = braidstream_memory::Allocator;
+
 /// Multiplexed partition replication, with a seat-hold store for Redis Cluster clients
 #[derive(Parser)]
 #[command(version)]

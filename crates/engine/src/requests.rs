@@ -5,12 +5,13 @@ use std::collections::{BTreeMap, VecDeque};
 use braidstream_commands::program_keys;
 use braidstream_port::{Request, RequestBatch, partition_of};
 use braidstream_replication::{Admission, Epoch, Millis, PartitionId};
+use braidstream_table::Prefetcher;
 
 use crate::waiters::{Awaited, Waiter};
 use crate::{Engine, Refusal};
 
-/// How many requests ahead of the one being evaluated have their keys fetched into the cache.
-const PREFETCH_DISTANCE: usize = 4;
+/// The requests whose keys are fetched into the cache together.
+const PREFETCH_GROUP: usize = 32;
 /// Requests wait while the replies in hand are this large.
 const MAX_REPLY_BYTES: usize = 128 << 20;
 
@@ -26,11 +27,15 @@ pub(crate) struct Held {
 impl Engine {
     /// Takes requests that reached the node at `arrived_at`. Each gets exactly one reply.
     pub fn handle_requests(&mut self, batch: &RequestBatch, arrived_at: Millis) {
-        let mut upcoming = batch.iter().skip(PREFETCH_DISTANCE);
-        for (request, program) in batch.iter() {
-            if let Some((request, program)) = upcoming.next() {
-                let table = self.replicator.state(self.partition_of(request));
-                program_keys(program).for_each(|key| table.prefetch_key(key));
+        let mut upcoming = batch.iter();
+        for (index, (request, program)) in batch.iter().enumerate() {
+            if index % PREFETCH_GROUP == 0 {
+                let mut prefetcher = Prefetcher::default();
+                for (request, program) in upcoming.by_ref().take(PREFETCH_GROUP) {
+                    let table = self.replicator.state(self.partition_of(request));
+                    program_keys(program).for_each(|key| prefetcher.add(table, key));
+                }
+                prefetcher.load();
             }
             let partition = self.partition_of(request);
             // A request never passes an earlier one for the same partition.

@@ -40,6 +40,7 @@ pub use change::{Effect, decode_change, digest_mark};
 pub use fields::{FieldEdits, Fields};
 pub use hasher::set_hash_seed;
 pub use item::{Entry, Record, Value};
+pub use prefetch::Prefetcher;
 pub use scratch::Scratch;
 pub use snapshot::{ChunkHeader, TableSnapshot, decode_chunk};
 pub use table::{Expired, Mark, Table};

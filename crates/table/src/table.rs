@@ -9,8 +9,8 @@ use crate::items::Items;
 use crate::pending::Pending;
 use crate::slot::Slot;
 use crate::{
-    Effect, Entry, Fields, MAX_VALUE_BYTES, Record, Scratch, TableSnapshot, Txn, UnixMillis, Value,
-    decode_change, decode_chunk,
+    Effect, Entry, Fields, MAX_VALUE_BYTES, Prefetcher, Record, Scratch, TableSnapshot, Txn,
+    UnixMillis, Value, decode_change, decode_chunk,
 };
 
 /// Pages that one call of [`Table::purge_tombstones`] sweeps.
@@ -150,6 +150,16 @@ impl State for Table {
         });
     }
 
+    fn prefetch<'a>(changes: impl Iterator<Item = (&'a Self, &'a [u8])>) {
+        let mut prefetcher = Prefetcher::default();
+        for (table, change) in changes {
+            for_each_effect(change, |effect| {
+                effect.key().inspect(|key| prefetcher.add(table, key));
+            });
+        }
+        prefetcher.load();
+    }
+
     fn snapshot(&self, since: Seqno) -> TableSnapshot {
         TableSnapshot::new(&self.items, since)
     }
@@ -175,7 +185,7 @@ impl State for Table {
 /// Visits the effects of a change that has passed [`State::is_valid_change`]. Of any other, every
 /// copy takes the same valid start.
 #[inline]
-pub(crate) fn for_each_effect(change: &[u8], visit: impl FnMut(Effect)) {
+fn for_each_effect(change: &[u8], visit: impl FnMut(Effect)) {
     let (Ok(()) | Err(Malformed)) = decode_change(change, visit);
 }
 

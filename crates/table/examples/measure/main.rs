@@ -1,30 +1,23 @@
 //! Measures the table alone, on Linux: `cargo run --release --example measure -- SCENARIO`.
 
-mod arena;
 mod traffic;
 
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use braidstream_replication::{Seqno, Snapshot, State};
-use braidstream_table::{Scratch, Table};
+use braidstream_table::{Prefetcher, Scratch, Table};
 use traffic::{RATE, Request, START_MS, TABLES};
 
-#[cfg(feature = "measure-jemalloc")]
 #[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
-#[cfg(feature = "measure-mimalloc")]
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: braidstream_memory::Allocator = braidstream_memory::Allocator;
 
 const USAGE: &str =
     "scenarios: active|replica plain|on-sale, memory VALUE_BYTES [ttl], hot, load, churn, expire";
 const REQUESTS: usize = 6_000_000;
 /// Requests in one turn of a node's loop.
 const TURN: usize = 500;
-/// How many requests ahead the prefetch hooks are called.
-const AHEAD: usize = 4;
-/// Changes that are prefetched together.
+/// Requests or changes that are prefetched together.
 const GROUP: usize = 32;
 
 /// Changes, end to end in one buffer.
@@ -47,7 +40,6 @@ struct Active {
     log: Log,
     keeps_log: bool,
     turns: usize,
-    prefetches: bool,
 }
 
 fn propose(log: &mut Log, index: usize, (table, seqno): &mut (Table, Seqno), change: &[u8]) {
@@ -59,15 +51,11 @@ fn propose(log: &mut Log, index: usize, (table, seqno): &mut (Table, Seqno), cha
     }
 }
 
-fn prefetches() -> bool {
-    std::env::var_os("NO_PREFETCH").is_none()
-}
-
 impl Active {
     fn new(keeps_log: bool) -> Self {
         let tables = (0..TABLES).map(|_| Default::default()).collect();
         let (scratch, log) = Default::default();
-        Self { tables, scratch, log, keeps_log, turns: 0, prefetches: prefetches() }
+        Self { tables, scratch, log, keeps_log, turns: 0 }
     }
 
     /// Evaluates and stages the requests, expires keys in a few tables, and commits it all.
@@ -78,8 +66,13 @@ impl Active {
         }
         let (first, now) = (self.log.changes.len(), START_MS + (self.turns * TURN / RATE) as u64);
         for (at, request) in requests.iter().enumerate() {
-            if let Some(later) = requests.get(at + AHEAD).filter(|_| self.prefetches) {
-                later.keys.iter().for_each(|key| self.tables[later.table].0.prefetch_key(key));
+            if at % GROUP == 0 {
+                let mut prefetcher = Prefetcher::default();
+                for later in requests[at..].iter().take(GROUP) {
+                    let table = &self.tables[later.table].0;
+                    later.keys.iter().for_each(|key| prefetcher.add(table, key));
+                }
+                prefetcher.load();
             }
             let table = &mut self.tables[request.table];
             let mut txn = table.0.begin(now, &mut self.scratch);
@@ -134,25 +127,12 @@ fn record(requests: impl Iterator<Item = Request>) -> Active {
     active
 }
 
-trait Replica: State {
-    fn prefetch_group<'a>(_: impl Iterator<Item = (&'a Self, &'a [u8])>) {}
-}
-
-impl Replica for Table {
-    fn prefetch_group<'a>(changes: impl Iterator<Item = (&'a Self, &'a [u8])>) {
-        Table::prefetch_changes(changes);
-    }
-}
-
-fn replay<T: Replica>(tables: &mut [T], changes: &[(usize, Seqno, &[u8])]) -> Vec<Duration> {
-    let prefetches = prefetches();
+fn replay(tables: &mut [Table], changes: &[(usize, Seqno, &[u8])]) -> Vec<Duration> {
     let mut apply = |turn: &[(usize, Seqno, &[u8])]| {
         for group in turn.chunks(GROUP) {
-            if prefetches {
-                T::prefetch_group(group.iter().map(|&(table, _, change)| (&tables[table], change)));
-            }
+            Table::prefetch(group.iter().map(|&(table, _, change)| (&tables[table], change)));
             for &(table, seqno, change) in group {
-                assert!(T::is_valid_change(change));
+                assert!(Table::is_valid_change(change));
                 tables[table].apply(seqno, change);
             }
         }
@@ -160,23 +140,23 @@ fn replay<T: Replica>(tables: &mut [T], changes: &[(usize, Seqno, &[u8])]) -> Ve
     changes.chunks(TURN).map(|turn| timed(|| apply(turn)).1).collect()
 }
 
-fn empty_tables<T: Default>() -> Vec<T> {
-    (0..TABLES).map(|_| T::default()).collect()
+fn empty_tables() -> Vec<Table> {
+    (0..TABLES).map(|_| Table::default()).collect()
 }
 
-fn replica<T: Replica>(requests: impl Iterator<Item = Request>) {
+fn replica(requests: impl Iterator<Item = Request>) {
     let active = record(requests);
     let changes: Vec<_> = active.log.iter().collect();
-    let (before, mut tables) = (resident_bytes(), empty_tables::<T>());
+    let (before, mut tables) = (resident_bytes(), empty_tables());
     report("replica", replay(&mut tables, &changes));
     let megabytes = (resident_bytes() - before) >> 20;
     println!("{megabytes} MiB resident; {} bytes a change", active.log.bytes.len() / changes.len());
 }
 
-fn memory<T: Replica>(value_len: usize, ttl: Option<u64>) {
+fn memory(value_len: usize, ttl: Option<u64>) {
     let active = record((0..3_000_000).map(|number| traffic::set(number, value_len, ttl)));
     let changes: Vec<_> = active.log.iter().collect();
-    let (before, mut tables, mut items) = (resident_bytes(), empty_tables::<T>(), 0);
+    let (before, mut tables, mut items) = (resident_bytes(), empty_tables(), 0);
     print!("bytes beyond a 16-byte key and {value_len}-byte value, at 1, 2 and 3 million items:");
     for million in changes.chunks(1_000_000) {
         replay(&mut tables, million);
@@ -196,14 +176,14 @@ fn read_out(mut snapshot: impl Snapshot, mut take: impl FnMut(&[u8])) {
 }
 
 /// One table of 3 million items, written while a snapshot is held.
-fn hot<T: Replica>() {
+fn hot() {
     let numbers = (0..3_000_000).chain((0..200_000).map(|n| n * 1_000_003 % 3_000_000));
     let active = record(numbers.map(|n| traffic::set(n, 100, None)).map(|mut request| {
         request.table = 0;
         request
     }));
     let changes: Vec<_> = active.log.iter().collect();
-    let mut tables = [T::default()];
+    let mut tables = [Table::default()];
     report("growing", replay(&mut tables, &changes[..3_000_000]));
     report("no snapshot", replay(&mut tables, &changes[3_000_000..3_100_000]));
     let (before, (snapshot, taking)) = (resident_bytes(), timed(|| tables[0].snapshot(0)));
@@ -276,7 +256,7 @@ fn expire() {
     report("expiring", turns);
 }
 
-fn run<T: Replica>(arguments: &[&str]) {
+fn run(arguments: &[&str]) {
     match arguments {
         ["active", "plain"] => {
             report("active", Active::new(false).run(traffic::plain().take(REQUESTS)))
@@ -284,11 +264,11 @@ fn run<T: Replica>(arguments: &[&str]) {
         ["active", "on-sale"] => {
             report("active", Active::new(false).run(traffic::on_sale().take(REQUESTS)))
         }
-        ["replica", "plain"] => replica::<T>(traffic::plain().take(REQUESTS)),
-        ["replica", "on-sale"] => replica::<T>(traffic::on_sale().take(REQUESTS)),
-        ["memory", len] => memory::<T>(len.parse().expect(USAGE), None),
-        ["memory", len, "ttl"] => memory::<T>(len.parse().expect(USAGE), Some(3_600_000)),
-        ["hot"] => hot::<T>(),
+        ["replica", "plain"] => replica(traffic::plain().take(REQUESTS)),
+        ["replica", "on-sale"] => replica(traffic::on_sale().take(REQUESTS)),
+        ["memory", len] => memory(len.parse().expect(USAGE), None),
+        ["memory", len, "ttl"] => memory(len.parse().expect(USAGE), Some(3_600_000)),
+        ["hot"] => hot(),
         ["load"] => load(),
         ["churn"] => churn(),
         ["expire"] => expire(),
@@ -297,12 +277,10 @@ fn run<T: Replica>(arguments: &[&str]) {
 }
 
 fn main() {
-    if std::env::var_os("PRETOUCH").is_some() {
+    // The headroom would count as the items' memory.
+    let arguments: Vec<_> = std::env::args().skip(1).collect();
+    if arguments.first().is_some_and(|scenario| scenario != "memory") {
         braidstream_memory::keep_headroom_ready().unwrap();
     }
-    let arguments: Vec<_> = std::env::args().skip(1).collect();
-    match &arguments.iter().map(String::as_str).collect::<Vec<_>>()[..] {
-        ["arena", rest @ ..] => run::<arena::ArenaTable>(rest),
-        all => run::<Table>(all),
-    }
+    run(&arguments.iter().map(String::as_str).collect::<Vec<_>>());
 }
