@@ -15,6 +15,8 @@ use crate::terminal::bytes;
 
 const LINK_COLUMNS: [&str; 8] =
     ["peer", "state", "streams in", "streams out", "received/s", "sent/s", "credit", "lag ms"];
+const COLUMN_GAP: u16 = 2;
+const BORDERS: u16 = 2;
 const NOTE_LINES: u16 = 3;
 /// The border and the header.
 const TABLE_TRIM: usize = 3;
@@ -65,7 +67,7 @@ impl View {
         frame.render_widget(self.headline(), top);
         self.draw_nodes(frame, node_area);
         if let Some(node) = nodes.get(self.selected) {
-            frame.render_widget(self.links_of(node), link_area);
+            frame.render_widget(self.links_of(node, link_area), link_area);
         }
         frame.render_widget(&self.heat_map, heat_area);
         frame.render_widget(self.moves(), move_area);
@@ -100,14 +102,14 @@ impl View {
         });
         let mut columns = NODE_COLUMNS.to_vec();
         columns.insert(TEXT_COLUMNS, "writes/s");
-        let table = table(&columns, TEXT_COLUMNS, rows.collect())
+        let table = table(&columns, TEXT_COLUMNS, rows.collect(), area)
             .block(Block::bordered().title(" nodes (arrows choose, q quits) "))
             .row_highlight_style(Style::new().reversed());
         let mut state = TableState::new().with_selected(self.selected);
         frame.render_stateful_widget(table, area, &mut state);
     }
 
-    fn links_of(&self, node: &NodeStatus) -> Table<'static> {
+    fn links_of(&self, node: &NodeStatus, area: Rect) -> Table<'static> {
         let rows = node.links.iter().map(|link| {
             let rate = |counter: fn(&LinkStatus) -> u64| {
                 let same_link = |other: &&LinkStatus| other.peer == link.peer;
@@ -131,7 +133,7 @@ impl View {
             (cells, color)
         });
         let title = format!(" links of node {} ", node.id);
-        table(&LINK_COLUMNS, 2, rows.collect()).block(Block::bordered().title(title))
+        table(&LINK_COLUMNS, 2, rows.collect(), area).block(Block::bordered().title(title))
     }
 
     fn moves(&self) -> LineGauge<'static> {
@@ -157,22 +159,33 @@ impl View {
     }
 }
 
-/// Columns as wide as their contents, with those after `text_columns` aligned right.
-fn table(columns: &[&str], text_columns: usize, rows: Vec<(Vec<String>, Color)>) -> Table<'static> {
+/// Columns as wide as their contents, with those after `text_columns` aligned right. Those that
+/// do not fit are left out, since a clipped number would mislead.
+fn table(
+    columns: &[&str],
+    text_columns: usize,
+    rows: Vec<(Vec<String>, Color)>,
+    area: Rect,
+) -> Table<'static> {
+    let mut room = area.width.saturating_sub(BORDERS) + COLUMN_GAP;
     let widths: Vec<_> = (0..columns.len())
         .map(|index| {
             let cells = rows.iter().filter_map(|(cells, _)| cells.get(index)).map(String::len);
             cells.fold(columns[index].len(), usize::max) as u16
         })
+        .map_while(|width| {
+            room = room.checked_sub(width + COLUMN_GAP)?;
+            Some(width)
+        })
         .collect();
     let row = |cells: Vec<String>| {
-        Row::new(cells.into_iter().enumerate().map(|(index, text)| {
+        Row::new(cells.into_iter().take(widths.len()).enumerate().map(|(index, text)| {
             if index < text_columns { Line::from(text) } else { Line::from(text).right_aligned() }
         }))
     };
     let header = row(columns.iter().map(ToString::to_string).collect()).bold();
     let rows = rows.into_iter().map(|(cells, color)| row(cells).fg(color));
-    Table::new(rows, widths).header(header).column_spacing(2)
+    Table::new(rows, widths.iter().copied()).header(header).column_spacing(COLUMN_GAP)
 }
 
 #[cfg(test)]
@@ -226,6 +239,8 @@ mod tests {
         for part in ["NOT HEALTHY", "200 writes/s", "│▓~!X ", "1 partitions have no active"] {
             assert!(shown.contains(part), "{part} is missing from\n{shown}");
         }
+        let narrow = screen(&view, 50, 30);
+        assert!(narrow.contains("  200 ") && !narrow.contains("disk"), "{narrow}");
         view.update(Err(anyhow::anyhow!("all gone")));
         assert!(screen(&view, 120, 30).contains("all gone"));
         for size in 1..12 {

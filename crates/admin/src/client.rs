@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use braidstream_config::{Address, Secret};
 use braidstream_controller::{Map, Plan, PossibleLoss, Rebalance};
 use braidstream_resp::{Connection, OwnedReply, Value};
@@ -99,7 +99,12 @@ impl Admin {
 
     fn exchange(&self, address: &str, request: &Request, timeout: Duration) -> Result<OwnedReply> {
         let plain = Connection::connect(address, timeout)?;
-        let Some(tls) = &self.tls else { return Ok(self.converse(plain, request)?) };
+        let Some(tls) = &self.tls else {
+            return self.converse(plain, request).map_err(|error| match error.kind() {
+                io::ErrorKind::TimedOut => error.into(),
+                _ => anyhow!("{error} (if its client port has TLS, give --ca)"),
+            });
+        };
         let host = address.parse::<Address>().map_err(anyhow::Error::msg)?.host;
         let session = ClientConnection::new(tls.clone(), ServerName::try_from(host)?)?;
         let stream = StreamOwned::new(session, plain.stream().try_clone()?);

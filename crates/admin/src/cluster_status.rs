@@ -94,8 +94,6 @@ impl ClusterStatus {
             || (node.actives as usize + node.replicas as usize) < copies
         {
             Some(format!("has not yet taken up map version {}", self.map_version))
-        } else if node.not_in_step > 0 {
-            Some(format!("has {} actives with a copy not in step", node.not_in_step))
         } else {
             None
         }
@@ -118,9 +116,10 @@ impl ClusterStatus {
             }
             problems.push(problem);
         }
-        let short = count(&self.map, |entry| !entry.assignment.excluded.is_empty());
+        let reported: usize = self.nodes.iter().map(|node| node.not_in_step as usize).sum();
+        let short = reported.max(count(&self.map, |entry| !entry.assignment.excluded.is_empty()));
         if short > 0 {
-            problems.push(format!("{short} partitions have a copy that missed an election"));
+            problems.push(format!("{short} partitions have a copy that is not in step"));
         }
         self.healthy &= problems.is_empty();
         self.problems.extend(problems);

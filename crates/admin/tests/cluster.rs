@@ -25,9 +25,9 @@ fn one_address_is_enough_to_find_the_whole_cluster() {
 fn any_doubt_about_one_node_makes_the_cluster_unhealthy() {
     type Spoil = fn(&mut NodeStatus);
     let cases: [(Spoil, &str); 6] = [
-        (|node| node.state = NodeState::Loading, "is loading"),
+        (|node| node.state = NodeState::Loading, "node 2 is loading"),
         (|node| node.unproven = 1, "1 copies that have not caught up"),
-        (|node| node.not_in_step = 1, "not in step"),
+        (|node| node.not_in_step = 1, "1 partitions have a copy that is not in step"),
         (|node| node.incarnation += 9, "have not heard from it"),
         (|node| node.replicas -= 1, "has not yet taken up"),
         (|node| node.cluster_id = "other".into(), "another cluster"),
@@ -38,7 +38,7 @@ fn any_doubt_about_one_node_makes_the_cluster_unhealthy() {
         let status = cluster.admin().status().unwrap();
         assert!(!status.healthy, "{expected}");
         let problem = &status.problems[0];
-        assert!(problem.starts_with("node 2") && problem.contains(expected), "{problem}");
+        assert!(problem.contains(expected), "{problem}");
     }
 }
 
