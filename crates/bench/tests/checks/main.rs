@@ -1,0 +1,156 @@
+//! Runs the load against a cluster that misbehaves in known ways.
+
+mod fake;
+
+use std::thread::{scope, sleep};
+use std::time::Duration;
+
+use braidstream_bench::WorkloadName::{Counter, LargeValues, MostlyReads, OnSale, Plain};
+use braidstream_bench::{Fault, Load, Options, Report, WorkloadName};
+use fake::{Fake, Quirk};
+
+fn options(fake: &Fake, workload: WorkloadName) -> Options {
+    let (node, rate, threads) = (fake.address(0), Some(2_000), Some(2));
+    Options { node, password: None, workload, rate, threads, duration: 1, ..Options::default() }
+}
+
+fn start(options: Options) -> Load {
+    Load::start(options, |_| {}).unwrap()
+}
+
+/// Runs the workloads side by side, each on a cluster of its own.
+fn run_each<const N: usize>(quirk: Quirk, workloads: [WorkloadName; N]) -> [Report; N] {
+    let run = move |workload| start(options(&Fake::start(quirk), workload)).finish().unwrap();
+    scope(|scope| {
+        workloads.map(|workload| scope.spawn(move || run(workload))).map(|run| run.join().unwrap())
+    })
+}
+
+#[track_caller]
+fn assert_caught(report: &Report, problem: &str) {
+    assert!(report.verdict().is_err(), "{report}");
+    assert!(report.checks.examples.iter().any(|example| example.contains(problem)), "{report}");
+}
+
+#[test]
+fn a_correct_store_passes_and_is_read_back() {
+    for report in run_each(Quirk::None, [OnSale, LargeValues, Counter, MostlyReads]) {
+        report.verdict().unwrap();
+        assert!(report.total.answered() > 1_700 && report.checks.keys_read_back > 0, "{report}");
+        assert_eq!(report.total.error_count(), 0, "{report}");
+        assert_eq!(report.worst_lag_ms(), None);
+    }
+}
+
+#[test]
+fn unknown_outcomes_and_refusals_are_not_wrong_answers() {
+    for report in run_each(Quirk::Flaky, [OnSale, Plain, Counter]) {
+        report.verdict().unwrap();
+        for fault in [Fault::TryAgain, Fault::Loading, Fault::Ambiguous, Fault::ConnectionLost] {
+            assert!(report.total.errors.contains_key(&fault), "{report}");
+        }
+        assert_eq!(report.total.p99_ms, 10_000.0, "over 1% were unanswered: {report}");
+    }
+}
+
+#[test]
+fn a_lost_write_is_caught() {
+    for report in run_each(Quirk::ForgetsWrites, [OnSale, Plain, Counter]) {
+        assert_caught(&report, "lost write");
+    }
+}
+
+#[test]
+fn data_lost_after_the_last_write_is_caught_by_the_read_back() {
+    for report in run_each(Quirk::ForgetsAllAtTheEnd, [OnSale, Plain, Counter]) {
+        assert_caught(&report, "lost");
+    }
+}
+
+#[test]
+fn a_double_hold_is_caught() {
+    let [report] = run_each(Quirk::IgnoresNx, [OnSale]);
+    assert_caught(&report, "double hold");
+}
+
+#[test]
+fn a_refused_hold_that_took_some_seats_is_caught() {
+    let [report] = run_each(Quirk::TakesPartOfAHold, [OnSale]);
+    assert_caught(&report, "free seat");
+}
+
+#[test]
+fn a_write_counts_only_once_waitaof_confirms_it() {
+    let run = |quirk| start(Options { waitaof: true, ..options(&Fake::start(quirk), OnSale) });
+    let (synced, unsynced) = (run(Quirk::None), run(Quirk::NeverSyncs));
+    synced.finish().unwrap().verdict().unwrap();
+    let report = unsynced.finish().unwrap();
+    assert_eq!((report.total.writes, report.checks.wrong_answers), (0, 0), "{report}");
+    assert!(report.verdict().unwrap_err().to_string().contains("no write succeeded"));
+}
+
+#[test]
+fn the_load_follows_a_move_and_then_a_failover() {
+    let fake = Fake::start(Quirk::None);
+    let load = start(Options { duration: 600, ..options(&fake, OnSale) });
+    sleep(Duration::from_millis(300));
+    fake.state().active = 1;
+    sleep(Duration::from_millis(500));
+    fake.state().down[1] = true;
+    sleep(Duration::from_millis(600));
+    fake.state().active = 0;
+    load.stop();
+    let report = load.finish().unwrap();
+    report.verdict().unwrap();
+    assert!(report.total.redirects > 0, "{report}");
+    assert!(report.outages[&fake.address(1)].ms > 400.0, "{report}");
+    assert!(!report.total.errors.contains_key(&Fault::Timeout), "{report}");
+}
+
+#[test]
+fn the_read_back_waits_for_a_cluster_that_is_down_when_the_load_ends() {
+    let fake = Fake::start(Quirk::None);
+    let load = start(options(&fake, OnSale));
+    sleep(Duration::from_millis(600));
+    fake.state().down = [true; 2];
+    sleep(Duration::from_millis(1_000));
+    fake.state().down = [false; 2];
+    let report = load.finish().unwrap();
+    report.verdict().unwrap();
+    assert!(report.checks.keys_read_back > 1_000, "{report}");
+}
+
+#[test]
+fn a_stall_counts_against_the_requests_that_were_due_during_it() {
+    let fake = Fake::start(Quirk::None);
+    let one_at_a_time =
+        Options { connections: Some(1), pipeline: Some(1), ..options(&fake, OnSale) };
+    let load = start(Options { rate: Some(300), ..one_at_a_time });
+    let stall = fake.state();
+    sleep(Duration::from_millis(900));
+    drop(stall);
+    let report = load.finish().unwrap();
+    assert!(report.total.p50_ms > 200.0, "{report}");
+}
+
+#[test]
+fn a_lagging_replica_shows_in_the_report() {
+    let fake = Fake::start(Quirk::Lags);
+    let report = start(Options { duration: 2, ..options(&fake, OnSale) }).finish().unwrap();
+    assert!(report.max_lag_ms[&fake.address(1)] > 150.0, "{report}");
+}
+
+#[test]
+fn runs_with_different_seeds_merge_and_a_used_seed_is_refused() {
+    let fake = Fake::start(Quirk::None);
+    let seeded = |seed| Options { seed: Some(seed), ..options(&fake, OnSale) };
+    let [mut merged, other] = [start(seeded(1)), start(seeded(2))].map(|run| run.finish().unwrap());
+    let writes = merged.total.writes + other.total.writes;
+    merged.merge(&serde_json::from_str(&serde_json::to_string(&other).unwrap()).unwrap()).unwrap();
+    merged.verdict().unwrap();
+    assert_eq!((merged.total.writes, merged.offered_rate), (writes, Some(4_000)));
+    assert!(merged.merge(&other).is_err());
+
+    let refusal = Load::start(seeded(1), |_| {}).err().unwrap();
+    assert!(refusal.to_string().contains("earlier run with seed 1"), "{refusal}");
+}
