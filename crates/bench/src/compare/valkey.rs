@@ -96,6 +96,27 @@ impl Valkey {
         self.wait_for_text(0..NODES, &["CLUSTER", "INFO"], "cluster_state:ok")
     }
 
+    /// Each of these shards gives its last slots to the next one, by atomic slot migration.
+    fn move_slots(&mut self, sources: impl Iterator<Item = usize>) -> Result<()> {
+        let slots_each = MOVED_PARTITIONS * SLOTS_PER_PARTITION / PRIMARIES;
+        let mut moves = Vec::new();
+        for source in sources {
+            let (target, end) = ((source + 1) % PRIMARIES, (source + 1) * SLOTS_PER_SHARD);
+            let (first, last) = ((end - slots_each).to_string(), (end - 1).to_string());
+            let id = self.call(target, &["CLUSTER", "MYID"])?;
+            let request = ["CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", &first, &last, "NODE", &id];
+            self.call(source, &request)?;
+            moves.push((end - 1, self.address(source), self.address(target)));
+        }
+        for (slot, source, target) in moves {
+            wait_for("Valkey's slots to move", || {
+                let ranges = self.client.slot_ranges(&source, "SLOTS")?;
+                Ok(ranges.iter().any(|range| range.slots.contains(&slot) && range.active == target))
+            })?;
+        }
+        Ok(())
+    }
+
     /// Repeats a request on each node until its answer contains `wanted`.
     fn wait_for_text(
         &mut self,
@@ -140,25 +161,10 @@ impl Servers for Valkey {
         self.nodes.iter().flatten().map(Process::id).collect()
     }
 
-    /// Each shard gives its last slots to the next, by atomic slot migration, all at once.
+    /// In two rounds, so that no shard gives and takes slots at once.
     fn rebalance(&mut self) -> Result<()> {
-        let slots_each = MOVED_PARTITIONS * SLOTS_PER_PARTITION / PRIMARIES;
-        let mut moves = Vec::new();
-        for source in 0..PRIMARIES {
-            let (target, end) = ((source + 1) % PRIMARIES, (source + 1) * SLOTS_PER_SHARD);
-            let (first, last) = ((end - slots_each).to_string(), (end - 1).to_string());
-            let id = self.call(target, &["CLUSTER", "MYID"])?;
-            let request = ["CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", &first, &last, "NODE", &id];
-            self.call(source, &request)?;
-            moves.push((end - 1, self.address(target)));
-        }
-        let asked = self.address(0);
-        wait_for("Valkey's slots to move", || {
-            let ranges = self.client.slot_ranges(&asked, "SLOTS")?;
-            Ok(moves.iter().all(|(slot, target)| {
-                ranges.iter().any(|range| range.slots.contains(slot) && range.active == *target)
-            }))
-        })
+        self.move_slots((0..PRIMARIES).step_by(2))?;
+        self.move_slots((1..PRIMARIES).step_by(2))
     }
 
     fn kill_victim(&mut self) -> Result<()> {
