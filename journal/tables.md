@@ -1,0 +1,92 @@
+# Tables: shared items in copy-on-write pages
+
+A node has about 1,500 tables, touched at random, and the hottest holds millions of items. The data
+thread must not stall, yet checkpoints, catch-up and `verify` all need a frozen table.
+
+Figures come from `cargo run --release -p braidstream-table --example measure -- SCENARIO`, on a
+32-core EPYC virtual machine that was busy with other work (load 10 to 30). Rivals ran at the same
+time, three times; ranges cover all three runs. A turn is 500 requests. Commit `c6ed2e4` has the
+rival layout and the allocator switches.
+
+## The shape
+
+Pages of about 128 items, split one at a time by linear hashing. Unlike extendible hashing it needs
+no directory, so a lookup has one miss less, and it shrinks by undoing its last split. A page knows
+its newest seqno and earliest expiry, so a delta skips clean pages, and expiry needs no timer per
+key: a million keys that expired together went in steps of at most 0.3 ms (one run).
+
+An item's bytes in memory are its bytes in a snapshot. Eight threads absorbed 3.2 to 3.7 GB/s.
+
+## Items inline in the page, or each in its own counted allocation
+
+| | Counted (kept) | Inline arena |
+|---|---|---|
+| Apply an on-sale change, no prefetching | 0.88–1.22 µs | 1.45–1.73 µs |
+| Memory after 6 million on-sale requests | 1,054–1,056 MiB | 1,282–1,314 MiB |
+| Overwrite in a table of 3 million, snapshot held | 0.43–0.53 µs | 1.06–1.32 µs |
+| Memory that those 100,000 writes cost | 14–22 MiB | 160–288 MiB |
+| Read that snapshot out | 147–202 ms | 94–100 ms |
+
+The arena reads faster, but that is off the data thread. It pays for slack at the end of every
+page, and for copying the page whenever the slack runs out. It was a prototype and was not tuned.
+
+## Writes beside a shared page
+
+At first a write under a snapshot copied its page, which touches every item's count (`cd98117`).
+Now up to 48 writes wait in a list beside the page. Overwrites under a snapshot went from
+0.66–1.52 µs and 64 MiB to 0.21–0.48 µs and 20 MiB. Wrong guess: the first runs showed turns of 6 ms,
+and we blamed the counts alone. In later runs the copying version's worst turn was twice near 1 ms,
+so much of that was probably page faults on the copies.
+
+## The allocator
+
+The active's side of on-sale traffic, per request. Run 2 was disturbed for every rival.
+
+| | Mean of each run (µs) | p99 of a turn (ms) |
+|---|---|---|
+| glibc | 1.70, 2.65, 2.08 | 1.5, 5.3, 1.9 |
+| jemalloc | 1.86, 2.63, 1.65 | 1.8, 5.0, 1.5 |
+| jemalloc, huge pages | 2.08, 1.94, 1.89 | 5.9, 5.2, 4.9 |
+| mimalloc, no huge pages | 1.93, 2.00, 1.92 | 2.3, 4.8, 2.0 |
+| mimalloc, huge pages | 1.84, 2.06, 1.64 | 5.1, 6.6, 4.9 |
+| The same with headroom (kept) | 1.54, 1.81, 1.47 | 1.7, 9.0, 1.5 |
+
+The first touch of a huge page takes 4 to 5 ms here. So a thread in `crates/memory` finds the heap's
+end by allocating a large block, and maps the memory ahead of it. About 50 such faults remain on the
+data thread in a run that grows to 1 GB. Probing with 2 MiB blocks failed, because mimalloc keeps
+each 32 MiB chunk for one kind of block. Populating only the probe's own range left about 140 faults,
+in gaps that the probe skipped. The price is that freed memory is reused but never returned.
+
+Under churn of ever new keys, with snapshots read on another thread, the MiB resident after each
+3 million holds were (one run): 482 612 612 612 612 612 612 612 612 612.
+
+## Bytes per item
+
+Resident bytes beyond key and value, with 16-byte keys, at 1, 2 and 3 million items:
+
+| Value | No expiry | With expiry |
+|---|---|---|
+| 8 bytes | 26–32 | 47–51 |
+| 50 | 38–42 | 38–43 |
+| 100 | 36–42 | 67–73 |
+| 140 | 60–66 | 59–65 |
+| 250 | 79–85 | 79–86 |
+| 50 to 250 in steps of 20: mean (worst) | 52 (86) | 59 (105) |
+
+The goal of 64 holds on average, but not at every size. The table's own share is about 30 bytes,
+and 6 more with an expiry. The rest is the allocator's rounding, up to 31 bytes below 256 and 63
+above. jemalloc's was much the same. Slabs with finer classes would fix it, but would strand memory
+when sizes shift; we have not built them.
+
+## Smaller choices
+
+- A transaction emits one net effect per key, and a hash's effect is a diff against its old value.
+  A hash is one packed value, so changing a field takes time in proportion to the hash's size.
+- The overlay keeps only a key's newest pending state, in the very allocation that commit installs.
+- `WATCH` asks whether a key changed after a seqno. With a version per key, every purge of
+  tombstones would have failed all watches on absent keys.
+- Prefetching in groups of 32 took an on-sale change on a replica from 1.13–1.14 µs to 0.77–0.91 µs.
+  Prefetching one key a few changes ahead gave 0.76–1.20 µs, too noisy to rank; the groups stayed
+  because they also fetch the item.
+- Five faults planted on purpose, in deferred writes, the purge point, the overlay, `WATCH` and
+  expiry, each failed the model test.
