@@ -97,7 +97,7 @@ impl Demo {
             duration: 3600,
             ..Options::default()
         };
-        let load = Load::start(options, |second| println!("{second}"))?;
+        let load = Load::start(options, |second| drop(print(&second.to_string())))?;
         let clock = Instant::now();
         self.pause(STEADY_TIME)?;
         let moves = self.move_partitions(clock)?;
