@@ -98,6 +98,11 @@ impl Figures {
         self.writes + self.refusals + self.reads
     }
 
+    /// Whether any request ended. If none did, the percentiles are 0 and mean nothing.
+    pub fn has_waits(&self) -> bool {
+        !self.histogram.0.is_empty() || self.unanswered > 0
+    }
+
     /// Errors of all kinds, retried ones included.
     pub fn error_count(&self) -> u64 {
         self.errors.values().sum()

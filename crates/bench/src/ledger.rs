@@ -1,16 +1,17 @@
 //! Decides what becomes of each request: checked and counted, sent again, or given up.
 
-use std::collections::VecDeque;
-
 use braidstream_resp::Value;
 
+use crate::calendar::Calendar;
 use crate::figures::{Fault, Figures, GIVE_UP_AFTER};
 use crate::report::Checks;
 use crate::slot_map::{NodeIndex, SlotMap};
 use crate::workload::{Effect, Loss, Times, Workload};
 
 pub(crate) const GIVE_UP_US: u64 = GIVE_UP_AFTER.as_micros() as u64;
-const RETRY_DELAY_US: u64 = 10_000;
+/// A request rests for this part of its age before a retry. That keeps a long outage from
+/// becoming a flood of retries, and overstates its length by no more than the same part.
+const RETRY_AFTER_PART_OF_AGE: u64 = 16;
 /// More redirects than this mean that nodes disagree, and need time more than another try.
 const PROMPT_REDIRECTS: u8 = 3;
 
@@ -47,7 +48,7 @@ pub(crate) struct Ledger<'a, W: Workload> {
     pub to_route: Vec<Request<W::Op>>,
     /// While set, nothing is given up: a read that times out starts again.
     pub reading_back: bool,
-    to_retry: VecDeque<(u64, Request<W::Op>)>,
+    to_retry: Calendar<Request<W::Op>>,
     map: &'a SlotMap,
 }
 
@@ -61,7 +62,7 @@ impl<'a, W: Workload> Ledger<'a, W> {
             open: 0,
             to_route: Vec::new(),
             reading_back: false,
-            to_retry: VecDeque::new(),
+            to_retry: Calendar::new(),
             map,
         }
     }
@@ -80,7 +81,7 @@ impl<'a, W: Workload> Ledger<'a, W> {
     }
 
     pub fn release_retries(&mut self, now_us: u64) {
-        while let Some((_, request)) = self.to_retry.pop_front_if(|(at_us, _)| *at_us <= now_us) {
+        while let Some(request) = self.to_retry.pop_due(millis(now_us)) {
             self.to_route.push(request);
         }
     }
@@ -157,7 +158,8 @@ impl<'a, W: Workload> Ledger<'a, W> {
         if now_us >= request.due_us + GIVE_UP_US {
             self.failed(request, Fault::Timeout, Loss::NotApplied, now_us);
         } else {
-            self.to_retry.push_back((now_us + RETRY_DELAY_US, request));
+            let rest_us = now_us.saturating_sub(request.due_us) / RETRY_AFTER_PART_OF_AGE;
+            self.to_retry.add(millis(now_us + rest_us) + 1, request);
         }
     }
 

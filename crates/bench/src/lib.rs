@@ -3,6 +3,7 @@
 //! [`bench()`] and [`compare()`] are the two subcommands. A program that wants load in the
 //! background uses [`Load`].
 
+mod calendar;
 mod client;
 mod command;
 mod compare;

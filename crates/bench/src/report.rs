@@ -37,8 +37,13 @@ impl Second {
 impl fmt::Display for Second {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Figures { writes, p50_ms, p99_ms, max_ms, redirects, .. } = self.figures;
-        write!(f, "{:>4} s {writes:>8} writes/s  p50 {p50_ms:>6.2}  ", self.second)?;
-        write!(f, "p99 {p99_ms:>7.2}  max {max_ms:>7.1} ms  backlog {:>6}  ", self.backlog)?;
+        write!(f, "{:>4} s {writes:>8} writes/s  ", self.second)?;
+        if self.figures.has_waits() {
+            write!(f, "p50 {p50_ms:>6.2}  p99 {p99_ms:>7.2}  max {max_ms:>7.1} ms  ")?;
+        } else {
+            write!(f, "{:<41}", "no answers")?;
+        }
+        write!(f, "backlog {:>6}  ", self.backlog)?;
         if let Some(lag_ms) = highest(&self.lag_ms) {
             write!(f, "lag {lag_ms:>5.1} ms  ")?;
         }

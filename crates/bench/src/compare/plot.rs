@@ -78,7 +78,7 @@ pub(super) fn timeline(results: &Results) -> Result<String> {
             let title = format!("{:?} at {} writes/s", run.contender, short(&(run.rate as f64)));
             let mut chart = frame(&left_area, &title).build_cartesian_2d(0.0..right, 0.0..top)?;
             draw_axes(&mut chart, "seconds", "writes in each second")?;
-            draw_run(&mut chart, run, |figures| figures.writes as f64)?;
+            draw_run(&mut chart, run, |figures| Some(figures.writes as f64))?;
 
             let title = format!("{:?}: p99 of each second", run.contender);
             let mut chart = frame(&right_area, &title)
@@ -90,7 +90,7 @@ pub(super) fn timeline(results: &Results) -> Result<String> {
                 &format!("{bound} ms"),
                 (4, -15),
             )?;
-            draw_run(&mut chart, run, |figures| figures.p99_ms.max(waits.start))?;
+            draw_run(&mut chart, run, |figures| figures.has_waits().then_some(figures.p99_ms))?;
         }
         Ok(())
     })
@@ -138,7 +138,7 @@ fn draw_rule<Y: Ranged<ValueType = f64>>(
 fn draw_run<Y: Ranged<ValueType = f64>>(
     chart: &mut Chart<Y>,
     run: &Run,
-    value: impl Fn(&crate::Figures) -> f64,
+    value: impl Fn(&crate::Figures) -> Option<f64>,
 ) -> Result<()> {
     let heights = chart.y_range();
     for (index, event) in run.events.iter().enumerate() {
@@ -146,7 +146,8 @@ fn draw_run<Y: Ranged<ValueType = f64>>(
         draw_rule(chart, ends, event.what, (3, 2 + 14 * (index as i32 % 2)))?;
     }
     let seconds = run.report.timeline.iter();
-    let points = seconds.map(|second| (f64::from(second.second) - 0.5, value(&second.figures)));
+    let points = seconds
+        .filter_map(|second| Some((f64::from(second.second) - 0.5, value(&second.figures)?)));
     chart.draw_series(LineSeries::new(points, color(run.contender).stroke_width(2)))?;
     Ok(())
 }

@@ -5,7 +5,6 @@
 //! yet change is never sold again.
 
 mod answers;
-mod calendar;
 mod tickets;
 mod venue;
 
@@ -16,11 +15,11 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::weighted::WeightedAliasIndex;
 
-use self::calendar::Calendar;
 use self::tickets::{HOLD_SCRIPT, Tickets};
 use self::venue::{EVENTS, NUMBER_BITS, ROW_SEATS, SECTIONS_PER_EVENT, Seat, Venue};
 use super::text::mix;
 use super::{Loss, Times, Verdict, Workload, is_sampled, zipf_weight};
+use crate::calendar::Calendar;
 use crate::options::WorkloadName;
 use crate::plan::Plan;
 

@@ -97,20 +97,3 @@ fn a_hold_that_is_still_there_after_its_time_is_wrong() {
     assert_eq!(sale.check(Op::ReadHold(hold), &reply, at(1_000)), Ok(Effect::Read { keys: 1 }));
     assert!(sale.check(Op::ReadHold(hold), &reply, at(11_000)).unwrap_err().contains("outlived"));
 }
-
-#[test]
-fn the_calendar_yields_everything_and_nothing_early() {
-    let mut calendar = Calendar::new();
-    let mut yielded = 0;
-    for now_ms in 0..3_000 {
-        if now_ms < 1_000 {
-            let due_ms = now_ms + (mix(now_ms.into()) % 1_500) as u32;
-            calendar.add(due_ms, due_ms);
-        }
-        while let Some(due_ms) = calendar.pop_due(now_ms) {
-            assert!((due_ms..due_ms + 10).contains(&now_ms));
-            yielded += 1;
-        }
-    }
-    assert_eq!(yielded, 1_000);
-}

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 const BUCKET_MS: u32 = 10;
 
-/// Holds wait here for seconds at most, which bounds it by the rate.
-pub(super) struct Calendar<T> {
+/// Items wait here for seconds at most, which bounds it by the rate.
+pub(crate) struct Calendar<T> {
     /// The front bucket comes due at this multiple of `BUCKET_MS`.
     first: u32,
     buckets: VecDeque<Vec<T>>,
@@ -48,5 +48,27 @@ impl<T> Calendar<T> {
             }
             self.buckets.pop_back();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_yields_everything_and_nothing_early() {
+        let mut calendar = Calendar::new();
+        let mut yielded = 0;
+        for now_ms in 0..3_000 {
+            if now_ms < 1_000 {
+                let due_ms = now_ms + now_ms * 7_919 % 1_500;
+                calendar.add(due_ms, due_ms);
+            }
+            while let Some(due_ms) = calendar.pop_due(now_ms) {
+                assert!((due_ms..due_ms + 10).contains(&now_ms));
+                yielded += 1;
+            }
+        }
+        assert_eq!(yielded, 1_000);
     }
 }
