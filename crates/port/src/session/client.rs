@@ -10,21 +10,13 @@ use crate::dispatch::{Dispatch, Sink};
 use crate::limits::NAME_BYTES;
 
 const ONLY_USER: &[u8] = b"default";
-/// Libraries that go on sending to a dead node until some node answers `MOVED`.
-const BLIND_LIBRARIES: [&str; 3] = ["go-redis", "node-redis", "redis-rs"];
 
 /// What a client has said about itself.
 #[derive(Default)]
 pub(super) struct Identity {
     name: String,
-    library: String,
+    pub library: String,
     library_version: String,
-}
-
-impl Identity {
-    pub fn misses_dead_nodes(&self) -> bool {
-        BLIND_LIBRARIES.iter().any(|name| self.library.starts_with(name))
-    }
 }
 
 pub(super) fn ping(

@@ -55,16 +55,12 @@ impl Session {
         sink.output.push_with(|out| out.extend_from_slice(b"+QUEUED\r\n"));
     }
 
-    /// Some libraries fetch the slot map only after a `MOVED`, and a dead node sends none. They get
-    /// one that points back here. Never in a pipeline, which they would resend whole or reorder.
+    /// Not for a request in a pipeline, which the library would resend whole or reorder.
     fn remind_of_failover(&mut self, route: Route, dispatch: &Dispatch) -> Option<Failure> {
-        let failovers = dispatch.shared.failovers();
-        if failovers == self.failovers_seen || self.is_watching {
-            return None;
-        }
-        let slot = route.slot?;
-        self.failovers_seen = failovers;
-        let view = self.identity.misses_dead_nodes().then(|| dispatch.shared.view())?;
+        let slot = route.slot.filter(|_| !self.is_watching)?;
+        let (failovers, library) = (dispatch.shared.failovers(), &self.identity.library);
+        let is_due = self.reminders.take_due(failovers, library, dispatch.now);
+        let view = is_due.then(|| dispatch.shared.view())?;
         let myself = view.myself_if_serving(slot)?;
         Some(Failure(format!("MOVED {slot} {}:{}", myself.host, myself.port)))
     }

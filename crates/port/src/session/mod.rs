@@ -5,6 +5,7 @@ mod cluster;
 mod data;
 mod gather;
 mod own;
+mod reminder;
 mod script;
 mod server;
 
@@ -17,6 +18,7 @@ use braidstream_resp::{Args, Protocol, write};
 use self::client::Identity;
 use self::gather::Gather;
 use self::own::{Action, Own};
+use self::reminder::Reminders;
 use crate::dispatch::Sink;
 use crate::shared::Shared;
 
@@ -61,8 +63,7 @@ pub(crate) struct Session {
     transaction_bytes: usize,
     /// The command that is waiting for partitions. No later one starts meanwhile.
     gather: Option<Box<Gather>>,
-    /// The count of failovers that this client is taken to know of.
-    failovers_seen: u64,
+    reminders: Reminders,
 }
 
 impl Session {
@@ -86,7 +87,7 @@ impl Session {
             transaction: Transaction::default(),
             transaction_bytes: 0,
             gather: None,
-            failovers_seen: shared.failovers(),
+            reminders: Reminders::new(shared.failovers(), now),
         }
     }
 

@@ -1,12 +1,13 @@
 //! The seat-hold flow on redis-rs. See `../README.md`.
 //!
-//! The blocking cluster client cannot send a transaction, so those go through the async one.
+//! Holds go through the blocking cluster client. It cannot send a transaction, and its pipelines do
+//! not follow `MOVED`, so both of those go through the async one.
 
 use std::error::Error;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use std::{env, io, process, thread};
 
-use redis::cluster::{ClusterClient, ClusterConnection, cluster_pipe};
+use redis::cluster::{ClusterClient, ClusterConnection};
 use redis::{RedisResult, Script, cluster_async};
 use serde_json::json;
 use tokio::runtime::{Handle, Runtime};
@@ -18,7 +19,7 @@ const HOLD_MS: u32 = 600_000;
 const PAUSE: Duration = Duration::from_millis(10);
 
 #[derive(Clone)]
-struct Transactions {
+struct Batches {
     runtime: Handle,
     connection: cluster_async::ClusterConnection,
 }
@@ -29,10 +30,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     let client = ClusterClient::new([format!("redis://{host}:{port}")])?;
     let runtime = Runtime::new()?;
     let connection = runtime.block_on(client.get_async_connection())?;
-    let transactions = Transactions { runtime: runtime.handle().clone(), connection };
+    let batches = Batches { runtime: runtime.handle().clone(), connection };
     for _ in 0..WORKERS {
-        let (connection, transactions) = (client.get_connection()?, transactions.clone());
-        thread::spawn(move || work(connection, transactions));
+        let (connection, batches) = (client.get_connection()?, batches.clone());
+        thread::spawn(move || work(connection, batches));
     }
     io::copy(&mut io::stdin(), &mut io::sink())?;
     // Held until the process ends, so that no worker is cut off in the middle of a line.
@@ -40,10 +41,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     process::exit(0)
 }
 
-fn work(mut connection: ClusterConnection, mut transactions: Transactions) {
+fn work(mut connection: ClusterConnection, mut batches: Batches) {
     let script = Script::new(include_str!("../../hold.lua"));
     loop {
-        if let Err(error) = round(&mut connection, &mut transactions, &script) {
+        if let Err(error) = round(&mut connection, &mut batches, &script) {
             println!("{}", json!({"kind": "error", "detail": error.to_string()}));
         }
         thread::sleep(PAUSE);
@@ -52,7 +53,7 @@ fn work(mut connection: ClusterConnection, mut transactions: Transactions) {
 
 fn round(
     connection: &mut ClusterConnection,
-    transactions: &mut Transactions,
+    batches: &mut Batches,
     script: &Script,
 ) -> RedisResult<()> {
     let second = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
@@ -67,8 +68,8 @@ fn round(
         println!("{}", json!({"kind": "held", "key": seat, "token": token}));
     }
     let order = format!("{show}:order:{token}");
-    confirm(transactions, &seats, &order, &token)?;
-    let replies = read_back(connection, &seats, &order)?;
+    confirm(batches, &seats, &order, &token)?;
+    let replies = read_back(batches, &seats, &order)?;
     let expected = (0..=seats.len()).map(|_| token.as_str()).chain(["-1"]).map(Some);
     if !replies.iter().map(Option::as_deref).eq(expected) {
         let detail = format!("{order} reads back as {replies:?}");
@@ -92,28 +93,24 @@ fn hold(
     Ok(set.query::<Option<String>>(connection)?.is_none_or(|holder| holder == token))
 }
 
-fn confirm(
-    transactions: &mut Transactions,
-    seats: &[String],
-    order: &str,
-    token: &str,
-) -> RedisResult<()> {
+fn confirm(batches: &mut Batches, seats: &[String], order: &str, token: &str) -> RedisResult<()> {
     let mut transaction = redis::pipe();
     for seat in seats {
         transaction.persist(seat);
     }
     transaction.hset(order, "buyer", token).atomic();
-    transactions.runtime.block_on(transaction.exec_async(&mut transactions.connection))
+    batches.runtime.block_on(transaction.exec_async(&mut batches.connection))
 }
 
 fn read_back(
-    connection: &mut ClusterConnection,
+    batches: &mut Batches,
     seats: &[String],
     order: &str,
 ) -> RedisResult<Vec<Option<String>>> {
-    let mut pipeline = cluster_pipe();
+    let mut pipeline = redis::pipe();
     for seat in seats {
         pipeline.get(seat);
     }
-    pipeline.hget(order, "buyer").pttl(&seats[0]).query(connection)
+    pipeline.hget(order, "buyer").pttl(&seats[0]);
+    batches.runtime.block_on(pipeline.query_async(&mut batches.connection))
 }
