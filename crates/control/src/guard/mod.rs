@@ -7,7 +7,7 @@
 //! - [`Tally`]: a candidate or leader never completes a majority with the word of an earlier run,
 //!   because the hearing may have missed that majority while it was still forming.
 //!
-//! It holds as long as one disk at a time has forgotten. `model.rs` checks it.
+//! It holds as long as one disk at a time has forgotten. `model` checks it.
 
 mod hearing;
 #[cfg(test)]
