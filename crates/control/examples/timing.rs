@@ -76,8 +76,8 @@ impl Processes {
         command.arg(self.folder.path().join(format!("{id}.toml")));
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
         let (output, sender) = (child.stdout.take().context("no pipe")?, self.sender.clone());
-        let numbers = BufReader::new(output).lines().map_while(|line| line.ok()?.parse().ok());
-        thread::spawn(move || numbers.map(|number| sender.send(number)).count());
+        let mut numbers = BufReader::new(output).lines().map_while(|line| line.ok()?.parse().ok());
+        thread::spawn(move || numbers.try_for_each(|number| sender.send(number)));
         Ok(child)
     }
 

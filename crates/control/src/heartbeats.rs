@@ -1,7 +1,7 @@
 //! Carries the data thread's reports to the leader, and finds a path to it.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use braidstream_controller::{Heartbeat, Reporter, Vitals};
 use braidstream_replication::{Incarnation, NodeId, PartitionId, Report};
@@ -97,8 +97,16 @@ pub async fn send(node: Arc<Node>) {
             in_flight.push(async move { (via, reply.await) });
         }
         is_answered = false;
-        due.as_mut().reset(Instant::now() + interval);
+        due.as_mut().reset(next_beat(interval));
     }
+}
+
+/// The next multiple of `interval` on the wall clock. Where clocks agree, the leader then wakes once
+/// for everyone's heartbeats. Where they do not, nothing else changes.
+pub fn next_beat(interval: Duration) -> Instant {
+    let wall_time = UNIX_EPOCH.elapsed().unwrap_or_default();
+    Instant::now() + interval
+        - Duration::from_nanos_u128(wall_time.as_nanos() % interval.as_nanos())
 }
 
 /// The leader always, so that a relay is used no longer than it must be.

@@ -118,7 +118,12 @@ impl Node {
         let give_up = Instant::now() + LEADER_SEARCH;
         while Instant::now() < give_up {
             if let Some(path) = self.route.path().filter(|_| self.route.fresh_leader().is_some()) {
-                match self.put(path.via, question.clone(), QUESTION_PATIENCE).await {
+                let reply = tokio::select! {
+                    biased;
+                    reply = self.put(path.via, question.clone(), QUESTION_PATIENCE) => reply,
+                    () = self.route.find_leader_after(path.leader) => Err(CallError::NoAnswer),
+                };
+                match reply {
                     Ok(Reply::Leader { next_index, answer, .. }) => {
                         let caught_up = timeout(QUESTION_PATIENCE, self.feed.reach(next_index));
                         return caught_up.await.map_err(|_| RequestError::NoAnswer).and(answer);

@@ -4,8 +4,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use braidstream_config::Member;
-use braidstream_controller::{Map, NodeInfo, Refusal};
+use braidstream_admin::node_info;
+use braidstream_controller::{Map, Refusal};
 use tokio::time::sleep;
 
 use crate::node::Node;
@@ -14,16 +14,6 @@ use crate::wire::Question;
 use crate::{Error, RequestError};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
-
-pub fn node_info(member: &Member) -> NodeInfo {
-    NodeInfo {
-        id: member.id,
-        client_address: member.client.to_string(),
-        link_address: member.link.to_string(),
-        control_address: member.control.to_string(),
-        rack: member.rack.clone(),
-    }
-}
 
 /// Registers, and then publishes each map for as long as this process is the node's latest.
 pub async fn register_and_publish(node: Arc<Node>) -> Result<Infallible, Error> {

@@ -44,6 +44,11 @@ impl Route {
         self.path.subscribe()
     }
 
+    /// Waits for a path to the leader of a later ballot.
+    pub async fn find_leader_after(&self, ballot: Ballot) {
+        self.subscribe().wait_for(|path| path.is_some_and(|path| path.leader > ballot)).await.ok();
+    }
+
     pub fn is_stale(&self) -> bool {
         self.contact.lock().is_path_stale()
     }

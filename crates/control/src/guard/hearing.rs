@@ -29,22 +29,26 @@ impl<B: Ord + Copy, L: Ord + Copy> Hearing<B, L> {
         Self { me, own, answers: BTreeMap::new() }
     }
 
-    /// Whether an answer from `node` would add anything. Any answer since this run began is good
-    /// enough, and the earliest asks the least of candidates.
-    pub fn wants(&self, node: NodeId) -> bool {
-        node != self.me && self.answers.get(&node).is_none_or(|answer| answer.is_blank)
-    }
-
+    /// Any answer since this run began is good enough, so the one that asks least of candidates is
+    /// kept. A log can shrink: a crash drops the entries that it had not synced.
     pub fn hear(&mut self, node: NodeId, answer: Standing<B, L>) {
-        if self.wants(node) {
+        let is_better = |old: &Standing<B, L>| old.is_blank || answer.last_log < old.last_log;
+        if node != self.me && self.answers.get(&node).is_none_or(is_better) {
             self.answers.insert(node, answer);
         }
     }
 
-    /// The voters still worth asking, according to the newest log heard of.
-    pub fn missing(&self) -> BTreeSet<NodeId> {
+    /// The other voters, according to the newest log heard of.
+    pub fn other_voters(&self) -> BTreeSet<NodeId> {
         let voters = self.newest(self.answers.values()).voter_sets.iter().flatten();
-        voters.copied().filter(|&voter| self.wants(voter)).collect()
+        voters.copied().filter(|&voter| voter != self.me).collect()
+    }
+
+    /// Those of them that have not answered, or only from a blank disk.
+    pub fn missing(&self) -> BTreeSet<NodeId> {
+        let mut voters = self.other_voters();
+        voters.retain(|voter| self.answers.get(voter).is_none_or(|answer| answer.is_blank));
+        voters
     }
 
     /// The ballot to promise before taking part, or `None` while too few have answered.
@@ -131,5 +135,14 @@ mod tests {
         assert!(hearing.allows(4) && !hearing.allows(3));
         hearing.hear(4, standing(3, voters));
         assert!(hearing.allows(3) && !hearing.allows(2));
+    }
+
+    #[test]
+    fn an_entry_that_its_only_holder_has_lost_does_not_block_elections() {
+        let mut hearing = Hearing::new(0, standing(3, &[&[0, 1]]));
+        hearing.hear(1, standing(4, &[&[0, 1]]));
+        assert!(!hearing.allows(3));
+        hearing.hear(1, standing(3, &[&[0, 1]]));
+        assert!(hearing.allows(3));
     }
 }

@@ -7,6 +7,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use braidstream_admin::node_info;
 use braidstream_controller::{Command, Coordinator, plan_rebalance};
 use braidstream_replication::Millis;
 use parking_lot::Mutex;
@@ -15,7 +16,6 @@ use tokio::time::{Instant, sleep_until};
 
 pub use self::watch::hand_over;
 use crate::node::Node;
-use crate::registration::node_info;
 use crate::route::Path;
 use crate::types::{Ballot, LogId, Raft};
 use crate::wire::{Answer, Question, Reply};
@@ -84,6 +84,12 @@ async fn bootstrap(node: &Node, raft: &Raft) -> Result<(), Error> {
     Ok(())
 }
 
+/// A node exits once it is forgotten, so it first gives up its seat. The coordinator asks again.
+fn evicts_voter(node: &Node, command: &Command) -> bool {
+    let Command::Forget { node: leaver } = command else { return false };
+    node.feed.latest().seating.voter_ids().any(|voter| voter == *leaver)
+}
+
 impl Leader {
     fn now(&self) -> Millis {
         self.since.elapsed().as_millis() as Millis
@@ -110,7 +116,7 @@ impl Leader {
                 }
                 (coordinator.poll(self.now()), coordinator.next_poll())
             };
-            for command in commands {
+            for command in commands.into_iter().filter(|command| !evicts_voter(node, command)) {
                 self.raft.client_write_ff(command.into(), None).await.map_err(Error::raft)?;
             }
             let next_poll = next_poll.min(self.now() + node.settings.heartbeat_interval);

@@ -4,25 +4,25 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use braidstream_controller::{Coordinator, MemberState};
+use braidstream_controller::MemberState;
 use braidstream_replication::NodeId;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use openraft::Instant as _;
 use openraft::async_runtime::WatchReceiver;
-use tokio::time::{Instant, sleep};
+use openraft::{Instant as _, RaftMetrics};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Leader;
+use crate::heartbeats::next_beat;
 use crate::node::Node;
 use crate::peers::CallError;
-use crate::types::{Ballot, Raft};
+use crate::types::{Ballot, LogId, Raft, Types};
 use crate::wire::{HELD_CALL_PATIENCE, Request};
 
 pub const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Three of Raft's heartbeats, and some slack.
 const QUORUM_SILENCE: Duration = Duration::from_millis(900);
-/// A leader commits on the others' disks meanwhile, as long as they are a majority without it.
-const SLOW_DISK: Duration = Duration::from_millis(500);
+const MAX_DISK_LAG: Duration = Duration::from_millis(500);
 /// Raft takes no writes during a transfer, so one that fails must not be waited out.
 const TRANSFER_PATIENCE: Duration = Duration::from_millis(300);
 const ANNOUNCE_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -31,6 +31,7 @@ const ANNOUNCE_RETRY_DELAY: Duration = Duration::from_millis(100);
 pub async fn until_unfit(node: &Node, raft: &Raft, ballot: Ballot) -> &'static str {
     let since = Instant::now();
     let mut server = raft.server_metrics();
+    let mut disk = DiskLag::default();
     loop {
         let is_replaced = {
             let server = server.borrow_and_update();
@@ -45,15 +46,36 @@ pub async fn until_unfit(node: &Node, raft: &Raft, ballot: Ballot) -> &'static s
         if has_lost_quorum(raft, since) {
             return "a majority of the voters does not answer";
         }
-        if node.store.busy_for() > Some(SLOW_DISK) && hand_over(node, raft).await {
+        if disk.is_far_behind(node, raft) && hand_over(node, raft).await {
             sleep(TRANSFER_PATIENCE).await;
             return "its disk is slow";
         }
         tokio::select! {
             Ok(()) = server.changed() => {}
-            () = sleep(CHECK_INTERVAL) => {}
+            () = sleep_until(next_beat(CHECK_INTERVAL)) => {}
         }
     }
+}
+
+/// The first entry that the others committed before this node had synced it, and when. Comparing
+/// with them keeps the leadership in place when every disk is slow.
+#[derive(Default)]
+struct DiskLag(Option<(Option<LogId>, Instant)>);
+
+impl DiskLag {
+    fn is_far_behind(&mut self, node: &Node, raft: &Raft) -> bool {
+        let metrics = raft.metrics();
+        let metrics = metrics.borrow_watched();
+        let own = synced_by(&metrics, node.id);
+        self.0.take_if(|(awaited, _)| own >= *awaited);
+        own < metrics.last_applied
+            && self.0.get_or_insert((metrics.last_applied, Instant::now())).1.elapsed()
+                > MAX_DISK_LAG
+    }
+}
+
+pub fn synced_by(metrics: &RaftMetrics<Types>, voter: NodeId) -> Option<LogId> {
+    *metrics.replication.as_ref()?.get(&voter)?
 }
 
 fn has_lost_quorum(raft: &Raft, since: Instant) -> bool {
@@ -71,7 +93,7 @@ fn has_lost_quorum(raft: &Raft, since: Instant) -> bool {
 pub async fn hand_over(node: &Node, raft: &Raft) -> bool {
     let metrics = raft.metrics().borrow_watched().clone();
     let map = node.feed.latest().map;
-    let synced = |voter| metrics.replication.as_ref()?.get(&voter).copied()?;
+    let synced = |voter| synced_by(&metrics, voter);
     let state = |voter| map.member(voter).map(|member| member.state);
     let heir = metrics
         .membership_config
@@ -110,7 +132,7 @@ async fn watch_member(node: &Node, leader: &Leader, member: NodeId) -> NodeId {
             continue;
         };
         if error == CallError::Gone {
-            leader.tell(|to: &mut Coordinator| to.handle_connection_lost(member));
+            leader.tell(|to| to.handle_connection_lost(member));
         }
         sleep(ANNOUNCE_RETRY_DELAY).await;
     }

@@ -24,6 +24,7 @@ use crate::Error;
 use crate::types::Types;
 
 const MAX_QUEUED_WRITES: usize = 4096;
+const SLOW_WRITE: Duration = Duration::from_millis(500);
 
 enum Write {
     Append(Change),
@@ -106,8 +107,9 @@ impl Store {
     /// Holds up every write for as long as `stall` runs.
     #[cfg(test)]
     pub fn stall(&self, stall: impl FnOnce()) {
-        let _file = self.disk.file.lock();
+        let file = self.disk.file.lock();
         stall();
+        MutexGuard::unlock_fair(file);
     }
 }
 
@@ -122,7 +124,10 @@ impl Writer {
             let written = tokio::task::spawn_blocking(move || disk.write(writes)).await;
             let written = written.unwrap_or_else(|cancelled| Err(io::Error::other(cancelled)));
             written.map_err(|cause| Error::disk(&self.disk.path, &cause))?;
-            *self.disk.busy_since.lock() = None;
+            let time = self.disk.busy_since.lock().take().map(|since| since.elapsed());
+            if let Some(time) = time.filter(|&time| time > SLOW_WRITE) {
+                tracing::warn!(?time, "a write to the Raft log was slow");
+            }
             waiting.into_iter().flatten().for_each(|synced| synced.io_completed(Ok(())));
         }
         Err(Error::Stopped)

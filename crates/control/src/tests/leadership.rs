@@ -1,10 +1,13 @@
 //! Elections, cuts and slow disks.
 
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::thread::{self, sleep};
+use std::time::Duration;
 
 use super::cluster::{A_WHILE, Cluster, eventually};
 use crate::{Control, RequestError};
+
+const SLOW_SYNC: Duration = Duration::from_millis(600);
 
 #[test]
 fn a_killed_leader_is_replaced_and_declared_dead() {
@@ -73,6 +76,29 @@ fn a_leader_with_a_stuck_disk_keeps_committing_and_then_hands_over() {
     cluster.commit_something(old);
     cluster.commit_something(cluster.leader_among(&cluster.all_but(&[old])));
     drop(resume);
+}
+
+#[test]
+fn voters_whose_disks_are_all_slow_elect_a_leader_and_keep_it() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.start_all(0..3);
+    cluster.settle();
+    let old = cluster.leader();
+    for id in cluster.all_but(&[old]) {
+        let node = &cluster.control(id).node;
+        let (store, running) = (node.store.clone(), Arc::downgrade(node));
+        thread::spawn(move || {
+            while running.strong_count() > 0 {
+                store.stall(|| sleep(SLOW_SYNC));
+            }
+        });
+    }
+    cluster.kill(old);
+    let new = cluster.leader();
+    let ballot = cluster.control(new).node.store.state().vote;
+    cluster.commit_something(new);
+    cluster.commit_something(new);
+    assert_eq!(cluster.control(new).node.store.state().vote, ballot);
 }
 
 #[test]

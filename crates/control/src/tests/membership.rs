@@ -2,12 +2,12 @@
 
 use std::thread::sleep;
 
+use braidstream_admin::node_info;
 use braidstream_config::ClusterId;
 use braidstream_controller::{PlanError, Rebalance};
 use braidstream_replication::NodeId;
 
 use super::cluster::{A_WHILE, Cluster, eventually};
-use crate::registration::node_info;
 use crate::{Control, Error, RequestError};
 
 fn add(cluster: &Cluster, ids: &[NodeId]) {
@@ -78,6 +78,28 @@ fn a_dead_voters_seat_goes_to_a_spare_node() {
     cluster.kill_all();
     cluster.wipe(2);
     cluster.start_all(0..6);
+}
+
+#[test]
+fn removed_voters_give_up_their_seats_before_they_exit() {
+    let mut cluster = Cluster::new(8, 0);
+    cluster.configs.iter_mut().for_each(|config| config.partitions = 1);
+    cluster.start_all(0..8);
+    let map = cluster.map(0);
+    let leavers: Vec<_> = (0..5).filter(|&id| !map.uses(id)).collect();
+    assert!(leavers.len() >= 2);
+    let request = Rebalance::EvenOut { add: Vec::new(), remove: leavers.clone() };
+    let stayer = cluster.all_but(&leavers)[0];
+    eventually("all are up", || (0..8).all(|id| cluster.map(stayer).is_alive(id)).then_some(()));
+    cluster.on(stayer, async |control| control.rebalance(request, false).await).unwrap();
+    for &id in &leavers {
+        assert_eq!(cluster.on(id, Control::failed), Error::Removed);
+        assert!(
+            !cluster.control(id).node.feed.latest().seating.voter_ids().any(|voter| voter == id)
+        );
+        cluster.kill(id);
+    }
+    cluster.commit_something(stayer);
 }
 
 #[test]

@@ -83,12 +83,13 @@ async fn ask_everyone(node: &Node) {
 /// Keeps asking while this node's own log is older than it would vote for. A further answer may
 /// show that the entries it lacks were never committed.
 pub async fn complete(node: Arc<Node>) {
-    loop {
-        let (own_log, missing) = (node.store.state().last_log(), missing(&node));
-        if node.seat.allows(own_log) || missing.is_empty() {
-            return;
+    let own_log = || node.store.state().last_log();
+    while !node.seat.allows(own_log()) {
+        if node.route.fresh_leader().is_none() {
+            let voters = node.seat.hearing.borrow().as_ref().map(Hearing::other_voters);
+            let asks = voters.into_iter().flatten().map(|voter| ask(&node, voter));
+            join_all(asks).await;
         }
-        join_all(missing.into_iter().map(|voter| ask(&node, voter))).await;
         sleep(LATE_RETRY_DELAY).await;
     }
 }

@@ -291,9 +291,9 @@ impl Model for Group {
             if may_campaign && voter.role != Role::Hearing {
                 actions.push(Action::Campaign(id));
             }
-            if let Some(hearing) = &voter.hearing {
-                let unheard = (0..self.bounds.voters).filter(|&other| hearing.wants(other.into()));
-                actions.extend(unheard.map(|asked| Action::Hear { asker: id, asked }));
+            if voter.hearing.is_some() {
+                let others = (0..self.bounds.voters).filter(|&other| other != id);
+                actions.extend(others.map(|asked| Action::Hear { asker: id, asked }));
             } else if state.restarted & 1 << id != 0 {
                 continue;
             } else if id == forgetter {
