@@ -55,6 +55,7 @@ impl Load {
     ) -> Result<Self> {
         rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the open file limit")?;
         let plan = Arc::new(Plan::new(options));
+        plan.check_mass_expiry(0)?;
         let mut client = Client::new(plan.options.password.clone(), FIRST_CALL_TIMEOUT);
         let map = SlotMap::fetch(&mut client, &plan.options.node)?;
         claim_seed(&mut client, &map, plan.seed)?;
@@ -116,7 +117,10 @@ fn coordinate(
     let (probes, counter_totals) = (LagProbes::new(plan, map), Mutex::default());
     thread::scope(|scope| {
         scope.spawn(|| map.keep_fresh(plan));
-        scope.spawn(|| probes.run());
+        // The probes' own writes would keep an idle cluster awake.
+        if plan.options.workload != WorkloadName::Idle {
+            scope.spawn(|| probes.run());
+        }
         let messages = match plan.options.workload {
             WorkloadName::Plain | WorkloadName::LargeValues | WorkloadName::Idle => {
                 spawn_workers(scope, plan, map, |index| Plain::new(plan, index))
@@ -181,6 +185,7 @@ fn start_workers(plan: &Plan, messages: &Receiver<Message>) -> Result<(u64, u64)
     let delay_us = delay_us.filter(|&delay_us| delay_us < 3_600 * SECOND_US);
     let delay_us = delay_us.context("--start-at has passed, or is more than an hour away")?;
     let start_us = plan.now_us() + delay_us;
+    plan.check_mass_expiry(start_us)?;
     let total_weight: f64 = prepared.iter().map(|(weight, _)| weight).sum();
     for (weight, starter) in prepared {
         starter.send((start_us, weight / total_weight))?;

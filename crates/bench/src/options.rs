@@ -52,6 +52,7 @@ pub struct Options {
 
     /// Seconds of measured load
     #[arg(long, default_value_t = 10, value_parser = value_parser!(u32).range(1..=86_400))]
+    #[arg(default_value_if("workload", "mass-expiry", "20"))]
     pub duration: u32,
 
     /// Seconds of load before the measured ones
@@ -62,7 +63,7 @@ pub struct Options {
     #[arg(long)]
     pub seed: Option<u64>,
 
-    /// Load threads [default: one per 400,000 writes/s, and at most a quarter of the cores]
+    /// Load threads [default: enough for the rate, and at most a quarter of the cores]
     #[arg(long, value_parser = value_parser!(u32).range(1..=256))]
     pub threads: Option<u32>,
 

@@ -3,13 +3,19 @@
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Instant;
 
+use anyhow::{Result, ensure};
+
 use crate::options::{Options, WorkloadName};
 
 const WRITES_PER_THREAD: u64 = 400_000;
+/// Without pipelining, every request costs two system calls.
+const UNPIPELINED_WRITES_PER_THREAD: u64 = 25_000;
 /// Arrivals are shed while this many requests, over all threads, are waiting or in flight.
 const MAX_BACKLOG: usize = 1 << 20;
 pub(crate) const IDLE_RATE: u64 = 20;
 const SECONDS_BEFORE_JUMP: u32 = 3;
+/// On the run's clock, which starts before the holds are placed.
+pub(crate) const MASS_EXPIRY_AT_MS: u32 = 15_000;
 
 pub(crate) struct Plan {
     pub options: Options,
@@ -31,19 +37,20 @@ impl Plan {
     pub fn new(options: Options) -> Self {
         let workload = options.workload;
         let rate = options.rate.or((workload == WorkloadName::Idle).then_some(IDLE_RATE));
-        let threads = options.threads.map_or_else(|| default_threads(rate), |n| n as usize);
         let (connections, pipeline) = match workload {
             WorkloadName::ManyConnections => (512, 1),
             _ if options.waitaof => (64, 1024),
             _ => (16, 1024),
         };
+        let pipeline = options.pipeline.unwrap_or(pipeline) as usize;
+        let threads = options.threads.map_or(default_threads(rate, pipeline), |n| n as usize);
         let idle_seconds = if workload == WorkloadName::Jump { SECONDS_BEFORE_JUMP } else { 0 };
         Self {
             seed: options.seed.unwrap_or_else(|| rand::random::<u32>().into()),
             rate,
             threads,
             connections: (options.connections.unwrap_or(connections) as usize).div_ceil(threads),
-            pipeline: options.pipeline.unwrap_or(pipeline) as usize,
+            pipeline,
             max_backlog: MAX_BACKLOG / threads,
             idle_seconds,
             epoch: Instant::now(),
@@ -60,6 +67,18 @@ impl Plan {
 
     pub fn unmeasured_seconds(&self) -> u32 {
         self.idle_seconds + self.options.warmup
+    }
+
+    /// Fails if a load that starts at `start_us` would not measure its mass expiry.
+    pub fn check_mass_expiry(&self, start_us: u64) -> Result<()> {
+        if self.options.workload == WorkloadName::MassExpiry {
+            let at_s = MASS_EXPIRY_AT_MS / 1_000;
+            ensure!(self.last_second() > at_s, "mass-expiry needs a --duration over {at_s}");
+            let measured_from_s = start_us.div_ceil(1_000_000) + u64::from(self.options.warmup);
+            let in_time = measured_from_s < at_s.into();
+            ensure!(in_time, "the holds expire after {at_s} s, before the measuring would start");
+        }
+        Ok(())
     }
 
     pub fn last_second(&self) -> u32 {
@@ -80,7 +99,8 @@ impl Plan {
     }
 }
 
-fn default_threads(rate: Option<u64>) -> usize {
+fn default_threads(rate: Option<u64>, pipeline: usize) -> usize {
+    let each = if pipeline == 1 { UNPIPELINED_WRITES_PER_THREAD } else { WRITES_PER_THREAD };
     let most = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4));
-    rate.map_or(most, |rate| most.min(rate.div_ceil(WRITES_PER_THREAD).max(1) as usize))
+    rate.map_or(most, |rate| most.min(rate.div_ceil(each).max(1) as usize))
 }

@@ -13,6 +13,7 @@ use crate::options::WorkloadName;
 use crate::report::Report;
 
 const RESULTS_FORMAT: u32 = 1;
+const LOAD_LIMITED_ABOVE: f64 = 0.95;
 
 #[derive(Serialize)]
 pub(super) struct Event {
@@ -56,6 +57,9 @@ impl fmt::Display for Run {
             (&self.events[..], self.report.longest_outage())
         {
             write!(f, "  rebalance {:.1} s  outage {:.0} ms", ended.at_s - began.at_s, outage.ms)?;
+        }
+        if self.report.load_busy > LOAD_LIMITED_ABOVE {
+            write!(f, "  (the load itself may be the limit)")?;
         }
         if total.error_count() > 0 {
             write!(f, "  errors {}", total.error_list())?;

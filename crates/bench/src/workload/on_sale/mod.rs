@@ -21,7 +21,7 @@ use super::text::mix;
 use super::{Loss, Times, Verdict, Workload, is_sampled, zipf_weight};
 use crate::calendar::Calendar;
 use crate::options::WorkloadName;
-use crate::plan::Plan;
+use crate::plan::{MASS_EXPIRY_AT_MS, Plan};
 
 const HOLD_MS: RangeInclusive<u32> = 5_000..=10_000;
 /// How long a buyer takes to confirm or release.
@@ -38,7 +38,6 @@ const HOT_SHARE: f64 = 0.95;
 const HOT_SECTIONS: usize = 4;
 const MOSTLY_READS_SHARE: f64 = 0.9;
 const MASS_HOLDS: usize = 1_000_000;
-const MASS_EXPIRY_AT_MS: u32 = 15_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Fate {
