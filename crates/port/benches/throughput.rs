@@ -19,6 +19,7 @@ const OK: &[u8] = b"+OK\r\n";
 const SHAPES: [(usize, usize); 3] = [(16, 256), (200, 16), (4000, 1)];
 
 fn main() -> io::Result<()> {
+    rlimit::increase_nofile_limit(u64::MAX)?;
     let listener = braidstream_net::bind(([127, 0, 0, 1], 0).into())?;
     let (address, poll) = (listener.local_addr()?, Poll::new()?);
     let waker = Arc::new(Waker::new(poll.registry(), Token(0))?);

@@ -42,8 +42,6 @@ pub const CACHED_SCRIPT_BYTES: usize = 64 << 20;
 
 /// Connections that are being told of the connection limit. More are dropped without a word.
 pub const REFUSALS: usize = 128;
-/// File descriptors that clients must leave to the rest of the node.
-pub const RESERVED_DESCRIPTORS: usize = 512;
 /// An idle connection is probed after this long, so that a vanished client frees its place.
 pub const KEEPALIVE: Duration = Duration::from_secs(300);
 

@@ -11,7 +11,7 @@ use socket2::{SockRef, TcpKeepalive};
 use crate::acceptor::Acceptor;
 use crate::batch::{MAX_CONNECTIONS, MAX_THREADS};
 use crate::exchange::Message;
-use crate::limits::{KEEPALIVE, RESERVED_DESCRIPTORS};
+use crate::limits::KEEPALIVE;
 use crate::mailbox::mailbox;
 use crate::shared::{Shared, ThreadShare};
 use crate::worker::{LISTENER, WAKER, Worker};
@@ -24,8 +24,7 @@ pub type AdminHandler = Box<dyn Fn(&[u8], AdminReply) + Send + Sync>;
 pub struct Config {
     /// From 1 to [`MAX_THREADS`].
     pub threads: usize,
-    /// Connections past this many are refused with an error. The port raises the process's limit on
-    /// open files to fit them, and takes fewer if it cannot.
+    /// Connections past this many are refused with an error. Keep it below the limit on open files.
     pub max_connections: usize,
     /// With a password, a connection must send `AUTH` or `HELLO ... AUTH` first.
     pub password: Option<String>,
@@ -56,7 +55,8 @@ impl Port {
             let problem = format!("the client port needs from 1 to {MAX_THREADS} threads");
             return Err(io::Error::new(ErrorKind::InvalidInput, problem));
         }
-        config.max_connections = fit_connections(config.max_connections)?;
+        // The other half is for closed connections whose replies are still to come.
+        config.max_connections = config.max_connections.min(MAX_CONNECTIONS / 2);
         let (mut loops, mut shares) = (Vec::new(), Vec::new());
         for _ in 0..config.threads {
             let poll = Poll::new()?;
@@ -121,16 +121,4 @@ fn listen(listener: TcpListener, poll: &Poll) -> io::Result<Acceptor> {
     let mut listener = mio::net::TcpListener::from_std(listener);
     poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
     Ok(Acceptor::new(listener))
-}
-
-/// Clients must never take the descriptors that the log and the links need.
-fn fit_connections(wanted: usize) -> io::Result<usize> {
-    let wanted = wanted.min(MAX_CONNECTIONS / 2);
-    let descriptors = rlimit::increase_nofile_limit((wanted + RESERVED_DESCRIPTORS) as u64)?;
-    let available = usize::try_from(descriptors).unwrap_or(usize::MAX);
-    let fitting = wanted.min(available - RESERVED_DESCRIPTORS.min(available / 2));
-    if fitting < wanted {
-        tracing::warn!(descriptors, fitting, "the limit on open files lowers the connection limit");
-    }
-    Ok(fitting)
 }
