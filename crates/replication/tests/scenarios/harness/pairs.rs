@@ -1,0 +1,91 @@
+//! A small state machine. The change `k=v` sets a key, and `k=` deletes it.
+
+use std::collections::BTreeMap;
+
+use braidstream_replication::codec::{Reader, put_varint};
+use braidstream_replication::{Malformed, Seqno, Snapshot, State};
+
+#[derive(Clone, Default)]
+pub struct Pairs {
+    /// An empty value is a tombstone.
+    items: BTreeMap<String, (Seqno, String)>,
+    applied: Seqno,
+    purged: Seqno,
+    pub refuses_chunks: bool,
+}
+
+impl Pairs {
+    /// The live pairs in key order, as in `a=1 b=2`.
+    pub fn text(&self) -> String {
+        let live = self.items.iter().filter(|(_, (_, value))| !value.is_empty());
+        live.map(|(key, (_, value))| format!("{key}={value}")).collect::<Vec<_>>().join(" ")
+    }
+
+    pub fn purge_tombstones(&mut self) {
+        self.items.retain(|_, (_, value)| !value.is_empty());
+        self.purged = self.applied;
+    }
+
+    fn put(&mut self, seqno: Seqno, change: &[u8]) -> Result<(), Malformed> {
+        let (key, value) = split(change).ok_or(Malformed)?;
+        self.items.insert(key.to_owned(), (seqno, value.to_owned()));
+        self.applied = self.applied.max(seqno);
+        Ok(())
+    }
+}
+
+fn split(change: &[u8]) -> Option<(&str, &str)> {
+    str::from_utf8(change).ok()?.split_once('=')
+}
+
+impl State for Pairs {
+    type Snapshot = Frozen;
+
+    fn is_valid_change(change: &[u8]) -> bool {
+        split(change).is_some()
+    }
+
+    fn apply(&mut self, seqno: Seqno, change: &[u8]) {
+        assert!(seqno > self.applied, "{seqno} is applied after {}", self.applied);
+        self.put(seqno, change).unwrap();
+    }
+
+    fn snapshot(&self, since: Seqno) -> Frozen {
+        let since = if since < self.purged { 0 } else { since };
+        let newer = self.items.iter().filter(|(_, (seqno, _))| *seqno > since);
+        let items = newer.map(|(key, (seqno, value))| (*seqno, format!("{key}={value}")));
+        Frozen { since, items: items.collect() }
+    }
+
+    fn fork(&self) -> Self {
+        self.clone()
+    }
+
+    fn absorb(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
+        if self.refuses_chunks {
+            return Err(Malformed);
+        }
+        let mut reader = Reader(chunk);
+        if reader.is_empty() { Ok(()) } else { self.put(reader.varint()?, reader.rest()) }
+    }
+}
+
+/// One item to a chunk, so that a snapshot of a few items takes many steps.
+pub struct Frozen {
+    since: Seqno,
+    items: Vec<(Seqno, String)>,
+}
+
+impl Snapshot for Frozen {
+    fn since(&self) -> Seqno {
+        self.since
+    }
+
+    fn next_chunk(&mut self, out: &mut Vec<u8>) -> bool {
+        if let Some((seqno, change)) = self.items.pop() {
+            put_varint(out, seqno);
+            out.extend_from_slice(change.as_bytes());
+        }
+        !self.items.is_empty()
+    }
+}

@@ -1,0 +1,10 @@
+//! Scripted failures, mostly ones that production systems have had, in one file for each promise.
+//! journal/known-failures.md says where they come from.
+
+mod credit;
+mod durability;
+mod ending;
+mod harness;
+mod isolation;
+mod order;
+mod rollback;
