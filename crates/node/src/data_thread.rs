@@ -7,6 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 use braidstream_control::Control;
 use braidstream_controller::{Map, Vitals};
 use braidstream_engine::{Clock, Engine, Refusal, Settings};
+use braidstream_net::links::Sockets;
 use braidstream_port::{EngineEnd, Replies, RequestBatch};
 use braidstream_replication::{Event, FIRST_OBSERVER_ID, Identity, Millis};
 use crossbeam_channel::Sender;
@@ -14,7 +15,6 @@ use mio::{Events, Poll, Token};
 
 use crate::event_log::EventLog;
 use crate::inbox::{Inbox, Message};
-use crate::sockets::Sockets;
 use crate::topology::log_member_changes;
 
 /// Links' tokens start at 1.

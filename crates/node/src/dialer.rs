@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use braidstream_config::Config;
 use braidstream_controller::Map;
+use braidstream_net::links::Connection;
 use braidstream_net::{AsyncStream, Transport};
 use braidstream_replication::{NodeId, dials};
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, oneshot, watch};
 
 use crate::inbox::{Message, Outbox};
-use crate::sockets::Connection;
 
 const REDIAL_DELAY: Duration = Duration::from_millis(100);
 /// Accepted connections, from members and observers together. Further ones wait.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use braidstream_controller::Map;
+use braidstream_net::links::Connection;
 use braidstream_replication::{Incarnation, StoredCopy};
 use braidstream_store::Store;
 use braidstream_table::Table;
@@ -11,7 +12,6 @@ use crossbeam_channel::{Receiver, Sender};
 use mio::Waker;
 
 use crate::data_thread::DataThread;
-use crate::sockets::Connection;
 
 pub enum Message {
     /// The first one also starts the engine.

@@ -8,7 +8,6 @@ mod data_thread;
 mod dialer;
 mod event_log;
 mod inbox;
-mod sockets;
 mod status;
 mod storage;
 mod topology;

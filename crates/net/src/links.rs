@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Read, Write};
 
-use braidstream_net::Stream;
 use braidstream_replication::{LinkId, NodeId, Replicator, State};
 use mio::event::Event;
 use mio::{Interest, Registry, Token};
 use tokio::sync::oneshot;
+
+use crate::Stream;
 
 /// The most that one link hands over in a turn, which keeps turns short.
 const READ_BYTES: usize = 256 << 10;
