@@ -54,7 +54,8 @@ pub(crate) struct Active<S: State> {
     pub branch: Seqno,
     pub journaled: Seqno,
     pub synced: Seqno,
-    /// A copy that counts has no stream. It is expected back, so its records stay in memory.
+    /// A copy that counts, or an observer, has no stream. It is expected back, so its records
+    /// stay in memory.
     pub misses_a_stream: bool,
     /// When a handover's pause ends by itself.
     pub paused_until: Option<Millis>,
@@ -103,6 +104,15 @@ impl<S: State> Copy<S> {
     /// Whether the journal holds anything about this copy.
     pub fn is_stored(&self) -> bool {
         self.stored.promised > 0 || self.stored.damaged || self.stored.log.last() > 0
+    }
+
+    /// Whether this is the active, on `own_node`, and a copy that counts has no stream from it.
+    pub fn misses_a_copy(&self, own_node: NodeId) -> bool {
+        self.active().is_some_and(|active| {
+            self.assignment.holders().into_iter().any(|node| {
+                node != own_node && self.assignment.counts(node) && active.stream_to(node).is_none()
+            })
+        })
     }
 
     pub fn position(&self) -> Position {

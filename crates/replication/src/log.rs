@@ -111,6 +111,11 @@ impl<S: State> Log<S> {
         self.applied = to;
     }
 
+    /// The size of the committed records that are still in memory.
+    pub fn retained_bytes(&self) -> usize {
+        self.tail.range(self.tail.base(), self.commit).len()
+    }
+
     /// Frees the applied records up to `seqno`.
     pub fn trim(&mut self, seqno: Seqno) {
         self.tail.trim(seqno.min(self.applied));

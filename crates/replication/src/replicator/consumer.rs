@@ -6,7 +6,7 @@ use crate::copy::{Inbound, Role};
 use crate::credit::ReceiveWindow;
 use crate::entry::Entry;
 use crate::wire::{Data, EndReason, Open, Part, StreamId, ToConsumer, ToProducer};
-use crate::{Event, LinkId, Millis, PartitionId, Seqno, Side, State};
+use crate::{Event, FIRST_OBSERVER_ID, LinkId, Millis, PartitionId, Seqno, Side, State};
 
 /// The wait before reopening starts at 1 ms, because the usual cause is a map that has not yet
 /// reached the producer, and doubles up to this. A stream that lasts this long resets it.
@@ -121,7 +121,9 @@ impl<S: State> Replicator<S> {
             self.counters.catch_up_bytes_received += wire_bytes;
         }
         // A bare commit notice is not journaled: the next entry or the next stream repeats it.
-        let is_notice = matches!(data, Data::Changes { records: [], .. });
+        // To an observer it is news, which is acknowledged once the host has dealt with it.
+        let is_notice = matches!(data, Data::Changes { records: [], .. })
+            && self.identity.node < FIRST_OBSERVER_ID;
         match data {
             Data::SnapshotStart { .. } => {
                 let commit =
@@ -149,7 +151,9 @@ impl<S: State> Replicator<S> {
         let received = inbound.window.received;
         if has_news || inbound.window.is_worth_returning(received - inbound.returned) {
             inbound.returned = received;
-            let (stream, seqno) = (inbound.id, log.last());
+            // An observer keeps only a commit point, and resumes from there.
+            let is_observer = self.identity.node >= FIRST_OBSERVER_ID;
+            let (stream, seqno) = (inbound.id, if is_observer { log.commit() } else { log.last() });
             self.journal.after_sync(AfterSync::Acknowledge { partition, stream, seqno, received });
         }
     }

@@ -7,6 +7,7 @@ mod inspect;
 mod journaling;
 mod links;
 mod producer;
+mod retention;
 mod roles;
 mod timers;
 mod transmit;
@@ -51,6 +52,9 @@ pub struct Replicator<S: State> {
 
     links: BTreeMap<LinkId, Link>,
     peers: BTreeMap<NodeId, Peer>,
+    /// The most observers that were linked at a time lately, and when that many last were.
+    expected_observers: usize,
+    observers_seen_at: Millis,
     /// Numbers this node's connections, and so its attempts too.
     last_link: u64,
     last_stream: StreamId,
@@ -98,6 +102,8 @@ impl<S: State> Replicator<S> {
             journal: Journal::default(),
             links: BTreeMap::new(),
             peers: BTreeMap::new(),
+            expected_observers: 0,
+            observers_seen_at: now,
             last_link: 0,
             last_stream: 0,
             reopens: BTreeSet::new(),

@@ -150,12 +150,10 @@ impl<S: State> Replicator<S> {
 
     pub(super) fn note_streams_changed(&mut self, partition: PartitionId) {
         let copy = &mut self.copies[usize::from(partition)];
+        let misses_a_copy = copy.misses_a_copy(self.identity.node);
         let Role::Active(active) = &mut copy.role else { return };
-        active.misses_a_stream = copy.assignment.holders().into_iter().any(|node| {
-            node != self.identity.node
-                && copy.assignment.counts(node)
-                && active.stream_to(node).is_none()
-        });
+        let observers = active.streams.iter().filter(|stream| stream.peer >= FIRST_OBSERVER_ID);
+        active.misses_a_stream = misses_a_copy || observers.count() < self.expected_observers;
         self.unreported.insert(partition);
     }
 }

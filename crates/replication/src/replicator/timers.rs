@@ -3,7 +3,7 @@
 use super::Replicator;
 use crate::copy::Role;
 use crate::wire::EndReason;
-use crate::{LinkError, Millis, PartitionId, Seqno, State};
+use crate::{LinkError, Millis, PartitionId, State};
 
 /// Reading out a snapshot is the host's longest piece of work, so a turn does little of it.
 pub(super) const SNAPSHOT_STEPS_PER_TURN: u32 = 8;
@@ -63,6 +63,7 @@ impl<S: State> Replicator<S> {
         {
             self.end_link(silent, LinkError::Silence);
         }
+        self.count_observers();
         let mut retained = Vec::new();
         for partition in self.partitions() {
             let copy = &mut self.copies[usize::from(partition)];
@@ -79,8 +80,7 @@ impl<S: State> Replicator<S> {
                 Role::Active(_) => {
                     log.tail.shrink();
                     if log.tail.base() < log.commit() {
-                        retained
-                            .push((log.tail.range(log.tail.base(), log.commit()).len(), partition));
+                        retained.push((log.retained_bytes(), partition));
                     }
                     self.sweep_active(partition);
                 }
@@ -107,19 +107,5 @@ impl<S: State> Replicator<S> {
             }
         }
         self.retire((!stalled.is_empty()).then_some(stalled));
-    }
-
-    /// Consumers that are furthest behind lose their place in memory (rule S6).
-    fn enforce_retention_budget(&mut self, mut retained: Vec<(usize, PartitionId)>) {
-        let mut total: usize = retained.iter().map(|&(bytes, _)| bytes).sum();
-        if total > self.settings.retained_bytes {
-            retained.sort_unstable();
-        }
-        while total > self.settings.retained_bytes
-            && let Some((bytes, partition)) = retained.pop()
-        {
-            self.copies[usize::from(partition)].stored.log.trim(Seqno::MAX);
-            total -= bytes;
-        }
     }
 }

@@ -154,7 +154,8 @@ fn a_state_that_keeps_refusing_a_snapshot_holds_up_no_other_partition() {
 
 #[test]
 fn every_way_out_of_a_handover_ends_the_pause() {
-    let exits: [(fn(&mut Cluster), u64); 3] = [
+    type Exit = fn(&mut Cluster);
+    let exits: [(Exit, u64); 3] = [
         (|cluster| cluster.edit(0, |entry| entry.handover_to = None), 0),
         (|cluster| _ = cluster.elect(0, &[0, 1]), 20),
         // The controller is never heard from again.

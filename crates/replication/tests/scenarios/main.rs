@@ -6,5 +6,6 @@ mod durability;
 mod ending;
 mod harness;
 mod isolation;
+mod observers;
 mod order;
 mod rollback;

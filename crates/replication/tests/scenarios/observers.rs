@@ -1,0 +1,81 @@
+//! Observers follow streams, count for nothing, and cost the copies nothing.
+
+use braidstream_replication::{FIRST_OBSERVER_ID as OBSERVER, Outcome};
+
+use crate::harness::{Cluster, Message};
+
+fn observed(partitions: usize) -> Cluster {
+    let mut cluster = Cluster::new(partitions);
+    cluster.add_node(OBSERVER);
+    cluster.run(200);
+    cluster.transcript.clear();
+    cluster
+}
+
+fn snapshots_sent(cluster: &Cluster) -> usize {
+    cluster.transcript.iter().filter(|sent| sent.message == Message::SnapshotEnd).count()
+}
+
+#[test]
+fn an_observer_commits_nothing_and_acknowledges_only_what_is_committed() {
+    let mut cluster = observed(1);
+    [1, 2].into_iter().for_each(|node| cluster.node(node).is_disk_stalled = true);
+    let seqno = cluster.propose(0, "seat=ada");
+    cluster.run(100);
+    assert_eq!(cluster.on(0).outcome(0, 1, seqno), Outcome::Pending);
+    assert_eq!(cluster.count(OBSERVER, 0, Message::Ack(seqno)), 0);
+
+    cluster.node(OBSERVER).is_disk_stalled = true;
+    cluster.node(1).is_disk_stalled = false;
+    cluster.run(100);
+    assert_eq!(cluster.text(OBSERVER, 0), "seat=ada");
+    assert_eq!(cluster.count(OBSERVER, 0, Message::Ack(seqno)), 0);
+    cluster.node(OBSERVER).is_disk_stalled = false;
+    cluster.turn();
+    assert_eq!(cluster.count(OBSERVER, 0, Message::Ack(seqno)), 1);
+}
+
+#[test]
+fn an_observer_that_learns_late_of_a_new_active_needs_no_snapshot() {
+    let mut cluster = observed(1);
+    cluster.node(OBSERVER).is_uninformed = true;
+    cluster.elect(0, &[1, 2]);
+    cluster.commit(0, "seat=ada");
+    cluster.run(1_000);
+    cluster.inform(OBSERVER);
+    cluster.run(100);
+    assert_eq!((&*cluster.text(OBSERVER, 0), snapshots_sent(&cluster)), ("seat=ada", 0));
+}
+
+#[test]
+fn records_wait_for_a_departed_observer_for_a_while_only() {
+    for (absence, snapshots) in [(5_000, 0), (11_000, 1)] {
+        let mut cluster = observed(1);
+        cluster.crash(OBSERVER);
+        cluster.commit(0, "seat=ada");
+        cluster.run(absence);
+        cluster.restart(OBSERVER);
+        cluster.run(100);
+        assert_eq!(cluster.text(OBSERVER, 0), "seat=ada");
+        assert_eq!(snapshots_sent(&cluster), snapshots);
+    }
+}
+
+#[test]
+fn a_stuck_observer_does_not_cost_a_slow_replica_its_place_in_memory() {
+    let mut cluster = observed(1);
+    cluster.node(OBSERVER).is_disk_stalled = true;
+    for key in 0..25 {
+        // The observer's records pass the budget, but the replica's alone do not.
+        cluster.wire(0, 2).is_blocked = key >= 15;
+        cluster.commit(0, &format!("k{key}={}", "v".repeat(100)));
+    }
+    cluster.run(200);
+    cluster.deliver_everything();
+    cluster.settle();
+    assert_eq!(snapshots_sent(&cluster), 0);
+
+    cluster.node(OBSERVER).is_disk_stalled = false;
+    cluster.run_until(|it| it.text(OBSERVER, 0) == it.text(0, 0));
+    assert_eq!(snapshots_sent(&cluster), 1);
+}
