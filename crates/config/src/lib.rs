@@ -50,6 +50,7 @@ pub struct Config {
     #[serde(default = "default_rebuild_delay", with = "humantime_serde")]
     pub rebuild_delay: Duration,
     pub client_threads: Option<usize>,
+    pub apply_threads: Option<usize>,
     #[serde(default = "default_max_connections")]
     pub max_connections: usize,
     #[serde(default)]
@@ -148,6 +149,7 @@ impl Config {
             memory_limit: None,
             rebuild_delay: default_rebuild_delay(),
             client_threads: None,
+            apply_threads: None,
             max_connections: default_max_connections(),
             log_format: LogFormat::default(),
             listen: Listen::default(),
@@ -198,6 +200,10 @@ impl Config {
         self.client_threads.unwrap_or_else(|| default_client_threads(cores()))
     }
 
+    pub fn apply_threads(&self) -> usize {
+        self.apply_threads.unwrap_or_else(|| default_apply_threads(cores()))
+    }
+
     fn route(&self, node: u32) -> Option<&Route> {
         self.routes.iter().find(|route| route.node == node)
     }
@@ -219,6 +225,11 @@ pub fn default_memory_limit() -> u64 {
 /// few client threads busy.
 pub fn default_client_threads(cores: usize) -> usize {
     (cores / 4).clamp(1, 4)
+}
+
+/// One data thread cannot keep more than two busy.
+pub fn default_apply_threads(cores: usize) -> usize {
+    (cores / 2).min(2)
 }
 
 /// The cores that this process may use.

@@ -74,7 +74,7 @@ impl Engine {
         }
         let is_aborted = self.replicator.abort_pending(partition);
         if is_aborted {
-            self.replicator.state_mut(partition).discard_pending();
+            self.replicator.state_mut(partition).own().discard_pending();
         }
         while let Some(waiter) = self.waiters.first(partition)
             && (is_aborted || is_overdue(waiter))

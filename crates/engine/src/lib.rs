@@ -5,10 +5,14 @@
 //! the reply. `upkeep` expires keys. The real node and the simulator both drive this.
 
 mod answers;
+mod applier;
+mod copy_table;
 mod refusal;
 mod requests;
 mod upkeep;
 mod waiters;
+
+use std::sync::Arc;
 
 use braidstream_commands::Executor;
 use braidstream_controller::Map;
@@ -17,8 +21,10 @@ use braidstream_replication::{
     Admission, Checkpoint, Identity, Millis, PartitionId, Replicator, StoredCopy,
 };
 use braidstream_store::{Offer, Store};
-use braidstream_table::{Scratch, Table, UnixMillis, digest_mark};
+use braidstream_table::{Scratch, UnixMillis, digest_mark};
 
+pub use applier::Applier;
+pub use copy_table::CopyTable;
 pub use refusal::Refusal;
 use requests::HeldRequests;
 use upkeep::Upkeep;
@@ -72,7 +78,7 @@ pub struct Counters {
 /// [`replicator`](Self::replicator); [`answer`](Self::answer); [`end_turn`](Self::end_turn). The host
 /// then sends the [`replies`](Self::replies), and polls the replicator for frames and events.
 pub struct Engine {
-    pub replicator: Replicator<Table>,
+    pub replicator: Replicator<CopyTable>,
     pub replies: Replies,
     settings: Settings,
     clock: Clock,
@@ -81,6 +87,7 @@ pub struct Engine {
     store: Option<Store>,
     spare_batch: Vec<u8>,
 
+    appliers: Vec<Arc<Applier>>,
     executor: Executor,
     scratch: Scratch,
     reply: Vec<u8>,
@@ -105,6 +112,7 @@ impl Engine {
             map: Map::default(),
             store: None,
             spare_batch: Vec::new(),
+            appliers: Vec::new(),
             executor: Executor::default(),
             scratch: Scratch::default(),
             reply: Vec::new(),
@@ -120,6 +128,11 @@ impl Engine {
         engine
     }
 
+    /// Adds a helper for the replicas' changes, which the host should run on a thread of its own.
+    pub fn add_applier(&mut self) -> Arc<Applier> {
+        Arc::clone(self.appliers.push_mut(Arc::default()))
+    }
+
     pub fn begin_turn(&mut self, clock: Clock) {
         self.clock = clock;
         self.stale_reply_bytes = 0;
@@ -129,9 +142,11 @@ impl Engine {
     /// Versions may be skipped, but never go backwards.
     pub fn handle_map(&mut self, map: &Map) {
         for (partition, entry) in map.changed_since(&self.map) {
-            if entry.assignment.epoch != self.replicator.assignment(partition).epoch {
+            let is_new_term = entry.assignment.epoch != self.replicator.assignment(partition).epoch
+                || entry.assignment.active.is_none();
+            if is_new_term && self.replicator.is_active(partition) {
                 // Nothing is evaluated again until these have committed or been rolled back.
-                self.replicator.state_mut(partition).discard_pending();
+                self.replicator.state_mut(partition).own().discard_pending();
             }
             self.replicator.assign(partition, &entry.assignment);
             self.waiters.watch(partition);
@@ -139,7 +154,7 @@ impl Engine {
         self.map = map.clone();
     }
 
-    pub fn handle_loaded(&mut self, copies: Vec<StoredCopy<Table>>, store: Store) {
+    pub fn handle_loaded(&mut self, copies: Vec<StoredCopy<CopyTable>>, store: Store) {
         self.replicator.handle_loaded(copies);
         self.store = Some(store);
     }
@@ -152,6 +167,7 @@ impl Engine {
         if let Some((number, batch)) = self.replicator.poll_journal(spare) {
             self.spare_batch = store.append(batch, number);
         }
+        self.appliers.iter().for_each(|applier| applier.wake());
         while let Some(partition) = store.wanted_image() {
             let offer = match self.replicator.checkpoint(partition) {
                 Checkpoint::Ready(image) => Offer::Image(Box::new(image)),

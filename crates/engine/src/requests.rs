@@ -32,8 +32,10 @@ impl Engine {
             if index % PREFETCH_GROUP == 0 {
                 let mut prefetcher = Prefetcher::default();
                 for (request, program) in upcoming.by_ref().take(PREFETCH_GROUP) {
-                    let table = self.replicator.state(self.partition_of(request));
-                    program_keys(program).for_each(|key| prefetcher.add(table, key));
+                    if let Some(table) = self.replicator.state(self.partition_of(request)).at_hand()
+                    {
+                        program_keys(program).for_each(|key| prefetcher.add(table, key));
+                    }
                 }
                 prefetcher.load();
             }
@@ -104,7 +106,7 @@ impl Engine {
         if !self.replicator.is_readable(partition) {
             return Refusal::Loading.send(&mut self.replies, request.ticket);
         }
-        let table = self.replicator.state(partition);
+        let table = self.replicator.state_mut(partition).own();
         let mut txn = table.begin_stale(self.clock.unix, &mut self.scratch);
         self.reply.clear();
         self.executor.execute(program, &mut txn, request.protocol, &mut self.reply);
@@ -123,7 +125,8 @@ impl Engine {
         partition: PartitionId,
         epoch: Epoch,
     ) {
-        let mut txn = self.replicator.state(partition).begin(self.clock.unix, &mut self.scratch);
+        let table = self.replicator.state_mut(partition).own();
+        let mut txn = table.begin(self.clock.unix, &mut self.scratch);
         self.reply.clear();
         self.executor.execute(program, &mut txn, request.protocol, &mut self.reply);
         let change = txn.finish().expect("the executor undoes a change that is too large");
@@ -131,7 +134,7 @@ impl Engine {
             Awaited::Confirmation(self.replicator.begin_read(partition))
         } else {
             let seqno = self.replicator.propose(partition, change);
-            self.replicator.state_mut(partition).stage(seqno, change);
+            self.replicator.state_mut(partition).own().stage(seqno, change);
             Awaited::Commit { epoch, seqno }
         };
         let reply = smallvec::SmallVec::from_slice(&self.reply);

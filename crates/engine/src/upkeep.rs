@@ -1,10 +1,10 @@
-//! The round of the tables: expiring keys, purging tombstones and adding up memory.
+//! The round of the tables: expiring keys, purging tombstones, lending and adding up memory.
 //!
 //! Each turn visits as many tables as the time since the last one calls for, so that the work
 //! never comes in a lump.
 
 use braidstream_replication::{Admission, Millis, PartitionId, Seqno};
-use braidstream_table::decode_change;
+use braidstream_table::{Table, decode_change};
 
 use crate::Engine;
 
@@ -19,7 +19,7 @@ pub(crate) struct Upkeep {
     is_behind: bool,
     tombstones: Vec<TombstoneAge>,
     pub memory_bytes: u64,
-    memory_bytes_so_far: u64,
+    memory_bytes_so_far: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -63,6 +63,7 @@ impl Engine {
                 break;
             }
             self.purge_tombstones(partition);
+            self.lend_if_replica(partition);
             self.count_memory(partition);
             self.upkeep.owed -= interval;
             self.upkeep.next_partition = (self.upkeep.next_partition + 1) % partitions;
@@ -75,11 +76,11 @@ impl Engine {
         if !matches!(self.replicator.admission(partition), Admission::Open(_)) {
             return false;
         }
-        let table = self.replicator.state_mut(partition);
+        let table = self.replicator.state_mut(partition).own();
         let expired = table.expire_due(self.clock.unix, EXPIRY_BUDGET, &mut self.scratch);
         if !expired.change.is_empty() {
             let seqno = self.replicator.propose(partition, expired.change);
-            self.replicator.state_mut(partition).stage(seqno, expired.change);
+            self.replicator.state_mut(partition).own().stage(seqno, expired.change);
             decode_change(expired.change, |_| self.counters.expiries += 1).expect("just encoded");
         }
         expired.more
@@ -98,18 +99,32 @@ impl Engine {
             let old = if is_whole { age.sampled } else { age.old };
             *age = TombstoneAge { sampled: status.commit, sampled_at: self.clock.monotonic, old };
             // A mark that nobody came for pins memory.
-            self.replicator.state_mut(partition).take_mark();
+            self.replicator.state_mut(partition).own().take_mark();
         }
         // A copy that was deleted or discarded starts again from 0.
         let old = age.old.min(self.replicator.commit(partition));
-        self.replicator.state_mut(partition).purge_tombstones(old);
+        if old > 0 {
+            self.replicator.state_mut(partition).purge_tombstones(old);
+        }
+    }
+
+    /// Whatever needs a lent table takes it back, so this is all the managing that loans need.
+    fn lend_if_replica(&mut self, partition: PartitionId) {
+        let is_replica =
+            !self.replicator.is_active(partition) && self.replicator.commit(partition) > 0;
+        if is_replica && !self.appliers.is_empty() {
+            let applier = &self.appliers[usize::from(partition) % self.appliers.len()];
+            self.replicator.state_mut(partition).lend(applier);
+        }
     }
 
     fn count_memory(&mut self, partition: PartitionId) {
         let upkeep = &mut self.upkeep;
-        upkeep.memory_bytes_so_far += self.replicator.state(partition).memory_bytes() as u64;
+        let at_hand = self.replicator.state(partition).at_hand();
+        upkeep.memory_bytes_so_far += at_hand.map_or(0, Table::memory_bytes);
         if usize::from(partition) + 1 == self.identity.partitions {
-            upkeep.memory_bytes = std::mem::take(&mut upkeep.memory_bytes_so_far);
+            let lent: usize = self.appliers.iter().map(|applier| applier.memory_bytes()).sum();
+            upkeep.memory_bytes = (std::mem::take(&mut upkeep.memory_bytes_so_far) + lent) as u64;
             self.executor.set_memory_full(upkeep.memory_bytes >= self.settings.memory_limit_bytes);
         }
     }

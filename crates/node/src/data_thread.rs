@@ -34,6 +34,7 @@ pub struct Wiring {
     pub control: Control,
     /// To a thread that drops what is slow to drop.
     pub garbage: Sender<Box<dyn Send>>,
+    pub apply_threads: usize,
     pub started: Instant,
 }
 
@@ -58,6 +59,10 @@ pub fn run(wiring: Wiring, identity: Identity, settings: Settings) -> io::Result
         wiring,
         vitals_due: 0,
     };
+    for _ in 0..data.wiring.apply_threads {
+        let applier = data.engine.add_applier();
+        std::thread::Builder::new().name("apply".into()).spawn(move || applier.run())?;
+    }
     for message in early.messages {
         data.handle_message(message);
     }

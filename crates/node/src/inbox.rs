@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use braidstream_controller::Map;
+use braidstream_engine::CopyTable;
 use braidstream_net::links::Connection;
 use braidstream_replication::{Incarnation, StoredCopy};
 use braidstream_store::Store;
-use braidstream_table::Table;
 use crossbeam_channel::{Receiver, Sender};
 use mio::Waker;
 
@@ -16,7 +16,7 @@ use crate::data_thread::DataThread;
 pub enum Message {
     /// The first one also starts the engine.
     Map(Map, Incarnation),
-    Loaded(Vec<StoredCopy<Table>>, Store),
+    Loaded(Vec<StoredCopy<CopyTable>>, Store),
     Synced(u64),
     /// The store wants an image, which every turn looks for.
     Wake,

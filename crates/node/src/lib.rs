@@ -136,7 +136,8 @@ fn start_data_thread(
 ) -> anyhow::Result<()> {
     let (garbage, retired) = crossbeam_channel::bounded(MAX_QUEUED_GARBAGE);
     std::thread::Builder::new().name("garbage".into()).spawn(move || retired.iter().count())?;
-    let wiring = Wiring { poll, inbox, clients, control, garbage, started: Instant::now() };
+    let (apply_threads, started) = (config.apply_threads(), Instant::now());
+    let wiring = Wiring { poll, inbox, clients, control, garbage, apply_threads, started };
     let identity = Identity {
         cluster: config.cluster_id.0,
         node: config.node_id,

@@ -3,6 +3,7 @@
 use braidstream_admin::{LinkStatus, NodeState, NodeStatus, PartitionStatus, Role};
 use braidstream_replication::wire::EndReason;
 use braidstream_replication::{FIRST_OBSERVER_ID, NodeId, PartitionId};
+use braidstream_table::Table;
 
 use crate::data_thread::DataThread;
 
@@ -24,7 +25,7 @@ impl DataThread {
                 Role::Active => {
                     status.actives += 1;
                     status.not_in_step += u32::from(!copy.in_step);
-                    status.usage.keys += replicator.state(partition).len() as u64;
+                    status.usage.keys += replicator.state(partition).read(Table::len) as u64;
                 }
                 Role::Replica => {
                     status.replicas += 1;
