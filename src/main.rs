@@ -7,6 +7,7 @@ mod init;
 mod node;
 mod rebalance;
 mod status;
+mod tail;
 mod target;
 mod terminal;
 mod top;
@@ -39,6 +40,8 @@ enum Command {
     Rebalance(rebalance::Args),
     /// Compare all the copies of each partition
     Verify(verify::Args),
+    /// Print committed changes as JSON lines, resuming from a saved position
+    Tail(tail::Args),
     /// Make waiting partitions elect an active, even though writes may be lost
     ForceElection(force::Args),
     /// Send load to any Redis Cluster, and check the answers
@@ -57,6 +60,7 @@ fn main() -> ExitCode {
         Command::Top(args) => top::run(args),
         Command::Rebalance(args) => rebalance::run(args),
         Command::Verify(args) => verify::run(args),
+        Command::Tail(args) => tail::run(args),
         Command::ForceElection(args) => force::run(args),
         Command::Bench(args) => braidstream_bench::bench(args),
         Command::Compare(args) => braidstream_bench::compare(args),

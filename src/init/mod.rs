@@ -13,7 +13,8 @@ use braidstream_config::{
 use braidstream_local::{Folder, create_private_dir, joining_config};
 use rand::distr::{Alphanumeric, SampleString};
 
-use self::certificates::{Authority, CA_CERT, CA_KEY, node_files, save};
+pub use self::certificates::node_files;
+use self::certificates::{Authority, CA_CERT, CA_KEY, save};
 use crate::terminal::print;
 
 const PASSWORD_FILE: &str = "password";

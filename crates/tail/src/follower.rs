@@ -1,0 +1,275 @@
+//! The thread that runs an observer's replicator. Its journal is thrown away, and counts as synced
+//! once the application has dealt with the changes in it.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use braidstream_admin::Admin;
+use braidstream_config::ClusterId;
+use braidstream_controller::Map;
+use braidstream_net::Transport;
+use braidstream_net::links::{Connection, Sockets};
+use braidstream_replication::{
+    Assignment, Event, FIRST_OBSERVER_ID, Identity, Millis, NodeId, PartitionId, Replicator, Seqno,
+    Settings, StoredCopy,
+};
+use crossbeam_channel::{Receiver, Sender};
+use mio::{Events, Poll, Token, Waker};
+
+use crate::Batch;
+use crate::feed::Feed;
+use crate::position::Place;
+use crate::reach::Reach;
+
+/// Live changes gather for this long, since the application pays for a save with each batch.
+const BATCH_INTERVAL: Millis = 50;
+/// How often missing links and streams are looked for.
+const CHECK_INTERVAL: Millis = 50;
+/// Partitions that have had no stream for this long are reported.
+const TROUBLE_LIMIT: Millis = 5_000;
+
+/// The queue needs no bound: each sender paces itself, and the follower never blocks.
+pub enum Message {
+    Map(Map),
+    Connected(Connection),
+    Trouble(String),
+    Consumed,
+    Stop,
+}
+
+#[derive(Clone)]
+pub struct Outbox(Sender<Message>, Arc<Waker>);
+
+impl Outbox {
+    pub fn send(&self, message: Message) {
+        if self.0.send(message).is_ok() {
+            self.1.wake().expect("an event counter can be written");
+        }
+    }
+}
+
+pub struct Delivery {
+    pub batch: Batch,
+    /// Where it leaves each of its partitions.
+    pub places: Vec<Place>,
+}
+
+pub struct Follower {
+    identity: Identity,
+    replicator: Replicator<Feed>,
+    poll: Poll,
+    sockets: Sockets,
+    reach: Reach,
+    map: Map,
+    inbox: Receiver<Message>,
+    deliveries: Sender<Result<Delivery>>,
+    started: Instant,
+    now: Millis,
+
+    /// The journal's newest batch, and the newest whose changes have been delivered.
+    journaled: u64,
+    delivered: u64,
+    /// Each partition's commit point at the last delivery.
+    commits: Vec<Seqno>,
+    is_consumer_busy: bool,
+    delivery_due: Millis,
+    catch_up_bytes_delivered: u64,
+
+    check_due: Millis,
+    report_due: Millis,
+    last_trouble: String,
+}
+
+impl Follower {
+    pub fn spawn(
+        admin: Admin,
+        transport: Transport,
+        cluster: ClusterId,
+        copies: Vec<StoredCopy<Feed>>,
+    ) -> Result<(Outbox, Receiver<Result<Delivery>>)> {
+        let node = rand::random_range(FIRST_OBSERVER_ID..=NodeId::MAX);
+        let identity = Identity {
+            cluster: cluster.0,
+            node,
+            incarnation: 1,
+            partitions: copies.len(),
+            random: 0,
+        };
+        let mut replicator = Replicator::new(identity, Settings::default(), 0);
+        replicator.handle_loaded(copies);
+        let (poll, (sender, inbox)) = (Poll::new()?, crossbeam_channel::unbounded());
+        let outbox = Outbox(sender, Arc::new(Waker::new(poll.registry(), Token(0))?));
+        // One batch, and an error after it.
+        let (deliveries, delivered) = crossbeam_channel::bounded(2);
+        let mut follower = Self {
+            identity,
+            replicator,
+            poll,
+            sockets: Sockets::default(),
+            reach: Reach::new(admin, transport, outbox.clone())?,
+            map: Map::default(),
+            inbox,
+            deliveries,
+            started: Instant::now(),
+            now: 0,
+            journaled: 0,
+            delivered: 0,
+            commits: vec![0; identity.partitions],
+            is_consumer_busy: false,
+            delivery_due: 0,
+            catch_up_bytes_delivered: 0,
+            check_due: 0,
+            report_due: TROUBLE_LIMIT,
+            last_trouble: String::new(),
+        };
+        std::thread::Builder::new().name("tail-links".into()).spawn(move || {
+            if let Err(error) = follower.run() {
+                follower.deliveries.send(Err(error)).ok();
+            }
+        })?;
+        Ok((outbox, delivered))
+    }
+
+    fn run(&mut self) -> Result<()> {
+        let (mut events, mut spare) = (Events::with_capacity(256), Vec::new());
+        loop {
+            self.wait(&mut events)?;
+            self.replicator.handle_time(self.now);
+            while let Ok(message) = self.inbox.try_recv() {
+                match message {
+                    Message::Map(map) => self.follow_map(map),
+                    Message::Connected(connection) => {
+                        self.sockets.add(connection, self.poll.registry(), &mut self.replicator);
+                    }
+                    Message::Trouble(trouble) => self.last_trouble = trouble,
+                    Message::Consumed => {
+                        self.is_consumer_busy = false;
+                        self.replicator.handle_synced(self.delivered);
+                    }
+                    Message::Stop => return Ok(()),
+                }
+            }
+            self.sockets.receive(&mut self.replicator);
+            // A reset must be queued before the stream that follows it can open.
+            self.handle_events()?;
+            if let Some(batch) = self.replicator.poll_journal(|| std::mem::take(&mut spare)) {
+                (self.journaled, spare) = batch;
+            }
+            self.deliver();
+            self.sockets.transmit(&mut self.replicator);
+            self.handle_events()?;
+            self.check_streams()?;
+        }
+    }
+
+    fn wait(&mut self, events: &mut Events) -> Result<()> {
+        let mut deadline = self.replicator.next_deadline().min(self.check_due);
+        if self.has_undelivered() {
+            deadline = deadline.min(self.delivery_due);
+        }
+        let wait = if self.sockets.has_work() { 0 } else { deadline.saturating_sub(self.now) };
+        match self.poll.poll(events, Some(Duration::from_millis(wait))) {
+            Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error.into()),
+            _ => events.iter().for_each(|event| self.sockets.handle_event(event)),
+        }
+        self.now = self.started.elapsed().as_millis() as Millis;
+        Ok(())
+    }
+
+    /// The observer is a learner in a map of its own, which no node needs to know.
+    fn follow_map(&mut self, map: Map) {
+        if map.version() <= self.map.version() || map.partition_count() != self.identity.partitions
+        {
+            return;
+        }
+        for (partition, entry) in map.changed_since(&self.map) {
+            let Assignment { epoch, active, forced_epoch, .. } = entry.assignment;
+            let learners = [self.identity.node].into_iter().collect();
+            let own = Assignment { epoch, active, forced_epoch, learners, ..Assignment::default() };
+            self.replicator.assign(partition, &own);
+        }
+        self.map = map;
+        self.check_due = self.now;
+    }
+
+    fn handle_events(&mut self) -> Result<()> {
+        while let Some(event) = self.replicator.poll_event() {
+            match event {
+                Event::LinkDown { link, cause, .. } => {
+                    self.sockets.remove(link);
+                    self.last_trouble = format!("a link ended: {cause}");
+                }
+                Event::Diverged { partition, discarded: true, shared, .. } => {
+                    tracing::warn!(partition, after = shared, "a forced election lost changes");
+                    self.replicator.state(partition).reset();
+                }
+                Event::Diverged { partition, commit, shared, .. } => bail!(
+                    "the position is at seqno {commit} of partition {partition}, but the cluster \
+                     shares only {shared} of those records; if it was restored from a backup, \
+                     start again without the position"
+                ),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn has_undelivered(&self) -> bool {
+        !self.is_consumer_busy && self.delivered < self.journaled
+    }
+
+    fn deliver(&mut self) {
+        // Snapshots have a small window, so they would crawl if they too waited.
+        let catch_up_bytes = self.replicator.counters().catch_up_bytes_received;
+        let is_due =
+            self.now >= self.delivery_due || catch_up_bytes > self.catch_up_bytes_delivered;
+        if !is_due || !self.has_undelivered() {
+            return;
+        }
+        (self.delivered, self.catch_up_bytes_delivered) = (self.journaled, catch_up_bytes);
+        self.delivery_due = self.now + BATCH_INTERVAL;
+        let mut delivery = Delivery { batch: Batch(Vec::new()), places: Vec::new() };
+        for partition in (0..self.identity.partitions).map(|index| index as PartitionId) {
+            let pieces = self.replicator.state(partition).take();
+            let commit = self.replicator.commit(partition);
+            // A branch record is no event, but the active frees it once it is acknowledged.
+            let previous = std::mem::replace(&mut self.commits[usize::from(partition)], commit);
+            if commit != previous || !pieces.is_empty() {
+                delivery.places.push(Place::new(commit, self.replicator.history(partition)));
+                delivery.batch.0.push((partition, pieces));
+            }
+        }
+        if delivery.places.is_empty() {
+            return self.replicator.handle_synced(self.delivered);
+        }
+        self.is_consumer_busy = true;
+        self.deliveries.send(Ok(delivery)).ok();
+    }
+
+    fn check_streams(&mut self) -> Result<()> {
+        if self.now < self.check_due {
+            return Ok(());
+        }
+        self.check_due = self.now + CHECK_INTERVAL;
+        self.reach.dial_members(&self.map);
+        let streams = self.replicator.link_statuses().into_iter().map(|link| link.inbound_streams);
+        let missing = self.identity.partitions - streams.sum::<usize>();
+        if missing == 0 {
+            self.report_due = self.now + TROUBLE_LIMIT;
+            self.last_trouble.clear();
+            return Ok(());
+        }
+        self.reach.ask_for_map();
+        if self.now >= self.report_due {
+            self.report_due = self.now + TROUBLE_LIMIT;
+            let trouble = &self.last_trouble;
+            if self.replicator.counters().links_opened == 0 && !trouble.is_empty() {
+                bail!("no node's link port lets this process in ({trouble}); does it need TLS?");
+            }
+            tracing::warn!(partitions = missing, trouble, "still waiting for an active");
+        }
+        Ok(())
+    }
+}

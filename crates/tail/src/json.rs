@@ -1,0 +1,72 @@
+//! Effects as JSON.
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use braidstream_table::{Effect, Entry, UnixMillis, Value};
+use serde::ser::{SerializeMap, SerializeSeq};
+use serde::{Serialize, Serializer};
+
+use crate::Change;
+
+/// A string if the bytes are UTF-8, and otherwise `{"base64": ...}`.
+struct Bytes<'a>(&'a [u8]);
+
+impl Serialize for Bytes<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if let Ok(text) = str::from_utf8(self.0) {
+            return serializer.serialize_str(text);
+        }
+        let mut map = serializer.serialize_map(Some(1))?;
+        map.serialize_entry("base64", &BASE64_STANDARD.encode(self.0))?;
+        map.end()
+    }
+}
+
+/// Fields are pairs, because an object's names cannot be binary.
+#[derive(Serialize)]
+#[serde(tag = "op", rename_all = "snake_case")]
+enum Op<'a> {
+    Set { key: Bytes<'a>, value: Bytes<'a>, expires_at: Expiry },
+    SetHash { key: Bytes<'a>, fields: Vec<(Bytes<'a>, Bytes<'a>)>, expires_at: Expiry },
+    EditHash { key: Bytes<'a>, fields: Vec<(Bytes<'a>, Option<Bytes<'a>>)>, expires_at: Expiry },
+    SetExpiry { key: Bytes<'a>, expires_at: Expiry },
+    Delete { key: Bytes<'a> },
+}
+
+type Expiry = Option<UnixMillis>;
+
+fn op(effect: Effect<'_>) -> Option<Op<'_>> {
+    let key = Bytes(effect.key()?);
+    Some(match effect {
+        Effect::Put { entry: Entry { value: Value::String(value), expires_at }, .. } => {
+            Op::Set { key, value: Bytes(value), expires_at }
+        }
+        Effect::Put { entry: Entry { value: Value::Hash(fields), expires_at }, .. } => {
+            let fields = fields.iter().map(|(name, value)| (Bytes(name), Bytes(value))).collect();
+            Op::SetHash { key, fields, expires_at }
+        }
+        Effect::EditFields { edits, expires_at, .. } => {
+            let fields = edits.iter().map(|(name, new)| (Bytes(name), new.map(Bytes))).collect();
+            Op::EditHash { key, fields, expires_at }
+        }
+        Effect::SetExpiry { expires_at, .. } => Op::SetExpiry { key, expires_at },
+        Effect::Delete { .. } => Op::Delete { key },
+        Effect::DigestMark { .. } => return None,
+    })
+}
+
+pub fn serialize_effect<S: Serializer>(effect: &Effect, serializer: S) -> Result<S::Ok, S::Error> {
+    op(*effect).serialize(serializer)
+}
+
+impl Serialize for Change<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let (mut list, mut result) = (serializer.serialize_seq(None)?, Ok(()));
+        self.for_each(|effect| {
+            if result.is_ok() {
+                result = list.serialize_element(&op(effect));
+            }
+        });
+        result.and_then(|()| list.end())
+    }
+}

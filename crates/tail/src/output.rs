@@ -1,0 +1,190 @@
+//! JSON lines, and the file that says where they end.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, BufWriter, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::{Batch, Position};
+
+const BUFFER_BYTES: usize = 256 << 10;
+
+/// Writes batches as JSON lines, and saves the position after each.
+pub struct Output {
+    /// `None` is the standard output.
+    file: Option<(File, PathBuf)>,
+    bookmark: Option<Bookmark>,
+}
+
+/// A position file, which one process uses at a time.
+struct Bookmark {
+    path: PathBuf,
+    _lock: File,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Saved<P> {
+    /// The length of the output file that holds exactly the events up to `position`.
+    /// `None` for the standard output.
+    output_bytes: Option<u64>,
+    position: Option<P>,
+}
+
+impl Output {
+    /// Writes to the standard output, and returns the position saved in `position_file`. A crash
+    /// between a batch and its save repeats that batch.
+    pub fn stdout(position_file: Option<&Path>) -> Result<(Self, Option<Position>)> {
+        let bookmark = position_file.map(|path| Bookmark::claim(path.to_owned())).transpose()?;
+        let saved = bookmark.as_ref().map(Bookmark::load).transpose()?.flatten();
+        let is_of_a_file = saved.as_ref().is_some_and(|saved| saved.output_bytes.is_some());
+        ensure!(!is_of_a_file, "that position belongs to an output file; name the file instead");
+        Ok((Self { file: None, bookmark }, saved.and_then(|saved| saved.position)))
+    }
+
+    /// Appends to a file, and returns the position saved beside it. Lines from after that position
+    /// are cut off first, so that a crash repeats nothing. A missing file is started afresh.
+    pub fn file(path: &Path) -> Result<(Self, Option<Position>)> {
+        let name = path.display();
+        let existing = fs::metadata(path).ok();
+        ensure!(existing.as_ref().is_none_or(|it| it.is_file()), "{name} is not a regular file");
+        let bookmark = Bookmark::claim(path.with_added_extension("position"))?;
+        let position_name = bookmark.path.display();
+        let length = existing.map_or(0, |metadata| metadata.len());
+        let (kept, position) = match bookmark.load()? {
+            saved if length == 0 => (0, saved.and_then(|saved| saved.position)),
+            Some(Saved { output_bytes: Some(kept), position }) => (kept, position),
+            _ => bail!("{name} has contents, but there is no {position_name} to go with them"),
+        };
+        ensure!(length >= kept, "{name} is shorter than {position_name} says; was it edited?");
+        let file = File::options().create(true).append(true).open(path);
+        let file = file.and_then(|file| file.set_len(kept).map(|()| file));
+        let file = file.with_context(|| format!("cannot write {name}"))?;
+        bookmark.save(Some(kept), position.as_ref())?;
+        Ok((Self { file: Some((file, path.to_owned())), bookmark: Some(bookmark) }, position))
+    }
+
+    /// Writes a batch, and then saves the position that follows it.
+    pub fn write(&mut self, batch: Batch, position: &Position) -> Result<()> {
+        let output_bytes = match &self.file {
+            None => write_lines(batch, io::stdout().lock()).map(|()| None)?,
+            Some((file, path)) => write_lines(batch, file)
+                .and_then(|()| file.sync_data())
+                .and_then(|()| Ok(Some(file.metadata()?.len())))
+                .with_context(|| format!("cannot write {}", path.display()))?,
+        };
+        self.bookmark.iter().try_for_each(|bookmark| bookmark.save(output_bytes, Some(position)))
+    }
+}
+
+fn write_lines(batch: Batch, out: impl Write) -> io::Result<()> {
+    let mut out = BufWriter::with_capacity(BUFFER_BYTES, out);
+    batch.for_each(|event| {
+        serde_json::to_writer(&mut out, &event)?;
+        out.write_all(b"\n")
+    })?;
+    out.flush()
+}
+
+impl Bookmark {
+    fn claim(path: PathBuf) -> Result<Self> {
+        let lock_path = path.with_added_extension("lock");
+        let unwritable = || format!("cannot write {}", lock_path.display());
+        let lock = File::create(&lock_path).with_context(unwritable)?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => bail!("another tail is using {}", path.display()),
+            locked => locked.with_context(unwritable)?,
+        }
+        Ok(Self { path, _lock: lock })
+    }
+
+    fn load(&self) -> Result<Option<Saved<Position>>> {
+        let name = self.path.display();
+        let json = match fs::read(&self.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            read => read.with_context(|| format!("cannot read {name}"))?,
+        };
+        serde_json::from_slice(&json)
+            .map(Some)
+            .with_context(|| format!("{name} is not a position that this version saved"))
+    }
+
+    fn save(&self, output_bytes: Option<u64>, position: Option<&Position>) -> Result<()> {
+        let replace = || -> io::Result<()> {
+            let draft_path = self.path.with_added_extension("new");
+            let mut draft = File::create(&draft_path)?;
+            draft.write_all(&serde_json::to_vec(&Saved { output_bytes, position })?)?;
+            draft.sync_data()?;
+            fs::rename(draft_path, &self.path)?;
+            File::open(std::path::absolute(&self.path)?.with_file_name("."))?.sync_all()
+        };
+        replace().with_context(|| format!("cannot save {}", self.path.display()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use braidstream_config::ClusterId;
+
+    use super::*;
+    use crate::feed::Feed;
+
+    fn write_reset(output: &mut Output) -> Position {
+        let (feed, position) = (Feed::default(), Position::start(ClusterId(7), 2));
+        feed.reset();
+        output.write(Batch(vec![(1, feed.take())]), &position).unwrap();
+        position
+    }
+
+    fn refusal(path: &Path) -> String {
+        Output::file(path).err().expect("it is refused").to_string()
+    }
+
+    #[test]
+    fn lines_written_after_the_last_save_are_cut_off() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("changes");
+        let position = write_reset(&mut Output::file(&path).unwrap().0);
+        let saved = fs::read_to_string(&path).unwrap();
+        fs::write(&path, format!("{saved}{saved}{{\"type\":\"cha")).unwrap();
+
+        assert_eq!(Output::file(&path).unwrap().1, Some(position));
+        assert_eq!(fs::read_to_string(&path).unwrap(), saved);
+    }
+
+    #[test]
+    fn a_file_that_was_moved_away_is_continued_in_a_new_one() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, rotated) = (folder.path().join("changes"), folder.path().join("changes.1"));
+        let position = write_reset(&mut Output::file(&path).unwrap().0);
+        fs::rename(&path, rotated).unwrap();
+        assert_eq!(Output::file(&path).unwrap().1, Some(position.clone()));
+        fs::write(&path, "a torn first batch").unwrap();
+        assert_eq!(Output::file(&path).unwrap().1, Some(position));
+        assert_eq!(fs::read(&path).unwrap(), b"");
+    }
+
+    #[test]
+    fn files_that_do_not_match_their_position_are_refused_and_left_alone() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("changes");
+        fs::write(&path, "notes").unwrap();
+        assert!(refusal(&path).contains("there is no"));
+        assert_eq!(fs::read(&path).unwrap(), b"notes");
+
+        fs::remove_file(&path).unwrap();
+        let mut output = Output::file(&path).unwrap().0;
+        write_reset(&mut output);
+        assert!(refusal(&path).contains("another tail"));
+        drop(output);
+        assert!(Output::stdout(Some(&folder.path().join("changes.position"))).is_err());
+
+        fs::write(&path, "short").unwrap();
+        assert!(refusal(&path).contains("is shorter"));
+        fs::write(folder.path().join("changes.position"), "{").unwrap();
+        assert!(refusal(&path).contains("is not a position"));
+        assert_eq!(fs::read(&path).unwrap(), b"short");
+        assert!(refusal(folder.path()).contains("not a regular file"));
+    }
+}

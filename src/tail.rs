@@ -1,0 +1,71 @@
+//! `braidstream tail`: prints committed changes as JSON lines.
+
+use std::io::{self, ErrorKind, IsTerminal};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::Result;
+use braidstream_config::NodeTls;
+use braidstream_net::Transport;
+use braidstream_tail::{Consumer, Output};
+use signal_hook::consts::{SIGINT, SIGTERM};
+
+use crate::target::Target;
+
+const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Append to this file, each change exactly once, and keep the position in FILE.position
+    #[arg(long, value_name = "FILE", conflicts_with = "position")]
+    output: Option<PathBuf>,
+
+    /// Resume from the position in this file, and keep it up to date
+    #[arg(long, value_name = "FILE")]
+    position: Option<PathBuf>,
+
+    /// For links with TLS: a folder with ca.pem, node.pem and node.key, as `init` writes them
+    #[arg(long, value_name = "DIR")]
+    link_tls: Option<PathBuf>,
+
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    tracing_subscriber::fmt().with_writer(io::stderr).with_ansi(io::stderr().is_terminal()).init();
+    let transport = match &args.link_tls {
+        Some(folder) => {
+            let NodeTls { ca, cert, key } = crate::init::node_files();
+            let [ca, cert, key] = [ca, cert, key].map(|name| folder.join(name));
+            Transport::mutual_tls(&NodeTls { ca, cert, key })?
+        }
+        None => Transport::default(),
+    };
+    let (mut output, position) = match &args.output {
+        Some(path) => Output::file(path)?,
+        None => Output::stdout(args.position.as_deref())?,
+    };
+    let mut consumer = Consumer::start(args.target.admin()?, transport, position)?;
+
+    // The first signal lets the batch finish and its position be saved. A second does not wait.
+    let is_stopping = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register_conditional_default(signal, Arc::clone(&is_stopping))?;
+        signal_hook::flag::register(signal, Arc::clone(&is_stopping))?;
+    }
+    while !is_stopping.load(Relaxed) {
+        let Some(batch) = consumer.next_batch(SIGNAL_CHECK_INTERVAL)? else { continue };
+        match output.write(batch, consumer.position()) {
+            Err(error) if has_reader_left(&error) => break,
+            written => written?,
+        }
+    }
+    Ok(())
+}
+
+fn has_reader_left(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == ErrorKind::BrokenPipe)
+}

@@ -1,0 +1,192 @@
+//! `braidstream tail`, against real node processes.
+
+mod load;
+mod replay;
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use braidstream_config::NodeTls;
+use braidstream_local::{Cluster, Plan, Process, Signal};
+use serde_json::{Value, json};
+
+use load::Client;
+use replay::Replay;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_braidstream");
+const PATIENCE: Duration = Duration::from_secs(60);
+
+fn open(folder: &Path, nodes: u32) -> Cluster {
+    let plan = Plan::new(BINARY, folder.join("cluster"));
+    Cluster::open(Plan { nodes: Some(nodes), partitions: Some(32), ..plan }).unwrap()
+}
+
+fn start(mut cluster: Cluster) -> Cluster {
+    cluster.start_all().unwrap();
+    cluster.wait_healthy(PATIENCE).unwrap();
+    cluster
+}
+
+fn command(folder: &Path, line: &str) -> Command {
+    let mut command = Command::new(BINARY);
+    command.current_dir(folder).args(line.split(' '));
+    command
+}
+
+fn run(folder: &Path, line: &str) {
+    let output = command(folder, line).output().unwrap();
+    assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[track_caller]
+fn wait_for<T>(mut look: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        if let Some(found) = look() {
+            return found;
+        }
+        assert!(Instant::now() < deadline, "it never happened");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+fn replay(folder: &Path) -> Replay {
+    Replay::of(&fs::read_to_string(folder.join("changes")).unwrap_or_default()).unwrap()
+}
+
+#[track_caller]
+fn wait_for_more_changes(folder: &Path) {
+    let before = replay(folder).changes;
+    wait_for(|| (replay(folder).changes > before + 100).then_some(()));
+}
+
+#[track_caller]
+fn wait_for_exact_contents(folder: &Path, node: &str) -> Replay {
+    wait_for(|| {
+        let contents = Client::new(node).contents()?;
+        Some(replay(folder)).filter(|replay| replay.contents() == contents)
+    })
+}
+
+#[test]
+fn the_output_replays_to_the_clusters_contents_after_every_kind_of_fault() {
+    let temporary = tempfile::tempdir().unwrap();
+    let folder = temporary.path();
+    let mut cluster = start(open(folder, 4));
+    let (node, is_done) = (cluster.client_address(0), Arc::new(AtomicBool::new(false)));
+    let writers = [(); 3].map(|()| {
+        let (mut client, is_done) = (Client::new(&node), Arc::clone(&is_done));
+        std::thread::spawn(move || client.write_until(&is_done))
+    });
+    let line = format!("tail --node {node} --output changes");
+    let start_tail = || Process::spawn(command(folder, &line)).unwrap();
+
+    // Dropping a process kills it with SIGKILL.
+    for _ in 0..3 {
+        let _tail = start_tail();
+        wait_for_more_changes(folder);
+    }
+    let mut tail = start_tail();
+    cluster.kill(1).unwrap();
+    wait_for_more_changes(folder);
+    cluster.start(1).unwrap();
+    cluster.wait_until(PATIENCE, |status| status.is_settled()).unwrap();
+    run(folder, &format!("rebalance --node {node} --shuffle 8"));
+    wait_for_more_changes(folder);
+
+    // While it is stopped, partitions change hands twice, and their records leave memory.
+    tail.signal(Signal::STOP).unwrap();
+    cluster.pause(2).unwrap();
+    cluster.wait_until(PATIENCE, |it| !it.map.is_alive(2) && it.without_active == 0).unwrap();
+    cluster.resume(2).unwrap();
+    cluster.wait_until(PATIENCE, |it| it.map.is_alive(2) && it.is_settled()).unwrap();
+    tail.signal(Signal::CONT).unwrap();
+    wait_for_more_changes(folder);
+
+    is_done.store(true, Relaxed);
+    writers.into_iter().for_each(|writer| writer.join().unwrap());
+    assert!(wait_for_exact_contents(folder, &node).partial_snapshots > 0);
+}
+
+#[test]
+fn changes_that_a_forced_election_lost_are_withdrawn() {
+    let temporary = tempfile::tempdir().unwrap();
+    let folder = temporary.path();
+    let mut cluster = start(open(folder, 3));
+    let node = cluster.client_address(2);
+    let line = format!("tail --node {node} --output changes");
+    let _tail = Process::spawn(command(folder, &line)).unwrap();
+    wait_for(|| Client::new(&node).call(&["SET", "seat1", "kept"]));
+    wait_for_exact_contents(folder, &node);
+    cluster.kill(2).unwrap();
+    wait_for(|| Client::new(&cluster.client_address(0)).call(&["SET", "seat1", "lost"]));
+    wait_for_exact_contents(folder, &cluster.client_address(0));
+
+    cluster.kill_all().unwrap();
+    for wiped in [0, 1] {
+        fs::remove_dir_all(cluster.data_dir(wiped)).unwrap();
+    }
+    cluster.start_all().unwrap();
+    let admin = cluster.admin();
+    wait_for(|| {
+        admin.force_elections(false).ok()?;
+        admin.status().ok()?.healthy.then_some(())
+    });
+    let replay = wait_for_exact_contents(folder, &node);
+    assert!(replay.resets > 0 && replay.contents().values().all(|it| it.fields[""] != "lost"));
+}
+
+/// The effects in a file of lines, without their seqnos.
+fn effects(path: &Path) -> Vec<Value> {
+    let text = fs::read_to_string(path).unwrap();
+    let events = text.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
+    let effects = |event: Value| match event.get("effect") {
+        Some(effect) => vec![effect.clone()],
+        None => event["effects"].as_array().cloned().unwrap_or_default(),
+    };
+    events.flat_map(effects).collect()
+}
+
+#[test]
+fn standard_output_resumes_over_tls_and_keeps_text_as_text() {
+    let temporary = tempfile::tempdir().unwrap();
+    let folder = temporary.path();
+    run(folder, "init --dir secrets --hosts 127.0.0.1");
+    let [ca, cert, key] =
+        ["ca.pem", "node.pem", "node.key"].map(|name| folder.join("secrets/node0").join(name));
+    let mut cluster = open(folder, 1);
+    cluster.edit_config(0, |config| config.tls = Some(NodeTls { ca, cert, key })).unwrap();
+    let cluster = start(cluster);
+    let node = cluster.client_address(0);
+    let without_tls = command(folder, &format!("tail --node {node}")).output().unwrap();
+    assert!(String::from_utf8_lossy(&without_tls.stderr).contains("does it need TLS?"));
+
+    let writes: [(&[&[u8]], _); 2] = [
+        (
+            &[b"SET", "plaats-é".as_bytes(), "Zoë \"座\"\n".as_bytes(), b"PXAT", b"99999999999999"],
+            json!({"op": "set", "key": "plaats-é", "value": "Zoë \"座\"\n",
+                   "expires_at": 99_999_999_999_999_u64}),
+        ),
+        (
+            &[b"HSET", b"\xff\0", b"\xfe", b"1"],
+            json!({"op": "set_hash", "key": {"base64": "/wA="},
+                   "fields": [[{"base64": "/g=="}, "1"]], "expires_at": null}),
+        ),
+    ];
+    for (words, expected) in writes {
+        Client::new(&node).call(words).unwrap();
+        let line = format!("tail --node {node} --link-tls secrets/node0 --position position");
+        let (mut tail, printed) = (command(folder, &line), folder.join("printed"));
+        tail.stdout(File::create(&printed).unwrap());
+        let mut tail = Process::spawn(tail).unwrap();
+        wait_for(|| effects(&printed).contains(&expected).then_some(()));
+        tail.signal(Signal::TERM).unwrap();
+        assert!(wait_for(|| tail.try_wait().unwrap()).success());
+        assert_eq!(effects(&printed), [expected]);
+        assert!(!fs::read_to_string(&printed).unwrap().contains("\\u"));
+    }
+}
