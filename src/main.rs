@@ -1,5 +1,6 @@
 //! The `braidstream` program: one module for each subcommand.
 
+mod chaos;
 mod demo;
 mod dev;
 mod force;
@@ -46,6 +47,8 @@ enum Command {
     ForceElection(force::Args),
     /// Send load to any Redis Cluster, and check the answers
     Bench(braidstream_bench::BenchArgs),
+    /// Break a local cluster under load, record what clients see, and check it
+    Chaos(chaos::Args),
     /// Run the same load against Braidstream and Valkey in turn
     Compare(braidstream_bench::CompareArgs),
 }
@@ -63,6 +66,7 @@ fn main() -> ExitCode {
         Command::Tail(args) => tail::run(args),
         Command::ForceElection(args) => force::run(args),
         Command::Bench(args) => braidstream_bench::bench(args),
+        Command::Chaos(args) => chaos::run(args),
         Command::Compare(args) => braidstream_bench::compare(args),
     };
     match result {

@@ -30,14 +30,18 @@ pub struct Target {
 
 impl Target {
     pub fn admin(&self) -> Result<Admin> {
-        let password = match (&self.password_file, &self.password) {
+        let admin = Admin::new([self.node.to_string()]).with_password(self.password()?);
+        admin.with_ca(self.ca.as_deref())
+    }
+
+    pub fn password(&self) -> Result<Option<String>> {
+        Ok(match (&self.password_file, &self.password) {
             (Some(path), _) => {
                 let text = fs::read_to_string(path)
                     .with_context(|| format!("cannot read the password in {}", path.display()))?;
                 Some(text.trim_end_matches(['\r', '\n']).to_owned())
             }
             (None, password) => password.clone(),
-        };
-        Admin::new([self.node.to_string()]).with_password(password).with_ca(self.ca.as_deref())
+        })
     }
 }

@@ -1,1 +1,13 @@
 //! Records clients' histories under faults, and checks them.
+//!
+//! Three steps that share only the [`history`] file: `record` sends load to any cluster, `lab`
+//! breaks a local one, and [`check`] judges the file.
+
+mod check;
+mod command;
+pub mod history;
+mod lab;
+mod record;
+
+pub use check::{Findings, Promise, check};
+pub use command::{FaultArgs, RecordArgs, TrialArgs, check_file, record, run_faults, run_trials};

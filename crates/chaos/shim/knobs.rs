@@ -1,0 +1,20 @@
+//! The file through which the harness steers the shim in one node: an array of native `i64`.
+
+/// The environment variable that names the file.
+pub const KNOBS_VARIABLE: &str = "BRAIDSTREAM_CHAOS_KNOBS";
+pub const KNOBS_BYTES: usize = 4096;
+
+/// An index in the file. 0 is off.
+#[derive(Clone, Copy, Debug)]
+pub enum Knob {
+    /// Added to the wall clock.
+    ClockSeconds,
+    /// Writes stay in the process until they are synced, so that killing it loses them.
+    Volatile,
+    /// Writes and syncs take this many times longer.
+    Slowdown,
+    /// Syncs wait until this is off again.
+    Stalled,
+    Full,
+    SyncFails,
+}

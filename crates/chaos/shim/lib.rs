@@ -1,0 +1,173 @@
+//! Preloaded into a node to break its disk and its clock, so that the node needs no fault hooks.
+
+mod knobs;
+
+use std::ffi::{CStr, c_char, c_int, c_void};
+use std::fs::File;
+use std::mem::ManuallyDrop;
+use std::os::fd::{AsRawFd, FromRawFd};
+use std::os::unix::fs::MetadataExt;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::{LazyLock, Mutex};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use knobs::{KNOBS_BYTES, KNOBS_VARIABLE, Knob};
+
+const RTLD_NEXT: *mut c_void = -1isize as *mut c_void;
+const PROT_READ: c_int = 1;
+const MAP_SHARED: c_int = 1;
+const CLOCK_REALTIME: c_int = 0;
+const EIO: c_int = 5;
+const ENOSPC: c_int = 28;
+const BLOCK_BYTES: usize = 4096;
+/// Widens the time in which a power loss finds data unsynced, or half written.
+const VOLATILE_SYNC_DELAY: Duration = Duration::from_millis(5);
+const LONGEST_SLOWDOWN: Duration = Duration::from_secs(2);
+
+unsafe extern "C" {
+    fn dlsym(handle: *mut c_void, name: *const c_char) -> *mut c_void;
+    fn mmap(at: *mut c_void, len: usize, prot: c_int, flags: c_int, fd: c_int, off: i64) -> isize;
+    safe fn __errno_location() -> *mut c_int;
+}
+
+type Pwrite = unsafe extern "C" fn(c_int, *const u8, usize, i64) -> isize;
+type SyncFile = extern "C" fn(c_int) -> c_int;
+type GetTime = unsafe extern "C" fn(c_int, *mut [i64; 2]) -> c_int;
+
+// SAFETY: each type is that of the C library's function of that name, on a 64-bit Linux.
+static PWRITE: LazyLock<Pwrite> = LazyLock::new(|| unsafe { original(c"pwrite64") });
+// SAFETY: as above.
+static FDATASYNC: LazyLock<SyncFile> = LazyLock::new(|| unsafe { original(c"fdatasync") });
+// SAFETY: as above.
+static FSYNC: LazyLock<SyncFile> = LazyLock::new(|| unsafe { original(c"fsync") });
+// SAFETY: as above.
+static GET_TIME: LazyLock<GetTime> = LazyLock::new(|| unsafe { original(c"clock_gettime") });
+
+static KNOBS: LazyLock<&[AtomicI64]> = LazyLock::new(|| {
+    let file = File::open(std::env::var_os(KNOBS_VARIABLE).expect("the harness sets it"));
+    let (file, anywhere) = (file.expect("the harness made it"), std::ptr::null_mut());
+    // SAFETY: the harness never shortens the file, and the mapping is never removed.
+    unsafe {
+        let address = mmap(anywhere, KNOBS_BYTES, PROT_READ, MAP_SHARED, file.as_raw_fd(), 0);
+        assert!(address != -1, "cannot map the knobs");
+        std::slice::from_raw_parts(address as *const AtomicI64, KNOBS_BYTES / size_of::<i64>())
+    }
+});
+
+/// Blocks that were written and not synced, in order. A node syncs every few MiB.
+static UNSYNCED: Mutex<Vec<Unsynced>> = Mutex::new(Vec::new());
+
+#[repr(align(4096))]
+struct Block([u8; BLOCK_BYTES]);
+
+struct Unsynced {
+    inode: u64,
+    offset: i64,
+    length: usize,
+    block: Box<Block>,
+}
+
+unsafe fn original<F>(name: &CStr) -> F {
+    // SAFETY: the caller names a function of type `F`.
+    unsafe { std::mem::transmute_copy(&dlsym(RTLD_NEXT, name.as_ptr())) }
+}
+
+fn knob(knob: Knob) -> i64 {
+    KNOBS[knob as usize].load(Ordering::Relaxed)
+}
+
+fn fail(errno: c_int) -> c_int {
+    // SAFETY: the C library gives each thread a valid location.
+    unsafe { *__errno_location() = errno };
+    -1
+}
+
+fn borrow(descriptor: c_int) -> ManuallyDrop<File> {
+    // SAFETY: the node has it open during its call, and it is not closed here.
+    ManuallyDrop::new(unsafe { File::from_raw_fd(descriptor) })
+}
+
+fn slowly<T>(operation: impl FnOnce() -> T) -> T {
+    let (started, result) = (Instant::now(), operation());
+    if let factor @ 2.. = knob(Knob::Slowdown) {
+        sleep((started.elapsed() * (factor as u32 - 1)).min(LONGEST_SLOWDOWN));
+    }
+    result
+}
+
+/// The file grows at once, as it does when the data is only in the page cache.
+fn hold(file: &File, bytes: &[u8], offset: i64) -> std::io::Result<()> {
+    let (metadata, end) = (file.metadata()?, offset as u64 + bytes.len() as u64);
+    if metadata.len() < end {
+        file.set_len(end)?;
+    }
+    let mut unsynced = UNSYNCED.lock().expect("a panic aborts");
+    for (piece, offset) in bytes.chunks(BLOCK_BYTES).zip((offset..).step_by(BLOCK_BYTES)) {
+        let mut block = Box::new(Block([0; BLOCK_BYTES]));
+        block.0[..piece.len()].copy_from_slice(piece);
+        unsynced.push(Unsynced { inode: metadata.ino(), offset, length: piece.len(), block });
+    }
+    Ok(())
+}
+
+/// Pauses at the start and half way, so that a power loss can drop or tear the write.
+fn write_out(descriptor: c_int) -> bool {
+    let Ok(metadata) = borrow(descriptor).metadata() else { return false };
+    let mut unsynced = UNSYNCED.lock().expect("a panic aborts");
+    let pieces: Vec<_> = unsynced.extract_if(.., |piece| piece.inode == metadata.ino()).collect();
+    drop(unsynced);
+    pieces.iter().enumerate().all(|(index, Unsynced { offset, length, block, .. })| {
+        if index == 0 || index == pieces.len() / 2 {
+            sleep(VOLATILE_SYNC_DELAY);
+        }
+        // SAFETY: the block holds `length` bytes.
+        unsafe { PWRITE(descriptor, block.0.as_ptr(), *length, *offset) == *length as isize }
+    })
+}
+
+fn sync(descriptor: c_int, original: SyncFile) -> c_int {
+    while knob(Knob::Stalled) != 0 {
+        sleep(Duration::from_millis(1));
+    }
+    if knob(Knob::SyncFails) != 0 || (knob(Knob::Volatile) != 0 && !write_out(descriptor)) {
+        return fail(EIO);
+    }
+    slowly(|| original(descriptor))
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pwrite64(descriptor: c_int, bytes: *const u8, len: usize, at: i64) -> isize {
+    if knob(Knob::Full) != 0 {
+        return fail(ENOSPC) as isize;
+    }
+    if knob(Knob::Volatile) == 0 {
+        // SAFETY: the caller's arguments are passed on.
+        return slowly(|| unsafe { PWRITE(descriptor, bytes, len, at) });
+    }
+    // SAFETY: the caller passes `len` readable bytes.
+    let bytes = unsafe { std::slice::from_raw_parts(bytes, len) };
+    hold(&borrow(descriptor), bytes, at).map_or_else(|_| fail(EIO) as isize, |()| len as isize)
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn fdatasync(descriptor: c_int) -> c_int {
+    sync(descriptor, *FDATASYNC)
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn fsync(descriptor: c_int) -> c_int {
+    sync(descriptor, *FSYNC)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn clock_gettime(clock: c_int, time: *mut [i64; 2]) -> c_int {
+    // SAFETY: the caller passes a `timespec`, whose first field is the seconds.
+    unsafe {
+        let result = GET_TIME(clock, time);
+        if result == 0 && clock == CLOCK_REALTIME {
+            (*time)[0] += knob(Knob::ClockSeconds);
+        }
+        result
+    }
+}

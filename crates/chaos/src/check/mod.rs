@@ -1,0 +1,153 @@
+//! Judges a history. It keeps the notes in memory, and streams the sections through all cores.
+
+mod findings;
+mod model;
+
+use std::collections::HashMap;
+use std::path::Path;
+use std::sync::Mutex;
+
+use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
+
+use crate::history::{
+    Absence, BlockKind, MAX_OPERATIONS, Micros, Note, Operation, Reply, Request, Section, blocks,
+};
+use findings::TrialFindings;
+pub use findings::{Findings, Promise};
+use model::{Verdict, judge};
+
+const ANSWER_LIMIT: Micros = 2_000_000;
+/// Later than any real time, and earlier than the return of an unknown write.
+const END_OF_TIME: Micros = i64::MAX as Micros - 1;
+
+#[derive(Default)]
+struct Notes {
+    final_reads: HashMap<u64, Reply>,
+    /// The times in which a node owed no answers.
+    absences: Vec<Absence>,
+}
+
+/// Fails only if the file cannot be read.
+pub fn check(path: &Path) -> Result<Findings> {
+    check_blocks(path).with_context(|| format!("cannot check {}", path.display()))
+}
+
+fn check_blocks(path: &Path) -> Result<Findings> {
+    let mut findings = Findings::default();
+    let notes = read_notes(path, &mut findings)?;
+    let findings = Mutex::new(findings);
+    blocks(path, BlockKind::Section)?.par_bridge().try_for_each(|body| {
+        let section: Section = postcard::from_bytes(&body?).context("it is damaged")?;
+        ensure!(section.operations.len() <= MAX_OPERATIONS, "a section is too long");
+        let broken = broken_promise(&section, &notes);
+        let mut findings = findings.lock().expect("no holder panics");
+        findings.count(&section);
+        if let Some(promise) = broken {
+            findings.violate(promise, || list(&section, &notes));
+        }
+        for operation in section.operations.iter().filter(|it| notes.is_late(it)) {
+            findings.violate(Promise::TimelyAnswers, || format!("{operation:?}"));
+        }
+        Ok(())
+    })?;
+    let mut findings = findings.into_inner().expect("no holder panics");
+    if findings.sections < notes.final_reads.len() as u64 || findings.writes() == 0 {
+        findings.violate(Promise::Complete, || "sections are missing, or wrote nothing".into());
+    }
+    findings.judge_trials();
+    Ok(findings)
+}
+
+fn read_notes(path: &Path, findings: &mut Findings) -> Result<Notes> {
+    let (mut notes, mut silences, mut has_ended) = (Notes::default(), Vec::new(), false);
+    for body in blocks(path, BlockKind::Note)? {
+        match postcard::from_bytes(&body?).context("it is damaged")? {
+            Note::FinalReads(reads) => notes.final_reads.extend(reads),
+            Note::Silence(absence) => silences.push(absence),
+            Note::Pause(absence) => notes.absences.push(absence),
+            Note::Fault { kind, during, .. } => {
+                *findings.faults.entry(kind).or_default().entry(during).or_default() += 1;
+            }
+            Note::Trial(trial) => findings.trials.push(TrialFindings::new(trial)),
+            Note::Failure(text) => findings.violate(Promise::Sound, || text),
+            Note::End { load_time, has_all_faults, equal_partitions } => {
+                (findings.load_time, findings.equal_partitions) = (load_time, equal_partitions);
+                has_ended = true;
+                if !has_all_faults {
+                    notes.absences.append(&mut silences);
+                }
+            }
+        }
+    }
+    if !has_ended {
+        findings.violate(Promise::Complete, || "the recording did not end".into());
+    }
+    Ok(notes)
+}
+
+impl Notes {
+    fn is_late(&self, operation: &Operation) -> bool {
+        let is_excused = |absence: &Absence| {
+            absence.node == operation.node
+                && absence.from <= operation.ended_at()
+                && operation.sent_at <= absence.until
+        };
+        operation.took > ANSWER_LIMIT && !self.absences.iter().any(is_excused)
+    }
+}
+
+fn broken_promise(section: &Section, notes: &Notes) -> Option<Promise> {
+    if section.operations.iter().any(|it| it.reply == Reply::Unexpected) {
+        return Some(Promise::Sound);
+    }
+    let final_read = notes.final_reads.get(&section.id).copied().filter(|it| it.is_answer());
+    let mut operations = section.operations.clone();
+    operations.push(Operation {
+        request: Request::Read,
+        reply: final_read.unwrap_or(Reply::NotSent),
+        node: 0,
+        connection: 0,
+        is_stray: false,
+        sent_at: END_OF_TIME,
+        took: 0,
+    });
+    match judge(&operations) {
+        Verdict::Legal => final_read.is_none().then_some(Promise::Complete),
+        Verdict::Unfinished => Some(Promise::Complete),
+        Verdict::Illegal => Some(diagnose(&operations)),
+    }
+}
+
+/// Names the first promise without which the history would be legal.
+fn diagnose(operations: &[Operation]) -> Promise {
+    let waive = |promise, index: usize, mut it: Operation| {
+        match (promise, it.request, it.reply) {
+            (Promise::StaleReads, Request::StaleRead, _) => it.reply = Reply::NotSent,
+            (Promise::ConnectionOrder, ..) => it.connection = index as u32,
+            (Promise::Refusals, _, Reply::Moved | Reply::Refused) => it.reply = Reply::Ambiguous,
+            (Promise::Durability, ..) if it.sent_at == END_OF_TIME => it.reply = Reply::NotSent,
+            _ => {}
+        }
+        it
+    };
+    let explains = |&promise: &Promise| {
+        let waived = operations.iter().enumerate().map(|(index, &it)| waive(promise, index, it));
+        judge(&waived.collect::<Vec<_>>()) == Verdict::Legal
+    };
+    let suspects =
+        [Promise::StaleReads, Promise::ConnectionOrder, Promise::Refusals, Promise::Durability];
+    suspects.into_iter().find(explains).unwrap_or(Promise::Linearizability)
+}
+
+fn list(section: &Section, notes: &Notes) -> String {
+    let mut text = format!("section {} of partition {}\n", section.id, section.partition);
+    for (buyer, it) in (1..).zip(&section.operations) {
+        let (from, until) = (it.sent_at as f64 / 1e6, it.ended_at() as f64 / 1e6);
+        text += &format!(
+            "  {buyer:>3} {from:.6}..{until:.6} node {} connection {}: {:?} -> {:?}\n",
+            it.node, it.connection, it.request, it.reply
+        );
+    }
+    text + &format!("  at the end: {:?}", notes.final_reads.get(&section.id))
+}

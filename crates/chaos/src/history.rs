@@ -1,0 +1,245 @@
+//! What clients sent and got back, and the file that holds it.
+//!
+//! The file is `BRAIDHST`, a `u32` version, and blocks. A block is a kind byte, a `u32` length and
+//! the postcard encoding of a [`Section`] or a [`Note`]. Numbers are little-endian.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, BufWriter, Read, Write};
+use std::path::Path;
+use std::sync::Mutex;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+const MAGIC: &[u8; 8] = b"BRAIDHST";
+const VERSION: u32 = 1;
+const MAX_BLOCK_BYTES: u32 = 16 << 20;
+/// One bit of a `u128` for each, and one for the final read.
+pub const MAX_OPERATIONS: usize = 127;
+
+/// On the recorder's monotonic clock.
+pub type Micros = u64;
+/// A node's place in the recorder's list, which starts with the members in id order.
+pub type Node = u16;
+/// What a seat holds: 1 + the index of the operation that wrote it, or [`FREE`].
+pub type Buyer = u8;
+pub const FREE: Buyer = 0;
+
+/// Two seats and a counter, in one slot, with everything that was ever sent to them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Section {
+    pub id: u64,
+    pub partition: u16,
+    /// In the order in which they were sent.
+    pub operations: Vec<Operation>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Operation {
+    pub request: Request,
+    pub reply: Reply,
+    pub node: Node,
+    pub connection: u32,
+    /// Sent on purpose to some copy, whatever the map says, as a client with an old map would.
+    pub is_stray: bool,
+    pub sent_at: Micros,
+    pub took: Micros,
+}
+
+/// A brief hold expires within milliseconds. The others outlast the run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// `SET NX GET PX`
+    Hold { seat: u8, is_brief: bool },
+    /// `MSETEX NX PX`
+    HoldBoth { is_brief: bool },
+    /// `SET IFEQ`
+    Confirm { seat: u8, holder: Buyer },
+    /// `DELIFEQ`
+    Release { seat: u8, holder: Buyer },
+    /// `INCR`
+    Count,
+    /// A transaction that sets both seats and counts.
+    Assign,
+    /// A script that frees both seats and counts.
+    Clear,
+    /// `MGET`
+    Read,
+    /// `MGET` after `READONLY STALE`
+    StaleRead,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    /// Who held the seat before.
+    Holder(Buyer),
+    Applied(bool),
+    Counted(u32),
+    Contents(Contents),
+    Moved,
+    /// `TRYAGAIN`, `LOADING` or `CLUSTERDOWN`
+    Refused,
+    /// There was no connection.
+    NotSent,
+    Ambiguous,
+    /// The connection broke, or the recorder gave it up.
+    Unanswered,
+    /// Anything that the request may not be answered with.
+    Unexpected,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Contents {
+    pub seats: [Buyer; 2],
+    pub count: u32,
+}
+
+/// Everything in a history but the sections.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Note {
+    /// What these sections held once the load and the faults had ended.
+    FinalReads(Vec<(u64, Reply)>),
+    /// The node answered no probe, so it was not running as far as a client can tell.
+    Silence(Absence),
+    /// The harness had paused the node.
+    Pause(Absence),
+    Fault {
+        at: Micros,
+        kind: String,
+        during: String,
+    },
+    Trial(Trial),
+    /// Something that the harness or the recorder saw go wrong, such as a node that crashed.
+    Failure(String),
+    /// The last block. `has_all_faults` says that nothing but the harness broke the cluster.
+    End {
+        load_time: Micros,
+        has_all_faults: bool,
+        equal_partitions: usize,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Absence {
+    pub node: Node,
+    pub from: Micros,
+    pub until: Micros,
+}
+
+/// A time in which service must go on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Trial {
+    pub name: String,
+    pub from: Micros,
+    pub until: Micros,
+    /// No partition may go longer without an acknowledged write.
+    pub gap_limit: Micros,
+    /// For each partition, whether its clients must see no error.
+    pub is_spared: Vec<bool>,
+}
+
+impl Request {
+    pub fn is_write(self) -> bool {
+        !matches!(self, Self::Read | Self::StaleRead)
+    }
+}
+
+impl Reply {
+    pub fn is_answer(self) -> bool {
+        matches!(self, Self::Holder(_) | Self::Applied(_) | Self::Counted(_) | Self::Contents(_))
+    }
+
+    /// Whether it acknowledges a write that changed something.
+    pub fn is_change(self) -> bool {
+        matches!(self, Self::Holder(FREE) | Self::Applied(true) | Self::Counted(_))
+    }
+
+    pub fn is_unknown(self) -> bool {
+        matches!(self, Self::Ambiguous | Self::Unanswered | Self::Unexpected)
+    }
+}
+
+impl Operation {
+    pub fn ended_at(&self) -> Micros {
+        self.sent_at.saturating_add(self.took)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum BlockKind {
+    Section,
+    Note,
+}
+
+/// Writes a history from any thread, and keeps its clock.
+pub struct Writer {
+    file: Mutex<BufWriter<File>>,
+    started: Instant,
+}
+
+impl Writer {
+    /// Refuses to replace a file.
+    pub fn create(path: &Path) -> Result<Self> {
+        let file = File::create_new(path);
+        let file = file.with_context(|| format!("cannot create {}", path.display()))?;
+        let mut file = BufWriter::with_capacity(1 << 20, file);
+        file.write_all(MAGIC)?;
+        file.write_all(&VERSION.to_le_bytes())?;
+        Ok(Self { file: Mutex::new(file), started: Instant::now() })
+    }
+
+    pub fn now(&self) -> Micros {
+        self.started.elapsed().as_micros() as Micros
+    }
+
+    pub fn section(&self, section: &Section) -> Result<()> {
+        self.block(BlockKind::Section, section)
+    }
+
+    pub fn note(&self, note: &Note) -> Result<()> {
+        self.block(BlockKind::Note, note)?;
+        self.file.lock().expect("no writer panics").flush().context("cannot write the history")
+    }
+
+    fn block(&self, kind: BlockKind, body: &impl Serialize) -> Result<()> {
+        let mut block = postcard::to_extend(body, vec![kind as u8, 0, 0, 0, 0])?;
+        let length = block.len() as u32 - 5;
+        block[1..5].copy_from_slice(&length.to_le_bytes());
+        let mut file = self.file.lock().expect("no writer panics");
+        file.write_all(&block).context("cannot write the history")
+    }
+}
+
+/// The bodies of a history's blocks of one kind.
+pub(crate) fn blocks(
+    path: &Path,
+    kind: BlockKind,
+) -> Result<impl Iterator<Item = Result<Vec<u8>>> + use<>> {
+    let mut file = BufReader::with_capacity(1 << 20, File::open(path)?);
+    ensure!(read_array(&mut file).is_ok_and(|it| it == *MAGIC), "it is not a history file");
+    let version = u32::from_le_bytes(read_array(&mut file)?);
+    ensure!(version == VERSION, "it has format {version}, and this program reads {VERSION}");
+    Ok(std::iter::from_fn(move || next_block(&mut file, kind).transpose()))
+}
+
+fn next_block(file: &mut BufReader<File>, wanted: BlockKind) -> Result<Option<Vec<u8>>> {
+    while !file.fill_buf()?.is_empty() {
+        let [kind, length @ ..] = read_array::<5>(file)?;
+        let length = u32::from_le_bytes(length);
+        ensure!(kind <= BlockKind::Note as u8 && length <= MAX_BLOCK_BYTES, "it is damaged");
+        if kind == wanted as u8 {
+            let mut body = vec![0; length as usize];
+            file.read_exact(&mut body).context("it is cut short")?;
+            return Ok(Some(body));
+        }
+        file.seek_relative(length.into())?;
+    }
+    Ok(None)
+}
+
+fn read_array<const N: usize>(file: &mut impl Read) -> Result<[u8; N]> {
+    let mut bytes = [0; N];
+    file.read_exact(&mut bytes).context("it is cut short")?;
+    Ok(bytes)
+}

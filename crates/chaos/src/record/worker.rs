@@ -1,0 +1,228 @@
+//! One load thread. It visits its partitions in turn, and sends each one's section a burst.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use anyhow::Result;
+use mio::{Events, Poll, Token};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use super::Run;
+use super::pipeline::{Awaited, Pipeline};
+use super::routes::Copies;
+use super::section::{BURST, OpenSection};
+use crate::history::{Buyer, Micros, Node, Note, Operation, Reply, Request};
+
+/// Two that race each other, and the last for stale reads.
+const PIPELINES_PER_NODE: usize = 3;
+/// Longer than most pauses, so that a woken node finds old requests.
+const PATIENCE: Micros = 5_000_000;
+const REDIAL_DELAY: Micros = 50_000;
+/// Each partition also has a slow section, which lives through whole faults and restarts.
+const SLOW_SECTION_EVERY: usize = 12;
+const STRAY_SHARE: f64 = 0.03;
+const MAX_REPORTED_REPLIES: usize = 3;
+
+#[derive(Default)]
+struct Slot {
+    pipeline: Option<Pipeline>,
+    redial_at: Micros,
+}
+
+pub struct Worker<'a> {
+    run: &'a Run,
+    poll: Poll,
+    random: SmallRng,
+    copies: Copies,
+    slots: Vec<Slot>,
+    partitions: Vec<usize>,
+    /// For each of `partitions`, the ids of its quick and slow sections.
+    current: Vec<[Option<u64>; 2]>,
+    sections: HashMap<u64, OpenSection>,
+    /// Sections that take no more requests, and still wait for replies.
+    draining: Vec<u64>,
+    /// Every section so far.
+    used: Vec<u64>,
+    visits: usize,
+    unexpected: Vec<String>,
+}
+
+impl<'a> Worker<'a> {
+    pub fn new(run: &'a Run, partitions: Vec<usize>, seed: u64) -> Result<Self> {
+        Ok(Self {
+            run,
+            poll: Poll::new()?,
+            random: SmallRng::seed_from_u64(seed),
+            copies: Copies::default(),
+            slots: Vec::new(),
+            current: vec![[None; 2]; partitions.len()],
+            partitions,
+            sections: HashMap::new(),
+            draining: Vec::new(),
+            used: Vec::new(),
+            visits: 0,
+            unexpected: Vec::new(),
+        })
+    }
+
+    /// Sends `rate` requests a second until the load is stopped. Returns the sections' ids.
+    pub fn work(mut self, rate: f64) -> Result<Vec<u64>> {
+        let mut events = Events::with_capacity(256);
+        let (mut paced_until, mut owed) = (self.run.history.now(), 0.0);
+        while !self.run.is_load_stopped() {
+            let now = self.run.history.now();
+            owed += (now - paced_until) as f64 * rate / 1e6 / BURST as f64;
+            (paced_until, owed) = (now, owed.min(self.partitions.len() as f64));
+            self.copies = self.run.routes.copies();
+            while owed >= 1.0 {
+                owed -= 1.0;
+                self.visit_next();
+            }
+            self.exchange(&mut events)?;
+        }
+        self.draining.extend(self.current.iter().flatten().flatten());
+        while !self.draining.is_empty() {
+            self.exchange(&mut events)?;
+        }
+        for text in self.unexpected {
+            self.run.history.note(&Note::Failure(text))?;
+        }
+        Ok(self.used)
+    }
+
+    fn visit_next(&mut self) {
+        let (round, place) = (self.visits / self.current.len(), self.visits % self.current.len());
+        self.visits += 1;
+        let is_slow = (round + place).is_multiple_of(SLOW_SECTION_EVERY);
+        let partition = self.partitions[place];
+        let (active, current) = (self.copies[partition][0], self.current[place][is_slow as usize]);
+        let id = match current.map(|id| (id, &self.sections[&id])) {
+            Some((_, section)) if section.is_waiting_for(active) => return,
+            Some((id, section)) if !section.is_used_up() => id,
+            _ => {
+                self.draining.extend(current);
+                self.open_section(partition)
+            }
+        };
+        self.current[place][is_slow as usize] = Some(id);
+        let counting = self.random.random_range(0..BURST);
+        for turn in 0..BURST {
+            let request = match turn == counting {
+                true => OpenSection::choose_counting(&mut self.random),
+                false if is_slow && self.random.random_bool(0.3) => Request::StaleRead,
+                false => self.sections[&id].choose(&mut self.random),
+            };
+            let is_stray = turn != counting && self.random.random_bool(STRAY_SHARE);
+            let node = match request {
+                Request::StaleRead => self.sections[&id].stale_node,
+                _ if is_stray => self.any_copy(partition),
+                _ => active,
+            };
+            self.send(id, request, node, is_stray);
+        }
+    }
+
+    fn any_copy(&mut self, partition: usize) -> Node {
+        *self.copies[partition].choose(&mut self.random).expect("a partition has copies")
+    }
+
+    fn open_section(&mut self, partition: usize) -> u64 {
+        let id = (self.used.len() * self.run.keys.partitions() + partition) as u64;
+        let section = OpenSection::new(id, &self.run.keys, self.any_copy(partition));
+        self.sections.insert(id, section);
+        self.used.push(id);
+        id
+    }
+
+    fn send(&mut self, id: u64, request: Request, node: Node, is_stray: bool) {
+        let is_stale = request == Request::StaleRead;
+        let last = PIPELINES_PER_NODE - 1;
+        let which = if is_stale { last } else { self.random.random_range(0..last) };
+        let (slot, sent_at) =
+            (usize::from(node) * PIPELINES_PER_NODE + which, self.run.history.now());
+        self.dial(slot, is_stale, sent_at);
+        let section = self.sections.get_mut(&id).expect("it is open");
+        let pipeline = self.slots[slot].pipeline.as_mut();
+        let (reply, connection) = (Reply::Unanswered, pipeline.as_ref().map_or(0, |it| it.id));
+        let index = section.begin(Operation {
+            request,
+            reply,
+            node,
+            connection,
+            is_stray,
+            sent_at,
+            took: 0,
+        });
+        let Some(pipeline) = pipeline else { return section.end(index, Reply::NotSent, sent_at) };
+        let replies_to_skip =
+            section.keys.encode(request, index as Buyer + 1, &mut pipeline.output);
+        pipeline.awaited.push_back(Awaited { section: id, index, replies_to_skip });
+    }
+
+    fn dial(&mut self, index: usize, is_stale: bool, now: Micros) {
+        if self.slots.len() <= index {
+            self.slots.resize_with(index + 1, Slot::default);
+        }
+        let (slot, run) = (&mut self.slots[index], self.run);
+        if slot.pipeline.is_none() && now >= slot.redial_at {
+            let log_in = run.password.as_deref().map(|password| ["AUTH", password]);
+            let greetings =
+                Vec::from_iter(log_in.into_iter().chain(is_stale.then_some(["READONLY", "STALE"])));
+            let address = run.routes.address((index / PIPELINES_PER_NODE) as Node);
+            let (id, registry) = (run.next_connection_id(), self.poll.registry());
+            slot.pipeline = Pipeline::open(id, address, &greetings, registry, Token(index)).ok();
+            slot.redial_at = now + REDIAL_DELAY;
+        }
+    }
+
+    fn exchange(&mut self, events: &mut Events) -> Result<()> {
+        let now = self.run.history.now();
+        for slot in 0..self.slots.len() {
+            let Some(pipeline) = &mut self.slots[slot].pipeline else { continue };
+            let is_overdue = pipeline.awaited.front().is_some_and(|first| {
+                self.sections[&first.section].record.operations[first.index].sent_at + PATIENCE
+                    < now
+            });
+            if is_overdue || pipeline.flush().is_err() {
+                self.receive(slot);
+                self.hang_up(slot);
+            }
+        }
+        // An interrupted wait is just a short one.
+        self.poll.poll(events, Some(Duration::from_millis(1))).ok();
+        events.iter().for_each(|event| self.receive(event.token().0));
+        for id in self.draining.extract_if(.., |id| self.sections[id].is_idle()).collect::<Vec<_>>()
+        {
+            self.run.history.section(&self.sections.remove(&id).expect("it is open").record)?;
+        }
+        Ok(())
+    }
+
+    fn receive(&mut self, slot: usize) {
+        let Some(pipeline) = &mut self.slots[slot].pipeline else { return };
+        let received = pipeline.receive(|awaited, value| {
+            let section = self.sections.get_mut(&awaited.section).expect("it is not idle");
+            let request = section.record.operations[awaited.index].request;
+            let reply = section.keys.decode(request, value);
+            if reply == Reply::Unexpected && self.unexpected.len() < MAX_REPORTED_REPLIES {
+                self.unexpected
+                    .push(format!("{request:?} was answered with {}", super::show(value)));
+            }
+            section.end(awaited.index, reply, self.run.history.now());
+        });
+        if received.is_err() {
+            self.hang_up(slot);
+        }
+    }
+
+    fn hang_up(&mut self, slot: usize) {
+        let Some(pipeline) = self.slots[slot].pipeline.take() else { return };
+        let reply = if pipeline.has_sent { Reply::Unanswered } else { Reply::NotSent };
+        for Awaited { section, index, .. } in pipeline.awaited {
+            let section = self.sections.get_mut(&section).expect("it is not idle");
+            section.end(index, reply, self.run.history.now());
+        }
+    }
+}
