@@ -11,8 +11,9 @@ const DAMAGED: u8 = 0x03;
 const REPAIRED: u8 = 0x04;
 const DELETE: u8 = 0x05;
 
+/// One step in a copy's life, as the journal keeps it.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) enum Entry<'a> {
+pub enum Entry<'a> {
     Data(Data<'a>),
     Promise(Epoch),
     Rollback(Seqno),

@@ -1,6 +1,7 @@
 //! What the host must keep on disk: batches of entries, each about one partition.
 
 use crate::codec::{Reader, put_bytes, put_varint};
+pub use crate::entry::Entry;
 use crate::{Malformed, PartitionId};
 
 /// Appends one entry to a batch.

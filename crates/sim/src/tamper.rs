@@ -1,0 +1,53 @@
+//! Turns one stream's batch into a protocol violation, inside a frame that stays sound.
+
+use braidstream_replication::codec::Reader;
+use braidstream_replication::wire::{
+    Data, FRAME_HEADER_BYTES, Part, Record, StreamId, finish_frame, put_data,
+};
+
+use crate::dice::Dice;
+
+/// A kind that is charged as data, and that no version has.
+const UNKNOWN_DATA_KIND: u8 = 0x3f;
+
+/// Spoils the first batch of records, and returns its stream. Sizes stay as they are, so that
+/// credit must still add up.
+pub fn tamper(frame: &mut [u8], dice: &mut Dice) -> Option<StreamId> {
+    let mut reader = Reader(&frame[FRAME_HEADER_BYTES..]);
+    loop {
+        let start = frame.len() - reader.0.len();
+        let part = Part::read(&mut reader).ok()?;
+        let Ok(Data::Changes { after, commit, records: records @ [_, _, ..] }) =
+            Data::read(part.kind, part.body)
+        else {
+            continue;
+        };
+        let (range, stream) = (start..frame.len() - reader.0.len(), part.stream);
+        let spoilt = spoil(part, after, commit, records, dice);
+        if spoilt.len() == range.len() {
+            frame[range].copy_from_slice(&spoilt);
+            finish_frame(frame, FRAME_HEADER_BYTES);
+            return Some(stream);
+        }
+    }
+}
+
+fn spoil(part: Part, after: u64, commit: u64, records: &[u8], dice: &mut Dice) -> Vec<u8> {
+    let (mut out, mut with_abort) = (Vec::new(), Vec::new());
+    let data = match dice.up_to(4) {
+        0 => Data::Changes { after: after + 1, commit, records },
+        1 if after > 0 => Data::Changes { after: after - 1, commit, records },
+        2 => Data::Changes { after, commit: after + records.len() as u64, records },
+        3 => {
+            Record::Abort { first: 1 }.put(&mut with_abort);
+            with_abort.extend_from_slice(&records[with_abort.len()..]);
+            Data::Changes { after, commit, records: &with_abort }
+        }
+        _ => {
+            Part { kind: UNKNOWN_DATA_KIND, ..part }.put(&mut out);
+            return out;
+        }
+    };
+    put_data(&mut out, part.partition, part.stream, &data);
+    out
+}

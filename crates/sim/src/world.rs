@@ -1,0 +1,150 @@
+//! The whole simulated cluster, and the loop that moves its time forward.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use braidstream_replication::{Millis, NodeId, PartitionId};
+
+use crate::check::{History, Ledger};
+use crate::control::{Control, ControlEvent};
+use crate::coverage::Coverage;
+use crate::dice::Dice;
+use crate::network::Network;
+use crate::node::{Node, ProcessEvent, ProcessId};
+use crate::shape::Shape;
+
+pub const NEVER: Millis = Millis::MAX;
+
+pub struct World {
+    pub now: Millis,
+    pub dice: Dice,
+    pub shape: Shape,
+    /// Indexed by node id.
+    pub nodes: Vec<Node>,
+    pub network: Network,
+    pub control: Control,
+    /// One for each partition.
+    pub ledgers: Vec<Ledger>,
+    pub history: History,
+    /// Faults and clients are running.
+    pub is_storming: bool,
+    pub is_traced: bool,
+    pub coverage: Coverage,
+    pub fingerprint: u64,
+    /// By time, and then in the order of scheduling. Nodes' turns are in `Node::turn_at`.
+    agenda: BTreeMap<(Millis, u64), Event>,
+    scheduled: u64,
+}
+
+pub enum Event {
+    Start(NodeId),
+    /// Dropped if the process has ended by then.
+    Process(ProcessId, ProcessEvent),
+    Control(ControlEvent),
+    Requests,
+    Fault,
+    /// A fault beside the regular ones, aimed at a partition that has just changed.
+    Ambush(PartitionId),
+}
+
+impl World {
+    pub fn new(seed: u64, is_traced: bool) -> Self {
+        let mut dice = Dice::new(seed);
+        let shape = Shape::draw(&mut dice);
+        let node_count = shape.members + 1;
+        Self {
+            now: 0,
+            dice,
+            nodes: (0..node_count).map(|_| Node::new(shape.partitions)).collect(),
+            network: Network::new(node_count),
+            control: Control::new(&shape),
+            ledgers: (0..shape.partitions).map(|_| Ledger::new(node_count)).collect(),
+            history: History::default(),
+            is_storming: false,
+            is_traced,
+            coverage: Coverage::default(),
+            fingerprint: 0,
+            agenda: BTreeMap::new(),
+            scheduled: 0,
+            shape,
+        }
+    }
+
+    pub fn run(&mut self) -> Result<()> {
+        trace!(self, "{:#?}", self.shape);
+        (0..self.shape.members as NodeId).for_each(|node| self.start(node));
+        self.schedule(0, Event::Control(ControlEvent::ElectLeader));
+        if self.shape.is_gentle || self.dice.percent(80) {
+            self.settle()?;
+        }
+        self.is_storming = true;
+        self.schedule(0, Event::Requests);
+        self.schedule(0, Event::Fault);
+        self.run_for(self.shape.duration)?;
+        self.is_storming = false;
+        self.heal()?;
+        self.history.finish(&self.ledgers, &mut self.coverage)
+    }
+
+    pub fn schedule(&mut self, delay: Millis, event: Event) {
+        self.scheduled += 1;
+        self.agenda.insert((self.now + delay, self.scheduled), event);
+    }
+
+    pub fn run_for(&mut self, duration: Millis) -> Result<()> {
+        let end = self.now + duration;
+        loop {
+            let turns = (0..).zip(&self.nodes).map(|(id, node)| (node.turn_at, id));
+            let (turn_at, node) = turns.min().expect("there are nodes");
+            let event_at = self.agenda.first_key_value().map_or(NEVER, |(&(at, _), _)| at);
+            self.now = turn_at.min(event_at).min(end);
+            if self.now == end {
+                return Ok(());
+            }
+            if turn_at < event_at || (turn_at == event_at && self.dice.percent(30)) {
+                self.turn(node)?;
+            } else if let Some((_, event)) = self.agenda.pop_first() {
+                self.handle(event)?;
+            }
+        }
+    }
+
+    fn handle(&mut self, event: Event) -> Result<()> {
+        match event {
+            Event::Start(node) => self.start(node),
+            Event::Process(process, event) => return self.handle_process_event(process, event),
+            Event::Control(event) => self.handle_control_event(event),
+            Event::Requests | Event::Fault | Event::Ambush(_) if !self.is_storming => {}
+            Event::Requests => {
+                self.send_random_requests();
+                let gap = self.dice.up_to(self.shape.request_gap);
+                self.schedule(gap, Event::Requests);
+            }
+            Event::Fault => {
+                let partition = self.dice.index(self.shape.partitions) as PartitionId;
+                self.inject_fault(partition);
+                let gap = self.dice.up_to(2 * self.shape.fault_gap);
+                self.schedule(gap, Event::Fault);
+            }
+            Event::Ambush(partition) => self.inject_fault(partition),
+        }
+        Ok(())
+    }
+
+    pub fn node_ids(&self) -> std::ops::Range<NodeId> {
+        0..self.nodes.len() as NodeId
+    }
+
+    pub fn partition_ids(&self) -> std::ops::Range<PartitionId> {
+        0..self.shape.partitions as PartitionId
+    }
+
+    pub fn node(&mut self, node: NodeId) -> &mut Node {
+        &mut self.nodes[node as usize]
+    }
+
+    pub fn add_to_fingerprint(&mut self, bytes: &[u8]) {
+        let step = u64::from(crc_fast::crc32_iscsi(bytes)) << 32 | self.now;
+        self.fingerprint = (self.fingerprint.rotate_left(5) ^ step).wrapping_mul(0x100_0000_01b3);
+    }
+}
