@@ -24,7 +24,7 @@ pub enum Fault {
     OutOfMemory,
     /// `AMBIGUOUS`, or a `WAITAOF` that failed; outcome unknown.
     Ambiguous,
-    /// The connection ended with the request in flight; outcome unknown.
+    /// The connection ended, or its silent node lost all its slots; outcome unknown.
     ConnectionLost,
     /// No answer within [`GIVE_UP_AFTER`].
     Timeout,

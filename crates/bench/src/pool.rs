@@ -159,6 +159,13 @@ impl<'a, W: Workload> Pool<'a, W> {
                 self.close(index, Fault::Timeout, &io::ErrorKind::TimedOut.into(), ledger);
             }
         }
+        if silent && !self.map.serves_any_slot(node as NodeIndex) {
+            // It has been failed over, and a dead machine never closes its connections.
+            let cause = io::ErrorKind::TimedOut.into();
+            sockets
+                .clone()
+                .for_each(|index| self.close(index, Fault::ConnectionLost, &cause, ledger));
+        }
         if silent || !(reachable || self.nodes[node].queue.is_empty()) {
             self.map.doubt_node(node as NodeIndex);
         }

@@ -51,6 +51,10 @@ impl SlotMap {
         self.owners[usize::from(slot)].load(Ordering::Acquire)
     }
 
+    pub fn serves_any_slot(&self, node: NodeIndex) -> bool {
+        self.owners.iter().any(|owner| owner.load(Ordering::Relaxed) == node)
+    }
+
     /// Grows whenever a slot changes hands.
     pub fn version(&self) -> u64 {
         self.version.load(Ordering::Acquire)

@@ -41,6 +41,8 @@ pub struct State {
     pub active: usize,
     /// A node that is down hangs up on everything.
     pub down: [bool; 2],
+    /// A node that hangs takes requests and never answers.
+    pub hangs: [bool; 2],
 }
 
 #[derive(Clone)]
@@ -79,6 +81,9 @@ impl Fake {
         let mut transaction: Option<Vec<Words>> = None;
         loop {
             let count = stream.read(&mut chunk).ok().filter(|&count| count > 0)?;
+            if self.state().hangs[node] {
+                continue;
+            }
             input.extend_from_slice(&chunk[..count]);
             let (mut out, mut start) = (Vec::new(), 0);
             while let Some(request) = parser.parse(&input[start..]).unwrap() {

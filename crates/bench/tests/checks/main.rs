@@ -108,6 +108,20 @@ fn the_load_follows_a_move_and_then_a_failover() {
 }
 
 #[test]
+fn a_node_that_hangs_is_left_once_it_has_lost_its_slots() {
+    let fake = Fake::start(Quirk::None);
+    let load = start(Options { duration: 2, ..options(&fake, OnSale) });
+    for (pause_ms, hangs, active) in [(100, false, 1), (500, true, 0)] {
+        sleep(Duration::from_millis(pause_ms));
+        let mut state = fake.state();
+        (state.hangs[1], state.active) = (hangs, active);
+    }
+    let report = load.finish().unwrap();
+    report.verdict().unwrap();
+    assert_eq!(Vec::from_iter(report.total.errors.keys()), [&Fault::ConnectionLost], "{report}");
+}
+
+#[test]
 fn the_read_back_waits_for_a_cluster_that_is_down_when_the_load_ends() {
     let fake = Fake::start(Quirk::None);
     let load = start(options(&fake, OnSale));
