@@ -34,7 +34,7 @@ fn main() -> Result<()> {
 fn run_node(config: &Path) -> Result<()> {
     let config = Config::load(config)?;
     let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let control = runtime.block_on(Control::start(&config))?;
     runtime.block_on(control.registered())?;
     println!("{}", config.node_id);

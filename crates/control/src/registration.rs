@@ -11,9 +11,10 @@ use tokio::time::sleep;
 use crate::node::Node;
 use crate::storage::Change;
 use crate::wire::Question;
-use crate::{Error, RequestError};
+use crate::{Error, RequestError, voter};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+const SEAT_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Registers, and then publishes each map for as long as this process is the node's latest.
 pub async fn register_and_publish(node: Arc<Node>) -> Result<Infallible, Error> {
@@ -51,6 +52,10 @@ async fn register(node: &Node) -> Result<(), Error> {
             feed.changed().await.map_err(|_| Error::Stopped)?;
             continue;
         };
+        if !voter::is_ready(node) {
+            sleep(SEAT_CHECK_INTERVAL).await;
+            continue;
+        }
         let (info, replaces) = (node_info(node.config.me()), member.incarnation);
         match node.ask(Question::Register { info, token: node.run, replaces }).await {
             Ok(_) => return Ok(()),

@@ -68,7 +68,11 @@ impl DiskLag {
         let metrics = metrics.borrow_watched();
         let own = synced_by(&metrics, node.id);
         self.0.take_if(|(awaited, _)| own >= *awaited);
-        own < metrics.last_applied
+        // Raft knows nothing of a new leader's disk until that has synced an entry of its own.
+        let is_own_entry =
+            metrics.last_applied.is_some_and(|id| id.leader_id == metrics.vote.leader_id);
+        is_own_entry
+            && own < metrics.last_applied
             && self.0.get_or_insert((metrics.last_applied, Instant::now())).1.elapsed()
                 > MAX_DISK_LAG
     }

@@ -103,6 +103,19 @@ fn a_voter_restarts_after_another_has_been_dead_for_long() {
 }
 
 #[test]
+fn a_voter_that_cannot_finish_its_hearing_registers_without_its_seat() {
+    let mut cluster = Cluster::running(3);
+    let leader = cluster.leader();
+    let followers = cluster.all_but(&[leader]);
+    cluster.kill(followers[0]);
+    cluster.cut(&followers[..1], &followers[1..]);
+    cluster.start_all([followers[0]]);
+    assert_eq!(cluster.control(leader).raft_status().voters, cluster.all_but(&followers[..1]));
+    cluster.heal();
+    cluster.await_voters(&[0, 1, 2]);
+}
+
+#[test]
 fn an_emptied_voter_catches_up_from_a_compacted_log() {
     let mut cluster = Cluster::new(3, 0);
     cluster.start_all(0..3);

@@ -66,6 +66,18 @@ impl Seat {
     }
 }
 
+/// Whether this node has no seat, or can vote and holds all that it may have forgotten. It registers
+/// only then, so that once it shows as up, the next node can fail. If it cannot get that far, the
+/// leader soon takes its seat away.
+pub fn is_ready(node: &Node) -> bool {
+    let (seating, own_log) = {
+        let state = node.store.state();
+        (state.seating(), state.last_log())
+    };
+    !seating.voter_ids().any(|voter| voter == node.id)
+        || node.seat.raft.get().is_some() && node.seat.allows(own_log)
+}
+
 pub async fn run(node: Arc<Node>) -> Result<Infallible, Error> {
     if node.store.state().seating().get_node(&node.id).is_none() {
         node.seat.offered.notified().await;

@@ -2,17 +2,19 @@
 
 use stateright::{Checker, HasDiscoveries, Model};
 
-use super::{Bounds, Group, KEEPS_ENTRIES, ONE_WINNER, Part};
+use super::{Bounds, Disk, Group, KEEPS_ENTRIES, ONE_WINNER, Part};
 
 const THREE: Bounds = Bounds {
     voters: 3,
     candidates: &[0, 1, 2],
     campaigns: 2,
     forgetter: 2,
+    disks: &[Disk::Old, Disk::Empty],
     restarters: &[],
     holds_replies: true,
 };
 const FIVE: Bounds = Bounds { voters: 5, candidates: &[1], campaigns: 1, ..THREE };
+const QUICK_FIVE: Bounds = Bounds { disks: &[Disk::Old], ..FIVE };
 
 fn search(bounds: Bounds, without: Option<Part>, until: HasDiscoveries) -> impl Checker<Group> {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
@@ -46,10 +48,8 @@ fn three_voters_are_safe_when_all_restart() {
 }
 
 #[test]
-fn five_voters_are_safe_when_the_leader_the_candidate_or_a_follower_forgets() {
-    for forgetter in 0..3 {
-        holds(Bounds { forgetter, ..FIVE });
-    }
+fn five_voters_are_safe_when_a_follower_forgets() {
+    holds(QUICK_FIVE);
 }
 
 #[test]
@@ -63,12 +63,12 @@ fn each_part_of_the_guard_is_needed() {
     breaks(KEEPS_ENTRIES, THREE, Part::PromiseHighestBallot);
     breaks(KEEPS_ENTRIES, THREE, Part::VoteOnlyForNewLogs);
     breaks(KEEPS_ENTRIES, THREE, Part::CampaignOnlyWithNewLog);
-    breaks(KEEPS_ENTRIES, FIVE, Part::StampAnsweredRuns);
-    breaks(KEEPS_ENTRIES, FIVE, Part::AbandonFormingMajority);
-    breaks(KEEPS_ENTRIES, FIVE, Part::DropEarlierReplies);
+    breaks(KEEPS_ENTRIES, QUICK_FIVE, Part::StampAnsweredRuns);
+    breaks(KEEPS_ENTRIES, QUICK_FIVE, Part::AbandonFormingMajority);
+    breaks(KEEPS_ENTRIES, QUICK_FIVE, Part::DropEarlierReplies);
     breaks(
         KEEPS_ENTRIES,
-        Bounds { restarters: &[3], holds_replies: false, ..FIVE },
+        Bounds { restarters: &[3], holds_replies: false, ..QUICK_FIVE },
         Part::StampOwnRun,
     );
 }
@@ -76,6 +76,9 @@ fn each_part_of_the_guard_is_needed() {
 #[test]
 #[ignore = "takes minutes; run it after changing the guard"]
 fn larger_groups_of_faults_are_safe() {
+    for forgetter in 0..3 {
+        holds(Bounds { forgetter, ..FIVE });
+    }
     holds(Bounds { restarters: &[0, 1], ..THREE });
     holds(Bounds { voters: 4, candidates: &[0, 1, 2], campaigns: 2, ..FIVE });
     holds(Bounds { restarters: &[3], ..FIVE });

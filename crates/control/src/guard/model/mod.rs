@@ -32,8 +32,9 @@ struct Bounds {
     /// The nodes that may campaign, and how often they may in all.
     candidates: &'static [u8],
     campaigns: u8,
-    /// The node that may restart once with an old or empty disk.
+    /// The node that may restart once with one of these disks.
     forgetter: u8,
+    disks: &'static [Disk],
     /// The nodes that may restart once with their disk intact.
     restarters: &'static [u8],
     holds_replies: bool,
@@ -297,7 +298,7 @@ impl Model for Group {
             } else if state.restarted & 1 << id != 0 {
                 continue;
             } else if id == forgetter {
-                actions.extend([Disk::Old, Disk::Empty].map(|disk| Action::Restart(id, disk)));
+                actions.extend(self.bounds.disks.iter().map(|&disk| Action::Restart(id, disk)));
             } else if restarters.contains(&id) {
                 actions.push(Action::Restart(id, Disk::Intact));
             }
