@@ -11,6 +11,8 @@
 //!
 //! Rule names in comments, such as W1, refer to docs/architecture.md.
 
+#![warn(missing_docs)]
+
 mod assignment;
 pub mod codec;
 mod copy;
