@@ -14,13 +14,16 @@ pub type NodeList = ArrayVec<NodeId, MAX_COPIES>;
 /// The process that is a partition's active.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Appointment {
+    /// The node that it runs on.
     pub node: NodeId,
+    /// A later run of the same node is not appointed.
     pub incarnation: Incarnation,
 }
 
 /// One partition's entry in the cluster map. Every node is given the same one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Assignment {
+    /// 0 until the first election.
     pub epoch: Epoch,
     /// `None` is an election: every holder promises `epoch` and reports its [`Position`].
     pub active: Option<Appointment>,
@@ -50,6 +53,7 @@ impl Assignment {
         holders
     }
 
+    /// Whether `node` should keep a copy, counted or not.
     pub fn is_held_by(&self, node: NodeId) -> bool {
         self.counts(node) || self.excluded.contains(&node) || self.learners.contains(&node)
     }
@@ -83,6 +87,7 @@ impl Assignment {
 pub struct Position {
     /// The epoch of the copy's last branch record, or 0 if it is empty.
     pub branch_epoch: Epoch,
+    /// The copy's last record, committed or not.
     pub seqno: Seqno,
     /// Since its node started, the copy has been elected or has caught up with an active.
     pub proven: bool,
@@ -112,6 +117,8 @@ pub struct Progress {
 /// What a copy has to say in one epoch. A later report replaces an earlier one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Report {
+    /// From every holder, in an election.
     Position(Epoch, Position),
+    /// From the active.
     Progress(Epoch, Progress),
 }

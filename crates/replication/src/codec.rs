@@ -50,16 +50,19 @@ impl Body<'_> {
 pub struct Reader<'a>(pub &'a [u8]);
 
 impl<'a> Reader<'a> {
+    /// Whether everything has been read.
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
+    /// The next byte.
     #[inline]
     pub fn byte(&mut self) -> Result<u8, Malformed> {
         self.0.split_off_first().copied().ok_or(Malformed)
     }
 
+    /// What [`put_varint`] wrote.
     #[inline]
     pub fn varint(&mut self) -> Result<u64, Malformed> {
         let mut value = 0;
@@ -79,11 +82,13 @@ impl<'a> Reader<'a> {
         T::try_from(self.varint()?).map_err(|_| Malformed)
     }
 
+    /// The next `length` bytes.
     #[inline]
     pub fn take(&mut self, length: usize) -> Result<&'a [u8], Malformed> {
         self.0.split_off(..length).ok_or(Malformed)
     }
 
+    /// What [`put_bytes`] wrote.
     #[inline]
     pub fn bytes(&mut self) -> Result<&'a [u8], Malformed> {
         let length = self.narrow()?;

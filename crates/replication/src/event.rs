@@ -7,25 +7,25 @@ use crate::{NodeId, PartitionId, Report, Seqno};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u64);
 
+/// One end of a stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Side {
+    /// The active.
     Producer,
+    /// A replica, a learner or an observer.
     Consumer,
 }
 
+/// What [`Replicator::poll_event`](crate::Replicator::poll_event) returns. A host must act on
+/// `Report` and `LinkDown`, and may ignore the rest.
+#[allow(missing_docs, reason = "each variant describes its fields")]
 pub enum Event {
     /// For the controller.
     Report(PartitionId, Report),
-    LinkUp {
-        link: LinkId,
-        peer: NodeId,
-    },
+    /// The handshake is done.
+    LinkUp { link: LinkId, peer: NodeId },
     /// The host closes the connection, and dials again if it was the one that dialed.
-    LinkDown {
-        link: LinkId,
-        peer: Option<NodeId>,
-        cause: LinkError,
-    },
+    LinkDown { link: LinkId, peer: Option<NodeId>, cause: LinkError },
     /// Delivered once for each stream, on each side of it. A refused open counts as a stream.
     StreamEnded {
         partition: PartitionId,
@@ -36,29 +36,18 @@ pub enum Event {
         reason: EndReason,
     },
     /// The copy dropped its uncommitted records after `to`.
-    RolledBack {
-        partition: PartitionId,
-        from: Seqno,
-        to: Seqno,
-    },
+    RolledBack { partition: PartitionId, from: Seqno, to: Seqno },
     /// The active lacks records that this copy has committed. They are kept, and the copy stays
     /// out of step, unless an operator forced the election, in which case they are `discarded`.
-    Diverged {
-        partition: PartitionId,
-        commit: Seqno,
-        shared: Seqno,
-        discarded: bool,
-    },
+    Diverged { partition: PartitionId, commit: Seqno, shared: Seqno, discarded: bool },
     /// A snapshot has replaced the copy's state.
-    SnapshotInstalled {
-        partition: PartitionId,
-        to: Seqno,
-    },
+    SnapshotInstalled { partition: PartitionId, to: Seqno },
     /// A state or snapshot that is no longer needed, and may be slow to drop.
     Retired(Box<dyn Send>),
 }
 
 /// Why a link ended. Nothing that concerns one stream is among these (rule S5).
+#[allow(missing_docs, reason = "each variant has its message")]
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum LinkError {
     #[error("the connection was closed")]

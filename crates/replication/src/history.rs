@@ -11,7 +11,9 @@ const REMEMBERED_BRANCHES: usize = 64;
 /// Names one epoch's run of records. The random tag tells apart clusters that reused an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HistoryId {
+    /// The epoch whose active wrote the records.
     pub epoch: Epoch,
+    /// From [`Identity::random`](crate::Identity::random).
     pub tag: u64,
 }
 
@@ -29,7 +31,9 @@ impl HistoryId {
 /// A branch record and its seqno.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Branch {
+    /// The history that it starts.
     pub id: HistoryId,
+    /// The seqno of the branch record itself.
     pub first: Seqno,
 }
 

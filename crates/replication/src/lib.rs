@@ -9,6 +9,7 @@
 //! - a controller, which gives every node each partition's [`Assignment`] and reads its
 //!   [`Report`]s.
 //!
+//! docs/embedding.md is the guide, and `examples/ledger` is a whole host.
 //! Rule names in comments, such as W1, refer to docs/architecture.md.
 
 #![warn(missing_docs)]
@@ -17,6 +18,7 @@ mod assignment;
 pub mod codec;
 mod copy;
 mod credit;
+#[allow(missing_docs, reason = "it is public only for tools that inspect a journal")]
 mod entry;
 mod event;
 mod history;
@@ -25,12 +27,14 @@ pub mod journal;
 mod link;
 mod log;
 mod outbound;
+#[allow(missing_docs, reason = "it is part of `wire`")]
 mod record;
 mod replicator;
 mod restore;
 mod settings;
 mod state;
 mod tail;
+#[allow(missing_docs, reason = "docs/protocol.md describes it, and a host needs none of it")]
 pub mod wire;
 
 pub use assignment::{Appointment, Assignment, MAX_COPIES, NodeList, Position, Progress, Report};

@@ -2,10 +2,12 @@
 
 use crate::{Incarnation, Millis, NodeId};
 
+/// Which run of which node a replicator is.
 #[derive(Clone, Copy, Debug)]
 pub struct Identity {
     /// Peers with another value are refused.
     pub cluster: u128,
+    /// From [`FIRST_OBSERVER_ID`](crate::FIRST_OBSERVER_ID) up, the replicator is an observer.
     pub node: NodeId,
     /// Must be higher than that of any earlier run of this node, whatever its disk remembers.
     pub incarnation: Incarnation,
@@ -34,6 +36,7 @@ pub struct Settings {
     pub journal_backlog_bytes: usize,
     /// How long a commit notice waits for a batch to travel with.
     pub notice_delay: Millis,
+    /// How often a link is pinged when no read needs it.
     pub heartbeat_interval: Millis,
     /// A link that is silent for this long is ended.
     pub silence_limit: Millis,

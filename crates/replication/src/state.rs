@@ -9,6 +9,7 @@ pub const SNAPSHOT_CHUNK_BYTES: usize = 64 << 10;
 
 /// One partition's committed state. `Default` is the state before any change.
 pub trait State: Default + Send + 'static {
+    /// What [`State::snapshot`] returns.
     type Snapshot: Snapshot;
 
     /// Whether [`State::apply`] can take this change. A peer that sends another loses its stream.

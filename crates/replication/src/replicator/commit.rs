@@ -19,7 +19,9 @@ pub enum Admission {
 /// What became of a record, or of a read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
+    /// Ask again in a later turn.
     Pending,
+    /// The answer may be given.
     Committed,
     /// This node cannot vouch for it. A read may be tried again; a write's outcome is unknown.
     Unknown,
@@ -34,6 +36,7 @@ pub struct ReadTicket {
 }
 
 impl<S: State> Replicator<S> {
+    /// Ask before each [`propose`](Self::propose) or [`begin_read`](Self::begin_read).
     #[inline]
     pub fn admission(&self, partition: PartitionId) -> Admission {
         let copy = self.copy(partition);

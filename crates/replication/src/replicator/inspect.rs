@@ -18,14 +18,20 @@ pub struct Counters {
     pub catch_up_bytes_received: u64,
     /// Snapshots.
     pub catch_up_bytes_sent: u64,
+    /// Whole frames, on all links.
     pub wire_bytes_received: u64,
+    /// Whole frames, on all links.
     pub wire_bytes_sent: u64,
+    /// Abort records logged here.
     pub aborts: u64,
 }
 
+/// One copy, for monitoring.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CopyStatus {
+    /// What it would answer in an election.
     pub position: Position,
+    /// Its commit point.
     pub commit: Seqno,
     /// `Some` on the active.
     pub progress: Option<Progress>,
@@ -33,9 +39,12 @@ pub struct CopyStatus {
     pub is_streaming: bool,
     /// On the active: the worst lag of the holders that have a stream.
     pub lag: Millis,
+    /// Its share of [`Counters::catch_up_bytes_received`].
     pub catch_up_bytes_received: u64,
 }
 
+/// One link, for monitoring.
+#[allow(missing_docs, reason = "the names say it all")]
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LinkStatus {
     pub link: LinkId,
@@ -58,14 +67,17 @@ pub struct LinkStatus {
 }
 
 impl<S: State> Replicator<S> {
+    /// Whether [`handle_loaded`](Self::handle_loaded) has been called.
     pub fn is_loaded(&self) -> bool {
         self.is_loaded
     }
 
+    /// Totals, for monitoring.
     pub fn counters(&self) -> Counters {
         self.counters
     }
 
+    /// The entry last given to [`assign`](Self::assign).
     pub fn assignment(&self, partition: PartitionId) -> &Assignment {
         &self.copy(partition).assignment
     }
@@ -87,10 +99,12 @@ impl<S: State> Replicator<S> {
         self.copy(partition).stored.log.commit()
     }
 
+    /// The branch records in this node's copy, committed or not.
     pub fn history(&self, partition: PartitionId) -> &History {
         self.copy(partition).stored.log.history()
     }
 
+    /// Whether this node believes that it is the active. It may have been replaced.
     pub fn is_active(&self, partition: PartitionId) -> bool {
         self.copy(partition).active().is_some()
     }
@@ -100,6 +114,7 @@ impl<S: State> Replicator<S> {
         self.copy(partition).is_readable
     }
 
+    /// This node's copy, for monitoring.
     pub fn copy_status(&self, partition: PartitionId) -> CopyStatus {
         let copy = self.copy(partition);
         let streams = copy.active().into_iter().flat_map(|active| &active.streams);

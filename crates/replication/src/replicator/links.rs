@@ -33,6 +33,7 @@ impl<S: State> Replicator<S> {
         LinkId(self.last_link)
     }
 
+    /// The connection has failed or was closed. A link that has already ended is ignored.
     pub fn handle_disconnected(&mut self, link: LinkId) {
         self.end_link(link, LinkError::Disconnected);
     }

@@ -121,6 +121,7 @@ impl<S: State> Replicator<S> {
         }
     }
 
+    /// The next thing that the host has to know.
     pub fn poll_event(&mut self) -> Option<Event> {
         if let Some(event) = self.events.pop_front() {
             return Some(event);
