@@ -1,0 +1,141 @@
+//! What each stream of one connection went through, and where a node broke rule S4.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use braidstream_replication::wire::{
+    Data, Direction, EndReason, Part, StreamId, ToConsumer, ToProducer,
+};
+use braidstream_replication::{NodeId, PartitionId, Seqno};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Undecodable,
+    NeverOpened,
+    IdReused,
+    SecondAccept,
+    DataBeforeAccept,
+    SecondEnd,
+    SentAfterEnd,
+    SentAfterClose,
+}
+
+#[derive(Clone, Debug)]
+pub struct StreamTrace {
+    pub consumer: NodeId,
+    pub id: StreamId,
+    pub partition: PartitionId,
+    pub opened_at: Instant,
+    pub is_accepted: bool,
+    /// The reason that the consumer gave, if it closed the stream.
+    pub close: Option<EndReason>,
+    pub end: Option<(EndReason, Seqno)>,
+    pub data_bytes: u64,
+    /// The `since` of each snapshot, which is 0 for a full copy.
+    pub snapshots: Vec<Seqno>,
+}
+
+/// Give it the parts that the two ends sent, each end's in order.
+#[derive(Clone, Debug, Default)]
+pub struct Trace {
+    streams: BTreeMap<(NodeId, StreamId), StreamTrace>,
+    faults: Vec<(Fault, PartitionId, StreamId)>,
+}
+
+impl Trace {
+    pub fn record(&mut self, from: NodeId, to: NodeId, part: Part) {
+        let result = match part.direction() {
+            Direction::Link => Ok(()),
+            Direction::ToProducer => self.record_from_consumer(from, part),
+            Direction::ToConsumer | Direction::Data => self.record_from_producer(to, part),
+        };
+        self.faults.extend(result.err().map(|fault| (fault, part.partition, part.stream)));
+    }
+
+    pub fn faults(&self) -> &[(Fault, PartitionId, StreamId)] {
+        &self.faults
+    }
+
+    /// For each consumer, in the order of their opening.
+    pub fn streams(&self) -> impl DoubleEndedIterator<Item = &StreamTrace> {
+        self.streams.values()
+    }
+
+    /// The streams that have had no end message.
+    pub fn unended(&self) -> impl Iterator<Item = &StreamTrace> {
+        self.streams().filter(|stream| stream.end.is_none())
+    }
+
+    fn stream(&mut self, consumer: NodeId, part: Part) -> Result<&mut StreamTrace, Fault> {
+        let stream = self.streams.get_mut(&(consumer, part.stream));
+        stream.filter(|stream| stream.partition == part.partition).ok_or(Fault::NeverOpened)
+    }
+
+    fn record_from_consumer(&mut self, consumer: NodeId, part: Part) -> Result<(), Fault> {
+        if ToProducer::is_open(part) {
+            return self.record_open(consumer, part);
+        }
+        let stream = self.stream(consumer, part)?;
+        // An acknowledgement or a close may cross the end, but nothing follows a close.
+        if stream.close.is_some() {
+            return Err(Fault::SentAfterClose);
+        }
+        if let ToProducer::Close(reason) = ToProducer::read(part).or(Err(Fault::Undecodable))? {
+            stream.close = Some(reason);
+        }
+        Ok(())
+    }
+
+    fn record_open(&mut self, consumer: NodeId, part: Part) -> Result<(), Fault> {
+        let key = (consumer, part.stream);
+        if part.stream == 0 || self.streams.range(key..=(consumer, StreamId::MAX)).next().is_some()
+        {
+            return Err(Fault::IdReused);
+        }
+        let stream = StreamTrace {
+            consumer,
+            id: part.stream,
+            partition: part.partition,
+            opened_at: Instant::now(),
+            is_accepted: false,
+            close: None,
+            end: None,
+            data_bytes: 0,
+            snapshots: Vec::new(),
+        };
+        self.streams.insert(key, stream);
+        Ok(())
+    }
+
+    fn record_from_producer(&mut self, consumer: NodeId, part: Part) -> Result<(), Fault> {
+        let stream = self.stream(consumer, part)?;
+        if part.direction() == Direction::Data {
+            return stream.record_data(part);
+        }
+        match ToConsumer::read(part).or(Err(Fault::Undecodable))? {
+            ToConsumer::End { .. } if stream.end.is_some() => return Err(Fault::SecondEnd),
+            ToConsumer::End { reason, seqno } => stream.end = Some((reason, seqno)),
+            ToConsumer::Accept { .. } if stream.end.is_some() => return Err(Fault::SentAfterEnd),
+            ToConsumer::Accept { .. } if stream.is_accepted => return Err(Fault::SecondAccept),
+            ToConsumer::Accept { .. } => stream.is_accepted = true,
+        }
+        Ok(())
+    }
+}
+
+impl StreamTrace {
+    fn record_data(&mut self, part: Part) -> Result<(), Fault> {
+        if self.end.is_some() {
+            return Err(Fault::SentAfterEnd);
+        }
+        if !self.is_accepted {
+            return Err(Fault::DataBeforeAccept);
+        }
+        self.data_bytes += part.body.len() as u64;
+        let data = Data::read(part.kind, part.body).or(Err(Fault::Undecodable))?;
+        if let Data::SnapshotStart { since, .. } = data {
+            self.snapshots.push(since);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,115 @@
+//! Opens, closes and reconnects leave nothing behind (rule S4).
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use braidstream_bench::WorkloadName;
+use braidstream_peer::{Fate, Peer};
+use braidstream_replication::wire::{EndReason, ToProducer};
+use braidstream_replication::{NodeId, Settings};
+
+use crate::rig::{LIGHT_LOAD, Rig, finish, wait_for};
+
+/// What a node holds for its links.
+#[derive(Debug, PartialEq)]
+struct Levels {
+    link_port_sockets: usize,
+    /// For each link: the streams in, the streams out, and the credit available.
+    links: Vec<(u32, u32, u64)>,
+}
+
+fn levels(rig: &Rig, node: NodeId) -> Levels {
+    let links = rig.status(node).links.into_iter();
+    let links = links.map(|link| (link.streams_in, link.streams_out, link.credit_available));
+    // Sockets that the process still holds have an inode. Those that it has closed do not.
+    let port = format!(":{:04X}", rig.cluster.config(node).me().link.port);
+    let table = std::fs::read_to_string("/proc/net/tcp").unwrap();
+    let rows = table.lines().map(|row| Vec::from_iter(row.split_whitespace()));
+    let link_port_sockets = rows.filter(|row| row[1].ends_with(&port) && row[9] != "0").count();
+    Levels { link_port_sockets, links: links.collect() }
+}
+
+/// Once every link has all its credit.
+fn idle_levels(rig: &Rig) -> Vec<Levels> {
+    let window = Settings::default().link_window_bytes;
+    let is_idle = |levels: &Levels| levels.links.iter().all(|&(_, _, credit)| credit == window);
+    let idle = |node| wait_for("all credit", || Some(levels(rig, node)).filter(is_idle));
+    (0..=rig.subject).map(idle).collect()
+}
+
+/// Each connection opens streams, closes all but two in mid-flow, and goes away. Every other one
+/// stays until its successor takes its name. Returns how many streams there were.
+fn churn_an_observer(rig: &Rig, connections: u64, streams_each: usize) -> u64 {
+    let (address, partitions) =
+        (rig.link_address(rig.subject), rig.flowing(rig.subject, rig.subject));
+    let mut _lingering = None;
+    for attempt in 1..=connections {
+        let mut peer = Peer::connect(&address, rig.observer_hello(rig.subject, attempt)).unwrap();
+        let chosen = partitions.iter().cycle().skip(attempt as usize % partitions.len());
+        let opens =
+            chosen.take(streams_each).map(|&it| (it, peer.next_stream_id(), rig.open(it, 64)));
+        let opens = Vec::from_iter(opens);
+        peer.request(&opens).unwrap();
+        peer.round_trip().unwrap();
+        let close = ToProducer::Close(EndReason::Closed);
+        let closes = opens[2..].iter().map(|&(partition, id, _)| (partition, id, close.clone()));
+        peer.request(&Vec::from_iter(closes)).unwrap();
+        peer.round_trip().unwrap();
+        assert_eq!((peer.trace.faults(), peer.trace.unended().count()), (&[][..], 2));
+        _lingering = (attempt % 2 == 0).then_some(peer);
+    }
+    connections * streams_each as u64
+}
+
+/// Has real consumers lose their streams with data in flight, and then their link.
+fn churn_the_nodes(rig: &Rig, cuts: usize) {
+    const CLOSES_PER_CUT: usize = 300;
+    let (relay, closes) = (&rig.relays[0], Arc::new(AtomicUsize::new(0)));
+    for sender in [0, rig.subject] {
+        let closes = Arc::clone(&closes);
+        relay.script(sender, move |part, out| {
+            if let Ok(ToProducer::Ack { .. }) = ToProducer::read(part) {
+                ToProducer::Close(EndReason::Closed).put(out, part.partition, part.stream);
+                closes.fetch_add(1, Relaxed);
+            }
+            Fate::Pass
+        });
+    }
+    for cut in 0..=cuts {
+        // The last connection is not cut, so its credit has to come back by itself.
+        if cut > 0 {
+            relay.cut(cut % 2 == 0);
+        }
+        wait_for("a new link", || (relay.connections().len() > cut).then_some(()));
+        closes.store(0, Relaxed);
+        wait_for("more closes", || (closes.load(Relaxed) >= CLOSES_PER_CUT).then_some(()));
+    }
+    relay.behave();
+}
+
+fn churn(connections: u64, streams_each: usize, cuts: usize) {
+    let mut rig = Rig::with_busy_links();
+    let idle = idle_levels(&rig);
+    let ends = |rig: &Rig| rig.status(rig.subject).counters.stream_ends.values().sum::<u64>();
+    let (ends_before, load) = (ends(&rig), rig.load(WorkloadName::Plain, LIGHT_LOAD));
+    let opened = churn_an_observer(&rig, connections, streams_each);
+    wait_for("one end for each stream", || (ends(&rig) - ends_before == opened).then_some(()));
+    churn_the_nodes(&rig, cuts);
+    finish(load);
+    rig.audit();
+    wait_for("the idle levels", || (idle_levels(&rig) == idle).then_some(()));
+    let between_nodes: usize = rig.relays[0].traces().iter().map(|it| it.streams().count()).sum();
+    println!("{connections} connections, {opened} + {between_nodes} streams; back at {idle:?}");
+}
+
+#[test]
+fn a_hundred_thousand_opens_and_closes_leave_nothing_behind() {
+    churn(1_000, 102, 2);
+}
+
+#[test]
+#[ignore = "takes a minute or two"]
+fn a_hundred_thousand_reconnects_leave_nothing_behind() {
+    churn(100_000, 4, 60);
+}

@@ -1,0 +1,111 @@
+//! A loading node refuses streams as retryable (rule S9).
+
+use std::fs::File;
+use std::os::fd::AsRawFd;
+use std::time::Instant;
+
+use braidstream_admin::NodeState;
+use braidstream_peer::Peer;
+use braidstream_replication::PartitionId;
+use braidstream_replication::wire::EndReason;
+
+use crate::rig::{Rig, assert_ok, wait_for};
+
+/// Opens a stream for every partition, and returns why each was refused, if it was.
+fn ask_for_everything(rig: &Rig, peer: &mut Peer) -> Vec<Option<EndReason>> {
+    let partitions = 0..rig.map.partition_count() as PartitionId;
+    let opens = Vec::from_iter(partitions.map(|it| (it, peer.next_stream_id(), rig.open(it, 0))));
+    peer.request(&opens).unwrap();
+    peer.round_trip().unwrap();
+    assert_eq!(peer.trace.faults(), []);
+    let answers = peer.trace.streams().rev().take(opens.len());
+    answers.map(|stream| stream.end.map(|(reason, _)| reason)).collect()
+}
+
+/// Restarts the subject and asks it for streams, on one link, until it has loaded. Calls
+/// `after_refusals` whenever it has refused them all. Returns how often that was.
+fn restart_and_ask(rig: &mut Rig, mut after_refusals: impl FnMut(&Rig)) -> usize {
+    rig.cluster.start(rig.subject).unwrap();
+    let (address, hello) = (rig.link_address(rig.subject), rig.observer_hello(rig.subject, 1));
+    let mut peer = wait_for("the link port", || Peer::connect(&address, hello).ok());
+    let mut rounds = 0;
+    wait_for("loading to end", || {
+        let answers = ask_for_everything(rig, &mut peer);
+        if answers.iter().all(|&answer| answer == Some(EndReason::Loading)) {
+            rounds += 1;
+            after_refusals(rig);
+            return None;
+        }
+        assert_eq!(rig.status(rig.subject).state, NodeState::Up, "{answers:?}");
+        Some(())
+    });
+    let mut retry = || ask_for_everything(rig, &mut peer);
+    assert!(!retry().contains(&Some(EndReason::Loading)));
+    drop(peer);
+    rig.audit();
+    let mut peer = Peer::connect(&address, rig.observer_hello(rig.subject, 2)).unwrap();
+    let accepted = ask_for_everything(rig, &mut peer).iter().filter(|it| it.is_none()).count();
+    assert_eq!(accepted, rig.status(rig.subject).actives as usize);
+    rounds
+}
+
+/// While this is open, another process that opens the file waits, as it would for a slow disk.
+fn lease(path: &std::path::Path) -> File {
+    let file = File::options().write(true).open(path).unwrap();
+    // Without an owner, the kernel sends no signal when the other process comes.
+    for (command, argument) in [(libc::F_SETLEASE, libc::F_WRLCK), (libc::F_SETOWN, 0)] {
+        // SAFETY: both commands take an integer, and the descriptor is open.
+        let result = unsafe { libc::fcntl(file.as_raw_fd(), command, argument) };
+        assert_eq!(result, 0, "{}", std::io::Error::last_os_error());
+    }
+    file
+}
+
+#[test]
+fn a_loading_node_refuses_every_stream_until_it_has_loaded() {
+    let mut rig = Rig::start(3, 256);
+    (0..256).for_each(|partition| rig.set(partition, "seat", "held"));
+    rig.cluster.kill(rig.subject).unwrap();
+    let files = std::fs::read_dir(rig.cluster.data_dir(rig.subject)).unwrap();
+    let files = files.map(|entry| entry.unwrap().path());
+    let segments = files.filter(|path| path.file_name().unwrap().to_string_lossy().contains("log"));
+    let mut leases = Vec::from_iter(segments.map(|path| lease(&path)));
+    let rounds = restart_and_ask(&mut rig, |rig| {
+        assert!(leases.is_empty() || rig.status(rig.subject).state == NodeState::Loading);
+        leases.clear();
+    });
+    assert!(rounds > 0);
+}
+
+#[test]
+#[ignore = "writes 4 GB to each of three nodes"]
+fn a_node_loading_4_gb_refuses_every_stream() {
+    const VALUES_PER_PARTITION: usize = 2_048;
+    let mut rig = Rig::start(3, 2_048);
+    let value = "x".repeat(1_024);
+    std::thread::scope(|scope| {
+        for node in 0..3 {
+            let partitions = rig.flowing(node, node);
+            let tags = Vec::from_iter(partitions.iter().map(|&partition| rig.key(partition, "")));
+            let (mut client, value) = (rig.client(node), &value);
+            scope.spawn(move || {
+                for tag in tags {
+                    let mut requests = Vec::new();
+                    for index in 0..VALUES_PER_PARTITION {
+                        let words = ["SET", &format!("{tag}{index}"), value];
+                        braidstream_resp::write::request(&mut requests, &words);
+                    }
+                    client.send_raw(&requests).unwrap();
+                    (0..VALUES_PER_PARTITION).for_each(|_| assert_ok(client.receive().unwrap()));
+                }
+            });
+        }
+    });
+    rig.settle();
+    rig.cluster.kill(rig.subject).unwrap();
+    let (started, mut last_refusal) = (Instant::now(), None);
+    let rounds = restart_and_ask(&mut rig, |_| last_refusal = Some(started.elapsed()));
+    let bytes = rig.status(rig.subject).bytes_to_load;
+    println!("loaded {bytes} bytes; refused {rounds} x 2,048 opens, until {last_refusal:?}");
+    assert!(rounds > 0 && bytes > 4 << 30);
+}
