@@ -2,14 +2,17 @@
 
 use std::fs::File;
 use std::os::fd::AsRawFd;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use braidstream_admin::NodeState;
-use braidstream_peer::Peer;
+use braidstream_peer::{Fate, Peer};
 use braidstream_replication::PartitionId;
-use braidstream_replication::wire::EndReason;
+use braidstream_replication::wire::{Data, EndReason, ToConsumer, ToProducer, put_data};
 
-use crate::rig::{Rig, assert_ok, wait_for};
+use crate::rig::{Rig, assert_ok, describe, wait_for};
 
 /// Opens a stream for every partition, and returns why each was refused, if it was.
 fn ask_for_everything(rig: &Rig, peer: &mut Peer) -> Vec<Option<EndReason>> {
@@ -75,6 +78,52 @@ fn a_loading_node_refuses_every_stream_until_it_has_loaded() {
         leases.clear();
     });
     assert!(rounds > 0);
+}
+
+#[test]
+fn a_copy_that_still_refuses_reads_is_not_reported_as_caught_up() {
+    let mut rig = Rig::start(3, 16);
+    let (subject, partition) = (rig.subject, rig.flowing(0, rig.subject)[0]);
+    rig.cluster.kill(subject).unwrap();
+    // The copy is told to wait for one more record, and never that a record is committed.
+    rig.relays[0].script(0, move |part, out| {
+        match (ToConsumer::read(part), Data::read(part.kind, part.body)) {
+            _ if part.partition != partition => return Fate::Pass,
+            (Ok(ToConsumer::Accept { log_end }), _) => {
+                ToConsumer::Accept { log_end: log_end + 1 }.put(out, partition, part.stream);
+            }
+            (_, Ok(Data::Changes { after, records, .. })) => {
+                put_data(out, partition, part.stream, &Data::Changes { after, commit: 0, records });
+            }
+            _ => return Fate::Pass,
+        }
+        Fate::Drop
+    });
+    let acknowledged = Arc::new(AtomicU64::new(0));
+    let seen = Arc::clone(&acknowledged);
+    rig.relays[0].script(subject, move |part, _| {
+        if let Ok(ToProducer::Ack { synced, .. }) = ToProducer::read(part) {
+            seen.fetch_max(if part.partition == partition { synced } else { 0 }, Relaxed);
+        }
+        Fate::Pass
+    });
+    rig.cluster.start(subject).unwrap();
+    let copy = |rig: &Rig, node| rig.status(node).partitions[usize::from(partition)].clone();
+    let has_synced_all = |rig: &Rig| {
+        let active = copy(rig, 0);
+        (active.in_step && acknowledged.load(Relaxed) >= active.seqno).then_some(())
+    };
+    wait_for("the copy to catch up", || has_synced_all(&rig));
+    rig.set(partition, "seat", "held");
+    wait_for("the copy to be proven", || has_synced_all(&rig));
+
+    let read = |rig: &Rig| rig.stale_client(subject).call(&["GET", &rig.key(partition, "seat")]);
+    assert!(describe(&read(&rig).unwrap()).starts_with("LOADING"));
+    assert!(!copy(&rig, subject).in_step && !rig.cluster.admin().status().unwrap().healthy);
+    rig.relays[0].behave();
+    rig.set(partition, "another", "held");
+    rig.settle();
+    assert_eq!(read(&rig).unwrap().as_str(), Some("held"));
 }
 
 #[test]

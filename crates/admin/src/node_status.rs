@@ -121,7 +121,7 @@ pub struct PartitionStatus {
     /// On an active, the worst lag of its replicas. Otherwise 0.
     pub lag_ms: u64,
     /// On an active, whether it is established with all its copies in step. Otherwise, whether
-    /// this copy is proven.
+    /// this copy is proven and serves stale reads.
     pub in_step: bool,
     pub catch_up_bytes_received: u64,
 }

@@ -43,13 +43,15 @@ impl DataThread {
             return None;
         }
         let copy = self.engine.replicator.copy_status(partition);
+        // A copy is proven before it hears that what it has synced is committed.
+        let has_caught_up = copy.position.proven && self.engine.replicator.is_readable(partition);
         let (role, in_step) = match copy.progress {
             Some(progress) => {
                 let is_in_step = |node| progress.in_step.contains(node) && assignment.counts(*node);
                 (Role::Active, progress.established && assignment.copies.iter().all(is_in_step))
             }
-            None if assignment.copies.contains(&node) => (Role::Replica, copy.position.proven),
-            None => (Role::Learner, copy.position.proven),
+            None if assignment.copies.contains(&node) => (Role::Replica, has_caught_up),
+            None => (Role::Learner, has_caught_up),
         };
         Some(PartitionStatus {
             partition,
