@@ -46,6 +46,18 @@ fn inherited_prepares_wait_for_a_majority_and_cannot_be_aborted() {
 }
 
 #[test]
+fn an_inherited_prepare_on_a_majority_is_not_committed_before_the_new_branch() {
+    let mut cluster = Cluster::new(1);
+    let seqno = cluster.commit(0, "seat=ada");
+    cluster.crash(0);
+    assert_eq!(cluster.elect(0, &[1, 2]), 1);
+    cluster.node(2).is_disk_stalled = true;
+    cluster.run(500);
+    assert_eq!(cluster.count(2, 1, Message::Ack(seqno)), 1);
+    assert!(cluster.on(1).commit(0) < seqno);
+}
+
+#[test]
 fn a_change_of_membership_neither_forgets_nor_doubles_an_acknowledgement() {
     let mut cluster = Cluster::new(1);
     cluster.edit(0, |entry| entry.next_copies.extend([1, 3, 4]));
