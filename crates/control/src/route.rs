@@ -31,7 +31,7 @@ pub struct Route {
 struct Contact {
     path_worked_at: Option<Instant>,
     heard: Option<(Ballot, Instant)>,
-    /// A leader whose process is gone, or that has said that it no longer leads.
+    /// A leader whose path was closed, or led to no leader any more.
     lost: Option<Ballot>,
 }
 
@@ -95,9 +95,7 @@ impl Route {
         let mut contact = self.contact.lock();
         let Some(path) = self.path().filter(|path| path.via == node) else { return };
         contact.path_worked_at = None;
-        if node == path.leader.node_id {
-            contact.lost = Some(path.leader);
-        }
+        contact.lost = Some(path.leader);
         self.path.send_replace(None);
     }
 }
