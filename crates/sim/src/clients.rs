@@ -34,10 +34,12 @@ impl World {
         let is_deposed = assignment.active.is_some_and(|active| active.node != node);
         let kind = Reached::RequestsToDeposedActives;
         self.coverage.count_if(is_deposed && actives.contains(&node), kind);
+        let is_cut_off = self.now < self.nodes[node as usize].control_is_cut_until;
+        let only_reads = is_cut_off && self.shape.only_reads_when_cut_off;
         for _ in 0..self.dice.pick(&[1, 1, 1, 2, 4]) {
             let is_stale = self.dice.percent(stale_percent);
             let commands = match self.dice.up_to(9) {
-                _ if is_stale => (0..KEYS.len()).map(Command::Get).collect(),
+                _ if is_stale || only_reads => (0..KEYS.len()).map(Command::Get).collect(),
                 0 => (0..3).map(|_| self.draw_command(partition)).collect(),
                 _ => vec![self.draw_command(partition)],
             };

@@ -23,6 +23,7 @@ pub enum Reached {
     MovesUndone,
     NodesRemoved,
     Rollbacks,
+    OpensPastRememberedBranches,
     PartialSnapshots,
     FullImages,
     SnapshotsOfSeveralChunks,

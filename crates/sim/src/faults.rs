@@ -1,13 +1,14 @@
 //! Everything that goes wrong, and what operators do in the middle of it.
 
-use braidstream_controller::{Command, Rebalance, plan_rebalance};
+use braidstream_controller::{Command, MemberState, Rebalance, plan_rebalance};
 use braidstream_replication::{NodeId, PartitionId};
 use braidstream_store::FakeDisk;
 use strum::{Display, VariantArray};
 
-use crate::control::node_info;
+use crate::control::{ControlEvent, node_info};
 use crate::network::End;
 use crate::node::{Death, Input, ProcessEvent};
+use crate::shape::GENTLE_VICTIM;
 use crate::world::{Event, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Display, VariantArray)]
@@ -29,6 +30,8 @@ pub enum Fault {
     PeerCut,
     /// Cut off from Raft, but not from its peers or clients.
     ControlCut,
+    /// The active is declared dead, and is not told for a while.
+    FalseSuspicion,
     Reset,
     LateReconnects,
     StreamViolation,
@@ -51,7 +54,7 @@ impl World {
         let fault = self.dice.pick(&self.shape.faults);
         let (node, other) = (self.draw_victim(partition), self.draw_victim(partition));
         trace!(self, "FAULT {fault} at node {node}, and maybe node {other}");
-        if self.strike(fault, node, other).is_some() {
+        if self.strike(fault, partition, node, other).is_some() {
             self.coverage.count_fault(fault);
         }
         let node = self.draw_victim(partition);
@@ -70,7 +73,15 @@ impl World {
     }
 
     /// `None` if the fault cannot happen now.
-    fn strike(&mut self, fault: Fault, node: NodeId, other: NodeId) -> Option<()> {
+    fn strike(
+        &mut self,
+        fault: Fault,
+        partition: PartitionId,
+        node: NodeId,
+        other: NodeId,
+    ) -> Option<()> {
+        let is_confined = self.shape.is_gentle && fault != Fault::RemoveNode;
+        let node = if is_confined { GENTLE_VICTIM } else { node };
         let duration = self.draw_downtime();
         let until = self.now + duration;
         match fault {
@@ -93,13 +104,11 @@ impl World {
             Fault::Isolation => self.isolate(node, until),
             Fault::PeerCut => self.cut_from_peers(node, until),
             Fault::ControlCut => self.node(node).control_is_cut_until = until,
+            Fault::FalseSuspicion => self.suspect_the_active(partition)?,
             Fault::Reset => self.reset_a_connection()?,
             Fault::LateReconnects => self.dial_twice(node.min(other), node.max(other), until)?,
             Fault::StreamViolation => self.network.violations_wanted = 1,
-            Fault::SlowDisk => {
-                let victim = if self.shape.is_gentle { 0 } else { node };
-                self.node(victim).disk_is_slow_until = until;
-            }
+            Fault::SlowDisk => self.node(node).disk_is_slow_until = until,
             Fault::FailedSync => self.node(node).disk.fail_next_sync(),
             Fault::OldDisk | Fault::EmptyDisk | Fault::CorruptDisk => self.forget(node, fault)?,
             Fault::LeaderChange => self.depose_leader(0),
@@ -171,6 +180,20 @@ impl World {
         }
         self.node(node).control_is_cut_until = until;
         self.depose_leader_on(node);
+    }
+
+    fn suspect_the_active(&mut self, partition: PartitionId) -> Option<()> {
+        let node = self.control.map.partition(partition)?.active()?;
+        let revision = self.control.map.member(node)?.revision;
+        let until = self.now + 50 + self.dice.spread(&[100, 600]);
+        self.node(node).control_is_cut_until = until;
+        if self.dice.percent(70) {
+            self.cut_from_peers(node, until);
+        }
+        let verdict = Command::SetState { node, revision, state: MemberState::Down };
+        let delay = self.dice.up_to(40);
+        self.schedule(delay, Event::Control(ControlEvent::Proposal(verdict)));
+        Some(())
     }
 
     /// Each side hears of it in its own time, so that one may be left half open.

@@ -1,17 +1,21 @@
 //! What a seed decides before its run starts.
 
-use braidstream_replication::Millis;
+use braidstream_replication::{Millis, NodeId};
 use strum::VariantArray;
 
 use crate::dice::Dice;
 use crate::faults::Fault;
 
 /// Mixes of faults that clients must not notice, except by being redirected.
-const GENTLE_MIXES: [&[Fault]; 3] = [
+const GENTLE_MIXES: [&[Fault]; 4] = [
     &[Fault::Shuffle, Fault::AddNode, Fault::RemoveNode, Fault::CancelMoves, Fault::ClockJump],
     &[Fault::SlowDisk],
+    &[Fault::Kill, Fault::CleanStop],
     &[Fault::StreamViolation],
 ];
+
+/// The one node that a gentle mix slows or stops.
+pub const GENTLE_VICTIM: NodeId = 0;
 
 #[derive(Debug)]
 pub struct Shape {
@@ -37,6 +41,8 @@ pub struct Shape {
     /// The chance that a change of the map draws a fault at once. A request has a fifth of it.
     pub ambush_percent: u64,
     pub request_gap: Millis,
+    /// A node that is cut off from Raft gets only reads, which no pending write then holds back.
+    pub only_reads_when_cut_off: bool,
     /// Some values are so large that a snapshot takes several chunks.
     pub has_large_values: bool,
     pub duration: Millis,
@@ -46,7 +52,7 @@ impl Shape {
     pub fn draw(dice: &mut Dice) -> Self {
         let is_gentle = dice.percent(8);
         let pace = if is_gentle { 1 } else { dice.pick(&[1, 2, 4, 4]) };
-        let length = if !is_gentle && dice.percent(2) { 40_000 } else { 8_000 };
+        let length = if !is_gentle && dice.percent(3) { 50_000 } else { 8_000 };
         Self {
             members: dice.pick(&[3, 3, 4, 4, 5, 6]),
             partitions: dice.pick(&[1, 1, 1, 2, 2, 3, 4, 5, 8]),
@@ -63,6 +69,7 @@ impl Shape {
             fault_gap: if is_gentle { 1_500 } else { dice.pick(&[150, 400, 1_000]) / pace },
             ambush_percent: if is_gentle { 0 } else { dice.pick(&[0, 10, 30]) },
             request_gap: dice.pick(&[20, 60, 150]) / pace,
+            only_reads_when_cut_off: dice.percent(50),
             has_large_values: !is_gentle && dice.percent(3),
             duration: length / pace,
         }

@@ -33,15 +33,16 @@ pub fn tamper(frame: &mut [u8], dice: &mut Dice) -> Option<StreamId> {
 }
 
 fn spoil(part: Part, after: u64, commit: u64, records: &[u8], dice: &mut Dice) -> Vec<u8> {
-    let (mut out, mut with_abort) = (Vec::new(), Vec::new());
+    let (mut out, mut aborts) = (Vec::new(), Vec::new());
     let data = match dice.up_to(4) {
         0 => Data::Changes { after: after + 1, commit, records },
         1 if after > 0 => Data::Changes { after: after - 1, commit, records },
         2 => Data::Changes { after, commit: after + records.len() as u64, records },
         3 => {
-            Record::Abort { first: 1 }.put(&mut with_abort);
-            with_abort.extend_from_slice(&records[with_abort.len()..]);
-            Data::Changes { after, commit, records: &with_abort }
+            while aborts.len() < records.len() {
+                Record::Abort { first: 1 }.put(&mut aborts);
+            }
+            Data::Changes { after, commit, records: &aborts }
         }
         _ => {
             Part { kind: UNKNOWN_DATA_KIND, ..part }.put(&mut out);

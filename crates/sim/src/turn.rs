@@ -7,10 +7,13 @@ use braidstream_replication::{Event as Happening, Identity, Millis, NodeId, Part
 
 use crate::coverage::Reached;
 use crate::node::{Death, Input, Process, ProcessEvent, ProcessId, Running};
+use crate::shape::GENTLE_VICTIM;
 use crate::world::{Event, NEVER, World};
 
 const REGISTRATION_RETRY: Millis = 20;
 const UNRESPONSIVE_AFTER: Millis = 800;
+/// What one node's or one stream's trouble may cost the others.
+const MAX_LAG: Millis = 2_000;
 
 impl World {
     pub fn turn(&mut self, node: NodeId) -> Result<()> {
@@ -194,6 +197,8 @@ impl World {
             self.network.watch(end).check_credit(end.side, link)?;
             let is_newest = end.connection == running.newest_greeting[link.peer as usize];
             ensure!(is_newest, "an older link to node {} has beaten a newer one (S8)", link.peer);
+            let is_bystander = self.shape.is_gentle && link.peer != GENTLE_VICTIM;
+            ensure!(!is_bystander || link.lag < MAX_LAG, "a healthy stream lags: {link:?}");
         }
         links.retain(|link| link.silent_for < UNRESPONSIVE_AFTER / self.shape.pace);
         links.sort_by_key(|link| link.peer);

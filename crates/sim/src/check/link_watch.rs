@@ -116,7 +116,7 @@ impl LinkWatch {
                     .check_request(side, part, ledgers, &mut contents)
                     .map(|()| Priority::Control),
                 Direction::ToConsumer => (self.flows[side].stream(part)?)
-                    .check_answer(ToConsumer::read(part)?)
+                    .check_answer(ToConsumer::read(part)?, coverage)
                     .map(|()| Priority::Control),
                 Direction::Data => {
                     contents.data_bytes += bytes;

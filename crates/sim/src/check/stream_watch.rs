@@ -100,7 +100,7 @@ impl StreamWatch {
         Ok(())
     }
 
-    pub fn check_answer(&mut self, message: ToConsumer) -> Result<()> {
+    pub fn check_answer(&mut self, message: ToConsumer, coverage: &mut Coverage) -> Result<()> {
         ensure!(!self.is_ended, "{message:?} follows the stream's end (S4)");
         let Some(producer) = &self.producer else { bail!("{message:?} came before the open") };
         let is_loading = matches!(message, ToConsumer::End { reason: EndReason::Loading, .. });
@@ -117,6 +117,7 @@ impl StreamWatch {
                 (reason == EndReason::Rollback).then_some(seqno)
             }
         };
+        coverage.count_if(producer.shared.is_none(), Reached::OpensPastRememberedBranches);
         if let (Some(told), Some(shared)) = (resumes_after, producer.shared) {
             ensure!(told == shared, "{message:?}, but the logs part after {shared} (S1)");
         }
