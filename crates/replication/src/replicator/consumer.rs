@@ -146,7 +146,11 @@ impl<S: State> Replicator<S> {
     /// Arranges an acknowledgement for when the journal is synced, if one is called for.
     fn note_received(&mut self, partition: PartitionId, has_news: bool) {
         let copy = &mut self.copies[usize::from(partition)];
-        let (Role::Consumer(inbound), log) = (&mut copy.role, &copy.stored.log) else { return };
+        let Role::Consumer(inbound) = &mut copy.role else { return };
+        if inbound.log_end.is_some_and(|log_end| copy.stored.log.last() >= log_end) {
+            self.journal.mark_repaired(partition, &mut copy.stored);
+        }
+        let log = &copy.stored.log;
         copy.is_readable |= inbound.log_end.is_some_and(|log_end| log.commit() >= log_end);
         let received = inbound.window.received;
         if has_news || inbound.window.is_worth_returning(received - inbound.returned) {
@@ -175,9 +179,7 @@ impl<S: State> Replicator<S> {
         let link = self.links.get_mut(&inbound.link).expect("a stream has a link");
         let ack = ToProducer::Ack { synced, credit: inbound.window.limit() };
         ack.put(&mut link.control, partition, stream);
-        if !copy.is_proven && inbound.log_end.is_some_and(|log_end| synced >= log_end) {
-            self.prove(partition);
-        }
+        copy.is_proven |= inbound.log_end.is_some_and(|log_end| synced >= log_end);
     }
 
     /// Asks the producer to end the stream, and ignores it from now on.

@@ -6,7 +6,7 @@ use super::Replicator;
 use crate::copy::Role;
 use crate::entry::Entry;
 use crate::wire::{Data, StreamId};
-use crate::{CopyImage, Epoch, LinkId, PartitionId, Seqno, State};
+use crate::{CopyImage, Epoch, LinkId, PartitionId, Seqno, State, StoredCopy};
 
 /// The entries of all partitions, in numbered batches. The first batch of a run is 1.
 #[derive(Default)]
@@ -32,6 +32,14 @@ impl Journal {
     #[inline]
     pub fn append(&mut self, partition: PartitionId, entry: &Entry) {
         entry.put_in_batch(&mut self.open_batch, partition);
+    }
+
+    /// The copy is proven only once this is synced, or a crash would make it damaged again.
+    #[inline]
+    pub fn mark_repaired<S>(&mut self, partition: PartitionId, copy: &mut StoredCopy<S>) {
+        if std::mem::take(&mut copy.damaged) {
+            self.append(partition, &Entry::Repaired);
+        }
     }
 
     /// Does `work` once everything appended so far is synced.
@@ -142,6 +150,7 @@ impl<S: State> Replicator<S> {
             && copy.stored.promised == epoch
         {
             if active.synced < active.branch {
+                copy.is_proven = true;
                 self.unreported.insert(partition);
             }
             active.synced = seqno;

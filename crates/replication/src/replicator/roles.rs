@@ -109,7 +109,8 @@ impl<S: State> Replicator<S> {
             paused_until: None,
         });
         self.proposed.push(partition);
-        self.prove(partition);
+        copy.is_proven |= !copy.stored.damaged;
+        self.journal.mark_repaired(partition, &mut copy.stored);
     }
 
     /// Takes a change of the map within the active's epoch.
@@ -127,14 +128,6 @@ impl<S: State> Replicator<S> {
         self.note_streams_changed(partition);
         self.advance_commit(partition);
         self.apply_commits();
-    }
-
-    pub(super) fn prove(&mut self, partition: PartitionId) {
-        let copy = &mut self.copies[usize::from(partition)];
-        copy.is_proven = true;
-        if std::mem::take(&mut copy.stored.damaged) {
-            self.journal.append(partition, &Entry::Repaired);
-        }
     }
 
     pub(super) fn delete_copy(&mut self, partition: PartitionId) {

@@ -1,6 +1,7 @@
 //! A committed write is on a majority, survives a crash and is never rolled back.
 
-use braidstream_replication::{Admission, Outcome};
+use braidstream_replication::journal::{self, Replay};
+use braidstream_replication::{Admission, Outcome, StoredCopy};
 
 use crate::harness::{Cluster, Message};
 
@@ -248,4 +249,31 @@ fn a_write_cut_off_from_its_answer_is_applied_once_and_never_called_failed() {
     cluster.connect(0, 1);
     cluster.settle();
     assert_eq!(cluster.on(0).outcome(0, 1, seqno), Outcome::Committed);
+}
+
+#[test]
+fn a_damaged_copy_that_was_proven_is_not_damaged_again_after_a_crash() {
+    for active in [0, 1] {
+        let mut cluster = Cluster::new(1);
+        cluster.raise_epoch(0);
+        cluster.start_loading(1);
+        let mut copy = StoredCopy::default();
+        for entry in journal::entries(&cluster.node(1).disk) {
+            copy.replay(entry.unwrap().1).unwrap();
+        }
+        copy.mark_damaged();
+        cluster.node(1).replicator.handle_loaded(vec![copy]);
+        cluster.run(10);
+        assert!(cluster.answer(1, 0).unwrap().damaged);
+
+        cluster.node(1).is_disk_stalled = true;
+        cluster.appoint(0, active);
+        while !cluster.position(1, 0).proven {
+            assert!(cluster.now < 1_000, "it is never proven");
+            cluster.turn();
+            cluster.node(1).sync_one_batch();
+        }
+        cluster.restart(1);
+        assert!(!cluster.position(1, 0).damaged);
+    }
 }
