@@ -30,6 +30,15 @@ impl Pending {
         self.slots.find(spread(key.hash), |(_, slot)| slot.holds(key))?.1.item()
     }
 
+    /// Waits for the table's own lines, but a loop of these overlaps the waits.
+    #[inline]
+    pub fn prefetch_item(&self, hash: u32) {
+        if !self.slots.is_empty() {
+            let staged = self.slots.find(spread(hash), |(_, slot)| slot.hash() == hash);
+            staged.and_then(|(_, slot)| slot.item()).inspect(|item| item.prefetch());
+        }
+    }
+
     #[inline]
     pub fn put(&mut self, key: Key, seqno: Seqno, slot: Slot) {
         let is_key = |(_, slot): &(Seqno, Slot)| slot.holds(key);

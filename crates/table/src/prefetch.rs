@@ -4,6 +4,7 @@ use arrayvec::ArrayVec;
 
 use crate::Table;
 use crate::page::Page;
+use crate::pending::Pending;
 use crate::raw::prefetch;
 
 /// Keys beyond this many are ignored: their lines would be evicted before they are used.
@@ -12,7 +13,7 @@ const MAX_KEYS: usize = 128;
 /// Name the keys of the next 32 or so requests, in any tables; [`Self::load`]; then run them.
 #[derive(Default)]
 pub struct Prefetcher<'a> {
-    lookups: ArrayVec<(&'a Page, u32), MAX_KEYS>,
+    lookups: ArrayVec<(&'a Page, &'a Pending, u32), MAX_KEYS>,
 }
 
 impl<'a> Prefetcher<'a> {
@@ -22,13 +23,14 @@ impl<'a> Prefetcher<'a> {
             let hash = table.hasher.key(key).hash;
             let page = table.items.page(hash);
             prefetch(page);
-            self.lookups.push((page, hash));
+            self.lookups.push((page, &table.pending, hash));
         }
     }
 
     #[inline]
     pub fn load(self) {
-        self.lookups.iter().for_each(|(page, hash)| page.prefetch_probe(*hash));
-        self.lookups.iter().for_each(|(page, hash)| page.prefetch_item(*hash));
+        self.lookups.iter().for_each(|(page, _, hash)| page.prefetch_probe(*hash));
+        self.lookups.iter().for_each(|(_, pending, hash)| pending.prefetch_item(*hash));
+        self.lookups.iter().for_each(|(page, _, hash)| page.prefetch_item(*hash));
     }
 }

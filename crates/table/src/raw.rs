@@ -3,8 +3,11 @@
 //! `Arc<[u8]>` would cost 20 more bytes an item, between its counts and its wide pointer.
 
 use std::alloc::{Layout, alloc, dealloc, handle_alloc_error};
+use std::cell::RefCell;
 use std::ptr::NonNull;
 use std::sync::atomic::{AtomicU16, Ordering, fence};
+
+use arrayvec::ArrayVec;
 
 /// Starts to load the cache line of `target`.
 #[inline]
@@ -44,7 +47,61 @@ fn bytes_offset(len: usize) -> usize {
 
 #[inline]
 fn layout(len: usize) -> Layout {
-    Layout::from_size_align(bytes_offset(len) + len, align_of::<Header>()).expect("under 4 GiB")
+    let size = (bytes_offset(len) + len).next_multiple_of(SIZE_STEP);
+    Layout::from_size_align(size, align_of::<Header>()).expect("under 4 GiB")
+}
+
+/// Allocators round sizes up to this anyway.
+const SIZE_STEP: usize = 16;
+/// Blocks up to this many steps long are recycled, and this many of each size.
+const RECYCLED_SIZES: usize = 32;
+const RECYCLED_BLOCKS: usize = 64;
+
+/// Blocks that this thread freed last, by size. They are still in the cache, while the block and
+/// the bookkeeping that the allocator would pick, in a heap full of scattered holes, are not.
+struct Recycled([ArrayVec<NonNull<u8>, RECYCLED_BLOCKS>; RECYCLED_SIZES]);
+
+thread_local! {
+    static RECYCLED: RefCell<Recycled> =
+        const { RefCell::new(Recycled([const { ArrayVec::new_const() }; RECYCLED_SIZES])) };
+}
+
+impl Drop for Recycled {
+    fn drop(&mut self) {
+        for (index, blocks) in self.0.iter().enumerate() {
+            let layout = layout((index + 1) * SIZE_STEP - size_of::<Header>());
+            // SAFETY: `release` filed each block here by its layout, and nothing else owns it.
+            blocks.iter().for_each(|block| unsafe { dealloc(block.as_ptr(), layout) });
+        }
+    }
+}
+
+/// Runs `use_blocks` on the recycled blocks of this layout, if any are kept.
+#[inline]
+fn with_recycled<T>(
+    layout: Layout,
+    use_blocks: impl FnOnce(&mut ArrayVec<NonNull<u8>, RECYCLED_BLOCKS>) -> Option<T>,
+) -> Option<T> {
+    let index = layout.size() / SIZE_STEP - 1;
+    RECYCLED.try_with(|recycled| use_blocks(recycled.borrow_mut().0.get_mut(index)?)).ok()?
+}
+
+#[inline]
+fn allocate(layout: Layout) -> NonNull<u8> {
+    // SAFETY: no layout here is empty.
+    let fresh = || NonNull::new(unsafe { alloc(layout) });
+    let block = with_recycled(layout, ArrayVec::pop).or_else(fresh);
+    block.unwrap_or_else(|| handle_alloc_error(layout))
+}
+
+/// # Safety
+/// `block` came from [`allocate`] with this layout, and is not used again.
+#[inline]
+unsafe fn release(block: NonNull<u8>, layout: Layout) {
+    if with_recycled(layout, |blocks| blocks.try_push(block).ok()).is_none() {
+        // SAFETY: by the caller's promise.
+        unsafe { dealloc(block.as_ptr(), layout) }
+    }
 }
 
 impl SharedBytes {
@@ -56,9 +113,7 @@ impl SharedBytes {
         // SAFETY: the layout is not empty, and has aligned room for the header, the long length
         // if there is one, and exactly the parts.
         unsafe {
-            let Some(start) = NonNull::new(alloc(layout(len))) else {
-                handle_alloc_error(layout(len))
-            };
+            let start = allocate(layout(len));
             let header = start.cast::<Header>();
             header.write(Header { owners: AtomicU16::new(1), short_len });
             if short_len == LONG {
@@ -93,7 +148,9 @@ impl SharedBytes {
 
     #[inline]
     pub fn prefetch(&self) {
+        // A key of typical length often reaches into the next line.
         prefetch(self.0.as_ptr());
+        prefetch(self.0.as_ptr().wrapping_byte_add(40));
     }
 }
 
@@ -116,7 +173,7 @@ impl Drop for SharedBytes {
             fence(Ordering::Acquire);
             let layout = layout(self.bytes().len());
             // SAFETY: this was the last owner, and `concat` allocated with the same layout.
-            unsafe { dealloc(self.0.as_ptr().cast(), layout) }
+            unsafe { release(self.0.cast(), layout) }
         }
     }
 }
