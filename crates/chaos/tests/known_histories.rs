@@ -1,0 +1,213 @@
+//! Each check passes a history that keeps its promise, and fails a near twin that breaks it.
+
+use braidstream_chaos::history::Reply::{self, *};
+use braidstream_chaos::history::Request::{self, *};
+use braidstream_chaos::history::{self, Absence, Note, Operation, Section, Trial, Writer};
+use braidstream_chaos::{Promise, check};
+
+const HOLD: Request = Hold { seat: 0, is_brief: false };
+const BRIEF_HOLD: Request = Hold { seat: 0, is_brief: true };
+const SECOND: u64 = 1_000_000;
+const PASS: [Promise; 0] = [];
+
+fn seen(seats: [u8; 2], count: u32) -> Reply {
+    Contents(history::Contents { seats, count })
+}
+
+/// One after the other, each on its own connection. The first is buyer 1.
+fn in_turn(steps: &[(Request, Reply)]) -> Vec<Operation> {
+    let operation = |(connection, &(request, reply))| {
+        let sent_at = u64::from(connection) * 100;
+        Operation { request, reply, node: 0, connection, is_stray: false, sent_at, took: 10 }
+    };
+    (1..).zip(steps).map(operation).collect()
+}
+
+fn at_once(steps: &[(Request, Reply)]) -> Vec<Operation> {
+    in_turn(steps).into_iter().map(|it| Operation { sent_at: 100, ..it }).collect()
+}
+
+fn end(has_all_faults: bool) -> Note {
+    Note::End { load_time: SECOND, has_all_faults, equal_partitions: 1 }
+}
+
+fn final_read(reply: Reply) -> Note {
+    Note::FinalReads(vec![(0, reply)])
+}
+
+fn broken_with(operations: Vec<Operation>, notes: &[Note]) -> Vec<Promise> {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("history");
+    let writer = Writer::create(&path).unwrap();
+    writer.section(&Section { id: 0, partition: 0, operations }).unwrap();
+    notes.iter().for_each(|note| writer.note(note).unwrap());
+    check(&path).unwrap().violations.into_keys().collect()
+}
+
+fn broken(operations: Vec<Operation>, at_the_end: Reply) -> Vec<Promise> {
+    broken_with(operations, &[final_read(at_the_end), end(true)])
+}
+
+#[test]
+fn a_seat_is_not_held_twice() {
+    let race = |second| at_once(&[(HOLD, Holder(0)), (HOLD, second)]);
+    assert_eq!(broken(race(Holder(1)), seen([1, 0], 0)), PASS);
+    assert_eq!(broken(race(Holder(0)), seen([2, 0], 0)), [Promise::Linearizability]);
+}
+
+#[test]
+fn a_read_sees_every_write_that_was_acknowledged_before_it() {
+    let steps = [(Count, Counted(1)), (Read, seen([0, 0], 0))];
+    assert_eq!(broken(at_once(&steps), seen([0, 0], 1)), PASS);
+    assert_eq!(broken(in_turn(&steps), seen([0, 0], 1)), [Promise::Linearizability]);
+}
+
+#[test]
+fn an_acknowledged_write_is_there_at_the_end() {
+    let steps = in_turn(&[(Count, Counted(1)), (HOLD, Holder(0))]);
+    assert_eq!(broken(steps.clone(), seen([2, 0], 1)), PASS);
+    assert_eq!(broken(steps, seen([0, 0], 1)), [Promise::Durability]);
+}
+
+#[test]
+fn an_unknown_write_applies_at_most_once_and_then_stays() {
+    let steps =
+        |read| in_turn(&[(HOLD, Holder(0)), (Count, Ambiguous), (Read, seen([1, 0], read))]);
+    for (read, last) in [(0, 0), (0, 1), (1, 1)] {
+        assert_eq!(broken(steps(read), seen([1, 0], last)), PASS);
+    }
+    assert_eq!(broken(steps(1), seen([1, 0], 0)), [Promise::Durability]);
+    assert_eq!(broken(steps(2), seen([1, 0], 2)), [Promise::Linearizability]);
+}
+
+#[test]
+fn an_expired_hold_does_not_return() {
+    let steps = |first, second| {
+        in_turn(&[
+            (BRIEF_HOLD, Holder(0)),
+            (Read, seen([first, 0], 0)),
+            (Read, seen([second, 0], 0)),
+        ])
+    };
+    assert_eq!(broken(steps(1, 0), seen([0, 0], 0)), PASS);
+    assert_eq!(broken(steps(0, 1), seen([0, 0], 0)), [Promise::Linearizability]);
+}
+
+#[test]
+fn a_confirmed_hold_does_not_expire() {
+    let confirm = Confirm { seat: 0, holder: 1 };
+    let steps = |applied| in_turn(&[(BRIEF_HOLD, Holder(0)), (confirm, Applied(applied))]);
+    assert_eq!(broken(steps(false), seen([0, 0], 0)), PASS);
+    assert_eq!(broken(steps(true), seen([0, 0], 0)), [Promise::Durability]);
+}
+
+#[test]
+fn a_write_to_several_keys_is_all_or_nothing() {
+    for (request, whole) in [(HoldBoth { is_brief: false }, 1), (Assign, 2)] {
+        let steps = |read| in_turn(&[(Count, Counted(1)), (request, Unanswered), (Read, read)]);
+        let last = seen([2, 2], whole);
+        assert_eq!(broken(steps(last), last), PASS);
+        assert_eq!(broken(steps(seen([2, 0], whole)), last), [Promise::Linearizability]);
+    }
+}
+
+#[test]
+fn a_refused_write_is_never_applied() {
+    for refusal in [Moved, Refused] {
+        let steps = in_turn(&[(Count, Counted(1)), (HOLD, refusal)]);
+        assert_eq!(broken(steps.clone(), seen([0, 0], 1)), PASS);
+        assert_eq!(broken(steps, seen([2, 0], 1)), [Promise::Refusals]);
+    }
+}
+
+#[test]
+fn pipelined_requests_take_effect_in_order() {
+    let swapped = at_once(&[(Count, Counted(2)), (Count, Counted(1))]);
+    let passed = at_once(&[(Count, Ambiguous), (Count, Counted(1))]);
+    for mut steps in [swapped, passed] {
+        assert_eq!(broken(steps.clone(), seen([0, 0], 2)), PASS);
+        steps[1].connection = steps[0].connection;
+        assert_eq!(broken(steps, seen([0, 0], 2)), [Promise::ConnectionOrder]);
+    }
+}
+
+#[test]
+fn a_stale_read_may_be_old_but_not_uncommitted_torn_or_older_than_the_last() {
+    let steps = |first, second| {
+        let writes = [(Assign, Counted(1)), (Assign, Ambiguous)];
+        in_turn(&[writes, [(StaleRead, first), (StaleRead, second)]].concat())
+    };
+    let (old, new) = (seen([0, 0], 0), seen([1, 1], 1));
+    assert_eq!(broken(steps(old, new), new), PASS);
+    for second in [seen([2, 2], 2), seen([1, 0], 1), old] {
+        assert_eq!(broken(steps(new, second), new), [Promise::StaleReads]);
+    }
+    let mut two_replicas = steps(new, old);
+    two_replicas[3].node = 1;
+    assert_eq!(broken(two_replicas, new), PASS);
+}
+
+#[test]
+fn only_a_node_that_was_not_running_may_answer_late() {
+    let judge = |absence: Note, has_all_faults| {
+        let mut steps = in_turn(&[(Count, Counted(1))]);
+        steps[0].took = 2 * SECOND + 1;
+        broken_with(steps, &[absence, final_read(seen([0, 0], 1)), end(has_all_faults)])
+    };
+    let absence = |node| Absence { node, from: SECOND, until: 2 * SECOND };
+    assert_eq!(judge(Note::Pause(absence(0)), true), PASS);
+    assert_eq!(judge(Note::Silence(absence(0)), false), PASS);
+    assert_eq!(judge(Note::Pause(absence(1)), true), [Promise::TimelyAnswers]);
+    assert_eq!(judge(Note::Silence(absence(0)), true), [Promise::TimelyAnswers]);
+}
+
+#[test]
+fn a_trial_fails_on_a_long_gap_or_a_bystanders_error() {
+    let judge = |gap_limit, is_spared| {
+        let steps = in_turn(&[(Count, Counted(1)), (Count, Refused), (Count, Counted(2))]);
+        let (name, is_spared) = ("kill".into(), vec![is_spared]);
+        let trial = Note::Trial(Trial { name, from: 0, until: 400, gap_limit, is_spared });
+        broken_with(steps, &[trial, final_read(seen([0, 0], 2)), end(true)])
+    };
+    assert_eq!(judge(200, false), PASS);
+    assert_eq!(judge(199, false), [Promise::Recovery]);
+    assert_eq!(judge(200, true), [Promise::Recovery]);
+}
+
+#[test]
+fn a_strange_reply_or_a_noted_failure_is_no_pass() {
+    let (steps, last) = (in_turn(&[(Count, Counted(1)), (Read, Unexpected)]), seen([0, 0], 1));
+    assert_eq!(broken(steps.clone(), last), [Promise::Sound]);
+    let notes = [Note::Failure("copies differ".into()), final_read(last), end(true)];
+    assert_eq!(broken_with(steps[..1].to_vec(), &notes), [Promise::Sound]);
+}
+
+#[test]
+fn a_history_without_its_end_or_its_final_read_is_no_pass() {
+    for note in [end(true), final_read(seen([0, 0], 1))] {
+        assert_eq!(broken_with(in_turn(&[(Count, Counted(1))]), &[note]), [Promise::Complete]);
+    }
+}
+
+#[test]
+fn a_history_that_the_checker_cannot_finish_is_no_pass() {
+    let mut steps = vec![(Count, Ambiguous); 40];
+    steps.push((Count, Counted(1)));
+    assert_eq!(broken(in_turn(&steps), seen([0, 0], 1)), [Promise::Complete]);
+}
+
+#[test]
+fn a_file_that_is_not_a_whole_history_of_this_version_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("history");
+    for (bytes, cause) in [
+        (&b"hello"[..], "not a history"),
+        (b"BRAIDHST\x09\0\0\0", "format 9"),
+        (b"BRAIDHST\x01\0\0\0\x01\x09\0\0\0abc", "cut short"),
+        (b"BRAIDHST\x01\0\0\0\x07\0\0\0\0", "damaged"),
+    ] {
+        std::fs::write(&path, bytes).unwrap();
+        let error = format!("{:#}", check(&path).unwrap_err());
+        assert!(error.contains(cause), "{error}");
+    }
+}
