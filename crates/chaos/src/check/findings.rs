@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use crate::history::{Micros, Operation, Reply, Request, Section, Trial};
+use crate::history::{Micros, Node, Operation, Reply, Request, Section, Trial};
 
-const EXAMPLES_PER_PROMISE: usize = 3;
+const EXAMPLE_BYTES_PER_PROMISE: usize = 12_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
@@ -47,6 +47,8 @@ pub struct Findings {
     pub(super) load_time: Micros,
     pub(super) trials: Vec<TrialFindings>,
     replies: [u64; REPLY_CLASSES.len()],
+    /// How many answers were late, and the latest, by the second of the request and the node.
+    late: BTreeMap<(Micros, Node), (u64, Operation)>,
 }
 
 const REPLY_CLASSES: [&str; 8] = [
@@ -133,7 +135,7 @@ impl Findings {
     pub(super) fn violate(&mut self, promise: Promise, example: impl FnOnce() -> String) {
         let (count, examples) = self.violations.entry(promise).or_default();
         *count += 1;
-        if examples.len() < EXAMPLES_PER_PROMISE {
+        if examples.iter().map(String::len).sum::<usize>() < EXAMPLE_BYTES_PER_PROMISE {
             examples.push(example());
         }
     }
@@ -150,7 +152,20 @@ impl Findings {
         }
     }
 
-    pub(super) fn judge_trials(&mut self) {
+    pub(super) fn count_late(&mut self, operation: &Operation) {
+        let key = (operation.sent_at / 1_000_000, operation.node);
+        let (count, latest) = self.late.entry(key).or_insert((0, *operation));
+        *count += 1;
+        *latest = std::cmp::max_by_key(*latest, *operation, |it| it.took);
+    }
+
+    pub(super) fn conclude(&mut self) {
+        for ((second, node), (count, latest)) in std::mem::take(&mut self.late) {
+            let (millis, reply) = (latest.took / 1000, latest.reply);
+            self.violate(Promise::TimelyAnswers, || {
+                format!("at {second} s node {node} had {count} late answers, up to {millis} ms ({reply:?})")
+            });
+        }
         for failure in Vec::from_iter(self.trials.iter_mut().filter_map(TrialFindings::judge)) {
             self.violate(Promise::Recovery, || failure);
         }
@@ -187,7 +202,7 @@ impl Findings {
 impl fmt::Display for Findings {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (promise, (_, examples)) in &self.violations {
-            examples.iter().try_for_each(|example| writeln!(f, "{promise:?}: {example}\n"))?;
+            examples.iter().try_for_each(|example| writeln!(f, "{promise:?}: {example}"))?;
         }
         if !self.faults.is_empty() {
             self.write_faults(f)?;

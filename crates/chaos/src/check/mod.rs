@@ -47,7 +47,7 @@ fn check_blocks(path: &Path) -> Result<Findings> {
             findings.violate(promise, || list(&section, &notes));
         }
         for operation in section.operations.iter().filter(|it| notes.is_late(it)) {
-            findings.violate(Promise::TimelyAnswers, || format!("{operation:?}"));
+            findings.count_late(operation);
         }
         Ok(())
     })?;
@@ -55,7 +55,7 @@ fn check_blocks(path: &Path) -> Result<Findings> {
     if findings.sections < notes.final_reads.len() as u64 || findings.writes() == 0 {
         findings.violate(Promise::Complete, || "sections are missing, or wrote nothing".into());
     }
-    findings.judge_trials();
+    findings.conclude();
     Ok(findings)
 }
 
