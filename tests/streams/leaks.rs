@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use braidstream_bench::WorkloadName;
 use braidstream_peer::{Fate, Peer};
-use braidstream_replication::wire::{EndReason, ToProducer};
+use braidstream_replication::wire::{Direction, EndReason, Part, ToProducer};
 use braidstream_replication::{NodeId, Settings};
 
 use crate::rig::{LIGHT_LOAD, Rig, finish, wait_for};
@@ -69,10 +69,15 @@ fn churn_the_nodes(rig: &Rig, cuts: usize) {
     for sender in [0, rig.subject] {
         let closes = Arc::clone(&closes);
         relay.script(sender, move |part, out| {
-            if let Ok(ToProducer::Ack { .. }) = ToProducer::read(part) {
-                ToProducer::Close(EndReason::Closed).put(out, part.partition, part.stream);
-                closes.fetch_add(1, Relaxed);
+            match (part.direction(), part.partition % 2) {
+                (Direction::ToProducer, 0) if !ToProducer::is_open(part) => {
+                    ToProducer::Close(EndReason::Closed).put(out, part.partition, part.stream);
+                }
+                // The consumer closes the stream at this, and then has to drop the part itself.
+                (Direction::Data, 1) => Part { body: &[], kind: 0x3f, ..part }.put(out),
+                _ => return Fate::Pass,
             }
+            closes.fetch_add(1, Relaxed);
             Fate::Pass
         });
     }
