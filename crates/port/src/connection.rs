@@ -52,6 +52,11 @@ pub(crate) struct Connection {
     session: Session,
     output: Output,
     reply_estimate: usize,
+    /// Since when some input has always been waiting to start.
+    backlog_since: Option<Instant>,
+    /// The backlog has waited behind requests that the engine gave up. If each window of it had its
+    /// own wait as well, answers would be late without bound. So it is refused until it is gone.
+    is_shedding: bool,
 }
 
 impl Connection {
@@ -72,6 +77,8 @@ impl Connection {
             session,
             output,
             reply_estimate: FIRST_REPLY_ESTIMATE,
+            backlog_since: None,
+            is_shedding: false,
         }
     }
 
@@ -92,6 +99,8 @@ impl Connection {
             return tracing::error!("the engine answered a request twice");
         };
         dispatch.mark_answered(request_bytes);
+        self.is_shedding |= is_given_up(reply)
+            && self.backlog_since.is_some_and(|since| dispatch.now - since >= SHED_BACKLOG_AFTER);
         self.reply_estimate -= self.reply_estimate / ESTIMATE_STEP;
         self.reply_estimate += reply.len() / ESTIMATE_STEP;
         if is_open && is_part {
@@ -137,6 +146,11 @@ impl Connection {
         };
         self.output.mark_sent(count);
         dispatch.counters.bytes_written += count as u64;
+        if socket.readable || !self.needs_input {
+            self.backlog_since.get_or_insert(dispatch.now);
+        } else {
+            (self.backlog_since, self.is_shedding) = (None, false);
+        }
         if self.phase == Phase::Serving && self.needs_input && (socket.ended || is_stopping) {
             self.phase = Phase::Closing;
         }
@@ -216,7 +230,8 @@ impl Connection {
         self.needs_input = self.consumed == self.input.len();
         if !request.args.is_empty() {
             dispatch.counters.requests += 1;
-            let mut sink = Sink { dispatch, output: &mut self.output, connection: index };
+            let (output, is_shedding) = (&mut self.output, self.is_shedding);
+            let mut sink = Sink { dispatch, output, connection: index, is_shedding };
             if self.session.handle(request.args, is_alone, &mut sink) == Flow::Close {
                 self.phase = Phase::Closing;
             }
@@ -240,6 +255,11 @@ impl Connection {
         self.output.discard();
         self.session.end_transaction();
     }
+}
+
+fn is_given_up(reply: &[u8]) -> bool {
+    let codes: [&[u8]; 3] = [b"-TRYAGAIN ", b"-LOADING ", b"-AMBIGUOUS "];
+    reply.first() == Some(&b'-') && codes.iter().any(|code| reply.starts_with(code))
 }
 
 impl Socket {

@@ -22,6 +22,8 @@ pub(crate) struct Dispatch {
     pub now: Instant,
     /// Where the next program is built.
     pub program: Vec<u8>,
+    /// The requests of the current connection's turn that are to be refused, and not sent.
+    pub shed: Vec<Ticket>,
     thread: usize,
     batch: RequestBatch,
     requests: usize,
@@ -36,6 +38,7 @@ impl Dispatch {
             counters: Counters::default(),
             now: Instant::now(),
             program: Vec::new(),
+            shed: Vec::new(),
             thread,
             batch: RequestBatch::default(),
             requests: 0,
@@ -83,6 +86,7 @@ pub(crate) struct Sink<'a> {
     pub dispatch: &'a mut Dispatch,
     pub output: &'a mut Output,
     pub connection: usize,
+    pub is_shedding: bool,
 }
 
 impl Sink<'_> {
@@ -90,7 +94,10 @@ impl Sink<'_> {
     pub fn submit(&mut self, describe: impl FnOnce(Ticket) -> Request) {
         let request = describe(self.reserve(self.dispatch.program.len()));
         let dispatch = &mut *self.dispatch;
-        dispatch.batch.push(request, &dispatch.program);
+        match self.is_shedding {
+            true => dispatch.shed.push(request.ticket),
+            false => dispatch.batch.push(request, &dispatch.program),
+        }
         dispatch.program.clear();
         if dispatch.batch.len() >= BATCH_REQUESTS {
             dispatch.send_batch();

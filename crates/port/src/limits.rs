@@ -20,6 +20,8 @@ pub const CONNECTION_UNSENT_BYTES: usize = 64 << 20;
 pub const FIRST_REPLY_ESTIMATE: usize = 128 << 10;
 /// How long a connection that is closing, or past [`CONNECTION_UNSENT_BYTES`], may read nothing.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Input that has been held back for this long is refused, once the engine gives up a request.
+pub const SHED_BACKLOG_AFTER: Duration = Duration::from_millis(100);
 
 /// With this many of a thread's requests at the engine, its connections queue for their turn.
 /// Those with nothing open may go on to twice as many, so that pipelines cannot shut them out.

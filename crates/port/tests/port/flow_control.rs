@@ -3,7 +3,10 @@
 use std::io::Write;
 use std::thread;
 
-use crate::node::{Client, Node};
+use braidstream_port::partition_of;
+use braidstream_resp::key_slot;
+
+use crate::node::{Client, Node, PARTITIONS};
 
 /// Sends `count` copies of the line from another thread, which ends when the connection does.
 fn flood(client: &Client, line: &str, count: usize) {
@@ -48,6 +51,23 @@ fn one_connection_cannot_fill_the_engines_queue() {
     let counters = node.settled();
     assert_eq!(counters.requests_in_flight, 4096);
     assert!(counters.bytes_read < 200_000, "{counters:?}");
+}
+
+#[test]
+fn a_backlog_behind_a_timed_out_request_is_refused_without_a_wait_of_its_own() {
+    const BACKLOG: usize = 5000;
+    let node = Node::start();
+    let mut client = node.connect();
+    let partition = partition_of(key_slot(b"stuck"), PARTITIONS);
+    node.engine.refusing.lock().unwrap().push((partition, "TRYAGAIN no majority"));
+    node.set_paused(true);
+    client.send(&format!("get stuck\n{}", "incr n\n".repeat(BACKLOG).trim_end()));
+    let taken = node.settled().requests_in_flight as usize;
+    node.set_paused(false);
+    let replies = Vec::from_iter((0..=BACKLOG).map(|_| client.receive()));
+    let applied = replies.iter().filter(|reply| !reply.contains("TRYAGAIN")).count();
+    assert_eq!(applied, taken - 1);
+    assert_eq!(client.call("incr n"), taken.to_string());
 }
 
 #[test]
