@@ -14,13 +14,13 @@ use crate::history::Writer;
 use crate::lab::{Kind, Lab};
 use crate::record::Load;
 
-/// About two thirds of the requests change something.
-const FULL_RATE: u64 = 200_000;
+/// Over half of the requests change something.
+const FULL_RATE: u64 = 240_000;
 const RATE_PER_CORE: u64 = 12_500;
 
 #[derive(clap::Args)]
 struct LoadArgs {
-    /// Requests a second [default: 12,500 for each core, up to 200,000]
+    /// Requests a second [default: 12,500 for each core, up to 240,000]
     #[arg(long, value_parser = value_parser!(u64).range(100..=10_000_000))]
     rate: Option<u64>,
 

@@ -35,6 +35,26 @@ pub struct Section {
     pub operations: Vec<Operation>,
 }
 
+/// What a partition is sent. Replies leave in order, so in mixed traffic a read that rightly waits
+/// would hide a write that was acknowledged too early, and a waiting write would hide an old read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Traffic {
+    Mixed,
+    WritesOnly,
+    /// With one write for each new active.
+    MostlyReads,
+}
+
+impl Traffic {
+    pub fn of(partition: usize) -> Self {
+        match partition % 13 {
+            11 => Self::WritesOnly,
+            12 => Self::MostlyReads,
+            _ => Self::Mixed,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Operation {
     pub request: Request,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use crate::history::{Micros, Node, Operation, Reply, Request, Section, Trial};
+use crate::history::{Micros, Node, Operation, Reply, Request, Section, Traffic, Trial};
 
 const EXAMPLE_BYTES_PER_PROMISE: usize = 12_000;
 
@@ -95,7 +95,9 @@ impl TrialFindings {
         let Some(writes) = self.writes.get_mut(partition) else { return };
         let window = self.trial.from..self.trial.until;
         for it in operations {
-            if it.reply.is_change() && window.contains(&it.ended_at()) {
+            let is_read = it.request == Request::Read && it.reply.is_answer();
+            let stands_in = is_read && Traffic::of(partition) == Traffic::MostlyReads;
+            if (it.reply.is_change() || stands_in) && window.contains(&it.ended_at()) {
                 writes.push(it.ended_at());
             }
             let is_ordinary = !it.is_stray && it.request != Request::StaleRead;

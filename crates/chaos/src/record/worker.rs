@@ -13,10 +13,9 @@ use super::Run;
 use super::pipeline::{Awaited, Pipeline};
 use super::routes::Copies;
 use super::section::{BURST, OpenSection};
-use crate::history::{Buyer, Micros, Node, Note, Operation, Reply, Request};
+use crate::history::{Buyer, Micros, Node, Note, Operation, Reply, Request, Traffic};
 
-/// Two that race each other, and the last for stale reads.
-const PIPELINES_PER_NODE: usize = 3;
+const LANES: usize = Lane::Stale as usize + 1;
 /// Longer than most pauses, so that a woken node finds old requests.
 const PATIENCE: Micros = 5_000_000;
 const REDIAL_DELAY: Micros = 50_000;
@@ -24,6 +23,16 @@ const REDIAL_DELAY: Micros = 50_000;
 const SLOW_SECTION_EVERY: usize = 12;
 const STRAY_SHARE: f64 = 0.03;
 const MAX_REPORTED_REPLIES: usize = 3;
+
+/// One of the connections to each node. The first two race each other.
+#[derive(Clone, Copy, PartialEq)]
+enum Lane {
+    First,
+    Second,
+    WritesOnly,
+    ReadsOnly,
+    Stale,
+}
 
 #[derive(Default)]
 struct Slot {
@@ -40,6 +49,8 @@ pub struct Worker<'a> {
     partitions: Vec<usize>,
     /// For each of `partitions`, the ids of its quick and slow sections.
     current: Vec<[Option<u64>; 2]>,
+    /// For those that are mostly read, the active that got the last write.
+    written_at: Vec<Option<Node>>,
     sections: HashMap<u64, OpenSection>,
     /// Sections that take no more requests, and still wait for replies.
     draining: Vec<u64>,
@@ -58,6 +69,7 @@ impl<'a> Worker<'a> {
             copies: Copies::default(),
             slots: Vec::new(),
             current: vec![[None; 2]; partitions.len()],
+            written_at: vec![None; partitions.len()],
             partitions,
             sections: HashMap::new(),
             draining: Vec::new(),
@@ -107,6 +119,27 @@ impl<'a> Worker<'a> {
             }
         };
         self.current[place][is_slow as usize] = Some(id);
+        match Traffic::of(partition) {
+            Traffic::Mixed => self.send_mixed(id, partition, is_slow),
+            Traffic::WritesOnly => {
+                for _ in 0..BURST {
+                    let request = OpenSection::choose_counting(&mut self.random);
+                    self.send(id, request, active, Lane::WritesOnly, false);
+                }
+            }
+            Traffic::MostlyReads => {
+                let is_new = self.written_at[place].replace(active) != Some(active);
+                let first = if is_new { Request::Count } else { Request::Read };
+                self.send(id, first, active, Lane::First, false);
+                for _ in 1..BURST {
+                    let node = self.any_copy(partition);
+                    self.send(id, Request::Read, node, Lane::ReadsOnly, node != active);
+                }
+            }
+        }
+    }
+
+    fn send_mixed(&mut self, id: u64, partition: usize, is_slow: bool) {
         let counting = self.random.random_range(0..BURST);
         for turn in 0..BURST {
             let request = match turn == counting {
@@ -115,12 +148,13 @@ impl<'a> Worker<'a> {
                 false => self.sections[&id].choose(&mut self.random),
             };
             let is_stray = turn != counting && self.random.random_bool(STRAY_SHARE);
-            let node = match request {
-                Request::StaleRead => self.sections[&id].stale_node,
-                _ if is_stray => self.any_copy(partition),
-                _ => active,
+            let lane = if self.random.random() { Lane::First } else { Lane::Second };
+            let (node, lane) = match request {
+                Request::StaleRead => (self.sections[&id].stale_node, Lane::Stale),
+                _ if is_stray => (self.any_copy(partition), lane),
+                _ => (self.copies[partition][0], lane),
             };
-            self.send(id, request, node, is_stray);
+            self.send(id, request, node, lane, is_stray);
         }
     }
 
@@ -136,13 +170,9 @@ impl<'a> Worker<'a> {
         id
     }
 
-    fn send(&mut self, id: u64, request: Request, node: Node, is_stray: bool) {
-        let is_stale = request == Request::StaleRead;
-        let last = PIPELINES_PER_NODE - 1;
-        let which = if is_stale { last } else { self.random.random_range(0..last) };
-        let (slot, sent_at) =
-            (usize::from(node) * PIPELINES_PER_NODE + which, self.run.history.now());
-        self.dial(slot, is_stale, sent_at);
+    fn send(&mut self, id: u64, request: Request, node: Node, lane: Lane, is_stray: bool) {
+        let (slot, sent_at) = (usize::from(node) * LANES + lane as usize, self.run.history.now());
+        self.dial(slot, lane == Lane::Stale, sent_at);
         let section = self.sections.get_mut(&id).expect("it is open");
         let pipeline = self.slots[slot].pipeline.as_mut();
         let (reply, connection) = (Reply::Unanswered, pipeline.as_ref().map_or(0, |it| it.id));
@@ -170,7 +200,7 @@ impl<'a> Worker<'a> {
             let log_in = run.password.as_deref().map(|password| ["AUTH", password]);
             let greetings =
                 Vec::from_iter(log_in.into_iter().chain(is_stale.then_some(["READONLY", "STALE"])));
-            let address = run.routes.address((index / PIPELINES_PER_NODE) as Node);
+            let address = run.routes.address((index / LANES) as Node);
             let (id, registry) = (run.next_connection_id(), self.poll.registry());
             slot.pipeline = Pipeline::open(id, address, &greetings, registry, Token(index)).ok();
             slot.redial_at = now + REDIAL_DELAY;
