@@ -1,6 +1,7 @@
 //! An ideal log in place of Raft. Its leader runs the real coordinator, and every message to or
 //! from it may be late, lost or repeated.
 
+use anyhow::Result;
 use braidstream_controller::{Command, Coordinator, Heartbeat, Map, NodeInfo, Partition};
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
@@ -108,13 +109,13 @@ impl World {
         self.schedule(interregnum, Event::Control(ControlEvent::ElectLeader));
     }
 
-    pub fn handle_control_event(&mut self, event: ControlEvent) {
+    pub fn handle_control_event(&mut self, event: ControlEvent) -> Result<()> {
         let now = self.now;
         let Some((_, coordinator)) = &mut self.control.leader else {
             if matches!(event, ControlEvent::ElectLeader) {
                 self.elect_leader();
             }
-            return;
+            return Ok(());
         };
         match event {
             ControlEvent::Proposal(command) => return self.apply(&command),
@@ -130,9 +131,10 @@ impl World {
             ControlEvent::Applied(map) => coordinator.handle_map(map, now),
             ControlEvent::ConnectionLost(node) => coordinator.handle_connection_lost(node),
             ControlEvent::Poll if now == self.control.poll_at => self.control.poll_at = NEVER,
-            ControlEvent::Poll | ControlEvent::ElectLeader => return,
+            ControlEvent::Poll | ControlEvent::ElectLeader => return Ok(()),
         }
         self.poll_coordinator();
+        Ok(())
     }
 
     fn elect_leader(&mut self) {
@@ -159,16 +161,18 @@ impl World {
         commands.into_iter().for_each(|command| self.propose(command));
     }
 
-    fn apply(&mut self, command: &Command) {
+    fn apply(&mut self, command: &Command) -> Result<()> {
         let older = self.control.map.clone();
         if self.control.map.apply(command).is_err() {
-            return;
+            return Ok(());
         }
         let map = self.control.map.clone();
         trace!(self, "map {}: {command:?}", map.version());
         self.coverage.count_if(matches!(command, Command::Forget { .. }), Reached::NodesRemoved);
         for (id, after) in map.changed_since(&older) {
-            self.note_change(id, older.partition(id).expect("partitions stay"), after);
+            let before = older.partition(id).expect("partitions stay");
+            self.note_change(id, before, after);
+            self.ledgers[usize::from(id)].check_decision(&before.assignment, &after.assignment)?;
         }
         for node in self.node_ids() {
             if let Some(process) = &self.nodes[node as usize].process
@@ -179,6 +183,7 @@ impl World {
         }
         let delay = self.dice.up_to(self.shape.control_delay);
         self.schedule(delay, Event::Control(ControlEvent::Applied(map)));
+        Ok(())
     }
 
     fn note_change(&mut self, id: PartitionId, before: &Partition, after: &Partition) {

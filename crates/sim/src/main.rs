@@ -35,7 +35,10 @@ fn parse_range(text: &str) -> Result<Range<u64>, String> {
 fn main() -> anyhow::Result<ExitCode> {
     let options = Options::parse();
     if let Some(seed) = options.trace {
-        run(seed, true)?;
+        if let Err(error) = run(seed, true) {
+            println!("FAILED {error:#}");
+            return Ok(ExitCode::FAILURE);
+        }
         return Ok(ExitCode::SUCCESS);
     }
     let report_panic = std::panic::take_hook();

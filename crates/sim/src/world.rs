@@ -113,7 +113,7 @@ impl World {
         match event {
             Event::Start(node) => self.start(node),
             Event::Process(process, event) => return self.handle_process_event(process, event),
-            Event::Control(event) => self.handle_control_event(event),
+            Event::Control(event) => return self.handle_control_event(event),
             Event::Requests | Event::Fault | Event::Ambush(_) if !self.is_storming => {}
             Event::Requests => {
                 self.send_random_requests();

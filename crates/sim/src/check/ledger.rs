@@ -23,8 +23,8 @@ pub struct Ledger {
     /// The newest epoch that has committed anything.
     committing_epoch: Epoch,
     actives: BTreeMap<Epoch, u64>,
-    /// For each node, the last epoch in which it answered as a proven copy.
-    proven_in: Vec<Epoch>,
+    /// Every answer in an election, and whether the copy was proven.
+    answers: BTreeMap<(Epoch, NodeId), bool>,
     /// For each node, a seqno that its stale reads have reached.
     pub shown: Vec<Seqno>,
     /// The holder whose disk last forgot.
@@ -51,7 +51,7 @@ impl Ledger {
             committed: vec![Committed::default()],
             committing_epoch: 0,
             actives: BTreeMap::new(),
-            proven_in: vec![0; nodes],
+            answers: BTreeMap::new(),
             shown: vec![0; nodes],
             forgetful: None,
         }
@@ -96,7 +96,23 @@ impl Ledger {
     }
 
     pub fn had_proven_majority(&self, assignment: &Assignment) -> bool {
-        is_majority(&assignment.copies, |node| self.proven_in[node as usize] == assignment.epoch)
+        is_majority(&assignment.copies, |node| {
+            self.answers.get(&(assignment.epoch, node)) == Some(&true)
+        })
+    }
+
+    /// Checks a change of the map against what the copies have really said and synced.
+    pub fn check_decision(&self, old: &Assignment, new: &Assignment) -> Result<()> {
+        if let (None, Some(active)) = (old.active, new.active) {
+            let has_answered = |node| self.answers.contains_key(&(new.epoch, node));
+            let is_elected = has_answered(active.node) && is_majority(&new.copies, has_answered);
+            ensure!(is_elected, "epoch {} was published without its election (F4)", new.epoch);
+        }
+        if new.copies == old.next_copies && new.epoch == old.epoch {
+            let has_branch = |node| self.has_synced(node, new.epoch, 1);
+            ensure!(is_majority(&new.copies, has_branch), "a joint phase ended too soon (M1)");
+        }
+        Ok(())
     }
 
     /// Checks a copy's answer in an election against its disk.
@@ -113,8 +129,8 @@ impl Ledger {
         let is_synced =
             position.seqno == 0 || self.has_synced(node, position.branch_epoch, position.seqno);
         ensure!(is_synced, "{position:?} was reported before it was synced (F1)");
+        self.answers.insert((epoch, node), position.proven);
         if position.proven {
-            self.proven_in[node as usize] = epoch;
             let has_caught_up = self.is_held_by(synced, committed_at_start);
             ensure!(has_caught_up, "a proven copy lacks seqno {committed_at_start} (F3)");
         }
