@@ -7,7 +7,7 @@ use crate::{ByteSize, Config, FORMAT_VERSION, MAX_PARTITIONS};
 /// Higher ids name observers of the replication streams.
 const MAX_NODE_ID: u32 = (1 << 31) - 1;
 const MAX_CLIENT_THREADS: usize = 256;
-const MAX_APPLY_THREADS: usize = 16;
+const MAX_TABLE_THREADS: usize = 16;
 const MAX_CONNECTIONS: usize = 1_000_000;
 /// Catches a limit written without its unit.
 const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(1);
@@ -60,10 +60,10 @@ impl Config {
             format!("use 1 to {MAX_CLIENT_THREADS}, or remove the key"),
         )?;
         require(
-            self.apply_threads.is_none_or(|count| count <= MAX_APPLY_THREADS),
-            "apply_threads",
+            self.table_threads.is_none_or(|count| count <= MAX_TABLE_THREADS),
+            "table_threads",
             "is out of range",
-            format!("use 0 to {MAX_APPLY_THREADS}, or remove the key"),
+            format!("use 0 to {MAX_TABLE_THREADS}, or remove the key"),
         )?;
         require(
             (1..=MAX_CONNECTIONS).contains(&self.max_connections),

@@ -50,7 +50,7 @@ pub struct Config {
     #[serde(default = "default_rebuild_delay", with = "humantime_serde")]
     pub rebuild_delay: Duration,
     pub client_threads: Option<usize>,
-    pub apply_threads: Option<usize>,
+    pub table_threads: Option<usize>,
     #[serde(default = "default_max_connections")]
     pub max_connections: usize,
     #[serde(default)]
@@ -149,7 +149,7 @@ impl Config {
             memory_limit: None,
             rebuild_delay: default_rebuild_delay(),
             client_threads: None,
-            apply_threads: None,
+            table_threads: None,
             max_connections: default_max_connections(),
             log_format: LogFormat::default(),
             listen: Listen::default(),
@@ -200,8 +200,8 @@ impl Config {
         self.client_threads.unwrap_or_else(|| default_client_threads(cores()))
     }
 
-    pub fn apply_threads(&self) -> usize {
-        self.apply_threads.unwrap_or_else(|| default_apply_threads(cores()))
+    pub fn table_threads(&self) -> usize {
+        self.table_threads.unwrap_or_else(|| default_table_threads(cores()))
     }
 
     fn route(&self, node: u32) -> Option<&Route> {
@@ -227,9 +227,9 @@ pub fn default_client_threads(cores: usize) -> usize {
     (cores / 4).clamp(1, 4)
 }
 
-/// One data thread cannot keep more than two busy.
-pub fn default_apply_threads(cores: usize) -> usize {
-    (cores / 2).min(2)
+/// One data thread cannot keep more than a few busy.
+pub fn default_table_threads(cores: usize) -> usize {
+    (cores / 2).min(4)
 }
 
 /// The cores that this process may use.

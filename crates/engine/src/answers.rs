@@ -2,6 +2,7 @@
 
 use braidstream_replication::{Millis, Outcome, PartitionId};
 
+use crate::task::Task;
 use crate::waiters::{Awaited, Waiter};
 use crate::{Engine, Refusal};
 
@@ -10,18 +11,24 @@ const TIMEOUT_CHECK_INTERVAL: Millis = 50;
 impl Engine {
     /// Releases the replies that have become safe to send, and serves held requests that can be.
     pub fn answer(&mut self) {
-        while let Some(partition) = self.replicator.poll_advanced() {
-            self.release(partition);
-        }
-        for partition in self.waiters.take_watched() {
-            self.release(partition);
-        }
+        self.take_results();
+        self.release_ready();
         self.retry_held();
         if self.clock.monotonic >= self.timeouts_due {
             self.timeouts_due = self.clock.monotonic + TIMEOUT_CHECK_INTERVAL;
             if !self.waiters.is_empty() {
                 (0..self.identity.partitions).for_each(|index| self.time_out(index as PartitionId));
             }
+        }
+        self.wake_workers();
+    }
+
+    pub(crate) fn release_ready(&mut self) {
+        while let Some(partition) = self.replicator.poll_advanced() {
+            self.release(partition);
+        }
+        for partition in self.waiters.take_watched() {
+            self.release(partition);
         }
     }
 
@@ -72,9 +79,10 @@ impl Engine {
         if !self.waiters.first(partition).is_some_and(is_overdue) {
             return;
         }
+        self.finish_tasks();
         let is_aborted = self.replicator.abort_pending(partition);
         if is_aborted {
-            self.replicator.state_mut(partition).own().discard_pending();
+            self.queue_task(partition, Task::DiscardPending, &[]);
         }
         while let Some(waiter) = self.waiters.first(partition)
             && (is_aborted || is_overdue(waiter))

@@ -1,78 +1,78 @@
-//! A copy's table, which is either at hand or lent to an applier.
+//! A copy's table, which is lent to a worker as soon as there is work for it.
 
 use std::sync::Arc;
 
-use braidstream_replication::{Malformed, Seqno, State};
-use braidstream_table::{Table, TableSnapshot};
+use braidstream_replication::{Malformed, PartitionId, Seqno, State};
+use braidstream_table::{Mark, Table, TableSnapshot};
 
-use crate::Applier;
-use crate::applier::Place;
+use crate::Worker;
+use crate::task::Task;
+use crate::worker::Place;
 
 /// Behaves as the table would, wherever that is.
-#[derive(Default)]
-pub struct CopyTable {
-    loan: Option<Loan>,
-    /// Empty during a loan.
-    table: Table,
+pub struct CopyTable(Whereabouts);
+
+enum Whereabouts {
+    /// While it is loaded, or assembled from a snapshot.
+    AtHand(Box<Table>),
+    Lent {
+        worker: Arc<Worker>,
+        place: Place,
+        tasks_queued: u64,
+    },
 }
 
-struct Loan {
-    applier: Arc<Applier>,
-    place: Place,
-    tasks_queued: u64,
+impl Default for CopyTable {
+    fn default() -> Self {
+        Self(Whereabouts::AtHand(Box::default()))
+    }
 }
 
 impl CopyTable {
-    /// The table, if it is not lent.
-    #[inline]
-    pub fn at_hand(&self) -> Option<&Table> {
-        self.loan.is_none().then_some(&self.table)
-    }
-
-    /// The table, which is taken back if it is lent.
-    #[inline]
-    pub fn own(&mut self) -> &mut Table {
-        if self.loan.is_some() {
-            self.take_back();
-        }
-        &mut self.table
-    }
-
-    #[cold]
-    fn take_back(&mut self) {
-        if let Some(loan) = self.loan.take() {
-            self.table = loan.applier.give_back(loan.place, loan.tasks_queued);
-        }
-    }
-
+    /// Waits for the tasks that are queued for the table.
     pub fn read<T>(&self, read: impl FnOnce(&Table) -> T) -> T {
-        match &self.loan {
-            Some(loan) => loan.applier.read(loan.place, loan.tasks_queued, read),
-            None => read(&self.table),
-        }
-    }
-
-    pub(crate) fn lend(&mut self, applier: &Arc<Applier>) {
-        if self.loan.is_none() {
-            let place = applier.borrow(std::mem::take(&mut self.table));
-            self.loan = Some(Loan { applier: Arc::clone(applier), place, tasks_queued: 0 });
-        }
-    }
-
-    pub(crate) fn purge_tombstones(&mut self, up_to: Seqno) {
-        match &mut self.loan {
-            Some(loan) => {
-                loan.tasks_queued += 1;
-                loan.applier.queue_purge(loan.place, up_to);
+        match &self.0 {
+            Whereabouts::AtHand(table) => read(table),
+            Whereabouts::Lent { worker, place, tasks_queued } => {
+                worker.visit(*place, *tasks_queued, |table| read(table))
             }
-            None => drop(self.table.purge_tombstones(up_to)),
         }
+    }
+
+    pub fn take_mark(&mut self) -> Option<Mark> {
+        match &mut self.0 {
+            Whereabouts::AtHand(table) => table.take_mark(),
+            Whereabouts::Lent { worker, place, tasks_queued } => {
+                worker.visit(*place, *tasks_queued, Table::take_mark)
+            }
+        }
+    }
+
+    #[inline]
+    pub(crate) fn lend(&mut self, partition: PartitionId, worker: &Arc<Worker>) {
+        if let Whereabouts::AtHand(table) = &mut self.0 {
+            let place = worker.borrow(partition, std::mem::take(table));
+            self.0 = Whereabouts::Lent { worker: Arc::clone(worker), place, tasks_queued: 0 };
+        }
+    }
+
+    /// # Panics
+    /// If the table is not lent.
+    #[inline]
+    pub(crate) fn queue(&mut self, task: Task, bytes: &[u8]) {
+        let Whereabouts::Lent { worker, place, tasks_queued } = &mut self.0 else {
+            panic!("a task for a table that is at hand")
+        };
+        *tasks_queued += 1;
+        worker.queue(*place, task, bytes);
     }
 }
 
 impl Drop for CopyTable {
     fn drop(&mut self) {
-        self.take_back();
+        if let Whereabouts::Lent { worker, place, tasks_queued } = &self.0 {
+            drop(worker.give_back(*place, *tasks_queued));
+        }
     }
 }
 
@@ -85,17 +85,15 @@ impl State for CopyTable {
 
     #[inline]
     fn apply(&mut self, seqno: Seqno, change: &[u8]) {
-        match &mut self.loan {
-            Some(loan) => {
-                loan.tasks_queued += 1;
-                loan.applier.queue_change(loan.place, seqno, change);
-            }
-            None => self.table.apply(seqno, change),
+        match &mut self.0 {
+            Whereabouts::AtHand(table) => table.apply(seqno, change),
+            Whereabouts::Lent { .. } => self.queue(Task::Apply(seqno), change),
         }
     }
 
+    /// The worker fetches what it needs. Walking the changes fetches their own bytes.
     fn prefetch<'a>(changes: impl Iterator<Item = (&'a Self, &'a [u8])>) {
-        Table::prefetch(changes.filter_map(|(copy, change)| Some((copy.at_hand()?, change))));
+        std::hint::black_box(changes.filter_map(|(_, change)| change.last()).max());
     }
 
     fn snapshot(&self, since: Seqno) -> TableSnapshot {
@@ -103,10 +101,13 @@ impl State for CopyTable {
     }
 
     fn fork(&self) -> Self {
-        Self { loan: None, table: self.read(Table::fork) }
+        Self(Whereabouts::AtHand(Box::new(self.read(Table::fork))))
     }
 
     fn absorb(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
-        self.own().absorb(chunk)
+        match &mut self.0 {
+            Whereabouts::AtHand(table) => table.absorb(chunk),
+            Whereabouts::Lent { .. } => unreachable!("snapshots arrive in forks and new tables"),
+        }
     }
 }

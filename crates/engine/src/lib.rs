@@ -1,34 +1,39 @@
 //! One node's data path, free of I/O: requests in, replies out.
 //!
-//! A write's way: `requests` evaluates it against its table and proposes the change; its reply
-//! waits in `waiters`; the replicator journals, sends and commits the change; `answers` releases
+//! A write's way: `requests` admits it; a `worker` evaluates it as a `task` on its table;
+//! `proposals` logs the change; its reply waits in `waiters`; the replicator journals, sends and commits the change; `answers` releases
 //! the reply. `upkeep` expires keys. The real node and the simulator both drive this.
 
 mod answers;
-mod applier;
 mod copy_table;
+mod proposals;
 mod refusal;
 mod requests;
+mod task;
 mod upkeep;
 mod waiters;
+mod worker;
 
 use std::sync::Arc;
 
-use braidstream_commands::Executor;
 use braidstream_controller::Map;
 use braidstream_port::Replies;
 use braidstream_replication::{
     Admission, Checkpoint, Identity, Millis, PartitionId, Replicator, StoredCopy,
 };
 use braidstream_store::{Offer, Store};
-use braidstream_table::{Scratch, UnixMillis, digest_mark};
+use braidstream_table::{UnixMillis, digest_mark};
 
-pub use applier::Applier;
 pub use copy_table::CopyTable;
 pub use refusal::Refusal;
 use requests::HeldRequests;
+use task::{Results, Task};
 use upkeep::Upkeep;
 use waiters::Waiters;
+pub use worker::Worker;
+
+/// With this many requests at the workers, further ones are better left with the client port.
+const MAX_REQUESTS_AT_WORKERS: usize = 2048;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
@@ -87,14 +92,12 @@ pub struct Engine {
     store: Option<Store>,
     spare_batch: Vec<u8>,
 
-    appliers: Vec<Arc<Applier>>,
-    executor: Executor,
-    scratch: Scratch,
-    reply: Vec<u8>,
+    /// Never empty. Until the host adds its own, there is one that runs on the data thread.
+    workers: Vec<Arc<Worker>>,
+    has_worker_threads: bool,
+    results: Results,
     held: HeldRequests,
     waiters: Waiters,
-    /// The size of this turn's answers to stale reads.
-    stale_reply_bytes: usize,
     timeouts_due: Millis,
     upkeep: Upkeep,
     identity: Identity,
@@ -112,13 +115,11 @@ impl Engine {
             map: Map::default(),
             store: None,
             spare_batch: Vec::new(),
-            appliers: Vec::new(),
-            executor: Executor::default(),
-            scratch: Scratch::default(),
-            reply: Vec::new(),
+            workers: vec![Arc::new(Worker::new(Box::new(|| {})))],
+            has_worker_threads: false,
+            results: Results::default(),
             held: HeldRequests::default(),
             waiters: Waiters::new(identity.partitions),
-            stale_reply_bytes: 0,
             timeouts_due: clock.monotonic,
             upkeep: Upkeep::new(identity.partitions, clock.monotonic),
             identity,
@@ -128,30 +129,34 @@ impl Engine {
         engine
     }
 
-    /// Adds a helper for the replicas' changes, which the host should run on a thread of its own.
-    pub fn add_applier(&mut self) -> Arc<Applier> {
-        Arc::clone(self.appliers.push_mut(Arc::default()))
+    /// Adds a worker for the host to run, before the first turn. `on_results` is called, on any
+    /// thread, when the worker has something for the next turn.
+    pub fn add_worker(&mut self, on_results: impl Fn() + Send + Sync + 'static) -> Arc<Worker> {
+        if !std::mem::replace(&mut self.has_worker_threads, true) {
+            self.workers.clear();
+        }
+        Arc::clone(self.workers.push_mut(Arc::new(Worker::new(Box::new(on_results)))))
     }
 
     pub fn begin_turn(&mut self, clock: Clock) {
         self.clock = clock;
-        self.stale_reply_bytes = 0;
         self.replicator.handle_time(clock.monotonic);
     }
 
     /// Versions may be skipped, but never go backwards.
     pub fn handle_map(&mut self, map: &Map) {
-        for (partition, entry) in map.changed_since(&self.map) {
+        self.finish_tasks();
+        let older = std::mem::replace(&mut self.map, map.clone());
+        for (partition, entry) in map.changed_since(&older) {
             let is_new_term = entry.assignment.epoch != self.replicator.assignment(partition).epoch
                 || entry.assignment.active.is_none();
             if is_new_term && self.replicator.is_active(partition) {
                 // Nothing is evaluated again until these have committed or been rolled back.
-                self.replicator.state_mut(partition).own().discard_pending();
+                self.queue_task(partition, Task::DiscardPending, &[]);
             }
             self.replicator.assign(partition, &entry.assignment);
             self.waiters.watch(partition);
         }
-        self.map = map.clone();
     }
 
     pub fn handle_loaded(&mut self, copies: Vec<StoredCopy<CopyTable>>, store: Store) {
@@ -162,12 +167,14 @@ impl Engine {
     /// Hands the turn's journal entries to the store, and the images that it wants.
     pub fn end_turn(&mut self) {
         self.do_upkeep();
+        self.wake_workers();
+        self.take_results();
+        self.release_ready();
         let Some(store) = &mut self.store else { return };
         let spare = || std::mem::take(&mut self.spare_batch);
         if let Some((number, batch)) = self.replicator.poll_journal(spare) {
             self.spare_batch = store.append(batch, number);
         }
-        self.appliers.iter().for_each(|applier| applier.wake());
         while let Some(partition) = store.wanted_image() {
             let offer = match self.replicator.checkpoint(partition) {
                 Checkpoint::Ready(image) => Offer::Image(Box::new(image)),
@@ -182,12 +189,13 @@ impl Engine {
     pub fn next_deadline(&self) -> Millis {
         let is_waiting = !self.waiters.is_empty() || !self.held.is_empty();
         let timeouts = if is_waiting { self.timeouts_due } else { Millis::MAX };
-        let upkeep = if self.upkeep.is_behind() { self.clock.monotonic } else { Millis::MAX };
+        let upkeep = if self.has_upkeep_due() { self.clock.monotonic + 1 } else { Millis::MAX };
         self.replicator.next_deadline().min(timeouts).min(upkeep)
     }
 
     /// Logs a mark at which every copy freezes its state for a digest, if this is the active.
     pub fn mark_for_digest(&mut self, partition: PartitionId, token: u64) -> bool {
+        self.finish_tasks();
         let is_open = matches!(self.replicator.admission(partition), Admission::Open(_));
         if is_open {
             self.replicator.propose(partition, &digest_mark(token));
@@ -207,8 +215,18 @@ impl Engine {
         self.counters
     }
 
-    /// What the tables took when they were last visited.
     pub fn memory_bytes(&self) -> u64 {
-        self.upkeep.memory_bytes
+        self.workers.iter().map(|worker| worker.memory_bytes() as u64).sum()
+    }
+
+    /// The keys in the partitions that are active here.
+    pub fn active_keys(&self) -> u64 {
+        let is_active = |partition| self.replicator.is_active(partition);
+        self.workers.iter().map(|worker| worker.count_keys(is_active) as u64).sum()
+    }
+
+    /// Whether to pass more requests now. If not, a worker will call back.
+    pub fn wants_requests(&self) -> bool {
+        self.waiters.expected() < MAX_REQUESTS_AT_WORKERS
     }
 }

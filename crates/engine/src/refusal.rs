@@ -8,6 +8,7 @@ use braidstream_resp::write;
 pub enum Refusal<'a> {
     Moved { slot: u16, address: &'a str },
     TryAgain,
+    Overloaded,
     Loading,
     Ambiguous,
 }
@@ -23,6 +24,12 @@ impl Refusal<'_> {
                 write::error(
                     out,
                     "TRYAGAIN the partition has no majority now; nothing was applied",
+                );
+            }
+            Self::Overloaded => {
+                write::error(
+                    out,
+                    "TRYAGAIN too many large replies are waiting; nothing was applied",
                 );
             }
             Self::Loading => write::error(out, "LOADING this copy has not caught up yet"),

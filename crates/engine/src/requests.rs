@@ -1,17 +1,13 @@
-//! A request's way in: it is evaluated, redirected, or held until its partition admits it.
+//! A request's way in: it is sent to a worker, redirected, or held until its partition admits it.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use braidstream_commands::program_keys;
 use braidstream_port::{Request, RequestBatch, partition_of};
-use braidstream_replication::{Admission, Epoch, Millis, PartitionId};
-use braidstream_table::Prefetcher;
+use braidstream_replication::{Admission, Millis, PartitionId};
 
-use crate::waiters::{Awaited, Waiter};
+use crate::task::Task;
 use crate::{Engine, Refusal};
 
-/// The requests whose keys are fetched into the cache together.
-const PREFETCH_GROUP: usize = 32;
 /// Requests wait while the replies in hand are this large.
 const MAX_REPLY_BYTES: usize = 128 << 20;
 
@@ -27,18 +23,7 @@ pub(crate) struct Held {
 impl Engine {
     /// Takes requests that reached the node at `arrived_at`. Each gets exactly one reply.
     pub fn handle_requests(&mut self, batch: &RequestBatch, arrived_at: Millis) {
-        let mut upcoming = batch.iter();
-        for (index, (request, program)) in batch.iter().enumerate() {
-            if index % PREFETCH_GROUP == 0 {
-                let mut prefetcher = Prefetcher::default();
-                for (request, program) in upcoming.by_ref().take(PREFETCH_GROUP) {
-                    if let Some(table) = self.replicator.state(self.partition_of(request)).at_hand()
-                    {
-                        program_keys(program).for_each(|key| prefetcher.add(table, key));
-                    }
-                }
-                prefetcher.load();
-            }
+        for (request, program) in batch.iter() {
             let partition = self.partition_of(request);
             // A request never passes an earlier one for the same partition.
             if self.held.contains_key(&partition) || !self.try_serve(request, program, arrived_at) {
@@ -70,23 +55,34 @@ impl Engine {
             self.refuse(request, partition);
             return true;
         }
-        if self.waiters.reply_bytes + self.stale_reply_bytes > MAX_REPLY_BYTES {
+        if self.waiters.reply_bytes > MAX_REPLY_BYTES {
             return false;
         }
-        // With waiters, the connection may have a write in flight that this read must see.
-        if request.stale_read
-            && self.waiters.first(partition).is_none()
-            && self.replicator.assignment(partition).is_held_by(self.identity.node)
-        {
-            self.read_stale(request, program, partition);
-            return true;
-        }
-        match self.replicator.admission(partition) {
-            Admission::Open(epoch) => self.evaluate(request, program, arrived_at, partition, epoch),
-            Admission::Elsewhere(_) => self.refuse(request, partition),
+        let is_stale_read = request.stale_read
+            && !self.may_have_writes_in_flight(partition)
+            && self.replicator.assignment(partition).is_held_by(self.identity.node);
+        let task = match self.replicator.admission(partition) {
+            _ if is_stale_read && !self.replicator.is_readable(partition) => {
+                Refusal::Loading.send(&mut self.replies, request.ticket);
+                return true;
+            }
+            _ if is_stale_read => Task::ReadStale { request, now: self.clock.unix },
+            Admission::Open(_) => Task::Evaluate { request, arrived_at, tip: self.tip(partition) },
+            Admission::Elsewhere(_) => {
+                self.refuse(request, partition);
+                return true;
+            }
             Admission::Wait => return false,
-        }
+        };
+        self.waiters.expect(partition);
+        self.queue_task(partition, task, program);
         true
+    }
+
+    /// A stale read may come from the connection that sent them, and must then see them.
+    fn may_have_writes_in_flight(&self, partition: PartitionId) -> bool {
+        self.waiters.first(partition).is_some()
+            || (self.replicator.is_active(partition) && self.waiters.is_expecting(partition))
     }
 
     /// Says that the request was not applied, and where to send it if that is known.
@@ -100,47 +96,5 @@ impl Engine {
             address: &member.info.client_address,
         });
         refusal.send(&mut self.replies, request.ticket);
-    }
-
-    fn read_stale(&mut self, request: Request, program: &[u8], partition: PartitionId) {
-        if !self.replicator.is_readable(partition) {
-            return Refusal::Loading.send(&mut self.replies, request.ticket);
-        }
-        let table = self.replicator.state_mut(partition).own();
-        let mut txn = table.begin_stale(self.clock.unix, &mut self.scratch);
-        self.reply.clear();
-        self.executor.execute(program, &mut txn, request.protocol, &mut self.reply);
-        self.replies.push(request.ticket, &self.reply);
-        self.stale_reply_bytes += self.reply.len();
-        self.counters.reads += 1;
-    }
-
-    /// Runs the program on the committed state and the pending prepares. Its effects become one
-    /// prepare, and its reply waits for that, or else for everything that it may have seen (W5).
-    fn evaluate(
-        &mut self,
-        request: Request,
-        program: &[u8],
-        arrived_at: Millis,
-        partition: PartitionId,
-        epoch: Epoch,
-    ) {
-        let table = self.replicator.state_mut(partition).own();
-        let mut txn = table.begin(self.clock.unix, &mut self.scratch);
-        self.reply.clear();
-        self.executor.execute(program, &mut txn, request.protocol, &mut self.reply);
-        let change = txn.finish().expect("the executor undoes a change that is too large");
-        let awaited = if change.is_empty() {
-            Awaited::Confirmation(self.replicator.begin_read(partition))
-        } else {
-            let seqno = self.replicator.propose(partition, change);
-            self.replicator.state_mut(partition).own().stage(seqno, change);
-            Awaited::Commit { epoch, seqno }
-        };
-        let reply = smallvec::SmallVec::from_slice(&self.reply);
-        self.waiters.push(partition, Waiter { request, arrived_at, awaited, reply });
-        if change.is_empty() {
-            self.waiters.watch(partition);
-        }
     }
 }

@@ -1,25 +1,33 @@
-//! The round of the tables: expiring keys, purging tombstones, lending and adding up memory.
+//! The round of the tables: expiring keys and purging tombstones.
 //!
 //! Each turn visits as many tables as the time since the last one calls for, so that the work
 //! never comes in a lump.
 
 use braidstream_replication::{Admission, Millis, PartitionId, Seqno};
-use braidstream_table::{Table, decode_change};
 
 use crate::Engine;
+use crate::task::Task;
 
-/// Keys that one visit, and about as many that one turn, may expire.
-const EXPIRY_BUDGET: usize = 256;
+/// Searches for overdue keys that may be ahead of requests in the workers' queues.
+const MAX_QUEUED_EXPIRIES: usize = 32;
+/// However many keys are overdue, they are deleted at this pace, plus some for each write, so that
+/// expiry keeps up with any load and never displaces it. Requests see no overdue key meanwhile.
+const EXPIRIES_PER_MILLI: u64 = 50;
+const EXPIRIES_PER_WRITE: u64 = 4;
+const MAX_EXPIRY_BURST: u64 = 2048;
 
 pub(crate) struct Upkeep {
     next_partition: usize,
     /// Visits that are due, times the expiry interval.
     owed: u64,
     owed_until: Millis,
-    is_behind: bool,
+    /// Keys are expired while the engine's count of them is below this.
+    expiry_limit: u64,
+    writes_counted: u64,
+    pub expiries_queued: usize,
+    /// Tables whose search ran out of budget.
+    unfinished: Vec<PartitionId>,
     tombstones: Vec<TombstoneAge>,
-    pub memory_bytes: u64,
-    memory_bytes_so_far: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -37,95 +45,79 @@ impl Upkeep {
             next_partition: 0,
             owed: 0,
             owed_until: now,
-            is_behind: false,
+            expiry_limit: MAX_EXPIRY_BURST,
+            writes_counted: 0,
+            expiries_queued: 0,
+            unfinished: Vec::new(),
             tombstones: vec![TombstoneAge { sampled: 0, sampled_at: now, old: 0 }; partitions],
-            memory_bytes: 0,
-            memory_bytes_so_far: 0,
         }
-    }
-
-    pub fn is_behind(&self) -> bool {
-        self.is_behind
     }
 }
 
 impl Engine {
     pub(crate) fn do_upkeep(&mut self) {
         let (partitions, interval) = (self.identity.partitions, self.settings.expiry_interval);
-        let elapsed = self.clock.monotonic - self.upkeep.owed_until;
-        let owed = self.upkeep.owed + elapsed * partitions as u64;
-        self.upkeep.owed = owed.min(interval * partitions as u64);
-        self.upkeep.owed_until = self.clock.monotonic;
-        let expiry_limit = self.counters.expiries + EXPIRY_BUDGET as u64;
-        while self.upkeep.owed >= interval && self.counters.expiries < expiry_limit {
-            let partition = self.upkeep.next_partition as PartitionId;
-            if self.expire_keys(partition) {
-                break;
+        let (upkeep, counters) = (&mut self.upkeep, self.counters);
+        let elapsed = self.clock.monotonic - upkeep.owed_until;
+        upkeep.owed = (upkeep.owed + elapsed * partitions as u64).min(interval * partitions as u64);
+        let writes = counters.writes - upkeep.writes_counted;
+        let earned = elapsed * EXPIRIES_PER_MILLI + writes * EXPIRIES_PER_WRITE;
+        upkeep.expiry_limit =
+            (upkeep.expiry_limit + earned).min(counters.expiries + MAX_EXPIRY_BURST);
+        (upkeep.owed_until, upkeep.writes_counted) = (self.clock.monotonic, counters.writes);
+
+        while self.has_upkeep_due() && self.counters.expiries < self.upkeep.expiry_limit {
+            let partition = self.upkeep.unfinished.pop().unwrap_or_else(|| {
+                let partition = self.upkeep.next_partition;
+                self.upkeep.next_partition = (partition + 1) % partitions;
+                self.upkeep.owed -= interval;
+                self.purge_tombstones(partition as PartitionId);
+                partition as PartitionId
+            });
+            if matches!(self.replicator.admission(partition), Admission::Open(_)) {
+                self.upkeep.expiries_queued += 1;
+                self.queue_task(partition, Task::Expire(self.tip(partition)), &[]);
             }
-            self.purge_tombstones(partition);
-            self.lend_if_replica(partition);
-            self.count_memory(partition);
-            self.upkeep.owed -= interval;
-            self.upkeep.next_partition = (self.upkeep.next_partition + 1) % partitions;
         }
-        self.upkeep.is_behind = self.upkeep.owed >= interval;
     }
 
-    /// Expiry is a change like any other (W7). Returns whether the table has more to expire.
-    fn expire_keys(&mut self, partition: PartitionId) -> bool {
-        if !matches!(self.replicator.admission(partition), Admission::Open(_)) {
-            return false;
+    pub(crate) fn has_upkeep_due(&self) -> bool {
+        let upkeep = &self.upkeep;
+        upkeep.expiries_queued < MAX_QUEUED_EXPIRIES
+            && (upkeep.owed >= self.settings.expiry_interval || !upkeep.unfinished.is_empty())
+    }
+
+    pub(crate) fn note_expired(&mut self, partition: PartitionId, keys: u64, more: bool) {
+        self.counters.expiries += keys;
+        self.upkeep.expiries_queued -= 1;
+        if more && !self.upkeep.unfinished.contains(&partition) {
+            self.upkeep.unfinished.push(partition);
         }
-        let table = self.replicator.state_mut(partition).own();
-        let expired = table.expire_due(self.clock.unix, EXPIRY_BUDGET, &mut self.scratch);
-        if !expired.change.is_empty() {
-            let seqno = self.replicator.propose(partition, expired.change);
-            self.replicator.state_mut(partition).own().stage(seqno, expired.change);
-            decode_change(expired.change, |_| self.counters.expiries += 1).expect("just encoded");
-        }
-        expired.more
     }
 
     /// A copy that is away needs the tombstones to catch up without a full image (S10).
     fn purge_tombstones(&mut self, partition: PartitionId) {
-        let age = &mut self.upkeep.tombstones[usize::from(partition)];
-        if self.clock.monotonic >= age.sampled_at + self.settings.tombstone_age {
+        let (now, commit) = (self.clock.monotonic, self.replicator.commit(partition));
+        if commit == 0 {
+            return;
+        }
+        self.lend(partition);
+        let mut age = self.upkeep.tombstones[usize::from(partition)];
+        if now >= age.sampled_at + self.settings.tombstone_age {
             let assignment = self.replicator.assignment(partition);
-            let status = self.replicator.copy_status(partition);
-            let is_whole = match status.progress {
+            let is_whole = match self.replicator.copy_status(partition).progress {
                 Some(progress) => progress.in_step.len() == assignment.holders().len(),
                 None => assignment.excluded.is_empty() && assignment.learners.is_empty(),
             };
             let old = if is_whole { age.sampled } else { age.old };
-            *age = TombstoneAge { sampled: status.commit, sampled_at: self.clock.monotonic, old };
+            age = TombstoneAge { sampled: commit, sampled_at: now, old };
+            self.upkeep.tombstones[usize::from(partition)] = age;
             // A mark that nobody came for pins memory.
-            self.replicator.state_mut(partition).own().take_mark();
+            self.queue_task(partition, Task::DropMark, &[]);
         }
-        // A copy that was deleted or discarded starts again from 0.
-        let old = age.old.min(self.replicator.commit(partition));
-        if old > 0 {
-            self.replicator.state_mut(partition).purge_tombstones(old);
-        }
-    }
-
-    /// Whatever needs a lent table takes it back, so this is all the managing that loans need.
-    fn lend_if_replica(&mut self, partition: PartitionId) {
-        let is_replica =
-            !self.replicator.is_active(partition) && self.replicator.commit(partition) > 0;
-        if is_replica && !self.appliers.is_empty() {
-            let applier = &self.appliers[usize::from(partition) % self.appliers.len()];
-            self.replicator.state_mut(partition).lend(applier);
-        }
-    }
-
-    fn count_memory(&mut self, partition: PartitionId) {
-        let upkeep = &mut self.upkeep;
-        let at_hand = self.replicator.state(partition).at_hand();
-        upkeep.memory_bytes_so_far += at_hand.map_or(0, Table::memory_bytes);
-        if usize::from(partition) + 1 == self.identity.partitions {
-            let lent: usize = self.appliers.iter().map(|applier| applier.memory_bytes()).sum();
-            upkeep.memory_bytes = (std::mem::take(&mut upkeep.memory_bytes_so_far) + lent) as u64;
-            self.executor.set_memory_full(upkeep.memory_bytes >= self.settings.memory_limit_bytes);
+        if age.old > 0 {
+            // A copy that was deleted or discarded starts again from 0.
+            self.queue_task(partition, Task::PurgeTombstones(age.old.min(commit)), &[]);
         }
     }
 }

@@ -28,28 +28,50 @@ pub(crate) struct Waiters {
     /// Partitions whose first waiter may be released by something other than a commit here.
     watched: Vec<PartitionId>,
     pub reply_bytes: usize,
+    /// Requests that are with the workers.
+    expected: usize,
 }
 
 #[derive(Clone, Copy)]
 struct Queue {
     first: u32,
     last: u32,
+    expected: u32,
     is_watched: bool,
 }
 
 impl Waiters {
     pub fn new(partitions: usize) -> Self {
-        let empty = Queue { first: NONE, last: NONE, is_watched: false };
+        let empty = Queue { first: NONE, last: NONE, expected: 0, is_watched: false };
         Self {
             slab: Slab::new(),
             queues: vec![empty; partitions],
             watched: Vec::new(),
             reply_bytes: 0,
+            expected: 0,
         }
     }
 
     pub fn is_empty(&self) -> bool {
         self.slab.is_empty()
+    }
+
+    pub fn is_expecting(&self, partition: PartitionId) -> bool {
+        self.queues[usize::from(partition)].expected > 0
+    }
+
+    pub fn expected(&self) -> usize {
+        self.expected
+    }
+
+    pub fn expect(&mut self, partition: PartitionId) {
+        self.queues[usize::from(partition)].expected += 1;
+        self.expected += 1;
+    }
+
+    pub fn stop_expecting(&mut self, partition: PartitionId) {
+        self.queues[usize::from(partition)].expected -= 1;
+        self.expected -= 1;
     }
 
     pub fn push(&mut self, partition: PartitionId, waiter: Waiter) {

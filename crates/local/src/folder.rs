@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use braidstream_config::{
-    Address, ByteSize, ClusterId, Config, HTTP_PORT_OFFSET, Member, cores, default_apply_threads,
-    default_client_threads, default_memory_limit,
+    Address, ByteSize, ClusterId, Config, HTTP_PORT_OFFSET, Member, cores, default_client_threads,
+    default_memory_limit, default_table_threads,
 };
 
 use crate::MAX_NODES;
@@ -71,7 +71,7 @@ pub(crate) fn founding_configs(nodes: u32, partitions: u32, base_port: u16) -> R
     shared.partitions = partitions;
     shared.pid_file = Some("pid".into());
     shared.memory_limit = Some(ByteSize::b(default_memory_limit() / u64::from(nodes)));
-    shared.apply_threads = Some(default_apply_threads(cores() / nodes as usize));
+    shared.table_threads = Some(default_table_threads(cores() / nodes as usize));
     shared.client_threads = Some(default_client_threads(cores() / nodes as usize));
     Ok(members.iter().map(|member| on_loopback(shared.clone(), member)).collect())
 }

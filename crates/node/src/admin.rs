@@ -105,8 +105,7 @@ impl Admin {
         let asked = partitions.clone();
         let marks = self.outbox.call(move |data| {
             let replicator = &mut data.engine.replicator;
-            let take =
-                |partition| Some((partition, replicator.state_mut(partition).own().take_mark()?));
+            let take = |partition| Some((partition, replicator.state_mut(partition).take_mark()?));
             asked.into_iter().filter_map(take).collect::<Vec<_>>()
         });
         let (marks, this) = (marks.await.unwrap_or_default(), Arc::clone(&self));

@@ -14,7 +14,7 @@ use crossbeam_channel::Sender;
 use mio::{Events, Poll, Token};
 
 use crate::event_log::EventLog;
-use crate::inbox::{Inbox, Message};
+use crate::inbox::{Inbox, Message, Outbox};
 use crate::topology::log_member_changes;
 
 /// Links' tokens start at 1.
@@ -30,11 +30,12 @@ const UNRESPONSIVE_AFTER: Millis = 800;
 pub struct Wiring {
     pub poll: Poll,
     pub inbox: Inbox,
+    pub outbox: Outbox,
     pub clients: EngineEnd,
     pub control: Control,
     /// To a thread that drops what is slow to drop.
     pub garbage: Sender<Box<dyn Send>>,
-    pub apply_threads: usize,
+    pub table_threads: usize,
     pub started: Instant,
 }
 
@@ -59,9 +60,10 @@ pub fn run(wiring: Wiring, identity: Identity, settings: Settings) -> io::Result
         wiring,
         vitals_due: 0,
     };
-    for _ in 0..data.wiring.apply_threads {
-        let applier = data.engine.add_applier();
-        std::thread::Builder::new().name("apply".into()).spawn(move || applier.run())?;
+    for _ in 0..data.wiring.table_threads {
+        let outbox = data.wiring.outbox.clone();
+        let worker = data.engine.add_worker(move || outbox.send(Message::Wake));
+        std::thread::Builder::new().name("table".into()).spawn(move || worker.run())?;
     }
     for message in early.messages {
         data.handle_message(message);
@@ -136,6 +138,7 @@ impl DataThread {
 
         let mut taken = 0;
         while taken < REQUESTS_PER_TURN
+            && self.engine.wants_requests()
             && let Some(batch) = self.wiring.clients.receive()
         {
             taken += batch.len();
@@ -143,7 +146,6 @@ impl DataThread {
         }
         self.engine.end_turn();
         self.sockets.transmit(&mut self.engine.replicator);
-        self.engine.answer();
         self.wiring.clients.send(&mut self.engine.replies);
         self.handle_events(clock.monotonic);
         Ok(true)
@@ -152,8 +154,8 @@ impl DataThread {
     fn wait(&mut self, events: &mut Events) -> io::Result<()> {
         let wiring = &mut self.wiring;
         let deadline = self.engine.next_deadline().min(self.vitals_due);
-        let may_sleep =
-            !self.sockets.has_work() && wiring.clients.try_sleep() && wiring.inbox.try_sleep();
+        let has_no_requests = !self.engine.wants_requests() || wiring.clients.try_sleep();
+        let may_sleep = !self.sockets.has_work() && has_no_requests && wiring.inbox.try_sleep();
         let wake_at = wiring.started + Duration::from_millis(if may_sleep { deadline } else { 0 });
         match wiring.poll.poll(events, Some(wake_at.saturating_duration_since(Instant::now()))) {
             Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),

@@ -18,7 +18,7 @@ pub enum Message {
     Map(Map, Incarnation),
     Loaded(Vec<StoredCopy<CopyTable>>, Store),
     Synced(u64),
-    /// The store wants an image, which every turn looks for.
+    /// The store wants an image, or a worker has results. Every turn looks for both.
     Wake,
     Connected(Connection),
     Call(Box<dyn FnOnce(&mut DataThread) + Send>),

@@ -74,7 +74,14 @@ async fn serve(config: Arc<Config>) -> anyhow::Result<()> {
     });
 
     let mut tasks = Tasks::new();
-    start_data_thread(&mut tasks, &config, poll, inbox, clients, control.clone())?;
+    start_data_thread(
+        &mut tasks,
+        &config,
+        poll,
+        (outbox.clone(), inbox),
+        clients,
+        control.clone(),
+    )?;
     tasks.spawn(Arc::clone(&admin.storage).run(folder, config.partitions as usize, outbox.clone()));
     tokio::spawn(Arc::clone(&admin).serve(commands));
     if let Some(address) = config.listen.http {
@@ -130,14 +137,14 @@ fn start_data_thread(
     tasks: &mut Tasks,
     config: &Config,
     poll: Poll,
-    inbox: Inbox,
+    (outbox, inbox): (Outbox, Inbox),
     clients: EngineEnd,
     control: Control,
 ) -> anyhow::Result<()> {
     let (garbage, retired) = crossbeam_channel::bounded(MAX_QUEUED_GARBAGE);
     std::thread::Builder::new().name("garbage".into()).spawn(move || retired.iter().count())?;
-    let (apply_threads, started) = (config.apply_threads(), Instant::now());
-    let wiring = Wiring { poll, inbox, clients, control, garbage, apply_threads, started };
+    let (table_threads, started) = (config.table_threads(), Instant::now());
+    let wiring = Wiring { poll, inbox, outbox, clients, control, garbage, table_threads, started };
     let identity = Identity {
         cluster: config.cluster_id.0,
         node: config.node_id,

@@ -3,7 +3,6 @@
 use braidstream_admin::{LinkStatus, NodeState, NodeStatus, PartitionStatus, Role};
 use braidstream_replication::wire::EndReason;
 use braidstream_replication::{FIRST_OBSERVER_ID, NodeId, PartitionId};
-use braidstream_table::Table;
 
 use crate::data_thread::DataThread;
 
@@ -25,7 +24,6 @@ impl DataThread {
                 Role::Active => {
                     status.actives += 1;
                     status.not_in_step += u32::from(!copy.in_step);
-                    status.usage.keys += replicator.state(partition).read(Table::len) as u64;
                 }
                 Role::Replica => {
                     status.replicas += 1;
@@ -103,6 +101,7 @@ impl DataThread {
         };
         let buffer_bytes = self.engine.replicator.buffer_bytes() + self.sockets.buffer_bytes();
         status.usage.replication_buffer_bytes = buffer_bytes as u64;
+        status.usage.keys = self.engine.active_keys();
         status.usage.memory_bytes = self.engine.memory_bytes();
     }
 }

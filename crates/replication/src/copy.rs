@@ -93,6 +93,14 @@ impl<S: State> Copy<S> {
         }
     }
 
+    #[inline]
+    pub fn takes_prepares(&self) -> bool {
+        let log = &self.stored.log;
+        self.active().is_some_and(|active| {
+            active.is_established(log) && active.paused_until.is_none() && !log.has_pending_abort()
+        })
+    }
+
     /// The inbound stream, if it is the one named.
     pub fn inbound(&mut self, link: LinkId, id: StreamId) -> Option<&mut Inbound> {
         match &mut self.role {

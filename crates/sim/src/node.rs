@@ -1,10 +1,11 @@
 //! A machine, and the life of the process on it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use anyhow::Result;
 use braidstream_controller::{HeartbeatReply, Map, Reporter};
-use braidstream_engine::{Clock, CopyTable, Engine};
+use braidstream_engine::{Clock, CopyTable, Engine, Worker};
 use braidstream_port::RequestBatch;
 use braidstream_replication::{LinkId, Millis, NodeId, Seqno, StoredCopy};
 use braidstream_store::{FakeDisk, Store};
@@ -80,6 +81,7 @@ pub struct Process {
 
 pub struct Running {
     pub engine: Engine,
+    pub workers: Vec<Arc<Worker>>,
     pub reporter: Reporter,
     pub links: BTreeMap<LinkId, End>,
     /// When to dial each peer again. A peer that has a dialed connection is at `NEVER`.

@@ -44,6 +44,7 @@ impl World {
         self.run_engine(process, &mut running)?;
         let deadline = process.started_at + running.engine.next_deadline();
         let due = deadline.min(running.heartbeat_at).min(self.next_network_work(&running));
+        let due = if running.engine.awaits_workers() { self.now } else { due };
         self.wake(node, due.max(self.now + 1));
         process.running = Some(running);
         if process.is_stopping && process.map.may_exit(node) {
@@ -65,10 +66,10 @@ impl World {
         };
         let mut engine =
             Engine::new(identity, self.shape.engine, &process.map, self.clock(process));
-        // No thread runs them, so their work is done when a table is next needed.
-        (0..self.dice.up_to(2)).for_each(|_| drop(engine.add_applier()));
+        let workers = (0..self.dice.up_to(2)).map(|_| engine.add_worker(|| {})).collect();
         Running {
             engine,
+            workers,
             reporter: Reporter::new(node, incarnation),
             links: Default::default(),
             dial_at: vec![0; self.nodes.len()],
@@ -101,21 +102,29 @@ impl World {
         self.check_copies(running)?;
         self.dial(id, running);
         self.receive(running)?;
+        self.run_workers(running);
         running.engine.answer();
         self.take_replies(&mut running.engine)?;
 
         for (batch, sent_at) in requests {
             running.engine.handle_requests(&batch, sent_at - process.started_at);
         }
+        self.run_workers(running);
         running.engine.end_turn();
         self.check_copies(running)?;
         self.wake_storage(process);
         self.transmit(running)?;
-        running.engine.answer();
         self.take_replies(&mut running.engine)?;
         self.history.check_deadlines(id.node, self.now)?;
         self.handle_happenings(process, running)?;
         self.report(process, running)
+    }
+
+    /// A worker that is left behind still has requests when the map changes or an abort is due.
+    fn run_workers(&mut self, running: &Running) {
+        for worker in &running.workers {
+            while self.dice.up_to(1) == 1 && worker.step() {}
+        }
     }
 
     /// Checks the copies whose commit point has moved, and one at random.

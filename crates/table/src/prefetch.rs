@@ -6,6 +6,7 @@ use crate::Table;
 use crate::page::Page;
 use crate::pending::Pending;
 use crate::raw::prefetch;
+use crate::table::for_each_effect;
 
 /// Keys beyond this many are ignored: their lines would be evicted before they are used.
 const MAX_KEYS: usize = 128;
@@ -25,6 +26,14 @@ impl<'a> Prefetcher<'a> {
             prefetch(page);
             self.lookups.push((page, &table.pending, hash));
         }
+    }
+
+    /// Names the keys of a change that will be applied.
+    #[inline]
+    pub fn add_change(&mut self, table: &'a Table, change: &[u8]) {
+        for_each_effect(change, |effect| {
+            effect.key().inspect(|key| self.add(table, key));
+        });
     }
 
     #[inline]

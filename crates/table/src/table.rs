@@ -152,11 +152,7 @@ impl State for Table {
 
     fn prefetch<'a>(changes: impl Iterator<Item = (&'a Self, &'a [u8])>) {
         let mut prefetcher = Prefetcher::default();
-        for (table, change) in changes {
-            for_each_effect(change, |effect| {
-                effect.key().inspect(|key| prefetcher.add(table, key));
-            });
-        }
+        changes.for_each(|(table, change)| prefetcher.add_change(table, change));
         prefetcher.load();
     }
 
@@ -185,7 +181,7 @@ impl State for Table {
 /// Visits the effects of a change that has passed [`State::is_valid_change`]. Of any other, every
 /// copy takes the same valid start.
 #[inline]
-fn for_each_effect(change: &[u8], visit: impl FnMut(Effect)) {
+pub(crate) fn for_each_effect(change: &[u8], visit: impl FnMut(Effect)) {
     let (Ok(()) | Err(Malformed)) = decode_change(change, visit);
 }
 

@@ -40,12 +40,9 @@ impl<S: State> Replicator<S> {
     #[inline]
     pub fn admission(&self, partition: PartitionId) -> Admission {
         let copy = self.copy(partition);
-        let log = &copy.stored.log;
-        if let Some(active) = copy.active() {
-            let is_open = active.is_established(log)
-                && active.paused_until.is_none()
-                && !log.has_pending_abort()
-                && self.journal.backlog_bytes() < self.settings.journal_backlog_bytes;
+        if copy.active().is_some() {
+            let has_room = self.journal.backlog_bytes() < self.settings.journal_backlog_bytes;
+            let is_open = has_room && copy.takes_prepares();
             return if is_open { Admission::Open(copy.stored.promised) } else { Admission::Wait };
         }
         match copy.assignment.active {
@@ -57,10 +54,11 @@ impl<S: State> Replicator<S> {
     /// Logs a prepare, and returns its seqno. [`outcome`](Self::outcome) tells when it commits.
     ///
     /// # Panics
-    /// If admission is not open, or the change is longer than [`MAX_CHANGE_BYTES`].
+    /// If the change is longer than [`MAX_CHANGE_BYTES`], or unless admission has been open since
+    /// the partition's last [`assign`](Self::assign) or [`abort_pending`](Self::abort_pending).
     #[inline]
     pub fn propose(&mut self, partition: PartitionId, change: &[u8]) -> Seqno {
-        assert!(matches!(self.admission(partition), Admission::Open(_)));
+        assert!(self.copy(partition).takes_prepares());
         assert!(change.len() <= MAX_CHANGE_BYTES);
         self.proposed_bytes_since_sweep += change.len();
         self.append_own(partition, Record::Prepare(change))

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use super::Replicator;
 use crate::copy::Role;
 use crate::{
-    Assignment, History, Incarnation, LinkId, Millis, NodeId, PartitionId, Position, Progress,
-    Seqno, State,
+    Assignment, Epoch, History, Incarnation, LinkId, Millis, NodeId, PartitionId, Position,
+    Progress, Seqno, State,
 };
 
 /// Totals since the replicator was made.
@@ -92,6 +92,18 @@ impl<S: State> Replicator<S> {
     #[inline]
     pub fn state_mut(&mut self, partition: PartitionId) -> &mut S {
         &mut self.copies[usize::from(partition)].stored.log.state
+    }
+
+    /// The epoch that the copy has promised.
+    #[inline]
+    pub fn epoch(&self, partition: PartitionId) -> Epoch {
+        self.copy(partition).stored.promised
+    }
+
+    /// The seqno of the copy's last record, committed or not.
+    #[inline]
+    pub fn last_seqno(&self, partition: PartitionId) -> Seqno {
+        self.copy(partition).stored.log.last()
     }
 
     /// The seqno up to which `state` is current.
