@@ -28,6 +28,13 @@ say which branch they are on. We did not build it.
 The position keeps one branch for each partition, not the whole history of up to 64, because it is
 rewritten with every batch. A committed branch is in every later active's history, so one is enough.
 
+## A wrong guess
+
+We reasoned that a full image may swallow whatever its partition had not yet delivered, since it
+covers all of that. The forced-election test then failed, in 11 of 24 runs: the image also swallowed
+the marker that says that seqnos start again. Each partition's queue now outlives the states that
+the replicator replaces.
+
 ## Speed
 
 The figures are in docs/tail.md. They were taken on a busy machine, and `tail` kept up with little to

@@ -16,11 +16,15 @@ const SNAPSHOT_MEMORY_BYTES: usize = 4 << 20;
 #[derive(Default)]
 pub struct Feed {
     /// Shared with a fork, so that each piece is delivered once, whether the fork is installed or not.
-    queue: Arc<Mutex<Vec<Piece>>>,
+    queue: Queue,
     is_fork: bool,
     /// It joins the queue when this feed is next used, which means that it has been installed.
     absorbed: Cell<Option<Box<Spool>>>,
 }
+
+/// What one partition has still to deliver.
+#[derive(Clone, Default)]
+pub struct Queue(Arc<Mutex<Vec<Piece>>>);
 
 pub enum Piece {
     /// Changes laid end to end, each after its seqno and length.
@@ -63,13 +67,21 @@ impl Spool {
 
 impl Feed {
     fn queue(&self) -> MutexGuard<'_, Vec<Piece>> {
-        let mut queue = self.queue.lock().expect("no holder panics");
+        let mut queue = self.queue.0.lock().expect("no holder panics");
         queue.extend(self.absorbed.take().filter(|spool| spool.has_news()).map(Piece::Snapshot));
         queue
     }
 
     pub fn take(&self) -> Vec<Piece> {
         std::mem::take(&mut self.queue())
+    }
+
+    /// Continues `queue`. A full image arrives in a new feed, and what its predecessor had not
+    /// delivered must still come first.
+    pub fn attach(&mut self, queue: &Queue) {
+        let pieces = self.take();
+        self.queue = queue.clone();
+        self.queue().extend(pieces);
     }
 
     /// Queues an empty full image, after which the partition's seqnos start again.
@@ -102,7 +114,7 @@ impl State for Feed {
 
     fn fork(&self) -> Self {
         drop(self.queue());
-        Self { queue: Arc::clone(&self.queue), is_fork: true, absorbed: Cell::new(None) }
+        Self { queue: self.queue.clone(), is_fork: true, absorbed: Cell::new(None) }
     }
 
     fn absorb(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
@@ -185,6 +197,18 @@ mod tests {
             fork.apply(3, &set(&mut table, 3, b"c"));
             assert_eq!(early + &deliver(&fork), "1 partial item end@2 3");
         }
+    }
+
+    #[test]
+    fn a_full_image_does_not_swallow_what_was_undelivered_before_it() {
+        let (mut table, queue) = (Table::default(), Queue::default());
+        let (mut old, mut new) = (Feed::default(), Feed::default());
+        old.attach(&queue);
+        old.reset();
+        old.apply(1, &set(&mut table, 1, b"a"));
+        absorb(&mut new, &table, 0);
+        new.attach(&queue);
+        assert_eq!(deliver(&new), "full end@0 1 full item end@1");
     }
 
     #[test]

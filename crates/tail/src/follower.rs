@@ -19,7 +19,7 @@ use crossbeam_channel::{Receiver, Sender};
 use mio::{Events, Poll, Token, Waker};
 
 use crate::Batch;
-use crate::feed::Feed;
+use crate::feed::{Feed, Queue};
 use crate::position::Place;
 use crate::reach::Reach;
 
@@ -59,6 +59,8 @@ pub struct Delivery {
 pub struct Follower {
     identity: Identity,
     replicator: Replicator<Feed>,
+    /// One for each partition. They outlive the feeds, which the replicator replaces.
+    queues: Vec<Queue>,
     poll: Poll,
     sockets: Sockets,
     reach: Reach,
@@ -106,6 +108,7 @@ impl Follower {
         let mut follower = Self {
             identity,
             replicator,
+            queues: (0..identity.partitions).map(|_| Queue::default()).collect(),
             poll,
             sockets: Sockets::default(),
             reach: Reach::new(admin, transport, outbox.clone())?,
@@ -134,6 +137,7 @@ impl Follower {
 
     fn run(&mut self) -> Result<()> {
         let (mut events, mut spare) = (Events::with_capacity(256), Vec::new());
+        (0..self.identity.partitions).for_each(|index| self.attach_feed(index as PartitionId));
         loop {
             self.wait(&mut events)?;
             self.replicator.handle_time(self.now);
@@ -201,8 +205,10 @@ impl Follower {
                     self.sockets.remove(link);
                     self.last_trouble = format!("a link ended: {cause}");
                 }
+                Event::SnapshotInstalled { partition, .. } => self.attach_feed(partition),
                 Event::Diverged { partition, discarded: true, shared, .. } => {
                     tracing::warn!(partition, after = shared, "a forced election lost changes");
+                    self.attach_feed(partition);
                     self.replicator.state(partition).reset();
                 }
                 Event::Diverged { partition, commit, shared, .. } => bail!(
@@ -214,6 +220,10 @@ impl Follower {
             }
         }
         Ok(())
+    }
+
+    fn attach_feed(&mut self, partition: PartitionId) {
+        self.replicator.state_mut(partition).attach(&self.queues[usize::from(partition)]);
     }
 
     fn has_undelivered(&self) -> bool {
