@@ -6,15 +6,16 @@ use std::time::{Duration, Instant, SystemTime};
 
 use braidstream_control::Control;
 use braidstream_controller::{Map, Vitals};
-use braidstream_engine::{Clock, Engine, Refusal, Settings};
+use braidstream_engine::{Clock, Counters, Engine, Refusal, Settings};
 use braidstream_net::links::Sockets;
 use braidstream_port::{EngineEnd, Replies, RequestBatch};
-use braidstream_replication::{Event, FIRST_OBSERVER_ID, Identity, Millis};
+use braidstream_replication::{Event, FIRST_OBSERVER_ID, Identity, LinkStatus, Millis};
 use crossbeam_channel::Sender;
 use mio::{Events, Poll, Token};
 
 use crate::event_log::EventLog;
 use crate::inbox::{Inbox, Message, Outbox};
+use crate::pacer::Pacer;
 use crate::topology::log_member_changes;
 
 /// Links' tokens start at 1.
@@ -46,6 +47,7 @@ pub struct DataThread {
     pub is_stopping: bool,
     wiring: Wiring,
     vitals_due: Millis,
+    pacer: Pacer,
 }
 
 /// Runs until [`Message::Exit`]. `identity` gets its incarnation from the first map.
@@ -59,6 +61,7 @@ pub fn run(wiring: Wiring, identity: Identity, settings: Settings) -> io::Result
         is_stopping: false,
         wiring,
         vitals_due: 0,
+        pacer: Pacer::default(),
     };
     for _ in 0..data.wiring.table_threads {
         let outbox = data.wiring.outbox.clone();
@@ -125,7 +128,7 @@ impl DataThread {
     /// Returns whether to go on.
     fn turn(&mut self, events: &mut Events) -> io::Result<bool> {
         self.wait(events)?;
-        let clock = self.wiring.clock();
+        let (began, clock) = (Instant::now(), self.wiring.clock());
         self.engine.begin_turn(clock);
         while let Ok(message) = self.wiring.inbox.receiver.try_recv() {
             if !self.handle_message(message) {
@@ -148,6 +151,11 @@ impl DataThread {
         self.sockets.transmit(&mut self.engine.replicator);
         self.wiring.clients.send(&mut self.engine.replies);
         self.handle_events(clock.monotonic);
+        let is_behind =
+            || self.sockets.has_work() || self.engine.next_deadline() <= clock.monotonic;
+        if !self.pacer.interval().is_zero() && taken < REQUESTS_PER_TURN && !is_behind() {
+            std::thread::sleep(self.pacer.interval().saturating_sub(began.elapsed()));
+        }
         Ok(true)
     }
 
@@ -214,16 +222,19 @@ impl DataThread {
         self.event_log.summarise(now);
         if now >= self.vitals_due {
             self.vitals_due = now + VITALS_INTERVAL;
-            self.wiring.control.set_vitals(self.read_vitals());
+            let mut links = self.engine.replicator.link_statuses();
+            links.retain(|it| it.peer < FIRST_OBSERVER_ID && it.silent_for < UNRESPONSIVE_AFTER);
+            let nearest = links.iter().filter_map(|link| link.least_round_trip).min();
+            let Counters { writes, reads, .. } = self.engine.counters();
+            self.pacer.review(now, writes + reads, nearest.unwrap_or(0));
+            self.wiring.control.set_vitals(self.read_vitals(links));
         }
         if !reports.is_empty() {
             self.wiring.control.report(reports);
         }
     }
 
-    fn read_vitals(&self) -> Vitals {
-        let mut links = self.engine.replicator.link_statuses();
-        links.retain(|link| link.peer < FIRST_OBSERVER_ID && link.silent_for < UNRESPONSIVE_AFTER);
+    fn read_vitals(&self, mut links: Vec<LinkStatus>) -> Vitals {
         links.sort_by_key(|link| link.peer);
         Vitals {
             loaded: self.engine.replicator.is_loaded(),

@@ -8,6 +8,7 @@ mod data_thread;
 mod dialer;
 mod event_log;
 mod inbox;
+mod pacer;
 mod status;
 mod storage;
 mod topology;

@@ -51,6 +51,8 @@ pub struct LinkStatus {
     pub peer: NodeId,
     pub incarnation: Incarnation,
     pub silent_for: Millis,
+    /// The quickest answer to a ping, which leaves out the time spent in queues.
+    pub least_round_trip: Option<Millis>,
     pub inbound_streams: usize,
     pub outbound_streams: usize,
     pub bytes_sent: u64,
@@ -168,6 +170,7 @@ impl<S: State> Replicator<S> {
                 credit_freed: link.receive.freed,
                 lag,
                 live_lag,
+                least_round_trip: link.least_round_trip,
             })
         });
         statuses.collect()
