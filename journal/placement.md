@@ -17,15 +17,24 @@ even out their home's spread the most.
 |---|---|---|---|---|---|
 | 8 to 12 nodes | 4,096 | 4,153 | 4,096 | 19 | 11 |
 | and back to 8 | 4,096 | 4,097 | 4,096 | 8 | 7 |
-| 48 to 49 | 16,384 | 1,006 | 1,003 | 96 | 48 |
-| 48 to 47 | 16,384 | 1,031 | 1,024 | 93 | 28 |
+| 48 to 49, exact balance | 16,384 | 1,006 | 1,003 | 96 | 48 |
+| 48 to 47, exact balance | 16,384 | 1,031 | 1,024 | 93 | 28 |
+| 48 to 49, few peers (kept) | 16,384 | 1,371 | 1,003 | 138 | 16 |
+| and one removed again | 16,384 | 2,092 | about 1,000 | 342 | 16 |
 
-The last two rows are a known weakness. An exact balance with few moves means that a new node takes
-a little from everyone, and so links to everyone. The planner falls back to a fresh ring only when
-the mean passes 16 peers, as in growing from 8 to 48. Passing load along the ring would keep the
-peers few at the cost of more moves; that has not been tried.
+An exact balance with few moves means that a new node takes a little from everyone, and so streams
+with everyone (`d3dbacf`). Packets were what limited [separate machines](pacing.md). So when a
+cluster of over 17 nodes changes by at most an eighth, only new nodes gain peers, 16 at most, and
+load is passed along between nodes that are peers already. A dead node's copies are likewise rebuilt
+on its neighbours. Larger changes are planned exactly, or get a fresh ring if the mean would pass 16
+peers, as in growing from 8 to 48.
 
-Planning took 7 ms at 8 nodes and up to 88 ms at 48 nodes with 16,384 partitions (release build,
+Passing load along until all counts were equal built 3,980 copies for 48 to 49, and five small
+changes left 1,126 runs. Letting peers differ by a 24th built 1,117, but after the removal two nodes
+were 13% apart in copies. We kept a 40th: 6 to 8% apart, and up to 21% with three racks of unequal
+size. Runs still pile up, to 872 after five changes, and nothing merges them yet.
+
+Planning took 7 ms at 8 nodes and up to 88 ms for the exact plans at 48 nodes with 16,384 partitions (release build,
 one run each).
 
 ## Moves

@@ -7,6 +7,10 @@ use braidstream_replication::{MAX_COPIES, NodeId};
 
 use crate::{COPIES, Map, Member, NodeInfo, Placement};
 
+/// Batches shrink when they are spread over many links, so layouts aim for no more peers than this.
+pub(super) const MAX_PEERS: usize = 16;
+const UNEVEN_ONE_IN: usize = 40;
+
 /// A node's place in [`Draft::nodes`].
 pub(super) type Slot = usize;
 
@@ -16,6 +20,8 @@ pub(super) struct DraftNode {
     pub stays: bool,
     /// It may be given more.
     pub receives: bool,
+    /// It held nothing when the draft began.
+    is_new: bool,
     pub homes: usize,
     pub copies: usize,
     /// For each node, how many replicas it holds of the partitions whose home is this one.
@@ -30,6 +36,14 @@ pub(super) type Team = ArrayVec<Slot, MAX_COPIES>;
 pub(super) struct Draft {
     pub nodes: Vec<DraftNode>,
     teams: Vec<Team>,
+    /// A small change to a large cluster: load is passed along between nodes that are peers already.
+    keeps_peers: bool,
+}
+
+impl DraftNode {
+    pub fn peers(&self) -> usize {
+        self.shared_with.iter().filter(|&&shared| shared > 0).count()
+    }
 }
 
 impl Draft {
@@ -44,12 +58,14 @@ impl Draft {
             info: member.info.clone(),
             stays: stays(member),
             receives: stays(member),
+            is_new: false,
             homes: 0,
             copies: 0,
             replicas_on: vec![0; members.len()],
             shared_with: vec![0; members.len()],
         };
-        let mut draft = Self { nodes: members.iter().map(node_for).collect(), teams: Vec::new() };
+        let nodes = members.iter().map(node_for).collect();
+        let mut draft = Self { nodes, teams: Vec::new(), keeps_peers: false };
         for (id, partition) in map.partitions() {
             let to = partition.destination();
             let mut team: Team = to.copies.iter().filter_map(|&id| draft.slot_of(id)).collect();
@@ -57,6 +73,9 @@ impl Draft {
             draft.teams.push(Team::new());
             draft.set_team(id.into(), team);
         }
+        draft.nodes.iter_mut().for_each(|node| node.is_new = node.copies == 0);
+        let changing = draft.nodes.iter().filter(|node| node.is_new || !node.stays).count();
+        draft.keeps_peers = members.len() > MAX_PEERS + 1 && changing * 8 <= members.len();
         draft
     }
 
@@ -114,6 +133,20 @@ impl Draft {
             .count()
     }
 
+    /// Whether `node` may take place `index` without spreading partitions over too many links.
+    pub fn keeps_peers_few(&self, partition: usize, index: usize, node: Slot) -> bool {
+        if !self.keeps_peers {
+            return true;
+        }
+        let (node, new_peers) = (&self.nodes[node], self.new_peers(partition, index, node));
+        new_peers == 0 || (node.is_new && node.peers() + new_peers <= MAX_PEERS)
+    }
+
+    /// How far apart two peers' counts may stay. Passing load along costs a move at every step.
+    pub fn tolerated_gap(&self, share: usize) -> usize {
+        if self.keeps_peers { (share / UNEVEN_ONE_IN).max(1) } else { 1 }
+    }
+
     /// The best node for place `index`, among the outsiders that pass `test`.
     pub fn best_for(
         &self,
@@ -125,11 +158,11 @@ impl Draft {
         let fair_share = self.fair_share_of_copies();
         self.receivers().filter(|&slot| !team.contains(&slot) && test(slot)).min_by_key(|&slot| {
             let node = &self.nodes[slot];
-            let new_peers = self.others(partition, index).filter(|&o| node.shared_with[o] == 0);
             (
                 self.rack_clashes(partition, index, slot),
+                !self.keeps_peers_few(partition, index, slot),
                 node.copies.saturating_sub(fair_share - 1),
-                new_peers.count(),
+                self.new_peers(partition, index, slot),
                 self.nodes[team[0]].replicas_on[slot],
                 node.copies,
             )
@@ -162,6 +195,11 @@ impl Draft {
                 self.put(partition, index, node);
             }
         }
+    }
+
+    fn new_peers(&self, partition: usize, index: usize, node: Slot) -> usize {
+        let is_new = |&other: &Slot| other != node && self.nodes[node].shared_with[other] == 0;
+        self.others(partition, index).filter(is_new).count()
     }
 
     fn others(&self, partition: usize, index: usize) -> impl Iterator<Item = Slot> {

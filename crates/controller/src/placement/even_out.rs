@@ -2,14 +2,11 @@
 
 use std::cmp::Reverse;
 
-use super::draft::{Draft, Slot, runs};
+use super::draft::{Draft, DraftNode, MAX_PEERS, Slot, runs};
 use super::ring_layout;
 use crate::{NodeInfo, Placement};
 
-/// A layout in which nodes average more peers than this is given up for a fresh one, because
-/// batches shrink when they are spread over many links.
-const MAX_MEAN_PEERS: usize = 16;
-
+/// A layout whose nodes would average too many peers is given up for a fresh one.
 pub(super) fn even_out(mut draft: Draft) -> Vec<Placement> {
     even_out_homes(&mut draft);
     for partition in 0..draft.partition_count() {
@@ -17,10 +14,11 @@ pub(super) fn even_out(mut draft: Draft) -> Vec<Placement> {
         separate_racks(&mut draft, partition);
     }
     even_out_replicas(&mut draft);
+    pass_homes_along(&mut draft);
 
     let staying: Vec<&NodeInfo> = draft.receivers().map(|slot| &draft.nodes[slot].info).collect();
-    let peers = draft.nodes.iter().flat_map(|node| &node.shared_with).filter(|&&n| n > 0).count();
-    if peers > MAX_MEAN_PEERS * staying.len() {
+    let peers: usize = draft.nodes.iter().map(DraftNode::peers).sum();
+    if peers > MAX_PEERS * staying.len() {
         return ring_layout(&staying, draft.partition_count());
     }
     draft.into_placements()
@@ -43,9 +41,17 @@ fn even_out_homes(draft: &mut Draft) {
         let receiver = (neighbour.into_iter())
             .chain(draft.team(partition).iter().copied())
             .chain(draft.receivers())
-            .find(|&slot| draft.nodes[slot].homes < quotas[slot]);
-        if let Some(receiver) = receiver {
-            rehome(draft, partition, receiver);
+            .filter(|&slot| draft.nodes[slot].homes < quotas[slot])
+            .filter_map(|slot| Some((slot, place_for(draft, partition, slot)?)))
+            .find(|&(slot, place)| draft.keeps_peers_few(partition, place, slot));
+        if let Some((receiver, place)) = receiver {
+            draft.put(partition, place, receiver);
+            draft.promote(partition, place);
+        } else if let [home, first_replica, ..] = draft.team(partition)[..]
+            && !draft.nodes[home].stays
+            && draft.nodes[first_replica].receives
+        {
+            draft.promote(partition, 1);
         }
     }
 }
@@ -61,15 +67,47 @@ fn home_quotas(draft: &Draft) -> Vec<usize> {
     quotas
 }
 
-fn rehome(draft: &mut Draft, partition: usize, receiver: Slot) {
+/// The place in a partition's team that its next home should take.
+fn place_for(draft: &Draft, partition: usize, receiver: Slot) -> Option<usize> {
     let team = draft.team(partition);
-    let place = (0..team.len()).min_by_key(|&index| {
+    (0..team.len()).min_by_key(|&index| {
         let clashes = draft.rack_clashes(partition, index, receiver);
         (team[index] != receiver, draft.nodes[team[index]].stays, clashes)
-    });
-    if let Some(place) = place {
-        draft.put(partition, place, receiver);
-        draft.promote(partition, place);
+    })
+}
+
+/// Settles what the bound on peers left uneven, by trading places with replicas, which copies
+/// nothing. Small differences stay, because each trade adds a range to the clients' slot maps.
+fn pass_homes_along(draft: &mut Draft) {
+    let mut gap = draft.partition_count() / draft.nodes.len();
+    let tolerated = draft.tolerated_gap(gap);
+    while gap > tolerated {
+        let mut moved = false;
+        for start in 0..draft.partition_count() {
+            let team = draft.team(start);
+            let homes = |slot: &Slot| draft.nodes[*slot].homes;
+            let replicas = team[1..].iter().copied().filter(|&slot| draft.nodes[slot].receives);
+            if let Some(to) = replicas.min_by_key(homes)
+                && homes(&to) + gap <= homes(&team[0])
+            {
+                pass_run(draft, start, (homes(&team[0]) - homes(&to)) / 2, to);
+                moved = true;
+            }
+        }
+        if !moved {
+            gap = gap * 3 / 4;
+        }
+    }
+}
+
+/// Makes `to` the home of up to `length` partitions of the run at `start`, while it has their copies.
+fn pass_run(draft: &mut Draft, start: usize, length: usize, to: Slot) {
+    let from = draft.team(start)[0];
+    for partition in (start..draft.partition_count()).take(length) {
+        match draft.team(partition).iter().position(|&slot| slot == to) {
+            Some(index) if draft.team(partition)[0] == from => draft.promote(partition, index),
+            _ => return,
+        }
     }
 }
 
@@ -107,13 +145,15 @@ fn move_replicas(
     least: usize,
     allows: impl Fn(&Draft, Slot, Slot, Slot) -> bool,
 ) -> bool {
+    let tolerated = draft.tolerated_gap(draft.fair_share_of_copies());
     let mut moved = false;
     for partition in 0..draft.partition_count() {
         for index in 1..draft.team(partition).len() {
             let (home, from) = (draft.team(partition)[0], draft.team(partition)[index]);
             let helps = |to: Slot| {
-                draft.nodes[to].copies + 1 < draft.nodes[from].copies
+                draft.nodes[to].copies + tolerated < draft.nodes[from].copies
                     && allows(draft, home, from, to)
+                    && draft.keeps_peers_few(partition, index, to)
                     && draft.rack_clashes(partition, index, to)
                         <= draft.rack_clashes(partition, index, from)
             };

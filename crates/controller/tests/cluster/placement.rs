@@ -160,6 +160,29 @@ fn growing_to_a_large_cluster_keeps_the_peers_few() {
 }
 
 #[test]
+fn small_changes_to_a_large_cluster_keep_the_peers_few() {
+    for (info, partitions) in [(info as fn(NodeId) -> NodeInfo, 16_384), (racked, 4096)] {
+        let mut map = cluster((0..48).map(info).collect(), partitions);
+        let changes = [
+            adding(48..49, info),
+            removing(20..21),
+            adding(49..50, info),
+            adding(50..54, info),
+            removing(0..3),
+        ];
+        for request in changes {
+            let plan = carry_out(&mut map, request);
+            let (shape, share) = (shape(&map), partitions as usize / map.members().count());
+            let changed = plan.added.len() + plan.removed.len();
+            println!("{} copies, {} actives", plan.copies_to_build, plan.actives_to_move);
+            assert!(shape.most_peers <= 20 && (shape.rack_clashes == 0 || info(0).rack.is_none()));
+            assert!(shape.home_spread <= share / 6 && shape.copy_spread <= 3 * share / 4);
+            assert!(plan.copies_to_build <= 3 * changed * 3 * share);
+        }
+    }
+}
+
+#[test]
 fn a_cluster_of_one_gains_copies_as_it_grows() {
     let mut map = cluster(vec![info(0)], 10);
     for node in 1..4 {
