@@ -43,6 +43,9 @@ pub struct Settings {
     pub tombstone_age: Millis,
     /// Once the tables take this much, commands that would grow them are refused.
     pub memory_limit_bytes: u64,
+    /// The engine serves the partitions that leave this remainder when divided by `shards`.
+    pub shard: usize,
+    pub shards: usize,
 }
 
 impl Default for Settings {
@@ -54,6 +57,8 @@ impl Default for Settings {
             expiry_interval: 250,
             tombstone_age: 30_000,
             memory_limit_bytes: u64::MAX,
+            shard: 0,
+            shards: 1,
         }
     }
 }
@@ -142,6 +147,9 @@ impl Engine {
     /// Versions may be skipped, but never go backwards.
     pub fn handle_map(&mut self, map: &Map) {
         for (partition, entry) in map.changed_since(&self.map) {
+            if !self.owns(partition) {
+                continue;
+            }
             let is_new_term = entry.assignment.epoch != self.replicator.assignment(partition).epoch
                 || entry.assignment.active.is_none();
             if is_new_term && self.replicator.is_active(partition) {
@@ -188,11 +196,16 @@ impl Engine {
 
     /// Logs a mark at which every copy freezes its state for a digest, if this is the active.
     pub fn mark_for_digest(&mut self, partition: PartitionId, token: u64) -> bool {
-        let is_open = matches!(self.replicator.admission(partition), Admission::Open(_));
+        let is_open = self.owns(partition)
+            && matches!(self.replicator.admission(partition), Admission::Open(_));
         if is_open {
             self.replicator.propose(partition, &digest_mark(token));
         }
         is_open
+    }
+
+    fn owns(&self, partition: PartitionId) -> bool {
+        usize::from(partition) % self.settings.shards == self.settings.shard
     }
 
     pub fn identity(&self) -> Identity {

@@ -59,11 +59,13 @@ impl Engine {
         let expiry_limit = self.counters.expiries + EXPIRY_BUDGET as u64;
         while self.upkeep.owed >= interval && self.counters.expiries < expiry_limit {
             let partition = self.upkeep.next_partition as PartitionId;
-            if self.expire_keys(partition) {
-                break;
+            if self.owns(partition) {
+                if self.expire_keys(partition) {
+                    break;
+                }
+                self.purge_tombstones(partition);
+                self.lend_if_replica(partition);
             }
-            self.purge_tombstones(partition);
-            self.lend_if_replica(partition);
             self.count_memory(partition);
             self.upkeep.owed -= interval;
             self.upkeep.next_partition = (self.upkeep.next_partition + 1) % partitions;
@@ -113,7 +115,8 @@ impl Engine {
         let is_replica =
             !self.replicator.is_active(partition) && self.replicator.commit(partition) > 0;
         if is_replica && !self.appliers.is_empty() {
-            let applier = &self.appliers[usize::from(partition) % self.appliers.len()];
+            let applier =
+                &self.appliers[usize::from(partition) / self.settings.shards % self.appliers.len()];
             self.replicator.state_mut(partition).lend(applier);
         }
     }

@@ -11,6 +11,7 @@ use braidstream_replication::PartitionId;
 use tokio::sync::mpsc;
 
 use crate::inbox::Outbox;
+use crate::shards::fold;
 use crate::storage::Storage;
 
 /// Commands that wait to be started. Further ones get an error.
@@ -19,7 +20,7 @@ pub const MAX_QUEUED_COMMANDS: usize = 256;
 pub struct Admin {
     /// What the config says about the node.
     pub blank_status: NodeStatus,
-    pub outbox: Outbox,
+    pub shards: Vec<Outbox>,
     pub control: Control,
     pub port: braidstream_port::Handle,
     pub storage: Arc<Storage>,
@@ -48,10 +49,11 @@ impl Admin {
             Request::Map => Response::Map(self.control.maps().borrow().clone()),
             Request::Operate(operation) => self.operate(operation).await?,
             Request::Mark { token, partitions } => {
-                let mut partitions = self.checked(partitions)?;
-                let marked = self.outbox.call(move |data| {
-                    partitions.retain(|&partition| data.engine.mark_for_digest(partition, token));
-                    partitions
+                let partitions = self.checked(partitions)?;
+                let marked = fold(&self.shards, Vec::new(), move |data, marked| {
+                    marked.extend(
+                        partitions.iter().filter(|&&it| data.engine.mark_for_digest(it, token)),
+                    );
                 });
                 Response::Marked(marked.await.unwrap_or_default())
             }
@@ -82,10 +84,8 @@ impl Admin {
     }
 
     pub async fn status(&self, with_partitions: bool) -> NodeStatus {
-        let mut status = self.blank_status.clone();
-        let filled = self.outbox.call(move |data| {
-            data.fill_status(&mut status, with_partitions);
-            status
+        let filled = fold(&self.shards, self.blank_status.clone(), move |data, status| {
+            data.fill_status(status, with_partitions)
         });
         let mut status = filled.await.unwrap_or_else(|| self.blank_status.clone());
         let raft = self.control.raft_status();
@@ -103,11 +103,11 @@ impl Admin {
     /// Starts to digest the marks that have been applied, and returns the digests that are done.
     async fn digests(self: Arc<Self>, token: u64, partitions: Vec<PartitionId>) -> Vec<Digest> {
         let asked = partitions.clone();
-        let marks = self.outbox.call(move |data| {
+        let marks = fold(&self.shards, Vec::new(), move |data, marks| {
             let replicator = &mut data.engine.replicator;
             let take =
                 |partition| Some((partition, replicator.state_mut(partition).own().take_mark()?));
-            asked.into_iter().filter_map(take).collect::<Vec<_>>()
+            marks.extend(asked.iter().copied().filter_map(take));
         });
         let (marks, this) = (marks.await.unwrap_or_default(), Arc::clone(&self));
         tokio::task::spawn_blocking(move || {

@@ -2,19 +2,22 @@
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use braidstream_control::Control;
 use braidstream_controller::{Map, Vitals};
 use braidstream_engine::{Clock, Engine, Refusal, Settings};
-use braidstream_net::links::Sockets;
 use braidstream_port::{EngineEnd, Replies, RequestBatch};
 use braidstream_replication::{Event, FIRST_OBSERVER_ID, Identity, Millis};
 use crossbeam_channel::Sender;
 use mio::{Events, Poll, Token};
 
 use crate::event_log::EventLog;
-use crate::inbox::{Inbox, Message};
+use crate::inbox::{Inbox, Message, Outbox};
+use crate::lanes::Lanes;
+use crate::link_thread::LinkMessage;
+use crate::shards::VitalsBoard;
 use crate::topology::log_member_changes;
 
 /// Links' tokens start at 1.
@@ -28,6 +31,9 @@ const UNRESPONSIVE_AFTER: Millis = 800;
 
 /// Everything that the thread needs, before it has the map that an engine needs.
 pub struct Wiring {
+    pub shard: usize,
+    pub link_thread: Outbox<LinkMessage>,
+    pub vitals: Arc<VitalsBoard>,
     pub poll: Poll,
     pub inbox: Inbox,
     pub clients: EngineEnd,
@@ -40,7 +46,7 @@ pub struct Wiring {
 
 pub struct DataThread {
     pub engine: Engine,
-    pub sockets: Sockets,
+    pub sockets: Lanes,
     pub event_log: EventLog,
     pub is_stopping: bool,
     wiring: Wiring,
@@ -53,7 +59,7 @@ pub fn run(wiring: Wiring, identity: Identity, settings: Settings) -> io::Result
     let Some((map, incarnation)) = early.wait_for_map(&wiring, settings) else { return Ok(()) };
     let mut data = DataThread {
         engine: Engine::new(Identity { incarnation, ..identity }, settings, &map, wiring.clock()),
-        sockets: Sockets::default(),
+        sockets: Lanes::new(wiring.shard, wiring.link_thread.clone()),
         event_log: EventLog::default(),
         is_stopping: false,
         wiring,
@@ -152,8 +158,7 @@ impl DataThread {
     fn wait(&mut self, events: &mut Events) -> io::Result<()> {
         let wiring = &mut self.wiring;
         let deadline = self.engine.next_deadline().min(self.vitals_due);
-        let may_sleep =
-            !self.sockets.has_work() && wiring.clients.try_sleep() && wiring.inbox.try_sleep();
+        let may_sleep = wiring.clients.try_sleep() && wiring.inbox.try_sleep();
         let wake_at = wiring.started + Duration::from_millis(if may_sleep { deadline } else { 0 });
         match wiring.poll.poll(events, Some(wake_at.saturating_duration_since(Instant::now()))) {
             Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
@@ -161,7 +166,6 @@ impl DataThread {
         }
         wiring.clients.mark_awake();
         wiring.inbox.mark_awake();
-        events.iter().for_each(|event| self.sockets.handle_event(event));
         Ok(())
     }
 
@@ -174,7 +178,9 @@ impl DataThread {
     fn handle_message(&mut self, message: Message) -> bool {
         match message {
             Message::Map(map, _) => {
-                log_member_changes(&map, self.engine.map());
+                if self.wiring.shard == 0 {
+                    log_member_changes(&map, self.engine.map());
+                }
                 self.engine.handle_map(&map);
             }
             Message::Loaded(copies, store) => {
@@ -183,9 +189,8 @@ impl DataThread {
             }
             Message::Synced(batch) => self.engine.replicator.handle_synced(batch),
             Message::Wake => {}
-            Message::Connected(connection) => {
-                let registry = self.wiring.poll.registry();
-                self.sockets.add(connection, registry, &mut self.engine.replicator);
+            Message::Connected(braid, dialed) => {
+                self.sockets.add(braid, dialed, &mut self.engine.replicator)
             }
             Message::Call(work) => work(self),
             Message::Exit => return false,
@@ -212,7 +217,8 @@ impl DataThread {
         self.event_log.summarise(now);
         if now >= self.vitals_due {
             self.vitals_due = now + VITALS_INTERVAL;
-            self.wiring.control.set_vitals(self.read_vitals());
+            let publish = |vitals| self.wiring.control.set_vitals(vitals);
+            self.wiring.vitals.post(self.wiring.shard, self.read_vitals(), publish);
         }
         if !reports.is_empty() {
             self.wiring.control.report(reports);

@@ -12,7 +12,8 @@ use braidstream_replication::{NodeId, dials};
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, oneshot, watch};
 
-use crate::inbox::{Message, Outbox};
+use crate::inbox::Outbox;
+use crate::link_thread::LinkMessage;
 
 const REDIAL_DELAY: Duration = Duration::from_millis(100);
 /// Accepted connections, from members and observers together. Further ones wait.
@@ -22,7 +23,7 @@ const MAX_ACCEPTED: usize = 512;
 pub struct Dialer {
     pub config: Arc<Config>,
     pub transport: Transport,
-    pub outbox: Outbox,
+    pub outbox: Outbox<LinkMessage>,
 }
 
 impl Dialer {
@@ -78,11 +79,11 @@ impl Dialer {
         }
     }
 
-    /// Hands the connection to the data thread, and waits until that is done with it.
+    /// Hands the connection to the link thread, and waits until that is done with it.
     async fn serve(&self, stream: AsyncStream, dialed: Option<NodeId>) {
         let Ok(stream) = stream.into_mio() else { return };
         let (_on_close, closed) = oneshot::channel();
-        self.outbox.send(Message::Connected(Connection { stream, dialed, _on_close }));
+        self.outbox.send(LinkMessage::Connected(Connection { stream, dialed, _on_close }));
         closed.await.ok();
     }
 }

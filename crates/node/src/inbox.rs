@@ -5,49 +5,60 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use braidstream_controller::Map;
 use braidstream_engine::CopyTable;
-use braidstream_net::links::Connection;
-use braidstream_replication::{Incarnation, StoredCopy};
+use braidstream_replication::{Incarnation, NodeId, StoredCopy};
 use braidstream_store::Store;
 use crossbeam_channel::{Receiver, Sender};
 use mio::Waker;
 
 use crate::data_thread::DataThread;
+use crate::lanes::Braid;
 
 pub enum Message {
     /// The first one also starts the engine.
     Map(Map, Incarnation),
     Loaded(Vec<StoredCopy<CopyTable>>, Store),
     Synced(u64),
-    /// The store wants an image, which every turn looks for.
+    /// The store wants an image, or a lane has news, which every turn looks for.
     Wake,
-    Connected(Connection),
+    Connected(Arc<Braid>, Option<NodeId>),
     Call(Box<dyn FnOnce(&mut DataThread) + Send>),
     Exit,
 }
 
 /// The queue needs no bound of its own: each sender has one message, or one for each of its
 /// connections or journal batches, outstanding.
-pub fn channel(waker: Arc<Waker>) -> (Outbox, Inbox) {
+pub fn channel<M>(waker: Arc<Waker>) -> (Outbox<M>, Inbox<M>) {
     let (sender, receiver) = crossbeam_channel::unbounded();
     let is_asleep = Arc::new(AtomicBool::new(false));
     (Outbox { sender, waker, is_asleep: Arc::clone(&is_asleep) }, Inbox { receiver, is_asleep })
 }
 
-#[derive(Clone)]
-pub struct Outbox {
-    sender: Sender<Message>,
+pub struct Outbox<M = Message> {
+    sender: Sender<M>,
     waker: Arc<Waker>,
     is_asleep: Arc<AtomicBool>,
 }
 
-impl Outbox {
+impl<M> Clone for Outbox<M> {
+    fn clone(&self) -> Self {
+        Self {
+            sender: self.sender.clone(),
+            waker: Arc::clone(&self.waker),
+            is_asleep: Arc::clone(&self.is_asleep),
+        }
+    }
+}
+
+impl<M> Outbox<M> {
     /// A message to a data thread that has exited is dropped.
-    pub fn send(&self, message: Message) {
+    pub fn send(&self, message: M) {
         if self.sender.send(message).is_ok() && self.is_asleep.swap(false, SeqCst) {
             self.waker.wake().expect("an event counter can be written");
         }
     }
+}
 
+impl Outbox {
     /// Runs `work` on the data thread. `None` if that has exited, or has no engine yet.
     pub async fn call<T: Send + 'static>(
         &self,
@@ -59,12 +70,12 @@ impl Outbox {
     }
 }
 
-pub struct Inbox {
-    pub receiver: Receiver<Message>,
+pub struct Inbox<M = Message> {
+    pub receiver: Receiver<M>,
     is_asleep: Arc<AtomicBool>,
 }
 
-impl Inbox {
+impl<M> Inbox<M> {
     /// Asks senders to use the waker. False if a message is waiting already.
     pub fn try_sleep(&self) -> bool {
         self.is_asleep.store(true, SeqCst);

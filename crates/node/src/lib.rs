@@ -8,6 +8,9 @@ mod data_thread;
 mod dialer;
 mod event_log;
 mod inbox;
+mod lanes;
+mod link_thread;
+mod shards;
 mod status;
 mod storage;
 mod topology;
@@ -31,6 +34,8 @@ use crate::admin::{Admin, MAX_QUEUED_COMMANDS};
 use crate::data_thread::{WAKER, Wiring};
 use crate::dialer::Dialer;
 use crate::inbox::{Inbox, Message, Outbox};
+use crate::link_thread::LinkMessage;
+use crate::shards::{VitalsBoard, fold, setting};
 use crate::storage::Storage;
 
 /// A stopping node waits this long for its actives to be handed over, which needs a Raft leader.
@@ -58,15 +63,23 @@ async fn serve(config: Arc<Config>) -> anyhow::Result<()> {
     let folder = storage::open(&config)?;
     let transport = Transport::new(&config)?;
     let link_listener = braidstream_net::listen(config.link_listen())?;
-    let poll = Poll::new()?;
-    let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
-    let (outbox, inbox) = inbox::channel(Arc::clone(&waker));
+    let count = setting("BRAIDSTREAM_SHARDS", 2)?;
+    anyhow::ensure!((1..=braidstream_store::MAX_SHARDS).contains(&count), "bad count of shards");
+    let (mut loops, mut wakers, mut shards) = (Vec::new(), Vec::new(), Vec::new());
+    for _ in 0..count {
+        let poll = Poll::new()?;
+        let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
+        let (outbox, inbox) = inbox::channel(Arc::clone(&waker));
+        loops.push((poll, inbox));
+        wakers.push(waker);
+        shards.push(outbox);
+    }
     let (command_sender, commands) = mpsc::channel(MAX_QUEUED_COMMANDS);
-    let (port, clients) = start_port(&config, waker, command_sender)?;
+    let (port, clients) = start_port(&config, wakers, command_sender)?;
     let control = Control::start(&config).await?;
     let admin = Arc::new(Admin {
         blank_status: NodeStatus::new(&config),
-        outbox: outbox.clone(),
+        shards: shards.clone(),
         control: control.clone(),
         port: port.handle(),
         storage: Arc::new(Storage::default()),
@@ -74,8 +87,9 @@ async fn serve(config: Arc<Config>) -> anyhow::Result<()> {
     });
 
     let mut tasks = Tasks::new();
-    start_data_thread(&mut tasks, &config, poll, inbox, clients, control.clone())?;
-    tasks.spawn(Arc::clone(&admin.storage).run(folder, config.partitions as usize, outbox.clone()));
+    let link_thread = start_link_thread(&mut tasks, shards.clone())?;
+    start_data_threads(&mut tasks, &config, loops, clients, &link_thread, &control)?;
+    tasks.spawn(Arc::clone(&admin.storage).run(folder, config.partitions as usize, shards.clone()));
     tokio::spawn(Arc::clone(&admin).serve(commands));
     if let Some(address) = config.listen.http {
         let (listener, admin) = (braidstream_net::listen(address)?, Arc::clone(&admin));
@@ -85,13 +99,13 @@ async fn serve(config: Arc<Config>) -> anyhow::Result<()> {
         };
         tasks.spawn(async { serve_http(listener, status).await.context("the HTTP port failed") });
     }
-    let dialer = Dialer { config: Arc::clone(&config), transport, outbox: outbox.clone() };
+    let dialer = Dialer { config: Arc::clone(&config), transport, outbox: link_thread };
     tokio::spawn(follow_maps(admin, dialer, link_listener));
 
     let stop_cleanly = async {
         next_signal(&mut signals).await;
         tokio::select! {
-            () = hand_over(&config, &control, &outbox) => {}
+            () = hand_over(&config, &control, &shards) => {}
             () = next_signal(&mut signals) => tracing::warn!("stopping at once"),
         }
     };
@@ -105,16 +119,16 @@ async fn serve(config: Arc<Config>) -> anyhow::Result<()> {
     }
     tokio::task::spawn_blocking(|| port.stop()).await?;
     control.stop().await;
-    outbox.send(Message::Exit);
+    shards.iter().for_each(|shard| shard.send(Message::Exit));
     tracing::info!("stopped");
     Ok(())
 }
 
 fn start_port(
     config: &Config,
-    waker: Arc<Waker>,
+    wakers: Vec<Arc<Waker>>,
     commands: mpsc::Sender<(Vec<u8>, braidstream_port::AdminReply)>,
-) -> anyhow::Result<(Port, EngineEnd)> {
+) -> anyhow::Result<(Port, Vec<EngineEnd>)> {
     let port_config = braidstream_port::Config {
         threads: config.client_threads(),
         max_connections: config.max_connections,
@@ -123,21 +137,40 @@ fn start_port(
     };
     let listener = braidstream_net::bind(config.client_listen())?;
     let on_command = move |json: &[u8], reply| drop(commands.try_send((json.to_vec(), reply)));
-    Ok(Port::start(listener, port_config, waker, Box::new(on_command))?)
+    Ok(Port::start_sharded(
+        listener,
+        port_config,
+        config.partitions as usize,
+        wakers,
+        Box::new(on_command),
+    )?)
 }
 
-fn start_data_thread(
+fn start_link_thread(
+    tasks: &mut Tasks,
+    shards: Vec<Outbox>,
+) -> anyhow::Result<Outbox<LinkMessage>> {
+    let poll = Poll::new()?;
+    let (outbox, inbox) = inbox::channel(Arc::new(Waker::new(poll.registry(), WAKER)?));
+    let (sender, result) = tokio::sync::oneshot::channel();
+    let body = move || sender.send(link_thread::run(poll, inbox, shards));
+    std::thread::Builder::new().name("link".into()).spawn(body)?;
+    tasks.spawn(async { result.await?.context("the link thread failed") });
+    Ok(outbox)
+}
+
+fn start_data_threads(
     tasks: &mut Tasks,
     config: &Config,
-    poll: Poll,
-    inbox: Inbox,
-    clients: EngineEnd,
-    control: Control,
+    loops: Vec<(Poll, Inbox)>,
+    clients: Vec<EngineEnd>,
+    link_thread: &Outbox<LinkMessage>,
+    control: &Control,
 ) -> anyhow::Result<()> {
     let (garbage, retired) = crossbeam_channel::bounded(MAX_QUEUED_GARBAGE);
     std::thread::Builder::new().name("garbage".into()).spawn(move || retired.iter().count())?;
-    let (apply_threads, started) = (config.apply_threads(), Instant::now());
-    let wiring = Wiring { poll, inbox, clients, control, garbage, apply_threads, started };
+    let (apply_threads, started) = (setting("BRAIDSTREAM_APPLY_THREADS", 0)?, Instant::now());
+    let (shards, vitals) = (loops.len(), Arc::new(VitalsBoard::new(loops.len())));
     let identity = Identity {
         cluster: config.cluster_id.0,
         node: config.node_id,
@@ -145,12 +178,30 @@ fn start_data_thread(
         partitions: config.partitions as usize,
         random: rand::random(),
     };
-    let memory_limit_bytes = config.memory_limit();
-    let settings = braidstream_engine::Settings { memory_limit_bytes, ..Default::default() };
-    let (sender, result) = tokio::sync::oneshot::channel();
-    let body = move || sender.send(data_thread::run(wiring, identity, settings));
-    std::thread::Builder::new().name("data".into()).spawn(body)?;
-    tasks.spawn(async { result.await?.context("the data thread failed") });
+    let memory_limit_bytes = config.memory_limit() / shards as u64;
+    let mut settings =
+        braidstream_engine::Settings { memory_limit_bytes, shards, ..Default::default() };
+    settings.replication.retained_bytes /= shards;
+    settings.replication.journal_backlog_bytes /= shards;
+    for (shard, ((poll, inbox), clients)) in loops.into_iter().zip(clients).enumerate() {
+        let wiring = Wiring {
+            shard,
+            link_thread: link_thread.clone(),
+            vitals: Arc::clone(&vitals),
+            poll,
+            inbox,
+            clients,
+            control: control.clone(),
+            garbage: garbage.clone(),
+            apply_threads,
+            started,
+        };
+        let settings = braidstream_engine::Settings { shard, ..settings };
+        let (sender, result) = tokio::sync::oneshot::channel();
+        let body = move || sender.send(data_thread::run(wiring, identity, settings));
+        std::thread::Builder::new().name("data".into()).spawn(body)?;
+        tasks.spawn(async { result.await?.context("a data thread failed") });
+    }
     Ok(())
 }
 
@@ -165,7 +216,7 @@ async fn follow_maps(admin: Arc<Admin>, dialer: Dialer, listener: tokio::net::Tc
         let map = maps.borrow_and_update().clone();
         // Clients must find the new map when a redirection sends them to look.
         admin.port.publish(topology::topology(&map, node));
-        admin.outbox.send(Message::Map(map, incarnation));
+        admin.shards.iter().for_each(|shard| shard.send(Message::Map(map.clone(), incarnation)));
         if maps.changed().await.is_err() {
             return;
         }
@@ -179,9 +230,9 @@ async fn next_signal([terminate, interrupt]: &mut [Signal; 2]) {
     }
 }
 
-async fn hand_over(config: &Config, control: &Control, outbox: &Outbox) {
+async fn hand_over(config: &Config, control: &Control, shards: &[Outbox]) {
     tracing::info!("handing over the actives before stopping");
-    if outbox.call(|data| data.is_stopping = true).await.is_none() {
+    if fold(shards, (), |data, ()| data.is_stopping = true).await.is_none() {
         return;
     }
     let mut maps = control.maps();

@@ -8,15 +8,19 @@ use braidstream_table::Table;
 use crate::data_thread::DataThread;
 
 impl DataThread {
+    /// Adds this shard to what the earlier ones have filled in.
     pub fn fill_status(&self, status: &mut NodeStatus, with_partitions: bool) {
         let replicator = &self.engine.replicator;
-        status.state = match (self.is_stopping, replicator.is_loaded()) {
+        let is_first = status.incarnation == 0;
+        let is_loaded = replicator.is_loaded() && (is_first || status.state != NodeState::Loading);
+        status.state = match (self.is_stopping, is_loaded) {
             (true, _) => NodeState::Stopping,
             (false, true) => NodeState::Up,
             (false, false) => NodeState::Loading,
         };
         status.incarnation = self.engine.identity().incarnation;
-        status.map_version = self.engine.map().version();
+        let version = self.engine.map().version();
+        status.map_version = if is_first { version } else { version.min(status.map_version) };
         self.fill_links(status);
         self.fill_counters(status);
         for (partition, _) in self.engine.map().partitions() {
@@ -79,28 +83,40 @@ impl DataThread {
                 lag_ms: link.lag,
             })
         });
-        status.links = statuses.collect();
+        let mut links: Vec<LinkStatus> = statuses.collect();
+        for link in &mut links {
+            let Some(other) = status.links.iter().find(|it| it.peer == link.peer) else { continue };
+            link.up &= other.up;
+            link.streams_in += other.streams_in;
+            link.streams_out += other.streams_out;
+            link.bytes_received += other.bytes_received;
+            link.bytes_sent += other.bytes_sent;
+            link.credit_available += other.credit_available;
+            link.lag_ms = link.lag_ms.max(other.lag_ms);
+        }
+        status.links = links;
     }
 
     fn fill_counters(&self, status: &mut NodeStatus) {
         let (requests, streams) = (self.engine.counters(), self.engine.replicator.counters());
         let ends = |reason| self.event_log.stream_ends.get(reason).copied().unwrap_or(0);
-        status.counters = braidstream_admin::Counters {
-            links_opened: streams.links_opened,
-            catch_up_bytes_received: streams.catch_up_bytes_received,
-            catch_up_bytes_sent: streams.catch_up_bytes_sent,
-            wire_bytes_received: streams.wire_bytes_received,
-            wire_bytes_sent: streams.wire_bytes_sent,
-            writes: requests.writes,
-            reads: requests.reads,
-            expiries: requests.expiries,
-            aborts: streams.aborts,
-            rollbacks: self.event_log.rollbacks,
-            snapshots: self.event_log.snapshots,
-            stream_ends: EndReason::ALL.iter().map(|it| (it.to_string(), ends(it))).collect(),
-        };
+        let sum = &mut status.counters;
+        sum.links_opened = sum.links_opened.max(streams.links_opened);
+        sum.catch_up_bytes_received += streams.catch_up_bytes_received;
+        sum.catch_up_bytes_sent += streams.catch_up_bytes_sent;
+        sum.wire_bytes_received += streams.wire_bytes_received;
+        sum.wire_bytes_sent += streams.wire_bytes_sent;
+        sum.writes += requests.writes;
+        sum.reads += requests.reads;
+        sum.expiries += requests.expiries;
+        sum.aborts += streams.aborts;
+        sum.rollbacks += self.event_log.rollbacks;
+        sum.snapshots += self.event_log.snapshots;
+        for reason in EndReason::ALL.iter() {
+            *sum.stream_ends.entry(reason.to_string()).or_default() += ends(reason);
+        }
         let buffer_bytes = self.engine.replicator.buffer_bytes() + self.sockets.buffer_bytes();
-        status.usage.replication_buffer_bytes = buffer_bytes as u64;
-        status.usage.memory_bytes = self.engine.memory_bytes();
+        status.usage.replication_buffer_bytes += buffer_bytes as u64;
+        status.usage.memory_bytes += self.engine.memory_bytes();
     }
 }

@@ -35,7 +35,7 @@ impl Storage {
         self: Arc<Self>,
         folder: Folder,
         partitions: usize,
-        outbox: Outbox,
+        shards: Vec<Outbox>,
     ) -> anyhow::Result<()> {
         let (started, this) = (Instant::now(), Arc::clone(&self));
         let options = Options::new(partitions, rand::random());
@@ -57,12 +57,25 @@ impl Storage {
         let (bytes, millis) = (self.progress.bytes_total(), started.elapsed().as_millis() as u64);
         tracing::info!(bytes, millis, "loaded");
         self.monitor.get_or_init(|| loaded.store.monitor());
-        outbox.send(Message::Loaded(loaded.copies, loaded.store));
+        let (count, monitor) = (shards.len(), loaded.store.monitor());
+        let mut copies = loaded.copies;
+        for (index, (shard, store)) in shards.iter().zip(loaded.store.split(count)).enumerate() {
+            let own = copies.iter_mut().enumerate().map(|(partition, copy)| {
+                if partition % count == index { std::mem::take(copy) } else { Default::default() }
+            });
+            shard.send(Message::Loaded(own.collect(), store));
+        }
 
         let (fail, mut failure) = mpsc::channel(1);
         let threads = Threads::spawn(loaded.log, loaded.checkpointer, move |event| match event {
-            Event::Synced(batch) => outbox.send(Message::Synced(batch)),
-            Event::ImageWanted => outbox.send(Message::Wake),
+            Event::Synced(_) => {
+                monitor.take_synced(|shard, batch| shards[shard].send(Message::Synced(batch)))
+            }
+            Event::ImageWanted => {
+                if let Some(partition) = monitor.wanted_image() {
+                    shards[usize::from(partition) % count].send(Message::Wake);
+                }
+            }
             Event::Failed(error) => drop(fail.try_send(error)),
         })?;
         // Joining them could wait for ever on a stuck disk, and nothing unsynced was promised.

@@ -14,6 +14,7 @@ use crate::limits::{
 };
 use crate::output::Output;
 use crate::shared::Shared;
+use crate::topology::partition_of;
 
 pub(crate) struct Dispatch {
     pub shared: Arc<Shared>,
@@ -23,7 +24,8 @@ pub(crate) struct Dispatch {
     /// Where the next program is built.
     pub program: Vec<u8>,
     thread: usize,
-    batch: RequestBatch,
+    /// One for each engine.
+    batches: Vec<RequestBatch>,
     requests: usize,
     request_bytes: usize,
     admin_requests: usize,
@@ -32,12 +34,12 @@ pub(crate) struct Dispatch {
 impl Dispatch {
     pub fn new(thread: usize, shared: Arc<Shared>) -> Self {
         Self {
+            batches: shared.engines.iter().map(|_| RequestBatch::default()).collect(),
             shared,
             counters: Counters::default(),
             now: Instant::now(),
             program: Vec::new(),
             thread,
-            batch: RequestBatch::default(),
             requests: 0,
             request_bytes: 0,
             admin_requests: 0,
@@ -64,10 +66,15 @@ impl Dispatch {
     }
 
     pub fn send_batch(&mut self) {
-        if !self.batch.is_empty() {
-            let mut batch = mem::replace(&mut self.batch, self.shared.spare_requests.take());
+        (0..self.batches.len()).for_each(|shard| self.send_to(shard));
+    }
+
+    fn send_to(&mut self, shard: usize) {
+        if !self.batches[shard].is_empty() {
+            let mut batch =
+                mem::replace(&mut self.batches[shard], self.shared.spare_requests.take());
             batch.read_at = Some(self.now);
-            self.shared.engine.send(batch);
+            self.shared.engines[shard].send(batch);
             self.program.shrink_to(KEPT_BUFFER_BYTES);
         }
     }
@@ -90,10 +97,12 @@ impl Sink<'_> {
     pub fn submit(&mut self, describe: impl FnOnce(Ticket) -> Request) {
         let request = describe(self.reserve(self.dispatch.program.len()));
         let dispatch = &mut *self.dispatch;
-        dispatch.batch.push(request, &dispatch.program);
+        let partition = partition_of(request.slot, dispatch.shared.partitions);
+        let shard = usize::from(partition) % dispatch.batches.len();
+        dispatch.batches[shard].push(request, &dispatch.program);
         dispatch.program.clear();
-        if dispatch.batch.len() >= BATCH_REQUESTS {
-            dispatch.send_batch();
+        if dispatch.batches[shard].len() >= BATCH_REQUESTS {
+            dispatch.send_to(shard);
         }
     }
 

@@ -47,10 +47,22 @@ impl Port {
     /// Serves `listener`. `engine_waker` interrupts the data thread's poll when requests wait.
     pub fn start(
         listener: TcpListener,
-        mut config: Config,
+        config: Config,
         engine_waker: Arc<Waker>,
         admin: AdminHandler,
     ) -> io::Result<(Self, EngineEnd)> {
+        let (port, mut ends) = Self::start_sharded(listener, config, 1, vec![engine_waker], admin)?;
+        Ok((port, ends.remove(0)))
+    }
+
+    /// Sends each request to the engine whose index is its partition modulo the engines' count.
+    pub fn start_sharded(
+        listener: TcpListener,
+        mut config: Config,
+        partitions: usize,
+        engine_wakers: Vec<Arc<Waker>>,
+        admin: AdminHandler,
+    ) -> io::Result<(Self, Vec<EngineEnd>)> {
         if !(1..=MAX_THREADS).contains(&config.threads) {
             let problem = format!("the client port needs from 1 to {MAX_THREADS} threads");
             return Err(io::Error::new(ErrorKind::InvalidInput, problem));
@@ -65,15 +77,17 @@ impl Port {
             loops.push((poll, inbox));
         }
         let mut acceptor = Some(listen(listener, &loops[0].0)?);
-        let (engine, requests) = mailbox(engine_waker);
-        let shared = Arc::new(Shared::new(config, admin, shares, engine));
+        let (engines, inboxes): (_, Vec<_>) = engine_wakers.into_iter().map(mailbox).unzip();
+        let shared = Arc::new(Shared::new(config, admin, shares, engines, partitions));
         let mut port = Self { shared: shared.clone(), threads: Vec::new() };
         for (index, (poll, inbox)) in loops.into_iter().enumerate() {
             let worker = Worker::new(index, shared.clone(), poll, inbox, acceptor.take());
             let thread = thread::Builder::new().name(format!("port-{index}"));
             port.threads.push(thread.spawn(move || worker.run())?);
         }
-        Ok((port, EngineEnd { requests, shared }))
+        let ends =
+            inboxes.into_iter().map(|requests| EngineEnd { requests, shared: shared.clone() });
+        Ok((port, ends.collect()))
     }
 
     pub fn handle(&self) -> Handle {

@@ -175,7 +175,8 @@ impl Writer {
         let mut state = shared.state.lock();
         (state.synced, state.head, state.head_bytes) = (self.written, self.head, self.offset);
         state.stats.syncs += u64::from(length > 0);
-        for Batch { bytes, .. } in &mut self.unsynced {
+        for Batch { bytes, token, shard } in &mut self.unsynced {
+            state.synced_tokens[*shard] = Some(*token);
             if state.spare_buffers.len() < MAX_SPARE_BUFFERS
                 && (1..=MAX_SPARE_BUFFER_BYTES).contains(&bytes.capacity())
             {

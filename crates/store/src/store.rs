@@ -14,6 +14,8 @@ use crate::manifest::Mark;
 
 /// Past this many unsynced bytes, [`Store::is_full`] asks the host to stop taking writes.
 pub const MAX_QUEUED_BYTES: usize = 64 << 20;
+/// The most data threads that may share a store.
+pub const MAX_SHARDS: usize = 16;
 /// Each frozen image pins copy-on-write memory, so only this many wait to be written.
 const MAX_QUEUED_IMAGES: usize = 3;
 /// The upper bounds of [`Stats::sync_buckets`].
@@ -53,6 +55,7 @@ pub struct Stats {
 pub(crate) struct Batch {
     pub bytes: Vec<u8>,
     pub token: u64,
+    pub shard: usize,
 }
 
 pub(crate) struct Supplied {
@@ -66,7 +69,10 @@ pub(crate) struct Supplied {
 pub(crate) struct State {
     pub batches: VecDeque<Batch>,
     pub spare_buffers: Vec<Vec<u8>>,
+    pub appended: Position,
     pub synced: Position,
+    /// The last synced token of each shard that has not been told of it.
+    pub synced_tokens: [Option<u64>; MAX_SHARDS],
     /// The segment being written, and how much of it is.
     pub head: Mark,
     pub head_bytes: u64,
@@ -127,17 +133,24 @@ impl Shared {
 /// Takes batches and images from the data thread. No call waits for the disk.
 pub struct Store {
     pub(crate) shared: Arc<Shared>,
-    pub(crate) appended: Position,
+    /// This handle serves the partitions that leave this remainder when divided by `shards`.
+    pub(crate) shard: usize,
+    pub(crate) shards: usize,
 }
 
 impl Store {
+    /// One handle for each shard. Each has its own run of tokens: see [`Monitor::take_synced`].
+    pub fn split(self, shards: usize) -> impl Iterator<Item = Self> {
+        (0..shards).map(move |shard| Self { shared: Arc::clone(&self.shared), shard, shards })
+    }
+
     /// Queues a batch for the log, and returns an empty buffer for the next one.
     /// Tokens must rise. An empty batch costs no write, and its token is reported in its turn.
     pub fn append(&mut self, batch: Vec<u8>, token: u64) -> Vec<u8> {
-        self.appended += batch.len() as u64;
         self.shared.queued_bytes.fetch_add(batch.len(), Relaxed);
         let mut state = self.shared.state.lock();
-        state.batches.push_back(Batch { bytes: batch, token });
+        state.appended += batch.len() as u64;
+        state.batches.push_back(Batch { bytes: batch, token, shard: self.shard });
         let spare = state.spare_buffers.pop();
         drop(state);
         self.shared.log_has_work.notify_one();
@@ -151,7 +164,8 @@ impl Store {
 
     /// The partition whose image the store wants now, until [`Store::supply_image`] answers.
     pub fn wanted_image(&self) -> Option<PartitionId> {
-        self.shared.state.lock().wanted_image()
+        let wanted = self.shared.state.lock().wanted_image();
+        wanted.filter(|&partition| usize::from(partition) % self.shards == self.shard)
     }
 
     /// Answers [`Store::wanted_image`]. Every entry that the image reflects must have been
@@ -164,7 +178,8 @@ impl Store {
             Offer::NoCopy => None,
             Offer::Image(image) => Some(image),
         };
-        state.supplied.push_back(Supplied { partition, image, position: self.appended });
+        let position = state.appended;
+        state.supplied.push_back(Supplied { partition, image, position });
         drop(state);
         self.shared.checkpointer_has_work.notify_one();
     }
@@ -179,6 +194,18 @@ impl Store {
 pub struct Monitor(pub(crate) Arc<Shared>);
 
 impl Monitor {
+    /// Names each shard whose batches were synced since the last call, with its last token.
+    pub fn take_synced(&self, mut tell: impl FnMut(usize, u64)) {
+        let tokens = std::mem::take(&mut self.0.state.lock().synced_tokens);
+        for (shard, token) in tokens.into_iter().enumerate() {
+            token.into_iter().for_each(|token| tell(shard, token));
+        }
+    }
+
+    pub fn wanted_image(&self) -> Option<PartitionId> {
+        self.0.state.lock().wanted_image()
+    }
+
     pub fn stats(&self) -> Stats {
         let state = self.0.state.lock();
         let full_segments = state.head.segment - state.first_segment;

@@ -132,14 +132,15 @@ pub fn load<R: Replay, D: Disk>(
     let mut random = Xoshiro256PlusPlus::seed_from_u64(options.seed);
     let (run, state) = begin_run(&*disk, &mut manifest, &segments, end, random.random())?;
     manifest.publish(&*disk, &options)?;
-    let shared = Arc::new(Shared::new(state, last_entry, options.segment_bytes));
+    let shared =
+        Arc::new(Shared::new(State { appended: end, ..state }, last_entry, options.segment_bytes));
     Ok(Loaded {
         copies,
         damage: damage
             .into_iter()
             .map(|(cause, partitions)| Damage { cause, partitions })
             .collect(),
-        store: Store { shared: Arc::clone(&shared), appended: end },
+        store: Store { shared: Arc::clone(&shared), shard: 0, shards: 1 },
         log: Log::open(Arc::clone(&disk), options, Arc::clone(&shared), run)?,
         checkpointer: Checkpointer::open(disk, options, shared, random, manifest, checkpoints)?,
     })
