@@ -33,6 +33,13 @@ def cpu_seconds(pids: list[int]) -> dict[tuple[str, str], float]:
     return seconds
 
 
+def machine_totals() -> tuple[int, int, int]:
+    """Idle ticks, ticks spent waiting for the disk, and sectors written."""
+    ticks = Path("/proc/stat").read_text().split()
+    disks = [line.split() for line in Path("/proc/diskstats").read_text().splitlines()]
+    return int(ticks[4]), int(ticks[5]), max((int(disk[9]) for disk in disks), default=0)
+
+
 def run_step(binary: str, pids: list[int], folder: str, step: str) -> str:
     workload, rate, duration = step.split(":")
     command = [binary, "bench", "--node", f"127.0.0.1:{PORT}", "--workload", workload]
@@ -41,8 +48,9 @@ def run_step(binary: str, pids: list[int], folder: str, step: str) -> str:
     bench = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     window = int(duration) - 0.5
     time.sleep(WARMUP + 0.4)
-    before = cpu_seconds(pids)
+    before, machine = cpu_seconds(pids), machine_totals()
     time.sleep(window)
+    idle, waiting, sectors = ((b - a) / window for a, b in zip(machine, machine_totals()))
     cores = {key: (now - before.get(key, 0)) / window for key, now in cpu_seconds(pids).items()}
     failed = " FAILED" if bench.wait() else ""
     report = json.loads(Path(f"{folder}/report.json").read_text())
@@ -55,6 +63,8 @@ def run_step(binary: str, pids: list[int], folder: str, step: str) -> str:
         groups[name] += round(used * 100)
     hottest = max(used for (name, _), used in cores.items() if name == "data")
     split = "".join(f"{name[0]}{groups[name] / 100:.1f}" for name in ("data", "apply", "link"))
+    split += "".join(f"{name[0]}{groups[name] / 100:.1f}" for name in ("port",))
+    split += f" free{(idle + waiting) / 100:.1f} {sectors / 2048:.0f}MiB/s gen{report['load_busy']:.2f}"
     cost = sum(cores.values()) * 1e6 / max(writes, 1)
     return f"{workload[:3]} {writes / 1e3:.0f}k {latency} {cost:.1f}us h{hottest:.2f} {split}{failed}"
 
