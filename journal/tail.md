@@ -53,3 +53,5 @@ consumer delays no commit is the scenario tests, which run under virtual time.
 15554472911539487980) through 30 faults, and was itself killed with SIGKILL three times. It wrote
 274,454 changes, 512 full snapshots and 168 partial ones, all in order. We reopened the cluster's
 data, resumed `tail`, and read every key with `SCAN`: all 17,574 matched the replayed output.
+A second run, after the fix above, with seed 11962235846847811711 and five kills, matched on all
+18,601 keys.
