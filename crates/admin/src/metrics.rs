@@ -81,6 +81,7 @@ fn counters(counters: &Counters) -> Vec<Row<u64>> {
         ("catch_up_sent_bytes", "Catch-up data sent", counters.catch_up_bytes_sent),
         ("wire_received_bytes", "Bytes received on links", counters.wire_bytes_received),
         ("wire_sent_bytes", "Bytes sent on links", counters.wire_bytes_sent),
+        ("logged_record_bytes", "Records logged by actives here", counters.record_bytes_logged),
         ("writes", "Writes committed by actives here", counters.writes),
         ("reads", "Reads answered", counters.reads),
         ("expiries", "Keys expired", counters.expiries),

@@ -83,6 +83,8 @@ pub struct Counters {
     pub catch_up_bytes_sent: u64,
     pub wire_bytes_received: u64,
     pub wire_bytes_sent: u64,
+    /// The records of actives here, without any framing.
+    pub record_bytes_logged: u64,
     /// Writes committed by actives here.
     pub writes: u64,
     pub reads: u64,

@@ -91,6 +91,7 @@ impl DataThread {
             catch_up_bytes_sent: streams.catch_up_bytes_sent,
             wire_bytes_received: streams.wire_bytes_received,
             wire_bytes_sent: streams.wire_bytes_sent,
+            record_bytes_logged: streams.record_bytes_logged,
             writes: requests.writes,
             reads: requests.reads,
             expiries: requests.expiries,

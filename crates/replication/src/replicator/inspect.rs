@@ -22,6 +22,8 @@ pub struct Counters {
     pub wire_bytes_received: u64,
     /// Whole frames, on all links.
     pub wire_bytes_sent: u64,
+    /// The encoded records of the actives here, without any framing.
+    pub record_bytes_logged: u64,
     /// Abort records logged here.
     pub aborts: u64,
 }

@@ -117,6 +117,7 @@ impl<S: State> Replicator<S> {
             self.journal.append(partition, &Entry::Data(changes));
             self.journal.after_sync(AfterSync::CountOwnRecords { partition, epoch, seqno });
             active.journaled = seqno;
+            self.counters.record_bytes_logged += records.len() as u64;
             for stream in &mut active.streams {
                 stream.wake(partition, self.links.get_mut(&stream.link).expect("it has a link"));
             }
