@@ -29,7 +29,10 @@ pub(crate) enum Task {
     /// Stages the deletion of overdue keys (W7).
     Expire(Tip),
     DiscardPending,
-    PurgeTombstones(Seqno),
+    PurgeTombstones {
+        up_to: Seqno,
+        spares_newer: bool,
+    },
     DropMark,
 }
 
@@ -131,7 +134,10 @@ impl Task {
                 desk.table.discard_pending();
                 desk.staged = 0;
             }
-            Self::PurgeTombstones(up_to) => drop(desk.table.purge_tombstones(up_to)),
+            Self::PurgeTombstones { up_to, spares_newer } => {
+                desk.table.spare_tombstones(spares_newer);
+                desk.table.purge_tombstones(up_to);
+            }
             Self::DropMark => drop(desk.table.take_mark()),
         }
     }

@@ -37,6 +37,7 @@ struct TombstoneAge {
     sampled_at: Millis,
     /// Tombstones up to this are old enough to purge.
     old: Seqno,
+    spares_newer: bool,
 }
 
 impl Upkeep {
@@ -49,7 +50,15 @@ impl Upkeep {
             writes_counted: 0,
             expiries_queued: 0,
             unfinished: Vec::new(),
-            tombstones: vec![TombstoneAge { sampled: 0, sampled_at: now, old: 0 }; partitions],
+            tombstones: vec![
+                TombstoneAge {
+                    sampled: 0,
+                    sampled_at: now,
+                    old: 0,
+                    spares_newer: false
+                };
+                partitions
+            ],
         }
     }
 }
@@ -110,14 +119,17 @@ impl Engine {
                 None => assignment.excluded.is_empty() && assignment.learners.is_empty(),
             };
             let old = if is_whole { age.sampled } else { age.old };
-            age = TombstoneAge { sampled: commit, sampled_at: now, old };
-            self.upkeep.tombstones[usize::from(partition)] = age;
+            age = TombstoneAge { sampled: commit, sampled_at: now, old, ..age };
             // A mark that nobody came for pins memory.
             self.queue_task(partition, Task::DropMark, &[]);
         }
-        if age.old > 0 {
+        let spares_newer = !self.replicator.assignment(partition).excluded.is_empty()
+            && self.memory_bytes() < self.settings.memory_limit_bytes / 2;
+        if age.old > 0 || spares_newer || age.spares_newer {
             // A copy that was deleted or discarded starts again from 0.
-            self.queue_task(partition, Task::PurgeTombstones(age.old.min(commit)), &[]);
+            let up_to = age.old.min(commit);
+            self.queue_task(partition, Task::PurgeTombstones { up_to, spares_newer }, &[]);
         }
+        self.upkeep.tombstones[usize::from(partition)] = TombstoneAge { spares_newer, ..age };
     }
 }

@@ -18,6 +18,9 @@ pub const PAGE_BITS: u32 = 24;
 const ITEM_OVERHEAD_BYTES: usize = 42;
 /// Tombstones may always take this much, and otherwise as much as the live items.
 const TOMBSTONE_ALLOWANCE_BYTES: usize = 64 << 10;
+/// While they are spared, they may take this many times as much. By then, the live items are less
+/// to send than the deletions.
+const SPARED_TOMBSTONE_FACTOR: usize = 8;
 /// New tombstones pay for sweeping old ones, so that the sweep keeps up with any churn.
 const TOMBSTONES_PER_SWEEP_STEP: u8 = 8;
 /// Looking at this many pages' summaries costs about as much as expiring one key.
@@ -41,6 +44,7 @@ pub struct Items {
     pub seqno: Seqno,
     /// Tombstones up to here count as gone, whether or not they have been swept.
     pub purged: Seqno,
+    pub spares_tombstones: bool,
     /// The next page to sweep, while some may hold purged tombstones.
     sweep_at: Option<usize>,
     /// The purge point when the latest sweep began.
@@ -60,6 +64,7 @@ impl Default for Items {
             tombstones: Tally::default(),
             seqno: 0,
             purged: 0,
+            spares_tombstones: false,
             sweep_at: None,
             swept: 0,
             tombstones_since_sweep_step: 0,
@@ -188,7 +193,9 @@ impl Items {
     }
 
     fn start_sweep(&mut self) -> Option<usize> {
-        let too_heavy = self.tombstones.bytes > self.live.bytes.max(TOMBSTONE_ALLOWANCE_BYTES);
+        let factor = if self.spares_tombstones { SPARED_TOMBSTONE_FACTOR } else { 1 };
+        let too_heavy =
+            self.tombstones.bytes > (factor * self.live.bytes).max(TOMBSTONE_ALLOWANCE_BYTES);
         if too_heavy && self.swept == self.purged {
             self.purge(self.purged.midpoint(self.seqno).saturating_add(1));
         }

@@ -108,6 +108,11 @@ impl Table {
         (0..SWEEP_STEPS_PER_PURGE).all(|_| self.items.sweep_step())
     }
 
+    /// Lets tombstones outweigh the live items several times over, for a copy that is away.
+    pub fn spare_tombstones(&mut self, is_spared: bool) {
+        self.items.spares_tombstones = is_spared;
+    }
+
     /// The last digest mark applied. Take it soon: it keeps replaced items in memory.
     pub fn take_mark(&mut self) -> Option<Mark> {
         self.mark.take().map(|mark| *mark)

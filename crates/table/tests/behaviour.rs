@@ -170,6 +170,24 @@ fn a_delta_carries_only_what_was_missed_until_its_tombstones_are_purged() {
 }
 
 #[test]
+fn spared_tombstones_last_until_an_image_is_less_than_the_deletions() {
+    let mut active = Active::default();
+    active.fill(0..5_000, None);
+    let (since, live_bytes) = (active.seqno, active.table.memory_bytes());
+    let image_bytes = absorb_all(&mut Table::default(), active.table.snapshot(0));
+    active.table.spare_tombstones(true);
+    let (mut number, mut delta) = (5_000, active.table.snapshot(since));
+    while active.table.snapshot(since).since() == since {
+        delta = active.table.snapshot(since);
+        assert!(active.table.memory_bytes() < 10 * live_bytes);
+        active.fill(number..number + 100, None);
+        active.delete(number..number + 100);
+        number += 100;
+    }
+    assert!(absorb_all(&mut Table::default(), delta) > image_bytes);
+}
+
+#[test]
 fn memory_levels_off_under_churn_with_no_purge() {
     let mut active = Active::default();
     active.fill(0..5_000, None);
