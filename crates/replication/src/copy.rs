@@ -24,6 +24,9 @@ pub(crate) struct Copy<S: State> {
     /// Streams that ended in a row, which sets the back-off.
     pub failures: u32,
     pub catch_up_bytes: u64,
+    /// The commit point at the last sweep, and the last one that was journaled by itself.
+    pub swept_commit: Seqno,
+    pub idle_commit: Seqno,
 }
 
 #[derive(Default)]

@@ -120,7 +120,7 @@ impl<S: State> Replicator<S> {
             copy.catch_up_bytes += wire_bytes;
             self.counters.catch_up_bytes_received += wire_bytes;
         }
-        // A bare commit notice is not journaled: the next entry or the next stream repeats it.
+        // A bare commit notice is not journaled: the next entry or a sweep repeats it.
         // To an observer it is news, which is acknowledged once the host has dealt with it.
         let is_notice = matches!(data, Data::Changes { records: [], .. })
             && self.identity.node < FIRST_OBSERVER_ID;

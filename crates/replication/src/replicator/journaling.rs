@@ -124,6 +124,26 @@ impl<S: State> Replicator<S> {
         }
     }
 
+    /// A commit point reaches the journal with the next records. If none come, it is journaled by
+    /// itself, or a restart would ask for what changed since a point whose tombstones are gone.
+    pub(super) fn journal_idle_commit(&mut self, partition: PartitionId) {
+        let copy = &mut self.copies[usize::from(partition)];
+        if matches!(copy.role, Role::Idle) {
+            return;
+        }
+        let (log, commit) = (&copy.stored.log, copy.stored.log.commit());
+        let is_idle = std::mem::replace(&mut copy.swept_commit, commit) == commit;
+        if is_idle
+            && commit == log.last()
+            && commit != copy.idle_commit
+            && !log.is_receiving_snapshot()
+        {
+            copy.idle_commit = commit;
+            let notice = Data::Changes { after: commit, commit, records: &[] };
+            self.journal.append(partition, &Entry::Data(notice));
+        }
+    }
+
     fn finish_synced_work(&mut self) {
         let synced = self.journal.last_synced;
         while let Some((_, work)) = self.journal.waiting.pop_front_if(|next| next.0 <= synced) {

@@ -66,6 +66,7 @@ impl<S: State> Replicator<S> {
         self.count_observers();
         let mut retained = Vec::new();
         for partition in self.partitions() {
+            self.journal_idle_commit(partition);
             let copy = &mut self.copies[usize::from(partition)];
             let log = &mut copy.stored.log;
             match &copy.role {

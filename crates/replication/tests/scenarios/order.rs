@@ -32,6 +32,20 @@ fn records_trimmed_while_a_snapshot_is_sent_are_not_skipped() {
 }
 
 #[test]
+fn a_copy_of_an_idle_partition_restarts_without_needing_a_full_image() {
+    let mut cluster = Cluster::new(1);
+    let held = cluster.commit(0, "seat=ada");
+    cluster.settle();
+    cluster.run(300);
+    cluster.node(0).replicator.state_mut(0).purge_tombstones();
+    cluster.crash(2);
+    cluster.overflow_memory(0);
+    cluster.restart(2);
+    cluster.settle();
+    assert_eq!(cluster.count(0, 2, Message::SnapshotStart { since: held }), 1);
+}
+
+#[test]
 fn tombstones_purged_after_a_resume_was_accepted_lead_to_a_full_image() {
     for is_purged in [false, true] {
         let mut cluster = Cluster::new(1);
