@@ -63,7 +63,8 @@ pub struct Member {
     /// The random number with which that incarnation's process registered.
     pub token: u64,
     pub state: MemberState,
-    /// Rises with each change of `state` or `incarnation`.
+    /// The version of the map that last changed `state` or `incarnation`. It does not repeat,
+    /// even if the node is removed and added again.
     pub revision: u64,
     /// Its copies are moving away, and then it leaves the map.
     pub removing: bool,

@@ -111,7 +111,7 @@ impl Map {
         let member = members.get_mut(&node).ok_or(Refusal::UnknownNode(node))?;
         self.share_owed |= member.state == MemberState::Lost && to.is_alive();
         member.state = to;
-        member.revision += 1;
+        member.revision = self.version + 1;
         Ok(member)
     }
 

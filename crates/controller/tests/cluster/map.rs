@@ -138,3 +138,16 @@ fn voters_are_spread_over_racks() {
     let map = new_map((0..12).map(racked).collect(), 1);
     assert_eq!(voters(&map, &BTreeSet::new()), [0, 1, 4, 5, 8].into());
 }
+
+#[test]
+fn a_late_stop_does_not_stop_a_node_that_was_removed_and_added_again() {
+    let mut world = World::running(4, 1);
+    let revision = world.map.member(3).unwrap().revision;
+    world.rebalance(Rebalance::EvenOut { add: vec![], remove: vec![3] });
+    world.run_until(5_000, |world| world.map.member(3).is_none());
+    world.rebalance(Rebalance::EvenOut { add: vec![info(3)], remove: vec![] });
+    world.start(3);
+    world.settle();
+    let late = Command::SetState { node: 3, revision, state: MemberState::Stopped };
+    assert_eq!(world.map.apply(&late), Err(Refusal::Stale));
+}
