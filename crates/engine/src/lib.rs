@@ -170,7 +170,9 @@ impl Engine {
         self.wake_workers();
         self.take_results();
         self.release_ready();
+        let data_bytes = self.memory_bytes();
         let Some(store) = &mut self.store else { return };
+        store.set_data_bytes(data_bytes);
         let spare = || std::mem::take(&mut self.spare_batch);
         if let Some((number, batch)) = self.replicator.poll_journal(spare) {
             self.spare_batch = store.append(batch, number);

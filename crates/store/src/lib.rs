@@ -19,6 +19,7 @@ mod load;
 mod log;
 mod manifest;
 mod options;
+mod pacer;
 mod store;
 mod threads;
 

@@ -41,6 +41,8 @@ pub struct Stats {
     /// The checkpoint files in use, superseded images in them included.
     pub checkpoint_bytes: u64,
     pub checkpoint_written_bytes: u64,
+    /// What [`Store::set_data_bytes`] was last told.
+    pub data_bytes: u64,
     pub checkpoints_done: u64,
     pub checkpoint_running: bool,
     pub syncs: u64,
@@ -96,6 +98,7 @@ pub(crate) struct Shared {
     /// For each partition, where the last written batch with an entry for it ends.
     pub last_entry: Vec<AtomicU64>,
     pub segment_bytes: u64,
+    data_bytes: AtomicU64,
     failed: AtomicBool,
 }
 
@@ -117,6 +120,16 @@ impl Shared {
             let already_reported = self.failed.swap(true, Relaxed);
             if already_reported { Ok(T::default()) } else { Err(error.into()) }
         })
+    }
+
+    pub fn stats(&self, state: &State) -> Stats {
+        let full_segments = state.head.segment - state.first_segment;
+        Stats {
+            queued_bytes: self.queued_bytes.load(Relaxed) as u64,
+            log_bytes: full_segments * self.segment_bytes + state.head_bytes,
+            data_bytes: self.data_bytes.load(Relaxed),
+            ..state.stats
+        }
     }
 
     pub fn has_failed(&self) -> bool {
@@ -147,6 +160,11 @@ impl Store {
     /// Whether the disk is [`MAX_QUEUED_BYTES`] behind. Appends are still accepted.
     pub fn is_full(&self) -> bool {
         self.shared.queued_bytes.load(Relaxed) >= MAX_QUEUED_BYTES
+    }
+
+    /// About how large the images of all the copies would be now. It sets the pace of checkpoints.
+    pub fn set_data_bytes(&self, bytes: u64) {
+        self.shared.data_bytes.store(bytes, Relaxed);
     }
 
     /// The partition whose image the store wants now, until [`Store::supply_image`] answers.
@@ -180,12 +198,6 @@ pub struct Monitor(pub(crate) Arc<Shared>);
 
 impl Monitor {
     pub fn stats(&self) -> Stats {
-        let state = self.0.state.lock();
-        let full_segments = state.head.segment - state.first_segment;
-        Stats {
-            queued_bytes: self.0.queued_bytes.load(Relaxed) as u64,
-            log_bytes: full_segments * self.0.segment_bytes + state.head_bytes,
-            ..state.stats
-        }
+        self.0.stats(&self.0.state.lock())
     }
 }

@@ -4,16 +4,12 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use crate::pacer::Pacer;
 use crate::store::Shared;
-use crate::{Checkpointer, Error, Log, SYNC_BUCKET_MICROS, Stats};
+use crate::{Checkpointer, Error, Log, SYNC_BUCKET_MICROS};
 
 /// How long a checkpointer with nothing to do sleeps, unless an image arrives.
 const IDLE_WAIT: Duration = Duration::from_millis(50);
-/// A round may write this much a second, plus a byte for each byte of log written meanwhile.
-/// The next round is at least 1.5 checkpoints of log away, so this one ends in time at any load.
-const BASE_BYTES_PER_SECOND: f64 = (32 << 20) as f64;
-/// The most unused allowance that a round saves up, which bounds its bursts.
-const MAX_BURST_BYTES: f64 = (4 << 20) as f64;
 const PACING_WAIT: Duration = Duration::from_millis(2);
 
 /// What the threads tell the data thread.
@@ -104,7 +100,7 @@ fn run_log(mut log: Log, notify: &Notify) -> Result<(), Error> {
 
 fn run_checkpointer(mut checkpointer: Checkpointer, notify: &Notify) -> Result<(), Error> {
     let shared = Arc::clone(&checkpointer.shared);
-    let mut pacer = Pacer { allowance: 0.0, seen: Stats::default(), seen_at: Instant::now() };
+    let mut pacer = Pacer::new(Instant::now());
     while !shared.has_failed() {
         let worked = checkpointer.step()?;
         if shared.state.lock().wanted_image().is_some() {
@@ -116,7 +112,7 @@ fn run_checkpointer(mut checkpointer: Checkpointer, notify: &Notify) -> Result<(
             let wait = if state.supplied.is_empty() { IDLE_WAIT } else { PACING_WAIT };
             shared.checkpointer_has_work.wait_for(&mut state, wait);
         }
-        while !state.stopping && pacer.must_wait(state.stats) {
+        while !state.stopping && pacer.must_wait(shared.stats(&state), Instant::now()) {
             shared.checkpointer_has_work.wait_for(&mut state, PACING_WAIT);
         }
         if state.stopping {
@@ -124,23 +120,4 @@ fn run_checkpointer(mut checkpointer: Checkpointer, notify: &Notify) -> Result<(
         }
     }
     Ok(())
-}
-
-/// A token bucket for checkpoint bytes, filled by time and by the log's growth.
-struct Pacer {
-    allowance: f64,
-    seen: Stats,
-    seen_at: Instant,
-}
-
-impl Pacer {
-    fn must_wait(&mut self, stats: Stats) -> bool {
-        let now = Instant::now();
-        let logged = (stats.log_written_bytes - self.seen.log_written_bytes) as f64;
-        let spent = (stats.checkpoint_written_bytes - self.seen.checkpoint_written_bytes) as f64;
-        let earned = logged + (now - self.seen_at).as_secs_f64() * BASE_BYTES_PER_SECOND;
-        self.allowance = (self.allowance + earned - spent).min(MAX_BURST_BYTES);
-        (self.seen, self.seen_at) = (stats, now);
-        self.allowance < 0.0
-    }
 }

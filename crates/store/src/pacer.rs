@@ -1,0 +1,76 @@
+//! How fast a checkpoint round may write.
+//!
+//! The log and the checkpoints share one disk, and at a peak the log needs most of it. While the
+//! data grows almost as fast as the log, a round frees little, so it only trickles.
+
+use std::time::Instant;
+
+use crate::Stats;
+
+/// Bytes that a round may write each second, and for each byte of log written meanwhile.
+struct Pace {
+    per_second: f64,
+    per_log_byte: f64,
+}
+
+const TRICKLE: Pace = Pace { per_second: (8 << 20) as f64, per_log_byte: 0.125 };
+/// The next round is at least 1.5 checkpoints of log away, so this one ends in time at any load.
+const FULL: Pace = Pace { per_second: (32 << 20) as f64, per_log_byte: 1.0 };
+/// The pace is full once the folder takes this many times the data, plus the slack.
+const TOLERATED_AMPLIFICATION: u64 = 2;
+const SLACK_BYTES: u64 = 512 << 20;
+/// The most unused allowance that a round saves up, which bounds its bursts.
+const MAX_BURST_BYTES: f64 = (1 << 20) as f64;
+
+/// A token bucket for checkpoint bytes, filled by time and by the log's growth.
+pub(crate) struct Pacer {
+    allowance: f64,
+    seen: Stats,
+    seen_at: Instant,
+}
+
+impl Pacer {
+    pub fn new(now: Instant) -> Self {
+        Self { allowance: 0.0, seen: Stats::default(), seen_at: now }
+    }
+
+    pub fn must_wait(&mut self, stats: Stats, now: Instant) -> bool {
+        let tolerated = TOLERATED_AMPLIFICATION * stats.data_bytes + SLACK_BYTES;
+        let pace =
+            if stats.log_bytes + stats.checkpoint_bytes > tolerated { FULL } else { TRICKLE };
+        let logged = (stats.log_written_bytes - self.seen.log_written_bytes) as f64;
+        let spent = (stats.checkpoint_written_bytes - self.seen.checkpoint_written_bytes) as f64;
+        let seconds = (now - self.seen_at).as_secs_f64();
+        let earned = logged * pace.per_log_byte + seconds * pace.per_second;
+        self.allowance = (self.allowance + earned - spent).min(MAX_BURST_BYTES);
+        (self.seen, self.seen_at) = (stats, now);
+        self.allowance < 0.0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    /// The MiB that a round writes in a second in which 100 MiB are logged to a 10 GiB folder.
+    fn written_in_a_second(data_bytes: u64) -> u64 {
+        let start = Instant::now();
+        let mut pacer = Pacer::new(start);
+        let mut stats = Stats { log_bytes: 10 << 30, data_bytes, ..Stats::default() };
+        for milli in 1..=1000 {
+            stats.log_written_bytes += (100 << 20) / 1000;
+            while !pacer.must_wait(stats, start + Duration::from_millis(milli)) {
+                stats.checkpoint_written_bytes += 64 << 10;
+            }
+        }
+        stats.checkpoint_written_bytes >> 20
+    }
+
+    #[test]
+    fn a_round_outruns_the_log_only_when_it_would_free_much() {
+        assert_eq!(written_in_a_second(1 << 30), 132);
+        assert_eq!(written_in_a_second(8 << 30), 20);
+    }
+}
