@@ -56,7 +56,7 @@ impl Default for Settings {
             replication: braidstream_replication::Settings::default(),
             hold_limit: 1_500,
             answer_limit: 1_750,
-            expiry_interval: 250,
+            expiry_interval: 1_000,
             tombstone_age: 30_000,
             memory_limit_bytes: u64::MAX,
         }
