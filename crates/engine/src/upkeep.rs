@@ -86,17 +86,12 @@ impl Engine {
         expired.more
     }
 
-    /// A copy that is away needs the tombstones to catch up without a full image (S10).
+    /// A copy that the log cannot serve gets a full image (S10).
     fn purge_tombstones(&mut self, partition: PartitionId) {
         let age = &mut self.upkeep.tombstones[usize::from(partition)];
         if self.clock.monotonic >= age.sampled_at + self.settings.tombstone_age {
-            let assignment = self.replicator.assignment(partition);
             let status = self.replicator.copy_status(partition);
-            let is_whole = match status.progress {
-                Some(progress) => progress.in_step.len() == assignment.holders().len(),
-                None => assignment.excluded.is_empty() && assignment.learners.is_empty(),
-            };
-            let old = if is_whole { age.sampled } else { age.old };
+            let old = age.sampled;
             *age = TombstoneAge { sampled: status.commit, sampled_at: self.clock.monotonic, old };
             // A mark that nobody came for pins memory.
             self.replicator.state_mut(partition).own().take_mark();

@@ -45,6 +45,7 @@ pub struct DataThread {
     pub is_stopping: bool,
     wiring: Wiring,
     vitals_due: Millis,
+    replay: Option<crate::inbox::Replay>,
 }
 
 /// Runs until [`Message::Exit`]. `identity` gets its incarnation from the first map.
@@ -58,6 +59,7 @@ pub fn run(wiring: Wiring, identity: Identity, settings: Settings) -> io::Result
         is_stopping: false,
         wiring,
         vitals_due: 0,
+        replay: None,
     };
     for _ in 0..data.wiring.apply_threads {
         let applier = data.engine.add_applier();
@@ -177,7 +179,8 @@ impl DataThread {
                 log_member_changes(&map, self.engine.map());
                 self.engine.handle_map(&map);
             }
-            Message::Loaded(copies, store) => {
+            Message::Loaded(copies, store, replay) => {
+                self.replay = Some(replay);
                 self.engine.handle_loaded(copies, store);
                 self.vitals_due = 0;
             }
@@ -210,6 +213,15 @@ impl DataThread {
             }
         }
         self.event_log.summarise(now);
+        if let Some((log, replayer)) = &self.replay {
+            let jobs = self.engine.replicator.take_replay_jobs();
+            if !jobs.is_empty() {
+                drop(replayer.send(jobs));
+            }
+            if now >= self.vitals_due {
+                log.keep(self.misses_a_copy());
+            }
+        }
         if now >= self.vitals_due {
             self.vitals_due = now + VITALS_INTERVAL;
             self.wiring.control.set_vitals(self.read_vitals());
@@ -217,6 +229,12 @@ impl DataThread {
         if !reports.is_empty() {
             self.wiring.control.report(reports);
         }
+    }
+
+    fn misses_a_copy(&self) -> bool {
+        let map = self.engine.map();
+        self.engine.replicator.link_statuses().len() + 1 < map.members().count()
+            || map.partitions().any(|(_, entry)| !entry.assignment.excluded.is_empty())
     }
 
     fn read_vitals(&self) -> Vitals {

@@ -13,10 +13,13 @@ use mio::Waker;
 
 use crate::data_thread::DataThread;
 
+/// The log's reader, and the way to the thread that uses it.
+pub type Replay = (braidstream_store::LogReader, Sender<Vec<braidstream_replication::ReplayJob>>);
+
 pub enum Message {
     /// The first one also starts the engine.
     Map(Map, Incarnation),
-    Loaded(Vec<StoredCopy<CopyTable>>, Store),
+    Loaded(Vec<StoredCopy<CopyTable>>, Store, Replay),
     Synced(u64),
     /// The store wants an image, which every turn looks for.
     Wake,

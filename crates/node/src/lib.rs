@@ -8,6 +8,7 @@ mod data_thread;
 mod dialer;
 mod event_log;
 mod inbox;
+mod replayer;
 mod status;
 mod storage;
 mod topology;
@@ -146,7 +147,10 @@ fn start_data_thread(
         random: rand::random(),
     };
     let memory_limit_bytes = config.memory_limit();
-    let settings = braidstream_engine::Settings { memory_limit_bytes, ..Default::default() };
+    let mut settings = braidstream_engine::Settings { memory_limit_bytes, ..Default::default() };
+    settings.replication.replays_journal = true;
+    // Absent copies need no tombstones.
+    settings.tombstone_age = 1_000;
     let (sender, result) = tokio::sync::oneshot::channel();
     let body = move || sender.send(data_thread::run(wiring, identity, settings));
     std::thread::Builder::new().name("data".into()).spawn(body)?;

@@ -9,6 +9,7 @@ use braidstream_store::{Event, Folder, Identity, LoadProgress, Monitor, Options,
 use tokio::sync::mpsc;
 
 use crate::inbox::{Message, Outbox};
+use crate::replayer::Replayer;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -57,7 +58,11 @@ impl Storage {
         let (bytes, millis) = (self.progress.bytes_total(), started.elapsed().as_millis() as u64);
         tracing::info!(bytes, millis, "loaded");
         self.monitor.get_or_init(|| loaded.store.monitor());
-        outbox.send(Message::Loaded(loaded.copies, loaded.store));
+        let (jobs, requests) = crossbeam_channel::unbounded();
+        let (log, queued_bytes) = (loaded.reader.clone(), Arc::default());
+        let replayer = Replayer { log, outbox: outbox.clone(), partitions, queued_bytes };
+        std::thread::Builder::new().name("replay".into()).spawn(move || replayer.run(&requests))?;
+        outbox.send(Message::Loaded(loaded.copies, loaded.store, (loaded.reader, jobs)));
 
         let (fail, mut failure) = mpsc::channel(1);
         let threads = Threads::spawn(loaded.log, loaded.checkpointer, move |event| match event {

@@ -29,6 +29,7 @@ mod log;
 mod outbound;
 #[allow(missing_docs, reason = "it is part of `wire`")]
 mod record;
+mod replay;
 mod replicator;
 mod restore;
 mod settings;
@@ -42,6 +43,7 @@ pub use codec::Malformed;
 pub use event::{Event, LinkError, LinkId, Side};
 pub use history::{Branch, History, HistoryId};
 pub use ids::{Epoch, FIRST_OBSERVER_ID, Incarnation, Millis, NodeId, PartitionId, Seqno};
+pub use replay::{ReplayJob, Replayed};
 pub use replicator::{
     Admission, Checkpoint, CopyStatus, Counters, LinkStatus, Outcome, ReadTicket, Replicator, dials,
 };

@@ -28,6 +28,7 @@ pub(crate) struct Link {
     pub live: VecDeque<QueuedStream>,
     /// Streams that need a snapshot, served one after another.
     pub catching_up: VecDeque<QueuedStream>,
+    pub replayed: VecDeque<crate::Replayed>,
     /// Streams that owe a commit notice, to be sent at `notices_due`.
     pub notices: Vec<QueuedStream>,
     pub notices_due: Millis,
@@ -60,6 +61,7 @@ impl Link {
             control: Vec::new(),
             live: VecDeque::new(),
             catching_up: VecDeque::new(),
+            replayed: VecDeque::new(),
             notices: Vec::new(),
             notices_due: 0,
             send: SendWindow::default(),
@@ -88,7 +90,11 @@ impl Link {
 
     /// While a snapshot waits, live changes leave it an eighth of the window (rule S7).
     pub fn has_credit_for_live(&self) -> bool {
-        let reserved = if self.catching_up.is_empty() { 0 } else { self.peer_window() / 8 };
+        let reserved = if self.catching_up.is_empty() && self.replayed.is_empty() {
+            0
+        } else {
+            self.peer_window() / 8
+        };
         self.send.available() > reserved
     }
 

@@ -28,8 +28,19 @@ pub(crate) struct Outbound<T> {
     /// Acknowledging this puts the stream in step.
     pub step_target: Seqno,
     pub sending: Option<Box<SendingSnapshot<T>>>,
+    pub replaying: Replaying,
     /// Commit points that the consumer has not reached, and when each was seen.
     lag_samples: VecDeque<(Seqno, Millis)>,
+}
+
+pub(crate) enum Replaying {
+    No,
+    /// Dropping this ends the job.
+    Running {
+        _wanted: std::sync::Arc<()>,
+    },
+    /// The journal lacks what the stream needs.
+    Failed,
 }
 
 pub(crate) struct SendingSnapshot<T> {
@@ -54,6 +65,7 @@ impl<T: Snapshot> Outbound<T> {
             is_in_step: false,
             step_target: log_end,
             sending: None,
+            replaying: Replaying::No,
             lag_samples: VecDeque::new(),
         }
     }
@@ -74,6 +86,7 @@ impl<T: Snapshot> Outbound<T> {
     pub fn needs_after(&self, base: Seqno) -> Option<Seqno> {
         match &self.sending {
             Some(sending) => (sending.to >= base).then_some(sending.to),
+            None if matches!(self.replaying, Replaying::Running { .. }) => Some(base),
             None => (!self.has_lost_its_place(base)).then_some(self.acked),
         }
     }
@@ -132,7 +145,7 @@ impl<T: Snapshot> Outbound<T> {
                 (!chunk.is_empty()).then_some(Data::SnapshotChunk(&chunk))
             }
             Some(&mut SendingSnapshot { to, .. }) => {
-                self.sending = None;
+                (self.sending, self.replaying) = (None, Replaying::No);
                 (self.sent, self.told_commit, self.step_target) = (to, to, log.last());
                 Some(Data::SnapshotEnd)
             }

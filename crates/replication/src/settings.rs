@@ -44,6 +44,8 @@ pub struct Settings {
     pub stall_limit: Millis,
     /// A handover's pause ends by itself after this long.
     pub pause_limit: Millis,
+    /// Whether the host serves [`ReplayJob`](crate::ReplayJob)s.
+    pub replays_journal: bool,
 }
 
 impl Default for Settings {
@@ -61,6 +63,7 @@ impl Default for Settings {
             silence_limit: 3_000,
             stall_limit: 10_000,
             pause_limit: 500,
+            replays_journal: false,
         }
     }
 }

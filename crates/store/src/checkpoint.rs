@@ -228,7 +228,9 @@ impl Rounds {
         let kept = self.segment_limit + self.segment_limit / 2;
         let mut state = shared.state.lock();
         let has_excess = state.free_segments.len() as u64 > kept;
-        let Some(excess) = state.free_segments.pop_if(|_| has_excess) else { return Ok(false) };
+        let Some(excess) = has_excess.then(|| state.take_free_segment()).flatten() else {
+            return Ok(false);
+        };
         drop(state);
         self.disk.remove(FileName::Segment(excess)).map(|()| true)
     }

@@ -19,6 +19,7 @@ mod load;
 mod log;
 mod manifest;
 mod options;
+mod reader;
 mod store;
 mod threads;
 
@@ -31,6 +32,7 @@ pub use frame::{encode_frame, parse_segment};
 pub use load::{Cause, Damage, LoadProgress, Loaded, load};
 pub use log::Log;
 pub use options::Options;
+pub use reader::{LogReader, Pass};
 pub use store::{MAX_QUEUED_BYTES, Monitor, Offer, SYNC_BUCKET_MICROS, Stats, Store};
 pub use threads::{Event, Threads};
 

@@ -157,7 +157,7 @@ impl Writer {
     /// newest segments have gone missing.
     fn rotate(&mut self, shared: &Shared) -> io::Result<()> {
         self.head = Mark { segment: self.head.segment + 1, position: self.written };
-        let free = shared.state.lock().free_segments.pop();
+        let free = shared.state.lock().take_free_segment();
         add_segment(&*self.disk, self.head.segment + 1, free)?;
         self.disk.sync_folder()?;
         self.file = self.disk.open(FileName::Segment(self.head.segment))?;

@@ -74,6 +74,8 @@ pub(crate) struct State {
     pub first_segment: u64,
     /// Segments before the first, kept for reuse.
     pub free_segments: Vec<u64>,
+    /// Segments from this one on are kept for absent copies.
+    pub kept_from: Option<u64>,
     pub wanted: VecDeque<PartitionId>,
     pub postponed: Vec<PartitionId>,
     pub supplied: VecDeque<Supplied>,
@@ -82,6 +84,12 @@ pub(crate) struct State {
 }
 
 impl State {
+    pub fn take_free_segment(&mut self) -> Option<u64> {
+        let kept_from = self.kept_from.unwrap_or(u64::MAX);
+        let index = self.free_segments.iter().position(|&segment| segment < kept_from)?;
+        Some(self.free_segments.swap_remove(index))
+    }
+
     pub fn wanted_image(&self) -> Option<PartitionId> {
         self.wanted.front().copied().filter(|_| self.supplied.len() < MAX_QUEUED_IMAGES)
     }

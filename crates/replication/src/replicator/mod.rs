@@ -7,6 +7,7 @@ mod inspect;
 mod journaling;
 mod links;
 mod producer;
+mod replaying;
 mod retention;
 mod roles;
 mod timers;
@@ -75,6 +76,7 @@ pub struct Replicator<S: State> {
     unreported: BTreeSet<PartitionId>,
     events: VecDeque<Event>,
 
+    replay_jobs: Vec<crate::ReplayJob>,
     snapshot_steps_left: u32,
     sweep_due: Millis,
     proposed_bytes_since_sweep: usize,
@@ -114,6 +116,7 @@ impl<S: State> Replicator<S> {
             advanced: VecDeque::new(),
             unreported: BTreeSet::new(),
             events: VecDeque::new(),
+            replay_jobs: Vec::new(),
             snapshot_steps_left: timers::SNAPSHOT_STEPS_PER_TURN,
             sweep_due: now,
             proposed_bytes_since_sweep: 0,

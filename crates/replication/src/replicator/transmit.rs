@@ -2,8 +2,10 @@
 
 use super::Replicator;
 use crate::copy::Role;
-use crate::wire::{FRAME_HEADER_BYTES, LinkMessage, begin_frame, finish_frame};
-use crate::{Event, LinkId, State};
+use crate::entry::Entry;
+use crate::outbound::Replaying;
+use crate::wire::{Data, FRAME_HEADER_BYTES, LinkMessage, begin_frame, finish_frame};
+use crate::{Event, LinkId, ReplayJob, State};
 
 impl<S: State> Replicator<S> {
     /// Appends one frame for the link, and returns whether there was anything to send.
@@ -22,6 +24,7 @@ impl<S: State> Replicator<S> {
             // The largest record must still fit, so a flood of control messages travels alone.
             let full = start + self.settings.frame_bytes;
             self.put_live(id, out, full);
+            self.put_replayed(id, out, full + 2 * self.settings.batch_bytes);
             self.put_catch_up(id, out, full + 2 * self.settings.batch_bytes);
             self.put_link_credit(id, out, start);
         }
@@ -68,7 +71,19 @@ impl<S: State> Replicator<S> {
                 if stream.fall_out_of_step() {
                     self.unreported.insert(partition);
                 }
-                link.catching_up.push_back((partition, stream_id));
+                let may_replay = self.settings.replays_journal && stream.sent > 0;
+                if may_replay && matches!(stream.replaying, Replaying::No) {
+                    let wanted = std::sync::Arc::default();
+                    let job = ReplayJob::new(id, partition, stream_id, stream.sent, &wanted);
+                    self.replay_jobs.push(job);
+                    stream.replaying = Replaying::Running { _wanted: wanted };
+                    // The job hands on only what the journal shows to be committed.
+                    let (after, commit) = (log.last(), log.commit());
+                    let notice = Data::Changes { after, commit, records: &[] };
+                    self.journal.append(partition, &Entry::Data(notice));
+                } else {
+                    link.catching_up.push_back((partition, stream_id));
+                }
                 continue;
             }
             stream.is_queued = false;

@@ -28,6 +28,7 @@ pub struct Loaded<R> {
     pub damage: Vec<Damage>,
     pub store: Store,
     pub log: Log,
+    pub reader: crate::LogReader,
     pub checkpointer: Checkpointer,
 }
 
@@ -140,6 +141,12 @@ pub fn load<R: Replay, D: Disk>(
             .map(|(cause, partitions)| Damage { cause, partitions })
             .collect(),
         store: Store { shared: Arc::clone(&shared), appended: end },
+        reader: crate::LogReader {
+            disk: Arc::clone(&disk),
+            shared: Arc::clone(&shared),
+            options,
+            run,
+        },
         log: Log::open(Arc::clone(&disk), options, Arc::clone(&shared), run)?,
         checkpointer: Checkpointer::open(disk, options, shared, random, manifest, checkpoints)?,
     })
