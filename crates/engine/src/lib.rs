@@ -1,8 +1,9 @@
 //! One node's data path, free of I/O: requests in, replies out.
 //!
 //! A write's way: `requests` admits it; a `worker` evaluates it as a `task` on its table;
-//! `proposals` logs the change; its reply waits in `waiters`; the replicator journals, sends and commits the change; `answers` releases
-//! the reply. `upkeep` expires keys. The real node and the simulator both drive this.
+//! `proposals` logs the change; its reply waits in `waiters`; the replicator journals, sends and
+//! commits the change; `answers` releases the reply. `upkeep` expires keys. The real node and the
+//! simulator both drive this.
 
 mod answers;
 mod copy_table;

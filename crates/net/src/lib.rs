@@ -3,9 +3,10 @@
 //! Nodes reach each other through a [`Transport`], which dials, accepts and shakes hands on a tokio
 //! runtime. The resulting [`AsyncStream`] either stays there (the control plane), or becomes a
 //! non-blocking [`Stream`] for a mio event loop ([`links`]). The client port makes its [`Stream`]s
-//! directly from accepted sockets.
+//! directly from accepted sockets. Other threads reach an event loop through its [`mailbox`].
 
 pub mod links;
+pub mod mailbox;
 mod stream;
 mod tls;
 mod transport;

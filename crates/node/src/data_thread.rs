@@ -104,11 +104,11 @@ struct EarlyArrivals {
 impl EarlyArrivals {
     fn wait_for_map(&mut self, wiring: &Wiring, settings: Settings) -> Option<(Map, u64)> {
         loop {
-            match wiring.inbox.receiver.recv_timeout(Duration::from_millis(VITALS_INTERVAL)) {
-                Ok(Message::Map(map, incarnation)) => return Some((map, incarnation)),
-                Ok(Message::Exit) => return None,
-                Ok(Message::Call(_)) | Err(_) => {}
-                Ok(message) => self.messages.push(message),
+            match wiring.inbox.receive_within(Duration::from_millis(VITALS_INTERVAL)) {
+                Some(Message::Map(map, incarnation)) => return Some((map, incarnation)),
+                Some(Message::Exit) => return None,
+                Some(Message::Call(_)) | None => {}
+                Some(message) => self.messages.push(message),
             }
             self.requests.extend(std::iter::from_fn(|| wiring.clients.receive()));
             let (now, mut replies) = (wiring.clock().monotonic, Replies::default());
@@ -130,7 +130,7 @@ impl DataThread {
         self.wait(events)?;
         let (began, clock) = (Instant::now(), self.wiring.clock());
         self.engine.begin_turn(clock);
-        while let Ok(message) = self.wiring.inbox.receiver.try_recv() {
+        while let Some(message) = self.wiring.inbox.receive() {
             if !self.handle_message(message) {
                 return Ok(false);
             }

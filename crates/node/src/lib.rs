@@ -1,7 +1,7 @@
 //! The threads, sockets and files that drive one node.
 //!
-//! The data thread runs the engine and the links. The client port and the store have threads of
-//! their own. Everything that is not on a request's path runs on a small tokio runtime.
+//! The data thread runs the engine and the links. The client port, the tables and the store have
+//! threads of their own. Everything that is not on a request's path runs on a small tokio runtime.
 
 mod admin;
 mod data_thread;
@@ -10,11 +10,12 @@ mod event_log;
 mod inbox;
 mod pacer;
 mod status;
+mod stopping;
 mod storage;
 mod topology;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::Context;
 use braidstream_admin::{NodeStatus, serve_http};
@@ -24,7 +25,6 @@ use braidstream_net::Transport;
 use braidstream_port::{EngineEnd, Port};
 use braidstream_replication::Identity;
 use mio::{Poll, Waker};
-use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -32,12 +32,9 @@ use crate::admin::{Admin, MAX_QUEUED_COMMANDS};
 use crate::data_thread::{WAKER, Wiring};
 use crate::dialer::Dialer;
 use crate::inbox::{Inbox, Message, Outbox};
+use crate::stopping::Signals;
 use crate::storage::Storage;
 
-/// A stopping node waits this long for its actives to be handed over, which needs a Raft leader.
-const HANDOVER_LIMIT: Duration = Duration::from_secs(20);
-/// It then goes on answering for this long, so that busy clients hear of the new actives.
-const REDIRECT_TIME: Duration = Duration::from_millis(500);
 /// Retired tables and snapshots that wait to be dropped off the data thread.
 const MAX_QUEUED_GARBAGE: usize = 4096;
 
@@ -55,7 +52,7 @@ pub fn run(config: Config) -> anyhow::Result<()> {
 type Tasks = JoinSet<anyhow::Result<()>>;
 
 async fn serve(config: Arc<Config>) -> anyhow::Result<()> {
-    let mut signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
+    let signals = Signals::watch()?;
     let folder = storage::open(&config)?;
     let transport = Transport::new(&config)?;
     let link_listener = braidstream_net::listen(config.link_listen())?;
@@ -86,25 +83,13 @@ async fn serve(config: Arc<Config>) -> anyhow::Result<()> {
     tasks.spawn(Arc::clone(&admin.storage).run(folder, config.partitions as usize, outbox.clone()));
     tokio::spawn(Arc::clone(&admin).serve(commands));
     if let Some(address) = config.listen.http {
-        let (listener, admin) = (braidstream_net::listen(address)?, Arc::clone(&admin));
-        let status = move || {
-            let admin = Arc::clone(&admin);
-            async move { Some(admin.status(false).await) }
-        };
-        tasks.spawn(async { serve_http(listener, status).await.context("the HTTP port failed") });
+        tasks.spawn(serve_status(braidstream_net::listen(address)?, Arc::clone(&admin)));
     }
     let dialer = Dialer { config: Arc::clone(&config), transport, outbox: outbox.clone() };
     tokio::spawn(follow_maps(admin, dialer, link_listener));
 
-    let stop_cleanly = async {
-        next_signal(&mut signals).await;
-        tokio::select! {
-            () = hand_over(&config, &control, &outbox) => {}
-            () = next_signal(&mut signals) => tracing::warn!("stopping at once"),
-        }
-    };
     tokio::select! {
-        () = stop_cleanly => {}
+        () = signals.stop_cleanly(&config, &control, &outbox) => {}
         error = control.failed() => match error {
             braidstream_control::Error::Removed => tracing::info!("{error}"),
             error => return Err(error.into()),
@@ -162,6 +147,14 @@ fn start_data_thread(
     Ok(())
 }
 
+async fn serve_status(listener: tokio::net::TcpListener, admin: Arc<Admin>) -> anyhow::Result<()> {
+    let status = move || {
+        let admin = Arc::clone(&admin);
+        async move { Some(admin.status(false).await) }
+    };
+    serve_http(listener, status).await.context("the HTTP port failed")
+}
+
 /// Once this incarnation is registered, makes links, and passes every map on.
 async fn follow_maps(admin: Arc<Admin>, dialer: Dialer, listener: tokio::net::TcpListener) {
     let Ok(incarnation) = admin.control.registered().await else { return };
@@ -177,25 +170,5 @@ async fn follow_maps(admin: Arc<Admin>, dialer: Dialer, listener: tokio::net::Tc
         if maps.changed().await.is_err() {
             return;
         }
-    }
-}
-
-async fn next_signal([terminate, interrupt]: &mut [Signal; 2]) {
-    tokio::select! {
-        _ = terminate.recv() => {}
-        _ = interrupt.recv() => {}
-    }
-}
-
-async fn hand_over(config: &Config, control: &Control, outbox: &Outbox) {
-    tracing::info!("handing over the actives before stopping");
-    if outbox.call(|data| data.is_stopping = true).await.is_none() {
-        return;
-    }
-    let mut maps = control.maps();
-    let handed_over = async { maps.wait_for(|map| map.may_exit(config.node_id)).await.is_ok() };
-    match tokio::time::timeout(HANDOVER_LIMIT, handed_over).await {
-        Ok(_) => tokio::time::sleep(REDIRECT_TIME).await,
-        Err(_) => tracing::warn!("the handover did not finish; stopping anyway"),
     }
 }

@@ -3,13 +3,13 @@
 use std::mem;
 use std::sync::Arc;
 
+use braidstream_net::mailbox::{Inbox, Outbox};
 use braidstream_resp::write;
 use crossbeam_channel::{Receiver, Sender};
 use mio::net::TcpStream;
 
 use crate::acceptor::Admission;
 use crate::batch::{Replies, ReplyBatch, RequestBatch, Ticket};
-use crate::mailbox::{Inbox, Outbox};
 use crate::shared::Shared;
 
 /// Emptied batches kept for reuse, in each direction. More than this are freed.

@@ -11,7 +11,6 @@ mod counters;
 mod dispatch;
 mod exchange;
 mod limits;
-mod mailbox;
 mod output;
 mod port;
 mod scripts;

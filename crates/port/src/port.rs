@@ -5,6 +5,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
+use braidstream_net::mailbox::mailbox;
 use mio::{Interest, Poll, Waker};
 use socket2::{SockRef, TcpKeepalive};
 
@@ -12,7 +13,6 @@ use crate::acceptor::Acceptor;
 use crate::batch::{MAX_CONNECTIONS, MAX_THREADS};
 use crate::exchange::Message;
 use crate::limits::KEEPALIVE;
-use crate::mailbox::mailbox;
 use crate::shared::{Shared, ThreadShare};
 use crate::worker::{LISTENER, WAKER, Worker};
 use crate::{AdminReply, Counters, EngineEnd, Topology};

@@ -4,10 +4,11 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
+use braidstream_net::mailbox::Outbox;
+
 use crate::batch::{ReplyBatch, RequestBatch};
 use crate::counters::Counters;
 use crate::exchange::{Message, Pool};
-use crate::mailbox::Outbox;
 use crate::port::{AdminHandler, Config};
 use crate::scripts::ScriptCache;
 use crate::topology::Topology;

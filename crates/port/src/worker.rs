@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use braidstream_net::Stream;
+use braidstream_net::mailbox::Inbox;
 use mio::net::TcpStream;
 use mio::{Events, Interest, Poll, Token};
 use slab::Slab;
@@ -16,7 +17,6 @@ use crate::connection::Connection;
 use crate::dispatch::Dispatch;
 use crate::exchange::Message;
 use crate::limits::*;
-use crate::mailbox::Inbox;
 use crate::session::Session;
 use crate::shared::Shared;
 

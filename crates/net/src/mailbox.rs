@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering, fence};
+use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
 use mio::Waker;
@@ -13,13 +14,13 @@ struct Doorbell {
 }
 
 /// The queue has no bound of its own: each sender bounds what it has outstanding.
-pub(crate) fn mailbox<T>(waker: Arc<Waker>) -> (Outbox<T>, Inbox<T>) {
+pub fn mailbox<T>(waker: Arc<Waker>) -> (Outbox<T>, Inbox<T>) {
     let (sender, receiver) = crossbeam_channel::unbounded();
     let doorbell = Arc::new(Doorbell { waker, asleep: AtomicBool::new(false) });
     (Outbox { sender, doorbell: doorbell.clone() }, Inbox { receiver, doorbell })
 }
 
-pub(crate) struct Outbox<T> {
+pub struct Outbox<T> {
     sender: Sender<T>,
     doorbell: Arc<Doorbell>,
 }
@@ -46,7 +47,7 @@ impl<T> Outbox<T> {
     }
 }
 
-pub(crate) struct Inbox<T> {
+pub struct Inbox<T> {
     receiver: Receiver<T>,
     doorbell: Arc<Doorbell>,
 }
@@ -54,6 +55,11 @@ pub(crate) struct Inbox<T> {
 impl<T> Inbox<T> {
     pub fn receive(&self) -> Option<T> {
         self.receiver.try_recv().ok()
+    }
+
+    /// For a thread that is not polling yet.
+    pub fn receive_within(&self, limit: Duration) -> Option<T> {
+        self.receiver.recv_timeout(limit).ok()
     }
 
     /// Asks senders to wake the thread. False if a message is waiting already.
