@@ -6,13 +6,10 @@ use strum::VariantArray;
 use crate::dice::Dice;
 use crate::faults::Fault;
 
+const MOVES: &[Fault] = &[Fault::Shuffle, Fault::AddNode, Fault::RemoveNode, Fault::CancelMoves];
 /// Mixes of faults that clients must not notice, except by being redirected.
-const GENTLE_MIXES: [&[Fault]; 4] = [
-    &[Fault::Shuffle, Fault::AddNode, Fault::RemoveNode, Fault::CancelMoves, Fault::ClockJump],
-    &[Fault::SlowDisk],
-    &[Fault::Kill, Fault::CleanStop],
-    &[Fault::StreamViolation],
-];
+const GENTLE_MIXES: [&[Fault]; 4] =
+    [MOVES, &[Fault::SlowDisk], &[Fault::Kill, Fault::CleanStop], &[Fault::StreamViolation]];
 
 /// The one node that a gentle mix slows or stops.
 pub const GENTLE_VICTIM: NodeId = 0;
@@ -52,7 +49,13 @@ impl Shape {
     pub fn draw(dice: &mut Dice) -> Self {
         let is_gentle = dice.percent(8);
         let pace = if is_gentle { 1 } else { dice.pick(&[1, 2, 4, 4]) };
-        let length = if !is_gentle && dice.percent(3) { 50_000 } else { 8_000 };
+        // Long runs go through more epochs than a copy remembers.
+        let is_long = !is_gentle && dice.percent(3);
+        let mut faults =
+            if is_gentle { dice.pick(&GENTLE_MIXES).to_vec() } else { draw_faults(dice) };
+        if is_long {
+            faults.extend([Fault::FalseSuspicion; 8]);
+        }
         Self {
             members: dice.pick(&[3, 3, 4, 4, 5, 6]),
             partitions: dice.pick(&[1, 1, 1, 2, 2, 3, 4, 5, 8]),
@@ -65,13 +68,13 @@ impl Shape {
             control_delay: dice.pick(&[1, 4, 15]),
             control_trouble_percent: if is_gentle { 0 } else { dice.pick(&[0, 2, 10, 25]) },
             is_gentle,
-            faults: if is_gentle { dice.pick(&GENTLE_MIXES).to_vec() } else { draw_faults(dice) },
+            faults,
             fault_gap: if is_gentle { 1_500 } else { dice.pick(&[150, 400, 1_000]) / pace },
             ambush_percent: if is_gentle { 0 } else { dice.pick(&[0, 10, 30]) },
             request_gap: dice.pick(&[20, 60, 150]) / pace,
             only_reads_when_cut_off: dice.percent(50),
             has_large_values: !is_gentle && dice.percent(3),
-            duration: length / pace,
+            duration: if is_long { 50_000 } else { 8_000 } / pace,
         }
     }
 }
@@ -84,6 +87,10 @@ fn draw_faults(dice: &mut Dice) -> Vec<Fault> {
         if dice.percent(share_percent) {
             faults.extend(std::iter::repeat_n(fault, dice.pick(&[1, 1, 3])));
         }
+    }
+    // Each of these needs another to have much effect.
+    if dice.percent(20) {
+        faults.extend([MOVES; 2].concat());
     }
     faults
 }
