@@ -3,7 +3,7 @@
 use braidstream_replication::{Millis, Outcome, PartitionId};
 
 use crate::task::Task;
-use crate::waiters::{Awaited, Waiter};
+use crate::waiters::{Awaited, Waiter, Waiters};
 use crate::{Engine, Refusal};
 
 const TIMEOUT_CHECK_INTERVAL: Millis = 50;
@@ -16,6 +16,7 @@ impl Engine {
         self.retry_held();
         if self.clock.monotonic >= self.timeouts_due {
             self.timeouts_due = self.clock.monotonic + TIMEOUT_CHECK_INTERVAL;
+            self.refuse_overdue_held();
             if !self.waiters.is_empty() {
                 (0..self.identity.partitions).for_each(|index| self.time_out(index as PartitionId));
             }
@@ -76,7 +77,15 @@ impl Engine {
     fn time_out(&mut self, partition: PartitionId) {
         let (now, limit) = (self.clock.monotonic, self.settings.answer_limit);
         let is_overdue = |waiter: &Waiter| now >= waiter.arrived_at + limit;
-        if !self.waiters.first(partition).is_some_and(is_overdue) {
+        // One that waited in the port can be overdue before the first is.
+        let is_stuck = |first: &Waiter| now >= first.arrived_at + limit.min(TIMEOUT_CHECK_INTERVAL);
+        let count_to_last_overdue = |waiters: &Waiters| {
+            let overdue = (1..).zip(waiters.iter(partition)).filter(|(_, it)| is_overdue(it));
+            overdue.last().map_or(0, |(count, _)| count)
+        };
+        if !self.waiters.first(partition).is_some_and(is_stuck)
+            || count_to_last_overdue(&self.waiters) == 0
+        {
             return;
         }
         self.finish_tasks();
@@ -84,9 +93,9 @@ impl Engine {
         if is_aborted {
             self.queue_task(partition, Task::DiscardPending, &[]);
         }
-        while let Some(waiter) = self.waiters.first(partition)
-            && (is_aborted || is_overdue(waiter))
-        {
+        let given_up = if is_aborted { usize::MAX } else { count_to_last_overdue(&self.waiters) };
+        for _ in 0..given_up {
+            let Some(waiter) = self.waiters.first(partition) else { break };
             self.reply_to_first(partition, self.outcome(partition, waiter));
         }
         self.waiters.watch(partition);

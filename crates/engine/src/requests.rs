@@ -26,7 +26,11 @@ impl Engine {
         for (request, program) in batch.iter() {
             let partition = self.partition_of(request);
             // A request never passes an earlier one for the same partition.
-            if self.held.contains_key(&partition) || !self.try_serve(request, program, arrived_at) {
+            let is_taken = match self.held.contains_key(&partition) {
+                true => self.refuse_if_overdue(request, partition, arrived_at),
+                false => self.try_serve(request, program, arrived_at),
+            };
+            if !is_taken {
                 let held = Held { request, program: program.to_vec(), arrived_at };
                 self.held.entry(partition).or_default().push_back(held);
             }
@@ -44,6 +48,29 @@ impl Engine {
         self.held = held;
     }
 
+    /// A request that waited in the port can be overdue before those that are ahead of it here.
+    pub(crate) fn refuse_overdue_held(&mut self) {
+        let mut held = std::mem::take(&mut self.held);
+        held.retain(|&partition, queue| {
+            queue.retain(|held| !self.refuse_if_overdue(held.request, partition, held.arrived_at));
+            !queue.is_empty()
+        });
+        self.held = held;
+    }
+
+    fn refuse_if_overdue(
+        &mut self,
+        request: Request,
+        partition: PartitionId,
+        arrived_at: Millis,
+    ) -> bool {
+        let is_overdue = self.clock.monotonic >= arrived_at + self.settings.hold_limit;
+        if is_overdue {
+            self.refuse(request, partition);
+        }
+        is_overdue
+    }
+
     fn partition_of(&self, request: Request) -> PartitionId {
         partition_of(request.slot, self.identity.partitions)
     }
@@ -51,8 +78,7 @@ impl Engine {
     /// Returns false if the request has to wait.
     fn try_serve(&mut self, request: Request, program: &[u8], arrived_at: Millis) -> bool {
         let partition = self.partition_of(request);
-        if self.clock.monotonic >= arrived_at + self.settings.hold_limit {
-            self.refuse(request, partition);
+        if self.refuse_if_overdue(request, partition, arrived_at) {
             return true;
         }
         if self.waiters.reply_bytes > MAX_REPLY_BYTES {

@@ -90,6 +90,11 @@ impl Waiters {
         self.slab.get(index as usize).map(|(waiter, _)| waiter)
     }
 
+    pub fn iter(&self, partition: PartitionId) -> impl Iterator<Item = &Waiter> {
+        let first = self.slab.get(self.queues[usize::from(partition)].first as usize);
+        std::iter::successors(first, |(_, next)| self.slab.get(*next as usize)).map(|(it, _)| it)
+    }
+
     pub fn pop(&mut self, partition: PartitionId) -> Option<Waiter> {
         let queue = &mut self.queues[usize::from(partition)];
         let (waiter, next) = self.slab.try_remove(queue.first as usize)?;

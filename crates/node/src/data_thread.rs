@@ -1,6 +1,5 @@
 //! The event loop that drives the engine and the links.
 
-use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -98,7 +97,7 @@ impl Wiring {
 #[derive(Default)]
 struct EarlyArrivals {
     messages: Vec<Message>,
-    requests: VecDeque<RequestBatch>,
+    requests: Vec<RequestBatch>,
 }
 
 impl EarlyArrivals {
@@ -114,7 +113,7 @@ impl EarlyArrivals {
             let (now, mut replies) = (wiring.clock().monotonic, Replies::default());
             let is_overdue =
                 |it: &mut RequestBatch| now >= wiring.arrival(it) + settings.hold_limit;
-            while let Some(batch) = self.requests.pop_front_if(is_overdue) {
+            for batch in self.requests.extract_if(.., is_overdue) {
                 for (request, _) in batch.iter() {
                     Refusal::Loading.send(&mut replies, request.ticket);
                 }

@@ -81,7 +81,7 @@ impl<H: Copy> Packed<H> {
 /// within a batch and from one batch to the next.
 #[derive(Debug, Default)]
 pub struct RequestBatch {
-    /// When the port read the oldest of them from its socket. `None` in a batch built by hand.
+    /// When the oldest of them reached the port. `None` in a batch built by hand.
     pub read_at: Option<Instant>,
     programs: Packed<Request>,
 }

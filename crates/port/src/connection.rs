@@ -52,11 +52,16 @@ pub(crate) struct Connection {
     session: Session,
     output: Output,
     reply_estimate: usize,
-    /// Since when some input has always been waiting to start.
-    backlog_since: Option<Instant>,
-    /// The backlog has waited behind requests that the engine gave up. If each window of it had its
-    /// own wait as well, answers would be late without bound. So it is refused until it is gone.
-    is_shedding: bool,
+    backlog: Option<Backlog>,
+}
+
+/// Input that has had to wait. Its requests count as having arrived when the wait began, or each
+/// window of a pipeline would be given the engine's whole time limit afresh.
+#[derive(Clone, Copy)]
+struct Backlog {
+    since: Instant,
+    /// Read and written since then.
+    moved_bytes: usize,
 }
 
 impl Connection {
@@ -77,8 +82,7 @@ impl Connection {
             session,
             output,
             reply_estimate: FIRST_REPLY_ESTIMATE,
-            backlog_since: None,
-            is_shedding: false,
+            backlog: None,
         }
     }
 
@@ -99,8 +103,6 @@ impl Connection {
             return tracing::error!("the engine answered a request twice");
         };
         dispatch.mark_answered(request_bytes);
-        self.is_shedding |= is_given_up(reply)
-            && self.backlog_since.is_some_and(|since| dispatch.now - since >= SHED_BACKLOG_AFTER);
         self.reply_estimate -= self.reply_estimate / ESTIMATE_STEP;
         self.reply_estimate += reply.len() / ESTIMATE_STEP;
         if is_open && is_part {
@@ -124,12 +126,15 @@ impl Connection {
         if socket.readable && (self.needs_input || !is_serving) {
             let Ok(count) = socket.read(scratch) else { return self.close() };
             dispatch.counters.bytes_read += count as u64;
+            Backlog::count(&mut self.backlog, count);
             if is_serving && count > 0 {
                 self.input.drain(..std::mem::take(&mut self.consumed));
                 self.input.extend_from_slice(&scratch[..count]);
                 self.needs_input = false;
             }
         }
+        let since = self.backlog.map(|backlog| backlog.since);
+        dispatch.set_arrival(since.filter(|&since| dispatch.now - since >= NEGLIGIBLE_WAIT));
         for _ in 0..TURN_REQUESTS {
             if self.phase != Phase::Serving || self.needs_input || !self.may_start_request() {
                 break;
@@ -146,11 +151,9 @@ impl Connection {
         };
         self.output.mark_sent(count);
         dispatch.counters.bytes_written += count as u64;
-        if socket.readable || !self.needs_input {
-            self.backlog_since.get_or_insert(dispatch.now);
-        } else {
-            (self.backlog_since, self.is_shedding) = (None, false);
-        }
+        Backlog::count(&mut self.backlog, count);
+        let backlog = self.backlog.unwrap_or(Backlog { since: dispatch.now, moved_bytes: 0 });
+        self.backlog = (socket.readable || !self.needs_input).then_some(backlog);
         if self.phase == Phase::Serving && self.needs_input && (socket.ended || is_stopping) {
             self.phase = Phase::Closing;
         }
@@ -230,8 +233,7 @@ impl Connection {
         self.needs_input = self.consumed == self.input.len();
         if !request.args.is_empty() {
             dispatch.counters.requests += 1;
-            let (output, is_shedding) = (&mut self.output, self.is_shedding);
-            let mut sink = Sink { dispatch, output, connection: index, is_shedding };
+            let mut sink = Sink { dispatch, output: &mut self.output, connection: index };
             if self.session.handle(request.args, is_alone, &mut sink) == Flow::Close {
                 self.phase = Phase::Closing;
             }
@@ -257,9 +259,14 @@ impl Connection {
     }
 }
 
-fn is_given_up(reply: &[u8]) -> bool {
-    let codes: [&[u8]; 3] = [b"-TRYAGAIN ", b"-LOADING ", b"-AMBIGUOUS "];
-    reply.first() == Some(&b'-') && codes.iter().any(|code| reply.starts_with(code))
+impl Backlog {
+    /// A long pipeline that flows is not waiting, though its input never runs out.
+    fn count(backlog: &mut Option<Self>, moved_bytes: usize) {
+        backlog.take_if(|backlog| {
+            backlog.moved_bytes += moved_bytes;
+            backlog.moved_bytes >= BACKLOG_BYTES
+        });
+    }
 }
 
 impl Socket {

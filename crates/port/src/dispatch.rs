@@ -22,10 +22,10 @@ pub(crate) struct Dispatch {
     pub now: Instant,
     /// Where the next program is built.
     pub program: Vec<u8>,
-    /// The requests of the current connection's turn that are to be refused, and not sent.
-    pub shed: Vec<Ticket>,
     thread: usize,
     batch: RequestBatch,
+    /// When the requests in `batch` arrived, if it was before this turn.
+    arrival: Option<Instant>,
     requests: usize,
     request_bytes: usize,
     admin_requests: usize,
@@ -38,9 +38,9 @@ impl Dispatch {
             counters: Counters::default(),
             now: Instant::now(),
             program: Vec::new(),
-            shed: Vec::new(),
             thread,
             batch: RequestBatch::default(),
+            arrival: None,
             requests: 0,
             request_bytes: 0,
             admin_requests: 0,
@@ -66,10 +66,18 @@ impl Dispatch {
         self.admin_requests -= 1;
     }
 
+    /// Dates the requests that follow. `None` means now.
+    pub fn set_arrival(&mut self, arrival: Option<Instant>) {
+        if arrival != self.arrival {
+            self.send_batch();
+            self.arrival = arrival;
+        }
+    }
+
     pub fn send_batch(&mut self) {
         if !self.batch.is_empty() {
             let mut batch = mem::replace(&mut self.batch, self.shared.spare_requests.take());
-            batch.read_at = Some(self.now);
+            batch.read_at = Some(self.arrival.unwrap_or(self.now));
             self.shared.engine.send(batch);
             self.program.shrink_to(KEPT_BUFFER_BYTES);
         }
@@ -86,7 +94,6 @@ pub(crate) struct Sink<'a> {
     pub dispatch: &'a mut Dispatch,
     pub output: &'a mut Output,
     pub connection: usize,
-    pub is_shedding: bool,
 }
 
 impl Sink<'_> {
@@ -94,10 +101,7 @@ impl Sink<'_> {
     pub fn submit(&mut self, describe: impl FnOnce(Ticket) -> Request) {
         let request = describe(self.reserve(self.dispatch.program.len()));
         let dispatch = &mut *self.dispatch;
-        match self.is_shedding {
-            true => dispatch.shed.push(request.ticket),
-            false => dispatch.batch.push(request, &dispatch.program),
-        }
+        dispatch.batch.push(request, &dispatch.program);
         dispatch.program.clear();
         if dispatch.batch.len() >= BATCH_REQUESTS {
             dispatch.send_batch();

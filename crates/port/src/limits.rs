@@ -20,8 +20,10 @@ pub const CONNECTION_UNSENT_BYTES: usize = 64 << 20;
 pub const FIRST_REPLY_ESTIMATE: usize = 128 << 10;
 /// How long a connection that is closing, or past [`CONNECTION_UNSENT_BYTES`], may read nothing.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// Input that has been held back for this long is refused, once the engine gives up a request.
-pub const SHED_BACKLOG_AFTER: Duration = Duration::from_millis(100);
+/// A pipeline's wait counts against its requests' time limit until this much has moved.
+pub const BACKLOG_BYTES: usize = 2 << 20;
+/// A shorter wait is not worth a batch of its own.
+pub const NEGLIGIBLE_WAIT: Duration = Duration::from_millis(25);
 
 /// With this many of a thread's requests at the engine, its connections queue for their turn.
 /// Those with nothing open may go on to twice as many, so that pipelines cannot shut them out.

@@ -25,7 +25,6 @@ pub(crate) const LISTENER: Token = Token(usize::MAX - 1);
 
 /// Few enough that replies are not kept waiting behind a long run of reads.
 const EVENTS_PER_POLL: usize = 256;
-const SHED_REPLY: &[u8] = b"-TRYAGAIN earlier requests timed out; nothing was applied\r\n";
 
 struct Entry {
     connection: Connection,
@@ -209,9 +208,6 @@ impl Worker {
         let entry = &mut self.entries[index];
         entry.is_queued = false;
         entry.connection.take_turn(index, &mut self.scratch, &mut self.dispatch);
-        for ticket in std::mem::take(&mut self.dispatch.shed) {
-            self.handle_reply(ticket, SHED_REPLY);
-        }
         self.touch(index);
     }
 

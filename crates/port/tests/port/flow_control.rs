@@ -2,11 +2,9 @@
 
 use std::io::Write;
 use std::thread;
+use std::time::Instant;
 
-use braidstream_port::partition_of;
-use braidstream_resp::key_slot;
-
-use crate::node::{Client, Node, PARTITIONS};
+use crate::node::{Client, Node};
 
 /// Sends `count` copies of the line from another thread, which ends when the connection does.
 fn flood(client: &Client, line: &str, count: usize) {
@@ -54,20 +52,19 @@ fn one_connection_cannot_fill_the_engines_queue() {
 }
 
 #[test]
-fn a_backlog_behind_a_timed_out_request_is_refused_without_a_wait_of_its_own() {
-    const BACKLOG: usize = 5000;
+fn requests_that_were_held_back_are_dated_from_when_they_came() {
+    const REQUESTS: usize = 1000;
     let node = Node::start();
     let mut client = node.connect();
-    let partition = partition_of(key_slot(b"stuck"), PARTITIONS);
-    node.engine.refusing.lock().unwrap().push((partition, "TRYAGAIN no majority"));
     node.set_paused(true);
-    client.send(&format!("get stuck\n{}", "incr n\n".repeat(BACKLOG).trim_end()));
-    let taken = node.settled().requests_in_flight as usize;
+    client.send(&["incr n"; REQUESTS].join("\n"));
+    assert!(node.settled().requests_in_flight < REQUESTS as u64);
+    let resumed_at = Instant::now();
     node.set_paused(false);
-    let replies = Vec::from_iter((0..=BACKLOG).map(|_| client.receive()));
-    let applied = replies.iter().filter(|reply| !reply.contains("TRYAGAIN")).count();
-    assert_eq!(applied, taken - 1);
-    assert_eq!(client.call("incr n"), taken.to_string());
+    (1..=REQUESTS).for_each(|n| assert_eq!(client.receive(), n.to_string()));
+    assert!(*node.engine.last_arrival.lock().unwrap() < Some(resumed_at));
+    client.call("incr n");
+    assert!(*node.engine.last_arrival.lock().unwrap() > Some(resumed_at));
 }
 
 #[test]

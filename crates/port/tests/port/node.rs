@@ -26,6 +26,7 @@ pub struct Engine {
     paused: Mutex<bool>,
     stopped: AtomicBool,
     pub last_request: Mutex<Option<Request>>,
+    pub last_arrival: Mutex<Option<Instant>>,
     /// Partitions that answer with an error.
     pub refusing: Mutex<Vec<(u16, &'static str)>>,
 }
@@ -114,6 +115,7 @@ impl Engine {
             }
             end.mark_awake();
             let Some(batch) = self.receive_unless_paused(end) else { continue };
+            *self.last_arrival.lock().unwrap() = batch.read_at;
             let mut answers = Vec::new();
             for (request, program) in batch.iter() {
                 let (partition, mut reply) = (partition_of(request.slot, PARTITIONS), Vec::new());
