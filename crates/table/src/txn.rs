@@ -224,10 +224,14 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         self.scratch.bytes
     }
 
-    /// Undoes every write, but keys that were found overdue stay deleted (W7).
+    /// Undoes every write, but keys that were found overdue stay deleted (W7), as many as fit in
+    /// one change. [`Self::finish`] then succeeds.
     pub fn rollback(&mut self) {
         for write in take(self.scratch).writes() {
-            self.touch(write.key());
+            let key = write.key();
+            if self.scratch.bytes + key.bytes.len() + EFFECT_OVERHEAD_BYTES <= MAX_CHANGE_BYTES {
+                self.touch(key);
+            }
         }
     }
 

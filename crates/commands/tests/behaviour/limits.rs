@@ -78,3 +78,14 @@ fn a_full_node_refuses_growth_but_reads_and_deletes() {
     session.executor.set_memory_full(false);
     session.expect("INCR {s}c => 2");
 }
+
+#[test]
+fn reading_more_overdue_keys_than_one_change_can_delete_is_refused_and_then_works() {
+    let mut session = Session::default();
+    let keys = Vec::from_iter((0..65_000).map(|index| format!("{{s}}{index:0>240}")));
+    keys.iter().for_each(|key| session.expect(&format!("SET {key} v PX 1 => OK")));
+    session.now += 10;
+    let exists = format!("EXISTS {}", keys.join(" "));
+    assert_error(&session.say(&exists), "may write at most");
+    assert_eq!(session.say(&exists), "0");
+}
