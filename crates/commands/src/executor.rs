@@ -1,4 +1,4 @@
-//! Evaluates programs on the data thread.
+//! Evaluates programs against a table.
 
 use braidstream_replication::MAX_CHANGE_BYTES;
 use braidstream_replication::codec::{Reader, put_bytes, put_varint};
@@ -32,6 +32,8 @@ impl Executor {
     ///
     /// Afterwards [`Txn::finish`] succeeds. Call it whatever the reply and the route said: a read
     /// or a failure still deletes the overdue keys that it touched.
+    ///
+    /// Returns the work that scripts and hashes took, in script steps.
     #[inline]
     pub fn execute(
         &mut self,
@@ -39,7 +41,7 @@ impl Executor {
         txn: &mut Txn<'_, '_>,
         protocol: Protocol,
         reply: &mut Vec<u8>,
-    ) {
+    ) -> usize {
         let (reply_start, mut limits) = (reply.len(), Limits::new(self.memory_full));
         let mut call = Call { txn, out: reply, reply_start, protocol, limits: &mut limits };
         if let Err(failure) = self.program(&mut call, Reader(program)) {
@@ -47,6 +49,8 @@ impl Executor {
             reply.truncate(reply_start);
             write::error(reply, failure.as_bytes());
         }
+        let lua = self.lua.as_ref().filter(|_| limits.has_run_script);
+        limits.steps_spent() + lua.map_or(0, Interpreter::steps_spent)
     }
 
     fn program(&mut self, call: &mut Call, mut reader: Reader) -> Outcome {

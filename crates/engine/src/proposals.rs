@@ -5,9 +5,12 @@
 
 use braidstream_replication::PartitionId;
 
-use crate::task::{Done, Finished, Task, Tip};
+use crate::requests::Held;
+use crate::task::{Done, Finished, Results, Task, Tip};
 use crate::waiters::{Awaited, Waiter};
 use crate::{Engine, Refusal};
+
+type HandedBack = Vec<(PartitionId, Held)>;
 
 impl Engine {
     #[inline]
@@ -52,17 +55,31 @@ impl Engine {
     pub(crate) fn take_results(&mut self) {
         let mut results = std::mem::take(&mut self.results);
         for index in 0..self.workers.len() {
-            self.workers[index].swap_results(&mut results);
-            for finished in &results.finished {
-                self.take_result(finished, &results.bytes);
+            let mut handed_back = Vec::new();
+            self.take_results_of(index, &mut results, &mut handed_back);
+            if handed_back.is_empty() {
+                continue;
+            }
+            self.workers[index].finish_handing_back();
+            self.take_results_of(index, &mut results, &mut handed_back);
+            // They arrived before any that are held already.
+            for (partition, held) in handed_back.into_iter().rev() {
+                self.held.entry(partition).or_default().push_front(held);
             }
         }
         self.results = results;
     }
 
+    fn take_results_of(&mut self, worker: usize, results: &mut Results, back: &mut HandedBack) {
+        self.workers[worker].swap_results(results);
+        for finished in &results.finished {
+            self.take_result(finished, &results.bytes, back);
+        }
+    }
+
     /// A request's effects become one prepare. Its reply waits for that, or else for everything
     /// that it may have seen (W5).
-    fn take_result(&mut self, finished: &Finished, bytes: &[u8]) {
+    fn take_result(&mut self, finished: &Finished, bytes: &[u8], back: &mut HandedBack) {
         let Finished { partition, seqno, .. } = *finished;
         let (reply, change) = (&bytes[finished.reply.clone()], &bytes[finished.change.clone()]);
         if !change.is_empty() {
@@ -86,6 +103,9 @@ impl Engine {
                 self.counters.reads += 1;
             }
             Done::Refused(request) => Refusal::Overloaded.send(&mut self.replies, request.ticket),
+            Done::HandedBack { request, arrived_at } => {
+                back.push((partition, Held { request, program: reply.to_vec(), arrived_at }));
+            }
             Done::Expired { keys, more } => return self.note_expired(partition, keys, more),
         }
         self.waiters.stop_expecting(partition);

@@ -15,9 +15,9 @@ const MAX_REPLY_BYTES: usize = 128 << 20;
 pub(crate) type HeldRequests = BTreeMap<PartitionId, VecDeque<Held>>;
 
 pub(crate) struct Held {
-    request: Request,
-    program: Vec<u8>,
-    arrived_at: Millis,
+    pub request: Request,
+    pub program: Vec<u8>,
+    pub arrived_at: Millis,
 }
 
 impl Engine {
@@ -92,7 +92,7 @@ impl Engine {
                 Refusal::Loading.send(&mut self.replies, request.ticket);
                 return true;
             }
-            _ if is_stale_read => Task::ReadStale { request, now: self.clock.unix },
+            _ if is_stale_read => Task::ReadStale { request, arrived_at, now: self.clock.unix },
             Admission::Open(_) => Task::Evaluate { request, arrived_at, tip: self.tip(partition) },
             Admission::Elsewhere(_) => {
                 self.refuse(request, partition);

@@ -24,6 +24,7 @@ pub(crate) enum Task {
     /// Runs a program on the committed state alone.
     ReadStale {
         request: Request,
+        arrived_at: Millis,
         now: UnixMillis,
     },
     /// Stages the deletion of overdue keys (W7).
@@ -49,6 +50,8 @@ pub(crate) struct Pressure {
     pub is_memory_full: bool,
     /// So many reply bytes are in hand that no further request is run.
     pub is_reply_room_full: bool,
+    /// Slow requests have had their share of the worker, so further ones go back unevaluated.
+    pub is_handing_back: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -56,6 +59,8 @@ pub(crate) enum Done {
     Evaluated { request: Request, arrived_at: Millis },
     ReadStale(Request),
     Refused(Request),
+    // Its program is in place of a reply.
+    HandedBack { request: Request, arrived_at: Millis },
     Expired { keys: u64, more: bool },
 }
 
@@ -73,6 +78,8 @@ pub(crate) struct Finished {
 pub(crate) struct Results {
     pub finished: Vec<Finished>,
     pub bytes: Vec<u8>,
+    /// What the worker has spent on scripts and hashes, in script steps.
+    pub steps: usize,
 }
 
 /// A table with what its tasks have to remember.
@@ -89,6 +96,10 @@ thread_local! {
 }
 
 impl Task {
+    pub fn is_request(self) -> bool {
+        matches!(self, Self::Evaluate { .. } | Self::ReadStale { .. })
+    }
+
     #[inline]
     pub fn name_keys<'a>(self, table: &'a Table, bytes: &[u8], prefetcher: &mut Prefetcher<'a>) {
         match self {
@@ -102,6 +113,14 @@ impl Task {
     pub fn run(self, desk: &mut Desk, bytes: &[u8], pressure: Pressure, results: &mut Results) {
         match self {
             Self::Apply(seqno) => desk.table.apply(seqno, bytes),
+            Self::Evaluate { request, arrived_at, .. }
+            | Self::ReadStale { request, arrived_at, .. }
+                if pressure.is_handing_back =>
+            {
+                let start = results.bytes.len();
+                results.bytes.extend_from_slice(bytes);
+                desk.finish(Done::HandedBack { request, arrived_at }, start, None, results);
+            }
             Self::Evaluate { request, .. } | Self::ReadStale { request, .. }
                 if pressure.is_reply_room_full =>
             {
@@ -111,14 +130,16 @@ impl Task {
                 let ((executor, scratch), start) = (tools, results.bytes.len());
                 let mut txn = desk.table.begin(tip.now, scratch);
                 executor.set_memory_full(pressure.is_memory_full);
-                executor.execute(bytes, &mut txn, request.protocol, &mut results.bytes);
+                results.steps +=
+                    executor.execute(bytes, &mut txn, request.protocol, &mut results.bytes);
                 let change = txn.finish().expect("the executor undoes a change that is too large");
                 let done = Done::Evaluated { request, arrived_at };
                 desk.finish(done, start, Some((tip, change)), results);
             }),
-            Self::ReadStale { request, now } => TOOLS.with_borrow_mut(|(executor, scratch)| {
+            Self::ReadStale { request, now, .. } => TOOLS.with_borrow_mut(|(executor, scratch)| {
                 let (mut txn, start) = (desk.table.begin_stale(now, scratch), results.bytes.len());
-                executor.execute(bytes, &mut txn, request.protocol, &mut results.bytes);
+                results.steps +=
+                    executor.execute(bytes, &mut txn, request.protocol, &mut results.bytes);
                 desk.finish(Done::ReadStale(request), start, None, results);
             }),
             Self::Expire(tip) => TOOLS.with_borrow_mut(|(_, scratch)| {

@@ -21,6 +21,9 @@ const GROUP_TASKS: usize = 32;
 const MAX_QUEUED_BYTES: usize = 8 << 20;
 /// Requests are refused while the replies in hand are this large.
 const MAX_REPLY_BYTES: usize = 256 << 20;
+/// After this much work on scripts and hashes in one batch, some tens of milliseconds, requests are
+/// handed back. A data thread that had to wait for them all would be taken for dead.
+const MAX_BATCH_STEPS: usize = 2_000_000;
 /// A buffer that large values grew past this is given back.
 const KEPT_BYTES: usize = 4 << 20;
 
@@ -43,6 +46,8 @@ pub struct Worker {
 struct Batch {
     tasks: Vec<(Place, Task, Range<usize>)>,
     bytes: Vec<u8>,
+    /// In the queue: another thread has left the batch before this one half done.
+    follows_leftovers: bool,
 }
 
 #[derive(Default)]
@@ -57,6 +62,8 @@ struct Work {
     /// The size of the published results, when last seen.
     published_bytes: usize,
     memory_bytes: usize,
+    /// A request has been handed back, and no later one may pass it.
+    is_handing_back: bool,
 }
 
 impl Worker {
@@ -76,7 +83,9 @@ impl Worker {
     /// Does tasks as they are queued, for ever.
     pub fn run(&self) -> ! {
         loop {
-            self.has_queued.wait_while(&mut self.queue.lock(), |queue| queue.tasks.is_empty());
+            self.has_queued.wait_while(&mut self.queue.lock(), |queue| {
+                !std::mem::take(&mut queue.follows_leftovers) && queue.tasks.is_empty()
+            });
             let mut work = self.work.lock();
             while self.do_group(&mut work) {
                 MutexGuard::bump(&mut work);
@@ -92,6 +101,13 @@ impl Worker {
     pub(crate) fn finish_all(&self) {
         let mut work = self.work.lock();
         while self.do_group(&mut work) {}
+    }
+
+    /// Hands back every request that is still queued, and then takes requests again.
+    pub(crate) fn finish_handing_back(&self) {
+        let mut work = self.work.lock();
+        while self.do_group(&mut work) {}
+        work.is_handing_back = false;
     }
 
     #[inline]
@@ -163,20 +179,25 @@ impl Worker {
         while work.desks[place].1 < tasks {
             assert!(self.do_group(&mut work), "a queued task is missing");
         }
+        if work.done < work.batch.tasks.len() {
+            self.queue.lock().follows_leftovers = true;
+            self.has_queued.notify_one();
+        }
         work
     }
 
     /// Returns whether there were any tasks.
     fn do_group(&self, work: &mut Work) -> bool {
         if work.done == work.batch.tasks.len() {
-            work.done = 0;
+            (work.done, work.results.steps) = (0, 0);
             work.batch.tasks.clear();
             work.batch.bytes.clear();
             work.batch.bytes.shrink_to(KEPT_BYTES);
             std::mem::swap(&mut work.batch, &mut self.queue.lock());
             work.published_bytes = self.results.lock().bytes.len();
         }
-        let Work { desks, batch, done, results, published_bytes, memory_bytes } = work;
+        let Work { desks, batch, done, results, published_bytes, memory_bytes, is_handing_back } =
+            work;
         let group = &batch.tasks[*done..batch.tasks.len().min(*done + GROUP_TASKS)];
         let mut prefetcher = Prefetcher::default();
         for (place, task, bytes) in group {
@@ -188,7 +209,9 @@ impl Worker {
         for (place, task, bytes) in group {
             let (desk, tasks_done) = &mut desks[*place];
             let is_reply_room_full = reply_bytes + results.bytes.len() > MAX_REPLY_BYTES;
-            let pressure = Pressure { is_memory_full, is_reply_room_full };
+            *is_handing_back |= results.steps >= MAX_BATCH_STEPS && task.is_request();
+            let pressure =
+                Pressure { is_memory_full, is_reply_room_full, is_handing_back: *is_handing_back };
             *memory_bytes -= desk.table.memory_bytes();
             task.run(desk, &batch.bytes[bytes.clone()], pressure, results);
             *memory_bytes += desk.table.memory_bytes();
@@ -219,5 +242,29 @@ impl Worker {
             (self.on_results)();
         }
         published_bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Arc, mpsc};
+    use std::time::Duration;
+
+    use super::*;
+    use crate::task::Tip;
+
+    #[test]
+    fn tasks_that_a_visitor_leaves_behind_are_done_without_further_traffic() {
+        let (sender, has_results) = mpsc::channel();
+        let worker = Arc::new(Worker::new(Box::new(move || sender.send(()).unwrap())));
+        let [visited, other] = [0, 1].map(|partition| worker.borrow(partition, Table::default()));
+        (0..GROUP_TASKS).for_each(|_| worker.queue(visited, Task::DropMark, &[]));
+        worker.queue(other, Task::Expire(Tip { seqno: 0, now: 0 }), &[]);
+        worker.visit(visited, GROUP_TASKS as u64, |_| {});
+        assert!(has_results.try_recv().is_err());
+
+        worker.wake(false, 0);
+        std::thread::spawn(move || worker.run());
+        has_results.recv_timeout(Duration::from_secs(20)).expect("the last task is done");
     }
 }

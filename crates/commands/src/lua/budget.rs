@@ -1,4 +1,4 @@
-//! How much work one script may do. It runs on the data thread, where everything else waits.
+//! How much work one script may do. Other requests on its thread wait for it.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
@@ -47,7 +47,7 @@ impl Budget {
     }
 
     pub fn steps(&self) -> usize {
-        self.steps.get()
+        self.steps.get().min(MAX_SCRIPT_STEPS)
     }
 
     /// Once this has failed, it fails until the next script.

@@ -103,6 +103,11 @@ impl Interpreter {
         })
     }
 
+    /// What the last program's scripts took.
+    pub fn steps_spent(&self) -> usize {
+        self.shared.budget.steps()
+    }
+
     /// Appends the script's reply. If it fails, the caller undoes its writes and the partial reply.
     pub fn run(
         &mut self,
