@@ -42,6 +42,8 @@ pub struct Shape {
     pub only_reads_when_cut_off: bool,
     /// Some values are so large that a snapshot takes several chunks.
     pub has_large_values: bool,
+    /// Reading a table's keys makes its worker catch up, so some runs seldom do it.
+    pub key_check_percent: u64,
     pub duration: Millis,
 }
 
@@ -74,6 +76,7 @@ impl Shape {
             request_gap: dice.pick(&[20, 60, 150]) / pace,
             only_reads_when_cut_off: dice.percent(50),
             has_large_values: !is_gentle && dice.percent(3),
+            key_check_percent: dice.pick(&[100, 2]),
             duration: if is_long { 50_000 } else { 8_000 } / pace,
         }
     }

@@ -139,6 +139,9 @@ impl World {
                 self.ledgers[index]
                     .check_copy(engine, partition, before, wall_clock, &mut self.coverage)
                     .with_context(|| format!("partition {partition}"))?;
+                if self.dice.percent(self.shape.key_check_percent) {
+                    self.ledgers[index].check_keys(engine, partition)?;
+                }
             }
         }
         Ok(())

@@ -4,7 +4,7 @@ use braidstream_sim::{run, search};
 
 #[test]
 fn the_fixed_seeds_keep_every_promise_and_reach_every_kind_of_event() {
-    let summary = search(0..1_000, 2, 10);
+    let summary = search(0..2_500, 2, 10);
     assert!(summary.has_passed(), "{summary}");
 }
 

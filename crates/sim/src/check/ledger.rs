@@ -148,7 +148,7 @@ impl Ledger {
         Ok(())
     }
 
-    /// Takes what an active has newly committed, and checks that a copy shows just what is.
+    /// Takes what an active has newly committed, and checks a copy's commit point.
     pub fn check_copy(
         &mut self,
         engine: &Engine,
@@ -172,12 +172,17 @@ impl Ledger {
                 coverage.count_if(!assignment.next_copies.is_empty(), Reached::JointCommits);
             }
         }
-        let expected = &self.committed[commit as usize];
-        ensure!(!expected.is_aborted, "the commit point {commit} is before its abort (W4)");
-        replicator
-            .state(id)
-            .read(|table| model::check_table(table, &expected.state))
-            .with_context(|| format!("the state at {commit} is not the committed one"))
+        let is_split = self.committed[commit as usize].is_aborted;
+        ensure!(!is_split, "the commit point {commit} is before its abort (W4)");
+        Ok(())
+    }
+
+    /// Call it after [`Self::check_copy`].
+    pub fn check_keys(&self, engine: &Engine, id: PartitionId) -> Result<()> {
+        let commit = engine.replicator.commit(id);
+        let expected = &self.committed[commit as usize].state;
+        (engine.replicator.state(id).read(|table| model::check_table(table, expected)))
+            .with_context(|| format!("partition {id} at {commit} is not in its committed state"))
     }
 
     fn check_majority(&self, assignment: &Assignment, log: &Outline, commit: Seqno) -> Result<()> {
