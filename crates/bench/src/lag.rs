@@ -6,9 +6,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use braidstream_resp::{SLOT_COUNT, key_slot};
+use braidstream_resp::{SLOT_COUNT, SlotRange, key_slot};
 
-use crate::client::{Client, SlotRange};
+use crate::client::Client;
 use crate::plan::Plan;
 use crate::slot_map::{NodeIndex, SlotMap};
 use crate::workload::run_name;

@@ -6,9 +6,9 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use braidstream_resp::SLOT_COUNT;
+use braidstream_resp::{SLOT_COUNT, SlotRange, node_name};
 
-use crate::client::{Client, SlotRange, node_name};
+use crate::client::Client;
 use crate::plan::Plan;
 
 const MAX_NODES: usize = 4096;

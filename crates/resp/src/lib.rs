@@ -9,6 +9,7 @@ mod inline;
 mod reply;
 mod request;
 mod slot;
+mod slot_range;
 pub mod write;
 
 pub use args::{Args, ArgsBuf, Span};
@@ -19,6 +20,7 @@ pub use request::{
     RequestParser,
 };
 pub use slot::{SLOT_COUNT, key_slot};
+pub use slot_range::{SlotRange, node_name, slot_ranges};
 
 /// The protocol version that a connection has chosen with `HELLO`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use braidstream_resp::{Connection, OwnedReply, SLOT_COUNT};
+use braidstream_resp::{Connection, SLOT_COUNT, SlotRange, slot_ranges};
 
 use super::Run;
 use crate::history::{Absence, Micros, Node, Note};
@@ -63,7 +63,9 @@ impl Routes {
         let version = version.and_then(|version| version.parse().ok()).unwrap_or(0);
         if version > self.known().version {
             let listing = connection.call(&["CLUSTER", "COPIES"])?;
-            let copies = self.parse(&listing, partitions).context("bad CLUSTER COPIES")?;
+            let ranges = slot_ranges(&listing, &connection.stream().peer_addr()?.to_string());
+            let copies = ranges.and_then(|ranges| self.index(&ranges, partitions));
+            let copies = copies.context("bad CLUSTER COPIES")?;
             let mut known = self.known();
             if version > known.version {
                 (known.version, known.copies) = (version, Arc::new(copies));
@@ -72,21 +74,13 @@ impl Routes {
         Ok(())
     }
 
-    fn parse(&self, listing: &OwnedReply, partitions: usize) -> Option<Vec<Vec<Node>>> {
+    fn index(&self, ranges: &[SlotRange], partitions: usize) -> Option<Vec<Vec<Node>>> {
         let mut copies = vec![Vec::new(); partitions];
-        let partition = |slot: &OwnedReply| {
-            Some(usize::from(u16::try_from(slot.as_integer()?).ok()?) * partitions / SLOT_COUNT)
-        };
-        let node = |entry: &OwnedReply| {
-            let [host, port, ..] = entry.as_array()? else { return None };
-            let (host, port) = (host.as_str()?, port.as_integer()?);
-            let (open, close) = if host.contains(':') { ("[", "]") } else { ("", "") };
-            self.node(&format!("{open}{host}{close}:{port}")).ok()
-        };
-        for range in listing.as_array()? {
-            let [first, last, nodes @ ..] = range.as_array()? else { return None };
-            let nodes = nodes.iter().map(node).collect::<Option<_>>()?;
-            copies.get_mut(partition(first)?..=partition(last)?)?.fill(nodes);
+        let partition = |slot: &usize| slot * partitions / SLOT_COUNT;
+        for SlotRange { slots, active, replicas } in ranges {
+            let names = [active].into_iter().chain(replicas);
+            let nodes = names.map(|name| self.node(name).ok()).collect::<Option<_>>()?;
+            copies[partition(slots.start())..=partition(slots.end())].fill(nodes);
         }
         copies.iter().all(|nodes| !nodes.is_empty()).then_some(copies)
     }
