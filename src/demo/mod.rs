@@ -2,7 +2,6 @@
 
 mod report;
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -12,7 +11,7 @@ use braidstream_admin::ClusterStatus;
 use braidstream_bench::{Load, Options};
 use braidstream_config::{cores, default_memory_limit};
 use braidstream_controller::Rebalance;
-use braidstream_local::{Cluster, Plan};
+use braidstream_local::{Cluster, Scratch};
 
 use self::report::{Crash, Moves, Outcome};
 use crate::terminal::{interrupt_flag, print};
@@ -41,13 +40,8 @@ pub struct Args {
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..=100_000_000))]
     rate: Option<u64>,
 
-    /// Where to make the temporary folder. It should be a real disk
-    #[arg(long, env = "TMPDIR", default_value = "/var/tmp")]
-    dir: PathBuf,
-
-    /// The first of the 1,000 ports to use [default: a free block]
-    #[arg(long, value_name = "PORT")]
-    base_port: Option<u16>,
+    #[command(flatten)]
+    scratch: Scratch,
 
     /// Keep the nodes' logs and data
     #[arg(long)]
@@ -61,16 +55,10 @@ struct Demo {
 
 pub fn run(args: Args) -> Result<()> {
     let interrupted = interrupt_flag()?;
-    let mut builder = tempfile::Builder::new();
-    let dir = builder.prefix("braidstream-demo-").disable_cleanup(args.keep).tempdir_in(&args.dir);
-    let dir = dir.context("cannot make a temporary folder; choose another place with --dir")?;
+    let (mut dir, plan) = args.scratch.plan("braidstream-demo-", NODES, PARTITIONS)?;
+    dir.disable_cleanup(args.keep);
     print(&format!("starting {NODES} nodes in {}", dir.path().display()))?;
-    let cluster = Cluster::open(Plan {
-        nodes: Some(NODES),
-        partitions: Some(PARTITIONS),
-        base_port: args.base_port,
-        ..Plan::new(std::env::current_exe()?, dir.path())
-    })?;
+    let cluster = Cluster::open(plan)?;
     let rate = args.rate.unwrap_or_else(|| default_rate(cores() as u64, default_memory_limit()));
     let outcome = Demo { cluster, interrupted }.perform(rate)?;
     outcome.print()?;

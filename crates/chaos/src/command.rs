@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use braidstream_admin::Admin;
-use braidstream_local::Plan;
+use braidstream_local::Scratch;
 use clap::{ValueEnum, value_parser};
 
 use crate::history::Writer;
@@ -40,13 +40,8 @@ struct LabArgs {
     #[arg(long, default_value_t = braidstream_config::DEFAULT_PARTITIONS)]
     partitions: u32,
 
-    /// Where to make the temporary folder. It should be a real disk
-    #[arg(long, env = "TMPDIR", default_value = "/var/tmp")]
-    dir: PathBuf,
-
-    /// The first of the nodes' 1,000 ports [default: a free block]
-    #[arg(long, value_name = "PORT")]
-    base_port: Option<u16>,
+    #[command(flatten)]
+    scratch: Scratch,
 
     /// Keep the history, logs and data even if the run passes
     #[arg(long)]
@@ -144,17 +139,10 @@ fn in_lab(
     interrupted: Arc<AtomicBool>,
     script: impl FnOnce(&mut Lab) -> Result<()>,
 ) -> Result<()> {
-    let folder = tempfile::Builder::new().prefix("braidstream-chaos-").tempdir_in(&args.dir);
-    let mut folder =
-        folder.context("cannot make a temporary folder; choose another place with --dir")?;
+    let (mut folder, plan) =
+        args.scratch.plan("braidstream-chaos-", args.nodes, args.partitions)?;
     let (path, load) = (folder.path().join("history"), args.load.load(None, true));
     let history = Arc::new(Writer::create(&path)?);
-    let plan = Plan {
-        nodes: Some(args.nodes),
-        partitions: Some(args.partitions),
-        base_port: args.base_port,
-        ..Plan::new(std::env::current_exe()?, folder.path())
-    };
     let mut lab = Lab::start(plan, load.seed, Arc::clone(&history), Arc::clone(&interrupted))?;
     eprintln!("{} nodes are running in {}", args.nodes, folder.path().display());
     crate::record::record(&lab.cluster.admin(), load, history, || {
