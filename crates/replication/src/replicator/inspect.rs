@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use super::Replicator;
-use crate::copy::Role;
 use crate::{
     Assignment, Epoch, History, Incarnation, LinkId, Millis, NodeId, PartitionId, Position,
     Progress, Seqno, State,
@@ -37,8 +36,6 @@ pub struct CopyStatus {
     pub commit: Seqno,
     /// `Some` on the active.
     pub progress: Option<Progress>,
-    /// On a consumer: the active has accepted its stream.
-    pub is_streaming: bool,
     /// On the active: the worst lag of the holders that have a stream.
     pub lag: Millis,
     /// Its share of [`Counters::catch_up_bytes_received`].
@@ -139,7 +136,6 @@ impl<S: State> Replicator<S> {
             position: copy.position(),
             commit: copy.stored.log.commit(),
             progress: copy.progress(self.identity.node),
-            is_streaming: matches!(&copy.role, Role::Consumer(inbound) if inbound.log_end.is_some()),
             lag: to_holders.map(|stream| stream.lag(self.now)).max().unwrap_or(0),
             catch_up_bytes_received: copy.catch_up_bytes,
         }
