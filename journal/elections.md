@@ -1,11 +1,11 @@
 # When an election may be decided
 
-The rule is `Ballot::is_decisive` in `crates/controller`. It keeps F4 and F7, and departs from
-their wording in three places.
+The rule is `Ballot::is_decisive` in `crates/controller`. It departs in three places from F7 as
+first worded. [The architecture](../docs/architecture.md#failover) states the rule as it now is.
 
 ## The problem
 
-With one node dead for long, restarts of the other two must not strand partitions. F7 allows one
+With one node dead for long, restarts of the other two must not strand partitions. F7 first allowed one
 proven copy to decide if it holds the last published branch and that epoch could commit nothing
 without it. That leaves two gaps: both survivors restart, so neither is proven; or the new active
 dies before anyone has logged its branch, so nobody holds it.
@@ -38,7 +38,7 @@ were serving 2 s later. The variants were temporary edits to the rule.
 
 | Rule | Serving, of 500 |
 |---|---|
-| F7 as worded | 293 |
+| F7 as first worded | 293 |
 | With departure 1 only | 473 |
 | With departure 2 only | 295 |
 | With both (kept) | 499 |
