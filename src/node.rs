@@ -5,7 +5,7 @@ use std::io::{IsTerminal, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use braidstream_config::{Config, LogFormat};
+use braidstream_config::{Config, DEFAULT_MAX_CONNECTIONS, LogFormat};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::EnvFilter;
 
@@ -76,9 +76,8 @@ fn make_room_for_connections(wanted: usize) -> Result<usize> {
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
         .context("cannot raise the open-file limit")?;
     let room = maximum.map_or(u64::MAX, |files| files - OWN_FILES.min(files / 2));
-    if room < wanted as u64 {
+    if room < wanted as u64 && wanted != DEFAULT_MAX_CONNECTIONS {
         tracing::warn!(wanted, room, "the open-file limit lowers max_connections");
-        return Ok(room as usize);
     }
-    Ok(wanted)
+    Ok(room.min(wanted as u64) as usize)
 }

@@ -15,11 +15,8 @@ pub struct Target {
     #[arg(default_value = "127.0.0.1:7000")]
     node: Address,
 
-    /// The password. Other users of the machine can see flags, but not the variable
-    #[arg(long, env = "BRAIDSTREAM_PASSWORD", hide_env_values = true)]
-    password: Option<String>,
-
-    /// A file that holds the password, such as the one that `init` wrote
+    /// A file that holds the password, such as the one that `init` wrote. Or put the password
+    /// in BRAIDSTREAM_PASSWORD: it has no flag, because other users of the machine can see those
     #[arg(long, value_name = "FILE", env = "BRAIDSTREAM_PASSWORD_FILE")]
     password_file: Option<PathBuf>,
 
@@ -35,13 +32,13 @@ impl Target {
     }
 
     pub fn password(&self) -> Result<Option<String>> {
-        Ok(match (&self.password_file, &self.password) {
-            (Some(path), _) => {
+        Ok(match &self.password_file {
+            Some(path) => {
                 let text = fs::read_to_string(path)
                     .with_context(|| format!("cannot read the password in {}", path.display()))?;
                 Some(text.trim_end_matches(['\r', '\n']).to_owned())
             }
-            (None, password) => password.clone(),
+            None => std::env::var("BRAIDSTREAM_PASSWORD").ok(),
         })
     }
 }

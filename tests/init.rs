@@ -29,6 +29,7 @@ fn a_cluster_across_hosts_is_protected_and_its_secrets_are_private() {
     assert_eq!(second.me().client.to_string(), "a.test:7001");
     assert_eq!(second.me().rack.as_deref(), Some("y"));
     assert_eq!(second.link_listen().to_string(), "0.0.0.0:7201");
+    assert!(second.client_tls.is_some());
     assert!(second.listen.http.unwrap().ip().is_loopback());
     assert_eq!(config(folder, 2).client_listen().to_string(), "[::]:7000");
     let password = fs::read_to_string(folder.join("c/password")).unwrap();
@@ -38,6 +39,9 @@ fn a_cluster_across_hosts_is_protected_and_its_secrets_are_private() {
         assert_eq!(mode & 0o077, 0, "{secret}");
     }
     braidstream(folder, "node --check --config c/node2/config.toml").unwrap();
+
+    braidstream(folder, "init --dir plain --hosts a.test --plaintext-clients").unwrap();
+    assert!(Config::load(&folder.join("plain/node0/config.toml")).unwrap().client_tls.is_none());
 }
 
 #[tokio::test]

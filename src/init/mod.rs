@@ -38,9 +38,13 @@ pub struct Args {
     #[arg(long, default_value_t = DEFAULT_PARTITIONS)]
     partitions: u32,
 
-    /// Use TLS on the client port too
+    /// Use TLS on the client port even if every host is this machine's loopback
     #[arg(long)]
     client_tls: bool,
+
+    /// Use no TLS on the client port. Whoever can read the network then sees the password
+    #[arg(long, conflicts_with_all = ["client_tls", "add"])]
+    plaintext_clients: bool,
 
     /// Let other machines reach the metrics and health checks, which need no password
     #[arg(long)]
@@ -70,10 +74,13 @@ fn found(args: &Args, folder: &Folder) -> Result<()> {
     let members = new_members(args, 0, Vec::new())?;
     let password = Alphanumeric.sample_string(&mut rand::rng(), PASSWORD_CHARACTERS);
     let files = node_files();
+    let is_local = members.iter().all(|member| member.client.is_loopback());
+    let has_client_tls = args.client_tls || !(is_local || args.plaintext_clients);
     let shared = Config {
+        plaintext_clients: args.plaintext_clients,
         partitions: args.partitions,
         password: Some(Secret(password.clone())),
-        client_tls: args.client_tls.then_some(ClientTls { cert: files.cert, key: files.key }),
+        client_tls: has_client_tls.then_some(ClientTls { cert: files.cert, key: files.key }),
         tls: Some(node_files()),
         ..Config::new(ClusterId(rand::random()), 0, members.clone())
     };
@@ -86,7 +93,7 @@ fn found(args: &Args, folder: &Folder) -> Result<()> {
     write_nodes(folder, &configs, Some(&authority))?;
 
     let path = |name| folder.0.join(name).display().to_string();
-    let ca = if args.client_tls { format!(" --ca {}", path(CA_CERT)) } else { String::new() };
+    let ca = if has_client_tls { format!(" --ca {}", path(CA_CERT)) } else { String::new() };
     Ok(print(&format!(
         "Then check the cluster:\n  braidstream status --node {} --password-file {}{ca}\n\
          Keep {} off the nodes. Only `init --add` needs it.",

@@ -161,6 +161,12 @@ impl Config {
                 format!("set it, for example to \"0.0.0.0:{}\"", advertised.port),
             )?;
         }
-        Ok(())
+        let client = self.client_listen();
+        require(
+            client.ip().is_loopback() || self.client_tls.is_some() || self.plaintext_clients,
+            "listen.client",
+            format!("is {client}, so the password and the data would cross the network in clear"),
+            "set [client_tls], or `plaintext_clients = true` if you trust the network",
+        )
     }
 }

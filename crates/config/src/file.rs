@@ -16,6 +16,8 @@ pub enum Error {
     /// The parser's message quotes the line and lists the keys or values that it expected.
     #[error("{path}: {cause}")]
     Malformed { path: PathBuf, cause: Box<toml::de::Error> },
+    #[error("{path}: line {line} is wrong; write it as password = \"...\"")]
+    MalformedPassword { path: PathBuf, line: usize },
     #[error("{path}: {problem}")]
     Invalid { path: PathBuf, problem: Problem },
 }
@@ -38,8 +40,7 @@ impl Config {
     pub fn load_as_written(path: &Path) -> Result<Self, Error> {
         let text = fs::read_to_string(path)
             .map_err(|cause| Error::Unreadable { path: path.into(), cause })?;
-        let config: Self = toml::from_str(&text)
-            .map_err(|cause| Error::Malformed { path: path.into(), cause: Box::new(cause) })?;
+        let config: Self = toml::from_str(&text).map_err(|cause| malformed(path, &text, cause))?;
         config.check().map_err(|problem| Error::Invalid { path: path.into(), problem })?;
         Ok(config)
     }
@@ -51,6 +52,18 @@ impl Config {
             .map_err(io::Error::other)
             .and_then(|text| write_private(path, &text))
             .map_err(|cause| Error::Unwritable { path: path.into(), cause })
+    }
+}
+
+/// The message goes to the log, so it must not quote a password.
+fn malformed(path: &Path, text: &str, cause: toml::de::Error) -> Error {
+    let before = cause.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
+    let index = before.matches('\n').count();
+    match text.lines().nth(index).or(text.lines().last()) {
+        Some(line) if line.trim_start().to_lowercase().starts_with("pass") => {
+            Error::MalformedPassword { path: path.into(), line: index + 1 }
+        }
+        _ => Error::Malformed { path: path.into(), cause: Box::new(cause) },
     }
 }
 

@@ -23,6 +23,7 @@ pub const FORMAT_VERSION: u32 = 1;
 /// One partition for each Redis Cluster hash slot.
 pub const MAX_PARTITIONS: u32 = 16_384;
 pub const DEFAULT_PARTITIONS: u32 = 4096;
+pub const DEFAULT_MAX_CONNECTIONS: usize = 20_000;
 pub const DEFAULT_CLIENT_PORT: u16 = 7000;
 /// How far above its client port a generated config puts a node's other ports.
 pub const LINK_PORT_OFFSET: u16 = 200;
@@ -45,6 +46,9 @@ pub struct Config {
     pub pid_file: Option<PathBuf>,
     /// What clients and admin commands must send with `AUTH`.
     pub password: Option<Secret>,
+    /// Lets other machines reach a client port that has no TLS.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub plaintext_clients: bool,
     pub memory_limit: Option<ByteSize>,
     /// How long a node stays dead before its copies are rebuilt elsewhere.
     #[serde(default = "default_rebuild_delay", with = "humantime_serde")]
@@ -146,6 +150,7 @@ impl Config {
             data_dir: default_data_dir(),
             pid_file: None,
             password: None,
+            plaintext_clients: false,
             memory_limit: None,
             rebuild_delay: default_rebuild_delay(),
             client_threads: None,
@@ -259,5 +264,5 @@ fn default_rebuild_delay() -> Duration {
 }
 
 fn default_max_connections() -> usize {
-    20_000
+    DEFAULT_MAX_CONNECTIONS
 }

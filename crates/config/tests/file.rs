@@ -49,7 +49,10 @@ fn a_file_saved_on_windows_reads_the_same() {
 fn errors_name_the_file_the_key_and_the_fix() {
     let tls = "[tls]\nca = 'a'\ncert = 'b'\nkey = 'c'";
     let exposed = "[listen]\nlink = '0.0.0.0:7200'";
+    let in_clear = format!("password = 'x'\n{tls}\n[listen]\nclient = '0.0.0.0:7000'");
+    load(&text(0, &format!("plaintext_clients = true\n{in_clear}"))).unwrap();
     for (node_id, settings, key, fix) in [
+        (0, &*in_clear, "`listen.client`", "[client_tls]"),
         (0, "partitons = 8", "partitons", "`partitions`"),
         (0, "partitions = 100", "`partitions`", "power of two"),
         (0, "memory_limit = 16", "`memory_limit`", "give a unit"),
@@ -89,4 +92,12 @@ fn a_saved_file_is_private_and_loads_unchanged() {
     assert_eq!(Config::load(&path).unwrap(), config);
     assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
     assert!(!format!("{config:?}").contains("hunter2"));
+}
+
+#[test]
+fn a_mistyped_password_line_is_not_quoted() {
+    for line in ["password = 7654321", "password = 'a7654321", "Password = '7654321'"] {
+        let message = load(&text(0, line)).unwrap_err();
+        assert!(message.contains("line") && !message.contains("7654321"), "{message}");
+    }
 }

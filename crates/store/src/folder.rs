@@ -1,7 +1,7 @@
 //! The data folder on a real file system: its lock, its identity and its files.
 
 use std::fs::{self, TryLockError};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::{fmt, io};
 
@@ -121,6 +121,7 @@ impl Folder {
             .write(true)
             .create(create)
             .truncate(create)
+            .mode(0o600)
             .open(self.path_of(name))
             .map_err(|error| io::Error::new(error.kind(), format!("{name}: {error}")))?;
         match fcntl_setfl(&file, OFlags::DIRECT) {
@@ -135,7 +136,7 @@ impl Folder {
 fn create_durably(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
-    fs::create_dir_all(&path)?;
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
     path.ancestors().skip(1).take(missing).try_for_each(|parent| fs::File::open(parent)?.sync_all())
 }
 

@@ -1,12 +1,14 @@
 //! Real files and threads.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::sync::mpsc;
 use std::time::Duration;
 
 use braidstream_replication::journal::{Replay, put_entry};
 use braidstream_store::{
-    Error, Event, FakeDisk, Folder, Identity, LoadProgress, Loaded, Offer, Options, Threads, load,
+    Disk, Error, Event, FakeDisk, FileName, Folder, Identity, LoadProgress, Loaded, Offer, Options,
+    Threads, load,
 };
 
 use crate::model::{Digest, PARTITIONS, entry, kind, load_tiny};
@@ -107,4 +109,14 @@ fn a_newer_or_unidentified_folder_is_refused() {
     fs::remove_file(&identity).unwrap();
     fs::write(root.path().join("manifest"), "").unwrap();
     assert!(matches!(Folder::open(&root, IDENTITY), Err(Error::UnknownOwner { .. })));
+}
+
+#[test]
+fn only_the_owner_can_read_the_data() {
+    let root = tempfile::tempdir().unwrap();
+    let (path, segment) = (root.path().join("data"), FileName::Segment(1));
+    Folder::open(&path, IDENTITY).unwrap().create(segment).unwrap();
+    for path in [path.join(segment.to_string()), path] {
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o077, 0, "{path:?}");
+    }
 }
