@@ -69,4 +69,4 @@ process. Those are reasoned; the first is also covered by unit and socket tests.
   a crash then drops, and two voters would wait for each other for ever. The lowest answer is kept.
 - A sole voter has nobody to ask. If a cluster has grown from one node and that founder is emptied, it
   listens for 500 ms for the others. If it is also cut off from all of them, it founds a second
-  group. This is the one known case that depends on time.
+  group. So the node now refuses to grow a cluster that has one founder ([audit](audit.md)).

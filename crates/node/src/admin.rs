@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 use anyhow::Context;
 use braidstream_admin::{Digest, NodeStatus, Operation, Request, Response};
 use braidstream_control::{Control, RequestError};
+use braidstream_controller::Rebalance;
 use braidstream_port::AdminReply;
 use braidstream_replication::PartitionId;
 use tokio::sync::mpsc;
@@ -16,9 +17,13 @@ use crate::storage::Storage;
 /// Commands that wait to be started. Further ones get an error.
 pub const MAX_QUEUED_COMMANDS: usize = 256;
 
+const SOLE_FOUNDER: &str = "a cluster founded with one node cannot grow: after losing its disk, that \
+    node would know of no others, and would serve an empty cluster; found one with at least 3 nodes";
+
 pub struct Admin {
     /// What the config says about the node.
     pub blank_status: NodeStatus,
+    pub founders: usize,
     pub outbox: Outbox,
     pub control: Control,
     pub port: braidstream_port::Handle,
@@ -46,6 +51,12 @@ impl Admin {
                 Response::Status(Box::new(self.status(partitions).await))
             }
             Request::Map => Response::Map(self.control.maps().borrow().clone()),
+            Request::Operate(Operation::Rebalance {
+                request: Rebalance::EvenOut { add, .. },
+                ..
+            }) if self.founders == 1 && !add.is_empty() => {
+                anyhow::bail!(SOLE_FOUNDER)
+            }
             Request::Operate(operation) => self.operate(operation).await?,
             Request::Mark { token, partitions } => {
                 let mut partitions = self.checked(partitions)?;

@@ -64,6 +64,7 @@ async fn serve(config: Arc<Config>) -> anyhow::Result<()> {
     let control = Control::start(&config).await?;
     let admin = Arc::new(Admin {
         blank_status: NodeStatus::new(&config),
+        founders: config.members.len(),
         outbox: outbox.clone(),
         control: control.clone(),
         port: port.handle(),
