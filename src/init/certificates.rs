@@ -48,7 +48,10 @@ impl Authority {
 
     /// Writes a node's files. Its certificate serves for its peers, and for clients of `host`.
     pub fn certify(&self, node_dir: &Path, host: &str) -> Result<()> {
-        let mut params = CertificateParams::new([NODE_NAME.into(), host.into()])?;
+        // redis-py turns this name into its address before it checks the certificate.
+        let alias = (host == "localhost").then_some("127.0.0.1");
+        let names = [NODE_NAME, host].into_iter().chain(alias).map(String::from);
+        let mut params = CertificateParams::new(Vec::from_iter(names))?;
         params.distinguished_name.push(DnType::CommonName, host);
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
