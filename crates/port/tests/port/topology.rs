@@ -103,4 +103,7 @@ fn libraries_that_miss_a_dead_node_get_a_redirection_outside_a_pipeline() {
     assert_eq!(blind.call("incr k\nincr k"), "3 | 4");
     assert_eq!(blind.call("incr k"), format!("-MOVED {} 127.0.0.1:7000", key_slot(b"k")));
     assert_eq!(watchful.call("get k"), "4");
+    // On a slow machine, the next of the six reminders may be due already.
+    let served = (0..6).map(|_| blind.call("incr k")).find(|reply| !reply.starts_with("-MOVED"));
+    assert_eq!(served.as_deref(), Some("5"));
 }
