@@ -24,7 +24,8 @@ pub struct Settings {
     pub link_window_bytes: u64,
     /// How much of that one stream may hold.
     pub stream_window_bytes: u64,
-    /// How much of that may be snapshots, which live changes have to queue behind.
+    /// How much of that may be snapshots, which live changes have to queue behind. A snapshot
+    /// takes an eighth of it, and more only to outrun its partition's writes.
     pub catch_up_window_bytes: u64,
     /// One stream's turn on a link.
     pub batch_bytes: usize,
@@ -50,8 +51,8 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             link_window_bytes: 8 << 20,
-            stream_window_bytes: 2 << 20,
-            catch_up_window_bytes: 512 << 10,
+            stream_window_bytes: 4 << 20,
+            catch_up_window_bytes: 4 << 20,
             batch_bytes: 64 << 10,
             frame_bytes: 256 << 10,
             retained_bytes: 32 << 20,

@@ -2,8 +2,12 @@
 
 use super::Replicator;
 use crate::copy::Role;
+use crate::log::Log;
 use crate::wire::{FRAME_HEADER_BYTES, LinkMessage, begin_frame, finish_frame};
-use crate::{Event, LinkId, State};
+use crate::{Event, LinkId, Settings, State};
+
+/// How many times faster than its partition's writes a snapshot may be sent.
+const SNAPSHOT_LEAD: u64 = 4;
 
 impl<S: State> Replicator<S> {
     /// Appends one frame for the link, and returns whether there was anything to send.
@@ -89,7 +93,6 @@ impl<S: State> Replicator<S> {
         while let Some(&(partition, stream_id)) = link.catching_up.front()
             && out.len() < full
             && self.snapshot_steps_left > 0
-            && link.has_credit_for_catch_up(self.settings.catch_up_window_bytes)
         {
             let copy = &mut self.copies[usize::from(partition)];
             let stream = match &mut copy.role {
@@ -100,8 +103,11 @@ impl<S: State> Replicator<S> {
                 link.catching_up.pop_front();
                 continue;
             };
-            self.snapshot_steps_left -= 1;
             let log = &copy.stored.log;
+            if !link.has_credit_for_catch_up(catch_up_window(&self.settings, log)) {
+                break;
+            }
+            self.snapshot_steps_left -= 1;
             let (bytes, finished) = stream.put_snapshot_step(out, partition, log, self.now);
             self.events.extend(finished.map(|snapshot| Event::Retired(Box::new(snapshot))));
             self.counters.catch_up_bytes_sent += bytes;
@@ -115,4 +121,12 @@ impl<S: State> Replicator<S> {
             }
         }
     }
+}
+
+/// The uncommitted records are about one round trip of the partition's writes. A snapshot that has
+/// less in flight than that falls behind faster than it catches up.
+fn catch_up_window<S: State>(settings: &Settings, log: &Log<S>) -> u64 {
+    let uncommitted = log.tail.range(log.commit(), log.last()).len() as u64;
+    let limit = settings.catch_up_window_bytes;
+    limit.min(limit.div_ceil(8) + SNAPSHOT_LEAD * uncommitted)
 }

@@ -100,6 +100,23 @@ fn a_stream_that_is_out_of_credit_leaves_the_link_to_the_others() {
 }
 
 #[test]
+fn a_snapshot_widens_its_window_only_to_outrun_its_partitions_writes() {
+    let settings = Settings { catch_up_window_bytes: 1024, ..small_settings() };
+    let mut cluster = Cluster::with_settings(1, settings);
+    cluster.send_half_a_snapshot();
+    cluster.run(300);
+    let queued: usize = cluster.wire(0, 2).in_flight.iter().map(Vec::len).sum();
+    assert!(queued < 2 * 1024 / 8 + 100);
+
+    cluster.deliver_everything();
+    for key in 0..500 {
+        cluster.propose(0, &format!("hot{key}={}", "v".repeat(130)));
+        cluster.turn();
+    }
+    assert!(cluster.progress(0).in_step.contains(&2));
+}
+
+#[test]
 fn live_changes_and_heartbeats_overtake_a_snapshot() {
     let mut cluster = Cluster::new(2);
     cluster.send_half_a_snapshot();
