@@ -51,6 +51,7 @@ async fn a_node_added_later_is_trusted_by_the_founders() {
     braidstream(folder, "init --dir c --hosts a.test,b.test").unwrap();
     let advice = braidstream(folder, "init --dir c --add --hosts b.test").unwrap();
     assert!(advice.contains("--add b.test:7001"), "{advice}");
+    assert!(advice.contains("--password-file c/password --ca c/ca.pem"), "{advice}");
     let (founder, added) = (config(folder, 0), config(folder, 2));
     assert_eq!((&added.members, added.join.is_some()), (&founder.members, true));
 

@@ -92,15 +92,24 @@ fn found(args: &Args, folder: &Folder) -> Result<()> {
     save(&folder.0.join(PASSWORD_FILE), &format!("{password}\n"))?;
     write_nodes(folder, &configs, Some(&authority))?;
 
-    let path = |name| folder.0.join(name).display().to_string();
-    let ca = if has_client_tls { format!(" --ca {}", path(CA_CERT)) } else { String::new() };
     Ok(print(&format!(
-        "Then check the cluster:\n  braidstream status --node {} --password-file {}{ca}\n\
+        "Then check the cluster:\n  braidstream status {}\n\
          Keep {} off the nodes. Only `init --add` needs it.",
-        members[0].client,
-        path(PASSWORD_FILE),
-        path(CA_KEY),
+        admin_flags(folder, &configs[0]),
+        folder.0.join(CA_KEY).display(),
     ))?)
+}
+
+/// What an admin command needs to reach the node with this config.
+fn admin_flags(folder: &Folder, config: &Config) -> String {
+    let mut flags = format!("--node {}", config.me().client);
+    if config.password.is_some() {
+        flags += &format!(" --password-file {}", folder.0.join(PASSWORD_FILE).display());
+    }
+    if config.client_tls.is_some() {
+        flags += &format!(" --ca {}", folder.0.join(CA_CERT).display());
+    }
+    flags
 }
 
 fn add(args: &Args, folder: &Folder, existing: &[Config]) -> Result<()> {
@@ -126,8 +135,8 @@ fn add(args: &Args, folder: &Folder, existing: &[Config]) -> Result<()> {
     write_nodes(folder, &configs, authority.transpose()?.as_ref())?;
 
     let added: Vec<_> = configs.iter().map(|config| config.me().client.to_string()).collect();
-    let (seed, added) = (&existing[0].me().client, added.join(","));
-    Ok(print(&format!("Then join:\n  braidstream rebalance --node {seed} --add {added}"))?)
+    let (flags, added) = (admin_flags(folder, &existing[0]), added.join(","));
+    Ok(print(&format!("Then join:\n  braidstream rebalance {flags} --add {added}"))?)
 }
 
 /// Numbers the hosts from `first_id`, and gives them ports that `known` members do not use.
