@@ -137,6 +137,20 @@ fn partitions_that_lost_two_copies_wait_until_an_operator_accepts_the_loss() {
 }
 
 #[test]
+fn a_node_whose_start_is_stuck_on_its_disk_lets_no_client_in() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut cluster = start(folder.path(), 1);
+    cluster.kill(0).unwrap();
+    let raft_log = cluster.data_dir(0).join("raft/log");
+    fs::remove_file(&raft_log).unwrap();
+    assert!(Command::new("mkfifo").arg(&raft_log).status().unwrap().success());
+    cluster.start(0).unwrap();
+    // Opening a pipe returns once the node has opened its end, which it then reads for ever.
+    let _pipe = fs::File::options().write(true).open(&raft_log).unwrap();
+    assert!(Connection::connect(cluster.client_address(0), PATIENCE).is_err());
+}
+
+#[test]
 fn dev_outlives_a_killed_node_and_reopens_its_folder() {
     let (folder, ports) = (tempfile::tempdir().unwrap(), PortBlock::find(100).unwrap());
     let (dir, base_port) = (folder.path().display(), ports.base() + 50);

@@ -60,8 +60,9 @@ async fn serve(config: Arc<Config>) -> anyhow::Result<()> {
     let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
     let (outbox, inbox) = inbox::channel(Arc::clone(&waker));
     let (command_sender, commands) = mpsc::channel(MAX_QUEUED_COMMANDS);
-    let (port, clients) = start_port(&config, waker, command_sender)?;
+    // This waits for the disk, and a client that was let in meanwhile would get no answer.
     let control = Control::start(&config).await?;
+    let (port, clients) = start_port(&config, waker, command_sender)?;
     let admin = Arc::new(Admin {
         blank_status: NodeStatus::new(&config),
         founders: config.members.len(),
