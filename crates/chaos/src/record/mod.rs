@@ -85,7 +85,10 @@ impl Run {
         }
         let mut nodes = 0..run.routes.node_count();
         let connection = nodes.find_map(|node| run.connect(node, Duration::from_secs(5)).ok());
-        run.routes.refresh(&mut connection.context("no node answers")?, status.partitions)?;
+        run.routes.refresh(
+            &mut connection.context("cannot log in; the client port must be without TLS")?,
+            status.partitions,
+        )?;
         ensure!(
             !run.routes.copies().is_empty(),
             "the client port lists no partitions; does it have TLS?"
