@@ -3,7 +3,9 @@
 use anyhow::{Context, Result, bail, ensure};
 use braidstream_controller::{Reporter, Vitals};
 use braidstream_engine::Engine;
-use braidstream_replication::{Event as Happening, Identity, Millis, NodeId, PartitionId, Report};
+use braidstream_replication::{
+    Admission, Event as Happening, Identity, Millis, NodeId, PartitionId, Report,
+};
 
 use crate::coverage::Reached;
 use crate::node::{Death, Input, Process, ProcessEvent, ProcessId, Running};
@@ -197,7 +199,12 @@ impl World {
                     process.committed_at_start[index],
                 )
             }
-            Report::Progress(epoch, _) => ledger.check_active(engine, partition, epoch),
+            Report::Progress(epoch, ref progress) => {
+                let is_paused = engine.replicator.admission(partition) == Admission::Wait;
+                let is_final = progress.drained_at.is_some();
+                ensure!(is_paused || !is_final, "requests are admitted after the final seqno (M2)");
+                ledger.check_active(engine, partition, epoch)
+            }
         }
     }
 

@@ -1,0 +1,85 @@
+# How the simulator judges a run
+
+[docs/simulator.md](../docs/simulator.md) says what it does. This is why.
+
+## The problem
+
+A million seeds must fit in a few core-hours, and a broken rule must show in the first few thousand.
+Most broken rules harm a client only if a second, rare thing happens too: an early acknowledgement
+loses nothing unless the power fails in the next milliseconds.
+
+## Judging causes, not only outcomes
+
+The checks read the log's writes and syncs from the disk, and the frames from the wire. So an early
+acknowledgement fails at once, in the first seed, with no crash. The price is that the checks know
+the frame header and the journal's entries. Asking the replicator what it had synced would have been
+shorter, but would trust the code under test.
+
+## Linearizability without a search
+
+The usual checker searches for an order of the requests. Every ambiguous write stays open to the end
+and can double that search, and a seed has dozens. It also cannot say that a refused write was never
+applied, unless a read happens to see it.
+
+The committed log is already an order. The checker places each reply in it, between what was
+committed at the request and at the reply, and afterwards demands a cause for every change. That is
+stricter than linearizability, and needs no backtracking. No searching checker was built, so there is
+no measured comparison.
+
+## What the mutations showed
+
+The first version passed 30,000 seeds, which said little. Then 8 of 79 mutations survived 5,000 seeds
+each, and the read confirmation was barely tested:
+
+| Mutation | First failing seed, before | After |
+|---|---|---|
+| Reads are not confirmed | 763 | 90 |
+| A ping sent before the read confirms it | none | 172 |
+| A write that was rolled back counts as committed | 1,684 | 115 |
+| An abort with no prepare is taken | none | 98 |
+| Steps ignore their epoch | none | 51 |
+
+The wrong guess was that cutting an active off would produce stale answers. Its clients kept writing,
+and every read waited behind a write that could not commit. Now a cut-off node gets only reads in half
+of the seeds, and a fault declares a live active dead at once. The spoilt batch with a stray abort had
+been refused for the garbage after the abort. Late map steps needed a check of each published
+election against the answers really given.
+
+Of the other five survivors, four remove a check that has another behind it. The fifth guards a third
+copy rather than a majority, and has a scripted test. M1 got a mutation that does break it.
+A handover that admits requests took over 1,000 seeds to show, and later survived 4,000, so it has a
+direct check too.
+
+## What it found
+
+**A repaired copy became damaged again.** A copy counted as proven one sync before the journal said
+that it was repaired. After a crash in between, and damage to a second disk, the partition waited for
+an operator. No write was lost. The entry now travels with the records that prove the copy.
+
+**A running node was marked stopped for good.** A member's revision restarted when the node was removed
+and added again, so a late command from its earlier life fitted. A revision is now a version of the
+map. This showed by luck, under a mutation that should have been harmless, after 150,000 clean seeds.
+Adding, removing and cancelling are now also drawn as a group.
+
+**One fault of its own.** Seed 13247 drew a reply limit of 43 ms with up to 30 ms a hop and 50 ms a
+sync, so the write after healing timed out with no fault left. That write now runs at 1 ms a hop and
+a sync. The faults, the load and the demand to converge did not change.
+
+## A second reading of the election rule
+
+[elections.md](elections.md) departs from F7 in three places. All three hold:
+
+1. With two witnesses, every commit from `since` on is on both. One forgetful disk leaves one that
+   has it, and the best rank is at least that one's.
+2. A log with any branch from `since` on was copied from an elected active, so it has all earlier
+   commits. That is true of an old disk too, whose log is a prefix of a true one.
+3. Not publishing an epoch only removes behaviour.
+
+A copy becomes a witness in the map entry that lets it count, so no active can count it sooner. The
+simulator loses a committed write when the branch check, the readmission or the reset of `since` is
+removed, and none otherwise.
+
+The controller's random test forces an election when two copies are empty. Its earlier form was never
+committed, so the two could not be compared. As it stands, it forces only after asserting that every
+missing copy is really empty, fails on any other wait, and keeps checking for loss. It does not assert
+that a disk was wiped, which the simulator does.
