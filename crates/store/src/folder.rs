@@ -146,7 +146,11 @@ impl Disk for Folder {
         for entry in fs::read_dir(&self.path)? {
             let entry = entry?;
             if let Some(name) = entry.file_name().to_str().and_then(FileName::parse) {
-                files.push((name, entry.metadata()?.len()));
+                match entry.metadata() {
+                    // The log thread has just renamed it for reuse.
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                    metadata => files.push((name, metadata?.len())),
+                }
             }
         }
         Ok(files)

@@ -120,3 +120,20 @@ fn only_the_owner_can_read_the_data() {
         assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o077, 0, "{path:?}");
     }
 }
+
+#[test]
+fn a_folder_can_be_listed_while_a_segment_is_renamed() {
+    use braidstream_store::{Disk, FileName::Segment};
+
+    let root = tempfile::tempdir().unwrap();
+    let folder = Folder::open(root.path().join("data"), IDENTITY).unwrap();
+    folder.create(Segment(0)).unwrap();
+    folder.create(Segment(1)).unwrap();
+    std::thread::scope(|scope| {
+        let rename = |at| folder.rename(Segment(at), Segment(at + 1)).unwrap();
+        let renaming = scope.spawn(move || (1..3_000).for_each(rename));
+        while !renaming.is_finished() {
+            assert!(folder.list().unwrap().contains(&(Segment(0), 0)));
+        }
+    });
+}
