@@ -7,6 +7,7 @@
 
 pub mod links;
 pub mod mailbox;
+mod round_trip;
 mod stream;
 mod tls;
 mod transport;

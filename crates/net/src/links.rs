@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Read, Write};
+use std::time::Duration;
 
 use braidstream_replication::{LinkId, NodeId, Replicator, State};
 use mio::event::Event;
@@ -9,6 +10,7 @@ use mio::{Interest, Registry, Token};
 use tokio::sync::oneshot;
 
 use crate::Stream;
+use crate::round_trip::least_round_trip;
 
 /// The most that one link hands over in a turn, which keeps turns short.
 const READ_BYTES: usize = 256 << 10;
@@ -107,6 +109,11 @@ impl Sockets {
                 Err(_) => replicator.handle_disconnected(link),
             }
         }
+    }
+
+    /// The least round trip of each link, where the system tells.
+    pub fn round_trips(&self) -> Vec<Duration> {
+        self.0.values().filter_map(|it| least_round_trip(it.connection.stream.socket())).collect()
     }
 
     pub fn buffer_bytes(&self) -> usize {

@@ -8,7 +8,7 @@ use braidstream_controller::{Map, Vitals};
 use braidstream_engine::{Clock, Counters, Engine, Refusal, Settings};
 use braidstream_net::links::Sockets;
 use braidstream_port::{EngineEnd, Replies, RequestBatch};
-use braidstream_replication::{Event, FIRST_OBSERVER_ID, Identity, LinkStatus, Millis};
+use braidstream_replication::{Event, FIRST_OBSERVER_ID, Identity, Millis};
 use crossbeam_channel::Sender;
 use mio::{Events, Poll, Token};
 
@@ -221,19 +221,18 @@ impl DataThread {
         self.event_log.summarise(now);
         if now >= self.vitals_due {
             self.vitals_due = now + VITALS_INTERVAL;
-            let mut links = self.engine.replicator.link_statuses();
-            links.retain(|it| it.peer < FIRST_OBSERVER_ID && it.silent_for < UNRESPONSIVE_AFTER);
-            let nearest = links.iter().filter_map(|link| link.least_round_trip).min();
             let Counters { writes, reads, .. } = self.engine.counters();
-            self.pacer.review(now, writes + reads, nearest.unwrap_or(0));
-            self.wiring.control.set_vitals(self.read_vitals(links));
+            self.pacer.review(now, writes + reads, &self.sockets.round_trips());
+            self.wiring.control.set_vitals(self.read_vitals());
         }
         if !reports.is_empty() {
             self.wiring.control.report(reports);
         }
     }
 
-    fn read_vitals(&self, mut links: Vec<LinkStatus>) -> Vitals {
+    fn read_vitals(&self) -> Vitals {
+        let mut links = self.engine.replicator.link_statuses();
+        links.retain(|it| it.peer < FIRST_OBSERVER_ID && it.silent_for < UNRESPONSIVE_AFTER);
         links.sort_by_key(|link| link.peer);
         Vitals {
             loaded: self.engine.replicator.is_loaded(),

@@ -1,19 +1,23 @@
 //! Spaces out a busy data thread's turns when its peers are far away.
 //!
 //! Each turn sends a packet to every peer and client that it has news for. Fewer turns make fewer,
-//! larger packets, and a pause of one round trip adds little to a write that waits for several.
+//! larger packets. Slow networks tend to be those whose packets cost the most CPU.
 
 use std::time::Duration;
 
 use braidstream_replication::Millis;
 
-const MAX_INTERVAL: Millis = 3;
+/// Loopback and a plain data centre network are well below this.
+const DISTANT: Duration = Duration::from_micros(500);
+const INTERVAL: Duration = Duration::from_millis(3);
+/// A larger cluster has more clients, so each turn sends more packets. Its interval is doubled.
+const MANY_PEERS: usize = 20;
 /// Below this the packets cost little, and one client that waits for each reply is never slowed.
 const MIN_REQUESTS_PER_MILLI: u64 = 5;
 
 #[derive(Default)]
 pub struct Pacer {
-    interval: Millis,
+    interval: Duration,
     reviewed_at: Millis,
     requests: u64,
 }
@@ -21,14 +25,20 @@ pub struct Pacer {
 impl Pacer {
     /// The least time between the starts of two turns, unless the first left work undone.
     pub fn interval(&self) -> Duration {
-        Duration::from_millis(self.interval)
+        self.interval
     }
 
-    /// `requests` is a running total. `round_trip` is the nearest peer's, rounded down.
-    pub fn review(&mut self, now: Millis, requests: u64, round_trip: Millis) {
+    /// `requests` is a running total, and `round_trips` has each link's least.
+    pub fn review(&mut self, now: Millis, requests: u64, round_trips: &[Duration]) {
         let is_busy = requests - self.requests > (now - self.reviewed_at) * MIN_REQUESTS_PER_MILLI;
-        let interval =
-            if is_busy && round_trip > 0 { (round_trip + 1).min(MAX_INTERVAL) } else { 0 };
+        let distant = round_trips.iter().filter(|&&round_trip| round_trip >= DISTANT).count();
+        let interval = if !is_busy || distant * 2 <= round_trips.len() {
+            Duration::ZERO
+        } else if distant < MANY_PEERS {
+            INTERVAL
+        } else {
+            2 * INTERVAL
+        };
         *self = Self { interval, reviewed_at: now, requests };
     }
 }
@@ -38,13 +48,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_busy_node_with_distant_peers_is_paced() {
+    fn only_a_busy_node_with_mostly_distant_peers_is_paced() {
         let (mut pacer, mut now, mut total) = (Pacer::default(), 0, 0);
-        for (requests, round_trip, millis) in
-            [(9_000, 0, 0), (9_000, 1, 2), (9_000, 80, 3), (100, 80, 0), (9_000, 2, 3), (0, 2, 0)]
-        {
+        for (requests, near, far, millis) in [
+            (9_000, 0, 0, 0),
+            (9_000, 7, 1, 0),
+            (9_000, 1, 6, 3),
+            (100, 0, 7, 0),
+            (9_000, 2, 45, 6),
+            (0, 2, 45, 0),
+        ] {
             (now, total) = (now + 100, total + requests);
-            pacer.review(now, total, round_trip);
+            pacer.review(now, total, &[vec![DISTANT / 10; near], vec![DISTANT * 2; far]].concat());
             assert_eq!(pacer.interval(), Duration::from_millis(millis), "at {now} ms");
         }
     }

@@ -46,8 +46,6 @@ pub(crate) struct Link {
     pub pinged_round: u64,
     pub confirmed_round: u64,
     pub pinged_at: Millis,
-    pub unanswered_pings: u64,
-    pub least_round_trip: Option<Millis>,
     pub heard_at: Millis,
     pub bytes_sent: u64,
     pub bytes_received: u64,
@@ -74,8 +72,6 @@ impl Link {
             pinged_round: 0,
             confirmed_round: 0,
             pinged_at: now,
-            unanswered_pings: 0,
-            least_round_trip: None,
             heard_at: now,
             bytes_sent: 0,
             bytes_received: 0,
@@ -84,16 +80,6 @@ impl Link {
 
     pub fn peer_node(&self) -> Option<NodeId> {
         self.peer.map(|hello| hello.node)
-    }
-
-    pub fn handle_pong(&mut self, round: u64, now: Millis) {
-        self.confirmed_round = self.confirmed_round.max(round.min(self.pinged_round));
-        // Only the newest ping's time is known.
-        if self.unanswered_pings == 1 {
-            let took = now - self.pinged_at;
-            self.least_round_trip = Some(self.least_round_trip.map_or(took, |it| it.min(took)));
-        }
-        self.unanswered_pings = self.unanswered_pings.saturating_sub(1);
     }
 
     fn peer_window(&self) -> u64 {

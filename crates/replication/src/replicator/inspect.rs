@@ -50,8 +50,6 @@ pub struct LinkStatus {
     pub peer: NodeId,
     pub incarnation: Incarnation,
     pub silent_for: Millis,
-    /// The quickest answer to a ping, which leaves out the time spent in queues.
-    pub least_round_trip: Option<Millis>,
     pub inbound_streams: usize,
     pub outbound_streams: usize,
     pub bytes_sent: u64,
@@ -168,7 +166,6 @@ impl<S: State> Replicator<S> {
                 credit_freed: link.receive.freed,
                 lag,
                 live_lag,
-                least_round_trip: link.least_round_trip,
             })
         });
         statuses.collect()

@@ -117,11 +117,12 @@ impl<S: State> Replicator<S> {
     }
 
     fn handle_link_message(&mut self, id: LinkId, part: Part) -> Result<(), LinkError> {
-        let now = self.now;
         let link = self.link(id);
         match LinkMessage::read(part).or(Err(LinkError::Framing))? {
             Some(LinkMessage::Ping(round)) => LinkMessage::Pong(round).put(&mut link.control),
-            Some(LinkMessage::Pong(round)) => link.handle_pong(round, now),
+            Some(LinkMessage::Pong(round)) => {
+                link.confirmed_round = link.confirmed_round.max(round.min(link.pinged_round));
+            }
             Some(LinkMessage::Credit(limit)) => link.raise_credit(limit),
             Some(LinkMessage::Hello(_) | LinkMessage::OtherVersion(_)) | None => {}
         }

@@ -46,7 +46,6 @@ impl<S: State> Replicator<S> {
         if has_reads_to_confirm || self.now >= link.pinged_at + self.settings.heartbeat_interval {
             LinkMessage::Ping(self.round).put(out);
             (link.pinged_round, link.pinged_at) = (self.round, self.now);
-            link.unanswered_pings += 1;
             self.is_round_sent = true;
         }
     }
