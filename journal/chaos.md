@@ -57,3 +57,38 @@ load average between 35 and 120.
 | 2 | one machine | 347b531 | 2 | 200 | 75.2 M | 104,863 | 29,798 late answers, up to 3.2 s |
 | 3 | one machine | 4117c05 | 2 | 200 | 77.4 M | 100,258 | 6,647 late answers, up to 2.7 s |
 | 4 | 8 machines | 7bf842a | 1 to 3 | 204 | 120.3 M | 117,601 | 2 late answers, of 2,001 ms |
+| 5 | one machine | 92a2457 | 2 | 200 | 93.0 M | 109,329 | none |
+| 6 | one machine | 5da4407 | 2 | 201 | 71.3 M | 108,812 | none |
+| 7 | 8 machines | 5da4407 | 3 | 52 | 19.4 M | 106,050 | none |
+
+Runs 1, 2 and 5 to 7 were built just before the named commit was rebased. Runs 1 to 3 and 6 used the
+first load: run 6 is the test that had failed, unchanged, on the fixed node. Run 5 lacks the second
+fix. Run 7 repeats only the last quarter of run 4's plan, in which that had failed.
+
+In run 5 each of the 29 kinds struck 5 or 6 times, and `kill`, which also sets scenes, 39 times. In
+all, 0 faults struck in a catch-up, 18 in a move, 37 in a repair and 4 beside a dead node.
+
+The separate machines were virtual, with 4 cores each, mutual TLS and a password. A ninth recorded,
+and moved 512 partitions every 12 s or so. Run 4 had:
+
+| Fault | Count |
+|---|---|
+| Power loss on one, four and all machines | 13, 9, 7 |
+| Cuts: one node, three from five, one way, one pair | 36 |
+| Delay with loss; a disk capped at 20 operations/s | 10; 6 |
+| Kill; pause (5 of these hit the leader); clean stop; stall then kill | 16; 11; 15; 6 |
+| Clock forward; back | 9; 13 |
+| Empty disk; old disk; corrupt log, checkpoint and Raft log | 11; 8; 9, 4, 6 |
+| Failed sync; full disk | 9; 6, of which only 2 lasted until the node needed more space |
+
+## Recovery
+
+One `chaos trials` run at 7bf842a, with 133,215 changes/s and no violation. No client saw an error
+where none is allowed.
+
+| Trial | Longest gap | Median |
+|---|---|---|
+| 20 kills, 7 of the Raft leader | 381 ms | 201 ms |
+| 20 silent failures, 6 of the leader | 1,035 ms | 1,001 ms |
+| A rolling restart | 673 ms | |
+| No Raft leader | 164 ms | |
