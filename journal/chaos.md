@@ -66,7 +66,7 @@ first load: run 6 is the test that had failed, unchanged, on the fixed node. Run
 fix. Run 7 repeats only the last quarter of run 4's plan, in which that had failed.
 
 In run 5 each of the 29 kinds struck 5 or 6 times, and `kill`, which also sets scenes, 39 times. In
-all, 0 faults struck in a catch-up, 18 in a move, 37 in a repair and 4 beside a dead node.
+all, 25 faults struck in a catch-up, 18 in a move, 37 in a repair and 4 beside a dead node.
 
 The separate machines were virtual, with 4 cores each, mutual TLS and a password. A ninth recorded,
 and moved 512 partitions every 12 s or so. Run 4 had:
