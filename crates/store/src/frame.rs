@@ -6,11 +6,13 @@ use std::ops::Range;
 use crc_fast::crc32_iscsi as crc32c;
 use rustix::mm::{Advice, madvise};
 
+use crate::compression::unpack;
 use crate::disk::is_media_error;
 use crate::{Disk, FakeDisk, File, FileName, Options, Position};
 
 /// Ends with the version of the frame layout.
 const MAGIC: [u8; 4] = *b"BSF\x01";
+const COMPRESSED_MAGIC: [u8; 4] = *b"BSZ\x01";
 const HEADER_BYTES: usize = 32;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
@@ -20,6 +22,8 @@ pub(crate) fn frame_bytes(payload_bytes: usize, block_bytes: usize) -> usize {
 }
 
 struct Header {
+    is_compressed: bool,
+    /// Of the payload as it is stored, as is the checksum.
     length: u32,
     /// Says which file the frame was written for, so that leftovers of a file's earlier use, and
     /// client values that look like frames, are never taken for frames.
@@ -31,7 +35,7 @@ struct Header {
 impl Header {
     fn encode(&self) -> [u8; HEADER_BYTES] {
         let mut bytes = [0; HEADER_BYTES];
-        bytes[..4].copy_from_slice(&MAGIC);
+        bytes[..4].copy_from_slice(if self.is_compressed { &COMPRESSED_MAGIC } else { &MAGIC });
         bytes[4..8].copy_from_slice(&self.length.to_le_bytes());
         bytes[8..16].copy_from_slice(&self.tag.to_le_bytes());
         bytes[16..24].copy_from_slice(&self.position.to_le_bytes());
@@ -42,14 +46,19 @@ impl Header {
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
-        let bytes: &[u8; HEADER_BYTES] = bytes.first_chunk().filter(|b| b.starts_with(&MAGIC))?;
+        let bytes: &[u8; HEADER_BYTES] = bytes.first_chunk()?;
+        let is_compressed = bytes.starts_with(&COMPRESSED_MAGIC);
+        if !is_compressed && !bytes.starts_with(&MAGIC) {
+            return None;
+        }
         let header = Self {
+            is_compressed,
             length: u32::from_le_bytes(*bytes[4..].first_chunk()?),
             tag: u64::from_le_bytes(*bytes[8..].first_chunk()?),
             position: u64::from_le_bytes(*bytes[16..].first_chunk()?),
             checksum: u32::from_le_bytes(*bytes[24..].first_chunk()?),
         };
-        let fits = header.position.checked_add(header.length.into()).is_some();
+        let fits = header.position.checked_add(u32::MAX.into()).is_some();
         (fits && header.encode() == *bytes).then_some(header)
     }
 }
@@ -76,6 +85,21 @@ impl Blocks {
 
     /// Appends one frame, whose payload is the parts laid end to end.
     pub fn put_frame(&mut self, tag: u64, position: Position, parts: &[impl AsRef<[u8]>]) {
+        self.put(tag, position, parts, false);
+    }
+
+    /// Appends one frame, whose payload came from a [`Compressor`](crate::compression::Compressor).
+    pub fn put_compressed_frame(&mut self, tag: u64, position: Position, compressed: &[u8]) {
+        self.put(tag, position, &[compressed], true);
+    }
+
+    fn put(
+        &mut self,
+        tag: u64,
+        position: Position,
+        parts: &[impl AsRef<[u8]>],
+        is_compressed: bool,
+    ) {
         let length = parts.iter().map(|part| part.as_ref().len()).sum();
         let at = self.bytes().len();
         let end = at + frame_bytes(length, self.block_bytes);
@@ -84,8 +108,8 @@ impl Blocks {
         parts.iter().for_each(|part| self.storage.extend_from_slice(part.as_ref()));
         let (header, payload) = self.storage[self.start + at..].split_at_mut(HEADER_BYTES);
         let length = u32::try_from(length).expect("no batch or image entry reaches 4 GiB");
-        header
-            .copy_from_slice(&Header { length, tag, position, checksum: crc32c(payload) }.encode());
+        let checksum = crc32c(payload);
+        header.copy_from_slice(&Header { is_compressed, length, tag, position, checksum }.encode());
         self.resize(end);
     }
 
@@ -149,6 +173,7 @@ impl Scanner {
     ) -> io::Result<()> {
         let block_bytes = self.window.block_bytes;
         (self.held, self.hit_media_error) = (offset..offset, false);
+        let mut unpacked = Vec::new();
         while offset < end {
             let mut step = block_bytes;
             let header = Header::decode(self.view(file, offset, HEADER_BYTES, end)?);
@@ -157,6 +182,7 @@ impl Scanner {
                 let bytes = self.view(file, offset, HEADER_BYTES + length, end)?;
                 if let Some(payload) = bytes.get(HEADER_BYTES..HEADER_BYTES + length)
                     && crc32c(payload) == header.checksum
+                    && let Some(payload) = unpack(payload, header.is_compressed, &mut unpacked)
                 {
                     visit(Frame { position: header.position, payload });
                     step = frame_bytes(length, block_bytes);

@@ -9,6 +9,7 @@
 //! A node hands the last two to [`Threads`]. A simulator steps them itself, over a [`FakeDisk`].
 
 mod checkpoint;
+mod compression;
 mod disk;
 mod error;
 mod fake;

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use braidstream_replication::journal::entries;
 
+use crate::compression::Compressor;
 use crate::frame::{Blocks, frame_bytes};
 use crate::manifest::{Mark, Run};
 use crate::store::{Batch, Shared};
@@ -39,6 +40,7 @@ struct Writer {
     /// The batches of the one frame that is written and not yet synced.
     unsynced: Vec<Batch>,
     blocks: Blocks,
+    compressor: Compressor,
 }
 
 /// Puts a segment in the folder, reusing a free one if given: overwriting changes no metadata.
@@ -69,6 +71,7 @@ impl Log {
             written: run.start.position,
             unsynced: Vec::new(),
             blocks: Blocks::new(options.block_bytes),
+            compressor: Compressor::default(),
         };
         Ok(Self { shared, writer })
     }
@@ -134,12 +137,12 @@ impl Writer {
 
     fn write_frame(&mut self, shared: &Shared, payload_bytes: usize) -> io::Result<()> {
         let Options { block_bytes, segment_bytes, .. } = self.options;
-        let length = frame_bytes(payload_bytes, block_bytes);
-        if self.offset > 0 && self.offset + length as u64 > segment_bytes {
+        let largest = frame_bytes(payload_bytes, block_bytes);
+        if self.offset > 0 && self.offset + largest as u64 > segment_bytes {
             self.rotate(shared)?;
         }
-        self.blocks.clear();
-        self.blocks.put_frame(self.run.tag(self.head.segment), self.written, &self.unsynced);
+        self.fill_blocks(payload_bytes)?;
+        let length = self.blocks.bytes().len();
         let end = self.offset + length as u64;
         if end > self.file_length && length <= SMALL_FRAME_BLOCKS * block_bytes {
             let room = segment_bytes.saturating_sub(end) as usize / block_bytes;
@@ -150,6 +153,19 @@ impl Writer {
         self.file_length = self.file_length.max(self.offset + written_bytes);
         self.offset = end;
         shared.state.lock().stats.log_written_bytes += written_bytes;
+        Ok(())
+    }
+
+    fn fill_blocks(&mut self, payload_bytes: usize) -> io::Result<()> {
+        let tag = self.run.tag(self.head.segment);
+        self.blocks.clear();
+        if payload_bytes >= self.options.compression_floor_bytes
+            && let Some(compressed) = self.compressor.compress(&self.unsynced)?
+        {
+            self.blocks.put_compressed_frame(tag, self.written, compressed);
+        } else {
+            self.blocks.put_frame(tag, self.written, &self.unsynced);
+        }
         Ok(())
     }
 

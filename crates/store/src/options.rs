@@ -14,6 +14,8 @@ pub struct Options {
     pub transfer_bytes: usize,
     /// A checkpoint file takes no further image past this size.
     pub checkpoint_file_bytes: u64,
+    /// A commit of this size or more is compressed.
+    pub compression_floor_bytes: usize,
     /// No checkpoint round starts until the log is this large.
     pub log_floor_bytes: u64,
 }
@@ -28,6 +30,7 @@ impl Options {
             segment_bytes: 64 << 20,
             transfer_bytes: 512 << 10,
             checkpoint_file_bytes: 256 << 20,
+            compression_floor_bytes: 96 << 10,
             log_floor_bytes: 256 << 20,
         }
     }
@@ -41,6 +44,7 @@ impl Options {
             segment_bytes: 512,
             transfer_bytes: 256,
             checkpoint_file_bytes: 256,
+            compression_floor_bytes: 192,
             log_floor_bytes: 1024,
         }
     }

@@ -46,7 +46,12 @@ fn threads_log_checkpoint_and_reload_on_real_files() {
             put_entry(&mut batch, partition as u16, &change);
             expected[partition].replay(&change).unwrap();
             store.append(batch, token);
-            while !matches!(events.recv_timeout(PATIENCE).unwrap(), Event::Synced(_)) {
+            loop {
+                match events.recv_timeout(PATIENCE).unwrap() {
+                    Event::Synced(_) => break,
+                    Event::Failed(error) => panic!("{error}"),
+                    Event::ImageWanted => {}
+                }
                 while let Some(wanted) = store.wanted_image() {
                     let image = Digest { parts_missing: 400, ..expected[usize::from(wanted)] };
                     store.supply_image(wanted, Offer::Image(Box::new(image)));
