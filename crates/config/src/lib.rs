@@ -214,8 +214,7 @@ impl Config {
     }
 }
 
-/// 60% of the machine's memory, or of the cgroup's if that is less. The rest is for buffers,
-/// copy-on-write snapshots and the allocator's slack.
+/// The data's share of the machine's memory, or of the cgroup's if that is less.
 pub fn default_memory_limit() -> u64 {
     let mut system = sysinfo::System::new().expect("Linux is a supported system");
     system.refresh_memory();
@@ -223,7 +222,14 @@ pub fn default_memory_limit() -> u64 {
     system.refresh_processes(sysinfo::ProcessesToUpdate::Some(&[own_process]), false);
     let cgroup = system.process(own_process).and_then(sysinfo::Process::cgroup_limits);
     let allowed = cgroup.map_or(u64::MAX, |limits| limits.total_memory);
-    system.total_memory().min(allowed) / 5 * 3
+    share_for_data(system.total_memory().min(allowed))
+}
+
+/// The rest is for copy-on-write snapshots and the allocator's slack, and for buffers, which take
+/// about as much on a small machine as on a large one.
+fn share_for_data(memory_bytes: u64) -> u64 {
+    const BUFFER_BYTES: u64 = 512 << 20;
+    (memory_bytes.saturating_sub(BUFFER_BYTES) / 5 * 3).max(memory_bytes / 10)
 }
 
 /// Leaves cores for the data, log and checkpoint threads. One data thread cannot keep more than a
@@ -265,4 +271,13 @@ fn default_rebuild_delay() -> Duration {
 
 fn default_max_connections() -> usize {
     DEFAULT_MAX_CONNECTIONS
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_small_machine_keeps_room_for_buffers() {
+        let share_in_mib = |mib: u64| super::share_for_data(mib << 20) >> 20;
+        assert_eq!([512, 1024, 65_536].map(share_in_mib), [51, 307, 39_014]);
+    }
 }
