@@ -26,7 +26,9 @@ fn streams_that_end_with_data_in_flight_leave_the_link_its_full_window() {
         cluster.node(2).is_disk_stalled = true;
         cluster.commit(0, &filler(round));
         cluster.wire(0, 2).is_delayed = true;
-        cluster.commit(0, &filler(round));
+        let seqno = cluster.commit(0, &filler(round));
+        assert_eq!(cluster.position(2, 0).seqno, seqno - 1);
+        assert!(!cluster.wire(0, 2).in_flight.is_empty());
         cluster.elect(0, &[0, 1]);
         cluster.node(2).is_disk_stalled = false;
         cluster.deliver_everything();

@@ -151,6 +151,7 @@ fn a_long_divergent_tail_counts_for_nothing() {
     cluster.run_until(|it| it.is_open(0));
     cluster.crash(2);
     let seqno = cluster.propose(0, "seat=ada");
+    assert!(cluster.position(0, 0).seqno > seqno);
     cluster.node(0).is_disk_stalled = true;
     cluster.connect(0, 1);
     cluster.run(500);

@@ -78,7 +78,8 @@ fn former_actives_are_sent_no_acknowledgements() {
         cluster.edit(0, |entry| entry.learners = [3].into_iter().collect());
         cluster.settle();
         cluster.node(3).is_disk_stalled = true;
-        cluster.commit(0, "seat=ada");
+        let seqno = cluster.commit(0, "seat=ada");
+        assert_eq!(cluster.position(3, 0).seqno, seqno);
         assert_eq!(cluster.elect(0, &[successor, 0]), successor);
         cluster.transcript.clear();
         cluster.node(3).is_disk_stalled = false;

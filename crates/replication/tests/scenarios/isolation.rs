@@ -19,7 +19,9 @@ fn assert_neighbour_is_undisturbed(cluster: &mut Cluster, node: NodeId) {
 fn a_change_for_a_partition_that_has_moved_away_is_dropped() {
     let mut cluster = Cluster::new(2);
     cluster.wire(0, 2).is_delayed = true;
+    let earlier = cluster.count(0, 2, Message::Changes);
     cluster.commit(0, "seat=ada");
+    assert!(cluster.count(0, 2, Message::Changes) > earlier);
     cluster.node(0).is_uninformed = true;
     cluster.edit(0, |entry| entry.copies[2] = 3);
     cluster.deliver_everything();
@@ -125,6 +127,7 @@ fn a_sync_that_finishes_after_its_copy_was_deleted_acknowledges_nothing() {
     let mut cluster = Cluster::new(2);
     cluster.node(2).is_disk_stalled = true;
     let seqno = cluster.commit(0, "seat=ada");
+    assert_eq!(cluster.position(2, 0).seqno, seqno);
     cluster.edit(0, |entry| entry.copies[2] = 3);
     cluster.wire(0, 2).is_blocked = true;
     cluster.edit(0, |entry| entry.learners.push(2));

@@ -140,6 +140,7 @@ fn a_rollback_that_arrives_after_the_epoch_has_changed_is_dropped() {
     cluster.connect(0, 1);
     cluster.run_until(|it| it.count(1, 0, Message::End(EndReason::Rollback, 1)) == 1);
     cluster.wire(1, 0).is_delayed = true;
+    assert!(!cluster.wire(1, 0).in_flight.is_empty());
 
     assert_eq!(cluster.elect(0, &[0, 2]), 0);
     cluster.connect(0, 2);

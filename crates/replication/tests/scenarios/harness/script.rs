@@ -161,8 +161,10 @@ impl Cluster {
     pub fn send_half_a_snapshot(&mut self) {
         self.cut(0, 2);
         self.overflow_memory(0);
+        let journaled = self.node(2).disk.len();
         self.connect(0, 2);
         self.run_until(|it| it.count(0, 2, Message::SnapshotChunk) > 10);
+        assert!(self.node(2).disk.len() > journaled + 500, "some chunks are on its disk");
         self.wire(0, 2).is_delayed = true;
         assert_eq!(self.count(0, 2, Message::SnapshotEnd), 0);
     }
