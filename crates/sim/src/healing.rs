@@ -27,7 +27,10 @@ impl World {
         self.schedule(0, Event::Control(ControlEvent::ElectLeader));
         self.settle()?;
         // A shape's `answer_limit` can be shorter than its slowest round trip with no fault.
-        (self.shape.network_delay, self.shape.sync_delay) = (1, 1);
+        let slowest_write = 4 * (self.shape.network_delay + self.shape.sync_delay);
+        if self.shape.engine.answer_limit < slowest_write {
+            (self.shape.network_delay, self.shape.sync_delay) = (1, 1);
+        }
         self.partition_ids().try_for_each(|partition| self.write_to(partition))?;
         for id in self.node_ids() {
             if let Some(process) = self.node(id).process.take() {
