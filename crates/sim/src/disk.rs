@@ -219,9 +219,14 @@ struct TappedSegment {
 }
 
 /// The payload of the log frame that `bytes` start with. See docs/storage.md.
-fn frame_payload(bytes: &[u8]) -> &[u8] {
+fn frame_payload(bytes: &[u8]) -> Vec<u8> {
     let length = u32::from_le_bytes(*bytes[4..].first_chunk().expect("a frame has a header"));
-    &bytes[32..][..length as usize]
+    let stored = &bytes[32..][..length as usize];
+    if bytes.starts_with(b"BSZ") {
+        zstd::decode_all(stored).expect("the log compressed it")
+    } else {
+        stored.to_vec()
+    }
 }
 
 impl File for TappedSegment {
@@ -236,7 +241,7 @@ impl File for TappedSegment {
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.file.write_at(bytes, offset)?;
         self.is_dirty.set(true);
-        self.tap.send(Tap::Written(frame_payload(bytes).to_vec())).map_err(io::Error::other)
+        self.tap.send(Tap::Written(frame_payload(bytes))).map_err(io::Error::other)
     }
 
     fn truncate(&self, length: u64) -> io::Result<()> {
