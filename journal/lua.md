@@ -1,4 +1,4 @@
-# Running Lua on the data thread
+# Running Lua inside the node
 
 Existing seat-hold applications hold several seats with a script. A node has one data thread, so a
 script's cost comes straight out of the node's write rate, and a script that runs long stops all the

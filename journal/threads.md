@@ -80,9 +80,39 @@ evaluation to its helpers too, and these figures are from before that.
 | Mixed core counts | K must be the same on all nodes, and the trial closes a link otherwise. So K suits the smallest node, and changing it stops the cluster. Lifting that means routing each message by partition, with link credit and read confirmations shared between threads. |
 | Limits | The memory limit and the retained records are divided by K, so a hot shard reaches its share early. |
 
-## Recommendation
+## A third step for (a): evaluate on the helpers too
 
-Keep (a). On this machine, shards buy at most a fifth more on-sale writes for a quarter more CPU each,
-do not reach 1.4M, and put a cluster-wide constant into the wire format. Their clear gain, in Lua, comes
-from evaluating on several threads, which helpers can do as well. Look at shards again if a node with
-its own machine saturates its data thread on replication work alone.
+The first guess was that one loop would do, since a bare data path of this shape reaches 2 million
+plain writes/s. But an on-sale write touches two keys on average, in three copies, and on this machine
+each touch is several cache misses. At 1.4 million offered for 14 s, three runs each, the steps held:
+
+| Step | Commit | Thousand writes/s |
+|---|---|---|
+| One thread does everything | `5f271a0` | 700, 854, 809 |
+| Commits applied in prefetched groups, and mimalloc with huge pages | `9611152` | 977, 1006, 1020 |
+
+Moving replicas' changes to helpers (`6eb316f`) gave 1099 and 1127 flat out, and 565 while the host was
+contended. Prefetching pending items and reusing just-freed blocks (`7676438`) gave 1164, 1210 and 1235.
+The data thread was still full, and two thirds of it was still the active's table work.
+
+So the helpers now evaluate requests as well (`2cc232b`). A helper stages a change at the seqno that
+it will get, and the data thread proposes it later. That is safe because whatever stops a partition
+from admitting requests first collects the helpers' results. Tasks run on whichever thread needs them,
+so the simulator runs the same code with no threads. An audit later found a lost wake-up in it, which
+is the kind of fault that the simulator cannot see.
+
+Against the best shape of (b), alternately, in steps of 4 to 8 s on a host that was somewhat contended:
+
+| | (a), `67fba4e` | (b), 2+0 |
+|---|---|---|
+| p99 at 700,000/s, ms | 11, 14, 11 | 35, 37, 25 |
+| p99 at 1,200,000/s, ms | 199, 28, 35 | 528, 922, 573 |
+| Flat out, thousand/s | 1179, 1366, 1423 | 1142, 1053, 1035 |
+| CPU per write flat out, us | 14.8, 14.0, 13.6 | 17.0, 17.9, 17.7 |
+| Lua flat out, thousand/s | 919, 1000, 965 | 854, 731, 779 |
+
+## Decision
+
+Keep (a). It is faster here, costs less CPU, and puts no cluster-wide constant into the wire format.
+The second limit turned out to be [the disk](disk-bandwidth.md). Look at shards again if a node with
+its own machine fills its data thread with replication work alone.

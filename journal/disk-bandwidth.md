@@ -1,0 +1,62 @@
+# The disk is the limit
+
+## How we knew
+
+Once table work was [off the data thread](threads.md), the flat-out rate stopped at 1.2 to 1.4 million
+on-sale writes/s with no thread full and eight cores idle. The nodes were writing 1.05 to 1.27 GiB/s.
+Eight `dd` processes with direct, synced writes got 1.2 to 1.7 GB/s from the same disk, which all eight
+nodes share. An on-sale write costs about 610 bytes of log over its three copies, most of it the value.
+
+Longer runs then showed something worse: at 1.4 million, every run collapsed after 15 to 18 s. The first
+suspects were ours: the allocator's arenas, and seats coming back on sale at about that time. Both guesses
+were wrong.
+
+| Probe | Result |
+|---|---|
+| `dd` alone, MB/s for each 2 GiB | 1680, 1680, 1711, 1784, 1629, **651, 433**, then 1160 to 1380 |
+| 1.4 million/s on the disk | falls to about 650,000/s at 16 s, with the disk at 440 to 490 MB/s |
+| 1.0 million/s on the disk | the same at 22 s, after about the same 14 GB |
+| 1.4 million/s on a memory file system | holds the rate for 26 s; p99 20 to 70 ms for the first 19 |
+| Touching fresh memory, s for each 2 GiB | 0.2 for the first 14 GiB, then 5 to 6 |
+
+So these virtual disks take a burst of 10 to 20 GB at full speed, and then slump for several seconds or
+longer. Only writing fewer bytes helps. Fresh memory is a second, smaller limit: sold seats never leave.
+
+## Checkpoints that free nothing
+
+A round used to run at the log's own pace, which was a third of all bytes written. But in an on-sale the
+data grows at well over half the log's rate, so a round frees little. Two options:
+
+- Start no round until the folder is twice the data. An on-sale would then never checkpoint at all, and
+  the first round would come as one lump.
+- Keep the trigger, and let the round trickle until the folder is twice the data. Chosen (`ba010db`).
+
+At 1.4 million offered for 20 s, alternately, the mean rate went from 1164, 1307 and 1187 thousand to
+1249, 1243 and 1317, together with a cheaper search for overdue keys. The ranges overlap, and both still met
+the slump. It stays because it writes less for the same bound on disk space.
+
+## Compression
+
+The load's values are random text from 64 characters, so only entropy coding helps, and lz4 would gain
+next to nothing on them. Zstandard at level 1 costs the log thread time on every commit, which is pure
+loss while the disk keeps up. So only commits of 96 KiB or more are compressed: those form when batches
+queue behind the disk. The threshold was not tuned.
+
+At 1.0 million offered for 40 s, alternately, on a contended host:
+
+| | Without (`b4bfc95`) | With (`4248caa`) |
+|---|---|---|
+| Disk traffic while keeping up, MB/s | 670 to 740 | 490 to 580 |
+| Mean rate, thousand/s | 999, 917, 868 | 933, 1000, 1000 |
+| p99, ms | 582, over 10,000, over 10,000 | over 10,000, 116, 72 |
+| p50, ms | 12, 21, 14 | 15, 18, 14 |
+
+It rode out the slump in two runs of three, and without it none did. Real values compress better than
+these.
+
+## Not tried
+
+- A disk for each node, as in production. It removes this limit, but we had no 32-core machine like that.
+- Logging a confirmation as a difference from the hold that it replaces. The load's sold values are
+  chosen by us, so a gain could have been an artefact.
+- Compressing checkpoints, which would slow loading.
