@@ -2,7 +2,7 @@
 //!
 //! The work is split between two threads. A client-port thread finds a request's [`Spec`] with
 //! [`lookup`], checks it, and appends it to a batch as a flat *program*, using [`encode`] or a
-//! [`Transaction`]. On the data thread, an [`Executor`] evaluates each program as one change.
+//! [`Transaction`]. On a table thread, an [`Executor`] evaluates each program as one change.
 
 mod call;
 pub mod encode;

@@ -1,4 +1,4 @@
-//! The flat form in which requests cross from a port thread to the data thread.
+//! The flat form in which requests cross from a port thread to a table thread.
 //!
 //! Programs never leave the process, so the format has no version.
 //!

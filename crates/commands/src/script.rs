@@ -4,7 +4,7 @@ use std::fmt;
 
 use crate::{Refusal, lua};
 
-/// The longest script. Compiling happens on the data thread.
+/// The longest script. Compiling happens on a table thread.
 pub const MAX_SCRIPT_BYTES: usize = 64 << 10;
 
 /// A SHA-1 digest, as the 40 lower-case hex digits by which clients name a script.

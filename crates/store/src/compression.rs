@@ -1,7 +1,7 @@
 //! Compresses the log's large commits.
 //!
-//! A commit is large only when batches have queued up behind the disk. Then the disk's bandwidth
-//! is dearer than the log thread's time. Small commits are left alone, and lose no latency.
+//! A commit is large only under heavy load. Then the disk's bandwidth is dearer than the log
+//! thread's time. Small commits are left alone, and lose no latency.
 
 use std::io;
 

@@ -1,7 +1,8 @@
 //! How fast a checkpoint round may write.
 //!
 //! The log and the checkpoints share one disk, and at a peak the log needs most of it. While the
-//! data grows almost as fast as the log, a round frees little, so it only trickles.
+//! data grows almost as fast as the log, a round frees little, so it only trickles,
+//! and not even that while the log's commits are slow.
 
 use std::time::Instant;
 
@@ -14,6 +15,9 @@ struct Pace {
 }
 
 const TRICKLE: Pace = Pace { per_second: (8 << 20) as f64, per_log_byte: 0.125 };
+const HALT: Pace = Pace { per_second: 0.0, per_log_byte: 0.0 };
+/// Commits that take longer than this on average show that the disk has nothing to spare.
+const SLOW_COMMIT_MICROS: u64 = 2_000;
 /// The next round is at least 1.5 checkpoints of log away, so this one ends in time at any load.
 const FULL: Pace = Pace { per_second: (32 << 20) as f64, per_log_byte: 1.0 };
 /// The pace is full once the folder takes this many times the data, plus the slack.
@@ -25,19 +29,18 @@ const MAX_BURST_BYTES: f64 = (1 << 20) as f64;
 /// A token bucket for checkpoint bytes, filled by time and by the log's growth.
 pub(crate) struct Pacer {
     allowance: f64,
+    is_disk_slow: bool,
     seen: Stats,
     seen_at: Instant,
 }
 
 impl Pacer {
     pub fn new(now: Instant) -> Self {
-        Self { allowance: 0.0, seen: Stats::default(), seen_at: now }
+        Self { allowance: 0.0, is_disk_slow: false, seen: Stats::default(), seen_at: now }
     }
 
     pub fn must_wait(&mut self, stats: Stats, now: Instant) -> bool {
-        let tolerated = TOLERATED_AMPLIFICATION * stats.data_bytes + SLACK_BYTES;
-        let pace =
-            if stats.log_bytes + stats.checkpoint_bytes > tolerated { FULL } else { TRICKLE };
+        let pace = self.pace(stats);
         let logged = (stats.log_written_bytes - self.seen.log_written_bytes) as f64;
         let spent = (stats.checkpoint_written_bytes - self.seen.checkpoint_written_bytes) as f64;
         let seconds = (now - self.seen_at).as_secs_f64();
@@ -45,6 +48,21 @@ impl Pacer {
         self.allowance = (self.allowance + earned - spent).min(MAX_BURST_BYTES);
         (self.seen, self.seen_at) = (stats, now);
         self.allowance < 0.0
+    }
+
+    fn pace(&mut self, stats: Stats) -> Pace {
+        let commits = stats.syncs - self.seen.syncs;
+        if let Some(mean) = (stats.sync_micros - self.seen.sync_micros).checked_div(commits) {
+            self.is_disk_slow = mean > SLOW_COMMIT_MICROS;
+        } else if stats.queued_bytes == 0 {
+            self.is_disk_slow = false;
+        }
+        let tolerated = TOLERATED_AMPLIFICATION * stats.data_bytes + SLACK_BYTES;
+        match (stats.log_bytes + stats.checkpoint_bytes > tolerated, self.is_disk_slow) {
+            (true, _) => FULL,
+            (false, false) => TRICKLE,
+            (false, true) => HALT,
+        }
     }
 }
 
@@ -55,12 +73,14 @@ mod tests {
     use super::*;
 
     /// The MiB that a round writes in a second in which 100 MiB are logged to a 10 GiB folder.
-    fn written_in_a_second(data_bytes: u64) -> u64 {
+    fn written_in_a_second(data_bytes: u64, commit_micros: u64) -> u64 {
         let start = Instant::now();
         let mut pacer = Pacer::new(start);
         let mut stats = Stats { log_bytes: 10 << 30, data_bytes, ..Stats::default() };
         for milli in 1..=1000 {
             stats.log_written_bytes += (100 << 20) / 1000;
+            (stats.syncs, stats.queued_bytes) = (milli, 1);
+            stats.sync_micros += commit_micros;
             while !pacer.must_wait(stats, start + Duration::from_millis(milli)) {
                 stats.checkpoint_written_bytes += 64 << 10;
             }
@@ -70,7 +90,13 @@ mod tests {
 
     #[test]
     fn a_round_outruns_the_log_only_when_it_would_free_much() {
-        assert_eq!(written_in_a_second(1 << 30), 132);
-        assert_eq!(written_in_a_second(8 << 30), 20);
+        assert_eq!(written_in_a_second(1 << 30, 500), 132);
+        assert_eq!(written_in_a_second(8 << 30, 500), 20);
+    }
+
+    #[test]
+    fn a_round_gives_way_to_a_slow_log_unless_space_is_short() {
+        assert_eq!(written_in_a_second(1 << 30, 5_000), 132);
+        assert_eq!(written_in_a_second(8 << 30, 5_000), 0);
     }
 }
