@@ -62,8 +62,8 @@ map. This showed by luck, under a mutation that should have been harmless, after
 Adding, removing and cancelling are now also drawn as a group.
 
 **One fault of its own.** Seed 13247 drew a reply limit of 43 ms with up to 30 ms a hop and 50 ms a
-sync, so the write after healing timed out with no fault left. That write now runs at 1 ms a hop and
-a sync. The faults, the load and the demand to converge did not change.
+sync, so the write after healing timed out with no fault left. With so short a limit, that write now
+runs at 1 ms a hop and a sync. The faults, the load and the demand to converge did not change.
 
 ## A second reading of the election rule
 
