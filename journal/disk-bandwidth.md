@@ -39,8 +39,8 @@ the slump. It stays because it writes less for the same bound on disk space.
 
 The load's values are random text from 64 characters, so only entropy coding helps, and lz4 would gain
 next to nothing on them. Zstandard at level 1 costs the log thread time on every commit, which is pure
-loss while the disk keeps up. So only commits of 96 KiB or more are compressed: those form when batches
-queue behind the disk. The threshold was not tuned.
+loss while the disk keeps up. So at first only commits of 96 KiB or more were compressed: those form when
+batches queue behind the disk.
 
 At 1.0 million offered for 40 s, alternately, on a contended host:
 
@@ -53,6 +53,15 @@ At 1.0 million offered for 40 s, alternately, on a contended host:
 
 It rode out the slump in two runs of three, and without it none did. Real values compress better than
 these.
+
+That was not enough for a whole minute: at 1.0 million the disk slumped after 25 s, and the run ended far
+behind. Two more steps followed (`f5652e4`). A trickling round now halts while commits take over 2 ms. And
+since the slump comes after some volume, bytes saved early count too, so compression starts at 16 KiB. At
+850,000 writes/s for 60 s, with the halt in both, p99 was 315 ms with the old threshold and 22 ms with the
+new. Those are single runs, and the slump's timing varies, so the size of that gain is uncertain.
+
+The first compression commit broke the simulator, whose own reader of the log did not know the new frames.
+It had been pushed after only the store's tests.
 
 ## Not tried
 

@@ -1,0 +1,60 @@
+# Journal
+
+One file for each decision: the problem, the options with their numbers, and the wrong guesses.
+
+The tag `baseline` is commit `5e6a1c9`, the first version that ran the whole job. Its demo held 400,000
+on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s, and failed over in
+30 ms (one run).
+
+## Decisions
+
+| Area | File | Decision |
+|---|---|---|
+| Design | [prior-art](prior-art.md) | What we took from production systems, and where we depart |
+| | [stream-protocol](stream-protocol.md) | Refusals are ends, the map is the election query, snapshots hold only committed state |
+| | [catch-up](catch-up.md) | Send changed items and tombstones, not the log |
+| | [tail](tail.md) | A consumer is a replicator that counts for nothing |
+| Control | [elections](elections.md) | When an election may be decided |
+| | [failure-detection](failure-detection.md) | Telling a dead node from a slow one |
+| | [placement](placement.md) | Few peers, contiguous actives, few moves |
+| | [control-plane](control-plane.md) | Raft elections, and the map's way to the nodes |
+| | [forgetful-voters](forgetful-voters.md) | Raft voters with old or empty disks |
+| Speed | [threads](threads.md) | One event loop with helpers, not shards |
+| | [pacing](pacing.md) | Pace frames only where round trips are long |
+| | [tables](tables.md) | Shared items in copy-on-write pages, and the allocator |
+| | [disk-bandwidth](disk-bandwidth.md) | Trickling checkpoints, and a compressed log |
+| | [store-io](store-io.md) | Direct I/O and reused segments |
+| Storage | [store-recovery](store-recovery.md) | Telling a torn log from a damaged one |
+| Clients | [client-port](client-port.md) | Batches, order and push-back |
+| | [dead-node-reminders](dead-node-reminders.md) | Telling libraries about a dead node |
+| | [lua](lua.md) | Sandboxed, bounded scripts |
+| Operations | [status-and-verify](status-and-verify.md) | Status and verify run in the client |
+| | [tls-provider](tls-provider.md) | aws-lc-rs |
+| Checking | [simulator](simulator.md) | How the simulator judges a run |
+| | [scripted-peer](scripted-peer.md) | The stream promises on real nodes |
+| | [known-failures](known-failures.md) | Fifty failures of other systems, as tests |
+| | [chaos](chaos.md) | Checking the promises from the clients' side |
+| | [audit](audit.md) | Assumptions, defaults and the bugs that a fresh reader found |
+| | [final-check](final-check.md) | The promise check on the finished code |
+| Measuring | [load-generator](load-generator.md) | A load that checks every answer |
+| | [valkey-comparison](valkey-comparison.md) | Setting Valkey up in its own favour |
+| | [traffic](traffic.md) | Every run of the other workloads |
+
+## Targets still missed
+
+The figures are in [performance](../docs/performance.md), [traffic](../docs/traffic.md),
+[scale](../docs/scale.md) and [catch-up](catch-up.md).
+
+| Target | Result | Cause | What to try next |
+|---|---|---|---|
+| 1.4 million on-sale writes/s for 60 s at p99 20 ms, on one machine | 800,000, in one run of three | Eight nodes share a disk that slumps to 0.5 GB/s. Even on a memory file system, p99 at 1.4 million was 20 to 70 ms. | A disk for each node. Then trace the slow seconds: first touches of fresh memory are the main suspect. |
+| 4 times Valkey at that bound | 4 times its rate, but within the bound less often than it is | The same | The same |
+| p99 10 ms at 700,000 writes/s | Most seconds, not whole runs | Occasional stalls of 20 to 100 ms, not traced | A histogram of turn, task and sync times in the metrics |
+| Every second under 20 ms while a node returns | Three seconds were over | Probably snapshots read out on the data thread, then handovers to a cold node; not traced | Read snapshots on the table threads, and hand back in smaller waves |
+| Catching up within 15 s after 60 s of on-sale at 700,000 writes/s | Met on plain writes, and after 30 s of on-sale; not run at 60 s | The run did not fit the disk | Separate machines |
+| At most 1.5 times the missed log | Missed for one very hot partition, and for small edits of large items | Snapshots send whole items, and a hot partition needs several | Field-level deltas; resuming within a partition |
+| 64 bytes of overhead an item | 66 and 91 bytes at two of six sizes | The allocator's size classes | Slabs with finer classes |
+| 700,000 writes/s on 8 small machines at p99 100 ms; 4.8 times that on 48 | Met on fast machines only; scaling was 4.5 to 4.9 times, in single runs | The slowest machine sets p99, and one hot key caps one key set | Move actives away from a slow node |
+
+One observation is not explained. On a heavily overloaded machine, handing actives back to a returned
+node left some dozens of partitions without an active for about 8 s. No answer was wrong.
