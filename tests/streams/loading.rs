@@ -131,17 +131,19 @@ fn a_copy_that_still_refuses_reads_is_not_reported_as_caught_up() {
 fn a_node_loading_4_gb_refuses_every_stream() {
     const VALUES_PER_PARTITION: usize = 2_048;
     let mut rig = Rig::start(3, 2_048);
-    let value = "x".repeat(1_024);
     std::thread::scope(|scope| {
         for node in 0..3 {
             let partitions = rig.flowing(node, node);
             let tags = Vec::from_iter(partitions.iter().map(|&partition| rig.key(partition, "")));
-            let (mut client, value) = (rig.client(node), &value);
+            let (mut client, mut value) = (rig.client(node), [0_u8; 1_024]);
             scope.spawn(move || {
                 for tag in tags {
                     let mut requests = Vec::new();
                     for index in 0..VALUES_PER_PARTITION {
-                        let words = ["SET", &format!("{tag}{index}"), value];
+                        // Anything regular would be compressed in the log.
+                        rand::fill(&mut value);
+                        let key = format!("{tag}{index}");
+                        let words = [b"SET", key.as_bytes(), &value];
                         braidstream_resp::write::request(&mut requests, &words);
                     }
                     client.send_raw(&requests).unwrap();
