@@ -37,7 +37,7 @@ the replicator replaces.
 
 ## Speed
 
-The figures are in docs/tail.md. They were taken on a busy machine, and `tail` kept up with little to
+The figures are in docs/tail.md. Earlier ones were taken on a busier machine, and `tail` kept up with little to
 spare: in two further runs at that rate the cluster itself fell short, and in one of them the lag
 reached 2.1 s. A profile of that run had the writing thread at about 60% of a core. Escaping strings
 was the largest item, at 19% of the process. Formatting, writing and syncing take turns on that
