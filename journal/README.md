@@ -47,10 +47,15 @@ The figures are in [performance](../docs/performance.md), [traffic](../docs/traf
 
 | Target | Result | Cause | What to try next |
 |---|---|---|---|
-| 1.4 million on-sale writes/s for 60 s at p99 20 ms, on one machine | 800,000, in one run of three | Eight nodes share a disk that slumps to 0.5 GB/s. Even on a memory file system, p99 at 1.4 million was 20 to 70 ms. | A disk for each node. Then trace the slow seconds: first touches of fresh memory are the main suspect. |
-| 4 times Valkey at that bound | 4 times its rate, but within the bound less often than it is | The same | The same |
-| p99 10 ms at 700,000 writes/s | Most seconds, not whole runs | Occasional stalls of 20 to 100 ms, not traced | A histogram of turn, task and sync times in the metrics |
+| 1.4 million on-sale writes/s for 60 s at p99 20 ms, on one machine | 650,000 in every run, and 800,000 in one of three | Eight nodes share a disk that slumps to 0.5 GB/s. Even on a memory file system, p99 at 1.4 million was 20 to 70 ms. | A disk for each node. Then trace the slow seconds: first touches of fresh memory are the main suspect. |
+| 4 times Valkey at that bound | 3.25 times in every run; 4 times in one of three | The same | The same |
+| p99 10 ms at 700,000 writes/s | 10 to 14 ms at 650,000 | Occasional stalls of 20 to 100 ms, not traced | A histogram of turn, task and sync times in the metrics |
 | Every second under 20 ms while a node returns | Three seconds were over | Probably snapshots read out on the data thread, then handovers to a cold node; not traced | Read snapshots on the table threads, and hand back in smaller waves |
+| Twice Valkey with thousands of unpipelined connections | p99 of 18 to 56 ms from 70,000 writes/s up | Not profiled | More port threads, and a profile of one |
+| No stalls on a few hot partitions | 4 times Valkey, but stalls of 300 ms from 450,000 writes/s | Not profiled; one table's growth or checkpoint is suspected | The same histogram |
+| Under 2% of a core when idle | 1.0 to 2.2% | Probably the Raft leader's heartbeats and the round of the tables | Skip tables with no expiries |
+| `tail` keeps up with 700,000 writes/s, and costs nothing when stuck | Fell behind in one run of three; write p99 was 32 to 38 ms with a stuck one, and 19 to 28 without | Not profiled; a stuck one makes nodes keep records up to their bound | Format on several threads; drop a stuck observer's records sooner |
+| Loading at 1 GB/s on 8 cores | Met at 10 GB; 0.47 GB/s for a folder that is mostly log | Replay inserts small changes one by one, with no prefetching | Replay in prefetched groups, as live commits are |
 | Catching up within 15 s after 60 s of on-sale at 700,000 writes/s | Met on plain writes, and after 30 s of on-sale; not run at 60 s | The run did not fit the disk | Separate machines |
 | At most 1.5 times the missed log | Missed for one very hot partition, and for small edits of large items | Snapshots send whole items, and a hot partition needs several | Field-level deltas; resuming within a partition |
 | 64 bytes of overhead an item | 66 and 91 bytes at two of six sizes | The allocator's size classes | Slabs with finer classes |

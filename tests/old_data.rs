@@ -1,6 +1,7 @@
 //! Data folders that earlier versions wrote must still open. Never replace one: add another.
 //!
-//! `cargo test --test old_data -- --ignored --nocapture` makes one with this version.
+//! `cargo test --test old_data -- --ignored --nocapture` makes one with this version. The one
+//! named `compressed-log` has a single filler, which is in a compressed frame, and no checkpoint.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -100,7 +101,7 @@ fn every_saved_data_folder_opens_with_its_contents() {
 }
 
 #[test]
-#[ignore = "makes a fixture, and writes 400 MB to get a checkpoint"]
+#[ignore = "makes a fixture, and logs for minutes to get a checkpoint"]
 fn save_a_data_folder() {
     let folder = tempfile::tempdir().unwrap();
     let mut cluster = open(folder.path());
