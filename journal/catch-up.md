@@ -85,9 +85,9 @@ did not pay for a walk of the queue in every frame, and it was not kept.
 | on-sale, 700,000/s | 20 s | 572,000 | 845 | 1,003 | 1.19 | **31** | over 10,000 | 74 |
 | plain, 1,000/s, over 213 MB a node of old data | 60 s | 1,000 | 3.1 | 1.5 | 0.48 | 0.1 | 18 | 86 |
 
-The target is met on plain writes. **On on-sale traffic it is not shown.** A 60 s outage at that rate
-did not fit the free disk. Doubling the 30 s run gives about 15 s, an extrapolation with no margin,
-and a machine that could not carry the load took 31 s.
+The target is met on plain writes. A 60 s outage of on-sale traffic did not fit the free disk at first,
+and a machine that could not carry the load took 31 s. It was run later, once, on a quiet machine and at
+`f5652e4`, and met the target too: [scale.md](../docs/scale.md#catching-up) has the figures.
 
 ## Interruptions
 
