@@ -92,7 +92,7 @@ each touch is several cache misses. At 1.4 million offered for 14 s, three runs 
 | Commits applied in prefetched groups, and mimalloc with huge pages | `9611152` | 977, 1006, 1020 |
 
 Moving replicas' changes to helpers (`6eb316f`) gave 1099 and 1127 flat out, and 565 while the host was
-contended. Prefetching pending items and reusing just-freed blocks (`7676438`) gave 1164, 1210 and 1235.
+contended. Prefetching pending items and reusing just-freed blocks (`231f6e7`) gave 1164, 1210 and 1235.
 The data thread was still full, and two thirds of it was still the active's table work.
 
 So the helpers now evaluate requests as well (`2cc232b`). A helper stages a change at the seqno that
