@@ -80,9 +80,10 @@ pub struct Counters {
     pub expiries: u64,
 }
 
-/// A turn goes: [`begin_turn`](Self::begin_turn); the `handle_*` calls of the engine and of its
-/// [`replicator`](Self::replicator); [`answer`](Self::answer); [`end_turn`](Self::end_turn). The host
-/// then sends the [`replies`](Self::replies), and polls the replicator for frames and events.
+/// A turn goes: [`begin_turn`](Self::begin_turn); maps, syncs and frames, through the `handle_*`
+/// calls of the engine and of its [`replicator`](Self::replicator); [`answer`](Self::answer);
+/// [`handle_requests`](Self::handle_requests); [`end_turn`](Self::end_turn). The host then sends
+/// the [`replies`](Self::replies), and polls the replicator for frames and events.
 pub struct Engine {
     pub replicator: Replicator<CopyTable>,
     pub replies: Replies,
