@@ -55,7 +55,7 @@ enum Command {
 
 fn main() -> ExitCode {
     let result = match Command::parse() {
-        Command::Demo(args) => demo::run(args),
+        Command::Demo(args) => time_load(|| demo::run(args)),
         Command::Dev(args) => dev::run(args),
         Command::Node(args) => node::run(args),
         Command::Init(args) => init::run(args),
@@ -65,9 +65,9 @@ fn main() -> ExitCode {
         Command::Verify(args) => verify::run(args),
         Command::Tail(args) => tail::run(args),
         Command::ForceElection(args) => force::run(args),
-        Command::Bench(args) => braidstream_bench::bench(args),
+        Command::Bench(args) => time_load(|| braidstream_bench::bench(args)),
         Command::Chaos(args) => chaos::run(args),
-        Command::Compare(args) => braidstream_bench::compare(args),
+        Command::Compare(args) => time_load(|| braidstream_bench::compare(args)),
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,
@@ -76,4 +76,10 @@ fn main() -> ExitCode {
             ExitCode::FAILURE
         }
     }
+}
+
+/// A load thread's page faults would count as the cluster's latency.
+fn time_load(run: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<()> {
+    braidstream_memory::keep_headroom_ready(braidstream_config::default_memory_limit())?;
+    run()
 }

@@ -21,7 +21,7 @@ fn faults_of_this_thread() -> usize {
 
 #[test]
 fn a_growing_heap_finds_its_memory_already_mapped() {
-    braidstream_memory::keep_headroom_ready().unwrap();
+    braidstream_memory::keep_headroom_ready(0).unwrap();
     let mut blocks = Vec::with_capacity(128 * 1024);
     let mut grow = |bytes| blocks.extend((0..bytes / 1024).map(|_| Box::new([1u8; 1024])));
     grow(70 * MIB);
