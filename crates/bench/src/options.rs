@@ -63,7 +63,7 @@ pub struct Options {
     #[arg(long)]
     pub seed: Option<u64>,
 
-    /// Load threads [default: enough for the rate, and at most a quarter of the cores]
+    /// Load threads [default: enough for the rate, up to a quarter of the cores, or half unpipelined]
     #[arg(long, value_parser = value_parser!(u32).range(1..=256))]
     pub threads: Option<u32>,
 

@@ -7,9 +7,11 @@ use anyhow::{Result, ensure};
 
 use crate::options::{Options, WorkloadName};
 
-const WRITES_PER_THREAD: u64 = 400_000;
+/// These keep a thread under half busy. One that shares a core with the disk's interrupts gets no
+/// more than that, and its own backlog would count as the cluster's latency.
+const WRITES_PER_THREAD: u64 = 200_000;
 /// Without pipelining, every request costs two system calls.
-const UNPIPELINED_WRITES_PER_THREAD: u64 = 25_000;
+const UNPIPELINED_WRITES_PER_THREAD: u64 = 12_500;
 /// Arrivals are shed while this many requests, over all threads, are waiting or in flight.
 const MAX_BACKLOG: usize = 1 << 20;
 pub(crate) const IDLE_RATE: u64 = 20;
@@ -100,7 +102,8 @@ impl Plan {
 }
 
 fn default_threads(rate: Option<u64>, pipeline: usize) -> usize {
-    let each = if pipeline == 1 { UNPIPELINED_WRITES_PER_THREAD } else { WRITES_PER_THREAD };
-    let most = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4));
+    let (each, cores_each) =
+        if pipeline == 1 { (UNPIPELINED_WRITES_PER_THREAD, 2) } else { (WRITES_PER_THREAD, 4) };
+    let most = std::thread::available_parallelism().map_or(1, |it| it.get().div_ceil(cores_each));
     rate.map_or(most, |rate| most.min(rate.div_ceil(each).max(1) as usize))
 }
