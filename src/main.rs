@@ -5,6 +5,7 @@ mod demo;
 mod dev;
 mod force;
 mod init;
+mod interrupts;
 mod node;
 mod rebalance;
 mod status;
@@ -78,8 +79,9 @@ fn main() -> ExitCode {
     }
 }
 
-/// A load thread's page faults would count as the cluster's latency.
+/// A load thread's stalls would count as the cluster's latency.
 fn time_load(run: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<()> {
+    interrupts::avoid_their_core();
     braidstream_memory::keep_headroom_ready(braidstream_config::default_memory_limit())?;
     run()
 }

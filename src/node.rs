@@ -40,6 +40,7 @@ pub fn run(args: Args) -> Result<()> {
     start_logging(&args.log, config.log_format)?;
     let _pid_file = config.pid_file.as_deref().map(claim_pid_file).transpose()?;
     config.max_connections = make_room_for_connections(config.max_connections)?;
+    crate::interrupts::avoid_their_core();
     braidstream_memory::keep_headroom_ready(config.memory_limit())?;
     braidstream_node::run(config)
 }

@@ -7,8 +7,7 @@ use anyhow::{Result, ensure};
 
 use crate::options::{Options, WorkloadName};
 
-/// These keep a thread under half busy. One that shares a core with the disk's interrupts gets no
-/// more than that, and its own backlog would count as the cluster's latency.
+/// These keep a thread about half busy, because its own backlog counts as the cluster's latency.
 const WRITES_PER_THREAD: u64 = 200_000;
 /// Without pipelining, every request costs two system calls.
 const UNPIPELINED_WRITES_PER_THREAD: u64 = 12_500;

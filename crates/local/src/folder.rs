@@ -71,8 +71,9 @@ pub(crate) fn founding_configs(nodes: u32, partitions: u32, base_port: u16) -> R
     shared.partitions = partitions;
     shared.pid_file = Some("pid".into());
     shared.memory_limit = Some(ByteSize::b(default_memory_limit() / u64::from(nodes)));
-    shared.table_threads = Some(default_table_threads(cores() / nodes as usize));
-    shared.client_threads = Some(default_client_threads(cores() / nodes as usize));
+    let cores_each = (cores() as f64 / f64::from(nodes)).round() as usize;
+    shared.table_threads = Some(default_table_threads(cores_each));
+    shared.client_threads = Some(default_client_threads(cores_each));
     Ok(members.iter().map(|member| on_loopback(shared.clone(), member)).collect())
 }
 
