@@ -24,6 +24,8 @@ pub struct Settings {
     pub handover_damping: Millis,
     /// How long a returned node stays up before it gets its actives back. Flapping doubles it.
     pub return_delay: Millis,
+    /// It also waits this long after its latest copy caught up, since catching up makes it slow.
+    pub catch_up_rest: Millis,
     /// How long a stopping node is kept for partitions that still need it.
     pub stop_timeout: Millis,
     /// How long a node is dead before its copies are rebuilt elsewhere.
@@ -53,6 +55,7 @@ impl Default for Settings {
             handover_timeout: 300,
             handover_damping: 1000,
             return_delay: 2000,
+            catch_up_rest: 500,
             stop_timeout: 10_000,
             rebuild_delay: 600_000,
             wave_interval: 20,

@@ -32,6 +32,8 @@ pub(super) struct Heard {
     pub connection_lost: bool,
     /// When the member's state last changed, or else when this coordinator started.
     pub state_since: Millis,
+    /// Until then, the node is taken to be busy catching up.
+    busy_until: Millis,
     /// How many times in a row the node died soon after coming back.
     flaps: u32,
 }
@@ -91,7 +93,21 @@ impl View {
             heard.flaps = flaps;
             heard.state_since = self.now;
         }
+        self.note_readmissions(&older);
         older
+    }
+
+    /// Notes the nodes whose copies a change of the map has readmitted.
+    fn note_readmissions(&mut self, older: &Map) {
+        for (id, partition) in self.map.changed_since(older) {
+            let was_excluded =
+                older.partition(id).into_iter().flat_map(|it| &it.assignment.excluded);
+            for node in was_excluded.filter(|node| !partition.assignment.excluded.contains(node)) {
+                if let Some(heard) = self.nodes.get_mut(node) {
+                    heard.busy_until = self.now + self.settings.catch_up_rest;
+                }
+            }
+        }
     }
 
     /// Counts the time since the last call as silence, as far as this coordinator was listening.
@@ -139,7 +155,7 @@ impl View {
         self.is_up(node)
             && self.nodes.get(&node).is_some_and(|heard| {
                 let delay = backed_off(self.settings.return_delay, heard.flaps.saturating_sub(1));
-                self.now - heard.state_since >= delay
+                self.now - heard.state_since >= delay && self.now >= heard.busy_until
             })
     }
 
