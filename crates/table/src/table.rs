@@ -19,6 +19,8 @@ const SWEEP_STEPS_PER_PURGE: usize = 16;
 const MAX_EXPIRY_BUDGET: usize = 16 << 10;
 /// A long key counts as one more key for each this many bytes.
 const KEY_BYTES_PER_WORK_UNIT: usize = 256;
+/// A snapshot's records are prefetched, and then stored, this many at a time.
+const ABSORB_GROUP_RECORDS: usize = 64;
 
 /// One partition's keys.
 #[derive(Default)]
@@ -175,9 +177,14 @@ impl State for Table {
         let header = decode_chunk(chunk, |record| records.push(record))?;
         self.items.seqno = self.items.seqno.max(header.seqno);
         self.items.purge(header.purged);
-        for record in records {
-            let key = self.hasher.key(record.key);
-            self.items.put(key, record.seqno, Slot::new(key.hash, record));
+        for group in records.chunks(ABSORB_GROUP_RECORDS) {
+            let mut prefetcher = Prefetcher::default();
+            group.iter().for_each(|record| prefetcher.add(self, record.key));
+            prefetcher.load();
+            for &record in group {
+                let key = self.hasher.key(record.key);
+                self.items.put(key, record.seqno, Slot::new(key.hash, record));
+            }
         }
         Ok(())
     }
