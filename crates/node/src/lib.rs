@@ -82,7 +82,7 @@ async fn serve(config: Arc<Config>) -> anyhow::Result<()> {
         clients,
         control.clone(),
     )?;
-    tasks.spawn(Arc::clone(&admin.storage).run(folder, config.partitions as usize, outbox.clone()));
+    tasks.spawn(Arc::clone(&admin.storage).run(folder, Arc::clone(&config), outbox.clone()));
     tokio::spawn(Arc::clone(&admin).serve(commands));
     if let Some(address) = config.listen.http {
         tasks.spawn(serve_status(braidstream_net::listen(address)?, Arc::clone(&admin)));

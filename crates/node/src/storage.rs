@@ -4,13 +4,15 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use braidstream_config::Config;
+use braidstream_config::{Config, cores};
 use braidstream_store::{Event, Folder, Identity, LoadProgress, Monitor, Options, Threads, load};
 use tokio::sync::mpsc;
 
 use crate::inbox::{Message, Outbox};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+/// Nodes that share a machine have fewer table threads, and so leave their neighbours some cores.
+const LOADERS_PER_TABLE_THREAD: usize = 4;
 
 /// What the store tells the node's status.
 #[derive(Default)]
@@ -34,12 +36,12 @@ impl Storage {
     pub async fn run(
         self: Arc<Self>,
         folder: Folder,
-        partitions: usize,
+        config: Arc<Config>,
         outbox: Outbox,
     ) -> anyhow::Result<()> {
         let (started, this) = (Instant::now(), Arc::clone(&self));
-        let options = Options::new(partitions, rand::random());
-        let threads = braidstream_config::cores();
+        let options = Options::new(config.partitions as usize, rand::random());
+        let threads = (LOADERS_PER_TABLE_THREAD * config.table_threads()).clamp(1, cores());
         let mut loading =
             tokio::task::spawn_blocking(move || load(folder, options, threads, &this.progress));
         let loaded = loop {
