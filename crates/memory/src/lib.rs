@@ -20,7 +20,7 @@ const AMPLE_MEMORY_BYTES: u64 = 32 * HEADROOM_BYTES as u64;
 /// A larger step of the heap's end is a jump to another mapping.
 const MAX_STEP_BYTES: usize = 256 << 20;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Starts the thread. Call it once, in a program whose global allocator is [`Allocator`].
 ///

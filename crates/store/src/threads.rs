@@ -9,7 +9,7 @@ use crate::store::Shared;
 use crate::{Checkpointer, Error, Log, SYNC_BUCKET_MICROS};
 
 /// How long a checkpointer with nothing to do sleeps, unless an image arrives.
-const IDLE_WAIT: Duration = Duration::from_millis(50);
+const IDLE_WAIT: Duration = Duration::from_millis(200);
 const PACING_WAIT: Duration = Duration::from_millis(2);
 
 /// What the threads tell the data thread.
