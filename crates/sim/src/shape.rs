@@ -142,6 +142,7 @@ fn draw_controller_settings(dice: &mut Dice, pace: Millis) -> braidstream_contro
         handover_timeout: usual.handover_timeout / pace,
         handover_damping: dice.pick(&[20, 100]) / pace,
         return_delay: dice.pick(&[20, 80]) / pace,
+        catch_up_rest: 20 / pace,
         stop_timeout: 2_000 / pace,
         rebuild_delay: dice.pick(&[1_000 / pace, usual.rebuild_delay, usual.rebuild_delay]),
         proposal_timeout: usual.proposal_timeout / pace,

@@ -1,6 +1,6 @@
 //! Who is declared dead, and how soon.
 
-use braidstream_controller::MemberState;
+use braidstream_controller::{MemberState, Settings};
 
 use crate::model::{LEADER, World};
 
@@ -146,6 +146,21 @@ fn a_flapping_node_waits_ever_longer_for_its_actives() {
         world.settle()
     });
     assert!(waits[0] >= 2000 && waits[1] >= 4000 && waits[2] >= 8000, "{waits:?}");
+}
+
+#[test]
+fn a_returned_node_rests_after_catching_up_before_it_gets_its_actives() {
+    let settings = Settings { return_delay: 0, ..Settings::default() };
+    let mut world = World::new(8, 64, settings, 1);
+    (0..8).for_each(|node| world.start(node));
+    world.settle();
+    world.kill(3);
+    world.run(1000);
+    world.start(3);
+    world.run_until(2000, |world| world.coordinator.health().healthy);
+    world.run(400);
+    assert_eq!(world.actives_on(3), 0);
+    world.run_until(500, |world| world.actives_on(3) == 8);
 }
 
 #[test]
