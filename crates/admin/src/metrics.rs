@@ -88,5 +88,7 @@ fn counters(counters: &Counters) -> Vec<Row<u64>> {
         ("aborts", "Aborts for want of a majority", counters.aborts),
         ("rollbacks", "Rollbacks of uncommitted records", counters.rollbacks),
         ("snapshots", "Catch-up snapshots installed", counters.snapshots),
+        ("log_syncs", "Group commits to the disk", counters.log_syncs),
+        ("log_sync_microseconds", "Time spent in group commits", counters.log_sync_micros),
     ]
 }

@@ -93,6 +93,9 @@ pub struct Counters {
     pub rollbacks: u64,
     /// Catch-up snapshots installed here.
     pub snapshots: u64,
+    pub log_syncs: u64,
+    /// The time that those took, compressing and writing included.
+    pub log_sync_micros: u64,
     /// By reason.
     pub stream_ends: BTreeMap<String, u64>,
 }

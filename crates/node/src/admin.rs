@@ -107,6 +107,8 @@ impl Admin {
         if let Some(stats) = self.storage.monitor.get().map(|monitor| monitor.stats()) {
             status.usage.log_bytes = stats.log_bytes;
             status.usage.checkpoint_bytes = stats.checkpoint_bytes;
+            status.counters.log_syncs = stats.syncs;
+            status.counters.log_sync_micros = stats.sync_micros;
         }
         status
     }

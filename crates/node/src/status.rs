@@ -99,6 +99,7 @@ impl DataThread {
             rollbacks: self.event_log.rollbacks,
             snapshots: self.event_log.snapshots,
             stream_ends: EndReason::ALL.iter().map(|it| (it.to_string(), ends(it))).collect(),
+            ..Default::default()
         };
         let buffer_bytes = self.engine.replicator.buffer_bytes() + self.sockets.buffer_bytes();
         status.usage.replication_buffer_bytes = buffer_bytes as u64;

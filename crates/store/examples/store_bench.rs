@@ -13,6 +13,8 @@ use braidstream_store::{
 use clap::Parser;
 use hdrhistogram::Histogram;
 
+/// A node admits no writes beyond this.
+const MAX_QUEUED_BYTES: u64 = 64 << 20;
 const PARTITIONS: usize = 1536;
 const ENTRY: [u8; 127] = [7; 127];
 const ENTRY_BYTES: usize = ENTRY.len() + 3;
@@ -107,7 +109,7 @@ fn drive(path: &Path, arguments: &Arguments) -> Result<(Histogram<u64>, Stats)> 
     let (mut batch, mut partitions) = (Vec::new(), (0..PARTITIONS as u16).cycle());
     for token in 0..(arguments.seconds * 1_000_000 / arguments.batch_micros) as u64 {
         thread::sleep(due(token).saturating_duration_since(Instant::now()));
-        while store.is_full() {
+        while store.monitor().stats().queued_bytes >= MAX_QUEUED_BYTES {
             thread::sleep(Duration::from_millis(1));
         }
         for partition in partitions.by_ref().take(batch_entries.max(1)) {

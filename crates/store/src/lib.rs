@@ -33,7 +33,7 @@ pub use frame::{encode_frame, parse_segment};
 pub use load::{Cause, Damage, LoadProgress, Loaded, load};
 pub use log::Log;
 pub use options::Options;
-pub use store::{MAX_QUEUED_BYTES, Monitor, Offer, SYNC_BUCKET_MICROS, Stats, Store};
+pub use store::{Monitor, Offer, Stats, Store};
 pub use threads::{Event, Threads};
 
 /// How many bytes of batches were ever appended before some point in the log.

@@ -12,13 +12,8 @@ use parking_lot::{Condvar, Mutex};
 use crate::Position;
 use crate::manifest::Mark;
 
-/// Past this many unsynced bytes, [`Store::is_full`] asks the host to stop taking writes.
-pub const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// Each frozen image pins copy-on-write memory, so only this many wait to be written.
 const MAX_QUEUED_IMAGES: usize = 3;
-/// The upper bounds of [`Stats::sync_buckets`].
-pub const SYNC_BUCKET_MICROS: [u64; 10] =
-    [250, 500, 1_000, 2_500, 5_000, 10_000, 25_000, 100_000, 1_000_000, u64::MAX];
 
 /// The answer to [`Store::wanted_image`].
 pub enum Offer {
@@ -46,10 +41,8 @@ pub struct Stats {
     pub checkpoints_done: u64,
     pub checkpoint_running: bool,
     pub syncs: u64,
-    /// The time of all group commits. Only [`crate::Threads`] has a clock to fill in these two.
+    /// The time of all group commits. Only [`crate::Threads`] has a clock to fill it in.
     pub sync_micros: u64,
-    /// How many commits fell in each of [`SYNC_BUCKET_MICROS`]. Not cumulative.
-    pub sync_buckets: [u64; SYNC_BUCKET_MICROS.len()],
 }
 
 pub(crate) struct Batch {
@@ -155,11 +148,6 @@ impl Store {
         drop(state);
         self.shared.log_has_work.notify_one();
         spare.unwrap_or_default()
-    }
-
-    /// Whether the disk is [`MAX_QUEUED_BYTES`] behind. Appends are still accepted.
-    pub fn is_full(&self) -> bool {
-        self.shared.queued_bytes.load(Relaxed) >= MAX_QUEUED_BYTES
     }
 
     /// About how large the images of all the copies would be now. It sets the pace of checkpoints.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use crate::pacer::Pacer;
 use crate::store::Shared;
-use crate::{Checkpointer, Error, Log, SYNC_BUCKET_MICROS};
+use crate::{Checkpointer, Error, Log};
 
 /// How long a checkpointer with nothing to do sleeps, unless an image arrives.
 const IDLE_WAIT: Duration = Duration::from_millis(200);
@@ -88,7 +88,6 @@ fn run_log(mut log: Log, notify: &Notify) -> Result<(), Error> {
         state = shared.state.lock();
         if state.stats.syncs > syncs {
             state.stats.sync_micros += micros;
-            state.stats.sync_buckets[SYNC_BUCKET_MICROS.partition_point(|&at| at < micros)] += 1;
         }
     }
     drop(state);

@@ -60,7 +60,8 @@ fn threads_log_checkpoint_and_reload_on_real_files() {
         }
         drop(threads.unwrap());
         let stats = store.monitor().stats();
-        assert_eq!((stats.syncs, stats.sync_buckets.iter().sum()), (token, token));
+        assert_eq!(stats.syncs, token);
+        assert!(stats.sync_micros > 0);
     }
 }
 

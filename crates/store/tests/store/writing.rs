@@ -1,6 +1,6 @@
 //! Group commit, back-pressure and failures of the log.
 
-use braidstream_store::{Error, MAX_QUEUED_BYTES};
+use braidstream_store::Error;
 
 use crate::model::{Model, entry, kind};
 
@@ -34,13 +34,4 @@ fn a_full_disk_says_so_and_loses_nothing_synced() {
     assert!(error.to_string().contains("is full"), "{error}");
     model.disk.set_capacity(None);
     assert_eq!(model.reload(model.synced), []);
-}
-
-#[test]
-fn the_store_is_full_while_the_disk_is_far_behind() {
-    let mut store = Model::new(1).open.store;
-    store.append(vec![0; MAX_QUEUED_BYTES - 1], 1);
-    assert!(!store.is_full());
-    store.append(vec![0], 2);
-    assert!(store.is_full());
 }
