@@ -60,7 +60,7 @@ impl Default for Settings {
             rebuild_delay: 600_000,
             wave_interval: 20,
             proposal_timeout: 250,
-            moves_per_node: 16,
+            moves_per_node: 4,
             handovers_per_node: 32,
             lag_step: 100,
         }
