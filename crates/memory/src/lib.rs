@@ -12,13 +12,11 @@ pub use mimalloc::MiMalloc as Allocator;
 
 /// mimalloc hands out address space in 32 MiB chunks. A smaller probe would find only gaps in them.
 const PROBE_BYTES: usize = 64 << 20;
-/// The probe's header spills into a third chunk, and a thread may take any chunk that the probe has
-/// visited. Two more chunks cover the time that it takes to map the next.
-const HEADROOM_BYTES: usize = 160 << 20;
-/// With less memory than this, headroom is worth its size only once the heap has begun to grow.
-const AMPLE_MEMORY_BYTES: u64 = 32 * HEADROOM_BYTES as u64;
-/// A larger step of the heap's end is a jump to another mapping.
-const MAX_STEP_BYTES: usize = 256 << 20;
+/// A thread may take any of the three chunks that the probe covers, and some just before them. So
+/// this much is mapped on each side of the probe's start.
+const MAX_REACH_BYTES: u64 = 160 << 20;
+/// A process with little memory reaches only over this fraction of it.
+const REACH_DIVISOR: u64 = 32;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -27,20 +25,16 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// From then on freed memory is reused, but not returned to the system.
 pub fn keep_headroom_ready(memory_limit: u64) -> io::Result<()> {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
-    let mut last = find_heap_end();
+    let reach = (memory_limit / REACH_DIVISOR).min(MAX_REACH_BYTES) as usize;
+    let reach = reach.next_multiple_of(HUGE_PAGE_BYTES);
+    let mut last = 0;
     let follow_heap = move || {
-        if memory_limit >= AMPLE_MEMORY_BYTES {
-            populate(last..last + HEADROOM_BYTES);
-        }
         loop {
-            std::thread::sleep(POLL_INTERVAL);
-            let next = find_heap_end();
-            if next != last {
-                // Smaller blocks also fill the gaps that were too short for the probe.
-                let is_step = (last..last + MAX_STEP_BYTES).contains(&next);
-                populate(if is_step { last } else { next }..next + HEADROOM_BYTES);
-                last = next;
+            let end = find_heap_end();
+            if std::mem::replace(&mut last, end) != end {
+                populate(end.saturating_sub(reach)..end + reach);
             }
+            std::thread::sleep(POLL_INTERVAL);
         }
     };
     std::thread::Builder::new().name("headroom".into()).spawn(follow_heap).map(drop)

@@ -19,19 +19,24 @@ fn faults_of_this_thread() -> usize {
     stat.rsplit(')').next().unwrap().split_whitespace().nth(7).unwrap().parse().unwrap()
 }
 
-#[test]
-fn a_growing_heap_finds_its_memory_already_mapped() {
-    braidstream_memory::keep_headroom_ready(0).unwrap();
-    let mut blocks = Vec::with_capacity(128 * 1024);
-    let mut grow = |bytes| blocks.extend((0..bytes / 1024).map(|_| Box::new([1u8; 1024])));
-    grow(70 * MIB);
+fn wait_until_resident(bytes: usize) {
     let deadline = Instant::now() + Duration::from_secs(30);
-    while resident_bytes() < 150 * MIB {
+    while resident_bytes() < bytes {
         assert!(Instant::now() < deadline, "no headroom was mapped");
         std::thread::sleep(Duration::from_millis(10));
     }
-    let before = faults_of_this_thread();
-    grow(40 * MIB);
-    // Without headroom, even huge pages would take 20.
-    assert!(faults_of_this_thread() - before < 18);
+}
+
+#[test]
+fn a_growing_heap_finds_its_memory_already_mapped() {
+    braidstream_memory::keep_headroom_ready(u64::MAX).unwrap();
+    let (mut blocks, mut faults) = (Vec::with_capacity(320 * 1024), 0);
+    for step in 0..8 {
+        wait_until_resident((step * 40 + 150) * MIB);
+        let before = faults_of_this_thread();
+        blocks.extend((0..40 * 1024).map(|_| Box::new([1u8; 1024])));
+        faults += faults_of_this_thread() - before;
+    }
+    // Without headroom, even huge pages would take 160. The allocator's own map takes some.
+    assert!(faults < 40, "{faults} faults");
 }

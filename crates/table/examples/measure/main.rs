@@ -280,7 +280,7 @@ fn main() {
     // The headroom would count as the items' memory.
     let arguments: Vec<_> = std::env::args().skip(1).collect();
     if arguments.first().is_some_and(|scenario| scenario != "memory") {
-        braidstream_memory::keep_headroom_ready(0).unwrap();
+        braidstream_memory::keep_headroom_ready(u64::MAX).unwrap();
     }
     run(&arguments.iter().map(String::as_str).collect::<Vec<_>>());
 }
