@@ -151,9 +151,7 @@ fn a_flapping_node_waits_ever_longer_for_its_actives() {
 #[test]
 fn a_returned_node_rests_after_catching_up_before_it_gets_its_actives() {
     let settings = Settings { return_delay: 0, ..Settings::default() };
-    let mut world = World::new(8, 64, settings, 1);
-    (0..8).for_each(|node| world.start(node));
-    world.settle();
+    let mut world = World::running_with(8, 64, settings);
     world.kill(3);
     world.run(1000);
     world.start(3);

@@ -1,6 +1,6 @@
 //! Moves, their cancellation, and rebuilding.
 
-use braidstream_controller::{MemberState, Placement, Rebalance};
+use braidstream_controller::{MemberState, Placement, Rebalance, Settings};
 
 use crate::model::{TICK, World, info};
 
@@ -52,17 +52,22 @@ fn a_handover_waits_for_no_timer() {
 
 #[test]
 fn three_hundred_moves_take_few_map_changes() {
-    let mut world = World::running(8, 1024);
-    world.rebalance(Rebalance::Shuffle(300));
-    assert!(world.settle() <= 500);
-    assert!(world.applied.len() <= 30, "{} changes", world.applied.len());
-    assert!((0..8).all(|node| world.actives_on(node) == 128));
+    let usual = Settings::default().moves_per_node;
+    for (moves_per_node, millis, changes) in [(16, 500, 30), (usual, 1000, 60)] {
+        let mut world =
+            World::running_with(8, 1024, Settings { moves_per_node, ..Settings::default() });
+        world.rebalance(Rebalance::Shuffle(300));
+        assert!(world.settle() <= millis);
+        assert!(world.applied.len() <= changes, "{} changes", world.applied.len());
+        assert!((0..8).all(|node| world.actives_on(node) == 128));
+    }
 }
 
 #[test]
 fn fewer_moves_run_at_once_when_lag_is_high() {
     for (lag_ms, limit) in [(0, 16), (250, 4), (60_000, 1)] {
-        let mut world = World::running(8, 512);
+        let settings = Settings { moves_per_node: 16, ..Settings::default() };
+        let mut world = World::running_with(8, 512, settings);
         world.lag_ms = lag_ms;
         world.stalled.extend(0..8);
         world.run(110);

@@ -86,7 +86,11 @@ impl World {
 
     /// A healthy cluster with default settings. Partition 0 is on nodes 0 (its active), 1 and 2.
     pub fn running(nodes: NodeId, partitions: u32) -> Self {
-        let mut world = Self::new(nodes, partitions, Settings::default(), 1);
+        Self::running_with(nodes, partitions, Settings::default())
+    }
+
+    pub fn running_with(nodes: NodeId, partitions: u32, settings: Settings) -> Self {
+        let mut world = Self::new(nodes, partitions, settings, 1);
         (0..nodes).for_each(|node| world.start(node));
         world.settle();
         world.run(100);
