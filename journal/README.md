@@ -20,7 +20,8 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [control-plane](control-plane.md) | Raft elections, and the map's way to the nodes |
 | | [forgetful-voters](forgetful-voters.md) | Raft voters with old or empty disks |
 | Speed | [threads](threads.md) | One event loop with helpers, not shards |
-| | [pacing](pacing.md) | Pace frames only where round trips are long |
+| | [pacing](pacing.md) | Pause between turns: briefly among near peers, longer among distant ones |
+| | [slow-requests](slow-requests.md) | Interrupts, page faults and handbacks: where the tail came from |
 | | [tables](tables.md) | Shared items in copy-on-write pages, and the allocator |
 | | [disk-bandwidth](disk-bandwidth.md) | Trickling checkpoints, and a compressed log |
 | | [store-io](store-io.md) | Direct I/O and reused segments |

@@ -50,7 +50,8 @@ wait on each side, sending and receiving, and is counted against the server.
 - **A fixed 10 ms between retries.** A Valkey cluster restarted under 50,000 writes/s met 1.4 million
   retries in one second. A request now rests for a sixteenth of its age.
 - **One thread per 400,000 writes/s, always.** Without pipelining a write cost the load 16 to 19 µs,
-  and at 60,000 writes/s its single thread was the limit. Such runs now get a thread per 25,000.
+  and at 60,000 writes/s its single thread was the limit. Such runs got a thread per 25,000,
+  which was [still too few](slow-requests.md#the-load-generator). Now it is 12,500, and 200,000 with pipelining.
 - **Waiting for a silent node.** Pausing a node for 3 s read as an outage of 3,040 ms, because the
   requests in flight waited for it, although its slots had long moved. The load now gives those up,
   as unknown outcomes, once the node has no slots. The same pause then read 937 ms.

@@ -29,12 +29,27 @@ Then alternately, three times each. The runs on separate machines include a reba
 | The same: p99 | 13, 22, 6 | 24, 23, 16 |
 
 Pacing saves CPU and usually shortens the tail where packets are dear, and costs 10 ms where they are
-cheap. So a node paces only while it takes over 5,000 requests a second and most of its links have a
+cheap. So a node pauses that long only while it takes over 5,000 requests a second and most of its links have a
 least round trip of 0.5 ms or more. It never pauses with work left over.
 
 At 48 servers and 4.8 million writes/s, a fixed 6 ms gave a p99 of 70 ms at 57% CPU, against 1,057 ms
 at 80% with the default of the time, which was probably not pausing (see below). So the interval
 doubles from 20 distant peers on. That threshold is a guess between the sizes that we compared.
+
+## Among near peers
+
+The table above had put us off pacing on one machine, but it tried only 3 ms. A later profile there showed
+data threads 75% busy at 100,000 writes/s, mostly in waking each other. One run a cell, on-sale:
+
+| Least time between turns | None | 0.15 ms | 0.3 ms | 0.4 ms | 0.5 ms | 0.7 ms |
+|---|---|---|---|---|---|---|
+| 700,000/s: p50 / p99 (ms) | 3.2 / 9.0 | 3.2 / 8.0 | 3.6 / 8.5 | | 4.1 / 6.7 | |
+| The machine's CPU | 60% | 55% | 48% | | 43% | |
+| 1,400,000/s for 18 s: p50 / p99 | 11 / 104 | | | 7.1 / 25 | | 7.5 / 17 |
+
+So a node with near peers pauses 5 µs for each request a millisecond, up to 0.75 ms. That costs about
+1 ms of the median at 700,000 writes/s. A fixed pause would have slowed a few clients that each wait for
+their reply; this one is negligible until there are hundreds of them.
 
 ## What failed
 

@@ -52,8 +52,8 @@ The active's side of on-sale traffic, per request. Run 2 was disturbed for every
 | The same with headroom (kept) | 1.54, 1.81, 1.47 | 1.7, 9.0, 1.5 |
 
 The first touch of a huge page takes 4 to 5 ms here. So a thread in `crates/memory` finds the heap's
-end by allocating a large block, and maps the memory ahead of it. About 50 such faults remain on the
-data thread in a run that grows to 1 GB. Probing with 2 MiB blocks failed, because mimalloc keeps
+end by allocating a large block, and maps the memory around it. Its first form
+[missed many faults](slow-requests.md#headroom-that-missed). Probing with 2 MiB blocks failed, because mimalloc keeps
 each 32 MiB chunk for one kind of block. Populating only the probe's own range left about 140 faults,
 in gaps that the probe skipped. The price is that freed memory is reused but never returned.
 
