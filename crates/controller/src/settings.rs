@@ -36,6 +36,8 @@ pub struct Settings {
     pub proposal_timeout: Millis,
     /// The most copies that one node sends, or receives, at a time.
     pub moves_per_node: usize,
+    /// The same while few moves are left. They end soon anyway, and so disturb clients less.
+    pub gentle_moves_per_node: usize,
     /// The most partitions that one node hands over at a time.
     pub handovers_per_node: usize,
     /// Each multiple of this in the worst live lag halves `moves_per_node`, down to one.
@@ -60,7 +62,8 @@ impl Default for Settings {
             rebuild_delay: 600_000,
             wave_interval: 20,
             proposal_timeout: 250,
-            moves_per_node: 4,
+            moves_per_node: 16,
+            gentle_moves_per_node: 4,
             handovers_per_node: 32,
             lag_step: 100,
         }

@@ -215,9 +215,11 @@ impl Coordinator {
 fn room_left<'a, 'b>(
     view: &'a View,
     timers: &[Timers],
-    busy: impl Iterator<Item = &'b PartitionId>,
+    busy: impl Iterator<Item = &'b PartitionId> + Clone,
 ) -> Room<'a> {
-    let mut room = Room::new(view);
+    let has_move =
+        |&&id: &&PartitionId| view.map.partition(id).is_some_and(|it| it.movement.is_some());
+    let mut room = Room::new(view, busy.clone().filter(has_move).count());
     for &id in busy {
         if let Some(partition) = view.map.partition(id) {
             room.count(partition, timers[usize::from(id)].proposal.as_ref().map(|(_, step)| step));

@@ -7,7 +7,10 @@ use braidstream_replication::{NodeId, NodeList};
 use super::case::{Case, Decision};
 use super::view::View;
 use crate::partition::{is_majority, same_nodes};
-use crate::{Partition, Step};
+use crate::{Partition, Settings, Step};
+
+/// A node gets room for one move for each this many in its share of those left.
+const MOVES_LEFT_PER_PLACE: usize = 10;
 
 impl Case<'_> {
     pub(super) fn advance_move(&self, active: NodeId, in_step: &[NodeId]) -> Decision {
@@ -88,9 +91,12 @@ enum Work {
 }
 
 impl<'a> Room<'a> {
-    pub fn new(view: &'a View) -> Self {
-        let halvings = view.max_lag() / view.settings.lag_step.max(1);
-        let moves_per_node = (view.settings.moves_per_node >> halvings.min(31)).max(1);
+    pub fn new(view: &'a View, moves_left: usize) -> Self {
+        let Settings { moves_per_node, gentle_moves_per_node, lag_step, .. } = view.settings;
+        let wanted = moves_left / (MOVES_LEFT_PER_PLACE * view.nodes.len().max(1));
+        let halvings = view.max_lag() / lag_step.max(1);
+        let moves_per_node = wanted.max(gentle_moves_per_node).min(moves_per_node);
+        let moves_per_node = (moves_per_node >> halvings.min(31)).max(1);
         Self { view, moves_per_node, taken: BTreeMap::new() }
     }
 

@@ -52,10 +52,10 @@ fn a_handover_waits_for_no_timer() {
 
 #[test]
 fn three_hundred_moves_take_few_map_changes() {
-    let usual = Settings::default().moves_per_node;
-    for (moves_per_node, millis, changes) in [(16, 500, 30), (usual, 1000, 60)] {
+    let usual = Settings::default().gentle_moves_per_node;
+    for (gentle_moves_per_node, millis, changes) in [(16, 500, 30), (usual, 1000, 60)] {
         let mut world =
-            World::running_with(8, 1024, Settings { moves_per_node, ..Settings::default() });
+            World::running_with(8, 1024, Settings { gentle_moves_per_node, ..Settings::default() });
         world.rebalance(Rebalance::Shuffle(300));
         assert!(world.settle() <= millis);
         assert!(world.applied.len() <= changes, "{} changes", world.applied.len());
@@ -64,9 +64,20 @@ fn three_hundred_moves_take_few_map_changes() {
 }
 
 #[test]
+fn more_moves_run_at_once_in_a_large_rebalance() {
+    for (moves, limit) in [(300, 4), (2_000, 16)] {
+        let mut world = World::running(8, 2048);
+        world.stalled.extend(0..8);
+        world.rebalance(Rebalance::Shuffle(moves));
+        world.run(100);
+        assert_eq!(most_learners_on_a_node(&world), limit);
+    }
+}
+
+#[test]
 fn fewer_moves_run_at_once_when_lag_is_high() {
     for (lag_ms, limit) in [(0, 16), (250, 4), (60_000, 1)] {
-        let settings = Settings { moves_per_node: 16, ..Settings::default() };
+        let settings = Settings { gentle_moves_per_node: 16, ..Settings::default() };
         let mut world = World::running_with(8, 512, settings);
         world.lag_ms = lag_ms;
         world.stalled.extend(0..8);
