@@ -64,7 +64,7 @@ impl Default for Settings {
     }
 }
 
-/// The two clocks, read at the start of a turn.
+/// The two clocks, read at the start of a turn. Each batch of requests brings a newer `unix`.
 #[derive(Clone, Copy, Debug)]
 pub struct Clock {
     pub monotonic: Millis,

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use braidstream_port::{Request, RequestBatch, partition_of};
 use braidstream_replication::{Admission, Millis, PartitionId};
+use braidstream_table::UnixMillis;
 
 use crate::task::Task;
 use crate::{Engine, Refusal};
@@ -22,7 +23,11 @@ pub(crate) struct Held {
 
 impl Engine {
     /// Takes requests that reached the node at `arrived_at`. Each gets exactly one reply.
-    pub fn handle_requests(&mut self, batch: &RequestBatch, arrived_at: Millis) {
+    ///
+    /// `now` must have been read after they arrived. The turn's own reading may be older than they
+    /// are: by it, an expired hold would still refuse a buyer, and a new one would end early.
+    pub fn handle_requests(&mut self, batch: &RequestBatch, arrived_at: Millis, now: UnixMillis) {
+        self.clock.unix = now;
         for (request, program) in batch.iter() {
             let partition = self.partition_of(request);
             // A request never passes an earlier one for the same partition.

@@ -175,7 +175,7 @@ impl DataThread {
     }
 
     fn handle_requests(&mut self, batch: RequestBatch) {
-        self.engine.handle_requests(&batch, self.wiring.arrival(&batch));
+        self.engine.handle_requests(&batch, self.wiring.arrival(&batch), self.wiring.clock().unix);
         self.wiring.clients.recycle(batch);
     }
 

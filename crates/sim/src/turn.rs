@@ -109,7 +109,7 @@ impl World {
         self.take_replies(&mut running.engine)?;
 
         for (batch, sent_at) in requests {
-            running.engine.handle_requests(&batch, sent_at - process.started_at);
+            running.engine.handle_requests(&batch, sent_at - process.started_at, clock.unix);
         }
         self.run_workers(running);
         running.engine.end_turn();
