@@ -27,7 +27,11 @@ fn a_hold_lasts_from_no_earlier_than_it_was_sent_however_long_a_turn_takes() {
 
     let earliness = std::thread::scope(|scope| {
         // Working out a status lengthens a turn, before the turn takes its requests.
-        scope.spawn(|| while !is_done.load(Relaxed) && admin.status().is_ok() {});
+        scope.spawn(|| {
+            while !is_done.load(Relaxed) {
+                admin.status().unwrap();
+            }
+        });
         let earliness = (0..HOLDS).map(|_| time_a_hold(&mut buyer)).collect::<Option<Vec<_>>>();
         is_done.store(true, Relaxed);
         earliness
