@@ -1,10 +1,100 @@
 # The promises, checked again on the finished code
 
-The check was repeated by a reader who wrote none of the system, so the judgements are
-model-labelled. [docs/guarantees.md](../docs/guarantees.md#the-last-check) has the results on
-`f5652e4`. No run found a broken promise.
+The check was made on three commits, each time by readers who wrote none of the system, so the
+judgements are model-labelled. [docs/guarantees.md](../docs/guarantees.md#the-last-check) has the
+latest results. The check on `82ae3aa` found a real bug. On `27557b1` no answer was wrong, but the
+8-machine run failed its check of the 2 s limit.
 
-## What failed
+## On `27557b1`
+
+Everything ran at once on separate virtual machines, and nothing was rerun. The 8-machine run had the
+same plan, seeds and rate as [before](#set-up-of-the-final-runs), and 512 partitions were moved 29 times.
+
+### The 8-machine run failed
+
+`chaos check` said "BROKEN 4 times: a running node answers within 2 s". That was 364 requests on 8
+connections, none of which ever got a reply. Each connection had been opened to a node that had just
+restarted after a power loss, and that then lost power again.
+
+| Node | Late requests | First sent | Power lost between | Connections ended |
+|---|---|---|---|---|
+| 2 | 232 | 317.97 s | 318.9 and 319.3 s | 320.1 to 322.3 s |
+| 1 | 28 | 318.11 s | 318.9 and 319.3 s | 320.1 s |
+| 1 | 104 | 369.24 s | 369.9 and 370.3 s | 371.7 s |
+
+So the node died at most 1.4 s after a request was sent, and it may hold one for 1.5 s. A power loss
+closes no connection. Each of the 8 lay idle, and ended at the recorder's next write to it, which drew a
+reset. Busier connections to node 2 ended by 319.4 s. The probe noted no silence of either node, since
+they were back within the second that it requires.
+
+The reader's judgement is that the check is wrong here: it times a request to a dead process until the
+client notices. The check was not changed, and the run stands as failed. A replacement as strict could
+stop a request's clock when the probe finds the node's connection broken, and only for a request that
+never got a reply. Excusing every short silence would be weaker.
+
+### Growing and moving
+
+30 runs grew from 8 nodes to 12 and back, on seven machines, under 95 s of load that outlasted the moves.
+None gave a wrong answer. The old bug showed in 1 run of 9, and at that rate 30 would all miss it 3% of
+the time. Growing took 12 to 33 s, which is still well above the 5.5 s that an earlier commit took on another
+8-core machine. Two runs got `AMBIGUOUS` replies, 4 and 5. The promises allow that, and the cause was not
+found. Three runs moved 300 partitions. In two, `bench` shed 718 and 11,860 writes, and its 12 s of load
+ended about a second before the moves.
+
+### The changes since `82ae3aa`
+
+| Change | Judgement |
+|---|---|
+| The clock is read for each batch of requests | Complete, by reading. Writes, reads and stale reads take their time from it. A request that is held or handed back is queued again with a later reading. |
+| `tests/expiry.rs` | It checks that a new hold does not end early. That an expired hold refuses no buyer rests on the same reading, and has no test of its own. |
+| `three_hundred_moves_take_few_map_changes` | The old limits of 500 ms and 30 changes still apply at 16 moves a node. The default of 4 gets limits twice as wide, so for the default it is looser. It tests speed, not a promise. |
+| `fewer_moves_run_at_once_when_lag_is_high` | The same assertions, with 16 moves a node now set by the test. |
+
+### What is not checked
+
+Each promise of the brief and of the guarantees has a named test. These are the gaps:
+
+- `chaos check` does not check when a hold expires, and the simulator does not run the data thread's
+  real loop. Only `bench` and `tests/expiry.rs` cover the two together.
+- `chaos` does not add or remove nodes, so only the simulator does that under faults.
+- The full-size stream tests and the ten minutes of overload were last run on `f5652e4`.
+
+## On `82ae3aa`
+
+| Run | Result |
+|---|---|
+| 8 machines, first run: 205 faults, 90,339,568 requests, 110,085 changes/s | **Failed** with "node 6 is down". No illegal history or late answer. |
+| 8 machines, with the script corrected: 204 faults, 99,480,280 requests, 112,925 changes/s | Passed |
+| One 8-core machine: 200 faults, 40,474,312 requests, 54,148 changes/s | Passed |
+| Trials | Passed: 204 ms after a kill, 1,091 ms after a silent failure |
+| 1,000,000 seeds | Passed |
+| Growing to 12 nodes and back, 9 runs | **One gave 4 wrong answers** |
+
+**The node that stayed down** was the fault script's doing. It deleted the file that filled the disk, without
+a sync, and a power loss 0.2 s later brought the file back. The node then stopped, as documented. The
+script now also removes that file when it starts a node. A second reader found it as strict.
+
+**The wrong answers** were "free seat refused", under 150,000 on-sale writes/s on an overloaded 8-core
+machine. The data thread read the clock once a turn, and then took requests that had arrived later. So after
+a stall, an expired hold still refused a buyer. The author got the same message by forcing 450 ms stalls on one node
+at 20,000 writes/s: 107 wrong answers, and none with the fix, which is `27557b1`. At 150,000 writes/s the forced stalls
+do not show it, since a turn takes only 1,024 requests. `tests/expiry.rs` fails without the fix. The bug is
+older than the work on speed.
+
+Growing also took 25 to 53 s instead of 5.5 s, after moves per node had gone from 16 to 4. Now 4 applies
+only while few moves are left. Two runs got 1 and 3 `AMBIGUOUS` replies with no fault injected.
+
+## On `f5652e4`
+
+No run found a broken promise.
+
+| Run | Faults | Requests | Changes/s |
+|---|---|---|---|
+| One 32-core machine | 200 | 78,481,428 | 126,326 |
+| 8 machines | 204 | 82,147,780 | 112,563 |
+| Trials: 134 ms after a kill, 974 ms after a silent failure | 49 | 53,601,220 | 144,708 |
+
+### What failed
 
 Both failures were tests that log compression (4248caa) had left behind.
 
@@ -17,7 +107,7 @@ Both failures were tests that log compression (4248caa) had left behind.
 
 The author of the compression read both changes, and found them as strict.
 
-## Runs that were superseded
+### Runs that were superseded
 
 The checks began on `dac2db9`. Then the store changed once more, so they were all started again.
 
@@ -28,7 +118,7 @@ The checks began on `dac2db9`. Then the store changed once more, so they were al
 | Overload at twice the flat-out rate | Stopped after a minute, as too light: the cluster took up to 1.47 M of the 1.83 M writes/s. Flat out, `bench` keeps too few requests in flight to find the peak. |
 | Overload at 3 M writes/s | Stopped after 410 s, with the map unchanged |
 
-## Set-up of the final runs
+### Set-up of the final runs
 
 **Eight machines.** The plan and its seeds were those of run 4 in [chaos.md](chaos.md), which had
 failed with two late answers. A ninth machine recorded at 220,000 requests/s, and kept asking to move
@@ -51,7 +141,7 @@ cause was not looked for. No node passed 853 MiB of memory, nor the eight folder
 would have raised the map's version. This run does not test the 2 s limit, since `bench` counts from
 when a request was due.
 
-## Fault tests that their authors had changed
+### Fault tests that their authors had changed
 
 | Change | Judgement |
 |---|---|
