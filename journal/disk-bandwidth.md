@@ -63,6 +63,33 @@ new. Those are single runs, and the slump's timing varies, so the size of that g
 The first compression commit broke the simulator, whose own reader of the log did not know the new frames.
 It had been pushed after only the store's tests.
 
+## New blocks are the limit, not bytes
+
+Later we gave the disk two loads of 8 writers, with direct and synced writes of 256 KiB:
+
+| Load | MB/s |
+|---|---|
+| Growing files | 1,400 to 1,500 for the first 15 GB, then 400 to 480 |
+| Overwriting 2 GiB again and again | 1,700 to 2,200 for all of 52 GB |
+
+So the disk is thin, and slow to take new blocks. Under a busy host the slump came after 7 GB, and left
+320 MB/s. The log needs 390 bytes a write: 270 MB/s at 700,000 writes/s, and 550 at 1.4 million.
+
+| Attack | Result |
+|---|---|
+| Fewer checkpoint bytes: a round that frees little takes only what the log leaves | Disk traffic at 1.4 million fell from about 720 to 600 MB/s. Kept. It did not prevent the slump. |
+| Better compression, tried on a real segment | 0.735 of the size now; 0.722 with shorter matches; 0.71 at level 7, at a fifth of the speed. The random values alone need about 0.55. |
+| `fallocate` | No change in speed or in writes a sync |
+| Checkpointing sooner, to reuse segments | Not built. The data grows as fast as the compressed log, so images would need about as many new blocks. |
+| Writing gigabytes of spare segments while idle | Not built. It would only move the slump past the end of the run. |
+
+What could work is a log whose short-lived records go to reused segments, since two thirds of the values are
+holds that are gone within 10 s. That is a new disk format and a new recovery, for a gain only on such disks.
+
+One run at 1.4 million had a p99 of 17 ms for 18 s, and we took the rate as won but for the disk. Three repeats
+had 83 to 109 ms, and a memory file system had 157. The machine is then about 70% busy. We suspect that the
+busiest node falls behind whenever the host takes a core away, but did not trace it.
+
 ## Not tried
 
 - A disk for each node, as in production. It removes this limit, but we had no 32-core machine like that.

@@ -64,7 +64,10 @@ them half a second after its last copy has caught up, and absorbs in prefetched 
 | Copies that a node moves at a time | 300 moves take (s) | p99 in that second (ms) |
 |---|---|---|
 | 16 | 0.4, 0.3, 0.4 | 16, 27, 19 |
-| 4 (chosen) | 0.6, 0.6, 0.5 | 10, 14, 10 |
+| 4 | 0.6, 0.6, 0.5 | 10, 14, 10 |
+
+We chose 4 on that alone, and the [independent check](final-check.md) found that growing to 12 nodes then took
+25 to 53 s. Now the limit follows the moves that are left: 4 for up to 50 a node, and 16 from 160 on.
 
 ## Old against new
 
