@@ -23,7 +23,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [pacing](pacing.md) | Pause between turns: briefly among near peers, longer among distant ones |
 | | [slow-requests](slow-requests.md) | Interrupts, page faults and handbacks: where the tail came from |
 | | [tables](tables.md) | Shared items in copy-on-write pages, and the allocator |
-| | [disk-bandwidth](disk-bandwidth.md) | Trickling checkpoints, and a compressed log |
+| | [disk-bandwidth](disk-bandwidth.md) | Trickling checkpoints, a compressed log, and a thin disk |
 | | [store-io](store-io.md) | Direct I/O and reused segments |
 | Storage | [store-recovery](store-recovery.md) | Telling a torn log from a damaged one |
 | Clients | [client-port](client-port.md) | Batches, order and push-back |
@@ -39,7 +39,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [final-check](final-check.md) | The promise check on the finished code |
 | Measuring | [load-generator](load-generator.md) | A load that checks every answer |
 | | [valkey-comparison](valkey-comparison.md) | Setting Valkey up in its own favour |
-| | [traffic](traffic.md) | Every run of the other workloads |
+| | [traffic](traffic.md) | The first runs of the other workloads |
 
 ## Targets still missed
 
@@ -48,13 +48,12 @@ The figures are in [performance](../docs/performance.md), [traffic](../docs/traf
 
 | Target | Result | Cause | What to try next |
 |---|---|---|---|
-| 1.4 million on-sale writes/s for 60 s at p99 20 ms, on one machine | 650,000 in every run, and 800,000 in one of three | Eight nodes share a disk that slumps to 0.5 GB/s. Even on a memory file system, p99 at 1.4 million was 20 to 70 ms. | A disk for each node. Then trace the slow seconds: first touches of fresh memory are the main suspect. |
-| 4 times Valkey at that bound | 3.25 times in every run; 4 times in one of three | The same | The same |
-| p99 10 ms at 700,000 writes/s | 10 to 14 ms at 650,000 | Occasional stalls of 20 to 100 ms, not traced | A histogram of turn, task and sync times in the metrics |
-| Every second under 20 ms while a node returns | Three seconds were over | Probably snapshots read out on the data thread, then handovers to a cold node; not traced | Read snapshots on the table threads, and hand back in smaller waves |
-| Twice Valkey with thousands of unpipelined connections | p99 of 18 to 56 ms from 70,000 writes/s up | Not profiled | More port threads, and a profile of one |
-| No stalls on a few hot partitions | 4 times Valkey, but stalls of 300 ms from 450,000 writes/s | Not profiled; one table's growth or checkpoint is suspected | The same histogram |
-| Under 2% of a core when idle | 1.0 to 2.2% | Probably the Raft leader's heartbeats and the round of the tables | Skip tables with no expiries |
+| 1.4 million on-sale writes/s for 60 s at p99 20 ms, on one machine | 700,000 in two runs of three; 1.2 million for 15 s | Eight nodes share a disk that takes new blocks at 0.32 to 0.5 GB/s, and 1.4 million needs 0.55. Without a disk, p99 at that rate was still 157 ms, with the machine 70% busy. | A disk for each node, or reused segments for short-lived records. Then less CPU a write: table lookups and compression lead the profile. |
+| 4 times Valkey at that bound | 3.5 times in two runs of three, and 4 times in one; over 4 times for 15 s | The disk | The same |
+| p99 10 ms at 700,000 writes/s | 8.6, 11 and 143 ms | The disk's slump, and cores that the host takes away | The same, on a machine with no neighbours |
+| Every second under 20 ms through a rebalance and a crash | One run of three. The kill and the 10 s after the restart were under it in all. | Slow seconds on a busy host, one of them in the rebalance, and a slow end that looks like the disk's slump | The same |
+| Twice Valkey with large values | 1.7 to 2 times | Both meet the disk's limit | The same |
+| An idle write under 2 ms | Met at p50; p99 was 1.8 to 3.8 ms | Probably the nine wake-ups of idle cores on its way | Trace one; skipping two of them did not help |
 | `tail` keeps up with 700,000 writes/s, and costs nothing when stuck | Fell behind in one run of three; write p99 was 32 to 38 ms with a stuck one, and 19 to 28 without | Not profiled; a stuck one makes nodes keep records up to their bound | Format on several threads; drop a stuck observer's records sooner |
 | Loading at 1 GB/s on 8 cores | Met at 10 GB; 0.47 GB/s for a folder that is mostly log | Replay inserts small changes one by one, with no prefetching | Replay in prefetched groups, as live commits are |
 | Catching up within 15 s, with at most 1.5 times the missed log | Met on the standard loads; missed for one very hot partition, for small edits of large items, and on a saturated machine | Snapshots send whole items, and a hot partition needs several | Field-level deltas; resuming within a partition |

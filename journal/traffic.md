@@ -1,6 +1,6 @@
-# Every run of the other workloads
+# The first runs of the other workloads
 
-The summary is in [docs/traffic.md](../docs/traffic.md). There were three passes, each on a fresh 32-core
+[docs/traffic.md](../docs/traffic.md) has the later, longer runs. Before those there were three passes, each on a fresh 32-core
 virtual machine that ran nothing else, though its host did. Runs lasted 6 s (17 s for mass expiry), and the
 two systems took turns. A run is written `thousands a second: p50/p99` in ms. "Wait" is the seconds that
 the 32 virtual CPUs together waited for the host during that row's 80 to 140 s.
@@ -65,7 +65,7 @@ I expected flat out to be the peak. It is not: its 32,768 requests in flight hol
 
 ## Likely causes
 
-None of these was confirmed with a profile.
+None of these was confirmed with a profile, and the first two [proved wrong](slow-requests.md).
 
 - **`many-connections`.** The slow tail does not depend on the rate, and shows in nearly every second while
   p50 stays low. That suggests that some connections or threads wait their turn, not a lack of capacity.
