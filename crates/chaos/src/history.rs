@@ -138,8 +138,6 @@ pub enum Note {
         has_all_faults: bool,
         equal_partitions: usize,
     },
-    /// The probe's connection broke at some moment in this time, as it does when the node restarts.
-    Break(Absence),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

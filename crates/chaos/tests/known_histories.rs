@@ -162,21 +162,6 @@ fn only_a_node_that_was_not_running_may_answer_late() {
 }
 
 #[test]
-fn a_node_that_died_within_the_limit_may_leave_a_request_unanswered() {
-    let judge = |reply, node, from, has_all_faults| {
-        let mut steps = in_turn(&[(Count, Counted(1)), (Read, reply)]);
-        steps[1].took = 4 * SECOND;
-        let death = Note::Break(Absence { node, from, until: from + SECOND / 2 });
-        broken_with(steps, &[death, final_read(seen([0, 0], 1)), end(has_all_faults)])
-    };
-    assert_eq!(judge(Unanswered, 0, SECOND, false), PASS);
-    assert_eq!(judge(Unanswered, 0, 3 * SECOND, false), [Promise::TimelyAnswers]);
-    assert_eq!(judge(Unanswered, 1, SECOND, false), [Promise::TimelyAnswers]);
-    assert_eq!(judge(Unanswered, 0, SECOND, true), [Promise::TimelyAnswers]);
-    assert_eq!(judge(seen([0, 0], 1), 0, SECOND, false), [Promise::TimelyAnswers]);
-}
-
-#[test]
 fn a_trial_fails_on_a_long_gap_or_a_bystanders_error() {
     let judge = |gap_limit, is_spared| {
         let steps = in_turn(&[(Count, Counted(1)), (Count, Refused), (Count, Counted(2))]);

@@ -26,8 +26,6 @@ struct Notes {
     final_reads: HashMap<u64, Reply>,
     /// The times in which a node owed no answers.
     absences: Vec<Absence>,
-    /// The times in which a node died. A power loss does not tell its idle connections.
-    breaks: Vec<Absence>,
 }
 
 /// Fails only if the file cannot be read.
@@ -67,7 +65,6 @@ fn read_notes(path: &Path, findings: &mut Findings) -> Result<Notes> {
         match postcard::from_bytes(&body?).context("it is damaged")? {
             Note::FinalReads(reads) => notes.final_reads.extend(reads),
             Note::Silence(absence) => silences.push(absence),
-            Note::Break(absence) => notes.breaks.push(absence),
             Note::Pause(absence) => notes.absences.push(absence),
             Note::Fault { kind, during, .. } => {
                 *findings.faults.entry(kind).or_default().entry(during).or_default() += 1;
@@ -77,9 +74,7 @@ fn read_notes(path: &Path, findings: &mut Findings) -> Result<Notes> {
             Note::End { load_time, has_all_faults, equal_partitions } => {
                 (findings.load_time, findings.equal_partitions) = (load_time, equal_partitions);
                 has_ended = true;
-                if has_all_faults {
-                    notes.breaks.clear();
-                } else {
+                if !has_all_faults {
                     notes.absences.append(&mut silences);
                 }
             }
@@ -98,14 +93,7 @@ impl Notes {
                 && absence.from <= operation.ended_at()
                 && operation.sent_at <= absence.until
         };
-        let died_in_time = |death: &Absence| {
-            operation.reply == Reply::Unanswered
-                && is_excused(death)
-                && death.from <= operation.sent_at + ANSWER_LIMIT
-        };
-        operation.took > ANSWER_LIMIT
-            && !self.absences.iter().any(is_excused)
-            && !self.breaks.iter().any(died_in_time)
+        operation.took > ANSWER_LIMIT && !self.absences.iter().any(is_excused)
     }
 }
 

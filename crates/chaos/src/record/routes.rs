@@ -100,13 +100,8 @@ impl Run {
         loop {
             std::thread::sleep(PROBE_INTERVAL);
             connection = connection.or_else(|| self.connect(node, PROBE_TIMEOUT).ok());
-            let refresh = |it| self.routes.refresh(it, self.keys.partitions());
-            let error = connection.as_mut().map(refresh).and_then(Result::err);
-            connection.take_if(|_| error.is_some());
+            connection.take_if(|it| self.routes.refresh(it, self.keys.partitions()).is_err());
             let (now, is_over) = (self.history.now(), self.is_over());
-            if error.is_some_and(|error| error.is::<std::io::Error>()) {
-                self.history.note(&Note::Break(Absence { node, from: heard_at, until: now }))?;
-            }
             if connection.is_some() || is_over {
                 let from = std::mem::replace(&mut heard_at, now);
                 if now - from > SHORTEST_SILENCE {
