@@ -54,6 +54,7 @@ The figures are in [performance](../docs/performance.md), [traffic](../docs/traf
 | Every second under 20 ms through a rebalance and a crash | One run of three. The kill and the 10 s after the restart were under it in all. | Slow seconds on a busy host, one of them in the rebalance, and a slow end that looks like the disk's slump | The same |
 | Twice Valkey with large values | 1.7 to 2 times | Both meet the disk's limit | The same |
 | An idle write under 2 ms | Met at p50; p99 was 1.8 to 3.8 ms | Probably the nine wake-ups of idle cores on its way | Trace one; skipping two of them did not help |
+| No client error while growing to 12 nodes and back | Met on 32 cores. With all 12 on 8 overloaded cores, 4 runs of 36 had a few `AMBIGUOUS` replies, and growing is three times slower than in 0.1.0. | [Not confirmed](slow-requests.md#a-rebalance); the lower limit on moves is suspected | Let lag halve only the upper limit |
 | `tail` keeps up with 700,000 writes/s, and costs nothing when stuck | Fell behind in one run of three; write p99 was 32 to 38 ms with a stuck one, and 19 to 28 without | Not profiled; a stuck one makes nodes keep records up to their bound | Format on several threads; drop a stuck observer's records sooner |
 | Loading at 1 GB/s on 8 cores | Met at 10 GB; 0.47 GB/s for a folder that is mostly log | Replay inserts small changes one by one, with no prefetching | Replay in prefetched groups, as live commits are |
 | Catching up within 15 s, with at most 1.5 times the missed log | Met on the standard loads; missed for one very hot partition, for small edits of large items, and on a saturated machine | Snapshots send whole items, and a hot partition needs several | Field-level deltas; resuming within a partition |

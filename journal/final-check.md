@@ -3,7 +3,8 @@
 The check was made on four commits, each time by readers who wrote none of the system, so the
 judgements are model-labelled. [docs/guarantees.md](../docs/guarantees.md#the-last-check) has the
 latest results. The check on `82ae3aa` found a real bug. On `27557b1` no answer was wrong, but the
-8-machine run failed its check of the 2 s limit. `6dd35c6` changed that check, and not the node.
+8-machine run failed its check of the 2 s limit. `6dd35c6` changed that check, and not the node. The change
+proved less strict, and was taken back.
 
 ## On `6dd35c6`
 
@@ -23,7 +24,7 @@ requests. Around both power losses, the slowest reply from those nodes took 1.55
 
 ### The changed check
 
-The recorder now notes each time that a probe's connection breaks, as the window from the probe's last
+The recorder noted each time that a probe's connection breaks, as the window from the probe's last
 answer to its error. `chaos check` excuses a request that never got a reply, if it overlaps such a window
 of its node that starts within 2 s of the request.
 
@@ -38,6 +39,8 @@ pass, in three narrow cases:
 | It has restarted, and gets the request before the window ends | The request may be sent at any time up to the window's end. | Require a connection to the old process. |
 
 The run noted 222 breaks. Outside the silences, their windows lasted 25 to 454 ms.
+
+A replacement must be as strict, so the author restored the old check. Its false alarm can recur.
 
 ## On `27557b1`
 

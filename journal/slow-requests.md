@@ -69,6 +69,19 @@ them half a second after its last copy has caught up, and absorbs in prefetched 
 We chose 4 on that alone, and the [independent check](final-check.md) found that growing to 12 nodes then took
 25 to 53 s. Now the limit follows the moves that are left: 4 for up to 50 a node, and 16 from 160 on.
 
+That won back only part of the loss. Old and new took turns, under 150,000 on-sale writes/s:
+
+| Growing to 12 nodes, and back | `2624eb5` | `27557b1` |
+|---|---|---|
+| 32 cores, one run each | 3.0 and 2.1 s; slowest answer 91 ms | 6.7 and 4.2 s; slowest answer 24 ms |
+| 8 overloaded cores, six runs each: growing | 7.0 to 15 s | 25 to 36 s |
+| The same: shrinking | 6.3 to 11 s | 18 to 24 s |
+| The same: p99 of the 90 s run | 102 to 241 ms | 276 to 393 ms |
+| The same: runs with `AMBIGUOUS` replies | none | two, with 2 and 3 |
+
+So a starved machine is worse off, and we have not confirmed why. Lag halves the limit, which takes 4 down to 1
+where it took 16 down to 4. Halving only the upper limit is the next thing to try.
+
 ## Old against new
 
 Alternately, on a second and slower machine, for 60 s. The new side (`13bc8f6`) still moved 16 copies at a
