@@ -13,8 +13,6 @@ use braidstream_store::{
 use clap::Parser;
 use hdrhistogram::Histogram;
 
-/// A node admits no writes beyond this.
-const MAX_QUEUED_BYTES: u64 = 64 << 20;
 const PARTITIONS: usize = 1536;
 const ENTRY: [u8; 127] = [7; 127];
 const ENTRY_BYTES: usize = ENTRY.len() + 3;
@@ -104,12 +102,13 @@ fn drive(path: &Path, arguments: &Arguments) -> Result<(Histogram<u64>, Stats)> 
     let threads = Threads::spawn(log, checkpointer, notify)?;
     let batch_entries = arguments.megabytes_per_second * arguments.batch_micros / ENTRY_BYTES;
     let image_entries = arguments.image_megabytes * 1_000_000 / PARTITIONS / ENTRY_BYTES;
+    let backlog_limit = braidstream_replication::Settings::default().journal_backlog_bytes as u64;
     let started = Instant::now();
     let due = |token: u64| started + Duration::from_micros(token * arguments.batch_micros as u64);
     let (mut batch, mut partitions) = (Vec::new(), (0..PARTITIONS as u16).cycle());
     for token in 0..(arguments.seconds * 1_000_000 / arguments.batch_micros) as u64 {
         thread::sleep(due(token).saturating_duration_since(Instant::now()));
-        while store.monitor().stats().queued_bytes >= MAX_QUEUED_BYTES {
+        while store.monitor().stats().queued_bytes >= backlog_limit {
             thread::sleep(Duration::from_millis(1));
         }
         for partition in partitions.by_ref().take(batch_entries.max(1)) {

@@ -1,4 +1,4 @@
-//! Group commit, back-pressure and failures of the log.
+//! Group commit, and failures of the log.
 
 use braidstream_store::Error;
 
