@@ -13,7 +13,7 @@ in recycled batches, and wake it only if it has said that it is going to sleep. 
 a place per request. A reply that is early is parked in one buffer per connection, which is compacted
 when three quarters of it are dead. A thread writes to each connection once per round of its loop.
 
-`cargo bench -p braidstream-port` drives one port thread with `SET NX PX`, in front of an engine that
+`cargo bench -p braidstream-seats` drives one port thread with `SET NX PX`, in front of an engine that
 answers each batch backwards. The machine was a 32-core AMD EPYC with a load average of about 24 from
 other work. Three runs, alternating with the variant below:
 

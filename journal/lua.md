@@ -4,7 +4,7 @@ Existing seat-hold applications hold several seats with a script. A node has one
 script's cost comes straight out of the node's write rate, and a script that runs long stops all the
 node's partitions.
 
-Figures are from `cargo bench -p braidstream-commands` on a 32-core AMD EPYC that was busy with
+Figures are from `cargo bench -p braidstream-seats` on a 32-core AMD EPYC that was busy with
 builds. The script checks each seat with `EXISTS`, then sets each with `SET .. PX`. The table is empty,
 so they leave out cache misses.
 

@@ -3,7 +3,7 @@
 A node has about 1,500 tables, touched at random, and the hottest holds millions of items. The data
 thread must not stall, yet checkpoints, catch-up and `verify` all need a frozen table.
 
-Figures come from `cargo run --release -p braidstream-table --example measure -- SCENARIO`, on a
+Figures come from `cargo run --release -p braidstream-seats --example measure -- SCENARIO`, on a
 32-core EPYC virtual machine that was busy with other work (load 10 to 30). Rivals ran at the same
 time, three times; ranges cover all three runs. A turn is 500 requests. Commit `c6ed2e4` has the
 rival layout and the allocator switches.

@@ -5,9 +5,9 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use braidstream_admin::ClusterStatus;
 use braidstream_config::DEFAULT_CLIENT_PORT;
 use braidstream_local::{Cluster, Folder, Plan};
+use braidstream_runtime::admin::ClusterStatus;
 
 use crate::terminal::{interrupt_flag, print};
 

@@ -20,7 +20,7 @@ use std::process::ExitCode;
 use clap::Parser;
 
 #[global_allocator]
-static ALLOCATOR: braidstream_memory::Allocator = braidstream_memory::Allocator;
+static ALLOCATOR: braidstream_runtime::memory::Allocator = braidstream_runtime::memory::Allocator;
 
 /// Multiplexed partition replication, with a seat-hold store for Redis Cluster clients
 #[derive(Parser)]
@@ -82,6 +82,6 @@ fn main() -> ExitCode {
 /// A load thread's stalls would count as the cluster's latency.
 fn time_load(run: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<()> {
     interrupts::avoid_their_core();
-    braidstream_memory::keep_headroom_ready(braidstream_config::default_memory_limit())?;
+    braidstream_runtime::memory::keep_headroom_ready(braidstream_config::default_memory_limit())?;
     run()
 }

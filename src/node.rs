@@ -41,8 +41,8 @@ pub fn run(args: Args) -> Result<()> {
     let _pid_file = config.pid_file.as_deref().map(claim_pid_file).transpose()?;
     config.max_connections = make_room_for_connections(config.max_connections)?;
     crate::interrupts::avoid_their_core();
-    braidstream_memory::keep_headroom_ready(config.memory_limit())?;
-    braidstream_node::run(config)
+    braidstream_runtime::memory::keep_headroom_ready(config.memory_limit())?;
+    braidstream_runtime::run(config)
 }
 
 fn start_logging(filter: &str, format: LogFormat) -> Result<()> {

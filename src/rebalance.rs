@@ -3,9 +3,10 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use braidstream_admin::{Admin, ClusterStatus, node_info};
+use braidstream_cluster::raft::node_info;
+use braidstream_cluster::{NodeInfo, Plan, Rebalance};
 use braidstream_config::Address;
-use braidstream_controller::{NodeInfo, Plan, Rebalance};
+use braidstream_runtime::admin::{Admin, ClusterStatus};
 
 use crate::target::Target;
 use crate::terminal::{print, progress_bar};

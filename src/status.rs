@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use braidstream_admin::{ClusterStatus, NodeState, NodeStatus};
-use braidstream_controller::{MemberState, WaitReason};
+use braidstream_cluster::{MemberState, WaitReason};
+use braidstream_runtime::admin::{ClusterStatus, NodeState, NodeStatus};
 use comfy_table::{CellAlignment, Table, presets};
 
 use crate::target::Target;

@@ -4,8 +4,8 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use braidstream_admin::Admin;
 use braidstream_config::Address;
+use braidstream_runtime::admin::Admin;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]

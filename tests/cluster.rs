@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use braidstream_local::{Cluster, Plan, PortBlock, Process, Signal};
-use braidstream_resp::{Connection, OwnedReply, Value};
+use braidstream_seats::resp::{Connection, OwnedReply, Value};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_braidstream");
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -121,7 +121,7 @@ fn partitions_that_lost_two_copies_wait_until_an_operator_accepts_the_loss() {
     cluster.pause(3).unwrap();
     cluster.kill(4).unwrap();
     cluster.kill(3).unwrap();
-    let is_waiting = |status: &braidstream_admin::ClusterStatus| {
+    let is_waiting = |status: &braidstream_runtime::admin::ClusterStatus| {
         status.waiting.iter().any(|waiting| waiting.nodes == [3, 4])
     };
     cluster.wait_until(PATIENCE, is_waiting).unwrap();

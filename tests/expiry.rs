@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use braidstream_local::{Cluster, Plan};
-use braidstream_resp::{Connection, Value, write};
+use braidstream_seats::resp::{Connection, Value, write};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 const LIFETIME_MS: i64 = 100_000;

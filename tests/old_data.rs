@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use braidstream_config::ClusterId;
 use braidstream_local::{Cluster, Plan};
-use braidstream_resp::{Connection, OwnedReply, Value};
+use braidstream_seats::resp::{Connection, OwnedReply, Value};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 const BEFORE_THE_CHECKPOINT: &str = "

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use braidstream_local::{Cluster, Plan};
-use braidstream_resp::{Connection, Value, write};
+use braidstream_seats::resp::{Connection, Value, write};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 const REQUESTS: usize = 1_500;

@@ -7,8 +7,8 @@
 
 use braidstream_replication::journal::{Replay, entries};
 use braidstream_replication::{Identity, Replicator, Settings, Snapshot, State, StoredCopy};
-use braidstream_store::{encode_frame, parse_segment};
-use braidstream_table::Table;
+use braidstream_log::{encode_frame, parse_segment};
+use braidstream_seats::table::Table;
 
 libfuzzer_sys::fuzz_target!(|input: (&[u8], &[u8])| {
     let (garbage, batch) = input;

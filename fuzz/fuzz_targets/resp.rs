@@ -5,10 +5,10 @@
 
 #![no_main]
 
-use braidstream_commands::{Executor, Script, ScriptSource, Transaction, encode, lookup};
+use braidstream_seats::commands::{Executor, Script, ScriptSource, Transaction, encode, lookup};
 use braidstream_replication::State;
-use braidstream_resp::{Args, ArgsBuf, Protocol, RequestError, RequestParser, parse_reply};
-use braidstream_table::{Scratch, Table};
+use braidstream_seats::resp::{Args, ArgsBuf, Protocol, RequestError, RequestParser, parse_reply};
+use braidstream_seats::table::{Scratch, Table};
 
 type Words = Vec<Vec<u8>>;
 

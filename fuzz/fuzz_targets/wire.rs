@@ -16,7 +16,7 @@ use braidstream_replication::{
     Admission, Appointment, Assignment, Branch, Checkpoint, Event, History, HistoryId, Identity,
     LinkId, NodeId, PartitionId, Replicator, Settings, StoredCopy,
 };
-use braidstream_table::Table;
+use braidstream_seats::table::Table;
 
 const PEER: NodeId = 0;
 const NODE: NodeId = 1;

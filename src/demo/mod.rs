@@ -7,11 +7,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use braidstream_admin::ClusterStatus;
 use braidstream_bench::{Load, Options};
+use braidstream_cluster::Rebalance;
 use braidstream_config::{cores, default_memory_limit};
-use braidstream_controller::Rebalance;
 use braidstream_local::{Cluster, Scratch};
+use braidstream_runtime::admin::ClusterStatus;
 
 use self::report::{Crash, Moves, Outcome};
 use crate::terminal::{interrupt_flag, print};

@@ -5,9 +5,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use braidstream_admin::{ClusterStatus, Verification};
 use braidstream_bench::{Report, Second};
-use braidstream_controller::{COPIES, Plan};
+use braidstream_cluster::{COPIES, Plan};
+use braidstream_runtime::admin::{ClusterStatus, Verification};
 
 use super::{LINKS, MOVED_PARTITIONS, NODES, PARTITIONS};
 use crate::terminal::{bytes, print};
@@ -163,8 +163,8 @@ impl Moves {
 
 #[cfg(test)]
 mod tests {
-    use braidstream_admin::{NodeStatus, PartitionStatus, Role};
-    use braidstream_controller::Placement;
+    use braidstream_cluster::Placement;
+    use braidstream_runtime::admin::{NodeStatus, PartitionStatus, Role};
 
     use super::*;
 

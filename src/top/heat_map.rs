@@ -1,6 +1,6 @@
 //! All the partitions in one panel: trouble if there is any, and otherwise how busy they are.
 
-use braidstream_admin::{ClusterStatus, PartitionStatus, Role};
+use braidstream_runtime::admin::{ClusterStatus, PartitionStatus, Role};
 use ratatui::buffer::Buffer;
 use ratatui::layout::Rect;
 use ratatui::style::{Color, Style};

@@ -1,7 +1,7 @@
 //! The screen: a headline, the nodes, the chosen node's links, the partitions and the moves.
 
 use anyhow::Result;
-use braidstream_admin::{LinkStatus, NodeState, NodeStatus};
+use braidstream_runtime::admin::{LinkStatus, NodeState, NodeStatus};
 use ratatui::Frame;
 use ratatui::layout::{Constraint, Layout, Rect};
 use ratatui::style::{Color, Style, Stylize};
@@ -192,9 +192,9 @@ fn table(
 mod tests {
     use std::time::{Duration, Instant};
 
-    use braidstream_admin::{ClusterStatus, PartitionStatus, Role};
-    use braidstream_controller::{Command, Map, NodeInfo, PartitionStep, Step};
+    use braidstream_cluster::{Command, Map, NodeInfo, PartitionStep, Step};
     use braidstream_replication::Appointment;
+    use braidstream_runtime::admin::{ClusterStatus, PartitionStatus, Role};
     use ratatui::Terminal;
     use ratatui::backend::TestBackend;
 

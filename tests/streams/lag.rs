@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use braidstream_peer::Fate;
 use braidstream_replication::wire::Direction;
 use braidstream_replication::{NodeId, PartitionId};
-use braidstream_resp::{Connection, write};
+use braidstream_seats::resp::{Connection, write};
 
 use crate::rig::{Rig, assert_ok};
 

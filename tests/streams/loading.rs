@@ -7,10 +7,10 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use braidstream_admin::NodeState;
 use braidstream_peer::{Fate, Peer};
 use braidstream_replication::PartitionId;
 use braidstream_replication::wire::{Data, EndReason, ToConsumer, ToProducer, put_data};
+use braidstream_runtime::admin::NodeState;
 
 use crate::rig::{Rig, assert_ok, describe, wait_for};
 
@@ -144,7 +144,7 @@ fn a_node_loading_4_gb_refuses_every_stream() {
                         rand::fill(&mut value);
                         let key = format!("{tag}{index}");
                         let words = [b"SET", key.as_bytes(), &value];
-                        braidstream_resp::write::request(&mut requests, &words);
+                        braidstream_seats::resp::write::request(&mut requests, &words);
                     }
                     client.send_raw(&requests).unwrap();
                     (0..VALUES_PER_PARTITION).for_each(|_| assert_ok(client.receive().unwrap()));

@@ -3,16 +3,16 @@
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use braidstream_admin::{ClusterStatus, NodeStatus};
 use braidstream_bench::{Load, Options, Report, WorkloadName};
+use braidstream_cluster::Map;
 use braidstream_config::{Address, Route};
-use braidstream_controller::Map;
 use braidstream_local::{Cluster, Plan};
 use braidstream_peer::{Relay, StreamTrace};
-use braidstream_port::partition_of;
 use braidstream_replication::wire::{Hello, Open, ToProducer};
 use braidstream_replication::{FIRST_OBSERVER_ID, History, NodeId, PartitionId};
-use braidstream_resp::{Connection, OwnedReply, key_slot};
+use braidstream_runtime::admin::{ClusterStatus, NodeStatus};
+use braidstream_seats::port::partition_of;
+use braidstream_seats::resp::{Connection, OwnedReply, key_slot};
 use tempfile::TempDir;
 
 pub const PATIENCE: Duration = Duration::from_secs(60);

@@ -27,7 +27,7 @@ fn a_diverged_node_is_told_the_last_shared_seqno_and_needs_no_full_copy() {
     rig.cluster.kill(subject).unwrap();
     rig.relays.iter().for_each(|relay| relay.behave());
 
-    let active = |map: &braidstream_controller::Map| map.partition(partition).unwrap().active();
+    let active = |map: &braidstream_cluster::Map| map.partition(partition).unwrap().active();
     let has_failed_over = |map: &_| active(map).is_some_and(|node| node != subject);
     rig.map = rig.cluster.wait_until(PATIENCE, |it| has_failed_over(&it.map)).unwrap().map;
     let successor = active(&rig.map).unwrap();

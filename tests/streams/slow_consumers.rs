@@ -3,11 +3,11 @@
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use braidstream_admin::NodeStatus;
 use braidstream_bench::WorkloadName;
 use braidstream_peer::Fate;
 use braidstream_replication::wire::Direction;
 use braidstream_replication::{NodeId, PartitionId};
+use braidstream_runtime::admin::NodeStatus;
 
 use crate::lag::LagWatch;
 use crate::rig::{LIGHT_LOAD, Rig, assert_ok, finish};

@@ -6,7 +6,7 @@ use std::time::Instant;
 use braidstream_peer::Fate;
 use braidstream_replication::wire::{Data, Direction, Part};
 use braidstream_replication::{PartitionId, Settings};
-use braidstream_resp::{Connection, OwnedReply};
+use braidstream_seats::resp::{Connection, OwnedReply};
 
 use crate::rig::{PATIENCE, Rig, assert_ok, describe, wait_for};
 

@@ -5,7 +5,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use braidstream_bench::WorkloadName;
-use braidstream_controller::Rebalance;
+use braidstream_cluster::Rebalance;
 use braidstream_peer::{Fate, Peer, Trace};
 use braidstream_replication::wire::EndReason::{self, *};
 use braidstream_replication::wire::{

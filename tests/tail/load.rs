@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use braidstream_resp::{Connection, OwnedReply, Value};
+use braidstream_seats::resp::{Connection, OwnedReply, Value};
 
 use crate::replay::{Contents, Item};
 

@@ -1,176 +1,236 @@
-//! The threads, sockets and files that drive one node.
+//! One node's data path, free of I/O: requests in, replies out.
 //!
-//! The data thread runs the engine and the links. The client port, the tables and the store have
-//! threads of their own. Everything that is not on a request's path runs on a small tokio runtime.
+//! A write's way: `requests` admits it; a `worker` evaluates it as a `task` on its table;
+//! `proposals` logs the change; its reply waits in `waiters`; the replicator journals, sends and
+//! commits the change; `answers` releases the reply. `upkeep` expires keys. The real node and the
+//! simulator both drive this.
 
-mod admin;
-mod data_thread;
-mod dialer;
-mod event_log;
-mod inbox;
-mod pacer;
-mod status;
-mod stopping;
-mod storage;
-mod topology;
+mod answers;
+mod copy_table;
+mod proposals;
+mod refusal;
+mod requests;
+mod task;
+mod upkeep;
+mod waiters;
+mod worker;
 
 use std::sync::Arc;
-use std::time::Instant;
 
-use anyhow::Context;
-use braidstream_admin::{NodeStatus, serve_http};
-use braidstream_config::Config;
-use braidstream_control::Control;
-use braidstream_net::Transport;
-use braidstream_port::{EngineEnd, Port};
-use braidstream_replication::Identity;
-use mio::{Poll, Waker};
-use tokio::sync::mpsc;
-use tokio::task::JoinSet;
+use braidstream_cluster::Map;
+use braidstream_log::{Offer, Store};
+use braidstream_replication::{
+    Admission, Checkpoint, Identity, Millis, PartitionId, Replicator, StoredCopy,
+};
+use braidstream_seats::port::Replies;
+use braidstream_seats::table::{UnixMillis, digest_mark};
 
-use crate::admin::{Admin, MAX_QUEUED_COMMANDS};
-use crate::data_thread::{WAKER, Wiring};
-use crate::dialer::Dialer;
-use crate::inbox::{Inbox, Message, Outbox};
-use crate::stopping::Signals;
-use crate::storage::Storage;
+pub use copy_table::CopyTable;
+pub use refusal::Refusal;
+use requests::HeldRequests;
+use task::{Results, Task};
+use upkeep::Upkeep;
+use waiters::Waiters;
+pub use worker::Worker;
 
-/// Retired tables and snapshots that wait to be dropped off the data thread.
-const MAX_QUEUED_GARBAGE: usize = 4096;
+/// With this many requests at the workers, further ones are better left with the client port.
+const MAX_REQUESTS_AT_WORKERS: usize = 2048;
 
-/// Runs a node until SIGTERM or SIGINT has stopped it cleanly, or it fails. The process must then
-/// exit: threads that may be stuck on the disk are left behind.
-pub fn run(config: Config) -> anyhow::Result<()> {
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    let runtime = builder.worker_threads(2).thread_name("control").enable_all().build()?;
-    let result = runtime.block_on(serve(Arc::new(config)));
-    runtime.shutdown_background();
-    result
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    pub replication: braidstream_replication::Settings,
+    /// A request that its partition does not admit within this is refused.
+    pub hold_limit: Millis,
+    /// A request that no majority has confirmed within this is given up. Clients resend after 2 s.
+    pub answer_limit: Millis,
+    /// Every table is searched for overdue keys once in this time.
+    pub expiry_interval: Millis,
+    /// Tombstones are kept for one to two times this, and for as long as a copy is away.
+    pub tombstone_age: Millis,
+    /// Once the tables take this much, commands that would grow them are refused.
+    pub memory_limit_bytes: u64,
 }
 
-/// Each task ends only by failing.
-type Tasks = JoinSet<anyhow::Result<()>>;
-
-async fn serve(config: Arc<Config>) -> anyhow::Result<()> {
-    let signals = Signals::watch()?;
-    let folder = storage::open(&config)?;
-    let transport = Transport::new(&config)?;
-    let link_listener = braidstream_net::listen(config.link_listen())?;
-    let poll = Poll::new()?;
-    let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
-    let (outbox, inbox) = inbox::channel(Arc::clone(&waker));
-    let (command_sender, commands) = mpsc::channel(MAX_QUEUED_COMMANDS);
-    // This waits for the disk, and a client that was let in meanwhile would get no answer.
-    let control = Control::start(&config).await?;
-    let (port, clients) = start_port(&config, waker, command_sender)?;
-    let admin = Arc::new(Admin {
-        blank_status: NodeStatus::new(&config),
-        founders: config.members.len(),
-        outbox: outbox.clone(),
-        control: control.clone(),
-        port: port.handle(),
-        storage: Arc::new(Storage::default()),
-        digests: Default::default(),
-    });
-
-    let mut tasks = Tasks::new();
-    start_data_thread(
-        &mut tasks,
-        &config,
-        poll,
-        (outbox.clone(), inbox),
-        clients,
-        control.clone(),
-    )?;
-    tasks.spawn(Arc::clone(&admin.storage).run(folder, Arc::clone(&config), outbox.clone()));
-    tokio::spawn(Arc::clone(&admin).serve(commands));
-    if let Some(address) = config.listen.http {
-        tasks.spawn(serve_status(braidstream_net::listen(address)?, Arc::clone(&admin)));
-    }
-    let dialer = Dialer { config: Arc::clone(&config), transport, outbox: outbox.clone() };
-    tokio::spawn(follow_maps(admin, dialer, link_listener));
-
-    tokio::select! {
-        () = signals.stop_cleanly(&config, &control, &outbox) => {}
-        error = control.failed() => match error {
-            braidstream_control::Error::Removed => tracing::info!("{error}"),
-            error => return Err(error.into()),
-        },
-        Some(failed) = tasks.join_next() => return failed?,
-    }
-    tokio::task::spawn_blocking(|| port.stop()).await?;
-    control.stop().await;
-    outbox.send(Message::Exit);
-    tracing::info!("stopped");
-    Ok(())
-}
-
-fn start_port(
-    config: &Config,
-    waker: Arc<Waker>,
-    commands: mpsc::Sender<(Vec<u8>, braidstream_port::AdminReply)>,
-) -> anyhow::Result<(Port, EngineEnd)> {
-    let port_config = braidstream_port::Config {
-        threads: config.client_threads(),
-        max_connections: config.max_connections,
-        password: config.password.as_ref().map(|secret| secret.0.clone()),
-        tls: braidstream_net::client_port_tls(config)?,
-    };
-    let listener = braidstream_net::bind(config.client_listen())?;
-    let on_command = move |json: &[u8], reply| drop(commands.try_send((json.to_vec(), reply)));
-    Ok(Port::start(listener, port_config, waker, Box::new(on_command))?)
-}
-
-fn start_data_thread(
-    tasks: &mut Tasks,
-    config: &Config,
-    poll: Poll,
-    (outbox, inbox): (Outbox, Inbox),
-    clients: EngineEnd,
-    control: Control,
-) -> anyhow::Result<()> {
-    let (garbage, retired) = crossbeam_channel::bounded(MAX_QUEUED_GARBAGE);
-    std::thread::Builder::new().name("garbage".into()).spawn(move || retired.iter().count())?;
-    let (table_threads, started) = (config.table_threads(), Instant::now());
-    let wiring = Wiring { poll, inbox, outbox, clients, control, garbage, table_threads, started };
-    let identity = Identity {
-        cluster: config.cluster_id.0,
-        node: config.node_id,
-        incarnation: 0,
-        partitions: config.partitions as usize,
-        random: rand::random(),
-    };
-    let memory_limit_bytes = config.memory_limit();
-    let settings = braidstream_engine::Settings { memory_limit_bytes, ..Default::default() };
-    let (sender, result) = tokio::sync::oneshot::channel();
-    let body = move || sender.send(data_thread::run(wiring, identity, settings));
-    std::thread::Builder::new().name("data".into()).spawn(body)?;
-    tasks.spawn(async { result.await?.context("the data thread failed") });
-    Ok(())
-}
-
-async fn serve_status(listener: tokio::net::TcpListener, admin: Arc<Admin>) -> anyhow::Result<()> {
-    let status = move || {
-        let admin = Arc::clone(&admin);
-        async move { Some(admin.status(false).await) }
-    };
-    serve_http(listener, status).await.context("the HTTP port failed")
-}
-
-/// Once this incarnation is registered, makes links, and passes every map on.
-async fn follow_maps(admin: Arc<Admin>, dialer: Dialer, listener: tokio::net::TcpListener) {
-    let Ok(incarnation) = admin.control.registered().await else { return };
-    tracing::info!(incarnation, "registered");
-    let (node, mut maps) = (dialer.config.node_id, admin.control.maps());
-    tokio::spawn(dialer.clone().accept(listener));
-    tokio::spawn(dialer.dial_members(maps.clone()));
-    loop {
-        let map = maps.borrow_and_update().clone();
-        // Clients must find the new map when a redirection sends them to look.
-        admin.port.publish(topology::topology(&map, node));
-        admin.outbox.send(Message::Map(map, incarnation));
-        if maps.changed().await.is_err() {
-            return;
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            replication: braidstream_replication::Settings::default(),
+            hold_limit: 1_500,
+            answer_limit: 1_750,
+            expiry_interval: 1_000,
+            tombstone_age: 30_000,
+            memory_limit_bytes: u64::MAX,
         }
+    }
+}
+
+/// The two clocks, read at the start of a turn. Each batch of requests brings a newer `unix`.
+#[derive(Clone, Copy, Debug)]
+pub struct Clock {
+    pub monotonic: Millis,
+    /// Decides only when keys expire.
+    pub unix: UnixMillis,
+}
+
+/// Totals since the engine was made.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters {
+    pub writes: u64,
+    pub reads: u64,
+    pub expiries: u64,
+}
+
+/// A turn goes: [`begin_turn`](Self::begin_turn); maps, syncs and frames, through the `handle_*`
+/// calls of the engine and of its [`replicator`](Self::replicator); [`answer`](Self::answer);
+/// [`handle_requests`](Self::handle_requests); [`end_turn`](Self::end_turn). The host then sends
+/// the [`replies`](Self::replies), and polls the replicator for frames and events.
+pub struct Engine {
+    pub replicator: Replicator<CopyTable>,
+    pub replies: Replies,
+    settings: Settings,
+    clock: Clock,
+    map: Map,
+    /// `None` while the node is loading.
+    store: Option<Store>,
+    spare_batch: Vec<u8>,
+
+    /// Never empty. Until the host adds its own, there is one that runs on the data thread.
+    workers: Vec<Arc<Worker>>,
+    has_worker_threads: bool,
+    results: Results,
+    held: HeldRequests,
+    waiters: Waiters,
+    timeouts_due: Millis,
+    upkeep: Upkeep,
+    identity: Identity,
+    counters: Counters,
+}
+
+impl Engine {
+    /// `map` must name this incarnation (rule F2).
+    pub fn new(identity: Identity, settings: Settings, map: &Map, clock: Clock) -> Self {
+        let mut engine = Self {
+            replicator: Replicator::new(identity, settings.replication, clock.monotonic),
+            replies: Replies::default(),
+            settings,
+            clock,
+            map: Map::default(),
+            store: None,
+            spare_batch: Vec::new(),
+            workers: vec![Arc::new(Worker::new(Box::new(|| {})))],
+            has_worker_threads: false,
+            results: Results::default(),
+            held: HeldRequests::default(),
+            waiters: Waiters::new(identity.partitions),
+            timeouts_due: clock.monotonic,
+            upkeep: Upkeep::new(identity.partitions, clock.monotonic),
+            identity,
+            counters: Counters::default(),
+        };
+        engine.handle_map(map);
+        engine
+    }
+
+    /// Adds a worker for the host to run, before the first turn. `on_results` is called, on any
+    /// thread, when the worker has something for the next turn.
+    pub fn add_worker(&mut self, on_results: impl Fn() + Send + Sync + 'static) -> Arc<Worker> {
+        if !std::mem::replace(&mut self.has_worker_threads, true) {
+            self.workers.clear();
+        }
+        Arc::clone(self.workers.push_mut(Arc::new(Worker::new(Box::new(on_results)))))
+    }
+
+    pub fn begin_turn(&mut self, clock: Clock) {
+        self.clock = clock;
+        self.replicator.handle_time(clock.monotonic);
+    }
+
+    /// Versions may be skipped, but never go backwards.
+    pub fn handle_map(&mut self, map: &Map) {
+        self.finish_tasks();
+        let older = std::mem::replace(&mut self.map, map.clone());
+        for (partition, entry) in map.changed_since(&older) {
+            let is_new_term = entry.assignment.epoch != self.replicator.assignment(partition).epoch
+                || entry.assignment.active.is_none();
+            if is_new_term && self.replicator.is_active(partition) {
+                // Nothing is evaluated again until these have committed or been rolled back.
+                self.queue_task(partition, Task::DiscardPending, &[]);
+            }
+            self.replicator.assign(partition, &entry.assignment);
+            self.waiters.watch(partition);
+        }
+    }
+
+    pub fn handle_loaded(&mut self, copies: Vec<StoredCopy<CopyTable>>, store: Store) {
+        self.replicator.handle_loaded(copies);
+        self.store = Some(store);
+    }
+
+    /// Hands the turn's journal entries to the store, and the images that it wants.
+    pub fn end_turn(&mut self) {
+        self.do_upkeep();
+        self.wake_workers();
+        self.take_results();
+        self.release_ready();
+        let data_bytes = self.memory_bytes();
+        let Some(store) = &mut self.store else { return };
+        store.set_data_bytes(data_bytes);
+        let spare = || std::mem::take(&mut self.spare_batch);
+        if let Some((number, batch)) = self.replicator.poll_journal(spare) {
+            self.spare_batch = store.append(batch, number);
+        }
+        while let Some(partition) = store.wanted_image() {
+            let offer = match self.replicator.checkpoint(partition) {
+                Checkpoint::Ready(image) => Offer::Image(Box::new(image)),
+                Checkpoint::NoCopy => Offer::NoCopy,
+                Checkpoint::Busy => Offer::Busy,
+            };
+            store.supply_image(partition, offer);
+        }
+    }
+
+    /// When the next turn is due, if nothing else happens first.
+    pub fn next_deadline(&self) -> Millis {
+        let is_waiting = !self.waiters.is_empty() || !self.held.is_empty();
+        let timeouts = if is_waiting { self.timeouts_due } else { Millis::MAX };
+        let upkeep = if self.has_upkeep_due() { self.clock.monotonic + 1 } else { Millis::MAX };
+        self.replicator.next_deadline().min(timeouts).min(upkeep)
+    }
+
+    /// Logs a mark at which every copy freezes its state for a digest, if this is the active.
+    pub fn mark_for_digest(&mut self, partition: PartitionId, token: u64) -> bool {
+        self.finish_tasks();
+        let is_open = matches!(self.replicator.admission(partition), Admission::Open(_));
+        if is_open {
+            self.replicator.propose(partition, &digest_mark(token));
+        }
+        is_open
+    }
+
+    pub fn identity(&self) -> Identity {
+        self.identity
+    }
+
+    pub fn map(&self) -> &Map {
+        &self.map
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.counters
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        self.workers.iter().map(|worker| worker.memory_bytes() as u64).sum()
+    }
+
+    /// The keys in the partitions that are active here.
+    pub fn active_keys(&self) -> u64 {
+        let is_active = |partition| self.replicator.is_active(partition);
+        self.workers.iter().map(|worker| worker.count_keys(is_active) as u64).sum()
+    }
+
+    /// Whether to pass more requests now. If not, a worker will call back.
+    pub fn wants_requests(&self) -> bool {
+        self.waiters.expected() < MAX_REQUESTS_AT_WORKERS
     }
 }

@@ -4,7 +4,7 @@ use std::io;
 
 use braidstream_replication::codec::Reader;
 use braidstream_replication::{PartitionId, Seqno};
-use braidstream_table::{Effect, Record, decode_change, decode_chunk};
+use braidstream_seats::table::{Effect, Record, decode_change, decode_chunk};
 use serde::Serialize;
 
 use crate::feed::{Piece, Spool};

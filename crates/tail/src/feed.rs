@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use braidstream_replication::codec::{put_bytes, put_varint};
 use braidstream_replication::{Malformed, Seqno, Snapshot, State};
-use braidstream_table::{Table, decode_chunk};
+use braidstream_seats::table::{Table, decode_chunk};
 use tempfile::SpooledTempFile;
 
 /// A larger snapshot waits for its end in a temporary file.
@@ -145,7 +145,7 @@ impl Snapshot for NoSnapshot {
 
 #[cfg(test)]
 mod tests {
-    use braidstream_table::Scratch;
+    use braidstream_seats::table::Scratch;
 
     use super::*;
     use crate::{Batch, Event};

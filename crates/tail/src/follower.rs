@@ -6,15 +6,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use braidstream_admin::Admin;
+use braidstream_cluster::Map;
 use braidstream_config::ClusterId;
-use braidstream_controller::Map;
 use braidstream_net::Transport;
 use braidstream_net::links::{Connection, Sockets};
 use braidstream_replication::{
     Assignment, Event, FIRST_OBSERVER_ID, Identity, Millis, NodeId, PartitionId, Replicator, Seqno,
     Settings, StoredCopy,
 };
+use braidstream_runtime::admin::Admin;
 use crossbeam_channel::{Receiver, Sender};
 use mio::{Events, Poll, Token, Waker};
 

@@ -2,7 +2,7 @@
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use braidstream_table::{Effect, Entry, UnixMillis, Value};
+use braidstream_seats::table::{Effect, Entry, UnixMillis, Value};
 use serde::ser::{SerializeMap, SerializeSeq};
 use serde::{Serialize, Serializer};
 

@@ -3,7 +3,7 @@
 //! ```no_run
 //! use std::time::Duration;
 //!
-//! use braidstream_admin::Admin;
+//! use braidstream_runtime::admin::Admin;
 //! use braidstream_net::Transport;
 //! use braidstream_tail::{Consumer, Event};
 //!
@@ -34,7 +34,7 @@ mod position;
 mod reach;
 
 pub use batch::{Batch, Change, Event};
-pub use braidstream_table::{Effect, Entry, Value};
+pub use braidstream_seats::table::{Effect, Entry, Value};
 pub use consumer::Consumer;
 pub use output::Output;
 pub use position::Position;

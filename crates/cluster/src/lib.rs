@@ -1,0 +1,27 @@
+//! The cluster map and the decisions that change it, free of I/O.
+//!
+//! - The [`Map`] is the replicated state machine. Only [`Map::apply`] changes it.
+//! - Each node feeds its copies' reports to a [`Reporter`], which builds its [`Heartbeat`]s.
+//! - The Raft leader runs a [`Coordinator`], which turns heartbeats into [`Command`]s to propose.
+//! - [`plan_rebalance`] turns an operator's request into a [`Plan`], which is also its dry run.
+//!
+//! Nothing here reads a clock or draws a random number, so a simulation replays exactly.
+
+mod command;
+mod coordinator;
+mod heartbeat;
+mod map;
+mod member;
+mod partition;
+mod placement;
+pub mod raft;
+mod settings;
+
+pub use command::{Command, PartitionStep, Refusal};
+pub use coordinator::{Coordinator, ForcePlan, Health, PossibleLoss, WaitReason, Waiting};
+pub use heartbeat::{Heartbeat, HeartbeatReply, Reporter, Vitals};
+pub use map::{COPIES, MAX_PARTITIONS, Map, MoveCounts};
+pub use member::{MAX_VOTERS, Member, MemberState, NodeInfo, voters};
+pub use partition::{Move, Partition, Placement, Step};
+pub use placement::{Plan, PlanError, Rebalance, plan_rebalance};
+pub use settings::Settings;

@@ -1,0 +1,168 @@
+//! What a node does while it leads: runs the coordinator, and answers the other nodes.
+
+mod seats;
+mod watch;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::raft::node_info;
+use crate::{Command, Coordinator, plan_rebalance};
+use braidstream_replication::Millis;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until};
+
+pub use self::watch::hand_over;
+use crate::raft::node::Node;
+use crate::raft::route::Path;
+use crate::raft::types::{Ballot, LogId, Raft};
+use crate::raft::wire::{Answer, Question, Reply};
+use crate::raft::{Error, RequestError};
+
+pub struct Leader {
+    ballot: Ballot,
+    raft: Raft,
+    since: Instant,
+    coordinator: Mutex<Coordinator>,
+    has_input: Notify,
+}
+
+/// Leads until `ballot` is replaced or abandoned. Afterwards it is abandoned either way.
+pub async fn lead(node: &Arc<Node>, raft: &Raft, ballot: Ballot) -> Result<(), Error> {
+    let reason = tokio::select! {
+        reason = watch::until_unfit(node, raft, ballot) => reason,
+        Err(error) = act(node, raft, ballot) => return Err(error),
+    };
+    tracing::info!(term = ballot.term, reason, "no longer the Raft leader");
+    *node.leader.lock() = None;
+    node.route.lose(node.id);
+    node.seat.screen.abandon(ballot);
+    raft.trigger().heartbeat().await.map_err(Error::raft)
+}
+
+async fn act(node: &Arc<Node>, raft: &Raft, ballot: Ballot) -> Result<Infallible, Error> {
+    // The ballot's first entry commits everything that earlier leaders did.
+    let is_current = |log_id: Option<LogId>| log_id.is_some_and(|id| id.leader_id == ballot);
+    node.feed.subscribe().wait_for(|latest| is_current(latest.applied.log_id)).await.ok();
+    bootstrap(node, raft).await?;
+
+    let mut coordinator = Coordinator::new(node.settings.clone(), node.feed.latest().map, 0);
+    if let Some((earlier, at)) = node.route.last_heard().filter(|&(id, _)| id != node.id) {
+        coordinator.handle_earlier_silence(earlier, at.elapsed().as_millis() as Millis);
+    }
+    let leader = Arc::new(Leader {
+        ballot,
+        raft: raft.clone(),
+        since: Instant::now(),
+        coordinator: Mutex::new(coordinator),
+        has_input: Notify::new(),
+    });
+    tracing::info!(term = ballot.term, "now the Raft leader");
+    *node.leader.lock() = Some(leader.clone());
+    node.route.confirm(Path { leader: ballot, via: node.id });
+    tokio::select! {
+        error = leader.coordinate(node) => error,
+        never = watch::members(node, &leader) => match never {},
+        never = seats::keep_filled(node, raft) => match never {},
+    }
+}
+
+async fn bootstrap(node: &Node, raft: &Raft) -> Result<(), Error> {
+    while !node.feed.latest().map.is_bootstrapped() {
+        let members = node.config.members.iter().map(node_info).collect();
+        let command = Command::Bootstrap { members, partitions: node.config.partitions };
+        match raft.client_write(command.into()).await {
+            Ok(response) if !node.feed.latest().map.is_bootstrapped() => {
+                response.data.map_err(Error::Refused)?;
+            }
+            Ok(_) => {}
+            Err(_) => tokio::time::sleep(watch::CHECK_INTERVAL).await,
+        }
+    }
+    Ok(())
+}
+
+/// A node exits once it is forgotten, so it first gives up its seat. The coordinator asks again.
+fn evicts_voter(node: &Node, command: &Command) -> bool {
+    let Command::Forget { node: leaver } = command else { return false };
+    node.feed.latest().seating.voter_ids().any(|voter| voter == *leaver)
+}
+
+impl Leader {
+    fn now(&self) -> Millis {
+        self.since.elapsed().as_millis() as Millis
+    }
+
+    fn tell<T>(&self, input: impl FnOnce(&mut Coordinator) -> T) -> T {
+        let output = input(&mut self.coordinator.lock());
+        self.has_input.notify_one();
+        output
+    }
+
+    async fn coordinate(&self, node: &Node) -> Result<Infallible, Error> {
+        let mut feed = node.feed.subscribe();
+        feed.mark_changed();
+        loop {
+            let new_map = {
+                let latest = feed.borrow_and_update();
+                latest.has_changed().then(|| latest.applied.map.clone())
+            };
+            let (commands, next_poll) = {
+                let mut coordinator = self.coordinator.lock();
+                if let Some(map) = new_map {
+                    coordinator.handle_map(map, self.now());
+                }
+                (coordinator.poll(self.now()), coordinator.next_poll())
+            };
+            for command in commands.into_iter().filter(|command| !evicts_voter(node, command)) {
+                self.raft.client_write_ff(command.into(), None).await.map_err(Error::raft)?;
+            }
+            let next_poll = next_poll.min(self.now() + node.settings.heartbeat_interval);
+            tokio::select! {
+                () = self.has_input.notified() => {}
+                _ = feed.changed() => feed.mark_changed(),
+                () = sleep_until(self.since + Duration::from_millis(next_poll)) => {}
+            }
+        }
+    }
+
+    pub async fn answer(&self, node: &Node, question: Question) -> Reply {
+        let answer = self.decide(node, question).await;
+        Reply::Leader { ballot: self.ballot, next_index: node.feed.next_index(), answer }
+    }
+
+    async fn decide(&self, node: &Node, question: Question) -> Result<Answer, RequestError> {
+        let (command, answer) = match question {
+            Question::Heartbeat(None) => (None, Answer::Done),
+            Question::Heartbeat(Some(heartbeat)) => {
+                let reply = self.tell(|to| to.handle_heartbeat(heartbeat, self.now()));
+                (None, Answer::Heartbeat(reply))
+            }
+            Question::Register { info, token, replaces } => {
+                (Some(Command::Register { info, token, replaces }), Answer::Done)
+            }
+            Question::Health => (None, Answer::Health(self.coordinator.lock().health())),
+            Question::Rebalance { request, dry_run } => {
+                let map = node.feed.latest().map;
+                let plan = tokio::task::spawn_blocking(move || plan_rebalance(&map, &request));
+                let plan = plan.await.map_err(|_| RequestError::NoAnswer)??;
+                ((!dry_run).then(|| Command::Rebalance(plan.clone())), Answer::Plan(plan))
+            }
+            Question::CancelMoves => {
+                let plan_id = node.feed.latest().map.plan_id();
+                (Some(Command::CancelMoves { plan_id }), Answer::Done)
+            }
+            Question::Force { dry_run } => {
+                let plan = self.coordinator.lock().plan_force();
+                ((!dry_run).then_some(plan.command), Answer::Losses(plan.losses))
+            }
+        };
+        if let Some(command) = command {
+            let response = self.raft.client_write(command.into()).await;
+            response.map_err(|_| RequestError::NoAnswer)?.data?;
+        }
+        Ok(answer)
+    }
+}

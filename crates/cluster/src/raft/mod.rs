@@ -1,0 +1,148 @@
+//! Runs the controller on an embedded Raft group.
+//!
+//! Up to five nodes are voters and keep the Raft log. Every node, voter or not, sends heartbeats
+//! to the leader and follows its feed of committed entries, through a peer if it has to.
+//!
+//! A node calls [`Control::start`], waits for [`Control::registered`], and from then on follows
+//! [`Control::maps`] and calls [`Control::report`] and [`Control::set_vitals`]. It must stop when
+//! [`Control::failed`] returns.
+//!
+//! openraft logs every failed call to a dead peer. Filter its target out (`openraft=off`): this
+//! crate logs what an operator needs.
+
+mod error;
+mod feed;
+mod framing;
+mod guard;
+mod heartbeats;
+mod leader;
+mod node;
+mod peers;
+mod registration;
+mod route;
+mod server;
+mod storage;
+#[cfg(test)]
+mod tests;
+mod types;
+mod voter;
+mod wire;
+
+use std::sync::Arc;
+
+use crate::{Health, Map, NodeInfo, Plan, PossibleLoss, Rebalance, Vitals};
+use braidstream_config::{Config, Member};
+use braidstream_replication::{Incarnation, NodeId, PartitionId, Report};
+use tokio::sync::watch;
+
+pub use crate::raft::error::{Error, RequestError};
+use crate::raft::node::Node;
+use crate::raft::wire::{Answer, Question};
+
+/// A node's control plane. Clones share it, and its plain functions may be called from any thread.
+#[derive(Clone)]
+pub struct Control {
+    node: Arc<Node>,
+}
+
+/// The Raft group as one node sees it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RaftStatus {
+    /// `None` unless this node has heard from a leader lately.
+    pub leader: Option<NodeId>,
+    pub voters: Vec<NodeId>,
+}
+
+impl Control {
+    /// Opens `<data>/raft/` and the control port, and starts on the current runtime. It does not
+    /// wait for other nodes. The caller must already hold the lock on the data folder.
+    pub async fn start(config: &Config) -> Result<Self, Error> {
+        Ok(Self { node: Node::start(config).await? })
+    }
+
+    /// Waits until Raft has given this process its incarnation (F2), and the map shows it. A node
+    /// that is joining waits here until it has been added.
+    pub async fn registered(&self) -> Result<Incarnation, Error> {
+        let mut incarnation = self.node.incarnation.subscribe();
+        tokio::select! {
+            Ok(incarnation) = incarnation.wait_for(|&given| given != 0) => Ok(*incarnation),
+            error = self.failed() => Err(error),
+        }
+    }
+
+    /// The committed map. It is empty until [`Self::registered`] returns, and never goes
+    /// backwards. Versions may be skipped. Clone it out of the borrow, which is cheap.
+    pub fn maps(&self) -> watch::Receiver<Map> {
+        self.node.map.subscribe()
+    }
+
+    /// Passes on what this node's copies have to say. Never waits for the network.
+    pub fn report(&self, reports: impl IntoIterator<Item = (PartitionId, Report)>) {
+        self.node.outbox.report(reports);
+    }
+
+    /// Sets the node's state, and shows that its data path is running. After the first call, make
+    /// one at least every 100 ms: heartbeats stop 400 ms after the last. Never waits for the network.
+    pub fn set_vitals(&self, vitals: Vitals) {
+        self.node.outbox.set_vitals(vitals);
+    }
+
+    pub fn raft_status(&self) -> RaftStatus {
+        let voters = self.node.store.state().seating().voter_ids().collect();
+        RaftStatus { leader: self.node.route.fresh_leader(), voters }
+    }
+
+    /// The coordinator's view of the partitions. When this or any other request to the leader
+    /// returns, this node's map is as new as the leader's was.
+    pub async fn health(&self) -> Result<Health, RequestError> {
+        match self.node.ask(Question::Health).await? {
+            Answer::Health(health) => Ok(health),
+            _ => Err(RequestError::NoAnswer),
+        }
+    }
+
+    /// Plans a rebalance and, unless this is a dry run, queues its moves.
+    pub async fn rebalance(&self, request: Rebalance, dry_run: bool) -> Result<Plan, RequestError> {
+        match self.node.ask(Question::Rebalance { request, dry_run }).await? {
+            Answer::Plan(plan) => Ok(plan),
+            _ => Err(RequestError::NoAnswer),
+        }
+    }
+
+    pub async fn cancel_moves(&self) -> Result<(), RequestError> {
+        self.node.ask(Question::CancelMoves).await.map(drop)
+    }
+
+    /// Says what forcing the elections of waiting partitions may lose and, unless this is a dry
+    /// run, forces them.
+    pub async fn force(&self, dry_run: bool) -> Result<Vec<PossibleLoss>, RequestError> {
+        match self.node.ask(Question::Force { dry_run }).await? {
+            Answer::Losses(losses) => Ok(losses),
+            _ => Err(RequestError::NoAnswer),
+        }
+    }
+
+    /// Returns when the control plane has stopped for good, and the process must too.
+    pub async fn failed(&self) -> Error {
+        self.node.stopped.cancelled().await;
+        self.node.failure.get().cloned().unwrap_or(Error::Stopped)
+    }
+
+    /// Hands the Raft leadership to another voter, and stops. Takes half a second at most. Call it
+    /// last: a clean stop first sets [`Vitals::stopping`] and waits for [`Map::may_exit`].
+    pub async fn stop(&self) {
+        voter::retire(&self.node).await;
+        self.node.stopped.cancel();
+    }
+}
+
+/// A config's member, as the map describes it.
+pub fn node_info(member: &Member) -> NodeInfo {
+    NodeInfo {
+        id: member.id,
+        client_address: member.client.to_string(),
+        link_address: member.link.to_string(),
+        control_address: member.control.to_string(),
+        rack: member.rack.clone(),
+    }
+}

@@ -1,0 +1,89 @@
+//! Rule F2: a process gets its incarnation through Raft, and sees no map from before that.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::raft::node_info;
+use crate::{Map, Refusal};
+use tokio::time::sleep;
+
+use crate::raft::node::Node;
+use crate::raft::storage::Change;
+use crate::raft::wire::Question;
+use crate::raft::{Error, RequestError, voter};
+
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+const SEAT_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Registers, and then publishes each map for as long as this process is the node's latest.
+pub async fn register_and_publish(node: Arc<Node>) -> Result<Infallible, Error> {
+    register(&node).await?;
+    let mut feed = node.feed.subscribe();
+    loop {
+        let map = feed.borrow_and_update().applied.map.clone();
+        map.member(node.id).ok_or(Error::Removed)?;
+        let incarnation = map.incarnation_of(node.id, node.run).ok_or(Error::Superseded)?;
+        let is_first = *node.incarnation.borrow() == 0;
+        if is_first {
+            node.outbox.open(node.id, incarnation);
+        }
+        if map.version() > node.map.borrow().version() {
+            node.map.send_replace(map);
+        }
+        if is_first {
+            tracing::info!(incarnation, "registered with the Raft group");
+            node.incarnation.send_replace(incarnation);
+        }
+        feed.changed().await.map_err(|_| Error::Stopped)?;
+    }
+}
+
+async fn register(node: &Node) -> Result<(), Error> {
+    let mut feed = node.feed.subscribe();
+    let mut has_explained = false;
+    loop {
+        let map = feed.borrow_and_update().applied.map.clone();
+        let Some(member) = map.member(node.id) else {
+            if map.is_bootstrapped() && !std::mem::replace(&mut has_explained, true) {
+                let address = &node.config.me().client;
+                tracing::info!("not a member; waiting for `braidstream rebalance --add {address}`");
+            }
+            feed.changed().await.map_err(|_| Error::Stopped)?;
+            continue;
+        };
+        if !voter::is_ready(node) {
+            sleep(SEAT_CHECK_INTERVAL).await;
+            continue;
+        }
+        let (info, replaces) = (node_info(node.config.me()), member.incarnation);
+        match node.ask(Question::Register { info, token: node.run, replaces }).await {
+            Ok(_) => return Ok(()),
+            Err(RequestError::Refused(refusal @ Refusal::AddressTaken { .. })) => {
+                return Err(Error::Refused(refusal));
+            }
+            Err(error) => tracing::debug!(%error, "registering again"),
+        }
+        sleep(RETRY_DELAY).await;
+    }
+}
+
+/// Keeps the addresses and the voters that this node knows up to date, registered or not.
+pub async fn track_members(node: Arc<Node>) -> Result<Infallible, Error> {
+    let mut feed = node.feed.subscribe();
+    let mut previous = Map::default();
+    loop {
+        feed.changed().await.map_err(|_| Error::Stopped)?;
+        let applied = feed.borrow_and_update().applied.clone();
+        for member in applied.map.members() {
+            if previous.member(member.info.id).is_none_or(|old| old.info != member.info) {
+                node.peers.set_address(member.info.id, &member.info.control_address);
+            }
+        }
+        previous = applied.map;
+        if applied.seating.log_id() > node.store.state().heard_seating.log_id() {
+            let seating = Change::Seating(Arc::unwrap_or_clone(applied.seating));
+            node.store.change(seating, None).await.map_err(Error::raft)?;
+        }
+    }
+}

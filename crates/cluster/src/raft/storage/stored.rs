@@ -1,0 +1,104 @@
+//! What a node keeps for Raft, and the ways in which it changes.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crate::MAX_VOTERS;
+use braidstream_config::{ClusterId, Config};
+use braidstream_replication::NodeId;
+use openraft::{BasicNode, EntryPayload, Membership};
+use serde::{Deserialize, Serialize};
+
+use crate::raft::types::{Applied, Ballot, Entry, LogId, Seating, Standing, Vote};
+
+/// The first entry of every log. All nodes derive it from their config, so that a first start is
+/// just a restart of the whole group, and goes through the same guard.
+const FOUNDING: LogId = LogId { leader_id: Ballot { term: 0, node_id: 0 }, index: 0 };
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Stored {
+    pub owner: (ClusterId, NodeId),
+    pub vote: Vote,
+    pub snapshot: Applied,
+    pub purged: Option<LogId>,
+    pub entries: VecDeque<Entry>,
+    /// The newest committed voters heard of. A node without a seat gets no log, and would otherwise
+    /// vouch for voters that were replaced long ago.
+    pub heard_seating: Seating,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Change {
+    Vote(Vote),
+    Append(Vec<Entry>),
+    /// Drops the entries from this index on.
+    Truncate(u64),
+    /// Drops the entries up to this one.
+    Purge(LogId),
+    Snapshot(Applied),
+    Seating(Seating),
+}
+
+impl Stored {
+    pub fn blank(config: &Config) -> Self {
+        let mut founders: Vec<_> = config.members.iter().collect();
+        founders.sort_by_key(|founder| founder.id);
+        founders.truncate(MAX_VOTERS);
+        let voters = founders.iter().map(|founder| (founder.id, BasicNode::new(&founder.control)));
+        let membership = Membership::from(voters.collect::<BTreeMap<_, _>>());
+        Self {
+            owner: (config.cluster_id, config.node_id),
+            vote: Vote::new(0, NodeId::MAX),
+            snapshot: Applied::default(),
+            purged: None,
+            entries: [Entry { log_id: FOUNDING, payload: EntryPayload::Membership(membership) }]
+                .into(),
+            heard_seating: Seating::default(),
+        }
+    }
+
+    pub fn apply(&mut self, change: Change) {
+        match change {
+            Change::Vote(vote) => self.vote = vote,
+            Change::Append(entries) => self.entries.extend(entries),
+            Change::Truncate(from) => self.entries.retain(|entry| entry.log_id.index < from),
+            Change::Purge(upto) => {
+                self.entries.retain(|entry| entry.log_id.index > upto.index);
+                self.purged = Some(upto);
+            }
+            Change::Snapshot(snapshot) => self.keep_snapshot(snapshot),
+            Change::Seating(seating) => self.heard_seating = seating,
+        }
+    }
+
+    pub fn keep_snapshot(&mut self, snapshot: Applied) {
+        if snapshot.log_id > self.snapshot.log_id {
+            self.snapshot = snapshot;
+        }
+    }
+
+    pub fn last_log(&self) -> Option<LogId> {
+        self.entries.back().map(|entry| entry.log_id).or(self.purged)
+    }
+
+    /// The newest membership that this node knows.
+    pub fn seating(&self) -> Seating {
+        let in_log = self.entries.iter().rev().find_map(|entry| match &entry.payload {
+            EntryPayload::Membership(seats) => {
+                Some(Seating::new(Some(entry.log_id), seats.clone()))
+            }
+            _ => None,
+        });
+        let known = [&*self.snapshot.seating, &self.heard_seating].into_iter().chain(&in_log);
+        known.max_by_key(|seating| seating.log_id()).cloned().unwrap_or_default()
+    }
+
+    pub fn standing(&self) -> Standing {
+        let (seating, own_log) = (self.seating(), self.last_log().max(self.snapshot.log_id));
+        Standing {
+            promised: self.vote.leader_id,
+            last_log: own_log.max(*seating.log_id()),
+            voter_sets: seating.get_joint_config().clone(),
+            is_blank: own_log <= Some(FOUNDING),
+        }
+    }
+}

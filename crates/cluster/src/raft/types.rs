@@ -1,0 +1,64 @@
+//! How openraft is instantiated, and the state that its log builds.
+
+use std::fmt;
+use std::sync::Arc;
+
+use crate::{Command, Map, Refusal};
+use braidstream_replication::NodeId;
+use openraft::{EntryPayload, alias};
+use serde::{Deserialize, Serialize};
+
+openraft::declare_raft_types!(pub Types: D = Proposal, R = Result<(), Refusal>, NodeId = NodeId);
+
+pub type Raft = openraft::Raft<Types, crate::raft::storage::Machine>;
+/// A term and its candidate. Ballots are totally ordered, so votes never split: of two candidates
+/// in one term, the higher id wins. Each ballot has at most one leader.
+pub type Ballot = alias::LeaderIdOf<Types>;
+pub type Vote = alias::VoteOf<Types>;
+pub type LogId = alias::LogIdOf<Types>;
+pub type Entry = alias::EntryOf<Types>;
+/// The members of the Raft group, and the entry that named them.
+pub type Seating = alias::StoredMembershipOf<Types>;
+pub type Standing = crate::raft::guard::Standing<Ballot, Option<LogId>>;
+pub type Hearing = crate::raft::guard::Hearing<Ballot, Option<LogId>>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proposal(Arc<Command>);
+
+impl From<Command> for Proposal {
+    fn from(command: Command) -> Self {
+        Self(Arc::new(command))
+    }
+}
+
+impl fmt::Display for Proposal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a map change")
+    }
+}
+
+/// The result of the committed log up to `log_id`. Cheap to clone.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Applied {
+    pub log_id: Option<LogId>,
+    pub seating: Arc<Seating>,
+    pub map: Map,
+}
+
+impl Applied {
+    pub fn apply(&mut self, entry: &Entry) -> Result<(), Refusal> {
+        self.log_id = Some(entry.log_id);
+        match &entry.payload {
+            EntryPayload::Blank => {}
+            EntryPayload::Normal(proposal) => self.map.apply(&proposal.0)?,
+            EntryPayload::Membership(seats) => {
+                self.seating = Arc::new(Seating::new(self.log_id, seats.clone()));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn next_index(&self) -> u64 {
+        self.log_id.map_or(0, |id| id.index.saturating_add(1))
+    }
+}

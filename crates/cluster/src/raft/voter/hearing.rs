@@ -1,0 +1,115 @@
+//! Asks and answers the questions of a starting voter (F5).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use braidstream_replication::NodeId;
+use futures_util::StreamExt;
+use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::raft::guard::RunId;
+use crate::raft::node::Node;
+use crate::raft::types::{Ballot, Hearing};
+use crate::raft::wire::{Reply, Request};
+
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+const LATE_RETRY_DELAY: Duration = Duration::from_millis(250);
+const PATIENCE: Duration = Duration::from_secs(2);
+/// A hearing that takes this long starts again, in case the voters have changed meanwhile.
+const MAX_LENGTH: Duration = Duration::from_secs(3);
+/// A sole voter has nobody to ask, though the group may have grown since its disk was current.
+/// If it has, its members dial this node well within this time, and are then asked.
+const SOLE_VOTER_WAIT: Duration = Duration::from_millis(500);
+
+pub fn answer(node: &Node, run: RunId) -> Reply {
+    let stamp = {
+        let mut stamp = node.seat.stamp.lock();
+        stamp.add(run, rand::random);
+        stamp.clone()
+    };
+    let state = node.store.state();
+    let addresses = state.seating().nodes().map(|(id, seat)| (*id, seat.addr.clone())).collect();
+    Reply::Standing { standing: state.standing(), addresses, stamp }
+}
+
+/// Asks until enough voters have answered, and returns the ballot to promise.
+pub async fn hold(node: &Node) -> Ballot {
+    let mut answers = node.seat.hearing.subscribe();
+    let is_sole_voter = node.store.state().seating().voter_ids().eq([node.id]);
+    let earliest_end =
+        Instant::now() + if is_sole_voter { SOLE_VOTER_WAIT } else { Duration::ZERO };
+    loop {
+        node.seat.hearing.send_replace(Some(Hearing::new(node.id, node.store.state().standing())));
+        let enough = async {
+            sleep_until(earliest_end).await;
+            let heard =
+                answers.wait_for(|h| h.as_ref().and_then(Hearing::ballot_to_promise).is_some());
+            heard.await.ok()?.as_ref()?.ballot_to_promise()
+        };
+        tokio::select! {
+            Some(ballot) = enough => return ballot,
+            () = ask_everyone(node) => {}
+            () = sleep(MAX_LENGTH) => {
+                tracing::warn!(voters = ?missing(node), "waiting to hear from other Raft voters");
+            }
+        }
+    }
+}
+
+/// Asks every known node, each at its own pace. One without a seat may know of newer voters.
+async fn ask_everyone(node: &Node) {
+    let mut asked = vec![node.id];
+    let mut asking = FuturesUnordered::new();
+    loop {
+        for peer in node.peers.known() {
+            if !asked.contains(&peer) {
+                asked.push(peer);
+                asking.push(async move {
+                    while !ask(node, peer).await || missing(node).contains(&peer) {
+                        sleep(RETRY_DELAY).await;
+                    }
+                });
+            }
+        }
+        tokio::select! {
+            Some(()) = asking.next() => {}
+            () = sleep(RETRY_DELAY) => {}
+        }
+    }
+}
+
+/// Keeps asking while this node's own log is older than it would vote for. A further answer may
+/// show that the entries it lacks were never committed.
+pub async fn complete(node: Arc<Node>) {
+    let own_log = || node.store.state().last_log();
+    while !node.seat.allows(own_log()) {
+        if node.route.fresh_leader().is_none() {
+            let voters = node.seat.hearing.borrow().as_ref().map(Hearing::other_voters);
+            let asks = voters.into_iter().flatten().map(|voter| ask(&node, voter));
+            join_all(asks).await;
+        }
+        sleep(LATE_RETRY_DELAY).await;
+    }
+}
+
+fn missing(node: &Node) -> Vec<NodeId> {
+    node.seat.hearing.borrow().iter().flat_map(Hearing::missing).collect()
+}
+
+/// Returns whether `peer` answered.
+async fn ask(node: &Node, peer: NodeId) -> bool {
+    let reply = node.peers.call(peer, Request::Hearing(node.run), PATIENCE).await;
+    let Ok(Reply::Standing { standing, addresses, stamp }) = reply else { return false };
+    node.seat.screen.meet(&stamp);
+    for (voter, address) in addresses {
+        node.peers.suggest_address(voter, &address);
+    }
+    node.seat.hearing.send_modify(|hearing| {
+        if let Some(hearing) = hearing {
+            hearing.hear(peer, standing);
+        }
+    });
+    true
+}

@@ -1,0 +1,208 @@
+//! A node's seat in the Raft group. Raft runs only on nodes that have one or are offered one, and
+//! only after their hearing (F5).
+
+mod election;
+mod hearing;
+mod network;
+
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use openraft::SnapshotPolicy;
+use openraft::async_runtime::WatchReceiver;
+use openraft::raft::{AppendError, VoteResponse};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, timeout};
+
+pub use self::hearing::answer as answer_hearing;
+use self::network::{Network, Screen};
+use crate::raft::guard::{RunId, Stamp};
+use crate::raft::node::Node;
+use crate::raft::storage::{Change, Machine};
+use crate::raft::types::{Hearing, LogId, Raft, Vote};
+use crate::raft::wire::{RaftReply, RaftRequest, Reply};
+use crate::raft::{Error, leader};
+
+/// Raft's own heartbeats only tell the leader that it still has a quorum.
+const RAFT_HEARTBEAT_MS: u64 = 250;
+const RAFT_LEASE_MS: u64 = 1000;
+const ENTRIES_PER_SNAPSHOT: u64 = if cfg!(test) { 16 } else { 1000 };
+const RETIRE_PATIENCE: Duration = Duration::from_millis(500);
+
+pub struct Seat {
+    pub raft: OnceLock<Raft>,
+    pub screen: Arc<Screen>,
+    hearing: watch::Sender<Option<Hearing>>,
+    stamp: Mutex<Stamp>,
+    /// Another node has treated this one as a member of the group.
+    offered: Notify,
+    /// When this node last helped another candidate, which then gets time to finish.
+    yielded_at: Mutex<Option<Instant>>,
+    is_retiring: AtomicBool,
+}
+
+impl Seat {
+    pub fn new(run: RunId) -> Self {
+        Self {
+            raft: OnceLock::new(),
+            screen: Arc::default(),
+            hearing: watch::Sender::new(None),
+            stamp: Mutex::new(Stamp::new(run)),
+            offered: Notify::new(),
+            yielded_at: Mutex::new(None),
+            is_retiring: AtomicBool::new(false),
+        }
+    }
+
+    fn allows(&self, last_log: Option<LogId>) -> bool {
+        self.hearing.borrow().as_ref().is_some_and(|hearing| hearing.allows(last_log))
+    }
+
+    fn may_lead(&self, last_log: Option<LogId>) -> bool {
+        self.allows(last_log) && !self.is_retiring.load(Ordering::Relaxed)
+    }
+}
+
+/// Whether this node has no seat, or can vote and holds all that it may have forgotten. It registers
+/// only then, so that once it shows as up, the next node can fail. If it cannot get that far, the
+/// leader soon takes its seat away.
+pub fn is_ready(node: &Node) -> bool {
+    let (seating, own_log) = {
+        let state = node.store.state();
+        (state.seating(), state.last_log())
+    };
+    !seating.voter_ids().any(|voter| voter == node.id)
+        || node.seat.raft.get().is_some() && node.seat.allows(own_log)
+}
+
+pub async fn run(node: Arc<Node>) -> Result<Infallible, Error> {
+    if node.store.state().seating().get_node(&node.id).is_none() {
+        node.seat.offered.notified().await;
+    }
+    let ballot = hearing::hold(&node).await;
+    if ballot > node.store.state().vote.leader_id {
+        let promise = Change::Vote(Vote::new(ballot.term, ballot.node_id));
+        node.store.change_and_sync(promise).await.map_err(Error::raft)?;
+    }
+    let raft = start_raft(&node).await?;
+    node.spawn(hearing::complete(node.clone()));
+    node.spawn(election::campaign(node.clone(), raft.clone()));
+    let mut server = raft.server_metrics();
+    loop {
+        let (state, vote) = {
+            let now = server.borrow_and_update();
+            (now.state, now.vote)
+        };
+        if state.is_leader() && !node.seat.screen.is_abandoned(vote.leader_id) {
+            leader::lead(&node, &raft, vote.leader_id).await?;
+        } else if server.changed().await.is_err() {
+            let stopped = raft.is_initialized().await.err();
+            return Err(stopped.map_or(Error::Stopped, Error::raft));
+        }
+    }
+}
+
+async fn start_raft(node: &Node) -> Result<Raft, Error> {
+    let config = openraft::Config {
+        heartbeat_interval: RAFT_HEARTBEAT_MS,
+        election_timeout_min: RAFT_LEASE_MS - 1,
+        election_timeout_max: RAFT_LEASE_MS,
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(ENTRIES_PER_SNAPSHOT),
+        max_in_snapshot_log_to_keep: ENTRIES_PER_SNAPSHOT / 10,
+        max_payload_entries: 64,
+        backoff: Some("5ms 10ms 20ms ...100ms".into()),
+        broadcast_submitted_on_append: Some(true),
+        // Every campaign goes through `election`, which asks the guard first.
+        enable_elect: false,
+        enable_leader_restore: Some(false),
+        allow_log_reversion: Some(true),
+        ..openraft::Config::default()
+    };
+    let config = Arc::new(config.validate().map_err(Error::raft)?);
+    let screen = node.seat.screen.clone();
+    let machine = Machine::new(node.store.clone(), node.feed.clone(), screen.committed.clone());
+    let network = Network { peers: node.peers.clone(), screen };
+    let raft = Raft::new(node.id, config, network, node.store.clone(), machine).await;
+    let raft = raft.map_err(Error::raft)?;
+    let (stopped, running) = (node.stopped.clone(), raft.clone());
+    tokio::spawn(async move {
+        stopped.cancelled().await;
+        running.shutdown().await.ok();
+    });
+    Ok(node.seat.raft.get_or_init(|| raft).clone())
+}
+
+pub async fn handle(node: &Node, request: RaftRequest) -> Reply {
+    let Some(raft) = node.seat.raft.get() else {
+        node.seat.offered.notify_one();
+        return Reply::Nothing;
+    };
+    let reply = pass_to_raft(node, raft, request).await;
+    // Stamped last, so that it names every hearing that this request's effect may have missed.
+    reply.map_or(Reply::Nothing, |reply| Reply::Raft(reply, node.seat.stamp.lock().clone()))
+}
+
+async fn pass_to_raft(node: &Node, raft: &Raft, request: RaftRequest) -> Option<RaftReply> {
+    match request {
+        RaftRequest::PreVote(request) | RaftRequest::Vote(request)
+            if !node.seat.allows(request.last_log_id) =>
+        {
+            Some(refuse_vote(node))
+        }
+        RaftRequest::PreVote(request) => {
+            let candidate = request.vote.leader_id.node_id;
+            if node.route.fresh_leader().is_some_and(|leader| leader != candidate) {
+                return Some(refuse_vote(node));
+            }
+            election::release_lease(node, raft).await;
+            raft.pre_vote(request).await.ok().map(RaftReply::Vote)
+        }
+        RaftRequest::Vote(request) => {
+            *node.seat.yielded_at.lock() = Some(Instant::now());
+            election::release_lease(node, raft).await;
+            raft.vote(request).await.ok().map(RaftReply::Vote)
+        }
+        RaftRequest::Append(request) => {
+            if request.vote.leader_id >= node.store.state().vote.leader_id {
+                node.route.note_append(request.vote.leader_id);
+            }
+            Some(match raft.append_entries(request).await.ok()? {
+                Ok(matching) => RaftReply::Appended(matching),
+                Err(AppendError::Conflict { log_id, .. }) => RaftReply::Conflict(log_id),
+                Err(AppendError::HigherVote(vote)) => RaftReply::HigherVote(vote),
+            })
+        }
+        RaftRequest::Snapshot(vote, applied) => {
+            raft.install_full_snapshot(vote, applied.into()).await.ok().map(RaftReply::Snapshot)
+        }
+        RaftRequest::Transfer(request) => {
+            let is_heir = *request.to_node_id() == node.id;
+            if is_heir && !node.seat.may_lead(request.last_log_id().copied()) {
+                return None;
+            }
+            *node.seat.yielded_at.lock() = Some(Instant::now());
+            raft.handle_transfer_leader(request).await.ok().map(RaftReply::Transfer)
+        }
+    }
+}
+
+fn refuse_vote(node: &Node) -> RaftReply {
+    let state = node.store.state();
+    RaftReply::Vote(VoteResponse::new(state.vote, state.last_log(), false))
+}
+
+/// Stops campaigning and, on a leader, waits until another voter has taken over.
+pub async fn retire(node: &Node) {
+    node.seat.is_retiring.store(true, Ordering::Relaxed);
+    let Some(raft) = node.seat.raft.get().filter(|raft| raft.is_leader()) else { return };
+    let hand_over = async {
+        if leader::hand_over(node, raft).await {
+            let mut routes = node.route.subscribe();
+            routes.wait_for(|path| path.is_some_and(|p| p.leader.node_id != node.id)).await.ok();
+        }
+    };
+    timeout(RETIRE_PATIENCE, hand_over).await.ok();
+}

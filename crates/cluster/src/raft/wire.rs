@@ -1,0 +1,112 @@
+//! The messages between nodes. Any change here, or to a type inside, needs a new wire version.
+
+use std::time::Duration;
+
+use crate::{Health, Heartbeat, HeartbeatReply, NodeInfo, Plan, PossibleLoss, Rebalance};
+use braidstream_replication::{Incarnation, NodeId};
+use openraft::raft::{
+    AppendEntriesRequest, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse,
+    VoteRequest, VoteResponse,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::raft::RequestError;
+use crate::raft::guard::{RunId, Stamp};
+use crate::raft::types::{Applied, Ballot, Entry, LogId, Standing, Types, Vote};
+
+/// How long a node holds a call that waits for something to happen.
+pub const HOLD: Duration = Duration::from_secs(5);
+pub const HELD_CALL_PATIENCE: Duration = Duration::from_secs(7);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Request {
+    /// A starting voter asks what this node has promised and stored (F5).
+    Hearing(RunId),
+    Raft(RaftRequest),
+    /// A leader makes itself known. The call is held, so that it fails when this process dies.
+    Announce(Ballot),
+    /// Held until this node has the committed entry with this index.
+    Feed(u64),
+    /// `may_relay` lets a node that is not the leader pass the question on, once.
+    Leader {
+        question: Question,
+        may_relay: bool,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Reply {
+    Standing {
+        standing: Standing,
+        addresses: Vec<(NodeId, String)>,
+        stamp: Stamp,
+    },
+    Raft(RaftReply, Stamp),
+    Entries(Vec<Entry>),
+    /// In place of entries that the node no longer has.
+    Applied(Applied),
+    /// `next_index` follows the last entry that the leader had applied when it answered.
+    Leader {
+        ballot: Ballot,
+        next_index: u64,
+        answer: Result<Answer, RequestError>,
+    },
+    /// The node did not act on the request, or had nothing to say while it held it.
+    Nothing,
+    /// The node passed the question on, and got no answer.
+    RelayFailed,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum RaftRequest {
+    PreVote(VoteRequest<Types>),
+    Vote(VoteRequest<Types>),
+    Append(AppendEntriesRequest<Types>),
+    Snapshot(Vote, Applied),
+    Transfer(TransferLeaderRequest<Types>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum RaftReply {
+    Vote(VoteResponse<Types>),
+    Appended(Option<LogId>),
+    Conflict(LogId),
+    HigherVote(Vote),
+    Snapshot(SnapshotResponse<Types>),
+    Transfer(TransferLeaderResponse<Types>),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Question {
+    /// Empty from a node that is unregistered or stuck, which still wants to know its leader.
+    Heartbeat(Option<Heartbeat>),
+    Register {
+        info: NodeInfo,
+        token: u64,
+        replaces: Incarnation,
+    },
+    Health,
+    Rebalance {
+        request: Rebalance,
+        dry_run: bool,
+    },
+    CancelMoves,
+    Force {
+        dry_run: bool,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Answer {
+    Done,
+    Heartbeat(HeartbeatReply),
+    Health(Health),
+    Plan(Plan),
+    Losses(Vec<PossibleLoss>),
+}
+
+impl Request {
+    pub fn is_answered_promptly(&self) -> bool {
+        !matches!(self, Self::Announce(_) | Self::Feed(_))
+    }
+}

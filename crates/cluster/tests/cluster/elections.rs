@@ -1,0 +1,257 @@
+//! When an election is decided, for whom, and when it waits.
+
+use braidstream_cluster::{Settings, WaitReason};
+use braidstream_replication::NodeId;
+
+use crate::model::World;
+
+#[track_caller]
+fn assert_waits(world: &mut World, reason: WaitReason, nodes: &[NodeId]) {
+    world.run(3000);
+    let waiting = world.coordinator.health().waiting;
+    let first = waiting.iter().find(|group| group.partitions.contains(&0)).expect("it is decided");
+    assert_eq!((first.reason, &first.nodes[..]), (reason, nodes));
+}
+
+/// Nodes 0 and 1 hold committed records that node 2 lacks.
+fn with_node_2_behind(nodes: NodeId) -> World {
+    let mut world = World::running(nodes, 1);
+    world.stalled.insert(2);
+    world.run(500);
+    world
+}
+
+/// Node 2 has died, and missed an election.
+fn with_node_2_dead() -> World {
+    let mut world = World::running(3, 1);
+    world.kill(2);
+    world.run(500);
+    world
+}
+
+fn wipe(world: &mut World, node: NodeId) {
+    world.node(node).disk.clear();
+    world.start(node);
+}
+
+fn force(world: &mut World) -> String {
+    let plan = world.coordinator.plan_force();
+    world.committed[0].0.clear();
+    world.stalled.clear();
+    world.apply(plan.command);
+    world.run_until(500, World::all_serve);
+    assert_eq!(world.partition(0).assignment.forced_epoch, world.partition(0).assignment.epoch);
+    plan.losses[0].to_string()
+}
+
+#[test]
+fn a_new_cluster_waits_for_all_copies_and_elects_the_homes() {
+    let mut world = World::new(3, 3, Settings::default(), 0);
+    world.start(0);
+    world.start(1);
+    assert_waits(&mut world, WaitReason::NodesDown, &[2]);
+    world.start(2);
+    world.run_until(200, World::all_serve);
+    assert_eq!([0, 1, 2].map(|node| world.actives_on(node)), [1, 1, 1]);
+}
+
+#[test]
+fn clusters_of_one_and_two_nodes_survive_restarts() {
+    for nodes in [1, 2] {
+        let mut world = World::running(nodes, 2);
+        world.start(0);
+        assert!(world.settle() > 0);
+    }
+}
+
+#[test]
+fn a_failover_spreads_the_actives_over_all_peers() {
+    let mut world = World::running(8, 112);
+    world.write_rate = 0.0;
+    world.kill(3);
+    world.run_until(100, World::all_serve);
+    assert!((0..8).filter(|&node| node != 3).all(|node| world.actives_on(node) == 16));
+}
+
+#[test]
+fn the_copy_with_the_longest_log_wins() {
+    let mut world = World::running(3, 1);
+    world.stalled.insert(1);
+    world.run(500);
+    world.kill(0);
+    world.run(100);
+    assert_eq!(world.partition(0).active(), Some(2));
+}
+
+#[test]
+fn a_newer_branch_beats_a_longer_log() {
+    let mut world = World::running(3, 1);
+    world.stalled.extend([1, 2]);
+    world.run(3000);
+    world.kill(0);
+    world.stalled.clear();
+    world.run(100);
+    assert!(world.node(0).disk[&0].log.len() > world.node(1).disk[&0].log.len());
+    (0..3).for_each(|node| world.start(node));
+    world.run_until(200, World::all_serve);
+    assert_ne!(world.partition(0).active(), Some(0));
+}
+
+#[test]
+fn a_lone_copy_that_may_lack_writes_is_not_elected() {
+    let mut world = with_node_2_behind(3);
+    world.kill(0);
+    world.kill(1);
+    assert_waits(&mut world, WaitReason::NodesDown, &[0, 1]);
+    assert!(world.coordinator.health().waiting[0].to_string().contains("waiting for nodes 0, 1"));
+}
+
+#[test]
+fn a_blank_copy_does_not_make_a_majority_with_a_lagging_one() {
+    let mut world = with_node_2_behind(3);
+    world.kill(1);
+    wipe(&mut world, 0);
+    assert_waits(&mut world, WaitReason::NodesDown, &[1]);
+    world.start_loading(1, 4000);
+    assert_waits(&mut world, WaitReason::Loading, &[1]);
+    world.stalled.clear();
+    world.settle();
+}
+
+#[test]
+fn an_old_disk_does_not_make_a_majority_with_a_lagging_copy() {
+    let mut world = with_node_2_behind(3);
+    world.node(0).disk = world.node(2).disk.clone();
+    world.start(0);
+    world.kill(1);
+    assert_waits(&mut world, WaitReason::NodesDown, &[1]);
+}
+
+#[test]
+fn an_active_that_restarts_at_once_with_less_data_is_not_elected_again() {
+    let mut world = World::running(3, 1);
+    world.node(0).disk.get_mut(&0).unwrap().log.truncate(1);
+    world.start(0);
+    world.run_until(200, World::all_serve);
+    assert_ne!(world.partition(0).active(), Some(0));
+}
+
+#[test]
+fn a_restarted_copy_counts_only_once_it_is_in_step() {
+    let mut world = with_node_2_behind(3);
+    world.start(2);
+    world.run(2000);
+    assert!(world.serves(0) && !world.partition(0).assignment.counts(2));
+    world.stalled.clear();
+    world.run_until(100, |world| world.partition(0).assignment.counts(2));
+}
+
+#[test]
+fn a_whole_cluster_restarts_with_one_empty_disk() {
+    let mut world = with_node_2_behind(3);
+    (1..3).for_each(|node| world.start(node));
+    wipe(&mut world, 0);
+    world.run_until(200, World::all_serve);
+    assert_eq!(world.partition(0).active(), Some(1));
+}
+
+#[test]
+fn a_restart_while_another_node_is_dead_strands_nothing() {
+    for restarted in [0, 1] {
+        let mut world = with_node_2_dead();
+        wipe(&mut world, restarted);
+        world.run_until(200, |world| world.partition(0).active().is_none());
+        world.run_until(200, World::all_serve);
+    }
+}
+
+#[test]
+fn both_survivors_of_an_earlier_death_can_restart_together() {
+    let mut world = with_node_2_dead();
+    world.node(0).disk = world.node(2).disk.clone();
+    (0..2).for_each(|node| world.start(node));
+    world.run_until(200, World::all_serve);
+    assert_eq!(world.partition(0).active(), Some(1));
+}
+
+#[test]
+fn a_second_death_during_a_repair_strands_nothing() {
+    let mut world = with_node_2_behind(3);
+    wipe(&mut world, 2);
+    world.run(500);
+    world.kill(0);
+    world.stalled.clear();
+    world.run_until(200, World::all_serve);
+}
+
+#[test]
+fn a_copy_that_never_got_the_last_branch_is_not_enough() {
+    let mut world = World::running(3, 1);
+    world.stalled.insert(1);
+    world.run(500);
+    world.kill(2);
+    world.run(500);
+    wipe(&mut world, 0);
+    assert_waits(&mut world, WaitReason::NodesDown, &[2]);
+}
+
+#[test]
+fn an_epoch_that_could_not_commit_is_not_published() {
+    let mut world = with_node_2_dead();
+    world.kill(1);
+    assert_waits(&mut world, WaitReason::NodesDown, &[1, 2]);
+    world.start(2);
+    world.run_until(200, World::all_serve);
+}
+
+#[test]
+fn an_empty_and_a_damaged_copy_wait_for_the_operator() {
+    let mut world = with_node_2_behind(3);
+    wipe(&mut world, 0);
+    let copy = world.node(1).disk.get_mut(&0).unwrap();
+    copy.log.truncate(1);
+    copy.damaged = true;
+    world.start(1);
+    assert_waits(&mut world, WaitReason::CopiesLost, &[0, 1]);
+    assert!(force(&mut world).contains("the last on node 2, may be lost"));
+    world.settle();
+}
+
+#[test]
+fn a_forced_election_replaces_dead_copies_with_live_nodes() {
+    let mut world = with_node_2_behind(5);
+    world.kill(0);
+    world.kill(1);
+    world.run(100);
+    assert!(force(&mut world).contains("without nodes 0, 1"));
+    assert_eq!(world.partition(0).assignment.copies[..], [2, 3, 4]);
+    assert_eq!(world.partition(0).active(), Some(2));
+}
+
+#[test]
+fn a_forced_election_with_no_spare_node_regains_its_copies_later() {
+    let mut world = World::running(3, 1);
+    world.kill(0);
+    world.kill(1);
+    world.run(100);
+    force(&mut world);
+    assert_eq!(world.partition(0).assignment.copies[..], [2]);
+    (0..2).for_each(|node| world.start(node));
+    world.run_until(2000, |world| world.partition(0).assignment.copies.len() == 3);
+}
+
+#[test]
+fn forcing_says_so_when_no_copy_is_left() {
+    let mut world = World::running(6, 1);
+    (0..3).for_each(|node| world.kill(node));
+    world.run(1500);
+    assert!(force(&mut world).contains("all its keys are lost"));
+}
+
+#[test]
+fn forcing_leaves_alone_what_will_be_decided_anyway() {
+    let mut world = World::running(3, 1);
+    (0..3).for_each(|node| world.start_loading(node, 5000));
+    world.run(1000);
+    assert_eq!(world.coordinator.plan_force().losses, []);
+}

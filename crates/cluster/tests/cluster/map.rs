@@ -1,0 +1,153 @@
+//! Commands that come late, twice, or with bad contents.
+
+use std::collections::BTreeSet;
+
+use braidstream_cluster::{
+    Command, Map, MemberState, NodeInfo, PartitionStep, Rebalance, Refusal, Step, voters,
+};
+use braidstream_replication::{Appointment, NodeId};
+
+use crate::model::{World, info, new_map};
+
+fn register(node: NodeId, token: u64, replaces: u64) -> Command {
+    Command::Register { info: info(node), token, replaces }
+}
+
+fn set_state(map: &mut Map, node: NodeId, state: MemberState) {
+    let revision = map.member(node).unwrap().revision;
+    map.apply(&Command::SetState { node, revision, state }).unwrap();
+}
+
+#[test]
+fn a_bad_bootstrap_is_refused_with_its_cause() {
+    let refusal = |members: &[NodeInfo], partitions| {
+        let command = Command::Bootstrap { members: members.to_vec(), partitions };
+        Map::default().apply(&command).unwrap_err()
+    };
+    assert_eq!(refusal(&[], 1), Refusal::NoMembers);
+    assert_eq!(refusal(&[info(0)], 0), Refusal::PartitionCount(0));
+    assert_eq!(refusal(&[info(0)], 16_385), Refusal::PartitionCount(16_385));
+    assert_eq!(refusal(&[info(0), info(0)], 1), Refusal::IdTaken(0));
+    let twin = NodeInfo { id: 1, ..info(0) };
+    assert!(matches!(refusal(&[info(0), twin], 1), Refusal::AddressTaken { owner: 0, .. }));
+}
+
+#[test]
+fn a_repeated_registration_keeps_its_incarnation() {
+    let mut map = new_map(vec![info(0)], 1);
+    map.apply(&register(0, 77, 0)).unwrap();
+    let before = map.clone();
+    map.apply(&register(0, 77, 0)).unwrap();
+    assert_eq!(map.incarnation_of(0, 77), Some(1));
+    assert_eq!(map.changed_since(&before).count(), 0);
+}
+
+#[test]
+fn a_dead_process_cannot_displace_its_successor() {
+    let (dead, live) = (1, 2);
+    let mut map = new_map(vec![info(0)], 1);
+    map.apply(&register(0, dead, 0)).unwrap();
+    assert_eq!(map.apply(&register(0, live, 0)), Err(Refusal::StaleIncarnation { current: 1 }));
+    map.apply(&register(0, live, 1)).unwrap();
+    assert!(map.apply(&register(0, dead, 0)).is_err());
+    assert_eq!(map.incarnation_of(0, live), Some(2));
+}
+
+#[test]
+fn a_late_readmission_does_not_admit_a_copy_that_has_restarted() {
+    let mut world = World::running(3, 1);
+    world.stalled.insert(2);
+    world.start(2);
+    world.run(100);
+    let copy = Appointment { node: 2, incarnation: world.map.member(2).unwrap().incarnation };
+    let epoch = world.partition(0).assignment.epoch;
+    world.node(2).disk.clear();
+    world.start(2);
+    world.run(100);
+    world.apply(Command::Steps(vec![PartitionStep {
+        partition: 0,
+        epoch,
+        step: Step::Readmit(copy),
+    }]));
+    assert_eq!(world.partition(0).assignment.epoch, epoch);
+    assert!(!world.partition(0).assignment.counts(2));
+}
+
+#[test]
+fn the_result_of_one_election_does_not_decide_the_next() {
+    let mut world = World::running(3, 1);
+    let epoch = world.partition(0).assignment.epoch;
+    let active = world.partition(0).assignment.active.unwrap();
+    let late = Step::Publish { active, excluded: Default::default() };
+    let steps = [Step::Raise, late].map(|step| PartitionStep { partition: 0, epoch, step });
+    world.apply(Command::Steps(steps.to_vec()));
+    assert_eq!(world.partition(0).active(), None);
+}
+
+#[test]
+fn replaying_old_commands_moves_nothing() {
+    let mut world = World::running(5, 10);
+    world.rebalance(Rebalance::Shuffle(4));
+    world.run(30);
+    world.start(1);
+    world.settle();
+    let mut map = world.map.clone();
+    world.applied.iter().for_each(|command| drop(map.apply(command)));
+    for (id, partition) in map.partitions() {
+        let (now, before) = (&partition.assignment, &world.partition(id).assignment);
+        assert_eq!((now.active, now.holders()), (before.active, before.holders()));
+    }
+    assert!(!map.members_changed_since(&world.map));
+}
+
+#[test]
+fn a_death_changes_exactly_the_partitions_of_that_node() {
+    let mut world = World::running(8, 200);
+    let before = world.map.clone();
+    set_state(&mut world.map, 3, MemberState::Down);
+    let held = before.partitions().filter(|(_, entry)| entry.assignment.is_held_by(3));
+    assert!(world.map.changed_since(&before).map(|(id, _)| id).eq(held.map(|(id, _)| id)));
+}
+
+#[test]
+fn a_map_survives_serialisation() {
+    let mut world = World::running(5, 100);
+    world.rebalance(Rebalance::Shuffle(10));
+    world.run(30);
+    let copy: Map = serde_json::from_str(&serde_json::to_string(&world.map).unwrap()).unwrap();
+    assert_eq!(copy, world.map);
+    assert_eq!(copy.changed_since(&world.map).count(), 0);
+}
+
+#[test]
+fn a_lost_voter_gives_its_seat_only_to_a_live_node() {
+    let mut map = World::running(6, 1).map;
+    let first = voters(&map, &BTreeSet::new());
+    assert_eq!(first, (0..5).collect());
+    set_state(&mut map, 2, MemberState::Down);
+    assert_eq!(voters(&map, &first), first);
+    set_state(&mut map, 2, MemberState::Lost);
+    assert_eq!(voters(&map, &first), [0, 1, 3, 4, 5].into());
+    set_state(&mut map, 5, MemberState::Down);
+    assert_eq!(voters(&map, &first), first);
+}
+
+#[test]
+fn voters_are_spread_over_racks() {
+    let racked = |id| NodeInfo { rack: Some(format!("rack{}", id / 4)), ..info(id) };
+    let map = new_map((0..12).map(racked).collect(), 1);
+    assert_eq!(voters(&map, &BTreeSet::new()), [0, 1, 4, 5, 8].into());
+}
+
+#[test]
+fn a_late_stop_does_not_stop_a_node_that_was_removed_and_added_again() {
+    let mut world = World::running(4, 1);
+    let revision = world.map.member(3).unwrap().revision;
+    world.rebalance(Rebalance::EvenOut { add: vec![], remove: vec![3] });
+    world.run_until(5_000, |world| world.map.member(3).is_none());
+    world.rebalance(Rebalance::EvenOut { add: vec![info(3)], remove: vec![] });
+    world.start(3);
+    world.settle();
+    let late = Command::SetState { node: 3, revision, state: MemberState::Stopped };
+    assert_eq!(world.map.apply(&late), Err(Refusal::Stale));
+}

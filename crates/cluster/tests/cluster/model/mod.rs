@@ -1,0 +1,212 @@
+//! A cluster in which only the controller is real. It panics if a committed record is ever lost.
+
+mod node;
+mod step;
+
+use std::collections::BTreeSet;
+
+use braidstream_cluster::{
+    Command, Coordinator, Map, MemberState, NodeInfo, Partition, Plan, Rebalance, Settings,
+    plan_rebalance,
+};
+use braidstream_replication::{Epoch, Millis, NodeId, PartitionId};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+pub use node::Disk;
+use node::{Log, Node, Process};
+
+pub const TICK: Millis = 5;
+/// The coordinator's name in [`World::cuts`].
+pub const LEADER: NodeId = NodeId::MAX;
+
+pub struct World {
+    pub now: Millis,
+    pub map: Map,
+    pub coordinator: Coordinator,
+    pub settings: Settings,
+    pub nodes: Vec<Node>,
+    /// Pairs, lower first, that cannot talk.
+    pub cuts: BTreeSet<(NodeId, NodeId)>,
+    /// Nodes that do nothing, while their links seem to be up.
+    pub frozen: BTreeSet<NodeId>,
+    /// Nodes that take no records, but otherwise work.
+    pub stalled: BTreeSet<NodeId>,
+    pub lag_ms: Millis,
+    /// The chance that any one message is late, lost or repeated.
+    pub trouble: f64,
+    /// The chance that an active takes a write in a tick.
+    pub write_rate: f64,
+    /// Everything that was applied to the map.
+    pub applied: Vec<Command>,
+    /// For each partition, the records known to be committed and the last epoch to commit any.
+    pub committed: Vec<(Log, Epoch)>,
+    pub rng: ChaCha8Rng,
+    proposals: Vec<Command>,
+}
+
+pub fn info(id: NodeId) -> NodeInfo {
+    NodeInfo {
+        id,
+        client_address: format!("host{id}:1"),
+        link_address: format!("host{id}:2"),
+        control_address: format!("host{id}:3"),
+        rack: None,
+    }
+}
+
+pub fn new_map(members: Vec<NodeInfo>, partitions: u32) -> Map {
+    let mut map = Map::default();
+    map.apply(&Command::Bootstrap { members, partitions }).unwrap();
+    map
+}
+
+impl World {
+    /// A cluster none of whose nodes has started. Two more nodes stand by, outside it.
+    pub fn new(nodes: NodeId, partitions: u32, settings: Settings, seed: u64) -> Self {
+        let map = new_map((0..nodes).map(info).collect(), partitions);
+        Self {
+            now: 0,
+            coordinator: Coordinator::new(settings.clone(), map.clone(), 0),
+            map,
+            settings,
+            nodes: (0..nodes + 2).map(|_| Node::default()).collect(),
+            cuts: BTreeSet::new(),
+            frozen: BTreeSet::new(),
+            stalled: BTreeSet::new(),
+            lag_ms: 0,
+            trouble: 0.0,
+            write_rate: 0.1,
+            applied: Vec::new(),
+            committed: vec![Default::default(); partitions as usize],
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            proposals: Vec::new(),
+        }
+    }
+
+    /// A healthy cluster with default settings. Partition 0 is on nodes 0 (its active), 1 and 2.
+    pub fn running(nodes: NodeId, partitions: u32) -> Self {
+        Self::running_with(nodes, partitions, Settings::default())
+    }
+
+    pub fn running_with(nodes: NodeId, partitions: u32, settings: Settings) -> Self {
+        let mut world = Self::new(nodes, partitions, settings, 1);
+        (0..nodes).for_each(|node| world.start(node));
+        world.settle();
+        world.run(100);
+        world.applied.clear();
+        world
+    }
+
+    pub fn node(&mut self, node: NodeId) -> &mut Node {
+        &mut self.nodes[node as usize]
+    }
+
+    pub fn start(&mut self, node: NodeId) {
+        self.start_loading(node, 20);
+    }
+
+    pub fn start_loading(&mut self, node: NodeId, load_time: Millis) {
+        let (token, loaded_at) = (rand::RngExt::random(&mut self.rng), self.now + load_time);
+        self.node(node).disk.values_mut().for_each(|copy| copy.proven = false);
+        self.node(node).process = Some(Process { token, loaded_at, ..Process::default() });
+    }
+
+    pub fn kill(&mut self, node: NodeId) {
+        self.node(node).process = None;
+        self.coordinator.handle_connection_lost(node);
+    }
+
+    pub fn ask_to_stop(&mut self, node: NodeId) {
+        if let Some(process) = &mut self.node(node).process {
+            process.stopping = true;
+        }
+    }
+
+    pub fn cut(&mut self, a: NodeId, b: NodeId) {
+        self.cuts.insert((a.min(b), a.max(b)));
+    }
+
+    pub fn change_leader(&mut self) {
+        self.coordinator = Coordinator::new(self.settings.clone(), self.map.clone(), self.now);
+    }
+
+    pub fn apply(&mut self, command: Command) {
+        if self.map.apply(&command).is_ok() {
+            self.coordinator.handle_map(self.map.clone(), self.now);
+            self.applied.push(command);
+        }
+    }
+
+    pub fn rebalance(&mut self, request: Rebalance) -> Plan {
+        let plan = plan_rebalance(&self.map, &request).unwrap();
+        self.apply(Command::Rebalance(plan.clone()));
+        plan
+    }
+
+    pub fn cancel_moves(&mut self) {
+        self.apply(Command::CancelMoves { plan_id: self.map.plan_id() });
+    }
+
+    pub fn run(&mut self, duration: Millis) {
+        (0..duration / TICK).for_each(|_| self.tick());
+    }
+
+    /// Returns how long it took for `is_done` to hold.
+    #[track_caller]
+    pub fn run_until(&mut self, limit: Millis, is_done: impl Fn(&World) -> bool) -> Millis {
+        let start = self.now;
+        while !is_done(self) {
+            let health = || self.coordinator.health();
+            assert!(self.now - start < limit, "not done after {limit} ms: {:?}", health());
+            self.tick();
+        }
+        self.now - start
+    }
+
+    /// Runs until all is healthy, at home and at rest.
+    #[track_caller]
+    pub fn settle(&mut self) -> Millis {
+        self.run_until(120_000, |world| {
+            let health = world.coordinator.health();
+            let is_up = |member: &braidstream_cluster::Member| {
+                member.state == MemberState::Up && !member.removing
+            };
+            health.healthy
+                && health.away_from_home == 0
+                && world.all_serve()
+                && world.map.move_counts().remaining() == 0
+                && world.map.members().all(is_up)
+        })
+    }
+
+    pub fn partition(&self, id: PartitionId) -> &Partition {
+        self.map.partition(id).unwrap()
+    }
+
+    pub fn state(&self, node: NodeId) -> MemberState {
+        self.map.member(node).unwrap().state
+    }
+
+    /// Whether the partition's active is running, and has committed in the present epoch.
+    pub fn serves(&self, id: PartitionId) -> bool {
+        let assignment = &self.partition(id).assignment;
+        assignment.active.is_some_and(|active| {
+            self.process(active.node).is_some_and(|p| p.incarnation == active.incarnation)
+                && !self.frozen.contains(&active.node)
+                && self.committed[usize::from(id)].1 == assignment.epoch
+        })
+    }
+
+    pub fn all_serve(&self) -> bool {
+        self.map.partitions().all(|(id, _)| self.serves(id))
+    }
+
+    pub fn actives_on(&self, node: NodeId) -> usize {
+        self.map.partitions().filter(|(_, partition)| partition.active() == Some(node)).count()
+    }
+
+    pub fn process(&self, node: NodeId) -> Option<&Process> {
+        self.nodes[node as usize].process.as_ref()
+    }
+}

@@ -1,0 +1,129 @@
+//! A node's copies, reduced to logs of opaque records. Every append counts as synced.
+
+use std::collections::BTreeMap;
+
+use braidstream_cluster::{Map, Reporter};
+use braidstream_replication::{
+    Appointment, Assignment, Epoch, Incarnation, Millis, NodeId, PartitionId, Position, Progress,
+    Report,
+};
+
+/// A record is named by the epoch that wrote it and its place. An epoch's first is its branch.
+pub type Log = Vec<Epoch>;
+pub type Disk = BTreeMap<PartitionId, Copy>;
+
+#[derive(Clone, Default)]
+pub struct Copy {
+    pub log: Log,
+    pub proven: bool,
+    pub damaged: bool,
+}
+
+#[derive(Default)]
+pub struct Node {
+    pub disk: Disk,
+    pub process: Option<Process>,
+}
+
+#[derive(Default)]
+pub struct Process {
+    pub token: u64,
+    /// 0 until the process has registered.
+    pub incarnation: Incarnation,
+    pub loaded_at: Millis,
+    /// The epochs of this map are the ones it has promised.
+    pub map: Map,
+    pub reporter: Option<Reporter>,
+    pub next_heartbeat: Millis,
+    pub stopping: bool,
+    pub terms: BTreeMap<PartitionId, Term>,
+}
+
+/// An active's state in one epoch.
+pub struct Term {
+    pub epoch: Epoch,
+    pub branch_at: usize,
+    pub committed: usize,
+    /// How much of the log each incarnation of each peer has acknowledged.
+    pub acknowledged: BTreeMap<NodeId, (Incarnation, usize)>,
+}
+
+impl Copy {
+    pub fn position(&self) -> Position {
+        Position {
+            branch_epoch: self.log.last().copied().unwrap_or(0),
+            seqno: self.log.len() as u64,
+            proven: self.proven,
+            damaged: self.damaged,
+        }
+    }
+
+    fn prove(&mut self) {
+        self.proven = true;
+        self.damaged = false;
+    }
+
+    /// Rolls back what `source` does not have, and takes up to `batch` more of its records.
+    pub fn follow(&mut self, source: &Log, batch: usize) {
+        let shared = self.log.iter().zip(source).take_while(|(a, b)| a == b).count();
+        self.log = source[..source.len().min(shared + batch)].to_vec();
+        if self.log.len() == source.len() {
+            self.prove();
+        }
+    }
+}
+
+impl Node {
+    /// Acts on the node's map by itself: drops the copy, answers the election, or takes office.
+    /// Returns the assignment if the node is the active.
+    pub fn obey(&mut self, me: NodeId, id: PartitionId) -> Option<Assignment> {
+        let process = self.process.as_mut()?;
+        let assignment = process.map.assignment(id)?.clone();
+        if !assignment.is_held_by(me) {
+            self.disk.remove(&id);
+            return None;
+        }
+        let copy = self.disk.entry(id).or_default();
+        if assignment.active.is_none() {
+            let answer = Report::Position(assignment.epoch, copy.position());
+            process.reporter.as_mut()?.record(id, answer);
+        }
+        if assignment.active != Some(Appointment { node: me, incarnation: process.incarnation }) {
+            return None;
+        }
+        if process.terms.get(&id).is_none_or(|term| term.epoch != assignment.epoch) {
+            copy.log.push(assignment.epoch);
+            copy.prove();
+            let term = Term {
+                epoch: assignment.epoch,
+                branch_at: copy.log.len(),
+                committed: 0,
+                acknowledged: BTreeMap::new(),
+            };
+            process.terms.insert(id, term);
+        }
+        Some(assignment)
+    }
+}
+
+impl Term {
+    pub fn synced_on(&self, node: NodeId) -> usize {
+        self.acknowledged.get(&node).map_or(0, |&(_, length)| length)
+    }
+
+    /// Commits what a majority has, and says how far the epoch has got.
+    pub fn advance(&mut self, assignment: &Assignment, length: usize) -> Progress {
+        let on_majority = assignment.majority_value(|node| self.synced_on(node) as u64) as usize;
+        if on_majority >= self.branch_at {
+            self.committed = self.committed.max(on_majority);
+        }
+        let is_drained = |to| self.committed == length && self.synced_on(to) == length;
+        Progress {
+            established: self.committed > 0,
+            in_step: (assignment.holders().into_iter())
+                .filter(|&node| self.synced_on(node) >= self.branch_at)
+                .collect(),
+            drained_at: assignment.handover_to.filter(|&to| is_drained(to)).map(|_| length as u64),
+        }
+    }
+}

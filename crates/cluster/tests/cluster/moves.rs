@@ -1,0 +1,232 @@
+//! Moves, their cancellation, and rebuilding.
+
+use braidstream_cluster::{MemberState, Placement, Rebalance, Settings};
+
+use crate::model::{TICK, World, info};
+
+/// The one partition is moving from nodes 0, 1 and 2 to nodes 3, 1 and 2.
+fn moving() -> World {
+    let mut world = World::running(4, 1);
+    assert_eq!(world.rebalance(Rebalance::Shuffle(1)).moves[0].1, placement([3, 1, 2]));
+    world
+}
+
+fn in_joint_phase() -> World {
+    let mut world = moving();
+    world.run_until(500, |world| world.partition(0).active() == Some(3));
+    assert!(world.partition(0).is_joint());
+    world
+}
+
+fn placement(copies: [u32; 3]) -> Placement {
+    Placement { home: copies[0], copies: copies.into_iter().collect() }
+}
+
+fn most_learners_on_a_node(world: &World) -> usize {
+    let learners_on = |node| {
+        world
+            .map
+            .partitions()
+            .filter(|(_, entry)| entry.assignment.learners.contains(&node))
+            .count()
+    };
+    (0..8).map(learners_on).max().unwrap()
+}
+
+#[test]
+fn a_move_ends_with_the_old_copy_dropped() {
+    let mut world = moving();
+    world.settle();
+    world.run(20);
+    assert_eq!(world.partition(0).destination(), placement([3, 1, 2]));
+    assert!(world.node(0).disk.is_empty());
+    assert_eq!(world.map.move_counts().done(), 1);
+}
+
+#[test]
+fn a_handover_waits_for_no_timer() {
+    let mut world = moving();
+    world.run_until(500, |world| world.partition(0).assignment.handover_to.is_some());
+    assert_eq!(world.run_until(500, |world| world.partition(0).active() == Some(3)), 2 * TICK);
+}
+
+#[test]
+fn three_hundred_moves_take_few_map_changes() {
+    let usual = Settings::default().gentle_moves_per_node;
+    for (gentle_moves_per_node, millis, changes) in [(16, 500, 30), (usual, 1000, 60)] {
+        let mut world =
+            World::running_with(8, 1024, Settings { gentle_moves_per_node, ..Settings::default() });
+        world.rebalance(Rebalance::Shuffle(300));
+        assert!(world.settle() <= millis);
+        assert!(world.applied.len() <= changes, "{} changes", world.applied.len());
+        assert!((0..8).all(|node| world.actives_on(node) == 128));
+    }
+}
+
+#[test]
+fn more_moves_run_at_once_in_a_large_rebalance() {
+    for (moves, limit) in [(300, 4), (2_000, 16)] {
+        let mut world = World::running(8, 2048);
+        world.stalled.extend(0..8);
+        world.rebalance(Rebalance::Shuffle(moves));
+        world.run(100);
+        assert_eq!(most_learners_on_a_node(&world), limit);
+    }
+}
+
+#[test]
+fn fewer_moves_run_at_once_when_lag_is_high() {
+    for (lag_ms, limit) in [(0, 16), (250, 4), (60_000, 1)] {
+        let settings = Settings { gentle_moves_per_node: 16, ..Settings::default() };
+        let mut world = World::running_with(8, 512, settings);
+        world.lag_ms = lag_ms;
+        world.stalled.extend(0..8);
+        world.run(110);
+        world.rebalance(Rebalance::Shuffle(200));
+        world.run(100);
+        assert_eq!(most_learners_on_a_node(&world), limit);
+    }
+}
+
+#[test]
+fn a_move_survives_a_restart_or_a_new_leader_at_any_moment() {
+    for ticks in 0..20 {
+        for victim in 0..5 {
+            let mut world = moving();
+            world.run(ticks * TICK);
+            match victim {
+                4 => world.change_leader(),
+                node => world.start(node),
+            }
+            world.settle();
+            assert_eq!(world.partition(0).active(), Some(3));
+        }
+    }
+}
+
+#[test]
+fn a_move_can_be_cancelled_until_the_joint_phase_ends() {
+    for ticks in 0.. {
+        let mut world = moving();
+        world.run(ticks * TICK);
+        if world.map.move_counts().remaining() == 0 {
+            return assert!(ticks > 5);
+        }
+        world.cancel_moves();
+        world.settle();
+        assert_eq!(world.partition(0).assignment.holders()[..], [0, 1, 2]);
+        assert_eq!(world.partition(0).active(), Some(0));
+    }
+}
+
+#[test]
+fn the_joint_phase_lasts_until_a_new_majority_holds_the_branch() {
+    let mut world = in_joint_phase();
+    world.stalled.extend([1, 2]);
+    world.run(3000);
+    assert!(world.partition(0).is_joint());
+    world.stalled.remove(&1);
+    world.run_until(100, |world| !world.partition(0).is_joint());
+}
+
+#[test]
+fn the_old_copy_is_kept_until_its_replacement_holds_the_branch() {
+    let mut world = World::running(4, 1);
+    world.rebalance(Rebalance::EvenOut { add: vec![], remove: vec![2] });
+    world.run_until(500, |world| world.partition(0).is_joint());
+    world.stalled.insert(3);
+    world.run(3000);
+    assert!(world.serves(0) && world.partition(0).assignment.counts(2));
+    world.stalled.clear();
+    world.settle();
+}
+
+#[test]
+fn cancelling_keeps_the_new_copy_until_an_old_majority_is_in_step() {
+    let mut world = in_joint_phase();
+    world.stalled.extend([0, 1]);
+    world.cancel_moves();
+    world.run(3000);
+    assert!(world.partition(0).assignment.counts(3));
+    world.stalled.clear();
+    world.settle();
+}
+
+#[test]
+fn a_move_turns_back_when_its_target_dies_and_resumes_when_it_returns() {
+    let mut world = in_joint_phase();
+    world.kill(3);
+    world.run(500);
+    assert!(world.serves(0));
+    assert_eq!(world.partition(0).assignment.holders()[..], [0, 1, 2]);
+    world.start(3);
+    world.settle();
+    assert_eq!(world.partition(0).active(), Some(3));
+}
+
+#[test]
+fn the_old_copies_go_on_when_the_new_ones_lose_their_majority() {
+    let mut world = in_joint_phase();
+    world.kill(3);
+    world.kill(1);
+    world.run_until(200, World::all_serve);
+}
+
+#[test]
+fn a_handover_that_does_not_drain_is_withdrawn_and_tried_again() {
+    let mut world = moving();
+    world.write_rate = 1.0;
+    world.run_until(500, |world| world.nodes[3].disk.get(&0).is_some_and(|copy| copy.proven));
+    world.stalled.insert(3);
+    world.run_until(500, |world| world.partition(0).assignment.handover_to.is_some());
+    world.run_until(350, |world| world.partition(0).assignment.handover_to.is_none());
+    assert_eq!(world.partition(0).active(), Some(0));
+    world.stalled.clear();
+    world.settle();
+}
+
+#[test]
+fn a_node_is_added_and_another_removed() {
+    let mut world = World::running(4, 20);
+    world.start(4);
+    world.rebalance(Rebalance::EvenOut { add: vec![info(4)], remove: vec![1] });
+    world.settle();
+    assert!(world.map.member(1).is_none());
+    assert_eq!([0, 2, 3, 4].map(|node| world.actives_on(node)), [5; 4]);
+}
+
+#[test]
+fn a_dead_node_can_be_removed() {
+    let mut world = World::running(4, 20);
+    world.kill(1);
+    world.run(100);
+    world.rebalance(Rebalance::EvenOut { add: vec![], remove: vec![1] });
+    world.settle();
+    assert!(world.map.member(1).is_none());
+}
+
+#[test]
+fn a_long_dead_node_is_rebuilt_elsewhere_and_gets_a_share_when_it_returns() {
+    let mut world = World::running(5, 20);
+    world.settings.rebuild_delay = 3000;
+    world.change_leader();
+    world.kill(1);
+    world.run(2900);
+    assert_eq!(world.map.move_counts().total, 0);
+    world.run_until(1000, |world| !world.map.uses(1) && world.coordinator.health().healthy);
+    assert_eq!(world.state(1), MemberState::Lost);
+    world.start(1);
+    world.run_until(5000, |world| world.actives_on(1) == 4);
+}
+
+#[test]
+fn a_long_dead_node_keeps_its_copies_when_no_other_can_take_them() {
+    let mut world = World::running(3, 6);
+    world.settings.rebuild_delay = 500;
+    world.change_leader();
+    world.kill(1);
+    world.run(2000);
+    assert!(world.all_serve() && world.map.move_counts().total == 0);
+    world.start(1);
+    world.settle();
+}

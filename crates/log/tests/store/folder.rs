@@ -1,0 +1,145 @@
+//! Real files and threads.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use braidstream_log::{
+    Disk, Error, Event, FakeDisk, FileName, Folder, Identity, LoadProgress, Loaded, Offer, Options,
+    Threads, load,
+};
+use braidstream_replication::journal::{Replay, put_entry};
+
+use crate::model::{Digest, PARTITIONS, entry, kind, load_tiny};
+
+const IDENTITY: Identity = Identity { cluster: u128::MAX - 7, node: 3, partitions: PARTITIONS };
+const PATIENCE: Duration = Duration::from_secs(60);
+
+#[test]
+fn threads_log_checkpoint_and_reload_on_real_files() {
+    let root = tempfile::tempdir().unwrap();
+    let options = Options {
+        segment_bytes: 64 << 10,
+        transfer_bytes: 8 << 10,
+        checkpoint_file_bytes: 32 << 10,
+        log_floor_bytes: 128 << 10,
+        ..Options::new(PARTITIONS, 1)
+    };
+    let mut expected = [Digest::default(); PARTITIONS];
+    for loading_threads in [1, 2, 8] {
+        let folder = Folder::open(root.path().join("new/data"), IDENTITY).unwrap();
+        let progress = LoadProgress::default();
+        let Loaded { copies, damage, mut store, log, checkpointer } =
+            load::<Digest, _>(folder, options, loading_threads, &progress).unwrap();
+        assert_eq!((&copies[..], &damage[..]), (&expected[..], &[][..]));
+        assert_eq!(progress.bytes_done(), progress.bytes_total());
+        assert_eq!(progress.bytes_total() > 0, loading_threads > 1);
+
+        let (sender, events) = mpsc::channel();
+        let threads = Threads::spawn(log, checkpointer, move |event| _ = sender.send(event));
+        let mut token = 0;
+        while store.monitor().stats().checkpoints_done < 2 {
+            token += 1;
+            let (partition, mut batch) = (token as usize % PARTITIONS, Vec::new());
+            let change = entry(kind::CHANGE, token, token as usize * 997 % 20_000);
+            put_entry(&mut batch, partition as u16, &change);
+            expected[partition].replay(&change).unwrap();
+            store.append(batch, token);
+            loop {
+                match events.recv_timeout(PATIENCE).unwrap() {
+                    Event::Synced(_) => break,
+                    Event::Failed(error) => panic!("{error}"),
+                    Event::ImageWanted => {}
+                }
+                while let Some(wanted) = store.wanted_image() {
+                    let image = Digest { parts_missing: 400, ..expected[usize::from(wanted)] };
+                    store.supply_image(wanted, Offer::Image(Box::new(image)));
+                }
+            }
+        }
+        drop(threads.unwrap());
+        let stats = store.monitor().stats();
+        assert_eq!(stats.syncs, token);
+        assert!(stats.sync_micros > 0);
+    }
+}
+
+#[test]
+fn threads_report_a_failure_once() {
+    let disk = FakeDisk::new();
+    let Loaded { mut store, log, checkpointer, .. } = load_tiny(&disk, 1, 1).unwrap();
+    let (sender, events) = mpsc::channel();
+    let threads = Threads::spawn(log, checkpointer, move |event| _ = sender.send(event));
+    disk.fail_next_sync();
+    store.append(vec![0, 0], 1);
+    assert!(matches!(events.recv_timeout(PATIENCE), Ok(Event::Failed(_))));
+    store.append(vec![0, 0], 2);
+    drop(threads.unwrap());
+    assert!(events.recv().is_err());
+}
+
+#[test]
+fn a_folder_in_use_is_refused() {
+    let root = tempfile::tempdir().unwrap();
+    let first = Folder::open(&root, IDENTITY).unwrap();
+    assert!(matches!(Folder::open(&root, IDENTITY), Err(Error::Locked(_))));
+    drop(first);
+    Folder::open(&root, IDENTITY).unwrap();
+}
+
+#[test]
+fn another_nodes_folder_is_refused() {
+    let root = tempfile::tempdir().unwrap();
+    assert_eq!(Folder::identity(&root).unwrap(), None);
+    Folder::open(&root, IDENTITY).unwrap();
+    for other in [
+        Identity { cluster: 1, ..IDENTITY },
+        Identity { node: 4, ..IDENTITY },
+        Identity { partitions: 64, ..IDENTITY },
+    ] {
+        let message = Folder::open(&root, other).unwrap_err().to_string();
+        assert!(message.ends_with(&format!("belongs to {IDENTITY}, but this is {other}")));
+    }
+    assert_eq!(Folder::identity(&root).unwrap(), Some(IDENTITY));
+}
+
+#[test]
+fn a_newer_or_unidentified_folder_is_refused() {
+    let root = tempfile::tempdir().unwrap();
+    let identity = root.path().join("identity.json");
+    fs::write(&identity, r#"{"format": 2, "owner": []}"#).unwrap();
+    assert!(matches!(Folder::open(&root, IDENTITY), Err(Error::UnknownFormat { found: 2, .. })));
+    fs::write(&identity, "{").unwrap();
+    assert!(matches!(Folder::open(&root, IDENTITY), Err(Error::UnknownOwner { .. })));
+    fs::remove_file(&identity).unwrap();
+    fs::write(root.path().join("manifest"), "").unwrap();
+    assert!(matches!(Folder::open(&root, IDENTITY), Err(Error::UnknownOwner { .. })));
+}
+
+#[test]
+fn only_the_owner_can_read_the_data() {
+    let root = tempfile::tempdir().unwrap();
+    let (path, segment) = (root.path().join("data"), FileName::Segment(1));
+    Folder::open(&path, IDENTITY).unwrap().create(segment).unwrap();
+    for path in [path.join(segment.to_string()), path] {
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o077, 0, "{path:?}");
+    }
+}
+
+#[test]
+fn a_folder_can_be_listed_while_a_segment_is_renamed() {
+    use braidstream_log::{Disk, FileName::Segment};
+
+    let root = tempfile::tempdir().unwrap();
+    let folder = Folder::open(root.path().join("data"), IDENTITY).unwrap();
+    folder.create(Segment(0)).unwrap();
+    folder.create(Segment(1)).unwrap();
+    std::thread::scope(|scope| {
+        let rename = |at| folder.rename(Segment(at), Segment(at + 1)).unwrap();
+        let renaming = scope.spawn(move || (1..3_000).for_each(rename));
+        while !renaming.is_finished() {
+            assert!(folder.list().unwrap().contains(&(Segment(0), 0)));
+        }
+    });
+}

@@ -1,0 +1,138 @@
+//! The asking side: one short blocking connection for each request.
+
+use std::io::{self, Read, Write};
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use braidstream_cluster::{Map, Plan, PossibleLoss, Rebalance};
+use braidstream_config::{Address, Secret};
+use braidstream_seats::resp::{Connection, OwnedReply, Value};
+use rustls::pki_types::ServerName;
+use rustls::{ClientConfig, ClientConnection, StreamOwned};
+use serde::de::DeserializeOwned;
+
+use crate::admin::{NodeState, NodeStatus, Operation, Request};
+
+/// Short, so that a paused node does not hold up a status.
+pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// For answers that are large, or that wait for the Raft group.
+pub(crate) const SLOW_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Talks to a cluster. Once it has seen a map, it no longer depends on its seeds.
+#[derive(Debug)]
+pub struct Admin {
+    pub(crate) seeds: Vec<String>,
+    pub(crate) newest_map: Mutex<Map>,
+    password: Option<Secret>,
+    tls: Option<Arc<ClientConfig>>,
+}
+
+impl Admin {
+    /// `seeds` are client addresses of any of the cluster's nodes.
+    pub fn new(seeds: impl IntoIterator<Item = String>) -> Self {
+        let seeds = seeds.into_iter().collect();
+        Self { seeds, newest_map: Mutex::default(), password: None, tls: None }
+    }
+
+    pub fn with_password(self, password: Option<String>) -> Self {
+        Self { password: password.map(Secret), ..self }
+    }
+
+    /// Uses TLS, trusting the CA certificate in this PEM file.
+    pub fn with_ca(self, ca: Option<&Path>) -> Result<Self> {
+        Ok(Self { tls: ca.map(braidstream_net::trusting).transpose()?, ..self })
+    }
+
+    /// One node's status, with its copies if `partitions` is set.
+    pub fn node_status(&self, address: &str, partitions: bool) -> Result<NodeStatus> {
+        self.call(address, &Request::Status { partitions }, STATUS_TIMEOUT)
+    }
+
+    /// Queues the moves, unless it is a dry run, and returns without waiting for them.
+    pub fn rebalance(&self, request: Rebalance, dry_run: bool) -> Result<Plan> {
+        self.operate(Operation::Rebalance { request, dry_run })
+    }
+
+    pub fn cancel_moves(&self) -> Result<()> {
+        self.operate(Operation::CancelMoves)
+    }
+
+    /// Ends the wait of partitions that have too few copies to elect an active safely.
+    pub fn force_elections(&self, dry_run: bool) -> Result<Vec<PossibleLoss>> {
+        self.operate(Operation::Force { dry_run })
+    }
+
+    /// Sent once only, since a request that timed out may still have taken effect.
+    fn operate<T: DeserializeOwned>(&self, operation: Operation) -> Result<T> {
+        let status = self.status()?;
+        let knows_leader = |node: &&NodeStatus| {
+            node.state != NodeState::Down && node.raft_leader == status.raft_leader
+        };
+        let via = status.nodes.iter().find(knows_leader).filter(|_| status.raft_leader.is_some());
+        let address = via.and_then(|node| status.address_of(node.id));
+        let address = address.with_context(|| {
+            format!("the Raft group has no leader: {}", status.problems.join("; "))
+        })?;
+        self.call(&address, &Request::Operate(operation), SLOW_TIMEOUT)
+    }
+
+    pub(crate) fn call<T: DeserializeOwned>(
+        &self,
+        address: &str,
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<T> {
+        let reply = self.exchange(address, request, timeout);
+        let reply = reply.with_context(|| format!("no answer from {address}"))?;
+        if let Value::Error(text) = &reply {
+            let text = String::from_utf8_lossy(text);
+            if text.starts_with("NOAUTH") {
+                bail!("{address} needs a password; set BRAIDSTREAM_PASSWORD or --password-file");
+            }
+            bail!("{address} refused: {}", text.trim_start_matches("ERR "));
+        }
+        serde_json::from_slice(reply.as_bytes().unwrap_or_default())
+            .with_context(|| format!("cannot understand {address}; is it another version?"))
+    }
+
+    fn exchange(&self, address: &str, request: &Request, timeout: Duration) -> Result<OwnedReply> {
+        let plain = Connection::connect(address, timeout)?;
+        let Some(tls) = &self.tls else {
+            return self.converse(plain, request).map_err(|error| match error.kind() {
+                io::ErrorKind::TimedOut => error.into(),
+                _ => anyhow!("{error} (if its client port has TLS, give --ca)"),
+            });
+        };
+        let host = address.parse::<Address>().map_err(anyhow::Error::msg)?.host;
+        let session = ClientConnection::new(tls.clone(), ServerName::try_from(host)?)?;
+        let stream = StreamOwned::new(session, plain.stream().try_clone()?);
+        Ok(self.converse(Connection::new(stream), request)?)
+    }
+
+    fn converse(
+        &self,
+        mut connection: Connection<impl Read + Write>,
+        request: &Request,
+    ) -> io::Result<OwnedReply> {
+        if let Some(password) = &self.password {
+            let reply = connection.call(&["AUTH", &password.0])?;
+            if matches!(reply, Value::Error(_)) {
+                return Ok(reply);
+            }
+        }
+        connection.call(&[b"BRAID".as_slice(), &request.to_json()])
+    }
+}
+
+/// Runs `ask` on all the items at once, so that silent nodes cost one timeout between them.
+pub(crate) fn in_parallel<I: Send, T: Send>(
+    items: impl IntoIterator<Item = I>,
+    ask: impl Fn(I) -> T + Sync,
+) -> Vec<T> {
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| ask(item))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("asking does not panic")).collect()
+    })
+}

@@ -1,0 +1,94 @@
+//! A node's status as Prometheus metrics.
+
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::registry::Registry;
+
+use crate::admin::{Counters, LinkStatus, NodeState, NodeStatus};
+
+type Label = [(&'static str, String); 1];
+type Row<T> = (&'static str, &'static str, T);
+
+/// The text of `/metrics`.
+pub fn metrics(status: &NodeStatus) -> String {
+    let label = ("node".into(), status.id.to_string().into());
+    let mut registry = Registry::with_prefix_and_labels("braidstream", [label].into_iter());
+    for (name, help, value) in gauges(status) {
+        registry.register(name, help, ConstGauge::new(value as i64));
+    }
+    for (name, help, value) in counters(&status.counters) {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+    let ends = Family::<Label, Counter>::default();
+    for (reason, &count) in &status.counters.stream_ends {
+        ends.get_or_create(&[("reason", reason.clone())]).inc_by(count);
+    }
+    registry.register("stream_ends", "Streams ended", ends);
+    for (name, help, value_of) in LINK_GAUGES {
+        let family = Family::<Label, Gauge>::default();
+        for link in &status.links {
+            family.get_or_create(&[("peer", link.peer.to_string())]).set(value_of(link) as i64);
+        }
+        registry.register(name, help, family);
+    }
+    let mut text = String::new();
+    encode(&mut text, &registry).expect("writing to a string cannot fail");
+    text
+}
+
+type LinkValue = fn(&LinkStatus) -> u64;
+
+const LINK_GAUGES: [Row<LinkValue>; 5] = [
+    ("link_up", "Whether the link to the peer is up", |link| link.up.into()),
+    ("link_streams_in", "Streams from the peer", |link| link.streams_in.into()),
+    ("link_streams_out", "Streams to the peer", |link| link.streams_out.into()),
+    ("link_credit_bytes", "Unused credit granted by the peer", |link| link.credit_available),
+    ("link_lag_milliseconds", "Age of the oldest change that the peer lacks", |link| link.lag_ms),
+];
+
+fn gauges(status: &NodeStatus) -> Vec<Row<u64>> {
+    let usage = &status.usage;
+    vec![
+        ("ready", "Whether /ready succeeds", status.unready_reason().is_none().into()),
+        ("loading", "Whether the node is loading", (status.state == NodeState::Loading).into()),
+        ("loaded_bytes", "Bytes loaded from disk at the start", status.loaded_bytes),
+        ("to_load_bytes", "Bytes on disk at the start", status.bytes_to_load),
+        ("incarnation", "Rises with each start of the node", status.incarnation),
+        ("map_version", "Version of the node's cluster map", status.map_version),
+        ("raft_has_leader", "Whether the node knows a leader", status.raft_leader.is_some().into()),
+        ("partitions", "Partitions in the cluster", status.cluster_partitions.into()),
+        ("actives", "Partitions that are active here", status.actives.into()),
+        ("replicas", "Replica copies here", status.replicas.into()),
+        ("learners", "Copies being filled here", status.learners.into()),
+        ("unproven_copies", "Copies that have not caught up", status.unproven.into()),
+        ("actives_not_in_step", "Actives with a copy not in step", status.not_in_step.into()),
+        ("replication_buffer_bytes", "Replication buffers", usage.replication_buffer_bytes),
+        ("memory_bytes", "Memory that counts against the limit", usage.memory_bytes),
+        ("memory_limit_bytes", "Memory above which writes are refused", usage.memory_limit_bytes),
+        ("keys", "Keys in the partitions that are active here", usage.keys),
+        ("log_bytes", "Size of the log on disk", usage.log_bytes),
+        ("checkpoint_bytes", "Size of the checkpoints on disk", usage.checkpoint_bytes),
+        ("client_connections", "Open client connections", usage.client_connections),
+    ]
+}
+
+fn counters(counters: &Counters) -> Vec<Row<u64>> {
+    vec![
+        ("links_opened", "Replication connections established", counters.links_opened),
+        ("catch_up_received_bytes", "Catch-up data received", counters.catch_up_bytes_received),
+        ("catch_up_sent_bytes", "Catch-up data sent", counters.catch_up_bytes_sent),
+        ("wire_received_bytes", "Bytes received on links", counters.wire_bytes_received),
+        ("wire_sent_bytes", "Bytes sent on links", counters.wire_bytes_sent),
+        ("logged_record_bytes", "Records logged by actives here", counters.record_bytes_logged),
+        ("writes", "Writes committed by actives here", counters.writes),
+        ("reads", "Reads answered", counters.reads),
+        ("expiries", "Keys expired", counters.expiries),
+        ("aborts", "Aborts for want of a majority", counters.aborts),
+        ("rollbacks", "Rollbacks of uncommitted records", counters.rollbacks),
+        ("snapshots", "Catch-up snapshots installed", counters.snapshots),
+        ("log_syncs", "Group commits to the disk", counters.log_syncs),
+        ("log_sync_microseconds", "Time spent in group commits", counters.log_sync_micros),
+    ]
+}

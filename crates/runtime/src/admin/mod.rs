@@ -1,0 +1,23 @@
+//! What admin commands ask a node, what it answers, and what they make of the answers.
+//!
+//! A [`Request`] travels to a node's client port as `BRAID <json>`. The answer is a bulk string
+//! with the JSON of a [`Response`], or an error. [`Admin`] is the asking side.
+
+mod client;
+mod cluster_status;
+mod http;
+mod metrics;
+mod node_status;
+mod request;
+mod survey;
+mod verify;
+
+pub use crate::admin::client::Admin;
+pub use crate::admin::cluster_status::{ClusterStatus, STATUS_FORMAT};
+pub use crate::admin::http::serve_http;
+pub use crate::admin::metrics::metrics;
+pub use crate::admin::node_status::{
+    Counters, LinkStatus, NodeState, NodeStatus, PartitionStatus, Role, Usage,
+};
+pub use crate::admin::request::{Digest, Operation, Request, Response};
+pub use crate::admin::verify::{MARKS_PER_NODE, Verification};

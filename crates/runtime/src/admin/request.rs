@@ -1,0 +1,82 @@
+//! The requests and their answers.
+
+use braidstream_cluster::{Health, Map, Plan, PossibleLoss, Rebalance};
+use braidstream_replication::{PartitionId, Seqno};
+use serde::{Deserialize, Serialize};
+
+use crate::admin::NodeStatus;
+
+/// The format's version is the outer key, as in `{"v1": "map"}`.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Versioned<T> {
+    V1(T),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Request {
+    /// Gives [`Response::Status`], also while loading.
+    Status { partitions: bool },
+    /// Gives [`Response::Map`]: this node's own, however old.
+    Map,
+    /// Forwarded to the Raft leader.
+    Operate(Operation),
+    /// Logs a digest mark in those of the partitions that are active here. Gives
+    /// [`Response::Marked`] without waiting for the commit.
+    Mark { token: u64, partitions: Vec<PartitionId> },
+    /// Gives [`Response::Digests`] for the copies here that have applied the mark and worked out
+    /// their digest. The asker repeats it for the others. A copy need only keep its latest mark.
+    Digests { token: u64, partitions: Vec<PartitionId> },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Operation {
+    /// Gives [`Response::Plan`], once the moves are queued in the map unless it is a dry run.
+    Rebalance { request: Rebalance, dry_run: bool },
+    /// Gives [`Response::Done`].
+    CancelMoves,
+    /// Gives [`Response::Health`].
+    Health,
+    /// Forces the elections of the waiting partitions. Gives [`Response::Losses`].
+    Force { dry_run: bool },
+}
+
+/// On the wire, just the content: the asker knows which kind to expect.
+#[derive(Clone, Debug, Serialize)]
+#[serde(untagged)]
+pub enum Response {
+    Status(Box<NodeStatus>),
+    Map(Map),
+    Plan(Plan),
+    Health(Health),
+    Losses(Vec<PossibleLoss>),
+    Marked(Vec<PartitionId>),
+    Digests(Vec<Digest>),
+    Done,
+}
+
+/// A copy's contents at a mark.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest {
+    pub partition: PartitionId,
+    pub seqno: Seqno,
+    pub digest: u64,
+}
+
+impl Request {
+    pub fn from_json(json: &[u8]) -> serde_json::Result<Self> {
+        serde_json::from_slice(json).map(|Versioned::V1(request)| request)
+    }
+
+    pub fn to_json(&self) -> Vec<u8> {
+        serde_json::to_vec(&Versioned::V1(self)).expect("requests are plain data")
+    }
+}
+
+impl Response {
+    pub fn to_json(&self) -> Vec<u8> {
+        serde_json::to_vec(self).expect("responses are plain data")
+    }
+}

@@ -1,0 +1,103 @@
+//! Gathers a cluster's status from the nodes themselves, so that it needs no leader.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, anyhow};
+use braidstream_cluster::{Health, Map};
+use braidstream_replication::NodeId;
+
+use crate::admin::client::{SLOW_TIMEOUT, STATUS_TIMEOUT, in_parallel};
+use crate::admin::{Admin, ClusterStatus, NodeStatus, Operation, Request};
+
+/// By the address asked.
+type Answers = BTreeMap<String, Result<NodeStatus>>;
+
+impl Admin {
+    /// Fails only if no node answers.
+    pub fn status(&self) -> Result<ClusterStatus> {
+        self.survey(false)
+    }
+
+    /// Like [`Self::status`], with every copy of every partition.
+    pub fn status_with_partitions(&self) -> Result<ClusterStatus> {
+        self.survey(true)
+    }
+
+    fn survey(&self, partitions: bool) -> Result<ClusterStatus> {
+        let mut map = self.newest_map.lock().expect("no holder panics").clone();
+        let mut answers = Answers::new();
+        let mut to_ask: BTreeSet<_> = self.seeds.iter().cloned().collect();
+        to_ask.extend(addresses(&map, &answers).into_values());
+        while !to_ask.is_empty() {
+            answers.extend(in_parallel(to_ask, |address| {
+                let answer = self.node_status(&address, partitions);
+                (address, answer)
+            }));
+            refuse_strangers(&self.seeds, &mut answers);
+            self.refresh_map(&mut map, &answers);
+            to_ask = addresses(&map, &answers).into_values().collect();
+            to_ask.retain(|address| !answers.contains_key(address));
+        }
+        if answers.values().all(Result::is_err) {
+            let seed = self.seeds.first().and_then(|seed| answers.remove(seed)?.err());
+            return Err(seed.unwrap_or_else(|| anyhow!("no node answers")));
+        }
+        let nodes = addresses(&map, &answers).into_iter().map(|(id, address)| {
+            let answer = answers.values().flatten().find(|status| status.id == id).cloned();
+            (id, answer.ok_or_else(|| why_missing(&answers, &address)))
+        });
+        let mut status = ClusterStatus::judge(map, nodes.collect());
+        if let Some(health) = self.ask_leader_why(&status) {
+            status.waiting = health.waiting;
+        }
+        Ok(status)
+    }
+
+    /// A node that fails to send its map just leaves the older one in use.
+    fn refresh_map(&self, map: &mut Map, answers: &Answers) {
+        let newest = answers
+            .iter()
+            .filter_map(|(address, answer)| Some((answer.as_ref().ok()?.map_version, address)))
+            .max();
+        if let Some((_, address)) = newest.filter(|(version, _)| *version > map.version())
+            && let Ok(newer) = self.call::<Map>(address, &Request::Map, SLOW_TIMEOUT)
+            && newer.version() > map.version()
+        {
+            self.newest_map.lock().expect("no holder panics").clone_from(&newer);
+            *map = newer;
+        }
+    }
+
+    /// Only the leader hears the answers to an election.
+    fn ask_leader_why(&self, status: &ClusterStatus) -> Option<Health> {
+        let leader = status.raft_leader.filter(|_| status.without_active > 0)?;
+        let request = Request::Operate(Operation::Health);
+        self.call(&status.address_of(leader)?, &request, STATUS_TIMEOUT).ok()
+    }
+}
+
+/// The members' client addresses: from the map, or before there is one from the nodes' configs.
+fn addresses(map: &Map, answers: &Answers) -> BTreeMap<NodeId, String> {
+    if map.is_bootstrapped() {
+        return map.members().map(|m| (m.info.id, m.info.client_address.clone())).collect();
+    }
+    answers.values().flatten().flat_map(|status| status.founders.clone()).collect()
+}
+
+/// A member's old address may have passed to a node of another cluster.
+fn refuse_strangers(seeds: &[String], answers: &mut Answers) {
+    let mut seeds = seeds.iter().filter_map(|seed| answers.get(seed)?.as_ref().ok());
+    let Some(ours) = seeds.next().map(|status| status.cluster_id.clone()) else { return };
+    for (address, answer) in answers {
+        if answer.as_ref().is_ok_and(|status| status.cluster_id != ours) {
+            *answer = Err(anyhow!("{address} belongs to another cluster"));
+        }
+    }
+}
+
+fn why_missing(answers: &Answers, address: &str) -> String {
+    match &answers[address] {
+        Ok(other) => format!("node {} answers at {address}", other.id),
+        Err(error) => format!("{error:#}"),
+    }
+}

@@ -1,0 +1,139 @@
+//! Answers admin commands, which arrive on the client port.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use crate::admin::{Digest, NodeStatus, Operation, Request, Response};
+use anyhow::Context;
+use braidstream_cluster::Rebalance;
+use braidstream_cluster::raft::{Control, RequestError};
+use braidstream_replication::PartitionId;
+use braidstream_seats::port::AdminReply;
+use tokio::sync::mpsc;
+
+use crate::inbox::Outbox;
+use crate::storage::Storage;
+
+/// Commands that wait to be started. Further ones get an error.
+pub const MAX_QUEUED_COMMANDS: usize = 256;
+
+const SOLE_FOUNDER: &str = "a cluster founded with one node cannot grow: after losing its disk, that \
+    node would know of no others, and would serve an empty cluster; found one with at least 3 nodes";
+
+pub struct Admin {
+    /// What the config says about the node.
+    pub blank_status: NodeStatus,
+    pub founders: usize,
+    pub outbox: Outbox,
+    pub control: Control,
+    pub port: braidstream_seats::port::Handle,
+    pub storage: Arc<Storage>,
+    /// Each partition's latest digest, with its mark's token.
+    pub digests: Mutex<BTreeMap<PartitionId, (u64, Digest)>>,
+}
+
+impl Admin {
+    pub async fn serve(self: Arc<Self>, mut commands: mpsc::Receiver<(Vec<u8>, AdminReply)>) {
+        while let Some((json, reply)) = commands.recv().await {
+            let this = Arc::clone(&self);
+            tokio::spawn(async move {
+                match this.answer(&json).await {
+                    Ok(response) => reply.ok(&response.to_json()),
+                    Err(error) => reply.error(&format!("{error:#}")),
+                }
+            });
+        }
+    }
+
+    async fn answer(self: Arc<Self>, json: &[u8]) -> anyhow::Result<Response> {
+        Ok(match Request::from_json(json).context("not an admin request")? {
+            Request::Status { partitions } => {
+                Response::Status(Box::new(self.status(partitions).await))
+            }
+            Request::Map => Response::Map(self.control.maps().borrow().clone()),
+            Request::Operate(Operation::Rebalance {
+                request: Rebalance::EvenOut { add, .. },
+                ..
+            }) if self.founders == 1 && !add.is_empty() => {
+                anyhow::bail!(SOLE_FOUNDER)
+            }
+            Request::Operate(operation) => self.operate(operation).await?,
+            Request::Mark { token, partitions } => {
+                let mut partitions = self.checked(partitions)?;
+                let marked = self.outbox.call(move |data| {
+                    partitions.retain(|&partition| data.engine.mark_for_digest(partition, token));
+                    partitions
+                });
+                Response::Marked(marked.await.unwrap_or_default())
+            }
+            Request::Digests { token, partitions } => {
+                let partitions = self.checked(partitions)?;
+                Response::Digests(self.digests(token, partitions).await)
+            }
+        })
+    }
+
+    async fn operate(&self, operation: Operation) -> Result<Response, RequestError> {
+        match operation {
+            Operation::Rebalance { request, dry_run } => {
+                self.control.rebalance(request, dry_run).await.map(Response::Plan)
+            }
+            Operation::CancelMoves => self.control.cancel_moves().await.map(|()| Response::Done),
+            Operation::Health => self.control.health().await.map(Response::Health),
+            Operation::Force { dry_run } => self.control.force(dry_run).await.map(Response::Losses),
+        }
+    }
+
+    fn checked(&self, partitions: Vec<PartitionId>) -> anyhow::Result<Vec<PartitionId>> {
+        let count = self.control.maps().borrow().partition_count();
+        match partitions.iter().find(|&&partition| usize::from(partition) >= count) {
+            Some(unknown) => anyhow::bail!("there is no partition {unknown}"),
+            None => Ok(partitions),
+        }
+    }
+
+    pub async fn status(&self, with_partitions: bool) -> NodeStatus {
+        let mut status = self.blank_status.clone();
+        let filled = self.outbox.call(move |data| {
+            data.fill_status(&mut status, with_partitions);
+            status
+        });
+        let mut status = filled.await.unwrap_or_else(|| self.blank_status.clone());
+        let raft = self.control.raft_status();
+        (status.raft_leader, status.raft_voters) = (raft.leader, raft.voters);
+        status.loaded_bytes = self.storage.progress.bytes_done();
+        status.bytes_to_load = self.storage.progress.bytes_total();
+        status.usage.client_connections = self.port.counters().connections;
+        if let Some(stats) = self.storage.monitor.get().map(|monitor| monitor.stats()) {
+            status.usage.log_bytes = stats.log_bytes;
+            status.usage.checkpoint_bytes = stats.checkpoint_bytes;
+            status.counters.log_syncs = stats.syncs;
+            status.counters.log_sync_micros = stats.sync_micros;
+        }
+        status
+    }
+
+    /// Starts to digest the marks that have been applied, and returns the digests that are done.
+    async fn digests(self: Arc<Self>, token: u64, partitions: Vec<PartitionId>) -> Vec<Digest> {
+        let asked = partitions.clone();
+        let marks = self.outbox.call(move |data| {
+            let replicator = &mut data.engine.replicator;
+            let take = |partition| Some((partition, replicator.state_mut(partition).take_mark()?));
+            asked.into_iter().filter_map(take).collect::<Vec<_>>()
+        });
+        let (marks, this) = (marks.await.unwrap_or_default(), Arc::clone(&self));
+        tokio::task::spawn_blocking(move || {
+            for (partition, mark) in marks {
+                let digest = mark.snapshot.digest();
+                let digest = Digest { partition, seqno: mark.seqno, digest };
+                this.digests
+                    .lock()
+                    .expect("a panic aborts")
+                    .insert(partition, (mark.token, digest));
+            }
+        });
+        let done = self.digests.lock().expect("a panic aborts");
+        let latest = partitions.iter().filter_map(|partition| done.get(partition));
+        latest.filter(|(marked_with, _)| *marked_with == token).map(|&(_, digest)| digest).collect()
+    }
+}

@@ -1,0 +1,75 @@
+//! Loads the data folder, and then keeps the store's threads running.
+
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use braidstream_config::{Config, cores};
+use braidstream_log::{Event, Folder, Identity, LoadProgress, Monitor, Options, Threads, load};
+use tokio::sync::mpsc;
+
+use crate::inbox::{Message, Outbox};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+/// Nodes that share a machine have fewer table threads, and so leave their neighbours some cores.
+const LOADERS_PER_TABLE_THREAD: usize = 4;
+
+/// What the store tells the node's status.
+#[derive(Default)]
+pub struct Storage {
+    pub progress: LoadProgress,
+    pub monitor: OnceLock<Monitor>,
+}
+
+/// Takes the folder's lock, and checks whose it is.
+pub fn open(config: &Config) -> anyhow::Result<Folder> {
+    let identity = Identity {
+        cluster: config.cluster_id.0,
+        node: config.node_id,
+        partitions: config.partitions as usize,
+    };
+    Ok(Folder::open(&config.data_dir, identity)?)
+}
+
+impl Storage {
+    /// Returns only if the store fails, which must stop the node (rule W1).
+    pub async fn run(
+        self: Arc<Self>,
+        folder: Folder,
+        config: Arc<Config>,
+        outbox: Outbox,
+    ) -> anyhow::Result<()> {
+        let (started, this) = (Instant::now(), Arc::clone(&self));
+        let options = Options::new(config.partitions as usize, rand::random());
+        let threads = (LOADERS_PER_TABLE_THREAD * config.table_threads()).clamp(1, cores());
+        let mut loading =
+            tokio::task::spawn_blocking(move || load(folder, options, threads, &this.progress));
+        let loaded = loop {
+            match tokio::time::timeout(PROGRESS_INTERVAL, &mut loading).await {
+                Ok(loaded) => break loaded?.context("cannot load the data folder")?,
+                Err(_) => {
+                    let (done, total) = (self.progress.bytes_done(), self.progress.bytes_total());
+                    tracing::info!(bytes_done = done, bytes_total = total, "loading");
+                }
+            }
+        };
+        for damage in &loaded.damage {
+            tracing::error!(%damage, "the data folder is damaged; repairing from the peers");
+        }
+        let (bytes, millis) = (self.progress.bytes_total(), started.elapsed().as_millis() as u64);
+        tracing::info!(bytes, millis, "loaded");
+        self.monitor.get_or_init(|| loaded.store.monitor());
+        outbox.send(Message::Loaded(loaded.copies, loaded.store));
+
+        let (fail, mut failure) = mpsc::channel(1);
+        let threads = Threads::spawn(loaded.log, loaded.checkpointer, move |event| match event {
+            Event::Synced(batch) => outbox.send(Message::Synced(batch)),
+            Event::ImageWanted => outbox.send(Message::Wake),
+            Event::Failed(error) => drop(fail.try_send(error)),
+        })?;
+        // Joining them could wait for ever on a stuck disk, and nothing unsynced was promised.
+        std::mem::forget(threads);
+        let error = failure.recv().await.context("the store's threads have ended")?;
+        Err(error).context("the node must stop")
+    }
+}

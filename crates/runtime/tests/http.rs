@@ -1,0 +1,53 @@
+use braidstream_runtime::admin::{LinkStatus, NodeState, NodeStatus, metrics, serve_http};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+async fn get(status: Option<NodeStatus>, path: &str) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    tokio::spawn(serve_http(listener, move || std::future::ready(status.clone())));
+    client.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.unwrap();
+    let mut response = String::new();
+    client.read_to_string(&mut response).await.unwrap();
+    response
+}
+
+fn ready_node() -> NodeStatus {
+    let mut status = NodeStatus { id: 4, incarnation: 1, map_version: 1, ..NodeStatus::default() };
+    status.state = NodeState::Up;
+    status.links.push(LinkStatus { peer: 2, lag_ms: 35, ..LinkStatus::default() });
+    status.counters.stream_ends.insert("closed".into(), 6);
+    status
+}
+
+#[tokio::test]
+async fn a_loading_node_is_healthy_but_not_ready() {
+    let loading = NodeStatus { loaded_bytes: 1, bytes_to_load: 4, ..NodeStatus::default() };
+    assert!(get(Some(loading.clone()), "/health").await.contains("200 OK"));
+    let response = get(Some(loading), "/ready").await;
+    assert!(response.contains(" 503 ") && response.contains("loading (25%)"), "{response}");
+    assert!(get(Some(ready_node()), "/ready").await.contains("200 OK"));
+    assert!(get(None, "/health").await.contains(" 503 "));
+}
+
+#[tokio::test]
+async fn metrics_carry_the_node_the_peer_and_the_reason() {
+    let response = get(Some(ready_node()), "/metrics").await;
+    for line in [
+        r#"braidstream_link_lag_milliseconds{node="4",peer="2"} 35"#,
+        r#"braidstream_stream_ends_total{node="4",reason="closed"} 6"#,
+    ] {
+        assert!(response.contains(line), "{response}");
+    }
+}
+
+#[test]
+fn the_alert_rules_use_only_metrics_that_exist() {
+    let (rules, metrics) = (include_str!("../../../deploy/alerts.yml"), metrics(&ready_node()));
+    let words = rules.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
+    let names: Vec<_> = words.filter(|word| word.starts_with("braidstream_")).collect();
+    assert!(names.len() > 5);
+    for name in names {
+        assert!(metrics.contains(&format!("\n{name}{{")), "{name}");
+    }
+}

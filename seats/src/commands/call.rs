@@ -1,0 +1,161 @@
+//! What a command's handler works with, and how it fails.
+
+use std::borrow::Cow;
+
+use crate::resp::{Args, Protocol, parse_integer, write};
+use crate::table::{Txn, WriteError};
+use braidstream_replication::Malformed;
+
+use crate::commands::refusal::NOT_AN_INTEGER;
+use crate::commands::{Refusal, Spec};
+
+/// The longest reply to one command, transaction or script.
+pub const MAX_REPLY_BYTES: usize = 16 << 20;
+/// How many bytes of hashes and `MATCH` patterns one program may go through.
+const MAX_WORK_BYTES: usize = 64 << 20;
+/// Going through this much of a hash takes about as long as one step of a script.
+const WORK_BYTES_PER_STEP: usize = 8;
+
+/// Takes the words after the command's name, whose number has been checked against its arity.
+pub(crate) type Handler = fn(&mut Call<'_, '_, '_>, Args<'_>) -> Outcome;
+pub(crate) type Outcome<T = ()> = Result<T, Failure>;
+
+#[derive(Debug)]
+pub(crate) enum Failure {
+    /// The command has changed nothing, and its transaction or script may go on.
+    Command(Cow<'static, str>),
+    /// The whole program must be undone.
+    Program(Vec<u8>),
+}
+
+pub(crate) const WRONG_TYPE: Failure =
+    Failure::text("WRONGTYPE Operation against a key holding the wrong kind of value");
+
+impl Failure {
+    pub const fn text(text: &'static str) -> Self {
+        Self::Command(Cow::Borrowed(text))
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        match self {
+            Self::Command(text) => text.as_bytes(),
+            Self::Program(text) => text,
+        }
+    }
+}
+
+impl From<WriteError> for Failure {
+    fn from(error: WriteError) -> Self {
+        match error {
+            WriteError::WrongType => WRONG_TYPE,
+            _ => Self::Program(format!("ERR {error}").into()),
+        }
+    }
+}
+
+impl From<Refusal> for Failure {
+    fn from(refusal: Refusal) -> Self {
+        Self::Command(refusal.to_string().into())
+    }
+}
+
+impl From<Malformed> for Failure {
+    fn from(_: Malformed) -> Self {
+        Self::Program(b"ERR internal error: the request was encoded wrongly".into())
+    }
+}
+
+/// The limits that all the commands of a program share.
+pub(crate) struct Limits {
+    work_left: usize,
+    memory_full: bool,
+    pub has_run_script: bool,
+}
+
+impl Limits {
+    pub fn new(memory_full: bool) -> Self {
+        Self { work_left: MAX_WORK_BYTES, memory_full, has_run_script: false }
+    }
+
+    pub fn steps_spent(&self) -> usize {
+        (MAX_WORK_BYTES - self.work_left) / WORK_BYTES_PER_STEP
+    }
+
+    #[inline]
+    pub fn charge(&mut self, bytes: usize) -> Outcome {
+        self.work_left = self.work_left.checked_sub(bytes).ok_or_else(|| {
+            let what = "bytes of hashes and patterns";
+            Failure::Program(format!("ERR a request may search {MAX_WORK_BYTES} {what}").into())
+        })?;
+        Ok(())
+    }
+}
+
+pub(crate) struct Call<'a, 'table, 'scratch> {
+    pub txn: &'a mut Txn<'table, 'scratch>,
+    pub out: &'a mut Vec<u8>,
+    /// Where in `out` the program's reply starts.
+    pub reply_start: usize,
+    pub protocol: Protocol,
+    pub limits: &'a mut Limits,
+}
+
+impl Call<'_, '_, '_> {
+    /// Runs a command that is not a script. If it fails, it has written no reply.
+    #[inline]
+    pub fn run(&mut self, spec: &Spec, args: Args<'_>) -> Outcome {
+        if spec.grows && self.limits.memory_full {
+            let text = b"OOM command not allowed when used memory > 'maxmemory'.";
+            return Err(Failure::Program(text.into()));
+        }
+        let start = self.out.len();
+        let outcome = spec.handler.ok_or(Malformed)?(self, args);
+        if outcome.is_err() {
+            self.out.truncate(start);
+        }
+        outcome
+    }
+
+    #[inline]
+    pub fn reply_integer(&mut self, value: impl Into<i64>) -> Outcome {
+        write::integer(self.out, value.into());
+        Ok(())
+    }
+
+    #[inline]
+    pub fn reply_count(&mut self, count: usize) -> Outcome {
+        self.reply_integer(count as i64)
+    }
+
+    #[inline]
+    pub fn reply_ok(&mut self) -> Outcome {
+        write::ok(self.out);
+        Ok(())
+    }
+}
+
+/// Fails once the reply that starts at `start` is too long.
+#[inline]
+pub(crate) fn check_reply_size(out: &[u8], start: usize) -> Outcome {
+    if out.len() - start <= MAX_REPLY_BYTES {
+        return Ok(());
+    }
+    let text = format!("ERR reply is too large, the limit is {MAX_REPLY_BYTES} bytes");
+    Err(Failure::Program(text.into()))
+}
+
+#[inline]
+pub(crate) fn integer(word: &[u8]) -> Outcome<i64> {
+    parse_integer(word).ok_or(Failure::text(NOT_AN_INTEGER))
+}
+
+/// Whether a word is this option, which is given in lower case.
+#[inline]
+pub(crate) fn is_option(word: &[u8], option: &str) -> bool {
+    word.eq_ignore_ascii_case(option.as_bytes())
+}
+
+/// A client's word, shortened to fit in an error.
+pub(crate) fn quoted(word: &[u8]) -> Cow<'_, str> {
+    String::from_utf8_lossy(&word[..word.len().min(128)])
+}

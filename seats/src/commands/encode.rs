@@ -1,0 +1,103 @@
+//! Checks requests and appends them to a buffer as programs. A refusal appends nothing.
+//!
+//! A program does not record its own length: the caller notes where each one ends. In every
+//! function, `args` is the whole request, starting with the command's name.
+
+use crate::resp::{Args, key_slot};
+use braidstream_replication::codec::{put_bytes, put_varint};
+
+use crate::commands::program::{COUNT, NO_SLOT, SCAN, WATCH};
+use crate::commands::{MAX_KEY_BYTES, Refusal, Script, Spec};
+
+/// Where a program has to run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Route {
+    /// `None` if it names no key. It can then touch none, and any partition may run it.
+    pub slot: Option<u16>,
+    /// Whether it may change anything.
+    pub writes: bool,
+}
+
+/// One command.
+///
+/// If [`Spec::script`] is set, pass the script that word 1 names, or `None` if it is unknown,
+/// which gives `NOSCRIPT`. Other commands ignore `script`.
+#[inline]
+pub fn command(
+    spec: &Spec,
+    args: Args<'_>,
+    script: Option<&Script>,
+    out: &mut Vec<u8>,
+) -> Result<Route, Refusal> {
+    let keys = spec.info.keys(args)?;
+    let key_count = keys.len();
+    let slot = common_slot(keys)?;
+    if spec.script.is_some() {
+        let script = script.ok_or(Refusal::NoScript)?;
+        put_head(out, spec, key_count);
+        put_varint(out, slot.unwrap_or(NO_SLOT).into());
+        out.extend_from_slice(script.sha().as_bytes());
+        put_bytes(out, script.body());
+        put_words(out, args.skip(3));
+    } else {
+        put_head(out, spec, key_count);
+        put_words(out, args.skip(1));
+    }
+    Ok(Route { slot, writes: spec.writes })
+}
+
+/// The partition's part of `WATCH key...`.
+///
+/// The reply is an opaque bulk string. Give its contents to [`crate::commands::Transaction::watch`], and
+/// answer the client with `OK`.
+pub fn watch(args: Args<'_>, out: &mut Vec<u8>) -> Result<Route, Refusal> {
+    let slot = common_slot(args.skip(1).iter())?.ok_or(Refusal::Arity("watch"))?;
+    out.push(WATCH);
+    put_words(out, args.skip(1));
+    Ok(Route { slot: Some(slot), writes: false })
+}
+
+/// One step of `SCAN cursor [MATCH pattern] [COUNT n] [TYPE type]`, in one partition.
+///
+/// Word 1 is ignored in favour of `cursor`, the partition's own, which starts at 0. The reply is
+/// an error about the options, or `SCAN`'s usual one. Its cursor is below 2^48, and 0 at the end.
+pub fn scan(cursor: u64, args: Args<'_>, out: &mut Vec<u8>) {
+    out.push(SCAN);
+    put_varint(out, cursor);
+    put_words(out, args.skip(2));
+}
+
+/// Counts one partition's keys. The reply is an integer.
+pub fn key_count(out: &mut Vec<u8>) {
+    out.push(COUNT);
+}
+
+/// Checks the keys' lengths, and that they share a slot.
+#[inline]
+pub(crate) fn common_slot<'a>(
+    keys: impl Iterator<Item = &'a [u8]>,
+) -> Result<Option<u16>, Refusal> {
+    let mut common = None;
+    for key in keys {
+        if key.len() > MAX_KEY_BYTES {
+            return Err(Refusal::KeyTooLong);
+        }
+        let slot = key_slot(key);
+        if *common.get_or_insert(slot) != slot {
+            return Err(Refusal::CrossSlot);
+        }
+    }
+    Ok(common)
+}
+
+#[inline]
+fn put_head(out: &mut Vec<u8>, spec: &Spec, key_count: usize) {
+    out.push(spec.id());
+    put_varint(out, key_count as u64);
+}
+
+#[inline]
+fn put_words(out: &mut Vec<u8>, words: Args<'_>) {
+    put_varint(out, words.len() as u64);
+    words.iter().for_each(|word| put_bytes(out, word));
+}

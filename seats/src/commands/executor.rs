@@ -1,0 +1,129 @@
+//! Evaluates programs against a table.
+
+use crate::resp::{Args, Protocol, Span, write};
+use crate::table::{Txn, WriteError};
+use braidstream_replication::MAX_CHANGE_BYTES;
+use braidstream_replication::codec::{Reader, put_bytes, put_varint};
+
+use crate::commands::call::{Call, Failure, Limits, Outcome, check_reply_size};
+use crate::commands::handlers::keys;
+use crate::commands::lua::{Interpreter, Invocation};
+use crate::commands::program::{COUNT, EXEC, Head, REPLY, SCAN, WATCH, read_words};
+use crate::commands::script_host::ScriptHost;
+
+/// Evaluates programs against any number of partitions, on one thread.
+///
+/// Given the same programs, tables and times, it gives the same replies and changes.
+#[derive(Default)]
+pub struct Executor {
+    spans: Vec<Span>,
+    memory_full: bool,
+    /// Started by the first script.
+    lua: Option<Interpreter>,
+}
+
+impl Executor {
+    /// While this is set, a program that reaches a command that may take memory fails with `OOM`.
+    pub fn set_memory_full(&mut self, memory_full: bool) {
+        self.memory_full = memory_full;
+    }
+
+    /// Evaluates one program in a fresh transaction, and appends exactly one reply.
+    ///
+    /// Afterwards [`Txn::finish`] succeeds. Call it whatever the reply and the route said: a read
+    /// or a failure still deletes the overdue keys that it touched.
+    ///
+    /// Returns the work that scripts and hashes took, in script steps.
+    #[inline]
+    pub fn execute(
+        &mut self,
+        program: &[u8],
+        txn: &mut Txn<'_, '_>,
+        protocol: Protocol,
+        reply: &mut Vec<u8>,
+    ) -> usize {
+        let (reply_start, mut limits) = (reply.len(), Limits::new(self.memory_full));
+        let mut call = Call { txn, out: reply, reply_start, protocol, limits: &mut limits };
+        if let Err(failure) = self.program(&mut call, Reader(program)) {
+            txn.rollback();
+            reply.truncate(reply_start);
+            write::error(reply, failure.as_bytes());
+        }
+        let lua = self.lua.as_ref().filter(|_| limits.has_run_script);
+        limits.steps_spent() + lua.map_or(0, Interpreter::steps_spent)
+    }
+
+    fn program(&mut self, call: &mut Call, mut reader: Reader) -> Outcome {
+        match reader.byte()? {
+            EXEC => self.transaction(call, reader)?,
+            WATCH => watch(call, read_words(&mut reader, &mut self.spans)?),
+            SCAN => keys::scan(call, reader.varint()?, read_words(&mut reader, &mut self.spans)?)?,
+            COUNT => write::integer(call.out, call.txn.key_count() as i64),
+            tag => self.step(call, tag, &mut reader)?,
+        }
+        if call.txn.change_bytes() > MAX_CHANGE_BYTES {
+            return Err(WriteError::ChangeTooLarge.into());
+        }
+        check_reply_size(call.out, call.reply_start)
+    }
+
+    fn transaction(&mut self, call: &mut Call, mut reader: Reader) -> Outcome {
+        let mut watches = Reader(reader.bytes()?);
+        while !watches.is_empty() {
+            if call.txn.changed_since(watches.bytes()?, watches.varint()?) {
+                write::null_array(call.out, call.protocol);
+                return Ok(());
+            }
+        }
+        let step_count = reader.narrow()?;
+        write::array(call.out, step_count);
+        for _ in 0..step_count {
+            let outcome = self.step(call, reader.byte()?, &mut reader);
+            match check_reply_size(call.out, call.reply_start).and(outcome) {
+                Err(Failure::Command(text)) => write::error(call.out, &*text),
+                Err(Failure::Program(text)) => {
+                    let prefix = b"EXECABORT Transaction discarded because of: ";
+                    return Err(Failure::Program([prefix, &text[..]].concat()));
+                }
+                Ok(()) => {}
+            }
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn step(&mut self, call: &mut Call, tag: u8, reader: &mut Reader) -> Outcome {
+        if tag == REPLY {
+            call.out.extend_from_slice(reader.bytes()?);
+            return Ok(());
+        }
+        let Head { spec, key_count, script } = Head::read(tag, reader)?;
+        let words = read_words(reader, &mut self.spans)?;
+        let Some(script) = script else { return call.run(spec, words) };
+
+        let invocation = Invocation {
+            sha: script.sha,
+            body: script.body,
+            keys: words.take(key_count),
+            args: words.skip(key_count),
+            may_write: spec.writes,
+            protocol: call.protocol,
+            now: call.txn.now(),
+            continues_program: std::mem::replace(&mut call.limits.has_run_script, true),
+        };
+        let mut host = ScriptHost::new(call.txn, call.limits, script.slot);
+        let outcome = self.lua.get_or_insert_default().run(&invocation, &mut host, call.out);
+        host.finish()?;
+        outcome.map_err(Failure::Program)
+    }
+}
+
+/// Replies with each key and its version, which `EXEC` gets back.
+fn watch(call: &mut Call, keys: Args<'_>) {
+    let mut conditions = Vec::new();
+    for key in keys.iter() {
+        put_bytes(&mut conditions, key);
+        put_varint(&mut conditions, call.txn.version(key));
+    }
+    write::bulk(call.out, conditions);
+}

@@ -1,0 +1,141 @@
+//! Setting and reading expiry times.
+
+use crate::resp::Args;
+use crate::table::{Txn, UnixMillis};
+
+use crate::commands::call::{Call, Failure, Outcome, integer, is_option, quoted};
+
+/// How a command states a time.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Unit {
+    millis: i16,
+    from_now: bool,
+}
+
+/// A time that a client gave, in Unix milliseconds. It may be negative.
+#[derive(Clone, Copy)]
+pub(super) struct Deadline(i64);
+
+impl Unit {
+    pub const SECONDS: Self = Self { millis: 1000, from_now: true };
+    pub const MILLIS: Self = Self { millis: 1, from_now: true };
+    pub const UNIX_SECONDS: Self = Self { millis: 1000, from_now: false };
+    pub const UNIX_MILLIS: Self = Self { millis: 1, from_now: false };
+
+    #[inline]
+    pub fn positive_deadline(self, word: &[u8], now: u64, command: &str) -> Outcome<Deadline> {
+        match integer(word)? {
+            amount @ 1.. => self.deadline(amount, now, command),
+            _ => Err(invalid_time(command)),
+        }
+    }
+
+    #[inline]
+    fn deadline(self, amount: i64, now: UnixMillis, command: &str) -> Outcome<Deadline> {
+        let millis = amount.checked_mul(self.millis.into());
+        let deadline = millis.and_then(|millis| millis.checked_add_unsigned(self.origin(now)));
+        deadline.map(Deadline).ok_or_else(|| invalid_time(command))
+    }
+
+    fn origin(self, now: UnixMillis) -> UnixMillis {
+        if self.from_now { now } else { 0 }
+    }
+}
+
+impl Deadline {
+    /// The expiry to give the table. A deadline of now, or earlier, deletes the key.
+    #[inline]
+    pub fn expires_at(self, txn: &Txn) -> UnixMillis {
+        u64::try_from(self.0).ok().filter(|&time| time > txn.now()).unwrap_or(0)
+    }
+}
+
+fn invalid_time(command: &str) -> Failure {
+    Failure::Command(format!("ERR invalid expire time in '{command}' command").into())
+}
+
+pub fn expire(call: &mut Call, args: Args) -> Outcome {
+    set_expiry(call, args, Unit::SECONDS, "expire")
+}
+
+pub fn pexpire(call: &mut Call, args: Args) -> Outcome {
+    set_expiry(call, args, Unit::MILLIS, "pexpire")
+}
+
+pub fn expireat(call: &mut Call, args: Args) -> Outcome {
+    set_expiry(call, args, Unit::UNIX_SECONDS, "expireat")
+}
+
+pub fn pexpireat(call: &mut Call, args: Args) -> Outcome {
+    set_expiry(call, args, Unit::UNIX_MILLIS, "pexpireat")
+}
+
+fn set_expiry(call: &mut Call, args: Args, unit: Unit, command: &str) -> Outcome {
+    let [nx, xx, gt, lt] = conditions(args.skip(2))?;
+    let deadline = unit.deadline(integer(&args[1])?, call.txn.now(), command)?;
+    let allowed = call.txn.get(&args[0]).is_some_and(|entry| match entry.expires_at {
+        None => !xx && !gt,
+        Some(old) => !nx && (!gt || deadline.0 > old as i64) && (!lt || deadline.0 < old as i64),
+    });
+    if allowed {
+        call.txn.set_expiry(&args[0], Some(deadline.expires_at(call.txn)));
+    }
+    call.reply_integer(allowed)
+}
+
+/// Which of `NX`, `XX`, `GT` and `LT` are given.
+fn conditions(words: Args) -> Outcome<[bool; 4]> {
+    let mut given = [false; 4];
+    for word in words.iter() {
+        let index = ["nx", "xx", "gt", "lt"].iter().position(|option| is_option(word, option));
+        let unsupported = || format!("ERR Unsupported option {}", quoted(word)).into();
+        given[index.ok_or_else(|| Failure::Command(unsupported()))?] = true;
+    }
+    match given {
+        [true, xx, gt, lt] if xx || gt || lt => Err(Failure::text(
+            "ERR NX and XX, GT or LT options at the same time are not compatible",
+        )),
+        [_, _, true, true] => {
+            Err(Failure::text("ERR GT and LT options at the same time are not compatible"))
+        }
+        _ => Ok(given),
+    }
+}
+
+pub fn persist(call: &mut Call, args: Args) -> Outcome {
+    let had_expiry = clear_expiry(call.txn, &args[0]);
+    call.reply_integer(had_expiry)
+}
+
+/// Returns whether there was one.
+pub(super) fn clear_expiry(txn: &mut Txn, key: &[u8]) -> bool {
+    txn.get(key).is_some_and(|entry| entry.expires_at.is_some()) && txn.set_expiry(key, None)
+}
+
+pub fn ttl(call: &mut Call, args: Args) -> Outcome {
+    read_expiry(call, args, Unit::SECONDS)
+}
+
+pub fn pttl(call: &mut Call, args: Args) -> Outcome {
+    read_expiry(call, args, Unit::MILLIS)
+}
+
+pub fn expiretime(call: &mut Call, args: Args) -> Outcome {
+    read_expiry(call, args, Unit::UNIX_SECONDS)
+}
+
+pub fn pexpiretime(call: &mut Call, args: Args) -> Outcome {
+    read_expiry(call, args, Unit::UNIX_MILLIS)
+}
+
+fn read_expiry(call: &mut Call, args: Args, unit: Unit) -> Outcome {
+    let (origin, millis) = (unit.origin(call.txn.now()), unit.millis as u64);
+    let answer = match call.txn.get(&args[0]).map(|entry| entry.expires_at) {
+        None => -2,
+        Some(None) => -1,
+        Some(Some(time)) => {
+            (time.saturating_sub(origin).saturating_add(millis / 2) / millis) as i64
+        }
+    };
+    call.reply_integer(answer)
+}

@@ -1,0 +1,49 @@
+//! Commands for keys of any type.
+
+use crate::resp::{Args, ArgsBuf, write};
+use crate::table::Value;
+
+use super::scan_options::{ScanOptions, Scanned, write_page};
+use crate::commands::call::{Call, Outcome};
+
+pub fn del(call: &mut Call, args: Args) -> Outcome {
+    let deleted = args.iter().filter(|key| call.txn.delete(key)).count();
+    call.reply_count(deleted)
+}
+
+pub fn exists(call: &mut Call, args: Args) -> Outcome {
+    let found = args.iter().filter(|key| call.txn.get(key).is_some()).count();
+    call.reply_count(found)
+}
+
+/// `TYPE`
+pub fn kind(call: &mut Call, args: Args) -> Outcome {
+    write::simple(call.out, call.txn.get(&args[0]).map_or("none", |entry| type_name(entry.value)));
+    Ok(())
+}
+
+fn type_name(value: Value) -> &'static str {
+    match value {
+        Value::String(_) => "string",
+        Value::Hash(_) => "hash",
+    }
+}
+
+/// One step of `SCAN`, whose size is the table's choice. `COUNT` is only checked.
+pub fn scan(call: &mut Call, cursor: u64, options: Args) -> Outcome {
+    let options = ScanOptions::parse(options, Scanned::Keys)?;
+    let mut visited = ArgsBuf::default();
+    let next = call.txn.scan(cursor, |key, entry| {
+        if options.type_name.is_none_or(|name| name == type_name(entry.value)) {
+            visited.push(key);
+        }
+    });
+    let mut keys = Vec::new();
+    for key in visited.args().iter() {
+        if options.matches(key, call.limits)? {
+            keys.push(key);
+        }
+    }
+    write_page(call.out, next, &keys);
+    Ok(())
+}

@@ -1,0 +1,28 @@
+//! One function per command. Each checks everything that can fail before it writes.
+
+pub(crate) mod expiry;
+pub(crate) mod hashes;
+pub(crate) mod keys;
+mod scan_options;
+mod set_options;
+pub(crate) mod strings;
+
+use crate::resp::Args;
+
+use crate::commands::Refusal;
+use crate::commands::call::{Failure, Outcome};
+
+const SYNTAX: Failure = Failure::text(crate::commands::refusal::SYNTAX);
+const OVERFLOW: Failure = Failure::text("ERR increment or decrement would overflow");
+
+/// The words two by two. `command` is named in the error for an odd number.
+#[inline]
+fn pairs<'a>(
+    words: Args<'a>,
+    command: &'static str,
+) -> Outcome<impl Iterator<Item = (&'a [u8], &'a [u8])> + Clone> {
+    if !words.len().is_multiple_of(2) {
+        return Err(Refusal::Arity(command).into());
+    }
+    Ok((0..words.len()).step_by(2).filter_map(move |at| words.get(at).zip(words.get(at + 1))))
+}

@@ -1,0 +1,266 @@
+//! Calls into a script, and from it back to the commands, through Lua's C API.
+//!
+//! This is the hot path of every script. A Lua error is a
+//! `longjmp`, so no function that Lua calls here may hold a value with a destructor.
+
+use std::cell::Cell;
+use std::ffi::{c_int, c_void};
+use std::mem::ManuallyDrop;
+use std::ptr;
+
+use crate::resp::{Args, ArgsBuf, Reply, parse_integer, parse_reply};
+use mlua::ffi::{self, lua_State};
+use mlua::{Function, Lua, RegistryKey, Result, Table, Value};
+
+use super::budget::{Budget, Exhausted, INSTRUCTIONS_PER_TICK};
+use super::{Host, Invocation, Shared, number};
+
+const STEPS_PER_COMMAND: usize = 50;
+const STEPS_PER_WORD: usize = 8;
+
+/// Its address is the key under which the registry holds the address of [`Shared`].
+static SHARED_KEY: u8 = 0;
+
+/// The address of the [`Run`] in progress, or null.
+#[derive(Default)]
+pub(super) struct CurrentRun(Cell<*mut c_void>);
+
+/// The command that a script is calling, and its reply.
+#[derive(Default)]
+pub(super) struct Buffers {
+    args: ArgsBuf,
+    reply: Vec<u8>,
+}
+
+pub(super) struct Run<'a> {
+    pub script: &'a RegistryKey,
+    pub invocation: &'a Invocation<'a>,
+    pub may_write: bool,
+    pub host: &'a mut dyn Host,
+    pub buffers: &'a mut Buffers,
+}
+
+pub(super) struct Bridge {
+    enter: RegistryKey,
+    error_handler: RegistryKey,
+}
+
+impl Bridge {
+    /// Adds `call` and `pcall` to `native`.
+    ///
+    /// # Safety
+    ///
+    /// `shared` must stay where it is while `lua` runs code.
+    pub unsafe fn new(
+        lua: &Lua,
+        shared: &Shared,
+        native: &Table,
+        handler: Function,
+    ) -> Result<Self> {
+        let address = ptr::from_ref(shared).cast_mut().cast();
+        let closure = |function: ffi::lua_CFunction| -> Result<Function> {
+            // SAFETY: `exec_raw` catches errors, and leaves room for three values.
+            unsafe {
+                lua.exec_raw((), |state| {
+                    ffi::lua_pushlightuserdata(state, address);
+                    ffi::lua_pushvalue(state, -1);
+                    ffi::lua_rawsetp(state, ffi::LUA_REGISTRYINDEX, shared_key());
+                    ffi::lua_pushcclosure(state, function, 1);
+                })
+            }
+        };
+        native.raw_set("call", closure(command::<true>)?)?;
+        native.raw_set("pcall", closure(command::<false>)?)?;
+        Ok(Self {
+            enter: lua.create_registry_value(closure(enter)?)?,
+            error_handler: lua.create_registry_value(handler)?,
+        })
+    }
+
+    /// Gives the status of `lua_pcall`, and what the script returned or its error.
+    ///
+    /// # Safety
+    ///
+    /// `lua` and `shared` must be the ones given to [`Self::new`], and `lua` must be idle.
+    #[inline]
+    pub unsafe fn run(&self, lua: &Lua, shared: &Shared, mut run: Run) -> (c_int, Value) {
+        shared.run.0.set((&raw mut run).cast());
+        // SAFETY: an idle state has room for two values. Nothing outside `lua_pcall` allocates,
+        // and the stack is left as it was.
+        let outcome = lua.exec_raw_lua(|raw| unsafe {
+            let state = raw.state();
+            ffi::lua_sethook(state, Some(tick), ffi::LUA_MASKCOUNT, INSTRUCTIONS_PER_TICK.into());
+            ffi::lua_rawgeti_(state, ffi::LUA_REGISTRYINDEX, self.error_handler.id());
+            ffi::lua_rawgeti_(state, ffi::LUA_REGISTRYINDEX, self.enter.id());
+            let status = ffi::lua_pcall(state, 0, 1, -2);
+            let value = raw.pop_value();
+            ffi::lua_pop(state, 1);
+            (status, value)
+        });
+        shared.run.0.set(ptr::null_mut());
+        outcome
+    }
+}
+
+fn shared_key() -> *const c_void {
+    (&raw const SHARED_KEY).cast()
+}
+
+/// The state of a closure made by [`Bridge::new`]. Those only run within [`Bridge::run`].
+#[inline]
+unsafe fn context<'a>(state: *mut lua_State) -> (&'a Shared, *mut Run<'a>) {
+    // SAFETY: the upvalue is the address that `Bridge::new` was promised to stay valid.
+    let shared = unsafe { &*ffi::lua_touserdata(state, ffi::lua_upvalueindex(1)).cast::<Shared>() };
+    (shared, shared.run.0.get().cast())
+}
+
+/// Calls the script with `KEYS` and `ARGV`. Building them can fail, so it is done under `pcall`.
+unsafe extern "C-unwind" fn enter(state: *mut lua_State) -> c_int {
+    // SAFETY: the run outlives this call, and nothing else uses it until the script starts. A C
+    // function has room for 20 values.
+    unsafe {
+        let run = context(state).1;
+        ffi::lua_rawgeti_(state, ffi::LUA_REGISTRYINDEX, (*run).script.id());
+        push_list(state, (*run).invocation.keys);
+        push_list(state, (*run).invocation.args);
+        ffi::lua_call(state, 2, 1);
+    }
+    1
+}
+
+/// The hook that charges for instructions.
+unsafe extern "C-unwind" fn tick(state: *mut lua_State, _: *mut ffi::lua_Debug) {
+    // SAFETY: `Bridge::new` stored the address, and a hook has room for 20 values.
+    unsafe {
+        ffi::lua_rawgetp(state, ffi::LUA_REGISTRYINDEX, shared_key());
+        let shared = &*ffi::lua_touserdata(state, -1).cast::<Shared>();
+        if shared.budget.tick().is_err() {
+            stop(state);
+        }
+        ffi::lua_pop(state, 1);
+    }
+}
+
+/// Ends a script that is out of budget. Every further instruction fails, so `pcall` cannot help it.
+#[cold]
+unsafe fn stop(state: *mut lua_State) -> ! {
+    // SAFETY: the caller was called by Lua, has room for a value and holds nothing to drop.
+    unsafe {
+        ffi::lua_sethook(state, Some(tick), ffi::LUA_MASKCOUNT, 1);
+        ffi::lua_pushnil(state);
+        ffi::lua_error(state)
+    }
+}
+
+/// `redis.call`, which raises a command's error, and `redis.pcall`, which returns it.
+unsafe extern "C-unwind" fn command<const RAISES: bool>(state: *mut lua_State) -> c_int {
+    // SAFETY: no Lua code runs within this function, so it has the only reference to the run.
+    unsafe {
+        let (shared, run) = context(state);
+        let Run { buffers: Buffers { args, reply }, host, may_write, .. } = &mut *run;
+        reply.clear();
+        match read_arguments(state, args, &shared.budget) {
+            Ok(true) => host.call(args.args(), *may_write, reply),
+            Ok(false) => reply.extend(b"-ERR Command arguments must be strings or integers\r\n"),
+            Err(Exhausted) => stop(state),
+        }
+        if shared.budget.charge_bytes(reply.len()).is_err() {
+            stop(state);
+        }
+        push_reply(state, &mut &reply[..], &shared.budget);
+        if RAISES && reply.starts_with(b"-") {
+            ffi::lua_error(state);
+        }
+    }
+    1
+}
+
+/// Copies a C function's arguments. Returns whether all are strings or numbers.
+#[inline]
+unsafe fn read_arguments(
+    state: *mut lua_State,
+    args: &mut ArgsBuf,
+    budget: &Budget,
+) -> std::result::Result<bool, Exhausted> {
+    args.clear();
+    // SAFETY: the indexes are on the stack, which keeps each string alive while it is copied.
+    unsafe {
+        let count = ffi::lua_gettop(state);
+        budget.charge(STEPS_PER_COMMAND + STEPS_PER_WORD * count as usize)?;
+        for index in 1..=count {
+            match ffi::lua_type(state, index) {
+                ffi::LUA_TSTRING => {
+                    let mut length = 0;
+                    let bytes = ffi::lua_tolstring(state, index, &mut length);
+                    budget.charge_bytes(length)?;
+                    args.push(std::slice::from_raw_parts(bytes.cast(), length));
+                }
+                ffi::LUA_TNUMBER => number::push(args, ffi::lua_tonumber(state, index)),
+                _ => return Ok(false),
+            }
+        }
+    }
+    Ok(true)
+}
+
+/// Pushes the first value of a command's reply, and moves past it.
+unsafe fn push_reply(state: *mut lua_State, reply: &mut &[u8], budget: &Budget) {
+    // SAFETY: replies nest two deep at most, so the room of a C function is enough.
+    unsafe {
+        // Arrays are walked here, because the parser would allocate for them.
+        if let [b'*', rest @ ..] = *reply {
+            let (digits, items) = rest.split_at(memchr::memchr(b'\r', rest).unwrap_or(0));
+            let count = parse_integer(digits).unwrap_or(0).max(0) as c_int;
+            *reply = items.get(2..).unwrap_or_default();
+            if budget.charge(STEPS_PER_WORD * count as usize).is_err() {
+                stop(state);
+            }
+            ffi::lua_createtable(state, count, 0);
+            for index in 1..=count {
+                push_reply(state, reply, budget);
+                ffi::lua_rawseti_(state, -2, index);
+            }
+            return;
+        }
+        let parsed = ManuallyDrop::new(parse_reply(reply));
+        let Ok(Some((value, length))) = &*parsed else { return ffi::lua_pushboolean(state, 0) };
+        *reply = &reply[*length..];
+        match value {
+            Reply::Simple(text) => push_tagged(state, b"ok", text),
+            Reply::Error(text) => push_tagged(state, b"err", text),
+            Reply::Integer(number) => ffi::lua_pushnumber(state, *number as f64),
+            Reply::Bulk(bytes) => push_bytes(state, bytes),
+            _ => ffi::lua_pushboolean(state, 0),
+        }
+    }
+}
+
+/// Pushes `{[tag] = text}`.
+#[inline]
+unsafe fn push_tagged(state: *mut lua_State, tag: &[u8], text: &[u8]) {
+    // SAFETY: the caller has room for three values.
+    unsafe {
+        ffi::lua_createtable(state, 0, 1);
+        push_bytes(state, tag);
+        push_bytes(state, text);
+        ffi::lua_rawset(state, -3);
+    }
+}
+
+#[inline]
+unsafe fn push_list(state: *mut lua_State, words: Args) {
+    // SAFETY: the caller has room for two values.
+    unsafe {
+        ffi::lua_createtable(state, words.len() as c_int, 0);
+        for index in 0..words.len() {
+            push_bytes(state, &words[index]);
+            ffi::lua_rawseti_(state, -2, index as c_int + 1);
+        }
+    }
+}
+
+#[inline]
+unsafe fn push_bytes(state: *mut lua_State, bytes: &[u8]) {
+    // SAFETY: the caller has room for a value, and Lua copies the bytes.
+    unsafe { ffi::lua_pushlstring_(state, bytes.as_ptr().cast(), bytes.len()) }
+}

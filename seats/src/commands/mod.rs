@@ -1,0 +1,30 @@
+//! The seat-hold store's commands, evaluated against one partition.
+//!
+//! The work is split between two threads. A client-port thread finds a request's [`Spec`] with
+//! [`lookup`], checks it, and appends it to a batch as a flat *program*, using [`encode`] or a
+//! [`Transaction`]. On a table thread, an [`Executor`] evaluates each program as one change.
+
+mod call;
+pub mod encode;
+mod executor;
+mod glob;
+mod handlers;
+mod info;
+mod lua;
+mod program;
+mod refusal;
+mod script;
+mod script_host;
+mod spec;
+mod transaction;
+
+pub use crate::table::MAX_KEY_BYTES;
+pub use call::MAX_REPLY_BYTES;
+pub use encode::Route;
+pub use executor::Executor;
+pub use info::{CommandInfo, Keys};
+pub use program::program_keys;
+pub use refusal::Refusal;
+pub use script::{MAX_SCRIPT_BYTES, Script, Sha};
+pub use spec::{COMMANDS, ScriptSource, Spec, lookup};
+pub use transaction::{MAX_TRANSACTION_BYTES, Transaction};

@@ -1,0 +1,61 @@
+//! Scripts as the client port holds them.
+
+use std::fmt;
+
+use crate::commands::{Refusal, lua};
+
+/// The longest script. Compiling happens on a table thread.
+pub const MAX_SCRIPT_BYTES: usize = 64 << 10;
+
+/// A SHA-1 digest, as the 40 lower-case hex digits by which clients name a script.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Sha(pub(crate) [u8; 40]);
+
+impl Sha {
+    pub fn of(bytes: &[u8]) -> Self {
+        let hex = sha1_smol::Sha1::from(bytes).digest().to_string();
+        Self::parse(hex.as_bytes()).expect("a digest has 40 digits")
+    }
+
+    /// Takes a client's digest in either letter case. `None` cannot name any script.
+    #[inline]
+    pub fn parse(hex: &[u8]) -> Option<Self> {
+        <[u8; 40]>::try_from(hex).ok().map(|hex| Self(hex.map(|byte| byte.to_ascii_lowercase())))
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl fmt::Display for Sha {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.escape_ascii().fmt(f)
+    }
+}
+
+/// A script that is known to compile.
+#[derive(Debug)]
+pub struct Script {
+    sha: Sha,
+    body: Box<[u8]>,
+}
+
+impl Script {
+    /// Checks the body. This is slow, so look for [`Sha::of`] the body in a cache first.
+    pub fn new(body: &[u8]) -> Result<Self, Refusal> {
+        if body.len() > MAX_SCRIPT_BYTES {
+            return Err(Refusal::ScriptTooLong);
+        }
+        lua::check(body)?;
+        Ok(Self { sha: Sha::of(body), body: body.into() })
+    }
+
+    pub fn sha(&self) -> Sha {
+        self.sha
+    }
+
+    pub fn body(&self) -> &[u8] {
+        &self.body
+    }
+}

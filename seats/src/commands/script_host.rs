@@ -1,0 +1,77 @@
+//! Runs the commands that a script calls.
+
+use crate::resp::{Args, Protocol, key_slot, write};
+use crate::table::Txn;
+
+use crate::commands::call::{Call, Failure, Limits, Outcome, is_option};
+use crate::commands::lua::Host;
+use crate::commands::{Spec, lookup};
+
+pub(crate) struct ScriptHost<'a, 'table, 'scratch> {
+    txn: &'a mut Txn<'table, 'scratch>,
+    limits: &'a mut Limits,
+    slot: u16,
+    /// A failure that undoes the script even if `redis.pcall` caught it.
+    fatal: Option<Failure>,
+}
+
+impl<'a, 'table, 'scratch> ScriptHost<'a, 'table, 'scratch> {
+    pub fn new(txn: &'a mut Txn<'table, 'scratch>, limits: &'a mut Limits, slot: u16) -> Self {
+        Self { txn, limits, slot, fatal: None }
+    }
+
+    pub fn finish(self) -> Outcome {
+        self.fatal.map_or(Ok(()), Err)
+    }
+
+    fn try_call(&mut self, args: Args<'_>, may_write: bool, out: &mut Vec<u8>) -> Outcome {
+        let name = args.get(0).ok_or(NO_ARGUMENTS)?;
+        let Some(spec) = lookup(name) else {
+            return if is_option(name, "time") { self.time(out) } else { Err(UNKNOWN) };
+        };
+        self.check(spec, args, may_write)?;
+        let (txn, limits) = (&mut *self.txn, &mut *self.limits);
+        Call { txn, out, reply_start: 0, protocol: Protocol::Resp2, limits }.run(spec, args.skip(1))
+    }
+
+    fn check(&self, spec: &Spec, args: Args<'_>, may_write: bool) -> Outcome {
+        if spec.info.check_arity(args.len()).is_err() {
+            Err(WRONG_ARITY)
+        } else if spec.script.is_some() {
+            Err(NOT_ALLOWED)
+        } else if spec.writes && !may_write {
+            Err(READ_ONLY)
+        } else if spec.info.keys(args)?.any(|key| key_slot(key) != self.slot) {
+            Err(OTHER_SLOT)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn time(&self, out: &mut Vec<u8>) -> Outcome {
+        let now = self.txn.now();
+        write::request(out, &[now / 1000, now % 1000 * 1000].map(|part| part.to_string()));
+        Ok(())
+    }
+}
+
+impl Host for ScriptHost<'_, '_, '_> {
+    fn call(&mut self, args: Args<'_>, may_write: bool, reply: &mut Vec<u8>) {
+        if let Err(failure) = self.try_call(args, may_write, reply) {
+            write::error(reply, failure.as_bytes());
+            if matches!(failure, Failure::Program(_)) {
+                self.fatal.get_or_insert(failure);
+            }
+        }
+    }
+}
+
+const NO_ARGUMENTS: Failure =
+    Failure::text("ERR Please specify at least one argument for this call");
+const UNKNOWN: Failure = Failure::text("ERR Unknown command called from script");
+const WRONG_ARITY: Failure = Failure::text("ERR Wrong number of args calling command from script");
+const NOT_ALLOWED: Failure = Failure::text("ERR This Valkey command is not allowed from script");
+const READ_ONLY: Failure =
+    Failure::text("ERR Write commands are not allowed from read-only scripts.");
+const OTHER_SLOT: Failure =
+    Failure::text("ERR Script attempted to access a key outside the slot of its declared keys");

@@ -1,0 +1,147 @@
+//! The table of commands.
+
+use std::sync::LazyLock;
+
+use crate::commands::call::Handler;
+use crate::commands::handlers::{expiry, hashes, keys, strings};
+use crate::commands::{CommandInfo, Keys};
+
+/// What word 1 of a script command holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ScriptSource {
+    Body,
+    Sha,
+}
+
+/// A command that is evaluated against one partition.
+#[derive(Debug)]
+pub struct Spec {
+    pub info: CommandInfo,
+    /// Whether it may change anything.
+    pub writes: bool,
+    /// Set for `EVAL` and its relatives.
+    pub script: Option<ScriptSource>,
+    /// Whether it may take more memory.
+    pub(crate) grows: bool,
+    /// Set for all but the scripts.
+    pub(crate) handler: Option<Handler>,
+}
+
+impl Spec {
+    /// Its position in [`COMMANDS`].
+    #[inline]
+    pub(crate) fn id(&self) -> u8 {
+        COMMANDS.element_offset(self).expect("every spec is in the table") as u8
+    }
+}
+
+const fn read(name: &'static str, arity: i8, keys: Keys, handler: Handler) -> Spec {
+    let info = CommandInfo { name, arity, flags: &["readonly"], keys };
+    Spec { info, writes: false, script: None, grows: false, handler: Some(handler) }
+}
+
+const fn change(name: &'static str, arity: i8, keys: Keys, handler: Handler) -> Spec {
+    let info = CommandInfo { name, arity, flags: &["write"], keys };
+    Spec { info, writes: true, script: None, grows: false, handler: Some(handler) }
+}
+
+const fn grow(name: &'static str, arity: i8, keys: Keys, handler: Handler) -> Spec {
+    let flags: &[&str] = match keys {
+        Keys::Counted { .. } => &["write", "denyoom", "movablekeys"],
+        _ => &["write", "denyoom"],
+    };
+    let info = CommandInfo { name, arity, flags, keys };
+    Spec { info, writes: true, script: None, grows: true, handler: Some(handler) }
+}
+
+const fn script(name: &'static str, source: ScriptSource, writes: bool) -> Spec {
+    let flags: &[&str] = if writes {
+        &["noscript", "movablekeys"]
+    } else {
+        &["readonly", "noscript", "movablekeys"]
+    };
+    let info = CommandInfo { name, arity: -3, flags, keys: Keys::Counted { at: 2, step: 1 } };
+    Spec { info, writes, script: Some(source), grows: false, handler: None }
+}
+
+const KEY: Keys = Keys::One;
+const KEYS: Keys = Keys::All { step: 1 };
+const PAIRS: Keys = Keys::All { step: 2 };
+
+/// Every command that this crate evaluates.
+pub static COMMANDS: &[Spec] = &[
+    read("get", 2, KEY, strings::get),
+    read("mget", -2, KEYS, strings::mget),
+    read("strlen", 2, KEY, strings::strlen),
+    grow("set", -3, KEY, strings::set),
+    grow("setex", 4, KEY, strings::setex),
+    grow("psetex", 4, KEY, strings::psetex),
+    grow("setnx", 3, KEY, strings::msetnx),
+    grow("getset", 3, KEY, strings::getset),
+    grow("mset", -3, PAIRS, strings::mset),
+    grow("msetnx", -3, PAIRS, strings::msetnx),
+    grow("msetex", -4, Keys::Counted { at: 1, step: 2 }, strings::msetex),
+    change("getdel", 2, KEY, strings::getdel),
+    change("getex", -2, KEY, strings::getex),
+    change("delifeq", 3, KEY, strings::delifeq),
+    grow("incr", 2, KEY, strings::incr),
+    grow("decr", 2, KEY, strings::decr),
+    grow("incrby", 3, KEY, strings::incrby),
+    grow("decrby", 3, KEY, strings::decrby),
+    change("del", -2, KEYS, keys::del),
+    change("unlink", -2, KEYS, keys::del),
+    read("exists", -2, KEYS, keys::exists),
+    read("type", 2, KEY, keys::kind),
+    change("expire", -3, KEY, expiry::expire),
+    change("pexpire", -3, KEY, expiry::pexpire),
+    change("expireat", -3, KEY, expiry::expireat),
+    change("pexpireat", -3, KEY, expiry::pexpireat),
+    change("persist", 2, KEY, expiry::persist),
+    read("ttl", 2, KEY, expiry::ttl),
+    read("pttl", 2, KEY, expiry::pttl),
+    read("expiretime", 2, KEY, expiry::expiretime),
+    read("pexpiretime", 2, KEY, expiry::pexpiretime),
+    grow("hset", -4, KEY, hashes::hset),
+    grow("hmset", -4, KEY, hashes::hmset),
+    grow("hsetnx", 4, KEY, hashes::hsetnx),
+    grow("hincrby", 4, KEY, hashes::hincrby),
+    change("hdel", -3, KEY, hashes::hdel),
+    read("hget", 3, KEY, hashes::hget),
+    read("hmget", -3, KEY, hashes::hmget),
+    read("hexists", 3, KEY, hashes::hexists),
+    read("hstrlen", 3, KEY, hashes::hstrlen),
+    read("hlen", 2, KEY, hashes::hlen),
+    read("hkeys", 2, KEY, hashes::hkeys),
+    read("hvals", 2, KEY, hashes::hvals),
+    read("hgetall", 2, KEY, hashes::hgetall),
+    read("hscan", -3, KEY, hashes::hscan),
+    script("eval", ScriptSource::Body, true),
+    script("evalsha", ScriptSource::Sha, true),
+    script("eval_ro", ScriptSource::Body, false),
+    script("evalsha_ro", ScriptSource::Sha, false),
+];
+
+const LOOKUP_BUCKETS: usize = 256;
+
+/// Finds a command by its name, in any letter case.
+#[inline]
+pub fn lookup(name: &[u8]) -> Option<&'static Spec> {
+    static BUCKETS: LazyLock<[Option<&Spec>; LOOKUP_BUCKETS]> = LazyLock::new(|| {
+        let mut buckets = [None; LOOKUP_BUCKETS];
+        for spec in COMMANDS {
+            let free = probe(spec.info.name.as_bytes()).find(|&bucket| buckets[bucket].is_none());
+            buckets[free.expect("there are more buckets than commands")] = Some(spec);
+        }
+        buckets
+    });
+    probe(name)
+        .map_while(|bucket| BUCKETS[bucket])
+        .find(|spec| spec.info.name.as_bytes().eq_ignore_ascii_case(name))
+}
+
+#[inline]
+fn probe(name: &[u8]) -> impl Iterator<Item = usize> {
+    let letters = name.iter().take(8).map(|byte| usize::from(byte & 0x1f));
+    let hash = letters.fold(0, |hash, letter| hash * 29 + letter);
+    (hash..hash + LOOKUP_BUCKETS).map(|bucket| bucket % LOOKUP_BUCKETS)
+}

@@ -1,0 +1,112 @@
+//! A connection's `WATCH` conditions and `MULTI` queue.
+
+use crate::resp::Args;
+use braidstream_replication::codec::{put_bytes, put_varint};
+
+use crate::commands::program::{EXEC, REPLY};
+use crate::commands::{Refusal, Route, Script, Spec, encode};
+
+/// The most that one connection's watched keys and queued commands may take.
+pub const MAX_TRANSACTION_BYTES: usize = 16 << 20;
+
+/// Builds one program from `WATCH`, `MULTI` and `EXEC`.
+///
+/// Any refusal also makes [`Transaction::finish`] fail. `DISCARD` and `UNWATCH` replace the value
+/// with the default one.
+#[derive(Debug, Default)]
+pub struct Transaction {
+    watches: Vec<u8>,
+    steps: Vec<u8>,
+    step_count: u64,
+    slot: Option<u16>,
+    writes: bool,
+    /// What `EXEC` will be refused with.
+    failure: Option<Refusal>,
+}
+
+impl Transaction {
+    /// Adds the conditions that an [`encode::watch`] program returned for `slot`.
+    pub fn watch(&mut self, slot: u16, conditions: &[u8]) -> Result<(), Refusal> {
+        self.watches.extend_from_slice(conditions);
+        self.join_slot(Some(slot));
+        self.check_size()
+    }
+
+    /// Queues a command; the arguments are those of [`encode::command`]. Answer `QUEUED` if it works.
+    pub fn queue(
+        &mut self,
+        spec: &Spec,
+        args: Args<'_>,
+        script: Option<&Script>,
+    ) -> Result<(), Refusal> {
+        match encode::command(spec, args, script, &mut self.steps) {
+            Ok(route) => {
+                self.step_count += 1;
+                self.writes |= route.writes;
+                self.join_slot(route.slot);
+                self.check_size()
+            }
+            // Valkey finds these only when it runs the command.
+            Err(refusal @ (Refusal::NoScript | Refusal::Syntax(_))) => {
+                let mut reply = Vec::new();
+                refusal.write(&mut reply);
+                self.queue_reply(&reply)
+            }
+            Err(refusal) => {
+                self.abort();
+                Err(refusal)
+            }
+        }
+    }
+
+    /// Queues a command whose reply is already known, such as `PING`.
+    pub fn queue_reply(&mut self, reply: &[u8]) -> Result<(), Refusal> {
+        self.steps.push(REPLY);
+        put_bytes(&mut self.steps, reply);
+        self.step_count += 1;
+        self.check_size()
+    }
+
+    /// Makes `EXEC` fail with `EXECABORT`, as after an unknown command.
+    pub fn abort(&mut self) {
+        self.failure = Some(Refusal::ExecAbort);
+    }
+
+    /// Appends the program for `EXEC`. Either way, the transaction is empty afterwards.
+    pub fn finish(&mut self, out: &mut Vec<u8>) -> Result<Route, Refusal> {
+        let route = Route { slot: self.slot.take(), writes: std::mem::take(&mut self.writes) };
+        let outcome = self.failure.take().map_or(Ok(route), Err);
+        if outcome.is_ok() {
+            out.push(EXEC);
+            put_bytes(out, &self.watches);
+            put_varint(out, self.step_count);
+            out.extend_from_slice(&self.steps);
+        }
+        self.release();
+        outcome
+    }
+
+    fn join_slot(&mut self, slot: Option<u16>) {
+        if slot.is_some_and(|slot| *self.slot.get_or_insert(slot) != slot) {
+            self.failure.get_or_insert(Refusal::CrossSlot);
+        }
+    }
+
+    fn check_size(&mut self) -> Result<(), Refusal> {
+        if self.watches.len() + self.steps.len() <= MAX_TRANSACTION_BYTES {
+            return Ok(());
+        }
+        self.release();
+        self.abort();
+        Err(Refusal::TransactionTooLarge)
+    }
+
+    /// Empties the buffers, and keeps enough of them for an ordinary transaction.
+    fn release(&mut self) {
+        for buffer in [&mut self.watches, &mut self.steps] {
+            buffer.clear();
+            buffer.shrink_to(4 << 10);
+        }
+        self.step_count = 0;
+    }
+}

@@ -1,0 +1,307 @@
+//! One client's socket: when to read it, what to write to it, and how to close it.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::Shutdown;
+use std::time::{Duration, Instant};
+
+use crate::resp::{RequestParser, write};
+use braidstream_net::Stream;
+use mio::event::Event;
+
+use crate::port::acceptor::Admission;
+use crate::port::dispatch::{Dispatch, Sink};
+use crate::port::limits::*;
+use crate::port::output::Output;
+use crate::port::session::{Flow, Session};
+
+/// Each reply moves the estimate of a reply's size this fraction of the way to its own.
+const ESTIMATE_STEP: usize = 16;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Serving,
+    /// No more requests start. The replies that are owed still go out, and input is discarded.
+    Closing,
+    /// The last reply went out at this time. See [`LINGER`].
+    Lingering(Instant),
+}
+
+struct Socket {
+    stream: Stream,
+    admission: Admission,
+    /// A read may return something.
+    readable: bool,
+    /// The end of the input has arrived, so a short read does not mean that the socket is drained.
+    hung_up: bool,
+    /// A read has met the end of the input.
+    ended: bool,
+    /// When a write last filled the socket, unless an event has since said that there is room.
+    full_since: Option<Instant>,
+}
+
+pub(crate) struct Connection {
+    /// `None` once closed. The rest stays until the engine has answered, to receive the answers.
+    socket: Option<Socket>,
+    phase: Phase,
+    input: Vec<u8>,
+    /// How much of `input` has been acted on.
+    consumed: usize,
+    /// The rest of `input` holds no whole request.
+    needs_input: bool,
+    parser: RequestParser,
+    session: Session,
+    output: Output,
+    reply_estimate: usize,
+    backlog: Option<Backlog>,
+}
+
+/// Input that has had to wait. Its requests count as having arrived when the wait began, or each
+/// window of a pipeline would be given the engine's whole time limit afresh.
+#[derive(Clone, Copy)]
+struct Backlog {
+    since: Instant,
+    /// Read and written since then.
+    moved_bytes: usize,
+}
+
+impl Connection {
+    pub fn new(stream: Stream, admission: Admission, session: Session) -> Self {
+        let (mut phase, mut output) = (Phase::Serving, Output::default());
+        if admission.refused {
+            output.push_with(|out| write::error(out, "ERR max number of clients reached"));
+            phase = Phase::Closing;
+        }
+        let (readable, hung_up, ended, full_since) = (false, false, false, None);
+        Self {
+            socket: Some(Socket { stream, admission, readable, hung_up, ended, full_since }),
+            phase,
+            input: Vec::new(),
+            consumed: 0,
+            needs_input: true,
+            parser: RequestParser::default(),
+            session,
+            output,
+            reply_estimate: FIRST_REPLY_ESTIMATE,
+            backlog: None,
+        }
+    }
+
+    pub fn handle_event(&mut self, event: &Event) {
+        let Some(socket) = &mut self.socket else { return };
+        socket.hung_up |= event.is_read_closed() || event.is_error();
+        socket.readable |= (event.is_readable() || socket.hung_up) && !socket.ended;
+        if event.is_writable() || event.is_error() {
+            socket.full_since = None;
+        }
+    }
+
+    pub fn handle_reply(&mut self, sequence: u32, reply: &[u8], dispatch: &mut Dispatch) {
+        let is_open = self.socket.is_some();
+        let is_part = self.session.is_gathering(sequence);
+        let passed_on = if is_open && !is_part { reply } else { &[] };
+        let Some(request_bytes) = self.output.fill(sequence, passed_on) else {
+            return tracing::error!("the engine answered a request twice");
+        };
+        dispatch.mark_answered(request_bytes);
+        self.reply_estimate -= self.reply_estimate / ESTIMATE_STEP;
+        self.reply_estimate += reply.len() / ESTIMATE_STEP;
+        if is_open && is_part {
+            self.session.gather(sequence, reply, &mut self.output);
+        }
+    }
+
+    /// Whether a turn would get anything done.
+    pub fn wants_turn(&self) -> bool {
+        let Some(socket) = &self.socket else { return false };
+        match self.phase {
+            Phase::Serving => (socket.readable || !self.needs_input) && self.may_start_request(),
+            Phase::Closing | Phase::Lingering(_) => socket.readable,
+        }
+    }
+
+    /// Reads at most once, and starts at most [`TURN_REQUESTS`] requests.
+    pub fn take_turn(&mut self, index: usize, scratch: &mut [u8], dispatch: &mut Dispatch) {
+        let Some(socket) = &mut self.socket else { return };
+        let is_serving = self.phase == Phase::Serving;
+        if socket.readable && (self.needs_input || !is_serving) {
+            let Ok(count) = socket.read(scratch) else { return self.close() };
+            dispatch.counters.bytes_read += count as u64;
+            Backlog::count(&mut self.backlog, count);
+            if is_serving && count > 0 {
+                self.input.drain(..std::mem::take(&mut self.consumed));
+                self.input.extend_from_slice(&scratch[..count]);
+                self.needs_input = false;
+            }
+        }
+        let since = self.backlog.map(|backlog| backlog.since);
+        dispatch.set_arrival(since.filter(|&since| dispatch.now - since >= NEGLIGIBLE_WAIT));
+        for _ in 0..TURN_REQUESTS {
+            if self.phase != Phase::Serving || self.needs_input || !self.may_start_request() {
+                break;
+            }
+            self.start_request(index, dispatch);
+        }
+    }
+
+    /// Writes what it can, and moves on towards closing if the time has come.
+    pub fn settle(&mut self, is_stopping: bool, dispatch: &mut Dispatch) {
+        let Some(socket) = &mut self.socket else { return };
+        let Ok(count) = socket.write(self.output.sendable(), dispatch.now) else {
+            return self.close();
+        };
+        self.output.mark_sent(count);
+        dispatch.counters.bytes_written += count as u64;
+        Backlog::count(&mut self.backlog, count);
+        let backlog = self.backlog.unwrap_or(Backlog { since: dispatch.now, moved_bytes: 0 });
+        self.backlog = (socket.readable || !self.needs_input).then_some(backlog);
+        if self.phase == Phase::Serving && self.needs_input && (socket.ended || is_stopping) {
+            self.phase = Phase::Closing;
+        }
+        let is_flushed = self.output.open_requests() == 0 && socket.full_since.is_none();
+        if self.phase == Phase::Closing && is_flushed {
+            self.phase = Phase::Lingering(dispatch.now);
+            // A refusal over TLS still has its handshake to send.
+            if !socket.admission.refused {
+                let _ = socket.stream.socket().shutdown(Shutdown::Write);
+            }
+        }
+        if socket.ended && matches!(self.phase, Phase::Lingering(_)) {
+            self.close();
+        }
+    }
+
+    /// Applies the timeouts, and frees memory that a large request or reply left behind.
+    pub fn sweep(&mut self, linger: Duration, dispatch: &mut Dispatch) {
+        let Some(socket) = &self.socket else { return };
+        let is_stalled = socket.full_since.is_some_and(|at| dispatch.now - at > STALL_TIMEOUT);
+        match self.phase {
+            Phase::Lingering(since) if dispatch.now - since >= linger => self.close(),
+            _ if is_stalled && (self.phase == Phase::Closing || self.is_output_full()) => {
+                self.evict("it does not read its replies", dispatch);
+            }
+            _ => self.shrink(),
+        }
+    }
+
+    pub fn evict(&mut self, reason: &str, dispatch: &mut Dispatch) {
+        tracing::warn!(client = %self.session.address, reason, "closing a client's connection");
+        dispatch.counters.connections_evicted += 1;
+        self.close();
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.output.open_requests() == 0
+    }
+
+    /// Closed, with no reply to come.
+    pub fn is_finished(&self) -> bool {
+        self.socket.is_none() && self.is_idle()
+    }
+
+    pub fn allocated_bytes(&self) -> usize {
+        self.input.capacity() + self.output.allocated_bytes() + self.session.allocated_bytes()
+    }
+
+    fn may_start_request(&self) -> bool {
+        let open = self.output.open_requests();
+        open < CONNECTION_REQUESTS
+            && open * self.reply_estimate + self.output.awaited_bytes() < CONNECTION_FLIGHT_BYTES
+            && !self.is_output_full()
+            && !self.session.is_waiting()
+    }
+
+    fn is_output_full(&self) -> bool {
+        let trusted = self.session.is_authenticated();
+        let limit = if trusted { CONNECTION_UNSENT_BYTES } else { UNAUTHENTICATED_BYTES };
+        self.output.unsent_bytes() >= limit
+    }
+
+    fn start_request(&mut self, index: usize, dispatch: &mut Dispatch) {
+        let trusted = self.session.is_authenticated();
+        self.parser.set_max_request_bytes(if trusted { usize::MAX } else { UNAUTHENTICATED_BYTES });
+        let request = match self.parser.parse(&self.input[self.consumed..]) {
+            Ok(Some(request)) => request,
+            Ok(None) => return self.needs_input = true,
+            Err(error) => {
+                dispatch.counters.protocol_errors += 1;
+                self.output.push_with(|out| write::error(out, error.to_string()));
+                return self.phase = Phase::Closing;
+            }
+        };
+        let is_alone = request.consumed == self.input.len() && self.output.open_requests() == 0;
+        self.consumed += request.consumed;
+        self.needs_input = self.consumed == self.input.len();
+        if !request.args.is_empty() {
+            dispatch.counters.requests += 1;
+            let mut sink = Sink { dispatch, output: &mut self.output, connection: index };
+            if self.session.handle(request.args, is_alone, &mut sink) == Flow::Close {
+                self.phase = Phase::Closing;
+            }
+        }
+    }
+
+    fn shrink(&mut self) {
+        if self.consumed == self.input.len() && self.input.capacity() > KEPT_BUFFER_BYTES {
+            self.forget_input();
+        }
+        self.output.shrink();
+    }
+
+    fn forget_input(&mut self) {
+        (self.input, self.consumed, self.parser) = (Vec::new(), 0, RequestParser::default());
+    }
+
+    fn close(&mut self) {
+        self.socket = None;
+        self.forget_input();
+        self.output.discard();
+        self.session.end_transaction();
+    }
+}
+
+impl Backlog {
+    /// A long pipeline that flows is not waiting, though its input never runs out.
+    fn count(backlog: &mut Option<Self>, moved_bytes: usize) {
+        backlog.take_if(|backlog| {
+            backlog.moved_bytes += moved_bytes;
+            backlog.moved_bytes >= BACKLOG_BYTES
+        });
+    }
+}
+
+impl Socket {
+    /// Returns 0 if there is nothing to read, for now or for good.
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = match self.stream.read(buffer) {
+            Ok(count) => count,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                self.readable = false;
+                return Ok(0);
+            }
+            Err(error) => return Err(error),
+        };
+        self.ended = count == 0;
+        // Trusting a short read saves the second system call that would only say `WouldBlock`.
+        self.readable = count == buffer.len() || (self.hung_up && !self.ended);
+        Ok(count)
+    }
+
+    /// Returns how much the socket took. Unless that is all, `full_since` is set.
+    fn write(&mut self, bytes: &[u8], now: Instant) -> io::Result<usize> {
+        if self.full_since.is_some() {
+            return Ok(0);
+        }
+        let result = match bytes {
+            [] => self.stream.flush().map(|()| 0),
+            _ => self.stream.write(bytes),
+        };
+        let count = match result {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+            other => other?,
+        };
+        if count < bytes.len() || self.stream.wants_write() {
+            self.full_since = Some(now);
+        }
+        Ok(count)
+    }
+}

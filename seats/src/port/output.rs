@@ -1,0 +1,188 @@
+//! One connection's replies, put back in the order of its requests.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use crate::port::limits::KEPT_BUFFER_BYTES;
+
+/// What is known of a reply that cannot be sent yet.
+enum Place {
+    /// The engine has a request of this many bytes.
+    Awaited(usize),
+    /// The reply waits in this part of `parked` for earlier ones.
+    Parked(Range<usize>),
+}
+
+#[derive(Default)]
+pub(crate) struct Output {
+    /// The sequence number of the first of `places`, which is always awaited.
+    first: u32,
+    places: VecDeque<Place>,
+    /// The size of the awaited requests.
+    awaited_bytes: usize,
+    parked: Vec<u8>,
+    /// How much of `parked` is still referred to.
+    parked_bytes: usize,
+    /// Replies in order, of which the socket has taken the first `sent` bytes.
+    ordered: Vec<u8>,
+    sent: usize,
+}
+
+impl Output {
+    pub fn next_sequence(&self) -> u32 {
+        self.first.wrapping_add(self.places.len() as u32)
+    }
+
+    /// Keeps a place for a reply that comes later, and returns its sequence number.
+    pub fn reserve(&mut self, request_bytes: usize) -> u32 {
+        let sequence = self.next_sequence();
+        self.places.push_back(Place::Awaited(request_bytes));
+        self.awaited_bytes += request_bytes;
+        sequence
+    }
+
+    /// Takes what `encode` appends as the reply to the latest request.
+    pub fn push_with(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
+        if self.places.is_empty() {
+            return encode(&mut self.ordered);
+        }
+        let start = self.parked.len();
+        encode(&mut self.parked);
+        self.parked_bytes += self.parked.len() - start;
+        self.places.push_back(Place::Parked(start..self.parked.len()));
+    }
+
+    /// Fills a reserved place and returns the size of its request. `None` if no such place waits.
+    pub fn fill(&mut self, sequence: u32, reply: &[u8]) -> Option<usize> {
+        let offset = sequence.wrapping_sub(self.first) as usize;
+        let place = self.places.get_mut(offset)?;
+        let Place::Awaited(request_bytes) = *place else { return None };
+        self.awaited_bytes -= request_bytes;
+        if offset == 0 {
+            self.ordered.extend_from_slice(reply);
+            self.advance();
+            self.release_parked();
+        } else {
+            *place = Place::Parked(self.parked.len()..self.parked.len() + reply.len());
+            self.parked.extend_from_slice(reply);
+            self.parked_bytes += reply.len();
+        }
+        Some(request_bytes)
+    }
+
+    /// Requests whose replies are awaited, or wait behind one that is.
+    pub fn open_requests(&self) -> usize {
+        self.places.len()
+    }
+
+    pub fn awaited_bytes(&self) -> usize {
+        self.awaited_bytes
+    }
+
+    pub fn sendable(&self) -> &[u8] {
+        &self.ordered[self.sent..]
+    }
+
+    /// Reply bytes that the socket has not taken, in order or not.
+    pub fn unsent_bytes(&self) -> usize {
+        self.sendable().len() + self.parked_bytes
+    }
+
+    pub fn mark_sent(&mut self, count: usize) {
+        self.sent += count;
+        // Moving the rest down only when it is the smaller half keeps the cost linear.
+        if self.sent >= self.ordered.len() - self.sent {
+            self.ordered.drain(..self.sent);
+            self.sent = 0;
+        }
+    }
+
+    /// Frees every reply's bytes and keeps the places, for a connection that has closed.
+    pub fn discard(&mut self) {
+        for place in &mut self.places {
+            if let Place::Parked(range) = place {
+                *range = 0..0;
+            }
+        }
+        (self.parked, self.parked_bytes) = (Vec::new(), 0);
+        (self.ordered, self.sent) = (Vec::new(), 0);
+    }
+
+    pub fn allocated_bytes(&self) -> usize {
+        self.ordered.capacity() + self.parked.capacity()
+    }
+
+    pub fn shrink(&mut self) {
+        self.ordered.shrink_to(KEPT_BUFFER_BYTES.max(2 * self.ordered.len()));
+        self.parked.shrink_to(KEPT_BUFFER_BYTES.max(2 * self.parked.len()));
+    }
+
+    fn advance(&mut self) {
+        self.places.pop_front();
+        self.first = self.first.wrapping_add(1);
+    }
+
+    fn release_parked(&mut self) {
+        while let Some(Place::Parked(range)) = self.places.front() {
+            self.ordered.extend_from_slice(&self.parked[range.clone()]);
+            self.parked_bytes -= range.len();
+            self.advance();
+        }
+        if self.places.is_empty() {
+            self.parked.clear();
+        } else if self.parked.len() > 4 * self.parked_bytes + KEPT_BUFFER_BYTES {
+            self.compact_parked();
+        }
+    }
+
+    /// A pipeline that never drains would otherwise grow `parked` without end.
+    fn compact_parked(&mut self) {
+        let mut compacted = Vec::with_capacity(self.parked.len());
+        for place in &mut self.places {
+            if let Place::Parked(range) = place {
+                let start = compacted.len();
+                compacted.extend_from_slice(&self.parked[range.clone()]);
+                *range = start..compacted.len();
+            }
+        }
+        self.parked = compacted;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn an_endless_shuffled_pipeline_comes_out_in_order_from_bounded_memory() {
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        let mut output = Output { first: u32::MAX - 1000, ..Output::default() };
+        let (mut awaited, mut expected, mut received) = (Vec::new(), Vec::new(), Vec::new());
+        for number in 0..100_000 {
+            let reply = format!(":{number}\r\n").into_bytes();
+            expected.extend_from_slice(&reply);
+            if number % 7 == 0 {
+                output.push_with(|out| out.extend_from_slice(&reply));
+            } else {
+                awaited.push((output.reserve(number), number, reply));
+            }
+            if awaited.len() > 20 {
+                let (sequence, size, reply) = awaited.swap_remove(random.random_range(0..20));
+                assert_eq!(output.fill(sequence, &reply), Some(size));
+                assert_eq!(output.fill(sequence, b"again"), None);
+            }
+            let taken = output.sendable().len().min(random.random_range(0..40));
+            received.extend_from_slice(&output.sendable()[..taken]);
+            output.mark_sent(taken);
+            assert!(output.allocated_bytes() < 200_000);
+        }
+        for (sequence, _, reply) in awaited {
+            output.fill(sequence, &reply);
+        }
+        received.extend_from_slice(output.sendable());
+        assert!(received == expected);
+    }
+}

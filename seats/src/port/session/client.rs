@@ -1,0 +1,263 @@
+//! Commands about the connection itself.
+
+use crate::commands::Refusal;
+use crate::resp::{Args, Protocol, parse_integer, write};
+use subtle::ConstantTimeEq;
+
+use super::server::{COMPATIBLE_VERSION, integer};
+use super::{Failure, Session, Subcommand, quoted};
+use crate::port::dispatch::{Dispatch, Sink};
+use crate::port::limits::NAME_BYTES;
+
+const ONLY_USER: &[u8] = b"default";
+
+/// What a client has said about itself.
+#[derive(Default)]
+pub(super) struct Identity {
+    name: String,
+    pub library: String,
+    library_version: String,
+}
+
+pub(super) fn ping(
+    _: &mut Session,
+    args: Args,
+    _: &mut Dispatch,
+    out: &mut Vec<u8>,
+) -> Result<(), Failure> {
+    match args.len() {
+        1 => write::simple(out, "PONG"),
+        2 => write::bulk(out, &args[1]),
+        _ => return Err(Refusal::Arity("ping").into()),
+    }
+    Ok(())
+}
+
+pub(super) fn echo(
+    _: &mut Session,
+    args: Args,
+    _: &mut Dispatch,
+    out: &mut Vec<u8>,
+) -> Result<(), Failure> {
+    write::bulk(out, &args[1]);
+    Ok(())
+}
+
+pub(super) fn select(
+    _: &mut Session,
+    args: Args,
+    _: &mut Dispatch,
+    out: &mut Vec<u8>,
+) -> Result<(), Failure> {
+    if integer(&args[1])? != 0 {
+        return Err("ERR DB index is out of range".into());
+    }
+    write::ok(out);
+    Ok(())
+}
+
+/// A partition moves whole, so no client is ever sent `ASK`.
+pub(super) fn asking(
+    _: &mut Session,
+    _: Args,
+    _: &mut Dispatch,
+    out: &mut Vec<u8>,
+) -> Result<(), Failure> {
+    write::ok(out);
+    Ok(())
+}
+
+/// Plain `READONLY` changes nothing, because clients send it to primaries too.
+pub(super) fn read_only(
+    session: &mut Session,
+    args: Args,
+    _: &mut Dispatch,
+    out: &mut Vec<u8>,
+) -> Result<(), Failure> {
+    match args.len() {
+        1 => {}
+        2 if args[1].eq_ignore_ascii_case(b"stale") => session.reads_stale = true,
+        _ => return Err("ERR syntax error".into()),
+    }
+    write::ok(out);
+    Ok(())
+}
+
+pub(super) fn read_write(
+    session: &mut Session,
+    _: Args,
+    _: &mut Dispatch,
+    out: &mut Vec<u8>,
+) -> Result<(), Failure> {
+    session.reads_stale = false;
+    write::ok(out);
+    Ok(())
+}
+
+pub(super) fn reset(session: &mut Session, _: Args, sink: &mut Sink) -> Result<(), Failure> {
+    session.end_transaction();
+    session.identity.name.clear();
+    session.protocol = Protocol::default();
+    session.reads_stale = false;
+    session.is_authenticated = sink.dispatch.shared.config.password.is_none();
+    sink.output.push_with(|out| write::simple(out, "RESET"));
+    Ok(())
+}
+
+pub(super) fn auth(
+    session: &mut Session,
+    args: Args,
+    dispatch: &mut Dispatch,
+    out: &mut Vec<u8>,
+) -> Result<(), Failure> {
+    match args.len() {
+        2 if dispatch.shared.config.password.is_none() => {
+            return Err("ERR AUTH <password> called without any password configured for the \
+                        default user. Are you sure your configuration is correct?"
+                .into());
+        }
+        2 => log_in(session, ONLY_USER, &args[1], dispatch)?,
+        3 => log_in(session, &args[1], &args[2], dispatch)?,
+        _ => return Err("ERR syntax error".into()),
+    }
+    write::ok(out);
+    Ok(())
+}
+
+fn log_in(
+    session: &mut Session,
+    user: &[u8],
+    password: &[u8],
+    dispatch: &mut Dispatch,
+) -> Result<(), Failure> {
+    let expected = dispatch.shared.config.password.as_ref();
+    let matches = expected.is_none_or(|expected| expected.as_bytes().ct_eq(password).into());
+    if user != ONLY_USER || !matches {
+        dispatch.counters.auth_failures += 1;
+        return Err("WRONGPASS invalid username-password pair or user is disabled.".into());
+    }
+    session.is_authenticated = true;
+    Ok(())
+}
+
+pub(super) fn hello(
+    session: &mut Session,
+    args: Args,
+    dispatch: &mut Dispatch,
+    out: &mut Vec<u8>,
+) -> Result<(), Failure> {
+    let protocol = match args.get(1).map(parse_integer) {
+        None => session.protocol,
+        Some(Some(2)) => Protocol::Resp2,
+        Some(Some(3)) => Protocol::Resp3,
+        Some(Some(_)) => return Err("NOPROTO unsupported protocol version".into()),
+        Some(None) => return Err("ERR Protocol version is not an integer or out of range".into()),
+    };
+    let (mut options, mut login, mut name) = (args.skip(2), None, None);
+    while let Some(option) = options.get(0) {
+        if option.eq_ignore_ascii_case(b"auth") && options.len() >= 3 {
+            (login, options) = (Some(options), options.skip(3));
+        } else if option.eq_ignore_ascii_case(b"setname") && options.len() >= 2 {
+            (name, options) = (Some(checked_name("Client names", &options[1])?), options.skip(2));
+        } else {
+            return Err(Failure(format!("ERR Syntax error in HELLO option '{}'", quoted(option))));
+        }
+    }
+    if let Some(login) = login {
+        log_in(session, &login[1], &login[2], dispatch)?;
+    }
+    if !session.is_authenticated {
+        return Err(
+            "NOAUTH HELLO must be called with the client already authenticated, otherwise \
+                    the HELLO <proto> AUTH <user> <pass> option can be used to authenticate the \
+                    client and select the RESP protocol version at the same time"
+                .into(),
+        );
+    }
+    if let Some(name) = name {
+        session.identity.name = name;
+    }
+    session.protocol = protocol;
+    greet(session, out);
+    Ok(())
+}
+
+fn greet(session: &Session, out: &mut Vec<u8>) {
+    write::map(out, session.protocol, 7);
+    for text in ["server", "braidstream", "version", COMPATIBLE_VERSION] {
+        write::bulk(out, text);
+    }
+    for (field, number) in [("proto", protocol_number(session)), ("id", session.id as i64)] {
+        write::bulk(out, field);
+        write::integer(out, number);
+    }
+    for text in ["mode", "cluster", "role", "master", "modules"] {
+        write::bulk(out, text);
+    }
+    write::array(out, 0);
+}
+
+pub(super) fn client(
+    session: &mut Session,
+    args: Args,
+    dispatch: &mut Dispatch,
+    out: &mut Vec<u8>,
+) -> Result<(), Failure> {
+    let (subcommand, identity) = (Subcommand::of(args), &mut session.identity);
+    match (subcommand.name(), args.len()) {
+        ("id", 2) => write::integer(out, session.id as i64),
+        ("getname", 2) => {
+            let name = Some(identity.name.as_bytes()).filter(|name| !name.is_empty());
+            write::bulk_or_null(out, session.protocol, name);
+        }
+        ("setname", 3) => {
+            identity.name = checked_name("Client names", &args[2])?;
+            write::ok(out);
+        }
+        ("setinfo", 4) => {
+            let attribute = quoted(&args[2]);
+            let field = match attribute.to_ascii_lowercase().as_str() {
+                "lib-name" => &mut identity.library,
+                "lib-ver" => &mut identity.library_version,
+                _ => return Err(Failure(format!("ERR Unrecognized option '{attribute}'"))),
+            };
+            *field = checked_name(&attribute, &args[3])?;
+            write::ok(out);
+        }
+        ("info", 2) => write::verbatim(out, session.protocol, describe(session, dispatch)),
+        ("id" | "getname" | "setname" | "setinfo" | "info", _) => {
+            return Err(subcommand.wrong_arity());
+        }
+        _ => return Err(subcommand.unknown()),
+    }
+    Ok(())
+}
+
+fn describe(session: &Session, dispatch: &Dispatch) -> String {
+    let Session { id, address, local_address, .. } = session;
+    let Identity { name, library, library_version } = &session.identity;
+    let (age, resp) = ((dispatch.now - session.opened).as_secs(), protocol_number(session));
+    let flags = if session.reads_stale { "r" } else { "N" };
+    format!(
+        "id={id} addr={address} laddr={local_address} name={name} age={age} idle=0 flags={flags} \
+         db=0 user=default resp={resp} lib-name={library} lib-ver={library_version}\n"
+    )
+}
+
+fn protocol_number(session: &Session) -> i64 {
+    match session.protocol {
+        Protocol::Resp2 => 2,
+        Protocol::Resp3 => 3,
+    }
+}
+
+fn checked_name(what: &str, name: &[u8]) -> Result<String, Failure> {
+    if name.len() > NAME_BYTES {
+        return Err(Failure(format!("ERR {what} cannot be longer than {NAME_BYTES} bytes.")));
+    }
+    if !name.iter().all(u8::is_ascii_graphic) {
+        let problem = "cannot contain spaces, newlines or special characters";
+        return Err(Failure(format!("ERR {what} {problem}.")));
+    }
+    Ok(String::from_utf8_lossy(name).into_owned())
+}

@@ -1,0 +1,158 @@
+//! `CLUSTER`. Only `COPIES` lists replicas: one address in two roles breaks default clients.
+
+use std::ops::RangeInclusive;
+
+use crate::resp::{Args, Protocol, SLOT_COUNT, key_slot, write};
+
+use super::{Failure, Session, Subcommand};
+use crate::port::dispatch::Dispatch;
+use crate::port::topology::{Member, slots_of};
+use crate::port::view::{Listing, Run, View};
+
+pub(super) fn cluster(
+    session: &mut Session,
+    args: Args,
+    dispatch: &mut Dispatch,
+    out: &mut Vec<u8>,
+) -> Result<(), Failure> {
+    let (view, protocol) = (&*dispatch.shared.view(), session.protocol);
+    let subcommand = Subcommand::of(args);
+    match (subcommand.name(), args.len()) {
+        ("slots", 2) => list(view, Listing::Slots, protocol, out),
+        ("copies", 2) => list(view, Listing::Copies, protocol, out),
+        ("shards", 2) => list(view, Listing::Shards, protocol, out),
+        ("nodes", 2) => list(view, Listing::Nodes, protocol, out),
+        ("info", 2) => write::verbatim(out, protocol, info(view)),
+        ("myid" | "myshardid", 2) => write::bulk(out, node_name(view.topology.myself)),
+        ("keyslot", 3) => write::integer(out, key_slot(&args[2]).into()),
+        (
+            "slots" | "copies" | "shards" | "nodes" | "info" | "myid" | "myshardid" | "keyslot",
+            _,
+        ) => {
+            return Err(subcommand.wrong_arity());
+        }
+        _ => return Err(subcommand.unknown()),
+    }
+    Ok(())
+}
+
+/// Clients expect 40 hexadecimal digits, and some show only the first eight.
+fn node_name(id: u32) -> String {
+    format!("{id:08x}").repeat(5)
+}
+
+fn list(view: &View, listing: Listing, protocol: Protocol, out: &mut Vec<u8>) {
+    out.extend_from_slice(view.cached(listing, protocol, || {
+        let mut encoded = Vec::new();
+        match listing {
+            Listing::Slots => slots(&view.runs(false), protocol, &mut encoded),
+            Listing::Copies => slots(&view.runs(true), protocol, &mut encoded),
+            Listing::Shards => shards(view, protocol, &mut encoded),
+            Listing::Nodes => write::verbatim(&mut encoded, protocol, nodes(view)),
+        }
+        encoded
+    }));
+}
+
+fn slots(runs: &[Run], protocol: Protocol, out: &mut Vec<u8>) {
+    write::array(out, runs.len());
+    for run in runs {
+        write::array(out, 3 + run.replicas.len());
+        write_range(&run.slots, out);
+        for member in [&run.active].into_iter().chain(&run.replicas) {
+            write::array(out, 4);
+            write::bulk(out, &member.host);
+            write::integer(out, member.port.into());
+            write::bulk(out, node_name(member.id));
+            write::map(out, protocol, 0);
+        }
+    }
+}
+
+fn write_range(slots: &RangeInclusive<u16>, out: &mut Vec<u8>) {
+    write::integer(out, (*slots.start()).into());
+    write::integer(out, (*slots.end()).into());
+}
+
+fn ranges_of<'a>(member: &Member, runs: &'a [Run]) -> Vec<&'a RangeInclusive<u16>> {
+    runs.iter().filter(|run| run.active.id == member.id).map(|run| &run.slots).collect()
+}
+
+fn shards(view: &View, protocol: Protocol, out: &mut Vec<u8>) {
+    let runs = view.runs(false);
+    write::array(out, view.topology.members.len());
+    for member in &view.topology.members {
+        let (ranges, name) = (ranges_of(member, &runs), node_name(member.id));
+        write::map(out, protocol, 3);
+        write::bulk(out, "slots");
+        write::array(out, 2 * ranges.len());
+        ranges.iter().for_each(|slots| write_range(slots, out));
+        write::bulk(out, "nodes");
+        write::array(out, 1);
+        write::map(out, protocol, 7);
+        let health = if member.alive { "online" } else { "fail" };
+        let host = member.host.as_str();
+        for text in ["id", &name, "ip", host, "endpoint", host, "role", "master", "health", health]
+        {
+            write::bulk(out, text);
+        }
+        for (field, number) in [("port", member.port.into()), ("replication-offset", 0)] {
+            write::bulk(out, field);
+            write::integer(out, number);
+        }
+        write::bulk(out, "id");
+        write::bulk(out, name);
+    }
+}
+
+fn nodes(view: &View) -> String {
+    let runs = view.runs(false);
+    let mut text = String::new();
+    for member in &view.topology.members {
+        let Member { id, host, port, alive } = member;
+        let (flags, link) = match alive {
+            _ if *id == view.topology.myself => ("myself,master", "connected"),
+            true => ("master", "connected"),
+            false => ("master,fail", "disconnected"),
+        };
+        let (name, epoch) = (node_name(*id), view.topology.version);
+        text += &format!("{name} {host}:{port}@0 {flags} - 0 0 {epoch} {link}");
+        for slots in ranges_of(member, &runs) {
+            text += &match (slots.start(), slots.end()) {
+                (start, end) if start == end => format!(" {start}"),
+                (start, end) => format!(" {start}-{end}"),
+            };
+        }
+        text.push('\n');
+    }
+    text
+}
+
+/// The state is `ok` once every slot is listed. An election affects only its own partitions, while
+/// clients that see `fail` stop using all of them.
+fn info(view: &View) -> String {
+    let runs = view.runs(false);
+    let assigned: usize = runs.iter().map(|run| run.slots.len()).sum();
+    let served: usize = (0..)
+        .zip(&view.topology.placements)
+        .filter(|(_, placement)| placement.active.is_some_and(|id| view.is_alive(id)))
+        .map(|(partition, _)| slots_of(partition, view.partitions()).len())
+        .sum();
+    let members = &view.topology.members;
+    format!(
+        "cluster_state:{state}\r\n\
+         cluster_slots_assigned:{assigned}\r\n\
+         cluster_slots_ok:{served}\r\n\
+         cluster_slots_pfail:0\r\n\
+         cluster_slots_fail:{failed}\r\n\
+         cluster_known_nodes:{known}\r\n\
+         cluster_size:{size}\r\n\
+         cluster_current_epoch:{epoch}\r\n\
+         cluster_my_epoch:{epoch}\r\n",
+        state = if assigned == SLOT_COUNT { "ok" } else { "fail" },
+        failed = assigned - served,
+        known = members.len(),
+        size = members.iter().filter(|member| !ranges_of(member, &runs).is_empty()).count(),
+        epoch = view.topology.version,
+    )
+}

@@ -1,0 +1,106 @@
+//! Commands that a partition runs, singly or as a transaction.
+
+use crate::commands::{Route, Spec, encode};
+use crate::resp::{Args, write};
+
+use super::{Failure, Session, script};
+use crate::port::batch::Request;
+use crate::port::dispatch::{Dispatch, Sink};
+use crate::port::topology::slots_of;
+
+impl Session {
+    pub(super) fn data_command(
+        &mut self,
+        spec: &Spec,
+        args: Args,
+        is_alone: bool,
+        sink: &mut Sink,
+    ) -> Result<(), Failure> {
+        let script = script::named_by(spec, args, &sink.dispatch.shared)?;
+        if self.is_queueing {
+            self.transaction.queue(spec, args, script.as_deref())?;
+            self.mark_queued(args.iter().map(<[u8]>::len).sum(), sink);
+            return Ok(());
+        }
+        let route = encode::command(spec, args, script.as_deref(), &mut sink.dispatch.program)?;
+        if is_alone && let Some(redirection) = self.remind_of_failover(route, sink.dispatch) {
+            sink.dispatch.program.clear();
+            return Err(redirection);
+        }
+        self.submit(route, sink);
+        Ok(())
+    }
+
+    /// Sends the program that has been built to its partition.
+    pub(super) fn submit(&self, route: Route, sink: &mut Sink) {
+        let slot = route.slot.unwrap_or_else(|| {
+            let view = sink.dispatch.shared.view();
+            let any = view.my_partitions().next();
+            any.map_or(0, |partition| *slots_of(partition, view.partitions()).start())
+        });
+        // A replica's versions of watched keys mean nothing to the active that runs `EXEC`.
+        let stale_read = self.reads_stale && !route.writes && !self.is_watching;
+        let (protocol, may_write) = (self.protocol, route.writes);
+        sink.submit(|ticket| Request { ticket, slot, protocol, stale_read, may_write });
+    }
+
+    pub(super) fn queue_reply(&mut self, reply: &[u8], sink: &mut Sink) -> Result<(), Failure> {
+        self.transaction.queue_reply(reply)?;
+        self.mark_queued(reply.len(), sink);
+        Ok(())
+    }
+
+    fn mark_queued(&mut self, bytes: usize, sink: &mut Sink) {
+        self.transaction_bytes += bytes;
+        sink.output.push_with(|out| out.extend_from_slice(b"+QUEUED\r\n"));
+    }
+
+    /// Not for a request in a pipeline, which the library would resend whole or reorder.
+    fn remind_of_failover(&mut self, route: Route, dispatch: &Dispatch) -> Option<Failure> {
+        let slot = route.slot.filter(|_| !self.is_watching)?;
+        let (failovers, library) = (dispatch.shared.failovers(), &self.identity.library);
+        let is_due = self.reminders.take_due(failovers, library, dispatch.now);
+        let view = is_due.then(|| dispatch.shared.view())?;
+        let myself = view.myself_if_serving(slot)?;
+        Some(Failure(format!("MOVED {slot} {}:{}", myself.host, myself.port)))
+    }
+}
+
+pub(super) fn multi(session: &mut Session, _: Args, sink: &mut Sink) -> Result<(), Failure> {
+    session.is_queueing = true;
+    sink.output.push_with(write::ok);
+    Ok(())
+}
+
+pub(super) fn exec(session: &mut Session, _: Args, sink: &mut Sink) -> Result<(), Failure> {
+    if !session.is_queueing {
+        return Err("ERR EXEC without MULTI".into());
+    }
+    let outcome = session.transaction.finish(&mut sink.dispatch.program);
+    let outcome = outcome.map(|route| session.submit(route, sink));
+    session.leave_transaction();
+    Ok(outcome?)
+}
+
+pub(super) fn discard(session: &mut Session, _: Args, sink: &mut Sink) -> Result<(), Failure> {
+    if !session.is_queueing {
+        return Err("ERR DISCARD without MULTI".into());
+    }
+    session.end_transaction();
+    sink.output.push_with(write::ok);
+    Ok(())
+}
+
+pub(super) fn unwatch(
+    session: &mut Session,
+    _: Args,
+    _: &mut Dispatch,
+    out: &mut Vec<u8>,
+) -> Result<(), Failure> {
+    // Queued, it would run after `EXEC` has checked the keys.
+    if !session.is_queueing {
+        session.end_transaction();
+    }
+    write::ok(out);
+    Ok(())
+}

@@ -1,0 +1,212 @@
+//! What a connection's commands mean, and the state that they leave on it.
+
+mod client;
+mod cluster;
+mod data;
+mod gather;
+mod own;
+mod reminder;
+mod script;
+mod server;
+
+use std::net::SocketAddr;
+use std::time::Instant;
+
+use crate::commands::{Refusal, Transaction, lookup};
+use crate::resp::{Args, Protocol, write};
+
+use self::client::Identity;
+use self::gather::Gather;
+use self::own::{Action, Own};
+use self::reminder::Reminders;
+use crate::port::dispatch::Sink;
+use crate::port::shared::Shared;
+
+/// How much of a client's words an error repeats.
+const QUOTED_BYTES: usize = 128;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Flow {
+    Continue,
+    Close,
+}
+
+/// The text of an error reply.
+struct Failure(String);
+
+impl From<&str> for Failure {
+    fn from(text: &str) -> Self {
+        Self(text.to_owned())
+    }
+}
+
+impl From<Refusal> for Failure {
+    fn from(refusal: Refusal) -> Self {
+        Self(refusal.to_string())
+    }
+}
+
+pub(crate) struct Session {
+    pub address: SocketAddr,
+    local_address: SocketAddr,
+    id: u64,
+    opened: Instant,
+    identity: Identity,
+    protocol: Protocol,
+    is_authenticated: bool,
+    reads_stale: bool,
+    /// Between `MULTI` and `EXEC`.
+    is_queueing: bool,
+    is_watching: bool,
+    transaction: Transaction,
+    /// About what `transaction` holds.
+    transaction_bytes: usize,
+    /// The command that is waiting for partitions. No later one starts meanwhile.
+    gather: Option<Box<Gather>>,
+    reminders: Reminders,
+}
+
+impl Session {
+    pub fn new(
+        shared: &Shared,
+        address: SocketAddr,
+        local_address: SocketAddr,
+        now: Instant,
+    ) -> Self {
+        Self {
+            address,
+            local_address,
+            id: shared.next_client_id(),
+            opened: now,
+            identity: Identity::default(),
+            protocol: Protocol::default(),
+            is_authenticated: shared.config.password.is_none(),
+            reads_stale: false,
+            is_queueing: false,
+            is_watching: false,
+            transaction: Transaction::default(),
+            transaction_bytes: 0,
+            gather: None,
+            reminders: Reminders::new(shared.failovers(), now),
+        }
+    }
+
+    pub fn is_authenticated(&self) -> bool {
+        self.is_authenticated
+    }
+
+    pub fn allocated_bytes(&self) -> usize {
+        self.transaction_bytes
+    }
+
+    /// Acts on a request of at least one word. `is_alone` says that it is not part of a pipeline.
+    pub fn handle(&mut self, args: Args, is_alone: bool, sink: &mut Sink) -> Flow {
+        let outcome = match lookup(&args[0]) {
+            Some(spec) if self.is_authenticated => {
+                self.data_command(spec, args, is_alone, sink).map(|()| Flow::Continue)
+            }
+            _ => self.own_command(args, sink),
+        };
+        outcome.unwrap_or_else(|Failure(text)| {
+            if self.is_queueing {
+                self.transaction.abort();
+            }
+            sink.output.push_with(|out| write::error(out, text));
+            Flow::Continue
+        })
+    }
+
+    pub fn end_transaction(&mut self) {
+        self.transaction = Transaction::default();
+        self.leave_transaction();
+    }
+
+    fn leave_transaction(&mut self) {
+        (self.is_queueing, self.is_watching, self.transaction_bytes) = (false, false, 0);
+    }
+
+    fn own_command(&mut self, args: Args, sink: &mut Sink) -> Result<Flow, Failure> {
+        let own = own::lookup(&args[0]);
+        // A web page can make a browser send an HTTP request here, with commands in its body.
+        if [&b"post"[..], b"host:"].iter().any(|word| args[0].eq_ignore_ascii_case(word)) {
+            return Ok(Flow::Close);
+        }
+        if !self.is_authenticated && !own.is_some_and(|own| own.has_flag("no_auth")) {
+            return Err("NOAUTH Authentication required.".into());
+        }
+        let own = own.ok_or_else(|| unknown_command(args))?;
+        own.info.check_arity(args.len())?;
+        if self.is_queueing && own.has_flag("no_multi") {
+            let name = own.info.name;
+            return Err(Failure(format!("ERR Command '{name}' not allowed inside a transaction")));
+        }
+        self.run(own, args, sink)
+    }
+
+    fn run(&mut self, own: &Own, args: Args, sink: &mut Sink) -> Result<Flow, Failure> {
+        match own.action {
+            Action::Control(control) => control(self, args, sink)?,
+            Action::Quit => {
+                sink.output.push_with(write::ok);
+                return Ok(Flow::Close);
+            }
+            Action::Reply(reply) => {
+                let dispatch = &mut *sink.dispatch;
+                let mut encode = |session: &mut Self, out: &mut Vec<u8>| {
+                    if let Err(Failure(text)) = reply(session, args, dispatch, out) {
+                        write::error(out, text);
+                    }
+                };
+                if self.is_queueing {
+                    let mut known = Vec::new();
+                    encode(self, &mut known);
+                    self.queue_reply(&known, sink)?;
+                } else {
+                    sink.output.push_with(|out| encode(self, out));
+                }
+            }
+        }
+        Ok(Flow::Continue)
+    }
+}
+
+fn quoted(word: &[u8]) -> String {
+    String::from_utf8_lossy(&word[..word.len().min(QUOTED_BYTES)]).into_owned()
+}
+
+fn unknown_command(args: Args) -> Failure {
+    let mut words = String::new();
+    for word in args.skip(1).iter() {
+        let Some(room @ 1..) = QUOTED_BYTES.checked_sub(words.len()) else { break };
+        words += &format!("'{}' ", quoted(&word[..word.len().min(room)]));
+    }
+    let name = quoted(&args[0]);
+    Failure(format!("ERR unknown command '{name}', with args beginning with: {words}"))
+}
+
+/// Word 1 of a command such as `CLIENT`.
+struct Subcommand<'a> {
+    args: Args<'a>,
+    name: String,
+}
+
+impl<'a> Subcommand<'a> {
+    fn of(args: Args<'a>) -> Self {
+        Self { args, name: quoted(&args[1]).to_ascii_lowercase() }
+    }
+
+    /// In lower case.
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn wrong_arity(&self) -> Failure {
+        let (command, name) = (quoted(&self.args[0]).to_ascii_lowercase(), &self.name);
+        Failure(format!("ERR wrong number of arguments for '{command}|{name}' command"))
+    }
+
+    fn unknown(&self) -> Failure {
+        let command = quoted(&self.args[0]).to_ascii_uppercase();
+        Failure(format!("ERR unknown subcommand '{}' of {command}.", quoted(&self.args[1])))
+    }
+}

@@ -1,0 +1,175 @@
+//! Commands about the node.
+
+use std::fmt::Write;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use crate::resp::{Args, MAX_VALUE_BYTES, parse_integer, write};
+
+use super::{Failure, Session, Subcommand};
+use crate::port::dispatch::{Dispatch, Sink};
+
+/// The Redis version that clients should assume, as Valkey also reports it.
+pub(super) const COMPATIBLE_VERSION: &str = "7.2.4";
+
+pub(super) fn integer(word: &[u8]) -> Result<i64, Failure> {
+    Ok(parse_integer(word).ok_or("ERR value is not an integer or out of range")?)
+}
+
+pub(super) fn admin(_: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
+    sink.submit_admin(&args[1]);
+    Ok(())
+}
+
+pub(super) fn time(
+    _: &mut Session,
+    _: Args,
+    _: &mut Dispatch,
+    out: &mut Vec<u8>,
+) -> Result<(), Failure> {
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    write::array(out, 2);
+    write::bulk(out, now.as_secs().to_string());
+    write::bulk(out, now.subsec_micros().to_string());
+    Ok(())
+}
+
+/// The reply follows those of earlier writes, and an answered write is synced on a majority. So
+/// there is nothing to wait for, and the count is the least that is certain.
+pub(super) fn wait(
+    _: &mut Session,
+    args: Args,
+    dispatch: &mut Dispatch,
+    out: &mut Vec<u8>,
+) -> Result<(), Failure> {
+    check_wait(&args[1], &args[2])?;
+    write::integer(out, dispatch.shared.view().certainly_synced.replicas.into());
+    Ok(())
+}
+
+pub(super) fn wait_aof(
+    _: &mut Session,
+    args: Args,
+    dispatch: &mut Dispatch,
+    out: &mut Vec<u8>,
+) -> Result<(), Failure> {
+    if !(0..=1).contains(&integer(&args[1])?) {
+        return Err("ERR value is out of range, value must between 0 and 1".into());
+    }
+    check_wait(&args[2], &args[3])?;
+    let synced = dispatch.shared.view().certainly_synced;
+    write::array(out, 2);
+    write::integer(out, synced.active.into());
+    write::integer(out, synced.replicas.into());
+    Ok(())
+}
+
+fn check_wait(replicas: &[u8], timeout: &[u8]) -> Result<(), Failure> {
+    integer(replicas)?;
+    match parse_integer(timeout) {
+        Some(0..) => Ok(()),
+        Some(_) => Err("ERR timeout is negative".into()),
+        None => Err("ERR timeout is not an integer or out of range".into()),
+    }
+}
+
+pub(super) fn config(
+    session: &mut Session,
+    args: Args,
+    dispatch: &mut Dispatch,
+    out: &mut Vec<u8>,
+) -> Result<(), Failure> {
+    let subcommand = Subcommand::of(args);
+    match (subcommand.name(), args.len()) {
+        ("get", 3..) => {}
+        ("get", _) => return Err(subcommand.wrong_arity()),
+        _ => return Err(subcommand.unknown()),
+    }
+    let max_connections = dispatch.shared.config.max_connections.to_string();
+    let max_value_bytes = MAX_VALUE_BYTES.to_string();
+    let mut settings = vec![
+        ("appendfsync", "always"),
+        ("appendonly", "yes"),
+        ("cluster-enabled", "yes"),
+        ("cluster-require-full-coverage", "no"),
+        ("databases", "1"),
+        ("maxclients", &max_connections),
+        ("maxmemory-policy", "noeviction"),
+        ("proto-max-bulk-len", &max_value_bytes),
+        ("save", ""),
+        ("timeout", "0"),
+    ];
+    settings.retain(|(name, _)| args.skip(2).iter().any(|pattern| names(pattern, name)));
+    write::map(out, session.protocol, settings.len());
+    for (name, value) in settings {
+        write::bulk(out, name);
+        write::bulk(out, value);
+    }
+    Ok(())
+}
+
+/// Whether `pattern` is the setting's name, or the start of it and `*`.
+fn names(pattern: &[u8], name: &str) -> bool {
+    match pattern.strip_suffix(b"*") {
+        Some(start) => {
+            name.as_bytes().get(..start.len()).is_some_and(|it| it.eq_ignore_ascii_case(start))
+        }
+        None => name.as_bytes().eq_ignore_ascii_case(pattern),
+    }
+}
+
+pub(super) fn info(
+    session: &mut Session,
+    args: Args,
+    dispatch: &mut Dispatch,
+    out: &mut Vec<u8>,
+) -> Result<(), Failure> {
+    let asked =
+        |name: &str| args.skip(1).iter().any(|word| word.eq_ignore_ascii_case(name.as_bytes()));
+    let wants_all = args.len() == 1 || ["all", "default", "everything"].into_iter().any(asked);
+    let mut text = String::new();
+    for (title, fields) in info_sections(session, dispatch) {
+        if wants_all || asked(title) {
+            let gap = if text.is_empty() { "" } else { "\r\n" };
+            let _ = write!(text, "{gap}# {title}\r\n{}", fields.replace(' ', "\r\n") + "\r\n");
+        }
+    }
+    write::verbatim(out, session.protocol, text);
+    Ok(())
+}
+
+/// Each section's title, and its fields with a space between them.
+fn info_sections(session: &Session, dispatch: &Dispatch) -> [(&'static str, String); 6] {
+    let (shared, counters) = (&dispatch.shared, dispatch.shared.counters());
+    let server = format!(
+        "redis_version:{COMPATIBLE_VERSION} server_name:braidstream braidstream_version:{} \
+         redis_mode:cluster server_mode:cluster process_id:{} tcp_port:{} uptime_in_seconds:{}",
+        env!("CARGO_PKG_VERSION"),
+        std::process::id(),
+        session.local_address.port(),
+        (dispatch.now - shared.started).as_secs(),
+    );
+    let clients = format!(
+        "connected_clients:{} maxclients:{}",
+        counters.connections, shared.config.max_connections
+    );
+    let stats = format!(
+        "total_connections_received:{} total_commands_processed:{} total_net_input_bytes:{} \
+         total_net_output_bytes:{} rejected_connections:{} evicted_clients:{}",
+        counters.connections_accepted,
+        counters.requests,
+        counters.bytes_read,
+        counters.bytes_written,
+        counters.connections_refused,
+        counters.connections_evicted,
+    );
+    [
+        ("Server", server),
+        ("Clients", clients),
+        // A node that is loading already redirects clients, so they are never told to wait for it.
+        ("Persistence", "loading:0 aof_enabled:1".into()),
+        ("Stats", stats),
+        // Replicas belong to partitions. No node is the replica of another.
+        ("Replication", "role:master connected_slaves:0".into()),
+        ("Cluster", "cluster_enabled:1".into()),
+    ]
+}

@@ -1,0 +1,109 @@
+//! What all the port's threads see.
+
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Instant;
+
+use braidstream_net::mailbox::Outbox;
+
+use crate::port::batch::{ReplyBatch, RequestBatch};
+use crate::port::counters::Counters;
+use crate::port::exchange::{Message, Pool};
+use crate::port::scripts::ScriptCache;
+use crate::port::server::{AdminHandler, Config};
+use crate::port::topology::Topology;
+use crate::port::view::View;
+
+pub(crate) struct Shared {
+    pub config: Config,
+    pub admin: AdminHandler,
+    pub threads: Vec<ThreadShare>,
+    pub engine: Outbox<RequestBatch>,
+    pub spare_requests: Pool<RequestBatch>,
+    pub spare_replies: Pool<ReplyBatch>,
+    pub started: Instant,
+    scripts: Mutex<ScriptCache>,
+    view: Mutex<Arc<View>>,
+    /// The view's count of failovers, where it can be read without the lock.
+    failovers: AtomicU64,
+    last_client_id: AtomicU64,
+}
+
+/// What others see of one thread.
+pub(crate) struct ThreadShare {
+    pub outbox: Outbox<Message>,
+    pub connections: Arc<AtomicUsize>,
+    counters: Mutex<Counters>,
+}
+
+impl ThreadShare {
+    pub fn new(outbox: Outbox<Message>) -> Self {
+        Self { outbox, connections: Arc::default(), counters: Mutex::default() }
+    }
+
+    pub fn connections(&self) -> usize {
+        self.connections.load(Ordering::Relaxed)
+    }
+
+    pub fn report(&self, counters: Counters) {
+        *lock(&self.counters) = counters;
+    }
+}
+
+impl Shared {
+    pub fn new(
+        config: Config,
+        admin: AdminHandler,
+        threads: Vec<ThreadShare>,
+        engine: Outbox<RequestBatch>,
+    ) -> Self {
+        Self {
+            config,
+            admin,
+            threads,
+            engine,
+            spare_requests: Pool::new(),
+            spare_replies: Pool::new(),
+            started: Instant::now(),
+            scripts: Mutex::default(),
+            view: Mutex::default(),
+            failovers: AtomicU64::new(0),
+            last_client_id: AtomicU64::new(0),
+        }
+    }
+
+    pub fn view(&self) -> Arc<View> {
+        lock(&self.view).clone()
+    }
+
+    pub fn publish(&self, topology: Topology) {
+        let mut view = lock(&self.view);
+        *view = Arc::new(view.succeed(topology));
+        self.failovers.store(view.failovers, Ordering::Relaxed);
+    }
+
+    pub fn failovers(&self) -> u64 {
+        self.failovers.load(Ordering::Relaxed)
+    }
+
+    pub fn scripts(&self) -> MutexGuard<'_, ScriptCache> {
+        lock(&self.scripts)
+    }
+
+    pub fn next_client_id(&self) -> u64 {
+        self.last_client_id.fetch_add(1, Ordering::Relaxed) + 1
+    }
+
+    pub fn connections(&self) -> usize {
+        self.threads.iter().map(ThreadShare::connections).sum()
+    }
+
+    pub fn counters(&self) -> Counters {
+        let open = Counters { connections: self.connections() as u64, ..Counters::default() };
+        self.threads.iter().fold(open, |sum, thread| sum + *lock(&thread.counters))
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

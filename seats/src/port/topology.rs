@@ -1,0 +1,47 @@
+//! The cluster as clients are told about it.
+
+use std::ops::RangeInclusive;
+
+use crate::resp::SLOT_COUNT;
+
+/// The partition that holds `slot`, in a cluster of 1 to 16,384 partitions.
+pub fn partition_of(slot: u16, partitions: usize) -> u16 {
+    (usize::from(slot) * partitions / SLOT_COUNT) as u16
+}
+
+/// The slots that [`partition_of`] maps to `partition`.
+pub fn slots_of(partition: u16, partitions: usize) -> RangeInclusive<u16> {
+    let first_slot = |partition: usize| (partition * SLOT_COUNT).div_ceil(partitions) as u16;
+    first_slot(partition.into())..=first_slot(usize::from(partition) + 1) - 1
+}
+
+/// What a node knows of the cluster. It publishes a new one whenever the map changes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Topology {
+    /// The id of the node that this port belongs to.
+    pub myself: u32,
+    /// The map's version, which clients see as the configuration epoch.
+    pub version: u64,
+    pub members: Vec<Member>,
+    /// One for each partition, in order. Empty until the node has a map.
+    pub placements: Vec<Placement>,
+}
+
+/// A node of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Member {
+    pub id: u32,
+    /// Where clients reach it: an IP address, without brackets, or a name.
+    pub host: String,
+    pub port: u16,
+    pub alive: bool,
+}
+
+/// Where a partition's copies are.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Placement {
+    /// `None` during an election. Clients then go on seeing the last active.
+    pub active: Option<u32>,
+    /// The other copies, learners left out. During an election, all the copies.
+    pub replicas: Vec<u32>,
+}

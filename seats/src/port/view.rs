@@ -1,0 +1,140 @@
+//! A published topology, with what the port derives from it.
+
+use std::ops::RangeInclusive;
+use std::sync::OnceLock;
+
+use crate::resp::Protocol;
+
+use crate::port::topology::{Member, Topology, partition_of, slots_of};
+
+/// The replies that describe the whole slot map. They can be large, so each is encoded once.
+#[derive(Clone, Copy)]
+pub(crate) enum Listing {
+    Slots,
+    Copies,
+    Shards,
+    Nodes,
+}
+
+const LISTINGS: usize = 4;
+
+#[derive(Default)]
+pub(crate) struct View {
+    pub topology: Topology,
+    /// The node that clients are sent to for each partition: its active, or the last one it had.
+    listed: Vec<Option<u32>>,
+    /// Counts the changes that a client may miss because the node that it asks is dead.
+    pub failovers: u64,
+    pub certainly_synced: Synced,
+    encoded: [[OnceLock<Vec<u8>>; 2]; LISTINGS],
+}
+
+/// The copies that have an answered write on disk, whichever majority answered it.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Synced {
+    pub active: bool,
+    pub replicas: u8,
+}
+
+impl Synced {
+    fn in_every_partition(topology: &Topology) -> Self {
+        let copies = (topology.placements.iter())
+            .map(|placement| placement.replicas.len() + usize::from(placement.active.is_some()));
+        Self {
+            // From three copies up, the replicas make a majority by themselves.
+            active: copies.clone().max().is_some_and(|most| most < 3),
+            replicas: copies.min().map_or(0, |fewest| fewest / 2) as u8,
+        }
+    }
+}
+
+/// Adjacent slots that are listed alike.
+pub(crate) struct Run<'a> {
+    pub slots: RangeInclusive<u16>,
+    pub active: &'a Member,
+    pub replicas: Vec<&'a Member>,
+}
+
+impl View {
+    /// The view that follows this one.
+    pub fn succeed(&self, mut topology: Topology) -> Self {
+        topology.members.sort_by_key(|member| member.id);
+        let mut next = Self { topology, ..Self::default() };
+        next.listed = (next.topology.placements.iter().enumerate())
+            .map(|(partition, placement)| {
+                let last = self.listed.get(partition).copied().flatten();
+                let candidates = placement.active.iter().chain(&last).chain(&placement.replicas);
+                candidates.copied().find(|id| next.member(*id).is_some())
+            })
+            .collect();
+        next.certainly_synced = Synced::in_every_partition(&next.topology);
+        next.failovers = self.failovers + u64::from(next.is_failover_from(self));
+        next
+    }
+
+    fn is_failover_from(&self, previous: &Self) -> bool {
+        let was_alive = |id| previous.is_alive(id);
+        let died = self.topology.members.iter().any(|node| !node.alive && was_alive(node.id));
+        let mut changes = previous.listed.iter().zip(&self.listed).filter(|(old, new)| old != new);
+        died || changes.any(|(old, _)| old.is_some_and(|id| !self.is_alive(id)))
+    }
+
+    pub fn member(&self, id: u32) -> Option<&Member> {
+        let members = &self.topology.members;
+        members.binary_search_by_key(&id, |member| member.id).ok().map(|index| &members[index])
+    }
+
+    pub fn is_alive(&self, id: u32) -> bool {
+        self.member(id).is_some_and(|member| member.alive)
+    }
+
+    pub fn partitions(&self) -> usize {
+        self.topology.placements.len()
+    }
+
+    /// This node, if it is the one listed for `slot`.
+    pub fn myself_if_serving(&self, slot: u16) -> Option<&Member> {
+        let listed = self.listed.get(usize::from(partition_of(slot, self.partitions())))?;
+        self.member(listed.filter(|id| *id == self.topology.myself)?)
+    }
+
+    /// The partitions for which this node is listed, in order.
+    pub fn my_partitions(&self) -> impl Iterator<Item = u16> {
+        let mine = Some(self.topology.myself);
+        (0..).zip(&self.listed).filter(move |(_, id)| **id == mine).map(|(partition, _)| partition)
+    }
+
+    pub fn runs(&self, with_replicas: bool) -> Vec<Run<'_>> {
+        let mut runs: Vec<Run> = Vec::new();
+        for ((partition, listed), placement) in
+            (0..).zip(&self.listed).zip(&self.topology.placements)
+        {
+            let Some(active) = listed.and_then(|id| self.member(id)) else { continue };
+            let replicas =
+                placement.replicas.iter().filter(|id| with_replicas && **id != active.id);
+            let replicas: Vec<_> = replicas.filter_map(|id| self.member(*id)).collect();
+            let slots = slots_of(partition, self.partitions());
+            match runs.last_mut() {
+                Some(last)
+                    if last.slots.end() + 1 == *slots.start()
+                        && last.active.id == active.id
+                        && last.replicas == replicas =>
+                {
+                    last.slots = *last.slots.start()..=*slots.end();
+                }
+                _ => runs.push(Run { slots, active, replicas }),
+            }
+        }
+        runs
+    }
+
+    /// The encoded listing, which `encode` makes on first use.
+    pub fn cached(
+        &self,
+        listing: Listing,
+        protocol: Protocol,
+        encode: impl FnOnce() -> Vec<u8>,
+    ) -> &[u8] {
+        self.encoded[listing as usize][protocol as usize].get_or_init(encode)
+    }
+}

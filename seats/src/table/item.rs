@@ -1,0 +1,156 @@
+//! A key's state at one seqno. It has the same bytes in memory and in a snapshot:
+//!
+//! `tag, [key length], key, seqno, [expiry], value`
+//!
+//! The numbers are varints. The tag has the kind in bits 0-1, "has an expiry" in bit 2, and the
+//! key's length in the rest, where 31 means that the length follows.
+
+use arrayvec::ArrayVec;
+use braidstream_replication::codec::Reader;
+use braidstream_replication::{Malformed, Seqno};
+
+use crate::table::raw::SharedBytes;
+use crate::table::{Fields, MAX_KEY_BYTES, MAX_VALUE_BYTES, UnixMillis};
+
+const TOMBSTONE: u8 = 0;
+const STRING: u8 = 1;
+const HASH: u8 = 2;
+const KIND_MASK: u8 = 3;
+const HAS_EXPIRY: u8 = 4;
+const KEY_LEN_SHIFT: u8 = 3;
+const LONG_KEY: usize = 31;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Value<'a> {
+    String(&'a [u8]),
+    /// Never empty.
+    Hash(Fields<'a>),
+}
+
+impl<'a> Value<'a> {
+    #[inline]
+    pub(crate) fn bytes(self) -> &'a [u8] {
+        match self {
+            Self::String(bytes) | Self::Hash(Fields(bytes)) => bytes,
+        }
+    }
+}
+
+/// What a key holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Entry<'a> {
+    pub value: Value<'a>,
+    /// The last millisecond in which the key exists.
+    pub expires_at: Option<UnixMillis>,
+}
+
+/// A key as its last change left it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Record<'a> {
+    pub key: &'a [u8],
+    pub seqno: Seqno,
+    /// `None` for a tombstone.
+    pub entry: Option<Entry<'a>>,
+}
+
+impl<'a> Record<'a> {
+    #[inline]
+    fn parse(bytes: &'a [u8]) -> Result<Self, Malformed> {
+        let mut reader = Reader(bytes);
+        let (tag, key) = read_tag_and_key(&mut reader)?;
+        let seqno = reader.varint()?;
+        let expires_at = (tag & HAS_EXPIRY != 0).then(|| reader.varint()).transpose()?;
+        let value = match tag & KIND_MASK {
+            STRING => Some(Value::String(reader.rest())),
+            HASH => Some(Value::Hash(Fields(reader.rest()))),
+            TOMBSTONE if expires_at.is_none() && reader.is_empty() => None,
+            _ => return Err(Malformed),
+        };
+        Ok(Self { key, seqno, entry: value.map(|value| Entry { value, expires_at }) })
+    }
+
+    /// Parses bytes from outside the process.
+    pub(crate) fn checked(bytes: &'a [u8]) -> Result<Self, Malformed> {
+        let record = Self::parse(bytes)?;
+        let value = record.entry.map(|entry| entry.value);
+        if let Some(Value::Hash(fields)) = value {
+            Fields::checked(fields.0)?;
+        }
+        let value_len = value.map_or(0, |value| value.bytes().len());
+        let fits = record.key.len() <= MAX_KEY_BYTES && value_len <= MAX_VALUE_BYTES;
+        if fits { Ok(record) } else { Err(Malformed) }
+    }
+}
+
+#[inline]
+fn read_tag_and_key<'a>(reader: &mut Reader<'a>) -> Result<(u8, &'a [u8]), Malformed> {
+    let tag = reader.byte()?;
+    let key = match usize::from(tag >> KEY_LEN_SHIFT) {
+        LONG_KEY => reader.bytes()?,
+        len => reader.take(len)?,
+    };
+    Ok((tag, key))
+}
+
+/// Room for two varints, on the stack.
+type Numbers = ArrayVec<u8, 20>;
+
+#[inline]
+fn push_varint(out: &mut Numbers, mut value: u64) {
+    while value >= 0x80 {
+        out.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    out.push(value as u8);
+}
+
+/// An immutable [`Record`], shared between a table and its snapshots and forks.
+#[derive(Clone)]
+pub struct Item(SharedBytes);
+
+impl Item {
+    #[inline]
+    pub fn new(Record { key, seqno, entry }: Record) -> Self {
+        let (kind, value) = match entry.map(|entry| entry.value) {
+            None => (TOMBSTONE, &[][..]),
+            Some(Value::String(bytes)) => (STRING, bytes),
+            Some(Value::Hash(fields)) => (HASH, fields.0),
+        };
+        let (mut head, mut middle) = (Numbers::new(), Numbers::new());
+        head.push(kind | (key.len().min(LONG_KEY) as u8) << KEY_LEN_SHIFT);
+        if key.len() >= LONG_KEY {
+            push_varint(&mut head, key.len() as u64);
+        }
+        push_varint(&mut middle, seqno);
+        if let Some(expires_at) = entry.and_then(|entry| entry.expires_at) {
+            head[0] |= HAS_EXPIRY;
+            push_varint(&mut middle, expires_at);
+        }
+        Self(SharedBytes::concat([&head, key, &middle, value]))
+    }
+
+    #[inline]
+    pub fn bytes(&self) -> &[u8] {
+        self.0.bytes()
+    }
+
+    #[inline]
+    pub fn key(&self) -> &[u8] {
+        read_tag_and_key(&mut Reader(self.bytes())).expect("written by Item::new").1
+    }
+
+    #[inline]
+    pub fn record(&self) -> Record<'_> {
+        Record::parse(self.bytes()).expect("written by Item::new")
+    }
+
+    #[inline]
+    pub fn is_tombstone(&self) -> bool {
+        self.bytes()[0] & KIND_MASK == TOMBSTONE
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        self.0.prefetch();
+    }
+}

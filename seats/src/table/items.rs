@@ -1,0 +1,270 @@
+//! The committed items and tombstones, spread over pages by linear hashing.
+//!
+//! The table grows by splitting one page at a time, in a fixed order, and shrinks by undoing that.
+
+use braidstream_replication::Seqno;
+
+use crate::table::UnixMillis;
+use crate::table::hasher::Key;
+use crate::table::item::Item;
+use crate::table::page::Page;
+use crate::table::slot::{NEVER, Slot, Tick, tick};
+
+/// The average of items per page above which a page is split. Below a quarter, two are merged.
+const ITEMS_PER_PAGE: usize = 128;
+/// Bits in a page's number.
+pub const PAGE_BITS: u32 = 24;
+/// What an item costs beside its own bytes: its slot, its header and the allocator's rounding.
+const ITEM_OVERHEAD_BYTES: usize = 42;
+/// Tombstones may always take this much, and otherwise as much as the live items.
+const TOMBSTONE_ALLOWANCE_BYTES: usize = 64 << 10;
+/// While they are spared, they may take this many times as much. By then, the live items are less
+/// to send than the deletions.
+const SPARED_TOMBSTONE_FACTOR: usize = 8;
+/// New tombstones pay for sweeping old ones, so that the sweep keeps up with any churn.
+const TOMBSTONES_PER_SWEEP_STEP: u8 = 8;
+/// Looking at this many pages' summaries costs about as much as expiring one key.
+const SUMMARIES_PER_WORK_UNIT: usize = 64;
+/// Reading one page's slots costs about as much as expiring this many keys.
+const WORK_UNITS_PER_PAGE: usize = 2;
+
+#[derive(Clone, Copy, Default)]
+pub struct Tally {
+    pub count: usize,
+    pub bytes: usize,
+}
+
+#[derive(Clone)]
+pub struct Items {
+    /// Never empty.
+    pub pages: Vec<Page>,
+    pub live: Tally,
+    pub tombstones: Tally,
+    /// The seqno of the last change.
+    pub seqno: Seqno,
+    /// Tombstones up to here count as gone, whether or not they have been swept.
+    pub purged: Seqno,
+    pub spares_tombstones: bool,
+    /// The next page to sweep, while some may hold purged tombstones.
+    sweep_at: Option<usize>,
+    /// The purge point when the latest sweep began.
+    swept: Seqno,
+    tombstones_since_sweep_step: u8,
+    /// The next page of the search for overdue keys, or 0 between searches.
+    expiry_at: usize,
+    /// No item is due earlier, apart from those that the search has yet to reach.
+    first_due: Tick,
+}
+
+impl Default for Items {
+    fn default() -> Self {
+        Self {
+            pages: vec![Page::with_room(0, 0)],
+            live: Tally::default(),
+            tombstones: Tally::default(),
+            seqno: 0,
+            purged: 0,
+            spares_tombstones: false,
+            sweep_at: None,
+            swept: 0,
+            tombstones_since_sweep_step: 0,
+            expiry_at: 0,
+            first_due: NEVER,
+        }
+    }
+}
+
+impl Items {
+    /// The low bits that choose the page for a hash.
+    #[inline]
+    pub fn page_mask(&self, hash: u32) -> u32 {
+        let mask = self.pages.len().next_power_of_two() as u32 - 1;
+        let is_split = (hash & mask >> 1 | mask ^ mask >> 1) < self.pages.len() as u32;
+        if is_split { mask } else { mask >> 1 }
+    }
+
+    #[inline]
+    fn page_index(&self, hash: u32) -> usize {
+        (hash & self.page_mask(hash)) as usize
+    }
+
+    #[inline]
+    pub fn page(&self, hash: u32) -> &Page {
+        &self.pages[self.page_index(hash)]
+    }
+
+    #[inline]
+    pub fn get(&self, key: Key) -> Option<&Item> {
+        self.page(key.hash).get(key)?.item()
+    }
+
+    #[inline]
+    pub fn put(&mut self, key: Key, seqno: Seqno, slot: Slot) {
+        let item = slot.item().expect("a full slot");
+        let is_tombstone = item.is_tombstone();
+        let tally = self.tally_of(item);
+        tally.count += 1;
+        tally.bytes += weight(item);
+        self.first_due = self.first_due.min(slot.due());
+        let index = self.page_index(key.hash);
+        match self.pages[index].put(key, seqno, slot).item() {
+            Some(old) => self.forget(old),
+            None if self.is_crowded() => self.split(),
+            None => {}
+        }
+        if is_tombstone {
+            self.pay_for_tombstone();
+        }
+    }
+
+    #[inline]
+    fn tally_of(&mut self, item: &Item) -> &mut Tally {
+        if item.is_tombstone() { &mut self.tombstones } else { &mut self.live }
+    }
+
+    #[inline]
+    fn forget(&mut self, item: &Item) {
+        let tally = self.tally_of(item);
+        tally.count -= 1;
+        tally.bytes -= weight(item);
+    }
+
+    #[inline]
+    fn is_crowded(&self) -> bool {
+        self.live.count + self.tombstones.count > self.pages.len() * ITEMS_PER_PAGE
+            && self.pages.len() < 1 << PAGE_BITS
+    }
+
+    fn is_sparse(&self) -> bool {
+        self.live.count + self.tombstones.count < (self.pages.len() - 1) * ITEMS_PER_PAGE / 4
+    }
+
+    #[cold]
+    fn split(&mut self) {
+        let bit = 1 << self.pages.len().ilog2();
+        let index = self.pages.len() - bit;
+        let page = &mut self.pages[index];
+        let moves = |slot: &Slot| slot.hash() as usize & bit != 0;
+        let lens = [page.select(|slot| !moves(slot)).count(), page.select(moves).count()];
+        let mut halves = lens.map(|len| Page::with_room(len, page.newest));
+        page.drain().for_each(|slot| halves[usize::from(moves(&slot))].adopt(slot));
+        let [low, high] = halves;
+        *page = low;
+        self.pages.push(high);
+    }
+
+    fn merge(&mut self) {
+        let mut high = self.pages.pop().expect("a sparse table has several pages");
+        let index = self.pages.len() - (1 << self.pages.len().ilog2());
+        let low = &mut self.pages[index];
+        let len = low.slots().chain(high.slots()).count();
+        let mut merged = Page::with_room(len, low.newest.max(high.newest));
+        low.drain().chain(high.drain()).for_each(|slot| merged.adopt(slot));
+        self.first_due = self.first_due.min(merged.first_due);
+        *low = merged;
+    }
+
+    /// Raises the purge point, but never past the last change.
+    pub fn purge(&mut self, up_to: Seqno) {
+        self.purged = self.purged.max(up_to.min(self.seqno));
+    }
+
+    fn pay_for_tombstone(&mut self) {
+        self.tombstones_since_sweep_step += 1;
+        if self.tombstones_since_sweep_step == TOMBSTONES_PER_SWEEP_STEP {
+            self.tombstones_since_sweep_step = 0;
+            self.sweep_step();
+        }
+    }
+
+    /// Frees one page's purged tombstones, or merges two pages. Returns whether it found work.
+    pub fn sweep_step(&mut self) -> bool {
+        let Some(index) = self.sweep_at.or_else(|| self.start_sweep()) else { return false };
+        self.sweep_at = if index < self.pages.len() {
+            self.sweep_page(index);
+            Some(index + 1)
+        } else if self.is_sparse() {
+            self.merge();
+            Some(index)
+        } else {
+            None
+        };
+        true
+    }
+
+    fn start_sweep(&mut self) -> Option<usize> {
+        let factor = if self.spares_tombstones { SPARED_TOMBSTONE_FACTOR } else { 1 };
+        let too_heavy =
+            self.tombstones.bytes > (factor * self.live.bytes).max(TOMBSTONE_ALLOWANCE_BYTES);
+        if too_heavy && self.swept == self.purged {
+            self.purge(self.purged.midpoint(self.seqno).saturating_add(1));
+        }
+        let has_moved = std::mem::replace(&mut self.swept, self.purged) < self.purged;
+        (has_moved && self.tombstones.count > 0).then_some(0)
+    }
+
+    fn sweep_page(&mut self, index: usize) {
+        let (page, purged) = (&mut self.pages[index], self.purged);
+        let gone = page.select(|slot| slot.is_purged(purged)).count();
+        if gone == 0 {
+            return;
+        }
+        let swept = Page::with_room(page.slots().count() - gone, page.newest);
+        for slot in std::mem::replace(page, swept).drain() {
+            match slot.item() {
+                Some(item) if slot.is_purged(purged) => self.forget(item),
+                _ => self.pages[index].adopt(slot),
+            }
+        }
+    }
+
+    /// Goes on with the search for overdue keys, and returns whether it is unfinished.
+    ///
+    /// `offer` gets each one with the work left, and takes its own cost from that. A key stays
+    /// overdue, and is offered again, until its deletion is committed.
+    pub fn search_overdue<'a>(
+        &'a mut self,
+        now: UnixMillis,
+        mut work: usize,
+        mut offer: impl FnMut(Key<'a>, &mut usize),
+    ) -> bool {
+        let now = tick(now);
+        if self.expiry_at == 0 && self.first_due >= now {
+            return false;
+        }
+        let start = std::mem::take(&mut self.expiry_at);
+        let mut first_due = if start == 0 { NEVER } else { self.first_due };
+        for (index, page) in self.pages.iter_mut().enumerate().skip(start) {
+            let is_due = page.first_due < now;
+            if is_due {
+                page.refresh_first_due();
+            }
+            let page: &'a Page = page;
+            first_due = first_due.min(page.first_due);
+            if page.first_due < now {
+                for slot in page.select(move |slot| slot.due() < now) {
+                    if work == 0 {
+                        // This page is visited again, and keeps the search alive even at index 0.
+                        (self.expiry_at, self.first_due) = (index, first_due);
+                        return true;
+                    }
+                    offer(slot.key().expect("an empty slot is never due"), &mut work);
+                }
+            }
+            let cost = usize::from(is_due) * WORK_UNITS_PER_PAGE
+                + usize::from(index % SUMMARIES_PER_WORK_UNIT == 0);
+            work = work.saturating_sub(cost);
+            if work == 0 {
+                (self.expiry_at, self.first_due) = (index + 1, first_due);
+                return true;
+            }
+        }
+        self.first_due = first_due;
+        false
+    }
+}
+
+#[inline]
+fn weight(item: &Item) -> usize {
+    item.bytes().len() + ITEM_OVERHEAD_BYTES
+}

@@ -1,0 +1,86 @@
+//! A page's reference to an item.
+
+use braidstream_replication::Seqno;
+
+use crate::table::hasher::{HASH_BITS, Key};
+use crate::table::item::Item;
+use crate::table::{Record, UnixMillis};
+
+/// A coarse time. A key whose expiry lies in a past tick is overdue.
+pub type Tick = u64;
+const TICK_MS: u64 = 256;
+/// The tick of a key that does not expire, or not before the year 2109.
+pub const NEVER: Tick = STAMP_MASK;
+
+const STAMP_MASK: u64 = (1 << (63 - HASH_BITS)) - 1;
+const TOMBSTONE: u64 = STAMP_MASK + 1;
+
+pub fn tick(time: UnixMillis) -> Tick {
+    (time / TICK_MS).min(NEVER)
+}
+
+/// An item, with all that growth, expiry and purging must know in order to leave it unread.
+#[derive(Clone)]
+pub struct Slot {
+    /// From the top: the key's hash, the tombstone bit, and a stamp. That is the tick of a live
+    /// item's expiry, or the low bits of a tombstone's seqno.
+    word: u64,
+    item: Option<Item>,
+}
+
+impl Default for Slot {
+    #[inline]
+    fn default() -> Self {
+        Self { word: NEVER, item: None }
+    }
+}
+
+impl Slot {
+    #[inline]
+    pub fn new(hash: u32, record: Record) -> Self {
+        let stamp = match record.entry {
+            Some(entry) => entry.expires_at.map_or(NEVER, tick),
+            None => TOMBSTONE | record.seqno & STAMP_MASK,
+        };
+        Self { word: u64::from(hash) << (64 - HASH_BITS) | stamp, item: Some(Item::new(record)) }
+    }
+
+    #[inline]
+    pub fn hash(&self) -> u32 {
+        (self.word >> (64 - HASH_BITS)) as u32
+    }
+
+    #[inline]
+    pub fn item(&self) -> Option<&Item> {
+        self.item.as_ref()
+    }
+
+    #[inline]
+    pub fn key(&self) -> Option<Key<'_>> {
+        self.item().map(|item| Key { bytes: item.key(), hash: self.hash() })
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.item.is_none()
+    }
+
+    #[inline]
+    pub fn holds(&self, key: Key) -> bool {
+        self.hash() == key.hash && self.item().is_some_and(|item| item.key() == key.bytes)
+    }
+
+    #[inline]
+    pub fn due(&self) -> Tick {
+        // The tombstone bit lifts a stamp above NEVER.
+        (self.word & (TOMBSTONE | STAMP_MASK)).min(NEVER)
+    }
+
+    #[inline]
+    pub fn is_purged(&self, up_to: Seqno) -> bool {
+        let looks_old = up_to.wrapping_sub(self.word) & STAMP_MASK <= STAMP_MASK / 2;
+        self.word & TOMBSTONE != 0
+            && looks_old
+            && self.item().is_some_and(|item| item.record().seqno <= up_to)
+    }
+}

@@ -1,0 +1,229 @@
+//! The table: committed items, with the active's pending changes on top.
+
+use braidstream_replication::{Malformed, Seqno, State};
+
+use crate::table::change::Encoder;
+use crate::table::hasher::{Key, KeyHasher};
+use crate::table::item::Item;
+use crate::table::items::Items;
+use crate::table::pending::Pending;
+use crate::table::slot::Slot;
+use crate::table::{
+    Effect, Entry, Fields, MAX_VALUE_BYTES, Prefetcher, Record, Scratch, TableSnapshot, Txn,
+    UnixMillis, Value, decode_change, decode_chunk,
+};
+
+/// Pages that one call of [`Table::purge_tombstones`] sweeps.
+const SWEEP_STEPS_PER_PURGE: usize = 16;
+/// Caps an expiry's budget, so that its change is never too large.
+const MAX_EXPIRY_BUDGET: usize = 16 << 10;
+/// A long key counts as one more key for each this many bytes.
+const KEY_BYTES_PER_WORK_UNIT: usize = 256;
+/// A snapshot's records are prefetched, and then stored, this many at a time.
+const ABSORB_GROUP_RECORDS: usize = 64;
+
+/// One partition's keys.
+#[derive(Default)]
+pub struct Table {
+    pub(crate) hasher: KeyHasher,
+    pub(crate) items: Items,
+    pub(crate) pending: Pending,
+    mark: Option<Box<Mark>>,
+}
+
+/// The state at which a [`digest_mark`](crate::table::digest_mark) was applied.
+pub struct Mark {
+    pub token: u64,
+    pub seqno: Seqno,
+    pub snapshot: TableSnapshot,
+}
+
+/// The result of [`Table::expire_due`].
+#[derive(Debug)]
+pub struct Expired<'a> {
+    /// Deletions to propose and stage like any change. Empty if there are none.
+    pub change: &'a [u8],
+    /// Whether the budget ran out, so that another call should follow soon.
+    pub more: bool,
+}
+
+impl Table {
+    /// Starts a transaction on the active. It sees the pending changes, and deletes the overdue
+    /// keys that it touches (W7).
+    #[inline]
+    pub fn begin<'a>(&self, now: UnixMillis, scratch: &'a mut Scratch) -> Txn<'_, 'a> {
+        Txn::new(self, Some(&self.pending), now, scratch)
+    }
+
+    /// Starts a read of committed state. Overdue keys are absent, and touching them changes nothing.
+    pub fn begin_stale<'a>(&self, now: UnixMillis, scratch: &'a mut Scratch) -> Txn<'_, 'a> {
+        Txn::new(self, None, now, scratch)
+    }
+
+    /// Shows a proposed or inherited change to later transactions, until it is applied or
+    /// discarded. Changes are staged in the order of their seqnos.
+    pub fn stage(&mut self, seqno: Seqno, change: &[u8]) {
+        self.pending.newest = seqno;
+        for_each_effect(change, |effect| {
+            let Some(key) = effect.key() else { return };
+            let key = self.hasher.key(key);
+            let previous = || self.pending.get(key).or_else(|| self.items.get(key));
+            let slot = outcome(key, seqno, effect, previous);
+            self.pending.put(key, seqno, slot);
+        });
+    }
+
+    /// Forgets every staged change, after an abort or a demotion.
+    pub fn discard_pending(&mut self) {
+        self.pending = Pending::default();
+    }
+
+    /// Builds a change that deletes overdue keys which have no pending change. It finds a key
+    /// from at most 256 ms after its expiry, and takes constant time when none is due.
+    ///
+    /// `budget` bounds the keys, and the search counts against it. Keys whose deletion is not
+    /// staged, or is discarded, are found again.
+    pub fn expire_due<'a>(
+        &mut self,
+        now: UnixMillis,
+        budget: usize,
+        scratch: &'a mut Scratch,
+    ) -> Expired<'a> {
+        scratch.clear();
+        let mut encoder = Encoder::default();
+        let more = self.items.search_overdue(now, budget.min(MAX_EXPIRY_BUDGET), |key, work| {
+            if self.pending.get(key).is_none() {
+                encoder.push(&mut scratch.change, Effect::Delete { key: key.bytes });
+                *work = work.saturating_sub(1 + key.bytes.len() / KEY_BYTES_PER_WORK_UNIT);
+            }
+        });
+        Expired { change: &scratch.change, more }
+    }
+
+    /// Gives up the tombstones up to a seqno: a snapshot since an earlier one is a full image.
+    ///
+    /// It frees a bounded number, and returns whether another call would free more. Later
+    /// deletions free them too. Without any call, tombstones are purged when they outweigh the
+    /// live items.
+    pub fn purge_tombstones(&mut self, up_to: Seqno) -> bool {
+        self.items.purge(up_to);
+        (0..SWEEP_STEPS_PER_PURGE).all(|_| self.items.sweep_step())
+    }
+
+    /// Lets tombstones outweigh the live items several times over, for a copy that is away.
+    pub fn spare_tombstones(&mut self, is_spared: bool) {
+        self.items.spares_tombstones = is_spared;
+    }
+
+    /// The last digest mark applied. Take it soon: it keeps replaced items in memory.
+    pub fn take_mark(&mut self) -> Option<Mark> {
+        self.mark.take().map(|mark| *mark)
+    }
+
+    /// Committed keys, including overdue ones that are not deleted yet.
+    pub fn len(&self) -> usize {
+        self.items.live.count
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// An estimate of the memory that committed items and tombstones take.
+    pub fn memory_bytes(&self) -> usize {
+        self.items.live.bytes + self.items.tombstones.bytes
+    }
+}
+
+impl State for Table {
+    type Snapshot = TableSnapshot;
+
+    fn is_valid_change(change: &[u8]) -> bool {
+        decode_change(change, |_| {}).is_ok()
+    }
+
+    fn apply(&mut self, seqno: Seqno, change: &[u8]) {
+        self.items.seqno = self.items.seqno.max(seqno);
+        for_each_effect(change, |effect| {
+            if let Effect::DigestMark { token } = effect {
+                self.mark = Some(Box::new(Mark { token, seqno, snapshot: self.snapshot(0) }));
+            }
+            let Some(key) = effect.key() else { return };
+            let key = self.hasher.key(key);
+            let staged = self.pending.retire(key, seqno);
+            let slot =
+                staged.unwrap_or_else(|| outcome(key, seqno, effect, || self.items.get(key)));
+            self.items.put(key, seqno, slot);
+        });
+    }
+
+    fn prefetch<'a>(changes: impl Iterator<Item = (&'a Self, &'a [u8])>) {
+        let mut prefetcher = Prefetcher::default();
+        changes.for_each(|(table, change)| prefetcher.add_change(table, change));
+        prefetcher.load();
+    }
+
+    fn snapshot(&self, since: Seqno) -> TableSnapshot {
+        TableSnapshot::new(&self.items, since)
+    }
+
+    fn fork(&self) -> Self {
+        let (hasher, items) = (self.hasher.clone(), self.items.clone());
+        Self { hasher, items, pending: Pending::default(), mark: None }
+    }
+
+    fn absorb(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
+        let mut records = Vec::new();
+        let header = decode_chunk(chunk, |record| records.push(record))?;
+        self.items.seqno = self.items.seqno.max(header.seqno);
+        self.items.purge(header.purged);
+        for group in records.chunks(ABSORB_GROUP_RECORDS) {
+            let mut prefetcher = Prefetcher::default();
+            group.iter().for_each(|record| prefetcher.add(self, record.key));
+            prefetcher.load();
+            for &record in group {
+                let key = self.hasher.key(record.key);
+                self.items.put(key, record.seqno, Slot::new(key.hash, record));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Visits the effects of a change that has passed [`State::is_valid_change`]. Of any other, every
+/// copy takes the same valid start.
+#[inline]
+pub(crate) fn for_each_effect(change: &[u8], visit: impl FnMut(Effect)) {
+    let (Ok(()) | Err(Malformed)) = decode_change(change, visit);
+}
+
+/// The key after an effect. `previous` is looked up only if the result depends on it.
+#[inline]
+fn outcome<'a>(
+    key: Key,
+    seqno: Seqno,
+    effect: Effect,
+    previous: impl FnOnce() -> Option<&'a Item>,
+) -> Slot {
+    let previous_value = || Some(previous()?.record().entry?.value);
+    let mut packed = Vec::new();
+    let entry = match effect {
+        Effect::Put { entry, .. } => Some(entry),
+        Effect::Delete { .. } | Effect::DigestMark { .. } => None,
+        Effect::SetExpiry { expires_at, .. } => {
+            previous_value().map(|value| Entry { value, expires_at })
+        }
+        Effect::EditFields { edits, expires_at, .. } => {
+            let fields = match previous_value() {
+                Some(Value::Hash(fields)) => fields,
+                _ => Fields::default(),
+            };
+            packed.reserve(fields.0.len() + edits.0.len());
+            fields.patch(edits, &mut packed);
+            // No transaction makes an edit that leaves these bounds.
+            let is_storable = (1..=MAX_VALUE_BYTES).contains(&packed.len());
+            is_storable.then_some(Entry { value: Value::Hash(Fields(&packed)), expires_at })
+        }
+    };
+    Slot::new(key.hash, Record { key: key.bytes, seqno, entry })
+}

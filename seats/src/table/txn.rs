@@ -1,0 +1,371 @@
+//! Reading and writing a table as one atomic step.
+
+use std::mem::take;
+
+use braidstream_replication::{MAX_CHANGE_BYTES, Seqno};
+
+use crate::table::change::{EFFECT_OVERHEAD_BYTES, Encoder};
+use crate::table::hasher::Key;
+use crate::table::item::Item;
+use crate::table::items::PAGE_BITS;
+use crate::table::pending::Pending;
+use crate::table::scratch::{Content, Write};
+use crate::table::slot::Slot;
+use crate::table::{
+    Effect, Entry, FieldEdits, Fields, MAX_KEY_BYTES, MAX_VALUE_BYTES, Record, Scratch, Table,
+    UnixMillis, Value,
+};
+
+/// A cursor of [`Txn::scan`] fits in this many bits.
+pub const SCAN_CURSOR_BITS: u32 = PAGE_BITS + u16::BITS;
+
+/// Why a write was refused. It has had no effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WriteError {
+    #[error("key is longer than {MAX_KEY_BYTES} bytes")]
+    KeyTooLong,
+    #[error("value is larger than {MAX_VALUE_BYTES} bytes")]
+    ValueTooLarge,
+    #[error("one command, transaction or script may write at most {MAX_CHANGE_BYTES} bytes")]
+    ChangeTooLarge,
+    #[error("key holds the wrong kind of value")]
+    WrongType,
+}
+
+/// A view of a table with the transaction's own writes on top. Dropping it has no effect.
+pub struct Txn<'table, 'scratch> {
+    base: Base<'table>,
+    scratch: &'scratch mut Scratch,
+    now: UnixMillis,
+    depends_on: Seqno,
+}
+
+/// The state that a transaction starts from.
+#[derive(Clone, Copy)]
+struct Base<'a> {
+    table: &'a Table,
+    /// `None` for a stale read.
+    pending: Option<&'a Pending>,
+}
+
+impl<'a> Base<'a> {
+    #[inline]
+    fn record(self, key: Key) -> Option<Record<'a>> {
+        let pending = self.pending.and_then(|pending| pending.get(key));
+        pending.or_else(|| self.table.items.get(key)).map(Item::record)
+    }
+
+    #[inline]
+    fn entry(self, key: Key) -> Option<Entry<'a>> {
+        self.record(key)?.entry
+    }
+
+    fn pending_keys(self) -> impl Iterator<Item = Key<'a>> {
+        self.pending.into_iter().flat_map(Pending::keys)
+    }
+
+    fn newest(self) -> Seqno {
+        self.pending.map_or(0, |pending| pending.newest).max(self.table.items.seqno)
+    }
+}
+
+impl<'table, 'scratch> Txn<'table, 'scratch> {
+    #[inline]
+    pub(crate) fn new(
+        table: &'table Table,
+        pending: Option<&'table Pending>,
+        now: UnixMillis,
+        scratch: &'scratch mut Scratch,
+    ) -> Self {
+        scratch.clear();
+        Self { base: Base { table, pending }, scratch, now, depends_on: 0 }
+    }
+
+    /// The time at which the whole transaction happens.
+    pub fn now(&self) -> UnixMillis {
+        self.now
+    }
+
+    #[inline]
+    pub fn get(&mut self, key: &[u8]) -> Option<Entry<'_>> {
+        self.touch(self.key(key))
+    }
+
+    /// Replaces whatever the key held with a string. An expiry in the past deletes it.
+    #[inline]
+    pub fn set(
+        &mut self,
+        key: &[u8],
+        value: &[u8],
+        expires_at: Option<UnixMillis>,
+    ) -> Result<(), WriteError> {
+        self.put(self.key(key), Content::String, value, expires_at)
+    }
+
+    /// Returns whether the key existed.
+    pub fn delete(&mut self, key: &[u8]) -> bool {
+        let key = self.key(key);
+        let exists = self.touch(key).is_some();
+        if exists {
+            self.bury(key);
+        }
+        exists
+    }
+
+    /// Sets or clears the expiry; one in the past deletes the key. Returns whether it existed.
+    pub fn set_expiry(&mut self, key: &[u8], expires_at: Option<UnixMillis>) -> bool {
+        let key = self.key(key);
+        let exists = self.touch(key).is_some();
+        if exists && self.is_overdue(expires_at) {
+            self.bury(key);
+        } else if exists {
+            self.scratch.write(key).expires_at = expires_at;
+        }
+        exists
+    }
+
+    /// Sets fields of a hash, creating it if need be. Returns how many of them are new.
+    pub fn hash_set<'a>(
+        &mut self,
+        key: &[u8],
+        pairs: impl IntoIterator<Item = (&'a [u8], &'a [u8])>,
+    ) -> Result<usize, WriteError> {
+        self.edit_hash(key, pairs.into_iter().map(|(field, value)| (field, Some(value))))
+    }
+
+    /// Deletes fields of a hash, and the key with the last one. Returns how many existed.
+    pub fn hash_delete<'a>(
+        &mut self,
+        key: &[u8],
+        fields: impl IntoIterator<Item = &'a [u8]>,
+    ) -> Result<usize, WriteError> {
+        self.edit_hash(key, fields.into_iter().map(|field| (field, None)))
+    }
+
+    /// What `WATCH` remembers of a key. Compare it only through [`Self::changed_since`].
+    pub fn version(&mut self, key: &[u8]) -> u64 {
+        let key = self.key(key);
+        self.touch(key);
+        if self.scratch.position(key).is_some() {
+            // The lowest seqno that this transaction can get.
+            return self.base.newest().saturating_add(1);
+        }
+        self.base.record(key).map_or(0, |record| record.seqno).max(self.base.table.items.seqno)
+    }
+
+    /// Whether the key was written, deleted or expired after [`Self::version`] was taken. It errs
+    /// only towards yes, for an absent key if tombstones that recent have been purged.
+    pub fn changed_since(&mut self, key: &[u8], version: u64) -> bool {
+        let key = self.key(key);
+        self.touch(key);
+        let purged = self.base.table.items.purged;
+        self.scratch.position(key).is_some()
+            || self.base.record(key).map_or(purged, |record| record.seqno) > version
+    }
+
+    /// The number of keys, including overdue ones that nothing has touched.
+    pub fn key_count(&mut self) -> usize {
+        let (base, items) = (self.base, &self.base.table.items);
+        self.depends_on = base.newest();
+        let mut count = items.live.count;
+        for key in base.pending_keys() {
+            count += usize::from(base.entry(key).is_some());
+            count -= usize::from(items.get(key).is_some_and(|item| !item.is_tombstone()));
+        }
+        for write in self.scratch.writes() {
+            count += usize::from(write.content != Content::Deleted);
+            count -= usize::from(base.entry(write.key()).is_some());
+        }
+        count
+    }
+
+    /// Visits up to a few hundred keys, and returns the next cursor. A scan starts and ends at 0.
+    ///
+    /// A key that exists all along is visited at least once, however the table grows or shrinks.
+    /// A cursor from another process starts the scan again, because its order is different.
+    pub fn scan(&mut self, cursor: u64, mut visit: impl FnMut(&[u8], Entry)) -> u64 {
+        let (base, table) = (self.base, self.base.table);
+        self.depends_on = base.newest();
+        let origin = u64::from(table.hasher.fingerprint());
+        let is_ours = cursor >> PAGE_BITS == origin;
+        let position = if is_ours { cursor as u32 & ((1 << PAGE_BITS) - 1) } else { 0 };
+        let mask = table.items.page_mask(position);
+        let is_here = |key: &Key| (key.hash ^ position) & mask == 0;
+
+        for write in self.scratch.writes().iter().filter(|write| is_here(&write.key())) {
+            if let Some(entry) = write.entry(|| base.entry(write.key())) {
+                visit(write.key().bytes, entry);
+            }
+        }
+        let committed = table.items.page(position).slots().filter_map(Slot::key);
+        let uncommitted =
+            base.pending_keys().filter(is_here).filter(|key| table.items.get(*key).is_none());
+        for key in committed.chain(uncommitted) {
+            if self.scratch.position(key).is_none()
+                && let Some(entry) = self.touch(key)
+            {
+                visit(key.bytes, entry);
+            }
+        }
+        // Counting with the bits reversed keeps the halves of a split page next to each other.
+        match (position | !mask).reverse_bits().wrapping_add(1).reverse_bits() {
+            0 => 0,
+            next => origin << PAGE_BITS | u64::from(next),
+        }
+    }
+
+    /// The newest change that the reads so far have seen. The answer waits for its commit (W5).
+    pub fn depends_on(&self) -> Seqno {
+        self.depends_on
+    }
+
+    /// An upper bound of the change's size, which is 0 exactly if nothing has been written.
+    pub fn change_bytes(&self) -> usize {
+        self.scratch.bytes
+    }
+
+    /// Undoes every write, but keys that were found overdue stay deleted (W7), as many as fit in
+    /// one change. [`Self::finish`] then succeeds.
+    pub fn rollback(&mut self) {
+        for write in take(self.scratch).writes() {
+            let key = write.key();
+            if self.scratch.bytes + key.bytes.len() + EFFECT_OVERHEAD_BYTES <= MAX_CHANGE_BYTES {
+                self.touch(key);
+            }
+        }
+    }
+
+    /// The change to propose and then [`Table::stage`]. It is empty if nothing was written.
+    #[inline]
+    pub fn finish(self) -> Result<&'scratch [u8], WriteError> {
+        let scratch = self.scratch;
+        if scratch.bytes > MAX_CHANGE_BYTES {
+            return Err(WriteError::ChangeTooLarge);
+        }
+        let (mut change, mut edits) = (take(&mut scratch.change), take(&mut scratch.fields));
+        let mut encoder = Encoder::default();
+        for write in scratch.writes() {
+            match field_edits(self.base, write, &mut edits) {
+                // The buffer is reused, so this effect shares nothing with its neighbours.
+                Some(effect) => {
+                    take(&mut encoder).push(&mut change, effect);
+                    encoder = Encoder::default();
+                }
+                None => encoder.push(&mut change, whole_effect(write)),
+            }
+        }
+        (scratch.change, scratch.fields) = (change, edits);
+        Ok(&scratch.change)
+    }
+
+    #[inline]
+    fn key<'a>(&self, key: &'a [u8]) -> Key<'a> {
+        self.base.table.hasher.key(key)
+    }
+
+    #[inline]
+    fn is_overdue(&self, expires_at: Option<UnixMillis>) -> bool {
+        expires_at.is_some_and(|last| last < self.now)
+    }
+
+    /// Reads a key, and on the active deletes it if it is overdue.
+    #[inline]
+    fn touch(&mut self, key: Key) -> Option<Entry<'_>> {
+        let base = self.base;
+        if let Some(at) = self.scratch.position(key) {
+            return self.scratch.writes()[at].entry(|| base.entry(key));
+        }
+        let record = base.record(key)?;
+        self.depends_on = self.depends_on.max(record.seqno);
+        if !self.is_overdue(record.entry?.expires_at) {
+            return record.entry;
+        }
+        if base.pending.is_some() {
+            self.bury(key);
+        }
+        None
+    }
+
+    fn bury(&mut self, key: Key) {
+        self.scratch.put(key, Content::Deleted, &[], None);
+    }
+
+    #[inline]
+    fn put(
+        &mut self,
+        key: Key,
+        content: Content,
+        value: &[u8],
+        expires_at: Option<UnixMillis>,
+    ) -> Result<(), WriteError> {
+        let added_bytes = key.bytes.len() + value.len() + EFFECT_OVERHEAD_BYTES;
+        if key.bytes.len() > MAX_KEY_BYTES {
+            return Err(WriteError::KeyTooLong);
+        } else if value.len() > MAX_VALUE_BYTES {
+            return Err(WriteError::ValueTooLarge);
+        } else if self.scratch.bytes + added_bytes > MAX_CHANGE_BYTES
+            && self.scratch.position(key).is_none_or(|_| self.scratch.bytes > MAX_CHANGE_BYTES)
+        {
+            // A rewrite may pass the limit once. `finish` has the last word.
+            return Err(WriteError::ChangeTooLarge);
+        }
+        if self.is_overdue(expires_at) {
+            self.bury(key);
+        } else {
+            self.scratch.put(key, content, value, expires_at);
+        }
+        Ok(())
+    }
+
+    /// Sets or deletes fields. Returns how many that created or removed.
+    fn edit_hash<'a>(
+        &mut self,
+        key: &[u8],
+        edits: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+    ) -> Result<usize, WriteError> {
+        let key = self.key(key);
+        let hasher = self.base.table.hasher.0.clone();
+        let mut packed = take(&mut self.scratch.fields);
+        let (fields, expires_at) = match self.touch(key) {
+            Some(Entry { value: Value::Hash(fields), expires_at }) => (fields, expires_at),
+            Some(_) => return Err(WriteError::WrongType),
+            None => (Fields::default(), None),
+        };
+        let edits: Vec<_> = edits.collect();
+        packed.clear();
+        let count = fields.edit(&edits, hasher, &mut packed);
+        let is_write = count > 0 || edits.iter().any(|(_, value)| value.is_some());
+        if is_write && packed.is_empty() {
+            self.bury(key);
+        } else if is_write {
+            self.put(key, Content::Hash, &packed, expires_at)?;
+        }
+        self.scratch.fields = packed;
+        Ok(count)
+    }
+}
+
+/// The effect of a write to a hash as edits, if those are smaller than the hash.
+#[inline]
+fn field_edits<'a>(base: Base, write: &'a Write, edits: &'a mut Vec<u8>) -> Option<Effect<'a>> {
+    let Value::Hash(new) = write.entry(|| None)?.value else { return None };
+    let Value::Hash(old) = base.entry(write.key())?.value else { return None };
+    edits.clear();
+    old.diff(new, edits);
+    let (key, expires_at) = (write.key().bytes, write.expires_at);
+    (edits.len() < new.0.len()).then_some(Effect::EditFields {
+        key,
+        edits: FieldEdits(edits),
+        expires_at,
+    })
+}
+
+#[inline]
+fn whole_effect(write: &Write) -> Effect<'_> {
+    let key = write.key().bytes;
+    match write.entry(|| None) {
+        Some(entry) => Effect::Put { key, entry },
+        None if write.content == Content::Deleted => Effect::Delete { key },
+        None => Effect::SetExpiry { key, expires_at: write.expires_at },
+    }
+}

@@ -1,0 +1,91 @@
+use braidstream_seats::commands::{MAX_KEY_BYTES, MAX_SCRIPT_BYTES};
+use braidstream_seats::resp::MAX_VALUE_BYTES;
+
+use crate::assert_error;
+use crate::support::Session;
+
+#[test]
+fn the_longest_key_value_and_script_work_and_longer_ones_are_refused() {
+    let mut session = Session::default();
+    let (key, value) = ("k".repeat(MAX_KEY_BYTES), "v".repeat(MAX_VALUE_BYTES));
+    assert_eq!(session.say(&format!("SET {key} {value}")), "OK");
+    assert!(session.eval("return redis.call('GET', KEYS[1])", &format!("1 {key}")) == value);
+    assert_error(&session.say(&format!("GET {key}k")), "key is too long");
+    assert_error(&session.say(&format!("HSET h f {value}")), "value is larger than");
+    assert_eq!(session.eval(&" ".repeat(MAX_SCRIPT_BYTES), "0"), "nil");
+    assert_error(&session.eval(&" ".repeat(MAX_SCRIPT_BYTES + 1), "0"), "script is too long");
+}
+
+#[test]
+fn too_large_a_change_has_no_effect_even_if_the_script_catches_the_error() {
+    let mut session = Session::default();
+    let script = "for _, key in ipairs(KEYS) do redis.pcall('SET', key, ARGV[1]) end return 1";
+    let reply = session.eval(script, &format!("3 {{s}}a {{s}}b {{s}}c {}", "v".repeat(6 << 20)));
+    assert_error(&reply, "may write at most");
+    assert_eq!(session.seqno, 0);
+}
+
+#[test]
+fn too_large_a_reply_has_no_effect() {
+    let mut session = Session::default();
+    session.say(&format!("SET {{s}}big {}", "v".repeat(6 << 20)));
+    assert_error(&session.say(&format!("MGET{}", " {s}big".repeat(60_000))), "reply is too large");
+    for request in ["MULTI", "INCR {s}n", "GET {s}big", "GET {s}big", "GETDEL {s}big"] {
+        session.say(request);
+    }
+    assert_error(&session.say("EXEC"), "EXECABORT Transaction discarded because of: ERR reply");
+    assert_eq!(session.seqno, 1);
+}
+
+#[test]
+fn too_large_a_transaction_is_refused_while_it_is_queued() {
+    let mut session = Session::default();
+    let set = format!("SET k {}", "v".repeat(MAX_VALUE_BYTES));
+    assert_eq!([session.say("MULTI"), session.say(&set)], ["OK", "QUEUED"]);
+    assert_error(&session.say(&set), "transaction is too large");
+    assert_eq!(session.say("SET k small"), "QUEUED");
+    assert_error(&session.say("EXEC"), "EXECABORT");
+    assert_eq!(session.seqno, 0);
+}
+
+#[test]
+fn searching_is_bounded() {
+    let mut session = Session::default();
+    session.say(&format!("HSET h {} v", "a".repeat(4 << 20)));
+    assert_error(&session.say(&format!("HSCAN h 0 MATCH *{}b", "a".repeat(1_000))), "may search");
+    assert_error(
+        &session.eval("for i = 1, 99 do redis.call('HLEN', 'h') end", "1 h"),
+        "may search",
+    );
+}
+
+#[test]
+fn a_full_node_refuses_growth_but_reads_and_deletes() {
+    let mut session = Session::default();
+    session.expect("MSET {s}a 1 {s}b 1 {s}c 1 => OK");
+    session.executor.set_memory_full(true);
+    let oom = "OOM command not allowed when used memory > 'maxmemory'.";
+    session.expect(&format!(
+        "SET {{s}}d 1 => -{oom}\nHSET h a 1 => -{oom}\nGET {{s}}a => 1\nDELIFEQ {{s}}a 1 => 1
+         MULTI => OK\nDEL {{s}}b => QUEUED\nINCR {{s}}c => QUEUED
+         EXEC => -EXECABORT Transaction discarded because of: {oom}"
+    ));
+    assert_error(
+        &session.eval("redis.call('DEL', KEYS[1]) redis.call('INCR', KEYS[1])", "1 {s}b"),
+        oom,
+    );
+    assert_eq!(session.eval("return redis.call('DEL', KEYS[1])", "1 {s}b"), "1");
+    session.executor.set_memory_full(false);
+    session.expect("INCR {s}c => 2");
+}
+
+#[test]
+fn reading_more_overdue_keys_than_one_change_can_delete_is_refused_and_then_works() {
+    let mut session = Session::default();
+    let keys = Vec::from_iter((0..65_000).map(|index| format!("{{s}}{index:0>240}")));
+    keys.iter().for_each(|key| session.expect(&format!("SET {key} v PX 1 => OK")));
+    session.now += 10;
+    let exists = format!("EXISTS {}", keys.join(" "));
+    assert_error(&session.say(&exists), "may write at most");
+    assert_eq!(session.say(&exists), "0");
+}

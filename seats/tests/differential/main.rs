@@ -1,0 +1,78 @@
+//! Sends the same requests to Valkey 9 and to Braidstream, and compares the replies' bytes.
+//!
+//! `cargo test -p braidstream-seats --test differential -- --ignored`
+//!
+//! With `BRAIDSTREAM_NODE=HOST:PORT` it tests that node's cluster, not an executor in this process.
+//! Add `--test-threads 1` then, because the tests share their keys.
+
+mod generator;
+mod servers;
+#[path = "../support/mod.rs"]
+mod support;
+
+use braidstream_seats::resp::{Protocol, parse_reply};
+
+use crate::generator::{CLOCK_COMMANDS, Generator, KEYS, Request};
+use crate::servers::{Server, Valkey, braidstream};
+
+const PROTOCOLS: [Protocol; 2] = [Protocol::Resp2, Protocol::Resp3];
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn random_commands_get_the_same_replies_as_from_valkey() {
+    let valkey = Valkey::start();
+    for seed in 0..20 {
+        let mut generator = Generator::new(seed);
+        let requests: Vec<_> = (0..4_000).flat_map(|_| generator.requests()).collect();
+        compare(&valkey, PROTOCOLS[seed as usize % 2], &requests);
+    }
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn scripts_get_the_same_replies_as_from_valkey() {
+    let valkey = Valkey::start();
+    let eval = |line: &str| {
+        ["EVAL", &line.replace('¶', "\n"), "2", KEYS[0], KEYS[1], "x"].map(String::from).into()
+    };
+    let requests: Vec<_> = include_str!("scripts.txt").lines().map(eval).collect();
+    PROTOCOLS.into_iter().for_each(|protocol| compare(&valkey, protocol, &requests));
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn lua_patterns_match_as_in_valkey() {
+    let mut generator = Generator::new(0);
+    let requests: Vec<_> = (0..20_000).map(|_| generator.pattern_script()).collect();
+    compare(&Valkey::start(), Protocol::Resp2, &requests);
+}
+
+#[test]
+fn only_small_differences_in_time_are_forgiven() {
+    assert!(agree("TTL", b":5000\r\n", b":4999\r\n"));
+    assert!(!agree("TTL", b":5000\r\n", b":4000\r\n"));
+    assert!(!agree("TTL", b":-1\r\n", b":-2\r\n"));
+    assert!(!agree("INCR", b":5000\r\n", b":4999\r\n"));
+    assert!(!agree("EXEC", b"*-1\r\n", b"$-1\r\n"));
+}
+
+fn compare(valkey: &Valkey, protocol: Protocol, requests: &[Request]) {
+    let (mut reference, mut subject) = (valkey.connect(protocol), braidstream(protocol));
+    for (index, request) in requests.iter().enumerate() {
+        let (expected, actual) = (reference.call(request), subject.call(request));
+        assert!(
+            agree(&request[0], &expected, &actual),
+            "{protocol:?}, request {index}, the last of {:?}\nValkey:      {}\nBraidstream: {}",
+            &requests[index.saturating_sub(5)..=index],
+            expected.escape_ascii(),
+            actual.escape_ascii(),
+        );
+    }
+}
+
+fn agree(command: &str, expected: &[u8], actual: &[u8]) -> bool {
+    let time = |reply| parse_reply(reply).ok()??.0.as_integer().filter(|time| *time > 0);
+    let minute = if command.starts_with('P') { 60_000 } else { 60 };
+    let is_close = || Some(time(expected)?.abs_diff(time(actual)?) < minute);
+    expected == actual || CLOCK_COMMANDS.contains(&command) && is_close() == Some(true)
+}

@@ -1,0 +1,99 @@
+//! The two sides of a comparison.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, SystemTime};
+use std::{env, thread};
+
+use braidstream_seats::resp::{Protocol, parse_reply, write};
+
+use crate::generator::{KEYS, Request};
+use crate::support::Session;
+
+pub trait Server {
+    /// The reply, as it was sent.
+    fn call(&mut self, request: &Request) -> Vec<u8>;
+}
+
+impl Server for Session {
+    fn call(&mut self, request: &Request) -> Vec<u8> {
+        self.now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        self.send(request)
+    }
+}
+
+impl Server for TcpStream {
+    fn call(&mut self, request: &Request) -> Vec<u8> {
+        let (mut bytes, mut reply, mut piece) = (Vec::new(), Vec::new(), [0; 4096]);
+        write::request(&mut bytes, request);
+        self.write_all(&bytes).unwrap();
+        while parse_reply(&reply).unwrap().is_none() {
+            let length = self.read(&mut piece).unwrap();
+            assert!(length > 0, "the server hung up on {request:?}");
+            reply.extend(&piece[..length]);
+        }
+        reply
+    }
+}
+
+/// An empty executor, or the cluster of the node named by `BRAIDSTREAM_NODE`.
+pub fn braidstream(protocol: Protocol) -> Box<dyn Server> {
+    let Ok(address) = env::var("BRAIDSTREAM_NODE") else {
+        let mut session = Session::default();
+        session.protocol = protocol;
+        return Box::new(session);
+    };
+    let reply = connect(&address, protocol).call(&vec!["GET".into(), KEYS[0].into()]);
+    let reply = String::from_utf8_lossy(&reply);
+    let moved_to = reply.strip_prefix("-MOVED ").and_then(|rest| rest.split_whitespace().nth(1));
+    Box::new(connect(moved_to.unwrap_or(&address), protocol))
+}
+
+/// Connects, and deletes the test's keys.
+fn connect(address: &str, protocol: Protocol) -> TcpStream {
+    let mut stream = TcpStream::connect(address).unwrap();
+    stream.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+    if protocol == Protocol::Resp3 {
+        stream.call(&vec!["HELLO".into(), "3".into()]);
+    }
+    stream.call(&["DEL"].into_iter().chain(KEYS).map(String::from).collect());
+    stream
+}
+
+/// A `valkey-server` of the test's own, found through `VALKEY_SERVER` or `PATH`.
+pub struct Valkey {
+    process: Child,
+    address: String,
+    _folder: tempfile::TempDir,
+}
+
+impl Valkey {
+    pub fn start() -> Self {
+        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let folder = tempfile::tempdir().unwrap();
+        let process = Command::new(env::var_os("VALKEY_SERVER").unwrap_or("valkey-server".into()))
+            .args(["--bind", "127.0.0.1", "--port", &address.port().to_string(), "--save", ""])
+            .current_dir(&folder)
+            .stdout(Stdio::null())
+            .spawn()
+            .expect("valkey-server should be on PATH, or named by VALKEY_SERVER");
+        let valkey = Self { process, address: address.to_string(), _folder: folder };
+        let is_up = (0..1_000).any(|_| {
+            thread::sleep(Duration::from_millis(20));
+            TcpStream::connect(address).is_ok()
+        });
+        assert!(is_up, "valkey-server did not start");
+        valkey
+    }
+
+    pub fn connect(&self, protocol: Protocol) -> TcpStream {
+        connect(&self.address, protocol)
+    }
+}
+
+impl Drop for Valkey {
+    fn drop(&mut self) {
+        self.process.kill().and_then(|()| self.process.wait()).unwrap();
+    }
+}

@@ -1,0 +1,188 @@
+//! Connecting, logging in, and the ways in which a connection ends.
+
+use std::net::{Shutdown, TcpStream};
+use std::sync::Arc;
+use std::thread;
+
+use braidstream_seats::port::Config;
+use braidstream_seats::resp::{Connection, MAX_VALUE_BYTES, write};
+use rustls::crypto::aws_lc_rs;
+use rustls::pki_types::PrivateKeyDer;
+use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, StreamOwned};
+
+use crate::node::{Client, Node};
+
+fn with_password() -> Node {
+    Node::with(Config { password: Some("sesame".into()), ..Config::default() })
+}
+
+#[test]
+fn hello_switches_the_protocol_and_reset_undoes_it() {
+    let node = Node::start();
+    let mut client = node.connect();
+    assert_eq!(client.call("hset h f v\nhgetall h"), "1 | [f v]");
+    assert!(client.call("HELLO 3 SETNAME ada").contains(" proto=3 "));
+    assert_eq!(client.call("hgetall h\nclient getname"), "{f=v} | ada");
+    assert_eq!(client.call("hello 4"), "-NOPROTO unsupported protocol version");
+    assert_eq!(client.call("reset\nhgetall h\nclient getname"), "RESET | [f v] | Null");
+}
+
+#[test]
+fn nothing_runs_before_the_password() {
+    let node = with_password();
+    let mut client = node.connect();
+    for command in ["set k v", "ping", "cluster slots", "braid {}", "hello 3", "nonsense"] {
+        assert!(client.call(command).starts_with("-NOAUTH"), "{command}");
+    }
+    for login in ["auth sesam", "auth sesame2", "auth root sesame", "hello 3 auth default x"] {
+        assert!(client.call(login).starts_with("-WRONGPASS"), "{login}");
+    }
+    assert_eq!(client.call("auth sesame\nget k"), "OK | Null");
+    assert_eq!(client.call("reset\nget k"), "RESET | -NOAUTH Authentication required.");
+    assert!(client.call("hello 3 auth default sesame\nset k v").ends_with("| OK"));
+    node.wait_for(|counters| counters.auth_failures == 4);
+}
+
+#[test]
+fn a_large_request_is_refused_before_the_password_and_served_behind_it() {
+    let node = with_password();
+    let mut stranger = node.connect();
+    stranger.send("*2\r\n$4\r\nauth\r\n$100000\r");
+    assert!(stranger.receive().starts_with("-ERR Protocol error"));
+
+    let (mut client, mut pipeline) = (node.connect(), Vec::new());
+    write::request(&mut pipeline, &["auth", "sesame"]);
+    write::request(&mut pipeline, &["set", "k", &"v".repeat(100_000)]);
+    client.0.send_raw(&pipeline).unwrap();
+    assert_eq!([client.receive(), client.receive()], ["OK", "OK"]);
+}
+
+#[test]
+fn a_protocol_error_follows_the_earlier_replies_and_ends_the_connection() {
+    let node = Node::start();
+    let mut client = node.connect();
+    client.send("set k 1\n*1\r\n+ping\r\nset k 2");
+    assert_eq!(client.receive(), "OK");
+    assert_eq!(client.receive(), "-ERR Protocol error: expected '$', got '+'");
+    assert!(client.is_at_end());
+    assert_eq!(node.connect().call("get k"), "1");
+}
+
+#[test]
+fn a_client_that_is_still_sending_an_oversized_value_gets_the_reason() {
+    let node = Node::start();
+    let mut client = node.connect();
+    client.0.send(&["set", "k", &"v".repeat(4 * MAX_VALUE_BYTES)]).unwrap();
+    assert!(client.receive().contains("the limit is"));
+}
+
+#[test]
+fn commands_in_the_body_of_an_http_request_do_not_run() {
+    let node = Node::start();
+    let mut browser = node.connect();
+    browser.send("POST / HTTP/1.1\r\nHost: localhost\r\n\r\nset k v");
+    assert!(browser.is_at_end());
+    assert_eq!(node.connect().call("get k"), "Null");
+}
+
+#[test]
+fn quitting_or_closing_the_sending_half_still_delivers_the_replies() {
+    let node = Node::start();
+    let (mut quitting, mut closing) = (node.connect(), node.connect());
+    assert_eq!(quitting.call("incr n\nquit"), "1 | OK");
+    closing.send("incr n\nincr n");
+    closing.0.stream().shutdown(Shutdown::Write).unwrap();
+    assert_eq!([closing.receive(), closing.receive()], ["2", "3"]);
+    assert!(quitting.is_at_end() && closing.is_at_end());
+    node.wait_for(|counters| counters.connections == 0);
+}
+
+#[test]
+fn a_late_reply_never_reaches_the_next_connection() {
+    let node = Node::start();
+    let mut gone = node.connect();
+    gone.send("ping");
+    node.set_paused(true);
+    gone.send("set k v");
+    node.wait_for(|counters| counters.requests_in_flight == 1);
+    // With PONG unread, this resets the connection.
+    drop(gone);
+    node.wait_for(|counters| counters.connections == 0);
+    let mut next = node.connect();
+    next.send("get k");
+    node.wait_for(|counters| counters.requests_in_flight == 2);
+    node.set_paused(false);
+    assert_eq!(next.receive(), "v");
+    node.wait_for(|counters| counters.requests_in_flight == 0);
+}
+
+#[test]
+fn the_connection_limit_is_explained_and_a_freed_place_is_reused() {
+    let node = Node::with(Config { max_connections: 2, threads: 2, ..Config::default() });
+    let mut admitted = vec![node.connect(), node.connect()];
+    admitted.iter_mut().for_each(|client| assert_eq!(client.call("ping"), "PONG"));
+    assert_eq!(node.connect().call("ping"), "-ERR max number of clients reached");
+    admitted.pop();
+    node.wait_for(|counters| counters.connections == 1 && counters.connections_refused == 1);
+    assert_eq!(node.connect().call("ping"), "PONG");
+}
+
+#[test]
+fn stopping_delivers_the_replies_that_are_owed() {
+    let mut node = Node::start();
+    let (mut client, mut idle) = (node.connect(), node.connect());
+    node.set_paused(true);
+    client.send("incr n\nincr n");
+    node.wait_for(|counters| counters.requests_in_flight == 2 && counters.connections == 2);
+    let port = node.port.take().unwrap();
+    let stopping = thread::spawn(|| port.stop());
+    assert!(idle.is_at_end());
+    node.set_paused(false);
+    assert_eq!([client.receive(), client.receive()], ["1", "2"]);
+    assert!(client.is_at_end());
+    stopping.join().unwrap();
+}
+
+#[test]
+fn admin_requests_are_answered_later_and_in_order() {
+    let node = Node::start();
+    let mut client = node.connect();
+    client.send("braid first\nbraid second\nbraid third\nping");
+    let [first, second, third] = [(); 3].map(|()| node.admin_requests.recv().unwrap());
+    assert_eq!(first.0, b"first");
+    drop(third);
+    second.1.error("two\r\nlines");
+    first.1.ok(b"{}");
+    let replies = [(); 4].map(|()| client.receive());
+    assert_eq!(
+        replies,
+        ["{}", "-ERR two  lines", "-ERR the node dropped the admin request", "PONG"]
+    );
+}
+
+#[test]
+fn tls_carries_large_values_and_the_refusal_at_the_limit() {
+    let identity = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+    let (cert, key) = (identity.cert.der(), identity.signing_key.serialize_der());
+    let provider = Arc::new(aws_lc_rs::default_provider());
+    let server = ServerConfig::builder_with_provider(provider.clone());
+    let server = server.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+    let server = server.with_single_cert(vec![cert.clone()], PrivateKeyDer::Pkcs8(key.into()));
+    let tls = Some(Arc::new(server.unwrap()));
+    let node = Node::with(Config { tls, max_connections: 1, ..Config::default() });
+    let mut roots = RootCertStore::empty();
+    roots.add(cert.clone()).unwrap();
+    let trust = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+    let trust = Arc::new(trust.unwrap().with_root_certificates(roots).with_no_client_auth());
+    let connect = || {
+        let session = ClientConnection::new(trust.clone(), "localhost".try_into().unwrap());
+        let socket = TcpStream::connect(node.address).unwrap();
+        Client(Connection::new(StreamOwned::new(session.unwrap(), socket)))
+    };
+
+    let (mut client, value) = (connect(), "v".repeat(4 << 20));
+    client.0.send(&["set", "k", &value]).unwrap();
+    assert_eq!(client.receive(), "OK");
+    assert!(client.call("get k\nget k\nping") == format!("{value} | {value} | PONG"));
+    assert_eq!(connect().call("ping"), "-ERR max number of clients reached");
+}

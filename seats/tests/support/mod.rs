@@ -1,0 +1,83 @@
+//! One partition behind one client connection, without a network.
+
+use braidstream_replication::{Seqno, State};
+use braidstream_seats::commands::{
+    Executor, Refusal, Route, Script, ScriptSource, Transaction, encode, lookup,
+};
+use braidstream_seats::resp::{Args, ArgsBuf, Protocol, parse_reply};
+use braidstream_seats::table::{Scratch, Table, UnixMillis};
+
+#[derive(Default)]
+pub struct Session {
+    pub executor: Executor,
+    pub table: Table,
+    pub now: UnixMillis,
+    pub protocol: Protocol,
+    /// How many changes there have been.
+    pub seqno: Seqno,
+    scratch: Scratch,
+    transaction: Transaction,
+    in_multi: bool,
+}
+
+impl Session {
+    /// The reply to a request, as it would be sent.
+    pub fn send<W: AsRef<[u8]>>(&mut self, words: impl IntoIterator<Item = W>) -> Vec<u8> {
+        let words: ArgsBuf = words.into_iter().collect();
+        self.dispatch(words.args()).unwrap_or_else(|refusal| {
+            let mut reply = Vec::new();
+            refusal.write(&mut reply);
+            reply
+        })
+    }
+
+    /// Evaluates a program and commits its change.
+    pub fn execute(&mut self, program: &[u8]) -> Vec<u8> {
+        let mut reply = Vec::new();
+        let mut txn = self.table.begin(self.now, &mut self.scratch);
+        self.executor.execute(program, &mut txn, self.protocol, &mut reply);
+        let change = txn.finish().expect("the executor keeps changes within the limit");
+        if !change.is_empty() {
+            self.seqno += 1;
+            self.table.stage(self.seqno, change);
+            self.table.apply(self.seqno, change);
+        }
+        let parsed = parse_reply(&reply).expect("replies are RESP");
+        assert_eq!(parsed.map(|(_, length)| length), Some(reply.len()), "exactly one reply");
+        reply
+    }
+
+    fn dispatch(&mut self, args: Args) -> Result<Vec<u8>, Refusal> {
+        let mut program = Vec::new();
+        match &args[0] {
+            b"MULTI" => self.in_multi = true,
+            b"DISCARD" | b"UNWATCH" => (self.transaction, self.in_multi) = Default::default(),
+            b"WATCH" => {
+                let Route { slot, .. } = encode::watch(args, &mut program)?;
+                let reply = self.execute(&program);
+                let conditions = parse_reply(&reply).unwrap().unwrap().0;
+                self.transaction.watch(slot.unwrap(), conditions.as_bytes().unwrap())?;
+            }
+            b"EXEC" => {
+                self.in_multi = false;
+                self.transaction.finish(&mut program)?;
+                return Ok(self.execute(&program));
+            }
+            _ => return self.command(args),
+        }
+        Ok(b"+OK\r\n".into())
+    }
+
+    fn command(&mut self, args: Args) -> Result<Vec<u8>, Refusal> {
+        let spec = lookup(&args[0]).expect("tests send known commands");
+        let body = args.get(1).filter(|_| spec.script == Some(ScriptSource::Body));
+        let script = body.map(Script::new).transpose()?;
+        if self.in_multi {
+            self.transaction.queue(spec, args, script.as_ref())?;
+            return Ok(b"+QUEUED\r\n".into());
+        }
+        let mut program = Vec::new();
+        encode::command(spec, args, script.as_ref(), &mut program)?;
+        Ok(self.execute(&program))
+    }
+}

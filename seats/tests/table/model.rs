@@ -1,0 +1,354 @@
+//! Random histories, run on an active table, a replica and a `BTreeMap`, which must all agree.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use crate::support::absorb_all;
+use braidstream_replication::{Seqno, Snapshot, State};
+use braidstream_seats::table::{
+    Entry, Scratch, Table, TableSnapshot, Txn, Value, WriteError, decode_change,
+};
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+#[derive(Clone, Debug, PartialEq)]
+enum Held {
+    String(Vec<u8>),
+    Hash(Vec<(Vec<u8>, Vec<u8>)>),
+}
+
+type Stored = (Held, Option<u64>);
+type Model = BTreeMap<Vec<u8>, Stored>;
+
+fn own(entry: Entry) -> Stored {
+    let held = match entry.value {
+        Value::String(bytes) => Held::String(bytes.to_vec()),
+        Value::Hash(fields) => {
+            Held::Hash(fields.iter().map(|(f, v)| (f.into(), v.into())).collect())
+        }
+    };
+    (held, entry.expires_at)
+}
+
+fn scan_all(txn: &mut Txn) -> Model {
+    let (mut found, mut cursor) = (Model::new(), 0);
+    loop {
+        cursor =
+            txn.scan(cursor, |key, entry| assert!(found.insert(key.into(), own(entry)).is_none()));
+        if cursor == 0 {
+            return found;
+        }
+    }
+}
+
+/// Committed items, overdue ones included.
+fn contents(table: &Table) -> Model {
+    scan_all(&mut table.begin_stale(0, &mut Scratch::default()))
+}
+
+fn key(number: u16) -> Vec<u8> {
+    let padding = [0, 25, 3, 300][usize::from(number) / 3 % 4];
+    format!("{}seat:{number}", "k".repeat(padding)).into_bytes()
+}
+
+#[derive(Clone, Debug)]
+enum Op {
+    Get(u16),
+    /// A run of keys, a value and a time to live.
+    Set(u16, u16, u8, Option<u64>),
+    Delete(u16, u16),
+    SetExpiry(u16, Option<u64>),
+    HashSet(u16, Vec<(u8, u8)>),
+    HashDelete(u16, Vec<u8>),
+    ScanAndCount,
+    Watch(u16),
+    Rollback,
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Txn {
+        ops: Vec<Op>,
+        is_dropped: bool,
+    },
+    Commit(usize),
+    Abort,
+    Wait(u64),
+    Expire(usize),
+    Purge(u64),
+    Fork,
+    /// Freezes a snapshot for an old fork, since this far before the fork's seqno.
+    Freeze(u64),
+    Absorb,
+    Promote,
+}
+
+fn op() -> impl Strategy<Value = Op> {
+    let key = || prop_oneof![4 => 0..5u16, 1 => 0..900u16];
+    let run = || prop_oneof![4 => Just(1), 1 => 1..700u16];
+    let ttl = || proptest::option::of(0..3_000u64);
+    prop_oneof![
+        2 => key().prop_map(Op::Get),
+        4 => (key(), run(), 0..3u8, ttl()).prop_map(|(k, n, v, ttl)| Op::Set(k, n, v, ttl)),
+        3 => (key(), run()).prop_map(|(k, n)| Op::Delete(k, n)),
+        2 => (key(), ttl()).prop_map(|(k, ttl)| Op::SetExpiry(k, ttl)),
+        5 => (key(), vec((0..6u8, 0..3u8), 1..5)).prop_map(|(k, pairs)| Op::HashSet(k, pairs)),
+        3 => (key(), vec(0..6u8, 1..3)).prop_map(|(k, fields)| Op::HashDelete(k, fields)),
+        1 => Just(Op::ScanAndCount),
+        1 => key().prop_map(Op::Watch),
+        1 => Just(Op::Rollback),
+    ]
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    prop_oneof![
+        12 => (vec(op(), 1..6), proptest::bool::weighted(0.1))
+            .prop_map(|(ops, is_dropped)| Step::Txn { ops, is_dropped }),
+        6 => (1..5usize).prop_map(Step::Commit),
+        1 => Just(Step::Abort),
+        2 => (0..1_500u64).prop_map(Step::Wait),
+        2 => (1..200usize).prop_map(Step::Expire),
+        1 => (0..12u64).prop_map(Step::Purge),
+        2 => Just(Step::Fork),
+        2 => (0..4u64).prop_map(Step::Freeze),
+        1 => Just(Step::Absorb),
+        1 => Just(Step::Promote),
+    ]
+}
+
+/// What a transaction should see.
+struct View {
+    model: Model,
+    /// What a rollback returns to.
+    saved: Model,
+    now: u64,
+}
+
+impl View {
+    fn get(&mut self, key: &[u8]) -> Option<&mut Stored> {
+        for model in [&mut self.model, &mut self.saved] {
+            if model.get(key).is_some_and(|stored| stored.1.is_some_and(|last| last < self.now)) {
+                model.remove(key);
+            }
+        }
+        self.model.get_mut(key)
+    }
+
+    fn edit_hash(&mut self, key: &[u8], edits: &[(u8, Option<u8>)]) -> Result<usize, WriteError> {
+        let stored = self.get(key).cloned().unwrap_or((Held::Hash(Vec::new()), None));
+        let (Held::Hash(mut fields), expiry) = stored else { return Err(WriteError::WrongType) };
+        let len_before = fields.len();
+        for &(field, value) in edits {
+            match (fields.iter().position(|(name, _)| name == &[field]), value) {
+                (Some(at), Some(value)) => fields[at].1 = vec![value; 8],
+                (Some(at), None) => drop(fields.remove(at)),
+                (None, value) => fields.extend(value.map(|value| (vec![field], vec![value; 8]))),
+            }
+        }
+        let count = fields.len().abs_diff(len_before);
+        self.model.remove(key);
+        if !fields.is_empty() {
+            self.model.insert(key.to_vec(), (Held::Hash(fields), expiry));
+        }
+        Ok(count)
+    }
+
+    fn run(&mut self, txn: &mut Txn, op: &Op) {
+        let now = self.now;
+        match *op {
+            Op::Get(k) | Op::Watch(k) => {
+                assert_eq!(txn.get(&key(k)).map(own), self.get(&key(k)).cloned());
+            }
+            Op::Set(first, run, value, ttl) => (first..first + run).map(key).for_each(|key| {
+                let (value, expiry) = (vec![value; usize::from(value) * 70], ttl.map(|t| now + t));
+                assert_eq!(txn.get(&key).is_some(), self.get(&key).is_some());
+                txn.set(&key, &value, expiry).unwrap();
+                self.model.insert(key, (Held::String(value), expiry));
+            }),
+            Op::Delete(first, run) => (first..first + run).map(key).for_each(|key| {
+                assert_eq!(txn.delete(&key), self.get(&key).is_some());
+                self.model.remove(&key);
+            }),
+            Op::SetExpiry(k, ttl) => {
+                let expiry = ttl.map(|ttl| now + ttl);
+                let existed = self.get(&key(k)).map(|stored| stored.1 = expiry).is_some();
+                assert_eq!(txn.set_expiry(&key(k), expiry), existed);
+            }
+            Op::HashSet(k, ref pairs) => {
+                let bytes: Vec<_> = pairs.iter().map(|&(f, v)| ([f], [v; 8])).collect();
+                let added = txn.hash_set(&key(k), bytes.iter().map(|(f, v)| (&f[..], &v[..])));
+                let edits: Vec<_> = pairs.iter().map(|&(f, v)| (f, Some(v))).collect();
+                assert_eq!(added, self.edit_hash(&key(k), &edits));
+            }
+            Op::HashDelete(k, ref fields) => {
+                let edits: Vec<_> = fields.iter().map(|&field| (field, None)).collect();
+                assert_eq!(
+                    txn.hash_delete(&key(k), fields.chunks(1)),
+                    self.edit_hash(&key(k), &edits)
+                );
+            }
+            Op::ScanAndCount => {
+                assert_eq!(txn.key_count(), self.model.len());
+                let keys: Vec<_> = self.model.keys().cloned().collect();
+                keys.iter().for_each(|key| _ = self.get(key));
+                assert_eq!(scan_all(txn), self.model);
+            }
+            Op::Rollback => {
+                txn.rollback();
+                self.model = self.saved.clone();
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+struct World {
+    active: Table,
+    replica: Table,
+    scratch: Scratch,
+    now: u64,
+    seqno: Seqno,
+    applied: Seqno,
+    committed: Model,
+    /// Each with the model as it leaves it.
+    pending: VecDeque<(Seqno, Vec<u8>, Model)>,
+    /// Each key's version, and whether it has been written since.
+    watches: BTreeMap<Vec<u8>, (u64, bool)>,
+    forks: VecDeque<(Seqno, Table, Model)>,
+    frozen: Vec<(Table, TableSnapshot, Model, u64)>,
+}
+
+impl World {
+    fn latest(&self) -> Model {
+        self.pending.back().map_or(&self.committed, |(_, _, model)| model).clone()
+    }
+
+    /// Returns the keys that the change names.
+    fn propose(&mut self, change: Vec<u8>, model: Model) -> BTreeSet<Vec<u8>> {
+        let mut keys = BTreeSet::new();
+        if !change.is_empty() {
+            decode_change(&change, |effect| assert!(keys.insert(effect.key().unwrap().to_vec())))
+                .unwrap();
+            self.watches.iter_mut().for_each(|(key, watch)| watch.1 |= keys.contains(key));
+            self.seqno += 1;
+            self.active.stage(self.seqno, &change);
+            self.pending.push_back((self.seqno, change, model));
+        }
+        keys
+    }
+
+    fn transact(&mut self, ops: &[Op], is_dropped: bool) {
+        let mut view = View { model: self.latest(), saved: self.latest(), now: self.now };
+        let mut txn = self.active.begin(self.now, &mut self.scratch);
+        ops.iter().for_each(|op| view.run(&mut txn, op));
+        if is_dropped {
+            return;
+        }
+        let change = txn.finish().unwrap().to_vec();
+        self.propose(change, view.model);
+        for op in ops {
+            if let Op::Watch(k) = *op {
+                let version = self.active.begin(0, &mut self.scratch).version(&key(k));
+                self.watches.insert(key(k), (version, false));
+            }
+        }
+    }
+
+    fn commit(&mut self, count: usize) {
+        for (seqno, change, model) in self.pending.drain(..count.min(self.pending.len())) {
+            self.active.apply(seqno, &change);
+            self.replica.apply(seqno, &change);
+            (self.applied, self.committed) = (seqno, model);
+        }
+        assert_eq!(contents(&self.active), self.committed);
+        assert_eq!(self.replica.len(), self.committed.len());
+    }
+
+    fn expire(&mut self, budget: usize) {
+        let before = self.latest();
+        let mut more = true;
+        while more {
+            let expired = self.active.expire_due(self.now, budget, &mut self.scratch);
+            more = expired.more;
+            let (change, mut model) = (expired.change.to_vec(), self.latest());
+            _ = decode_change(&change, |effect| {
+                assert!(model.remove(effect.key().unwrap()).unwrap().1.unwrap() < self.now);
+            });
+            assert!(self.propose(change, model).len() <= budget);
+        }
+        let is_late = |stored: &Stored| stored.1.is_some_and(|last| last + 256 < self.now);
+        for (key, _) in self.latest().iter().filter(|(_, stored)| is_late(stored)) {
+            let seqno = self.active.begin(0, &mut self.scratch).version(key);
+            assert!(seqno > self.applied, "{:?} is overdue and not pending", before[key]);
+        }
+    }
+
+    fn freeze(&mut self, back: u64) {
+        let Some((seqno, fork, model)) = self.forks.pop_front() else { return };
+        assert_eq!(contents(&fork), model);
+        let snapshot = self.active.snapshot(seqno.saturating_sub(back));
+        let base = if snapshot.since() == 0 { Table::default() } else { fork };
+        self.frozen.push((
+            base,
+            snapshot,
+            self.committed.clone(),
+            self.active.snapshot(0).digest(),
+        ));
+    }
+
+    fn absorb(&mut self) {
+        for (mut base, snapshot, model, digest) in self.frozen.drain(..) {
+            absorb_all(&mut base, snapshot);
+            assert_eq!(contents(&base), model);
+            assert_eq!((base.len(), base.snapshot(0).digest()), (model.len(), digest));
+        }
+    }
+
+    /// The new active is loaded from the replica's image, and inherits the prepares.
+    fn promote(&mut self) {
+        self.active = Table::default();
+        absorb_all(&mut self.active, self.replica.snapshot(0));
+        self.pending.iter().for_each(|(seqno, change, _)| self.active.stage(*seqno, change));
+    }
+
+    fn run(&mut self, step: &Step) {
+        match *step {
+            Step::Txn { ref ops, is_dropped } => self.transact(ops, is_dropped),
+            Step::Commit(count) => self.commit(count),
+            Step::Abort => {
+                self.active.discard_pending();
+                self.pending.clear();
+                self.watches.clear();
+                self.seqno += 1;
+            }
+            Step::Wait(ms) => self.now += ms,
+            Step::Expire(budget) => self.expire(budget),
+            Step::Purge(back) => {
+                while self.active.purge_tombstones(self.seqno.saturating_sub(back)) {}
+            }
+            Step::Fork => {
+                self.forks.push_back((self.applied, self.replica.fork(), self.committed.clone()))
+            }
+            Step::Freeze(back) => self.freeze(back),
+            Step::Absorb => self.absorb(),
+            Step::Promote => self.promote(),
+        }
+        let mut txn = self.active.begin(0, &mut self.scratch);
+        for (key, &(version, is_written)) in &self.watches {
+            let changed = txn.changed_since(key, version);
+            assert!(changed == is_written || changed && txn.get(key).is_none());
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { failure_persistence: None, ..ProptestConfig::default() })]
+
+    #[test]
+    fn active_replica_and_snapshots_agree_with_a_map(steps in vec(step(), 1..120)) {
+        let mut world = World::default();
+        for step in steps.iter().chain(&[Step::Commit(usize::MAX), Step::Freeze(0), Step::Absorb]) {
+            world.run(step);
+        }
+        assert_eq!(world.active.snapshot(0).digest(), world.replica.snapshot(0).digest());
+    }
+}

@@ -1,0 +1,157 @@
+//! The `chaos` commands.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use braidstream_local::Scratch;
+use braidstream_runtime::admin::Admin;
+use clap::{ValueEnum, value_parser};
+
+use crate::history::Writer;
+use crate::lab::{Kind, Lab};
+use crate::record::Load;
+
+/// Over half of the requests change something.
+const FULL_RATE: u64 = 240_000;
+const RATE_PER_CORE: u64 = 12_500;
+
+#[derive(clap::Args)]
+struct LoadArgs {
+    /// Requests a second [default: 12,500 for each core, up to 240,000]
+    #[arg(long, value_parser = value_parser!(u64).range(100..=10_000_000))]
+    rate: Option<u64>,
+
+    /// Decides the requests and the faults [default: random]
+    #[arg(long)]
+    seed: Option<u64>,
+}
+
+#[derive(clap::Args)]
+struct LabArgs {
+    #[command(flatten)]
+    load: LoadArgs,
+
+    #[arg(long, default_value_t = 8, value_parser = value_parser!(u32).range(3..=16))]
+    nodes: u32,
+
+    #[arg(long, default_value_t = braidstream_config::DEFAULT_PARTITIONS)]
+    partitions: u32,
+
+    #[command(flatten)]
+    scratch: Scratch,
+
+    /// Keep the history, logs and data even if the run passes
+    #[arg(long)]
+    keep: bool,
+}
+
+#[derive(clap::Args)]
+pub struct FaultArgs {
+    #[command(flatten)]
+    lab: LabArgs,
+
+    /// How many faults to inject, at least
+    #[arg(long, default_value_t = 30)]
+    faults: usize,
+
+    /// Inject only these kinds, and the kills that set the scene [default: all]
+    #[arg(long, value_delimiter = ',')]
+    kinds: Vec<Kind>,
+}
+
+#[derive(clap::Args)]
+pub struct TrialArgs {
+    #[command(flatten)]
+    lab: LabArgs,
+
+    /// How many kills, and how many silent failures
+    #[arg(long, default_value_t = 20)]
+    count: usize,
+}
+
+#[derive(clap::Args)]
+pub struct RecordArgs {
+    /// The history file to create
+    history: PathBuf,
+
+    /// How long to send load, unless Ctrl-C ends it earlier. The faults must end by then
+    #[arg(long, default_value_t = 60, value_parser = value_parser!(u64).range(1..=36_000))]
+    seconds: u64,
+
+    #[command(flatten)]
+    load: LoadArgs,
+}
+
+impl LoadArgs {
+    fn load(&self, password: Option<String>, has_all_faults: bool) -> Load {
+        let fitting = FULL_RATE.min(RATE_PER_CORE * braidstream_config::cores() as u64);
+        let (rate, seed) = (self.rate.unwrap_or(fitting), self.seed.unwrap_or_else(rand::random));
+        eprintln!("seed {seed}, {rate} requests/s");
+        Load { password, rate, seed, has_all_faults }
+    }
+}
+
+/// Records a history of a cluster whose faults come from outside.
+pub fn record(
+    args: RecordArgs,
+    admin: &Admin,
+    password: Option<String>,
+    interrupted: &AtomicBool,
+) -> Result<()> {
+    admin.status()?;
+    let history = Arc::new(Writer::create(&args.history)?);
+    crate::record::record(admin, args.load.load(password, false), history, || {
+        let started = Instant::now();
+        while started.elapsed().as_secs() < args.seconds && !interrupted.load(Ordering::Relaxed) {
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        Ok(())
+    })?;
+    eprintln!("recorded; now run: braidstream chaos check {}", args.history.display());
+    Ok(())
+}
+
+/// Prints what a history shows, and fails if it breaks a promise.
+pub fn check_file(path: &Path) -> Result<()> {
+    let findings = crate::check(path)?;
+    print!("{findings}");
+    ensure!(findings.violations.is_empty(), "the history in {} does not pass", path.display());
+    println!("passed: no violation");
+    Ok(())
+}
+
+/// Starts a local cluster, injects faults under load, and checks the history.
+pub fn run_faults(args: FaultArgs, interrupted: Arc<AtomicBool>) -> Result<()> {
+    let kinds = if args.kinds.is_empty() { Kind::value_variants() } else { &args.kinds };
+    in_lab(&args.lab, interrupted, |lab| lab.run_faults(kinds, args.faults))
+}
+
+/// Starts a local cluster, times its recoveries under load, and checks the history.
+pub fn run_trials(args: TrialArgs, interrupted: Arc<AtomicBool>) -> Result<()> {
+    in_lab(&args.lab, interrupted, |lab| lab.run_trials(args.count))
+}
+
+fn in_lab(
+    args: &LabArgs,
+    interrupted: Arc<AtomicBool>,
+    script: impl FnOnce(&mut Lab) -> Result<()>,
+) -> Result<()> {
+    let (mut folder, plan) =
+        args.scratch.plan("braidstream-chaos-", args.nodes, args.partitions)?;
+    let (path, load) = (folder.path().join("history"), args.load.load(None, true));
+    let history = Arc::new(Writer::create(&path)?);
+    let mut lab = Lab::start(plan, load.seed, Arc::clone(&history), Arc::clone(&interrupted))?;
+    eprintln!("{} nodes are running in {}", args.nodes, folder.path().display());
+    crate::record::record(&lab.cluster.admin(), load, history, || {
+        let outcome = script(&mut lab);
+        lab.read_logs().and(outcome)
+    })?;
+    drop(lab);
+    ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
+    let verdict = check_file(&path);
+    folder.disable_cleanup(args.keep || verdict.is_err());
+    verdict
+}

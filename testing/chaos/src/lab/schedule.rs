@@ -1,0 +1,133 @@
+//! Draws faults from the seed, and sets the scene for each.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use anyhow::Result;
+use braidstream_cluster::Rebalance;
+use braidstream_runtime::admin::NodeState;
+use rand::RngExt;
+use rand::seq::SliceRandom;
+
+use super::network::Trouble;
+use super::{Kind, Lab};
+
+/// Slows a catch-up enough for a fault to land in it.
+const CATCH_UP_DELAY: Duration = Duration::from_millis(40);
+
+/// Deals every kind once before it deals any again.
+struct Deck<'a> {
+    kinds: &'a [Kind],
+    cards: VecDeque<Kind>,
+    /// Faults so far.
+    dealt: usize,
+    /// Whether a disk has forgotten something since the cluster was last healthy.
+    has_forgotten: bool,
+}
+
+impl Lab {
+    pub fn run_faults(&mut self, kinds: &[Kind], count: usize) -> Result<()> {
+        let mut deck = Deck { kinds, cards: VecDeque::new(), dealt: 0, has_forgotten: false };
+        self.sleep(1000)?;
+        while deck.dealt < count {
+            match self.random.random_range(0..20) {
+                0..5 => self.strike(&mut deck, "alone")?,
+                5..9 => self.strike_during_move(&mut deck)?,
+                9..13 => self.strike_during_catch_up(&mut deck)?,
+                13 if self.cluster.ids().len() > 5 => self.restart_beside_the_dead(&mut deck)?,
+                _ => self.strike_during_repair(&mut deck)?,
+            }
+            self.heal()?;
+            deck.has_forgotten = false;
+            self.sleep_between(0, 400)?;
+        }
+        Ok(())
+    }
+
+    /// Injects the next fault that is possible, and leaves it in force for a while.
+    fn strike(&mut self, deck: &mut Deck, during: &str) -> Result<()> {
+        if deck.cards.len() < deck.kinds.len().div_ceil(4) {
+            let mut kinds = deck.kinds.to_vec();
+            kinds.shuffle(&mut self.random);
+            deck.cards.extend(kinds);
+        }
+        for place in 0..deck.cards.len() {
+            let kind = deck.cards[place];
+            if kind.forgets() && deck.has_forgotten {
+                continue;
+            }
+            let began = self.history.now();
+            let Some(nodes) = self.inject(kind)? else { continue };
+            deck.cards.remove(place);
+            (deck.dealt, deck.has_forgotten) =
+                (deck.dealt + 1, deck.has_forgotten || kind.forgets());
+            self.note_fault(began, &kind.name(), during, &nodes)?;
+            // A dead node is missed at once. Anything else must be able to outlast the timeouts.
+            let is_dead = nodes.iter().all(|&node| !self.cluster.is_running(node));
+            return if is_dead {
+                self.sleep_between(0, 1200)
+            } else {
+                self.sleep_between(400, 3600)
+            };
+        }
+        deck.cards.clear();
+        Ok(())
+    }
+
+    fn strike_during_move(&mut self, deck: &mut Deck) -> Result<()> {
+        let admin = self.cluster.admin();
+        // With three nodes there is nowhere to move to, and earlier moves may still be running.
+        if self.cluster.ids().len() > 3 && self.healthy.moves.remaining() == 0 {
+            admin.rebalance(Rebalance::Shuffle(self.healthy.partitions.div_ceil(4)), false)?;
+        }
+        self.sleep_between(0, 200)?;
+        let is_moving = admin.status()?.moves.remaining() > 0;
+        self.strike(deck, if is_moving { "in a move" } else { "alone" })
+    }
+
+    fn strike_during_catch_up(&mut self, deck: &mut Deck) -> Result<()> {
+        let [node] = self.pick()?;
+        self.note_fault(self.history.now(), &Kind::Kill.name(), "alone", &[node])?;
+        deck.dealt += 1;
+        self.cluster.kill(node)?;
+        self.sleep_between(500, 1500)?;
+        self.network.trouble(Trouble::Delay(CATCH_UP_DELAY), |path| path.touches(node));
+        self.cluster.start(node)?;
+        let status = self.wait_until("take a node back", |status| {
+            status.node(node).is_some_and(|it| it.state == NodeState::Up && it.links_up() > 0)
+        })?;
+        self.strike(deck, if status.healthy { "alone" } else { "in a catch-up" })
+    }
+
+    fn strike_during_repair(&mut self, deck: &mut Deck) -> Result<()> {
+        self.strike(deck, "alone")?;
+        self.repair()?;
+        self.sleep_between(0, 300)?;
+        let is_healthy = self.cluster.admin().status().is_ok_and(|status| status.healthy);
+        self.strike(deck, if is_healthy { "alone" } else { "in a repair" })
+    }
+
+    /// Rule F7: while one node stays dead, a restart of another strands no partition.
+    fn restart_beside_the_dead(&mut self, deck: &mut Deck) -> Result<()> {
+        let [dead, restarted] = self.pick()?;
+        self.note_fault(self.history.now(), &Kind::Kill.name(), "alone", &[dead])?;
+        self.cluster.kill(dead)?;
+        self.wait_until("fail over", |it| !it.map.is_alive(dead) && it.without_active == 0)?;
+        self.sleep(500)?;
+        self.note_fault(
+            self.history.now(),
+            &Kind::Kill.name(),
+            "beside a dead node",
+            &[restarted],
+        )?;
+        deck.dealt += 2;
+        self.cluster.kill(restarted)?;
+        self.sleep_between(0, 1000)?;
+        self.cluster.start(restarted)?;
+        self.wait_until("go on without a dead node (rule F7)", |it| {
+            it.without_active == 0
+                && it.node(restarted).is_some_and(|it| it.unready_reason().is_none())
+        })?;
+        Ok(())
+    }
+}

@@ -1,0 +1,96 @@
+//! Times recovery, one failure at a time, in a cluster that has settled.
+
+use anyhow::Result;
+use braidstream_runtime::admin::ClusterStatus;
+
+use super::network::{Plane, Trouble};
+use super::{Kind, Lab};
+use crate::history::{Micros, Note, Trial};
+
+const KILL_LIMIT: Micros = 1_000_000;
+const SILENCE_LIMIT: Micros = 2_000_000;
+/// How long a trial watches after its limit.
+const MARGIN_MILLIS: u64 = 500;
+/// Every so many trials hit the Raft leader.
+const LEADER_EVERY: usize = 4;
+
+impl Lab {
+    pub fn run_trials(&mut self, count: usize) -> Result<()> {
+        for round in 0..count {
+            self.failure_trial("kill", KILL_LIMIT, Kind::Kill, round)?;
+        }
+        for round in 0..count {
+            let kind = if round % 3 == 2 { Kind::CutNode } else { Kind::Pause };
+            self.failure_trial("silent failure", SILENCE_LIMIT, kind, round)?;
+        }
+        self.flawless_trial("rolling restart", Self::restart_in_turn)?;
+        self.flawless_trial("no Raft leader", |lab| {
+            lab.note_fault(lab.history.now(), "cut-all-control", "alone", &[])?;
+            lab.network.trouble(Trouble::Cut, |path| path.plane == Plane::Control);
+            lab.wait_until("lose its Raft leader", |status| status.raft_leader.is_none())?;
+            lab.sleep(5000)
+        })?;
+        self.heal()
+    }
+
+    fn settle(&mut self) -> Result<()> {
+        self.heal()?;
+        self.healthy = self.wait_until("settle", ClusterStatus::is_settled)?;
+        self.sleep(MARGIN_MILLIS)
+    }
+
+    fn failure_trial(
+        &mut self,
+        name: &str,
+        gap_limit: Micros,
+        kind: Kind,
+        round: usize,
+    ) -> Result<()> {
+        self.settle()?;
+        let leader = self.healthy.raft_leader.filter(|_| round.is_multiple_of(LEADER_EVERY));
+        let nodes = self.cluster.ids();
+        let node = leader.unwrap_or(nodes[round % nodes.len()]);
+        let partitions = self.healthy.map.partitions();
+        let is_spared = partitions.map(|(_, it)| !it.assignment.is_held_by(node)).collect();
+        let from = self.history.now();
+        match kind {
+            Kind::Kill => self.cluster.kill(node)?,
+            Kind::Pause => self.pause(node)?,
+            _ => self.network.trouble(Trouble::Cut, |path| path.touches(node)),
+        }
+        let is_leader = self.healthy.raft_leader == Some(node);
+        self.note_fault(
+            from,
+            &kind.name(),
+            if is_leader { "of the leader" } else { "alone" },
+            &[node],
+        )?;
+        self.sleep(gap_limit / 1000 + MARGIN_MILLIS)?;
+        let (name, until) = (name.into(), self.history.now());
+        self.history.note(&Note::Trial(Trial { name, from, until, gap_limit, is_spared }))
+    }
+
+    /// No client may see an error.
+    fn flawless_trial(&mut self, name: &str, body: fn(&mut Self) -> Result<()>) -> Result<()> {
+        self.settle()?;
+        let (from, is_spared) = (self.history.now(), vec![true; self.healthy.partitions]);
+        body(self)?;
+        let (name, until) = (name.into(), self.history.now());
+        self.history.note(&Note::Trial(Trial {
+            name,
+            from,
+            until,
+            gap_limit: KILL_LIMIT,
+            is_spared,
+        }))
+    }
+
+    fn restart_in_turn(&mut self) -> Result<()> {
+        for node in self.cluster.ids() {
+            self.note_fault(self.history.now(), &Kind::CleanStop.name(), "alone", &[node])?;
+            self.stop_cleanly(node)?;
+            self.heal()?;
+        }
+        Ok(())
+    }
+}

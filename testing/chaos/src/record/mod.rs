@@ -1,0 +1,188 @@
+//! Sends contended load to a cluster, and writes down every request and reply.
+
+mod final_reads;
+mod keys;
+mod pipeline;
+mod routes;
+mod section;
+mod worker;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::thread::{Scope, ScopedJoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use braidstream_runtime::admin::{Admin, ClusterStatus};
+use braidstream_seats::resp::Value;
+
+use crate::history::{Node, Note, Writer};
+use keys::Keys;
+use routes::{PROBE_INTERVAL, Routes};
+use worker::Worker;
+
+/// For a cluster to become healthy once nothing is broken.
+pub const HEALING_TIME: Duration = Duration::from_secs(60);
+const RATE_PER_THREAD: u64 = 50_000;
+const MAX_THREADS: u64 = 16;
+
+pub struct Load {
+    pub password: Option<String>,
+    /// Requests a second.
+    pub rate: u64,
+    pub seed: u64,
+    /// Whether every fault will be noted in the history.
+    pub has_all_faults: bool,
+}
+
+struct Run {
+    history: Arc<Writer>,
+    password: Option<String>,
+    keys: Keys,
+    routes: Routes,
+    connections: AtomicU32,
+    is_load_stopped: AtomicBool,
+    is_over: AtomicBool,
+}
+
+/// Records for as long as `meanwhile` runs, and then records the cluster's final state. What goes
+/// wrong once the load has begun is noted in the history.
+pub fn record(
+    admin: &Admin,
+    load: Load,
+    history: Arc<Writer>,
+    meanwhile: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    let run = &Run::new(admin, load.password.clone(), history)?;
+    let end = std::thread::scope(|scope| {
+        let probes = scope.spawn(|| run.keep_probing(scope));
+        let end = run.load_and_read_back(admin, &load, meanwhile);
+        run.is_over.store(true, Ordering::Relaxed);
+        join(probes).and(end)
+    })?;
+    run.history.note(&end)
+}
+
+fn join<T>(thread: ScopedJoinHandle<T>) -> T {
+    thread.join().expect("the recorder's threads do not panic")
+}
+
+impl Run {
+    fn new(admin: &Admin, password: Option<String>, history: Arc<Writer>) -> Result<Self> {
+        let status = admin.status()?;
+        ensure!(status.healthy, "the cluster is not healthy: {}", status.problems.join("; "));
+        let run = Self {
+            history,
+            password,
+            keys: Keys::new(status.partitions),
+            routes: Routes::default(),
+            connections: AtomicU32::new(1),
+            is_load_stopped: AtomicBool::new(false),
+            is_over: AtomicBool::new(false),
+        };
+        for member in status.map.members() {
+            run.routes.node(&member.info.client_address)?;
+        }
+        let mut nodes = 0..run.routes.node_count();
+        let connection = nodes.find_map(|node| run.connect(node, Duration::from_secs(5)).ok());
+        run.routes.refresh(
+            &mut connection.context("cannot log in; the client port must be without TLS")?,
+            status.partitions,
+        )?;
+        ensure!(
+            !run.routes.copies().is_empty(),
+            "the client port lists no partitions; does it have TLS?"
+        );
+        Ok(run)
+    }
+
+    fn is_load_stopped(&self) -> bool {
+        self.is_load_stopped.load(Ordering::Relaxed)
+    }
+
+    fn is_over(&self) -> bool {
+        self.is_over.load(Ordering::Relaxed)
+    }
+
+    fn next_connection_id(&self) -> u32 {
+        self.connections.fetch_add(1, Ordering::Relaxed)
+    }
+
+    fn keep_probing<'scope>(&'scope self, scope: &'scope Scope<'scope, '_>) -> Result<()> {
+        let mut probes = Vec::new();
+        while !self.is_over() {
+            let new_nodes = probes.len() as Node..self.routes.node_count();
+            probes.extend(new_nodes.map(|node| scope.spawn(move || self.probe(node))));
+            std::thread::sleep(PROBE_INTERVAL);
+        }
+        probes.into_iter().try_for_each(join)
+    }
+
+    /// Returns the history's last note.
+    fn load_and_read_back(
+        &self,
+        admin: &Admin,
+        load: &Load,
+        meanwhile: impl FnOnce() -> Result<()>,
+    ) -> Result<Note> {
+        let started = self.history.now();
+        let (sections, outcome) = self.load(load, meanwhile)?;
+        let load_time = self.history.now() - started;
+        let mut equal_partitions = 0;
+        let outcome = outcome.and_then(|()| {
+            wait_healthy(admin)?;
+            self.read_finally(&sections)?;
+            let verification = admin.verify(|_, _| {})?;
+            equal_partitions = verification.equal;
+            verification.verdict()
+        });
+        if let Err(error) = outcome {
+            self.history.note(&Note::Failure(format!("{error:#}")))?;
+        }
+        Ok(Note::End { load_time, has_all_faults: load.has_all_faults, equal_partitions })
+    }
+
+    fn load<T>(&self, load: &Load, meanwhile: impl FnOnce() -> T) -> Result<(Vec<u64>, T)> {
+        let partitions = self.keys.partitions();
+        let threads =
+            (load.rate.div_ceil(RATE_PER_THREAD).min(MAX_THREADS) as usize).min(partitions);
+        std::thread::scope(|scope| {
+            let start = |index: usize| {
+                let (share, seed) =
+                    ((index..partitions).step_by(threads), load.seed ^ index as u64);
+                let rate = load.rate as f64 / threads as f64;
+                scope.spawn(move || Worker::new(self, share.collect(), seed)?.work(rate))
+            };
+            let workers: Vec<_> = (0..threads).map(start).collect();
+            let outcome = meanwhile();
+            self.is_load_stopped.store(true, Ordering::Relaxed);
+            let sections: Result<Vec<_>> = workers.into_iter().map(join).collect();
+            Ok((sections?.concat(), outcome))
+        })
+    }
+}
+
+fn wait_healthy(admin: &Admin) -> Result<ClusterStatus> {
+    let deadline = Instant::now() + HEALING_TIME;
+    loop {
+        let obstacle = match admin.status() {
+            Ok(status) if status.healthy => return Ok(status),
+            Ok(status) => status.problems.join("; "),
+            Err(error) => format!("{error:#}"),
+        };
+        if Instant::now() > deadline {
+            bail!("the cluster is not healthy {HEALING_TIME:?} after the load: {obstacle}");
+        }
+        std::thread::sleep(PROBE_INTERVAL);
+    }
+}
+
+fn show(value: &Value<&[u8]>) -> String {
+    match value {
+        Value::Simple(text) | Value::Error(text) | Value::Bulk(text) => {
+            format!("\"{}\"", text.escape_ascii())
+        }
+        Value::Array(items) => format!("[{}]", Vec::from_iter(items.iter().map(show)).join(", ")),
+        other => format!("{other:?}"),
+    }
+}

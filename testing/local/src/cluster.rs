@@ -1,0 +1,309 @@
+//! Starts, stops and watches the nodes in a folder.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::fmt::Display;
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::{Command, ExitStatus, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use braidstream_config::{Config, DEFAULT_PARTITIONS};
+use braidstream_runtime::admin::{Admin, ClusterStatus};
+
+use crate::folder::{base_port, founding_configs};
+use crate::{Folder, MAX_NODES, PortBlock, Process, Signal, joining_config};
+
+pub const DEFAULT_NODES: u32 = 8;
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The nodes of a launcher that was just killed keep their ports while their memory is freed.
+const DYING_TIME: Duration = Duration::from_secs(2);
+const LOG_LINES_QUOTED: usize = 5;
+
+/// What to run. If `dir` already holds a cluster, `None` means what is there, and anything else
+/// must match it.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// The `braidstream` program.
+    pub binary: PathBuf,
+    pub dir: PathBuf,
+    /// 8 by default.
+    pub nodes: Option<u32>,
+    /// 4,096 by default.
+    pub partitions: Option<u32>,
+    /// A free block of ports by default.
+    pub base_port: Option<u16>,
+}
+
+impl Plan {
+    pub fn new(binary: impl Into<PathBuf>, dir: impl Into<PathBuf>) -> Self {
+        let (binary, dir) = (binary.into(), dir.into());
+        Self { binary, dir, nodes: None, partitions: None, base_port: None }
+    }
+}
+
+#[derive(Debug)]
+struct Node {
+    config: Config,
+    env: BTreeMap<OsString, OsString>,
+    process: Option<Process>,
+}
+
+/// Dropping it kills its nodes, and leaves their files.
+#[derive(Debug)]
+pub struct Cluster {
+    binary: PathBuf,
+    folder: Folder,
+    nodes: BTreeMap<u32, Node>,
+    ports: PortBlock,
+}
+
+impl Cluster {
+    /// Writes a new cluster's configs, or reads those that are there. Starts nothing.
+    pub fn open(plan: Plan) -> Result<Self> {
+        let folder = Folder(plan.dir.clone());
+        let mut configs: Vec<_> = folder.configs()?.into_values().collect();
+        let ports = if configs.is_empty() {
+            let nodes = plan.nodes.unwrap_or(DEFAULT_NODES);
+            ensure!((1..=MAX_NODES).contains(&nodes), "use 1 to {MAX_NODES} nodes, not {nodes}");
+            let claim = |base| PortBlock::claim(base, nodes);
+            let ports = plan.base_port.map_or_else(|| PortBlock::find(nodes), claim)?;
+            let partitions = plan.partitions.unwrap_or(DEFAULT_PARTITIONS);
+            configs = founding_configs(nodes, partitions, ports.base())?;
+            configs.iter().try_for_each(|config| folder.save(config))?;
+            ports
+        } else {
+            reclaim_ports(&plan, &configs)?
+        };
+        let nodes = configs.into_iter().map(|config| (config.node_id, Node::new(config)));
+        Ok(Self { binary: plan.binary, folder, nodes: nodes.collect(), ports })
+    }
+
+    pub fn ids(&self) -> Vec<u32> {
+        self.nodes.keys().copied().collect()
+    }
+
+    pub fn folder(&self) -> &Folder {
+        &self.folder
+    }
+
+    pub fn base_port(&self) -> u16 {
+        self.ports.base()
+    }
+
+    /// The config as written, with paths relative to the node's folder. Panics on an unknown id.
+    pub fn config(&self, id: u32) -> &Config {
+        &self.nodes[&id].config
+    }
+
+    pub fn client_address(&self, id: u32) -> String {
+        self.config(id).me().client.to_string()
+    }
+
+    pub fn data_dir(&self, id: u32) -> PathBuf {
+        self.folder.node_dir(id).join(&self.config(id).data_dir)
+    }
+
+    /// An admin client that starts from whichever node answers.
+    pub fn admin(&self) -> Admin {
+        let password = self.nodes.values().find_map(|node| node.config.password.clone());
+        let seeds = self.nodes.keys().map(|&id| self.client_address(id));
+        Admin::new(seeds).with_password(password.map(|password| password.0))
+    }
+
+    /// Changes a node's file. The node reads it at its next start.
+    pub fn edit_config(&mut self, id: u32, edit: impl FnOnce(&mut Config)) -> Result<()> {
+        let mut config = self.node(id)?.config.clone();
+        edit(&mut config);
+        self.folder.save(&config)?;
+        self.node(id)?.config = config;
+        Ok(())
+    }
+
+    /// The extra environment variables of a node's next starts.
+    pub fn env(&mut self, id: u32) -> Result<&mut BTreeMap<OsString, OsString>> {
+        Ok(&mut self.node(id)?.env)
+    }
+
+    /// Writes the config of one more node. Start it, then add it with a rebalance.
+    pub fn add_node(&mut self) -> Result<u32> {
+        let (last_id, last) = self.nodes.last_key_value().expect("a cluster has nodes");
+        let id = last_id + 1;
+        let config = joining_config(&last.config, id)?;
+        self.folder.save(&config)?;
+        self.nodes.insert(id, Node::new(config));
+        Ok(id)
+    }
+
+    /// Starts a node, appending its output to its `log`. Returns without waiting for it.
+    pub fn start(&mut self, id: u32) -> Result<()> {
+        let log = File::options().create(true).append(true).open(self.folder.log_path(id))?;
+        let mut command = Command::new(&self.binary);
+        command.arg("node").arg("--config").arg(self.folder.config_path(id));
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        let cannot_run = format!("cannot run {}", self.binary.display());
+        ensure!(!self.is_running(id), "node {id} is already running");
+        let node = self.node(id)?;
+        command.envs(&node.env);
+        node.process = Some(Process::spawn(command).context(cannot_run)?);
+        Ok(())
+    }
+
+    /// Starts every node that is not running.
+    pub fn start_all(&mut self) -> Result<()> {
+        for id in self.ids() {
+            if !self.is_running(id) {
+                self.start(id)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn is_running(&mut self, id: u32) -> bool {
+        self.process(id).is_ok_and(|process| matches!(process.try_wait(), Ok(None)))
+    }
+
+    pub fn pid(&self, id: u32) -> Option<u32> {
+        self.nodes.get(&id)?.process.as_ref().map(Process::id)
+    }
+
+    /// SIGKILL. Returns once the process is gone.
+    pub fn kill(&mut self, id: u32) -> Result<()> {
+        self.node(id)?.process = None;
+        Ok(())
+    }
+
+    /// SIGKILL for all the nodes at once. Returns once they are gone.
+    pub fn kill_all(&mut self) -> Result<()> {
+        for process in self.nodes.values_mut().filter_map(|node| node.process.as_mut()) {
+            process.signal(Signal::KILL)?;
+        }
+        self.ids().into_iter().try_for_each(|id| self.kill(id))
+    }
+
+    /// SIGTERM, the clean stop. Returns once the process is gone, or fails after `patience`.
+    pub fn stop(&mut self, id: u32, patience: Duration) -> Result<ExitStatus> {
+        self.process(id)?.signal(Signal::TERM)?;
+        let deadline = Instant::now() + patience;
+        loop {
+            if let Some(status) = self.process(id)?.try_wait()? {
+                self.kill(id)?;
+                return Ok(status);
+            }
+            ensure!(Instant::now() < deadline, "node {id} did not stop within {patience:?}");
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    pub fn pause(&mut self, id: u32) -> Result<()> {
+        Ok(self.process(id)?.signal(Signal::STOP)?)
+    }
+
+    pub fn resume(&mut self, id: u32) -> Result<()> {
+        Ok(self.process(id)?.signal(Signal::CONT)?)
+    }
+
+    /// The nodes that have ended since the last call, other than through [`Self::kill`] or
+    /// [`Self::stop`].
+    pub fn take_exits(&mut self) -> Result<Vec<(u32, ExitStatus)>> {
+        let mut exits = Vec::new();
+        for (&id, node) in &mut self.nodes {
+            if let Some(status) = node.process.as_mut().map_or(Ok(None), Process::try_wait)? {
+                node.process = None;
+                exits.push((id, status));
+            }
+        }
+        Ok(exits)
+    }
+
+    /// Fails, quoting its log, if a node has ended unasked.
+    pub fn check_running(&mut self) -> Result<()> {
+        match self.take_exits()?.first() {
+            Some((id, status)) => bail!("node {id} ended ({status}):\n{}", self.log_tail(*id)),
+            None => Ok(()),
+        }
+    }
+
+    /// Waits until every partition has an active and all its copies are in step.
+    pub fn wait_healthy(&mut self, patience: Duration) -> Result<ClusterStatus> {
+        self.wait_until(patience, |status| status.healthy)
+    }
+
+    /// Waits for a status that satisfies `wanted`. Fails at once if a node ends unasked.
+    pub fn wait_until(
+        &mut self,
+        patience: Duration,
+        wanted: impl Fn(&ClusterStatus) -> bool,
+    ) -> Result<ClusterStatus> {
+        let (admin, deadline) = (self.admin(), Instant::now() + patience);
+        loop {
+            self.check_running()?;
+            let obstacle = match admin.status() {
+                Ok(status) if wanted(&status) => return Ok(status),
+                Ok(status) => status.problems.join("; "),
+                Err(error) => format!("{error:#}"),
+            };
+            ensure!(Instant::now() < deadline, "still waiting after {patience:?}: {obstacle}");
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    /// The last few lines that a node printed.
+    pub fn log_tail(&self, id: u32) -> String {
+        let log = fs::read(self.folder.log_path(id)).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let lines: Vec<_> = log.lines().collect();
+        lines[lines.len().saturating_sub(LOG_LINES_QUOTED)..].join("\n")
+    }
+
+    fn node(&mut self, id: u32) -> Result<&mut Node> {
+        self.nodes.get_mut(&id).with_context(|| format!("there is no node {id}"))
+    }
+
+    fn process(&mut self, id: u32) -> Result<&mut Process> {
+        self.node(id)?.process.as_mut().with_context(|| format!("node {id} is not running"))
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        // Killing one by one would let the last nodes start a pointless failover.
+        let _ = self.kill_all();
+    }
+}
+
+impl Node {
+    fn new(config: Config) -> Self {
+        Self { config, env: BTreeMap::new(), process: None }
+    }
+}
+
+fn reclaim_ports(plan: &Plan, configs: &[Config]) -> Result<PortBlock> {
+    let (first, last) = (&configs[0], &configs[configs.len() - 1]);
+    let base = base_port(first)?;
+    // The command that founded the cluster still reopens it after it has grown.
+    let asked_nodes = plan.nodes.filter(|&nodes| nodes as usize != first.members.len());
+    same(plan, "number of nodes", asked_nodes, configs.len() as u32)?;
+    same(plan, "number of partitions", plan.partitions, first.partitions)?;
+    same(plan, "base port", plan.base_port, base)?;
+    let started = Instant::now();
+    loop {
+        let claim = PortBlock::claim(base, last.node_id + 1);
+        if claim.is_ok() || started.elapsed() > DYING_TIME {
+            return claim;
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+fn same<T: PartialEq + Display>(plan: &Plan, what: &str, asked: Option<T>, found: T) -> Result<()> {
+    match asked {
+        Some(asked) if asked != found => bail!(
+            "{} holds a cluster whose {what} is {found}, not {asked}; \
+             leave that setting out, or use another folder",
+            plan.dir.display()
+        ),
+        _ => Ok(()),
+    }
+}

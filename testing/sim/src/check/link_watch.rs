@@ -1,0 +1,272 @@
+//! One connection as the wire shows it: its streams, their order, and its credit.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use anyhow::{Context, Result, ensure};
+use braidstream_node::CopyTable;
+use braidstream_replication::codec::Reader;
+use braidstream_replication::wire::{
+    Data, Direction, EndReason, FRAME_HEADER_BYTES, LinkMessage, Part, StreamId, ToConsumer,
+    ToProducer,
+};
+use braidstream_replication::{LinkError, LinkStatus, NodeId, Replicator, Settings, Side};
+
+use super::Ledger;
+use super::stream_watch::StreamWatch;
+use crate::coverage::Coverage;
+
+/// Its arrays are indexed by side.
+pub struct LinkWatch {
+    nodes: [NodeId; 2],
+    settings: Settings,
+    /// What each side produces.
+    flows: [Flow; 2],
+    /// The side took the other's hello.
+    has_shaken_hands: [bool; 2],
+    /// The ends that each side's host was told of.
+    local_ends: [BTreeSet<(StreamId, Side)>; 2],
+}
+
+#[derive(Default)]
+struct Flow {
+    streams: BTreeMap<StreamId, StreamWatch>,
+    spent: u64,
+    delivered: u64,
+    limit: u64,
+    /// Snapshot messages whose credit is not back: where each ends in `spent`, and its size.
+    catch_up: VecDeque<(u64, u64)>,
+}
+
+/// What the checks need to know of a frame when it arrives.
+#[derive(Default)]
+pub struct Contents {
+    pub is_hello: bool,
+    opens: Vec<StreamId>,
+    data_bytes: u64,
+}
+
+/// The order of the messages in a frame (S7).
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Priority {
+    Control,
+    Live,
+    CatchUp,
+}
+
+/// Each part, with its size.
+fn parts(frame: &[u8]) -> impl Iterator<Item = Result<(Part<'_>, u64)>> {
+    let mut reader = Reader(&frame[FRAME_HEADER_BYTES..]);
+    std::iter::from_fn(move || {
+        let length = Some(reader.0.len()).filter(|&length| length > 0)?;
+        let part = Part::read(&mut reader).context("a frame does not divide into messages");
+        Some(part.map(|part| (part, (length - reader.0.len()) as u64)))
+    })
+}
+
+/// A frame in words, for the trace.
+pub fn describe(frame: &[u8]) -> String {
+    let describe_part = |(part, bytes): (Part, u64)| {
+        let message = match part.direction() {
+            Direction::Link => return format!("{:?}", LinkMessage::read(part).ok().flatten()),
+            Direction::ToProducer => format!("{:?}", ToProducer::read(part)),
+            Direction::ToConsumer => format!("{:?}", ToConsumer::read(part)),
+            Direction::Data => match Data::read(part.kind, part.body) {
+                Ok(Data::Changes { after, commit, .. }) => {
+                    format!("{bytes} bytes after {after}, commit {commit}")
+                }
+                Ok(Data::SnapshotChunk(_)) => format!("{bytes} bytes of snapshot"),
+                other => format!("{other:?}"),
+            },
+        };
+        format!("p{} s{} {message}", part.partition, part.stream)
+    };
+    parts(frame).map_while(Result::ok).map(describe_part).collect::<Vec<_>>().join("; ")
+}
+
+impl Flow {
+    fn stream(&mut self, part: Part) -> Result<&mut StreamWatch> {
+        let stream = self.streams.get_mut(&part.stream);
+        stream.filter(|it| it.partition == part.partition).context("the stream was never opened")
+    }
+}
+
+impl LinkWatch {
+    pub fn new(nodes: [NodeId; 2], settings: Settings) -> Self {
+        let (flows, has_shaken_hands, local_ends) = Default::default();
+        Self { nodes, settings, flows, has_shaken_hands, local_ends }
+    }
+
+    /// Checks a frame that `side` sends.
+    pub fn check_frame(
+        &mut self,
+        side: usize,
+        frame: &[u8],
+        ledgers: &[Ledger],
+        coverage: &mut Coverage,
+    ) -> Result<Contents> {
+        let (mut contents, mut reached) = (Contents::default(), Priority::Control);
+        for part in parts(frame) {
+            let (part, bytes) = part?;
+            let checked = match part.direction() {
+                Direction::Link => {
+                    self.check_link_message(side, part, &mut contents)?;
+                    continue;
+                }
+                Direction::ToProducer => self
+                    .check_request(side, part, ledgers, &mut contents)
+                    .map(|()| Priority::Control),
+                Direction::ToConsumer => (self.flows[side].stream(part)?)
+                    .check_answer(ToConsumer::read(part)?, coverage)
+                    .map(|()| Priority::Control),
+                Direction::Data => {
+                    contents.data_bytes += bytes;
+                    self.check_data(side, part, bytes, coverage)
+                }
+            };
+            let priority = checked
+                .with_context(|| format!("partition {}, stream {}", part.partition, part.stream))?;
+            ensure!(priority >= reached, "a frame's messages are out of order (S7)");
+            reached = priority;
+        }
+        Ok(contents)
+    }
+
+    fn check_link_message(
+        &mut self,
+        side: usize,
+        part: Part,
+        contents: &mut Contents,
+    ) -> Result<()> {
+        let (flow, window) = (&mut self.flows[1 - side], self.settings.link_window_bytes);
+        match LinkMessage::read(part)? {
+            Some(LinkMessage::Hello(hello)) => {
+                (flow.limit, contents.is_hello) = (hello.credit, true)
+            }
+            Some(LinkMessage::Credit(limit)) => {
+                ensure!(limit <= flow.delivered + window, "a link got unspent credit back (S6)");
+                flow.limit = limit;
+                flow.catch_up.retain(|&(end, _)| end + window > limit);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn check_request(
+        &mut self,
+        side: usize,
+        part: Part,
+        ledgers: &[Ledger],
+        contents: &mut Contents,
+    ) -> Result<()> {
+        let flow = &mut self.flows[1 - side];
+        match ToProducer::read(part)? {
+            ToProducer::Open(open) if flow.streams.range(part.stream..).next().is_none() => {
+                flow.streams.insert(part.stream, StreamWatch::new(part.partition, &open));
+                contents.opens.push(part.stream);
+                Ok(())
+            }
+            message => {
+                let ledger = &ledgers[usize::from(part.partition)];
+                flow.stream(part)?.check_from_consumer(&message, self.nodes[side], ledger)
+            }
+        }
+    }
+
+    fn check_data(
+        &mut self,
+        side: usize,
+        part: Part,
+        bytes: u64,
+        coverage: &mut Coverage,
+    ) -> Result<Priority> {
+        let (flow, data) = (&mut self.flows[side], Data::read(part.kind, part.body)?);
+        ensure!(flow.spent < flow.limit, "data was sent without the link's credit (S6)");
+        flow.spent += bytes;
+        flow.stream(part)?.check_data(&data, bytes, coverage)?;
+        if let Data::Changes { .. } = data {
+            return Ok(Priority::Live);
+        }
+        let in_flight: u64 = flow.catch_up.iter().map(|&(_, bytes)| bytes).sum();
+        ensure!(in_flight < self.settings.catch_up_window_bytes, "too much catch-up is out (S7)");
+        flow.catch_up.push_back((flow.spent, bytes));
+        Ok(Priority::CatchUp)
+    }
+
+    pub fn note_tampering(&mut self, side: usize, stream: StreamId) {
+        self.flows[side].streams.entry(stream).and_modify(|it| it.is_tampered_with = true);
+    }
+
+    /// Call it just before `receiver`, on `side`, is given the frame.
+    pub fn note_delivery(
+        &mut self,
+        side: usize,
+        frame: &Contents,
+        receiver: &Replicator<CopyTable>,
+    ) {
+        self.flows[1 - side].delivered += frame.data_bytes;
+        for id in &frame.opens {
+            self.flows[side].streams.entry(*id).and_modify(|it| it.note_arrival(receiver));
+        }
+    }
+
+    pub fn note_handshake(&mut self, side: usize, has_succeeded: bool) {
+        self.has_shaken_hands[side] = has_succeeded;
+    }
+
+    pub fn note_local_end(
+        &mut self,
+        side: usize,
+        stream: StreamId,
+        role: Side,
+        reason: EndReason,
+    ) -> Result<()> {
+        ensure!(self.local_ends[side].insert((stream, role)), "stream {stream} ended twice (S4)");
+        let flow = &self.flows[if role == Side::Producer { side } else { 1 - side }];
+        let is_excused = flow.streams.get(&stream).is_some_and(|it| it.is_tampered_with);
+        ensure!(is_excused || !reason.is_violation(), "a sound stream ended as {reason} (S5)");
+        Ok(())
+    }
+
+    /// Once its link is down, a host has been told of the end of every stream that it knew.
+    pub fn check_all_ended(&self, side: usize, cause: LinkError) -> Result<()> {
+        let consumed = self.flows[1 - side].streams.keys().map(|&id| (id, Side::Consumer));
+        // A link that ends by itself may do so before the turn's frames are read.
+        let has_read_all = cause == LinkError::Disconnected && self.has_shaken_hands[side];
+        let produced = (self.flows[side].streams.iter())
+            .filter(|(_, stream)| stream.is_accepted() || (has_read_all && stream.has_arrived()))
+            .map(|(&id, _)| (id, Side::Producer));
+        for stream in consumed.chain(produced) {
+            ensure!(self.local_ends[side].contains(&stream), "{stream:?} outlived its link (S4)");
+        }
+        Ok(())
+    }
+
+    /// The node's books must agree with the bytes on the wire.
+    pub fn check_credit(&self, side: usize, status: &LinkStatus) -> Result<()> {
+        let (out, into) = (&self.flows[side], &self.flows[1 - side]);
+        let adds_up = status.credit_spent == out.spent
+            && status.credit_limit <= out.limit
+            && status.credit_received == into.delivered
+            && status.credit_freed <= into.delivered;
+        ensure!(adds_up, "credit is not conserved (S6): {status:?}");
+        Ok(())
+    }
+
+    /// Every open has had its end, but for the streams that the nodes still count.
+    pub fn check_idle(&self, side: usize, status: &LinkStatus) -> Result<()> {
+        let open = |side: usize| self.flows[side].streams.values().filter(|it| !it.is_ended);
+        let is_idle = open(side).all(StreamWatch::is_idle)
+            && open(side).count() == status.outbound_streams
+            && open(1 - side).count() == status.inbound_streams
+            && status.credit_freed == self.flows[1 - side].spent
+            && status.credit_limit >= status.credit_spent + self.settings.link_window_bytes / 2;
+        ensure!(is_idle, "streams or credit are not at their idle level (S4): {status:?}");
+        Ok(())
+    }
+
+    pub fn unfinished_snapshots(&self) -> u64 {
+        let streams = self.flows.iter().flat_map(|flow| flow.streams.values());
+        streams.filter(|stream| stream.is_in_a_snapshot()).count() as u64
+    }
+}

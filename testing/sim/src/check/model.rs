@@ -1,0 +1,171 @@
+//! What the clients' commands mean, written apart from the code that runs them.
+
+use std::fmt;
+use std::rc::Rc;
+
+use anyhow::{Result, ensure};
+use braidstream_seats::table::{Effect, Entry, Scratch, Table, UnixMillis, decode_change};
+
+/// Every partition has these keys: three seats and a counter.
+pub const KEYS: [&str; 4] = ["{k}a", "{k}b", "{k}c", "{k}n"];
+pub const COUNTER: usize = 3;
+
+#[derive(Clone, PartialEq, Eq)]
+pub struct Value(Rc<[u8]>);
+
+impl From<Vec<u8>> for Value {
+    fn from(bytes: Vec<u8>) -> Self {
+        Self(bytes.into())
+    }
+}
+
+impl fmt::Debug for Value {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.0[..self.0.len().min(8)].escape_ascii())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Item {
+    pub value: Value,
+    pub expires_at: Option<UnixMillis>,
+}
+
+impl Item {
+    pub fn is_overdue(&self, now: UnixMillis) -> bool {
+        self.expires_at.is_some_and(|last| last < now)
+    }
+}
+
+pub type State = [Option<Item>; KEYS.len()];
+
+/// Keys are indexes into [`KEYS`].
+#[derive(Clone, Debug)]
+pub enum Command {
+    Get(usize),
+    Hold { key: usize, value: Value, millis: u64 },
+    Swap { key: usize, expected: Value, value: Value },
+    Release { key: usize, expected: Value },
+    Increment,
+}
+
+impl Command {
+    fn key(&self) -> usize {
+        match *self {
+            Self::Get(key)
+            | Self::Hold { key, .. }
+            | Self::Swap { key, .. }
+            | Self::Release { key, .. } => key,
+            Self::Increment => COUNTER,
+        }
+    }
+
+    pub fn words(&self) -> Vec<Vec<u8>> {
+        let key = KEYS[self.key()].as_bytes();
+        let own = |words: &[&[u8]]| words.iter().map(|word| word.to_vec()).collect();
+        match self {
+            Self::Get(_) => own(&[b"GET", key]),
+            Self::Hold { value, millis, .. } => {
+                own(&[b"SET", key, &value.0, b"NX", b"PX", millis.to_string().as_bytes()])
+            }
+            Self::Swap { expected, value, .. } => {
+                own(&[b"SET", key, &value.0, b"IFEQ", &expected.0])
+            }
+            Self::Release { expected, .. } => own(&[b"DELIFEQ", key, &expected.0]),
+            Self::Increment => own(&[b"INCR", key]),
+        }
+    }
+
+    fn run(&self, state: &mut State, now: UnixMillis, reply: &mut Vec<u8>) {
+        let slot = &mut state[self.key()];
+        slot.take_if(|item| item.is_overdue(now));
+        let current = slot.as_ref().map(|item| item.value.clone());
+        let mut set = |value: &Value, expires_at| {
+            *slot = Some(Item { value: value.clone(), expires_at });
+        };
+        match (self, current) {
+            (Self::Get(_), Some(Value(bytes))) => {
+                reply.extend_from_slice(format!("${}\r\n", bytes.len()).as_bytes());
+                reply.extend_from_slice(&bytes);
+            }
+            (Self::Hold { value, millis, .. }, None) => {
+                set(value, Some(now + millis));
+                reply.extend(b"+OK");
+            }
+            (Self::Swap { expected, value, .. }, Some(current)) if current == *expected => {
+                set(value, None);
+                reply.extend(b"+OK");
+            }
+            (Self::Get(_) | Self::Hold { .. } | Self::Swap { .. }, _) => reply.extend(b"$-1"),
+            (Self::Release { expected, .. }, _) => {
+                let released = slot.take_if(|item| item.value == *expected);
+                reply.extend(if released.is_some() { b":1" } else { b":0" });
+            }
+            (Self::Increment, current) => {
+                let count =
+                    current.and_then(|value| braidstream_seats::resp::parse_integer(&value.0));
+                let count = (count.unwrap_or(0) + 1).to_string().into_bytes();
+                reply.push(b':');
+                reply.extend_from_slice(&count);
+                set(&count.into(), None);
+            }
+        }
+        reply.extend(b"\r\n");
+    }
+}
+
+/// The state after one command or transaction, and its reply.
+pub fn run(commands: &[Command], state: &State, now: UnixMillis) -> (State, Vec<u8>) {
+    let (mut state, mut reply) = (state.clone(), Vec::new());
+    if commands.len() > 1 {
+        reply.extend_from_slice(format!("*{}\r\n", commands.len()).as_bytes());
+    }
+    commands.iter().for_each(|command| command.run(&mut state, now, &mut reply));
+    (state, reply)
+}
+
+/// The times at which `commands` could act otherwise than just before, or could make `after`.
+pub fn turning_points<'a>(
+    commands: &'a [Command],
+    before: &'a State,
+    after: &'a State,
+) -> impl Iterator<Item = UnixMillis> {
+    let expiries = before.iter().flatten().filter_map(|item| Some(item.expires_at? + 1));
+    expiries.chain(commands.iter().filter_map(|command| match command {
+        Command::Hold { key, millis, .. } => Some(after[*key].as_ref()?.expires_at? - millis),
+        _ => None,
+    }))
+}
+
+fn item_of(entry: Entry) -> Option<Item> {
+    let braidstream_seats::table::Value::String(bytes) = entry.value else { return None };
+    Some(Item { value: Value(bytes.into()), expires_at: entry.expires_at })
+}
+
+pub fn apply_change(state: &mut State, change: &[u8]) -> Result<()> {
+    let mut is_expected = true;
+    decode_change(change, |effect| {
+        match (KEYS.iter().position(|key| Some(key.as_bytes()) == effect.key()), effect) {
+            (Some(key), Effect::Put { entry, .. }) => state[key] = item_of(entry),
+            (Some(key), Effect::Delete { .. }) => state[key] = None,
+            _ => is_expected = false,
+        }
+    })?;
+    ensure!(is_expected, "a change has an effect that no client asked for");
+    Ok(())
+}
+
+pub fn check_table(table: &Table, expected: &State) -> Result<()> {
+    let mut scratch = Scratch::default();
+    // At time 0 nothing is overdue.
+    let mut reader = table.begin_stale(0, &mut scratch);
+    for (key, item) in KEYS.iter().zip(expected) {
+        let entry = item.as_ref().map(|Item { value, expires_at }| Entry {
+            value: braidstream_seats::table::Value::String(&value.0),
+            expires_at: *expires_at,
+        });
+        let found = reader.get(key.as_bytes());
+        ensure!(found == entry, "{key} is {:?}, not {item:?}", found.and_then(item_of));
+    }
+    Ok(())
+}

@@ -1,0 +1,156 @@
+//! One stream as the wire shows it.
+
+use anyhow::{Result, bail, ensure};
+use braidstream_node::CopyTable;
+use braidstream_replication::wire::{Data, EndReason, Open, ToConsumer, ToProducer};
+use braidstream_replication::{NodeId, PartitionId, Replicator, Seqno};
+
+use super::{Ledger, Outline};
+use crate::coverage::{Coverage, Reached};
+
+pub struct StreamWatch {
+    pub partition: PartitionId,
+    /// The consumer's log, once it has taken all that was sent.
+    log: Outline,
+    commit: Seqno,
+    /// `None` until the open has arrived.
+    producer: Option<ProducerAtOpen>,
+    is_accepted: bool,
+    is_closed: bool,
+    pub is_ended: bool,
+    pub is_tampered_with: bool,
+    has_sent_records: bool,
+    chunks: usize,
+    spent: u64,
+    limit: u64,
+    window: u64,
+}
+
+struct ProducerAtOpen {
+    is_loaded: bool,
+    last: Seqno,
+    /// The answer of a brute-force comparison.
+    shared: Option<Seqno>,
+}
+
+impl StreamWatch {
+    pub fn new(partition: PartitionId, open: &Open) -> Self {
+        Self {
+            partition,
+            log: Outline::of(&open.history, open.last),
+            commit: open.commit,
+            producer: None,
+            is_accepted: false,
+            is_closed: false,
+            is_ended: false,
+            is_tampered_with: false,
+            has_sent_records: false,
+            chunks: 0,
+            spent: 0,
+            limit: open.credit,
+            window: open.credit,
+        }
+    }
+
+    pub fn note_arrival(&mut self, producer: &Replicator<CopyTable>) {
+        let last = producer.copy_status(self.partition).position.seqno;
+        let shared = self.log.shared_with(&Outline::of(producer.history(self.partition), last));
+        self.producer = Some(ProducerAtOpen { is_loaded: producer.is_loaded(), last, shared });
+    }
+
+    pub fn is_accepted(&self) -> bool {
+        self.is_accepted
+    }
+
+    pub fn has_arrived(&self) -> bool {
+        self.producer.is_some()
+    }
+
+    pub fn is_in_a_snapshot(&self) -> bool {
+        self.log.is_in_a_snapshot()
+    }
+
+    /// Open, with most of its credit back.
+    pub fn is_idle(&self) -> bool {
+        self.is_accepted && !self.is_closed && self.limit >= self.spent + self.window / 2
+    }
+
+    pub fn check_from_consumer(
+        &mut self,
+        message: &ToProducer,
+        consumer: NodeId,
+        ledger: &Ledger,
+    ) -> Result<()> {
+        ensure!(!self.is_closed, "{message:?} follows the close (W1)");
+        match *message {
+            ToProducer::Open(_) => bail!("a stream id was reused (S4)"),
+            ToProducer::Close(_) => self.is_closed = true,
+            ToProducer::Ack { synced, credit } => {
+                ensure!(synced <= self.log.last, "{synced} was acknowledged, but never sent");
+                let is_durable = (self.log.epoch_at(synced))
+                    .is_none_or(|epoch| ledger.has_synced(consumer, epoch, synced));
+                ensure!(is_durable, "{synced} was acknowledged before it was synced (W1)");
+                ensure!(
+                    credit <= self.spent + self.window,
+                    "a stream got unspent credit back (S6)"
+                );
+                self.limit = credit;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn check_answer(&mut self, message: ToConsumer, coverage: &mut Coverage) -> Result<()> {
+        ensure!(!self.is_ended, "{message:?} follows the stream's end (S4)");
+        let Some(producer) = &self.producer else { bail!("{message:?} came before the open") };
+        let is_loading = matches!(message, ToConsumer::End { reason: EndReason::Loading, .. });
+        ensure!(is_loading != producer.is_loaded, "{message:?} misstates loading (S9)");
+        let resumes_after = match message {
+            ToConsumer::Accept { log_end } => {
+                ensure!(!self.is_accepted, "a stream was accepted twice");
+                ensure!(log_end == producer.last, "an accept misstates the log's end (F3)");
+                self.is_accepted = true;
+                Some(self.log.last)
+            }
+            ToConsumer::End { reason, seqno } => {
+                self.is_ended = true;
+                (reason == EndReason::Rollback).then_some(seqno)
+            }
+        };
+        coverage.count_if(producer.shared.is_none(), Reached::OpensPastRememberedBranches);
+        if let (Some(told), Some(shared)) = (resumes_after, producer.shared) {
+            ensure!(told == shared, "{message:?}, but the logs part after {shared} (S1)");
+        }
+        Ok(())
+    }
+
+    pub fn check_data(&mut self, data: &Data, bytes: u64, coverage: &mut Coverage) -> Result<()> {
+        ensure!(self.is_accepted && !self.is_ended, "data was sent outside its stream (S4)");
+        ensure!(self.spent < self.limit, "data was sent without the stream's credit (S6)");
+        self.spent += bytes;
+        coverage.count_if(self.spent >= self.limit, Reached::CreditStalls);
+        match *data {
+            Data::Changes { commit, records, .. } => {
+                self.commit = self.commit.max(commit);
+                self.has_sent_records |= !records.is_empty();
+            }
+            Data::SnapshotStart { since, .. } => {
+                let is_sound = since == 0 || since == self.commit;
+                ensure!(is_sound, "a snapshot starts at {since}, not at {} (S2)", self.commit);
+                let kind = if since == 0 { Reached::FullImages } else { Reached::PartialSnapshots };
+                coverage.count(kind);
+                coverage.count_if(self.has_sent_records, Reached::PlacesLost);
+                self.chunks = 0;
+            }
+            Data::SnapshotChunk(_) => self.chunks += 1,
+            Data::SnapshotEnd => {
+                coverage.count_if(self.chunks > 1, Reached::SnapshotsOfSeveralChunks);
+            }
+        }
+        self.log.take_data(data, |_, _, _| Ok(()))?;
+        if *data == Data::SnapshotEnd {
+            self.commit = self.log.last;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,214 @@
+//! An ideal log in place of Raft. Its leader runs the real coordinator, and every message to or
+//! from it may be late, lost or repeated.
+
+use anyhow::Result;
+use braidstream_cluster::{Command, Coordinator, Heartbeat, Map, NodeInfo, Partition};
+use braidstream_replication::{Millis, NodeId, PartitionId};
+
+use crate::coverage::Reached;
+use crate::node::{Process, ProcessEvent, ProcessId};
+use crate::shape::Shape;
+use crate::world::{Event, NEVER, World};
+
+pub struct Control {
+    /// With every committed command applied.
+    pub map: Map,
+    pub leader: Option<(NodeId, Coordinator)>,
+    poll_at: Millis,
+}
+
+#[derive(Clone)]
+pub enum ControlEvent {
+    Proposal(Command),
+    Heartbeat(ProcessId, Heartbeat),
+    /// The leader's own state machine has got this far.
+    Applied(Map),
+    ConnectionLost(NodeId),
+    Poll,
+    ElectLeader,
+}
+
+pub fn node_info(id: NodeId) -> NodeInfo {
+    NodeInfo { id, client_address: format!("node:{id}"), ..NodeInfo::default() }
+}
+
+impl Control {
+    pub fn new(shape: &Shape) -> Self {
+        let members = (0..shape.members as NodeId).map(node_info).collect();
+        let mut map = Map::default();
+        let bootstrap = Command::Bootstrap { members, partitions: shape.partitions as u32 };
+        map.apply(&bootstrap).expect("the shape is a valid cluster");
+        Self { map, leader: None, poll_at: NEVER }
+    }
+}
+
+impl World {
+    /// The delay of each time that a message arrives.
+    fn draw_deliveries(&mut self) -> impl Iterator<Item = Millis> + use<> {
+        let usual = self.dice.up_to(self.shape.control_delay);
+        let mut deliveries = [Some(usual), None];
+        if self.is_storming && self.dice.percent(self.shape.control_trouble_percent) {
+            let late = Some(self.dice.spread(&[100, 400, 2_000]) / self.shape.pace);
+            deliveries = self.dice.pick(&[[None, None], [late, None], [Some(usual), late]]);
+        }
+        deliveries.into_iter().flatten()
+    }
+
+    fn send_to_leader(&mut self, event: &ControlEvent) {
+        for delay in self.draw_deliveries() {
+            self.schedule(delay, Event::Control(event.clone()));
+        }
+    }
+
+    pub fn propose(&mut self, command: Command) {
+        self.send_to_leader(&ControlEvent::Proposal(command));
+    }
+
+    fn reaches_leader(&self, node: NodeId) -> bool {
+        self.control.leader.is_some() && self.now >= self.nodes[node as usize].control_is_cut_until
+    }
+
+    fn offer_map(&mut self, id: ProcessId) {
+        for delay in self.draw_deliveries() {
+            self.schedule(delay, Event::Process(id, ProcessEvent::Map(self.control.map.clone())));
+        }
+    }
+
+    pub fn register(&mut self, process: &Process) {
+        let ProcessId { node, token } = process.id;
+        if !self.reaches_leader(node) {
+            return;
+        }
+        if process.map.version() < self.control.map.version() {
+            self.offer_map(process.id);
+        }
+        if let Some(member) = process.map.member(node) {
+            let replaces = member.incarnation;
+            self.propose(Command::Register { info: node_info(node), token, replaces });
+        }
+    }
+
+    pub fn send_heartbeat(&mut self, process: &Process, heartbeat: Heartbeat) {
+        if self.reaches_leader(process.id.node) {
+            self.send_to_leader(&ControlEvent::Heartbeat(process.id, heartbeat));
+            if process.map.version() < self.control.map.version() {
+                self.offer_map(process.id);
+            }
+        }
+    }
+
+    pub fn depose_leader_on(&mut self, node: NodeId) {
+        if self.control.leader.as_ref().is_some_and(|&(leader, _)| leader == node) {
+            let interregnum = self.dice.spread(&[20, 300]) / self.shape.pace;
+            self.depose_leader(interregnum);
+        }
+    }
+
+    pub fn depose_leader(&mut self, interregnum: Millis) {
+        self.control.leader = None;
+        self.schedule(interregnum, Event::Control(ControlEvent::ElectLeader));
+    }
+
+    pub fn handle_control_event(&mut self, event: ControlEvent) -> Result<()> {
+        let now = self.now;
+        let Some((_, coordinator)) = &mut self.control.leader else {
+            if matches!(event, ControlEvent::ElectLeader) {
+                self.elect_leader();
+            }
+            return Ok(());
+        };
+        match event {
+            ControlEvent::Proposal(command) => return self.apply(&command),
+            ControlEvent::Heartbeat(from, heartbeat) => {
+                let reply = coordinator.handle_heartbeat(heartbeat, now);
+                if reply.wants_all {
+                    for delay in self.draw_deliveries() {
+                        let event = ProcessEvent::HeartbeatReply(reply);
+                        self.schedule(delay, Event::Process(from, event));
+                    }
+                }
+            }
+            ControlEvent::Applied(map) => coordinator.handle_map(map, now),
+            ControlEvent::ConnectionLost(node) => coordinator.handle_connection_lost(node),
+            ControlEvent::Poll if now == self.control.poll_at => self.control.poll_at = NEVER,
+            ControlEvent::Poll | ControlEvent::ElectLeader => return Ok(()),
+        }
+        self.poll_coordinator();
+        Ok(())
+    }
+
+    fn elect_leader(&mut self) {
+        let node = self.dice.index(self.nodes.len()) as NodeId;
+        let machine = &self.nodes[node as usize];
+        if machine.process.is_none() || machine.paused_until > self.now {
+            return self.depose_leader(2);
+        }
+        trace!(self, "node {node} leads");
+        let (settings, map) = (self.shape.controller.clone(), self.control.map.clone());
+        self.control.leader = Some((node, Coordinator::new(settings, map, self.now)));
+        self.control.poll_at = NEVER;
+        self.poll_coordinator();
+    }
+
+    fn poll_coordinator(&mut self) {
+        let Some((_, coordinator)) = &mut self.control.leader else { return };
+        let commands = coordinator.poll(self.now);
+        let poll_at = coordinator.next_poll().max(self.now + 1);
+        if poll_at < self.control.poll_at {
+            self.control.poll_at = poll_at;
+            self.schedule(poll_at - self.now, Event::Control(ControlEvent::Poll));
+        }
+        commands.into_iter().for_each(|command| self.propose(command));
+    }
+
+    fn apply(&mut self, command: &Command) -> Result<()> {
+        let older = self.control.map.clone();
+        if self.control.map.apply(command).is_err() {
+            return Ok(());
+        }
+        let map = self.control.map.clone();
+        trace!(self, "map {}: {command:?}", map.version());
+        self.coverage.count_if(matches!(command, Command::Forget { .. }), Reached::NodesRemoved);
+        for (id, after) in map.changed_since(&older) {
+            let before = older.partition(id).expect("partitions stay");
+            self.note_change(id, before, after);
+            self.ledgers[usize::from(id)].check_decision(&before.assignment, &after.assignment)?;
+        }
+        for node in self.node_ids() {
+            if let Some(process) = &self.nodes[node as usize].process
+                && self.reaches_leader(node)
+            {
+                self.offer_map(process.id);
+            }
+        }
+        let delay = self.dice.up_to(self.shape.control_delay);
+        self.schedule(delay, Event::Control(ControlEvent::Applied(map)));
+        Ok(())
+    }
+
+    fn note_change(&mut self, id: PartitionId, before: &Partition, after: &Partition) {
+        trace!(self, "p{id} is {:?}", after.assignment);
+        let (old, new) = (&before.assignment, &after.assignment);
+        let is_election = old.active.is_none() && new.active.is_some();
+        let has_moved = before.is_joint() && new.copies == old.next_copies;
+        let is_readmission = old.active == new.active
+            && old.copies == new.copies
+            && new.excluded.len() < old.excluded.len();
+        let is_unproven = is_election && !self.ledgers[usize::from(id)].had_proven_majority(new);
+        for (happened, kind) in [
+            (is_election, Reached::Elections),
+            (is_unproven && new.epoch > 1, Reached::ElectionsWithoutAProvenMajority),
+            (new.forced_epoch > old.forced_epoch, Reached::ForcedElections),
+            (is_readmission, Reached::Readmissions),
+            (old.handover_to.is_none() && new.handover_to.is_some(), Reached::Handovers),
+            (has_moved, Reached::Moves),
+            (before.is_joint() && !after.is_joint() && !has_moved, Reached::MovesUndone),
+        ] {
+            self.coverage.count_if(happened, kind);
+        }
+        if self.dice.percent(self.shape.ambush_percent) {
+            let delay = self.dice.spread(&[3, 15, 50]);
+            self.schedule(delay, Event::Ambush(id));
+        }
+    }
+}

@@ -1,0 +1,258 @@
+//! Stands in for a node's loading, log and checkpoint threads, and taps what the log writes.
+
+use std::cell::Cell;
+use std::io;
+use std::sync::mpsc::{Receiver, Sender, channel};
+
+use anyhow::Result;
+use braidstream_log::{
+    Checkpointer, Disk, Error, FakeDisk, File, FileName, LoadProgress, Log, Monitor, Options, load,
+};
+use braidstream_node::CopyTable;
+use braidstream_replication::journal::Replay;
+use braidstream_replication::{Malformed, StoredCopy};
+
+use crate::check::Outline;
+use crate::coverage::Reached;
+use crate::node::{Death, Input, Process, ProcessEvent, ProcessId};
+use crate::world::{Event, World};
+
+pub struct Storage {
+    log: Log,
+    checkpointer: Checkpointer,
+    monitor: Monitor,
+    taps: Receiver<Tap>,
+    is_log_busy: bool,
+    is_checkpointer_busy: bool,
+}
+
+/// A copy as the node loads it, and as the checks read the same entries.
+#[derive(Default)]
+struct WatchedCopy(StoredCopy<CopyTable>, Outline);
+
+impl Replay for WatchedCopy {
+    fn replay(&mut self, entry: &[u8]) -> Result<(), Malformed> {
+        self.0.replay(entry)?;
+        self.1.take_entry(entry, |_, _, _| Ok(())).or(Err(Malformed))
+    }
+
+    fn mark_damaged(&mut self) {
+        self.0.mark_damaged();
+    }
+}
+
+impl World {
+    fn storage(&mut self, id: ProcessId) -> &mut Storage {
+        let process = self.node(id.node).process.as_mut().expect("its events end with it");
+        process.storage.as_mut().expect("only loading starts the threads")
+    }
+
+    pub fn load(&mut self, id: ProcessId) -> Result<()> {
+        let (tap, taps) = channel();
+        let disk = TappedDisk { disk: self.node(id.node).disk.clone(), tap };
+        let options = Options::tiny(self.shape.partitions, self.dice.bits());
+        let loaded = match load::<WatchedCopy, _>(disk, options, 1, &LoadProgress::default()) {
+            Ok(loaded) => loaded,
+            Err(error) => return self.stop_for(id, &error),
+        };
+        let (copies, outlines): (_, Vec<_>) =
+            loaded.copies.into_iter().map(|copy| (copy.0, copy.1)).unzip();
+        trace!(self, "node {} loaded {outlines:?} with damage {:?}", id.node, loaded.damage);
+        let node = &mut self.nodes[id.node as usize];
+        let is_damaged = !loaded.damage.is_empty();
+        self.coverage.count_if(is_damaged, Reached::DamagedLoads);
+        node.disk_watch.check_load(outlines, is_damaged, &mut self.coverage)?;
+        node.disk_watch.credit_synced(id.node, &mut self.ledgers);
+        let process = node.process.as_mut().expect("its events end with it");
+        process.storage = Some(Storage {
+            log: loaded.log,
+            checkpointer: loaded.checkpointer,
+            monitor: loaded.store.monitor(),
+            taps,
+            is_log_busy: false,
+            is_checkpointer_busy: false,
+        });
+        process.inbox.push(Input::Loaded(copies, loaded.store));
+        self.wake(id.node, self.now);
+        Ok(())
+    }
+
+    /// Gives the log thread what a turn has appended.
+    pub fn wake_storage(&mut self, process: &mut Process) {
+        let Some(storage) = &mut process.storage else { return };
+        let stats = storage.monitor.stats();
+        if stats.queued_bytes > 0 && !std::mem::replace(&mut storage.is_log_busy, true) {
+            let delay = self.dice.up_to(1);
+            self.schedule(delay, Event::Process(process.id, ProcessEvent::WriteLog));
+        }
+    }
+
+    pub fn write_log(&mut self, id: ProcessId) -> Result<()> {
+        let written = self.storage(id).log.write();
+        self.read_taps(id)?;
+        match written {
+            Ok(true) => {
+                let is_slow = self.now < self.node(id.node).disk_is_slow_until;
+                let most = if is_slow { 2_500 / self.shape.pace } else { self.shape.sync_delay };
+                let delay = self.dice.up_to(most);
+                self.schedule(delay, Event::Process(id, ProcessEvent::SyncLog));
+            }
+            Ok(false) => self.storage(id).is_log_busy = false,
+            Err(error) => return self.stop_for(id, &error),
+        }
+        Ok(())
+    }
+
+    pub fn sync_log(&mut self, id: ProcessId) -> Result<()> {
+        let synced = self.storage(id).log.sync();
+        self.read_taps(id)?;
+        match synced {
+            Ok(Some(batch)) => {
+                trace!(self, "node {} synced batch {batch}", id.node);
+                self.handle_process_event(id, ProcessEvent::Input(Input::Synced(batch)))?;
+            }
+            Ok(None) => {}
+            Err(error) => self.stop_for(id, &error)?,
+        }
+        if !std::mem::replace(&mut self.storage(id).is_checkpointer_busy, true) {
+            let delay = self.dice.up_to(40);
+            self.schedule(delay, Event::Process(id, ProcessEvent::StepCheckpointer));
+        }
+        self.write_log(id)
+    }
+
+    pub fn step_checkpointer(&mut self, id: ProcessId) -> Result<()> {
+        let mut has_worked = true;
+        for _ in 0..=self.dice.up_to(12) {
+            match self.storage(id).checkpointer.step() {
+                Ok(true) => {}
+                Ok(false) => {
+                    has_worked = false;
+                    break;
+                }
+                Err(error) => return self.stop_for(id, &error),
+            }
+        }
+        let storage = self.storage(id);
+        storage.is_checkpointer_busy = has_worked || storage.monitor.stats().checkpoint_running;
+        if storage.is_checkpointer_busy {
+            let delay = 1 + self.dice.up_to(if has_worked { 5 } else { 40 });
+            self.schedule(delay, Event::Process(id, ProcessEvent::StepCheckpointer));
+        }
+        Ok(())
+    }
+
+    pub fn count_checkpoints(&mut self, process: &Process) {
+        if let Some(storage) = &process.storage {
+            self.coverage.add(Reached::Checkpoints, storage.monitor.stats().checkpoints_done);
+        }
+    }
+
+    /// The other threads run on for a moment after the store has failed.
+    fn stop_for(&mut self, id: ProcessId, error: &Error) -> Result<()> {
+        trace!(self, "node {} must stop: {error}", id.node);
+        anyhow::ensure!(matches!(error, Error::Io(_)), "the store failed by itself: {error}");
+        let death = self.dice.pick(&[Death::Exit, Death::PowerLoss, Death::PowerLoss]);
+        let delay = self.dice.spread(&[0, 30]);
+        self.schedule(delay, Event::Process(id, ProcessEvent::Exit(death)));
+        Ok(())
+    }
+
+    fn read_taps(&mut self, id: ProcessId) -> Result<()> {
+        while let Ok(tap) = self.storage(id).taps.try_recv() {
+            let watch = &mut self.nodes[id.node as usize].disk_watch;
+            match tap {
+                Tap::Written(batch) => watch.take_written(batch, &mut self.ledgers)?,
+                Tap::Synced => watch.take_sync(id.node, &mut self.ledgers)?,
+            }
+        }
+        Ok(())
+    }
+}
+
+/// What the disk saw of the log, which is the truth that the node's claims are held against.
+enum Tap {
+    Written(Vec<u8>),
+    Synced,
+}
+
+struct TappedDisk {
+    disk: FakeDisk,
+    tap: Sender<Tap>,
+}
+
+impl Disk for TappedDisk {
+    fn list(&self) -> io::Result<Vec<(FileName, u64)>> {
+        self.disk.list()
+    }
+
+    fn create(&self, name: FileName) -> io::Result<Box<dyn File>> {
+        self.disk.create(name)
+    }
+
+    fn open(&self, name: FileName) -> io::Result<Box<dyn File>> {
+        let file = self.disk.open(name)?;
+        let FileName::Segment(_) = name else { return Ok(file) };
+        let (is_dirty, is_spoilt) = Default::default();
+        Ok(Box::new(TappedSegment { file, tap: self.tap.clone(), is_dirty, is_spoilt }))
+    }
+
+    fn rename(&self, from: FileName, to: FileName) -> io::Result<()> {
+        self.disk.rename(from, to)
+    }
+
+    fn remove(&self, name: FileName) -> io::Result<()> {
+        self.disk.remove(name)
+    }
+
+    fn sync_folder(&self) -> io::Result<()> {
+        self.disk.sync_folder()
+    }
+}
+
+struct TappedSegment {
+    file: Box<dyn File>,
+    tap: Sender<Tap>,
+    is_dirty: Cell<bool>,
+    /// After a failed sync, a kernel may drop the data and let the next sync succeed.
+    is_spoilt: Cell<bool>,
+}
+
+/// The payload of the log frame that `bytes` start with. See docs/storage.md.
+fn frame_payload(bytes: &[u8]) -> Vec<u8> {
+    let length = u32::from_le_bytes(*bytes[4..].first_chunk().expect("a frame has a header"));
+    let stored = &bytes[32..][..length as usize];
+    if bytes.starts_with(b"BSZ") {
+        zstd::decode_all(stored).expect("the log compressed it")
+    } else {
+        stored.to_vec()
+    }
+}
+
+impl File for TappedSegment {
+    fn length(&self) -> io::Result<u64> {
+        self.file.length()
+    }
+
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        self.file.read_at(buffer, offset)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.file.write_at(bytes, offset)?;
+        self.is_dirty.set(true);
+        self.tap.send(Tap::Written(frame_payload(bytes))).map_err(io::Error::other)
+    }
+
+    fn truncate(&self, length: u64) -> io::Result<()> {
+        self.file.truncate(length)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync().inspect_err(|_| self.is_spoilt.set(true))?;
+        if self.is_dirty.take() && !self.is_spoilt.get() {
+            self.tap.send(Tap::Synced).map_err(io::Error::other)?;
+        }
+        Ok(())
+    }
+}

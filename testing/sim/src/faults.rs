@@ -1,0 +1,261 @@
+//! Everything that goes wrong, and what operators do in the middle of it.
+
+use braidstream_cluster::{Command, MemberState, Rebalance, plan_rebalance};
+use braidstream_log::FakeDisk;
+use braidstream_replication::{NodeId, PartitionId};
+use strum::{Display, VariantArray};
+
+use crate::control::{ControlEvent, node_info};
+use crate::network::End;
+use crate::node::{Death, Input, ProcessEvent};
+use crate::shape::GENTLE_VICTIM;
+use crate::world::{Event, World};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Display, VariantArray)]
+#[strum(serialize_all = "snake_case")]
+pub enum Fault {
+    Kill,
+    PowerLoss,
+    PowerLossOfTwo,
+    PowerLossOfAll,
+    /// The power goes in the middle of a write, a checkpoint or a load.
+    PowerLossInAStep,
+    CleanStop,
+    SlowLoad,
+    Pause,
+    ClockJump,
+    OneWayCut,
+    Isolation,
+    /// Cut off from its peers, one way or both, but not from Raft or its clients.
+    PeerCut,
+    /// Cut off from Raft, but not from its peers or clients.
+    ControlCut,
+    /// The active is declared dead, and is not told for a while.
+    FalseSuspicion,
+    Reset,
+    LateReconnects,
+    StreamViolation,
+    SlowDisk,
+    FailedSync,
+    OldDisk,
+    EmptyDisk,
+    CorruptDisk,
+    LeaderChange,
+    LeaderlessSpell,
+    Shuffle,
+    AddNode,
+    RemoveNode,
+    CancelMoves,
+}
+
+impl World {
+    /// Draws a fault, which most likely strikes a node that holds `partition`.
+    pub fn inject_fault(&mut self, partition: PartitionId) {
+        let fault = self.dice.pick(&self.shape.faults);
+        let (node, other) = (self.draw_victim(partition), self.draw_victim(partition));
+        trace!(self, "FAULT {fault} at node {node}, and maybe node {other}");
+        if self.strike(fault, partition, node, other).is_some() {
+            self.coverage.count_fault(fault);
+        }
+        let node = self.draw_victim(partition);
+        if self.shape.faults.contains(&Fault::OldDisk) && self.dice.percent(30) {
+            self.node(node).backup = self.node(node).disk.fork();
+        }
+    }
+
+    fn draw_victim(&mut self, partition: PartitionId) -> NodeId {
+        let entry = self.control.map.partition(partition).expect("it is in range");
+        match (self.dice.up_to(9), entry.last_active) {
+            (0..3, Some(active)) => active,
+            (0..9, _) => self.dice.pick(&entry.assignment.holders()),
+            _ => self.dice.index(self.nodes.len()) as NodeId,
+        }
+    }
+
+    /// `None` if the fault cannot happen now.
+    fn strike(
+        &mut self,
+        fault: Fault,
+        partition: PartitionId,
+        node: NodeId,
+        other: NodeId,
+    ) -> Option<()> {
+        let is_confined = self.shape.is_gentle && fault != Fault::RemoveNode;
+        let node = if is_confined { GENTLE_VICTIM } else { node };
+        let duration = self.draw_downtime();
+        let until = self.now + duration;
+        match fault {
+            Fault::Kill => self.kill(node, Death::Exit, duration),
+            Fault::PowerLoss => self.kill(node, Death::PowerLoss, duration),
+            Fault::PowerLossOfTwo => (node != other).then(|| self.cut_power([node, other]))?,
+            Fault::PowerLossOfAll => self.cut_power(self.node_ids()),
+            Fault::PowerLossInAStep => {
+                let changes_left = self.dice.up_to(15);
+                self.node(node).disk.fail_after(Some(changes_left));
+            }
+            Fault::CleanStop => self.node(node).process.as_mut()?.is_stopping = true,
+            Fault::SlowLoad => {
+                self.node(node).next_load_is_slow = true;
+                self.kill(node, Death::Exit, duration / 10);
+            }
+            Fault::Pause => self.pause(node, until)?,
+            Fault::ClockJump => self.jump_clock(node),
+            Fault::OneWayCut => (node != other).then(|| self.cut(node, other, until))?,
+            Fault::Isolation => self.isolate(node, until),
+            Fault::PeerCut => self.cut_from_peers(node, until),
+            Fault::ControlCut => self.node(node).control_is_cut_until = until,
+            Fault::FalseSuspicion => self.suspect_the_active(partition)?,
+            Fault::Reset => self.reset_a_connection()?,
+            Fault::LateReconnects => self.dial_twice(node.min(other), node.max(other), until)?,
+            Fault::StreamViolation => self.network.violations_wanted = 1,
+            Fault::SlowDisk => self.node(node).disk_is_slow_until = until,
+            Fault::FailedSync => self.node(node).disk.fail_next_sync(),
+            Fault::OldDisk | Fault::EmptyDisk | Fault::CorruptDisk => self.forget(node, fault)?,
+            Fault::LeaderChange => self.depose_leader(0),
+            Fault::LeaderlessSpell => self.depose_leader(duration),
+            Fault::Shuffle => {
+                let count = 1 + self.dice.index(self.shape.partitions);
+                self.rebalance(&Rebalance::Shuffle(count))?;
+            }
+            Fault::AddNode => {
+                let node = self.node_ids().find(|&node| self.control.map.member(node).is_none())?;
+                self.rebalance(&Rebalance::EvenOut { add: vec![node_info(node)], remove: vec![] })?;
+                self.schedule(duration / 10, Event::Start(node));
+            }
+            Fault::RemoveNode => {
+                self.rebalance(&Rebalance::EvenOut { add: vec![], remove: vec![node] })?;
+            }
+            Fault::CancelMoves => {
+                let map = &self.control.map;
+                let plan_id = (map.move_counts().remaining() > 0).then(|| map.plan_id())?;
+                self.propose(Command::CancelMoves { plan_id });
+            }
+        }
+        Some(())
+    }
+
+    fn cut_power(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        for node in nodes {
+            let downtime = self.draw_downtime() / 4;
+            self.kill(node, Death::PowerLoss, downtime);
+        }
+    }
+
+    fn pause(&mut self, node: NodeId, until: u64) -> Option<()> {
+        let machine = self.node(node);
+        machine.process.as_ref()?;
+        (machine.paused_until, machine.turn_at) = (until, until);
+        self.history.extend_deadlines(node, until);
+        self.depose_leader_on(node);
+        Some(())
+    }
+
+    fn jump_clock(&mut self, node: NodeId) {
+        let (distance, is_forward) = (self.dice.spread(&[100, 3_000]), self.dice.percent(50));
+        let offset = &mut self.node(node).clock_offset;
+        *offset = if is_forward { *offset + distance } else { offset.saturating_sub(distance) };
+        let offset = *offset;
+        self.history.note_clock_jump(node, offset);
+    }
+
+    fn cut(&mut self, from: NodeId, to: NodeId, until: u64) {
+        self.network.cut_until[from as usize][to as usize] = until;
+        self.wake(to, self.now);
+    }
+
+    fn cut_from_peers(&mut self, node: NodeId, until: u64) {
+        let directions = self.dice.pick(&[&[true, false][..], &[true], &[false]]);
+        for other in self.node_ids() {
+            for &is_outward in directions {
+                let (from, to) = if is_outward { (node, other) } else { (other, node) };
+                self.cut(from, to, until);
+            }
+        }
+    }
+
+    fn isolate(&mut self, node: NodeId, until: u64) {
+        for other in self.node_ids() {
+            self.cut(node, other, until);
+            self.cut(other, node, until);
+        }
+        self.node(node).control_is_cut_until = until;
+        self.depose_leader_on(node);
+    }
+
+    fn suspect_the_active(&mut self, partition: PartitionId) -> Option<()> {
+        let node = self.control.map.partition(partition)?.active()?;
+        let revision = self.control.map.member(node)?.revision;
+        let until = self.now + 50 + self.dice.spread(&[100, 600]);
+        self.node(node).control_is_cut_until = until;
+        if self.dice.percent(70) {
+            self.cut_from_peers(node, until);
+        }
+        let verdict = Command::SetState { node, revision, state: MemberState::Down };
+        let delay = self.dice.up_to(40);
+        self.schedule(delay, Event::Control(ControlEvent::Proposal(verdict)));
+        Some(())
+    }
+
+    /// Each side hears of it in its own time, so that one may be left half open.
+    fn reset_a_connection(&mut self) -> Option<()> {
+        let index = self.dice.index(self.network.connections.len().max(1));
+        let connection = *self.network.connections.keys().nth(index)?;
+        for side in 0..2 {
+            let delay = self.dice.spread(&[0, 0, 1_000]) / self.shape.pace;
+            self.break_pipe(End { connection, side }, delay);
+        }
+        Some(())
+    }
+
+    fn dial_twice(&mut self, dialer: NodeId, peer: NodeId, until: u64) -> Option<()> {
+        let id = self.node(dialer).process.as_ref().filter(|_| dialer != peer)?.id;
+        self.network.dials_are_late_until = until;
+        for delay in [0, self.dice.up_to(20)] {
+            self.schedule(delay, Event::Process(id, ProcessEvent::Input(Input::DialAgain(peer))));
+        }
+        Some(())
+    }
+
+    /// The rules allow for one forgetful disk among a partition's copies at a time (F3).
+    fn forget(&mut self, node: NodeId, fault: Fault) -> Option<()> {
+        let held: Vec<PartitionId> =
+            self.partition_ids().filter(|&p| self.holds(node, p)).collect();
+        if held.iter().any(|&id| self.forgetful_copy(id).is_some_and(|other| other != node)) {
+            return None;
+        }
+        held.iter().for_each(|&id| self.ledgers[usize::from(id)].forgetful = Some(node));
+        let (downtime, seed) = (self.draw_downtime() / 4, self.dice.bits());
+        self.kill(node, Death::PowerLoss, downtime);
+        let machine = self.node(node);
+        machine.disk_watch.may_have_forgotten = true;
+        match fault {
+            Fault::OldDisk => {
+                machine.disk = machine.backup.fork();
+                machine.disk.power_loss(seed);
+            }
+            Fault::EmptyDisk => machine.disk = FakeDisk::new(),
+            _ => drop(machine.disk.corrupt(seed)?),
+        }
+        Some(())
+    }
+
+    fn holds(&self, node: NodeId, partition: PartitionId) -> bool {
+        self.control.map.assignment(partition).is_some_and(|entry| entry.is_held_by(node))
+    }
+
+    /// The holder whose disk last forgot, unless its copy is proven again.
+    pub fn forgetful_copy(&mut self, partition: PartitionId) -> Option<NodeId> {
+        let node = self.ledgers[usize::from(partition)].forgetful?;
+        let is_proven = (self.nodes[node as usize].engine())
+            .is_some_and(|engine| engine.replicator.copy_status(partition).position.proven);
+        let forgetful = (!is_proven && self.holds(node, partition)).then_some(node);
+        self.ledgers[usize::from(partition)].forgetful = forgetful;
+        forgetful
+    }
+
+    fn rebalance(&mut self, request: &Rebalance) -> Option<()> {
+        let plan = plan_rebalance(&self.control.map, request).ok()?;
+        self.propose(Command::Rebalance(plan));
+        Some(())
+    }
+}

@@ -1,0 +1,160 @@
+//! The end of a run: every fault is lifted, and the cluster must come to rest by itself.
+
+use anyhow::{Context, Result, ensure};
+use braidstream_cluster::{MemberState, WaitReason};
+use braidstream_replication::{Millis, NodeId, PartitionId, State};
+
+use crate::check::Command;
+use crate::control::ControlEvent;
+use crate::world::{Event, World};
+
+const SETTLE_LIMIT: Millis = 60_000;
+const CHECK_INTERVAL: Millis = 40;
+/// A late command from before the healing can still move an active once or twice.
+const WRITE_ATTEMPTS: usize = 5;
+
+impl World {
+    pub fn heal(&mut self) -> Result<()> {
+        trace!(self, "HEALING");
+        self.network.cut_until.iter_mut().for_each(|row| row.fill(0));
+        (self.network.dials_are_late_until, self.network.violations_wanted) = (0, 0);
+        for id in self.node_ids() {
+            let node = self.node(id);
+            (node.paused_until, node.control_is_cut_until, node.disk_is_slow_until) = (0, 0, 0);
+            node.disk.fail_after(None);
+            self.wake(id, self.now);
+        }
+        self.schedule(0, Event::Control(ControlEvent::ElectLeader));
+        self.settle()?;
+        // A shape's `answer_limit` can be shorter than its slowest round trip with no fault.
+        let slowest_write = 4 * (self.shape.network_delay + self.shape.sync_delay);
+        if self.shape.engine.answer_limit < slowest_write {
+            (self.shape.network_delay, self.shape.sync_delay) = (1, 1);
+        }
+        self.partition_ids().try_for_each(|partition| self.write_to(partition))?;
+        for id in self.node_ids() {
+            if let Some(process) = self.node(id).process.take() {
+                self.count_checkpoints(&process);
+            }
+        }
+        Ok(())
+    }
+
+    fn write_to(&mut self, partition: PartitionId) -> Result<()> {
+        for _ in 0..WRITE_ATTEMPTS {
+            let active = self.control.map.partition(partition).and_then(|entry| entry.active());
+            let written = self.history.writes_answered();
+            let active = active.context("a settled partition has an active")?;
+            self.send_request(active, partition, vec![Command::Increment], false);
+            self.settle()?;
+            if self.history.writes_answered() > written {
+                return Ok(());
+            }
+        }
+        anyhow::bail!("partition {partition} takes no write after healing")
+    }
+
+    pub fn settle(&mut self) -> Result<()> {
+        let give_up_at = self.now + SETTLE_LIMIT;
+        loop {
+            for node in self.node_ids() {
+                if self.control.map.member(node).is_some() {
+                    self.start(node);
+                }
+            }
+            self.run_for(CHECK_INTERVAL)?;
+            self.force_where_two_copies_are_empty()?;
+            match self.check_at_rest() {
+                Err(_) if self.now < give_up_at => {}
+                result => return result.context("the cluster did not come to rest"),
+            }
+        }
+    }
+
+    /// A copy that was never filled looks like one that was wiped, so with one of each F4 waits for
+    /// an operator. The third copy then has every commit, and the checks still allow no loss.
+    fn force_where_two_copies_are_empty(&mut self) -> Result<()> {
+        let Some((_, coordinator)) = &self.control.leader else { return Ok(()) };
+        let waiting = coordinator.health().waiting;
+        let is_only_cause = waiting.iter().all(|group| group.reason == WaitReason::CopiesLost);
+        if waiting.is_empty() || !is_only_cause {
+            return Ok(());
+        }
+        let plan = coordinator.plan_force();
+        for loss in &plan.losses {
+            let ledger = &self.ledgers[usize::from(loss.partition)];
+            let is_empty = |node: NodeId| {
+                self.nodes[node as usize].disk_watch.synced(loss.partition).last == 0
+            };
+            let is_explained = |&node: &NodeId| ledger.forgetful == Some(node) || is_empty(node);
+            let is_needed = ledger.forgetful.is_some() && loss.missing.iter().all(is_explained);
+            ensure!(is_needed, "an operator is asked for without cause: {loss}");
+        }
+        self.propose(plan.command);
+        Ok(())
+    }
+
+    fn check_at_rest(&self) -> Result<()> {
+        let map = &self.control.map;
+        let health = self.control.leader.as_ref().context("there is no leader")?.1.health();
+        ensure!(health.healthy && health.away_from_home == 0, "{health:?}");
+        ensure!(map.move_counts().remaining() == 0, "{:?}", map.move_counts());
+        ensure!(self.history.is_idle(), "requests are unanswered");
+        for member in map.members() {
+            let (id, node) = (member.info.id, &self.nodes[member.info.id as usize]);
+            let is_running = node.process.as_ref().is_some_and(|process| !process.is_stopping);
+            ensure!(is_running && member.state == MemberState::Up, "node {id} is not up");
+            let engine = node.engine().filter(|engine| engine.map().version() == map.version());
+            ensure!(engine.is_some() && !member.removing, "node {id} is not settled");
+        }
+        self.partition_ids().try_for_each(|partition| self.check_converged(partition))?;
+        self.check_links_idle()
+    }
+
+    fn check_converged(&self, partition: PartitionId) -> Result<()> {
+        let map = &self.control.map;
+        let assignment = map.assignment(partition).expect("it is in range");
+        let (commit, mut digests) = (self.ledgers[usize::from(partition)].commit(), Vec::new());
+        ensure!(assignment.holders().len() == 3, "partition {partition} is {assignment:?}");
+        for node in map.members().map(|member| member.info.id) {
+            let machine = &self.nodes[node as usize];
+            let replicator = &machine.engine().context("every member runs")?.replicator;
+            let status = replicator.copy_status(partition);
+            let is_held = assignment.is_held_by(node);
+            let expected = if is_held { commit } else { 0 };
+            let found = [status.commit, machine.disk_watch.synced(partition).last];
+            let is_level = found == [expected; 2] && status.position.proven == is_held;
+            ensure!(is_level, "partition {partition} is at {commit}, and node {node} {status:?}");
+            digests.extend(is_held.then(|| replicator.state(partition).snapshot(0).digest()));
+        }
+        digests.dedup();
+        ensure!(digests.len() == 1, "the digests of partition {partition} differ");
+        Ok(())
+    }
+
+    /// One link for each pair, one stream for each replica, and all credit returned.
+    fn check_links_idle(&self) -> Result<()> {
+        let map = &self.control.map;
+        let members = map.members().count();
+        let connections = &self.network.connections;
+        ensure!(
+            connections.len() == members * (members - 1) / 2,
+            "connections are left or lacking"
+        );
+        let mut streams = 0;
+        for member in map.members() {
+            let process = self.nodes[member.info.id as usize].process.as_ref();
+            let running =
+                process.and_then(|it| it.running.as_ref()).context("every member runs")?;
+            let links = running.engine.replicator.link_statuses();
+            ensure!(links.len() == members - 1, "node {} lacks a link", member.info.id);
+            for link in links {
+                let end = running.links[&link.link];
+                connections[&end.connection].watch.check_idle(end.side, &link)?;
+                streams += link.outbound_streams;
+            }
+        }
+        ensure!(streams == 2 * self.shape.partitions, "{streams} streams are open");
+        Ok(())
+    }
+}

@@ -1,0 +1,52 @@
+//! Runs whole clusters of the production engine, store and controller on a fake network, disk and
+//! clock, and checks the promises after every step. See docs/simulator.md.
+//!
+//! A seed picks a `shape` and drives a `world`. `turn`, `disk`, `network` and `control` stand in
+//! for a node's threads and for Raft. `faults` and `clients` act on them, `check` judges what
+//! happens, and `healing` ends the run.
+
+/// Prints a line of the trace, if one was asked for.
+macro_rules! trace {
+    ($world:expr, $($line:tt)*) => {
+        if $world.is_traced {
+            println!("{:>7} {}", $world.now, format_args!($($line)*));
+        }
+    };
+}
+
+mod check;
+mod clients;
+mod control;
+mod coverage;
+mod dice;
+mod disk;
+mod faults;
+mod healing;
+mod network;
+mod node;
+mod search;
+mod shape;
+mod tamper;
+mod turn;
+mod world;
+
+pub use coverage::Coverage;
+pub use search::{Summary, current_seed, search};
+
+/// What a seed that broke no promise reached.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Run {
+    pub coverage: Coverage,
+    /// Sums up every frame and reply, with its time.
+    pub fingerprint: u64,
+}
+
+/// Runs one seed, printing every step if `is_traced`. An error says which promise was broken.
+pub fn run(seed: u64, is_traced: bool) -> anyhow::Result<Run> {
+    braidstream_seats::table::set_hash_seed(0);
+    let mut world = world::World::new(seed, is_traced);
+    match world.run() {
+        Ok(()) => Ok(Run { coverage: world.coverage, fingerprint: world.fingerprint }),
+        Err(error) => Err(error.context(format!("seed {seed} at {} ms", world.now))),
+    }
+}

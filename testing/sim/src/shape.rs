@@ -1,0 +1,152 @@
+//! What a seed decides before its run starts.
+
+use braidstream_replication::{Millis, NodeId};
+use strum::VariantArray;
+
+use crate::dice::Dice;
+use crate::faults::Fault;
+
+const MOVES: &[Fault] = &[Fault::Shuffle, Fault::AddNode, Fault::RemoveNode, Fault::CancelMoves];
+/// Mixes of faults that clients must not notice, except by being redirected.
+const GENTLE_MIXES: [&[Fault]; 4] =
+    [MOVES, &[Fault::SlowDisk], &[Fault::Kill, Fault::CleanStop], &[Fault::StreamViolation]];
+
+/// The one node that a gentle mix slows or stops.
+pub const GENTLE_VICTIM: NodeId = 0;
+
+#[derive(Debug)]
+pub struct Shape {
+    /// The nodes of the new cluster. One more stands by.
+    pub members: usize,
+    pub partitions: usize,
+    pub engine: braidstream_node::Settings,
+    pub controller: braidstream_cluster::Settings,
+    /// Timeouts and faults are this many times shorter than in production.
+    pub pace: Millis,
+    /// What a connection holds before its sender has to wait.
+    pub socket_bytes: usize,
+    pub network_delay: Millis,
+    pub sync_delay: Millis,
+    pub control_delay: Millis,
+    /// The chance that a control message is late, lost or repeated.
+    pub control_trouble_percent: u64,
+
+    pub is_gentle: bool,
+    /// A fault that is listed twice is drawn twice as often.
+    pub faults: Vec<Fault>,
+    pub fault_gap: Millis,
+    /// The chance that a change of the map draws a fault at once. A request has a fifth of it.
+    pub ambush_percent: u64,
+    pub request_gap: Millis,
+    /// A node that is cut off from Raft gets only reads, which no pending write then holds back.
+    pub only_reads_when_cut_off: bool,
+    /// Some values are so large that a snapshot takes several chunks.
+    pub has_large_values: bool,
+    /// Reading a table's keys makes its worker catch up, so some runs seldom do it.
+    pub key_check_percent: u64,
+    pub duration: Millis,
+}
+
+impl Shape {
+    pub fn draw(dice: &mut Dice) -> Self {
+        let is_gentle = dice.percent(8);
+        let pace = if is_gentle { 1 } else { dice.pick(&[1, 2, 4, 4]) };
+        // Long runs go through more epochs than a copy remembers.
+        let is_long = !is_gentle && dice.percent(3);
+        let mut faults =
+            if is_gentle { dice.pick(&GENTLE_MIXES).to_vec() } else { draw_faults(dice) };
+        if is_long {
+            faults.extend([Fault::FalseSuspicion; 8]);
+        }
+        Self {
+            members: dice.pick(&[3, 3, 4, 4, 5, 6]),
+            partitions: dice.pick(&[1, 1, 1, 2, 2, 3, 4, 5, 8]),
+            engine: draw_engine_settings(dice, pace, is_gentle),
+            controller: draw_controller_settings(dice, pace),
+            pace,
+            socket_bytes: dice.pick(&[64, 512, 64 << 10]),
+            network_delay: dice.pick(&[1, 3, 8, if is_gentle { 8 } else { 30 }]),
+            sync_delay: dice.pick(&[1, 4, 15, if is_gentle { 15 } else { 50 }]),
+            control_delay: dice.pick(&[1, 4, 15]),
+            control_trouble_percent: if is_gentle { 0 } else { dice.pick(&[0, 2, 10, 25]) },
+            is_gentle,
+            faults,
+            fault_gap: if is_gentle { 1_500 } else { dice.pick(&[150, 400, 1_000]) / pace },
+            ambush_percent: if is_gentle { 0 } else { dice.pick(&[0, 10, 30]) },
+            request_gap: dice.pick(&[20, 60, 150]) / pace,
+            only_reads_when_cut_off: dice.percent(50),
+            has_large_values: !is_gentle && dice.percent(3),
+            key_check_percent: dice.pick(&[100, 2]),
+            duration: if is_long { 50_000 } else { 8_000 } / pace,
+        }
+    }
+}
+
+/// Leaving most faults out lets the rest meet in ways that the full mix would crowd out.
+fn draw_faults(dice: &mut Dice) -> Vec<Fault> {
+    let share_percent = dice.pick(&[15, 30, 60]);
+    let mut faults = vec![dice.pick(Fault::VARIANTS)];
+    for &fault in Fault::VARIANTS {
+        if dice.percent(share_percent) {
+            faults.extend(std::iter::repeat_n(fault, dice.pick(&[1, 1, 3])));
+        }
+    }
+    // Each of these needs another to have much effect.
+    if dice.percent(20) {
+        faults.extend([MOVES; 2].concat());
+    }
+    faults
+}
+
+fn draw_engine_settings(
+    dice: &mut Dice,
+    pace: Millis,
+    is_gentle: bool,
+) -> braidstream_node::Settings {
+    let usual = braidstream_node::Settings::default();
+    let mut replication = usual.replication;
+    replication.link_window_bytes = dice.pick(&[256, 2 << 10, 1 << 20]);
+    replication.stream_window_bytes = dice.pick(&[64, 512, 256 << 10]);
+    replication.catch_up_window_bytes = dice.pick(&[32, 512, 128 << 10]);
+    replication.batch_bytes = dice.pick(&[8, 64, 4 << 10]);
+    replication.frame_bytes = dice.pick(&[64, 512, 64 << 10]);
+    replication.retained_bytes = dice.pick(&[32, 256, 2 << 10, 1 << 20]);
+    if !is_gentle && dice.percent(20) {
+        replication.journal_backlog_bytes = 300;
+    }
+    replication.notice_delay = dice.pick(&[2, 25]);
+    replication.heartbeat_interval /= pace;
+    replication.silence_limit /= pace;
+    replication.stall_limit = dice.pick(&[1_500, 10_000]) / pace;
+    replication.pause_limit /= pace;
+    let haste = if is_gentle { 1 } else { pace * dice.pick(&[1, 3, 10]) };
+    braidstream_node::Settings {
+        replication,
+        hold_limit: usual.hold_limit / haste,
+        answer_limit: usual.answer_limit / haste,
+        tombstone_age: dice.pick(&[50, 500, 30_000]),
+        ..usual
+    }
+}
+
+fn draw_controller_settings(dice: &mut Dice, pace: Millis) -> braidstream_cluster::Settings {
+    let usual = braidstream_cluster::Settings::default();
+    braidstream_cluster::Settings {
+        heartbeat_interval: usual.heartbeat_interval / pace,
+        silence_timeout: usual.silence_timeout / pace,
+        unlinked_timeout: usual.unlinked_timeout / pace,
+        answer_grace: dice.pick(&[0, usual.answer_grace]),
+        favourite_grace: usual.favourite_grace / pace,
+        cut_off_timeout: usual.cut_off_timeout / pace,
+        replacement_damping: usual.replacement_damping / pace,
+        handover_timeout: usual.handover_timeout / pace,
+        handover_damping: dice.pick(&[20, 100]) / pace,
+        return_delay: dice.pick(&[20, 80]) / pace,
+        catch_up_rest: 20 / pace,
+        stop_timeout: 2_000 / pace,
+        rebuild_delay: dice.pick(&[1_000 / pace, usual.rebuild_delay, usual.rebuild_delay]),
+        proposal_timeout: usual.proposal_timeout / pace,
+        moves_per_node: dice.pick(&[1, 16]),
+        ..usual
+    }
+}
