@@ -16,6 +16,23 @@ pub struct Vitals {
     pub links_up: Vec<NodeId>,
     /// The worst lag of its live streams. Streams that are catching up do not count.
     pub lag_ms: Millis,
+    pub delays: Delays,
+}
+
+/// How long a node's work has taken since its last vitals (rule H1). Work that is still not done
+/// counts with its age, so a hang shows while it lasts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delays {
+    /// The longest that a journal batch waited for its sync.
+    pub disk_ms: Millis,
+    /// The longest that a table thread left its queue unread. One slow request does not count.
+    pub tables_ms: Millis,
+    /// The most by which the link thread ran later than it meant to.
+    pub process_ms: Millis,
+    /// For each peer with a link, the longest wait for the answer to a ping.
+    pub round_trips_ms: Vec<(NodeId, Millis)>,
+    /// The requests that the node's actives answered.
+    pub requests: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,9 +91,10 @@ impl Reporter {
         }
     }
 
-    /// Any change but that of the lag is news.
+    /// Any change but that of the lag and the delays is news.
     pub fn set_vitals(&mut self, vitals: Vitals) {
         self.vitals.lag_ms = vitals.lag_ms;
+        self.vitals.delays.clone_from(&vitals.delays);
         self.vitals_are_news |= self.vitals != vitals;
         self.vitals = vitals;
     }

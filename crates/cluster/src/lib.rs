@@ -19,7 +19,7 @@ mod settings;
 
 pub use command::{Command, PartitionStep, Refusal};
 pub use coordinator::{Coordinator, ForcePlan, Health, PossibleLoss, WaitReason, Waiting};
-pub use heartbeat::{Heartbeat, HeartbeatReply, Reporter, Vitals};
+pub use heartbeat::{Delays, Heartbeat, HeartbeatReply, Reporter, Vitals};
 pub use map::{COPIES, MAX_PARTITIONS, Map, MoveCounts};
 pub use member::{MAX_VOTERS, Member, MemberState, NodeInfo, voters};
 pub use partition::{Move, Partition, Placement, Step};

@@ -239,6 +239,7 @@ impl DataThread {
             stopping: self.is_stopping,
             links_up: links.iter().map(|link| link.peer).collect(),
             lag_ms: links.iter().map(|link| link.live_lag).max().unwrap_or(0),
+            ..Vitals::default()
         }
     }
 }

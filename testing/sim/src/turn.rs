@@ -226,6 +226,7 @@ impl World {
             stopping: process.is_stopping,
             links_up: links.iter().map(|link| link.peer).collect(),
             lag_ms: links.iter().map(|link| link.live_lag).max().unwrap_or(0),
+            ..Vitals::default()
         });
         if running.reporter.has_news() || self.now >= running.heartbeat_at {
             running.heartbeat_at = self.now + self.shape.controller.heartbeat_interval;

@@ -57,7 +57,7 @@ impl Heard {
 
     /// What bears on decisions about the node's partitions.
     pub fn condition(&self) -> Option<Vitals> {
-        self.vitals.clone().map(|vitals| Vitals { lag_ms: 0, ..vitals })
+        self.vitals.clone().map(|vitals| Vitals { lag_ms: 0, delays: Default::default(), ..vitals })
     }
 }
 
