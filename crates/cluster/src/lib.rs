@@ -16,6 +16,7 @@ mod partition;
 mod placement;
 pub mod raft;
 mod settings;
+pub mod time;
 
 pub use command::{Command, PartitionStep, Refusal};
 pub use coordinator::{Coordinator, ForcePlan, Health, PossibleLoss, WaitReason, Waiting};

@@ -1,7 +1,7 @@
 //! The event loop that drives the engine and the links.
 
 use std::io::{self, ErrorKind};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use braidstream_cluster::raft::Control;
 use braidstream_cluster::{Map, Vitals};
@@ -80,8 +80,7 @@ pub fn run(wiring: Wiring, identity: Identity, settings: Settings) -> io::Result
 
 impl Wiring {
     fn clock(&self) -> Clock {
-        let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Clock { monotonic: self.millis(Instant::now()), unix: unix.as_millis() as u64 }
+        Clock { monotonic: self.millis(Instant::now()), unix: self.control.clock().now() }
     }
 
     fn millis(&self, instant: Instant) -> Millis {

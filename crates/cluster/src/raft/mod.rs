@@ -38,6 +38,7 @@ use tokio::sync::watch;
 pub use crate::raft::error::{Error, RequestError};
 use crate::raft::node::Node;
 use crate::raft::wire::{Answer, Question};
+use crate::time::ClusterClock;
 
 /// A node's control plane. Clones share it, and its plain functions may be called from any thread.
 #[derive(Clone)]
@@ -85,6 +86,11 @@ impl Control {
     /// one at least every 100 ms: heartbeats stop 400 ms after the last. Never waits for the network.
     pub fn set_vitals(&self, vitals: Vitals) {
         self.node.outbox.set_vitals(vitals);
+    }
+
+    /// Cluster time (T1). It is valid once [`Self::registered`] has returned.
+    pub fn clock(&self) -> ClusterClock {
+        self.node.clock.clone()
     }
 
     pub fn raft_status(&self) -> RaftStatus {

@@ -23,6 +23,7 @@ use crate::raft::storage::{Store, Stored};
 use crate::raft::voter::{self, Seat};
 use crate::raft::wire::{Answer, Question, Reply, Request};
 use crate::raft::{Error, RequestError, registration, server};
+use crate::time::ClusterClock;
 
 /// Long enough for an election after a silent failure.
 const LEADER_SEARCH: Duration = Duration::from_millis(1200);
@@ -40,6 +41,7 @@ pub struct Node {
     pub feed: Feed,
     pub outbox: Outbox,
     pub seat: Seat,
+    pub clock: ClusterClock,
     /// Set while this node acts as the leader.
     pub leader: Mutex<Option<Arc<Leader>>>,
     /// 0 until this process has registered.
@@ -86,6 +88,7 @@ impl Node {
             feed: Feed::default(),
             outbox: Outbox::default(),
             seat: Seat::new(run),
+            clock: ClusterClock::from_wall_clock(),
             leader: Mutex::new(None),
             incarnation: watch::Sender::new(0),
             map: watch::Sender::default(),
