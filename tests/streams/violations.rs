@@ -215,6 +215,36 @@ fn each_violation_ends_only_its_stream_which_then_reopens() {
 }
 
 #[test]
+fn a_stream_that_overspends_the_whole_link_ends_alone() {
+    let mut rig = Rig::with_busy_links();
+    let flowing = rig.flowing(0, rig.subject);
+    let (victim, before) = (flowing[0], ended(&rig.relays[0].trace()));
+    let stream_of = |partition| rig.streams(0, partition).pop().unwrap().id;
+    let others: Vec<_> = flowing[1..].iter().map(|&other| (other, stream_of(other))).collect();
+    let mut positions = BTreeMap::new();
+    // One frame: 12 MiB for the victim, and then a lawful commit notice for each of the others.
+    rig.relays[0].script(0, move |part, out| {
+        let Some(after) = records_after(part) else { return Fate::Pass };
+        if positions.insert(part.partition, after).is_some() || part.partition != victim {
+            return Fate::Pass;
+        }
+        (0..3).for_each(|_| _ = overspend(part, after, out));
+        for &(partition, stream) in &others {
+            batch(out, Part { partition, stream, ..part }, positions[&partition] + 1, 0, &[]);
+        }
+        Fate::Pass
+    });
+    flowing.iter().rev().for_each(|&partition| rig.set(partition, "seat", "held"));
+    wait_for("the victim's end", || (ended(&rig.relays[0].trace()) != before).then_some(()));
+    rig.relays[0].behave();
+    flowing.iter().for_each(|&partition| rig.set(partition, "seat", "sold"));
+    rig.audit();
+    let newly_ended = &ended(&rig.relays[0].trace()) - &before;
+    assert_eq!(newly_ended.iter().map(|it| it.2).collect::<Vec<_>>(), [victim]);
+    assert_links_never_ended(&rig);
+}
+
+#[test]
 fn a_stream_that_keeps_failing_backs_off_and_then_recovers() {
     const FAILURES: usize = 11;
     let mut rig = Rig::with_busy_links();

@@ -90,6 +90,9 @@ impl Sockets {
 
     pub fn receive<S: State>(&mut self, replicator: &mut Replicator<S>) {
         for (&link, socket) in self.0.iter_mut().filter(|(_, socket)| socket.is_readable) {
+            if !replicator.wants_bytes(link) {
+                continue;
+            }
             match socket.read() {
                 Ok(()) => {
                     let taken = replicator.handle_bytes(link, &socket.input[..socket.filled]);

@@ -7,6 +7,7 @@
 
 mod answers;
 mod copy_table;
+mod meter;
 mod proposals;
 mod refusal;
 mod requests;
@@ -87,6 +88,7 @@ pub struct Counters {
 pub struct Engine {
     pub replicator: Replicator<CopyTable>,
     pub replies: Replies,
+    pub meter: meter::Meter,
     settings: Settings,
     clock: Clock,
     map: Map,
@@ -112,6 +114,7 @@ impl Engine {
         let mut engine = Self {
             replicator: Replicator::new(identity, settings.replication, clock.monotonic),
             replies: Replies::default(),
+            meter: Default::default(),
             settings,
             clock,
             map: Map::default(),
@@ -177,6 +180,7 @@ impl Engine {
         store.set_data_bytes(data_bytes);
         let spare = || std::mem::take(&mut self.spare_batch);
         if let Some((number, batch)) = self.replicator.poll_journal(spare) {
+            self.meter.note_issued(number, self.clock.monotonic);
             self.spare_batch = store.append(batch, number);
         }
         while let Some(partition) = store.wanted_image() {

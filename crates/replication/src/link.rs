@@ -9,6 +9,9 @@ use crate::{Incarnation, Millis, NodeId, PartitionId};
 /// Control messages that may wait for a peer that asks but does not read.
 pub(crate) const MAX_CONTROL_BYTES: usize = 16 << 20;
 
+/// A peer that leaves more pings than this unanswered is timed by the oldest ones.
+const MAX_TIMED_PINGS: usize = 4096;
+
 /// Orders the links to one peer: its incarnation, then the dialer's attempt (rule S8).
 pub(crate) type LinkName = (Incarnation, u64);
 
@@ -38,6 +41,8 @@ pub(crate) struct Link {
     pub receive: ReceiveWindow,
     /// The credit limit that the peer was last told.
     pub announced_limit: u64,
+    /// Data has arrived with no credit left on the link.
+    pub was_overspent: bool,
 
     pub last_opened: StreamId,
     pub outbound_streams: usize,
@@ -46,6 +51,9 @@ pub(crate) struct Link {
     pub pinged_round: u64,
     pub confirmed_round: u64,
     pub pinged_at: Millis,
+    /// When each unanswered ping was sent, and how long the last answer took.
+    pings: VecDeque<Millis>,
+    last_round_trip: Millis,
     pub heard_at: Millis,
     pub bytes_sent: u64,
     pub bytes_received: u64,
@@ -66,12 +74,15 @@ impl Link {
             catch_up_in_flight: VecDeque::new(),
             receive: ReceiveWindow::new(own_hello.credit),
             announced_limit: own_hello.credit,
+            was_overspent: false,
             last_opened: 0,
             outbound_streams: 0,
             inbound_streams: 0,
             pinged_round: 0,
             confirmed_round: 0,
             pinged_at: now,
+            pings: VecDeque::new(),
+            last_round_trip: 0,
             heard_at: now,
             bytes_sent: 0,
             bytes_received: 0,
@@ -80,6 +91,30 @@ impl Link {
 
     pub fn peer_node(&self) -> Option<NodeId> {
         self.peer.map(|hello| hello.node)
+    }
+
+    pub fn note_ping(&mut self, round: u64, now: Millis) {
+        (self.pinged_round, self.pinged_at) = (round, now);
+        if self.pings.len() < MAX_TIMED_PINGS {
+            self.pings.push_back(now);
+        }
+    }
+
+    pub fn note_pong(&mut self, now: Millis) {
+        self.last_round_trip = self.pings.pop_front().map_or(0, |sent_at| now - sent_at);
+    }
+
+    pub fn round_trip(&self, now: Millis) -> Millis {
+        self.last_round_trip.max(self.pings.front().map_or(0, |sent_at| now - sent_at))
+    }
+
+    /// Counts a data message. No one stream is to blame if the link has no credit for it.
+    pub fn charge_received(&mut self, bytes: u64) {
+        self.was_overspent = !self.receive.charge(bytes);
+    }
+
+    pub fn is_overspent(&self) -> bool {
+        self.was_overspent && self.receive.received >= self.receive.limit()
     }
 
     fn peer_window(&self) -> u64 {

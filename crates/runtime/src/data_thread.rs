@@ -46,6 +46,7 @@ pub struct DataThread {
     pub is_stopping: bool,
     wiring: Wiring,
     vitals_due: Millis,
+    now: Millis,
     pacer: Pacer,
 }
 
@@ -60,6 +61,7 @@ pub fn run(wiring: Wiring, identity: Identity, settings: Settings) -> io::Result
         is_stopping: false,
         wiring,
         vitals_due: 0,
+        now: 0,
         pacer: Pacer::default(),
     };
     for _ in 0..data.wiring.table_threads {
@@ -125,8 +127,11 @@ impl EarlyArrivals {
 impl DataThread {
     /// Returns whether to go on.
     fn turn(&mut self, events: &mut Events) -> io::Result<bool> {
+        let deadline = self.engine.next_deadline().min(self.vitals_due);
         self.wait(events)?;
         let (began, clock) = (Instant::now(), self.wiring.clock());
+        self.engine.meter.note_step(deadline.max(self.now), clock.monotonic);
+        self.now = clock.monotonic;
         self.engine.begin_turn(clock);
         while let Some(message) = self.wiring.inbox.receive() {
             if !self.handle_message(message) {
@@ -189,7 +194,10 @@ impl DataThread {
                 self.engine.handle_loaded(copies, store);
                 self.vitals_due = 0;
             }
-            Message::Synced(batch) => self.engine.replicator.handle_synced(batch),
+            Message::Synced(batch) => {
+                self.engine.meter.note_synced(batch, self.now);
+                self.engine.replicator.handle_synced(batch);
+            }
             Message::Wake => {}
             Message::Connected(connection) => {
                 let registry = self.wiring.poll.registry();
@@ -222,14 +230,15 @@ impl DataThread {
             self.vitals_due = now + VITALS_INTERVAL;
             let Counters { writes, reads, .. } = self.engine.counters();
             self.pacer.review(now, writes + reads, &self.sockets.round_trips());
-            self.wiring.control.set_vitals(self.read_vitals());
+            let vitals = self.read_vitals();
+            self.wiring.control.set_vitals(vitals);
         }
         if !reports.is_empty() {
             self.wiring.control.report(reports);
         }
     }
 
-    fn read_vitals(&self) -> Vitals {
+    fn read_vitals(&mut self) -> Vitals {
         let mut links = self.engine.replicator.link_statuses();
         links.retain(|it| it.peer < FIRST_OBSERVER_ID && it.silent_for < UNRESPONSIVE_AFTER);
         links.sort_by_key(|link| link.peer);
@@ -238,7 +247,11 @@ impl DataThread {
             stopping: self.is_stopping,
             links_up: links.iter().map(|link| link.peer).collect(),
             lag_ms: links.iter().map(|link| link.live_lag).max().unwrap_or(0),
-            ..Vitals::default()
+            delays: self.engine.meter.take(
+                &links,
+                self.engine.counters().writes + self.engine.counters().reads,
+                self.now,
+            ),
         }
     }
 }

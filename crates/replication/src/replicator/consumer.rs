@@ -92,11 +92,11 @@ impl<S: State> Replicator<S> {
     }
 
     pub(super) fn handle_data(&mut self, link: LinkId, part: Part, wire_bytes: u64) {
-        let had_link_credit = self.link(link).receive.charge(wire_bytes);
+        self.link(link).charge_received(wire_bytes);
         let now = self.now;
         let Some(inbound) = self.inbound(link, part) else { return };
         inbound.heard_at = now;
-        let result = match (inbound.window.charge(wire_bytes) && had_link_credit, inbound.log_end) {
+        let result = match (inbound.window.charge(wire_bytes), inbound.log_end) {
             (false, _) => Err(EndReason::CreditOverspent),
             (true, None) => Err(EndReason::OutOfOrder),
             (true, Some(log_end)) => self.take_data(part, log_end, wire_bytes),

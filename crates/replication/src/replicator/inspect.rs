@@ -50,6 +50,8 @@ pub struct LinkStatus {
     pub peer: NodeId,
     pub incarnation: Incarnation,
     pub silent_for: Millis,
+    /// How long the last ping took, or the oldest unanswered one has taken if that is longer.
+    pub round_trip: Millis,
     pub inbound_streams: usize,
     pub outbound_streams: usize,
     pub bytes_sent: u64,
@@ -156,6 +158,7 @@ impl<S: State> Replicator<S> {
                 peer: hello.node,
                 incarnation: hello.incarnation,
                 silent_for: self.now - link.heard_at,
+                round_trip: link.round_trip(self.now),
                 inbound_streams: link.inbound_streams,
                 outbound_streams: link.outbound_streams,
                 bytes_sent: link.bytes_sent,

@@ -38,6 +38,12 @@ impl<S: State> Replicator<S> {
         self.end_link(link, LinkError::Disconnected);
     }
 
+    /// Whether to read from the link. A peer that has overspent the link's credit is left unread
+    /// until what it sent is synced, which bounds the memory that it takes and ends no stream.
+    pub fn wants_bytes(&self, link: LinkId) -> bool {
+        !self.links.get(&link).is_some_and(Link::is_overspent)
+    }
+
     /// Takes the whole frames at the start of `bytes`, and returns their length.
     /// The host keeps the rest, and passes it again with what arrives next.
     pub fn handle_bytes(&mut self, id: LinkId, bytes: &[u8]) -> usize {
@@ -117,10 +123,11 @@ impl<S: State> Replicator<S> {
     }
 
     fn handle_link_message(&mut self, id: LinkId, part: Part) -> Result<(), LinkError> {
-        let link = self.link(id);
+        let (now, link) = (self.now, self.link(id));
         match LinkMessage::read(part).or(Err(LinkError::Framing))? {
             Some(LinkMessage::Ping(round)) => LinkMessage::Pong(round).put(&mut link.control),
             Some(LinkMessage::Pong(round)) => {
+                link.note_pong(now);
                 link.confirmed_round = link.confirmed_round.max(round.min(link.pinged_round));
             }
             Some(LinkMessage::Credit(limit)) => link.raise_credit(limit),

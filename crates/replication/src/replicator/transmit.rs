@@ -45,7 +45,7 @@ impl<S: State> Replicator<S> {
         let has_reads_to_confirm = link.pinged_round < self.round && link.outbound_streams > 0;
         if has_reads_to_confirm || self.now >= link.pinged_at + self.settings.heartbeat_interval {
             LinkMessage::Ping(self.round).put(out);
-            (link.pinged_round, link.pinged_at) = (self.round, self.now);
+            link.note_ping(self.round, self.now);
             self.is_round_sent = true;
         }
     }

@@ -33,7 +33,7 @@ pub enum EndReason {
     OutOfOrder,
     CommitWithoutPrepare,
     AbortWithoutPrepare,
-    /// Data arrived with no credit left.
+    /// Data arrived with no credit left on its stream.
     CreditOverspent,
     /// The consumer acknowledged a record that it was never sent.
     AckBeyondSent,
