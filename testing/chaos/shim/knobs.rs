@@ -15,6 +15,10 @@ pub enum Knob {
     Slowdown,
     /// Syncs wait until this is off again.
     Stalled,
+    /// So do reads, which keeps a node loading.
+    ReadsStalled,
+    /// Writes queue for a disk of this speed, and syncs wait behind them.
+    BytesPerSecond,
     Full,
     SyncFails,
 }

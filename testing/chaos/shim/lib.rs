@@ -32,11 +32,14 @@ unsafe extern "C" {
 }
 
 type Pwrite = unsafe extern "C" fn(c_int, *const u8, usize, i64) -> isize;
+type Pread = unsafe extern "C" fn(c_int, *mut u8, usize, i64) -> isize;
 type SyncFile = extern "C" fn(c_int) -> c_int;
 type GetTime = unsafe extern "C" fn(c_int, *mut [i64; 2]) -> c_int;
 
 // SAFETY: each type is that of the C library's function of that name, on a 64-bit Linux.
 static PWRITE: LazyLock<Pwrite> = LazyLock::new(|| unsafe { original(c"pwrite64") });
+// SAFETY: as above.
+static PREAD: LazyLock<Pread> = LazyLock::new(|| unsafe { original(c"pread64") });
 // SAFETY: as above.
 static FDATASYNC: LazyLock<SyncFile> = LazyLock::new(|| unsafe { original(c"fdatasync") });
 // SAFETY: as above.
@@ -57,6 +60,9 @@ static KNOBS: LazyLock<&[AtomicI64]> = LazyLock::new(|| {
 
 /// Blocks that were written and not synced, in order. A node syncs every few MiB.
 static UNSYNCED: Mutex<Vec<Unsynced>> = Mutex::new(Vec::new());
+
+/// When a throttled disk will have finished what it has been given.
+static BUSY_UNTIL: LazyLock<Mutex<Instant>> = LazyLock::new(|| Mutex::new(Instant::now()));
 
 #[repr(align(4096))]
 struct Block([u8; BLOCK_BYTES]);
@@ -86,6 +92,21 @@ fn fail(errno: c_int) -> c_int {
 fn borrow(descriptor: c_int) -> ManuallyDrop<File> {
     // SAFETY: the node has it open during its call, and it is not closed here.
     ManuallyDrop::new(unsafe { File::from_raw_fd(descriptor) })
+}
+
+fn wait_while(condition: impl Fn() -> bool) {
+    while condition() {
+        sleep(Duration::from_millis(1));
+    }
+}
+
+fn wait_for_throttle(bytes: usize) {
+    let speed @ 1.. = knob(Knob::BytesPerSecond) else { return };
+    let mut busy_until = BUSY_UNTIL.lock().expect("a panic aborts");
+    let done = Instant::now().max(*busy_until) + Duration::from_secs(bytes as u64) / speed as u32;
+    *busy_until = done;
+    drop(busy_until);
+    wait_while(|| knob(Knob::BytesPerSecond) != 0 && Instant::now() < done);
 }
 
 fn slowly<T>(operation: impl FnOnce() -> T) -> T {
@@ -127,9 +148,8 @@ fn write_out(descriptor: c_int) -> bool {
 }
 
 fn sync(descriptor: c_int, original: SyncFile) -> c_int {
-    while knob(Knob::Stalled) != 0 {
-        sleep(Duration::from_millis(1));
-    }
+    wait_while(|| knob(Knob::Stalled) != 0);
+    wait_for_throttle(0);
     if knob(Knob::SyncFails) != 0 || (knob(Knob::Volatile) != 0 && !write_out(descriptor)) {
         return fail(EIO);
     }
@@ -141,6 +161,7 @@ unsafe extern "C" fn pwrite64(descriptor: c_int, bytes: *const u8, len: usize, a
     if knob(Knob::Full) != 0 {
         return fail(ENOSPC) as isize;
     }
+    wait_for_throttle(len);
     if knob(Knob::Volatile) == 0 {
         // SAFETY: the caller's arguments are passed on.
         return slowly(|| unsafe { PWRITE(descriptor, bytes, len, at) });
@@ -148,6 +169,13 @@ unsafe extern "C" fn pwrite64(descriptor: c_int, bytes: *const u8, len: usize, a
     // SAFETY: the caller passes `len` readable bytes.
     let bytes = unsafe { std::slice::from_raw_parts(bytes, len) };
     hold(&borrow(descriptor), bytes, at).map_or_else(|_| fail(EIO) as isize, |()| len as isize)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pread64(descriptor: c_int, bytes: *mut u8, len: usize, at: i64) -> isize {
+    wait_while(|| knob(Knob::ReadsStalled) != 0);
+    // SAFETY: the caller's arguments are passed on.
+    unsafe { PREAD(descriptor, bytes, len, at) }
 }
 
 #[unsafe(no_mangle)]

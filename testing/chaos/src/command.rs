@@ -11,7 +11,7 @@ use braidstream_runtime::admin::Admin;
 use clap::{ValueEnum, value_parser};
 
 use crate::history::Writer;
-use crate::lab::{Kind, Lab};
+use crate::nemesis::{Kind, Nemesis};
 use crate::record::Load;
 
 /// Over half of the requests change something.
@@ -126,30 +126,31 @@ pub fn check_file(path: &Path) -> Result<()> {
 /// Starts a local cluster, injects faults under load, and checks the history.
 pub fn run_faults(args: FaultArgs, interrupted: Arc<AtomicBool>) -> Result<()> {
     let kinds = if args.kinds.is_empty() { Kind::value_variants() } else { &args.kinds };
-    in_lab(&args.lab, interrupted, |lab| lab.run_faults(kinds, args.faults))
+    in_lab(&args.lab, interrupted, |nemesis| nemesis.run_faults(kinds, args.faults))
 }
 
 /// Starts a local cluster, times its recoveries under load, and checks the history.
 pub fn run_trials(args: TrialArgs, interrupted: Arc<AtomicBool>) -> Result<()> {
-    in_lab(&args.lab, interrupted, |lab| lab.run_trials(args.count))
+    in_lab(&args.lab, interrupted, |nemesis| nemesis.run_trials(args.count))
 }
 
 fn in_lab(
     args: &LabArgs,
     interrupted: Arc<AtomicBool>,
-    script: impl FnOnce(&mut Lab) -> Result<()>,
+    script: impl FnOnce(&mut Nemesis) -> Result<()>,
 ) -> Result<()> {
     let (mut folder, plan) =
         args.scratch.plan("braidstream-chaos-", args.nodes, args.partitions)?;
     let (path, load) = (folder.path().join("history"), args.load.load(None, true));
     let history = Arc::new(Writer::create(&path)?);
-    let mut lab = Lab::start(plan, load.seed, Arc::clone(&history), Arc::clone(&interrupted))?;
+    let mut nemesis =
+        Nemesis::start(plan, load.seed, Arc::clone(&history), Arc::clone(&interrupted))?;
     eprintln!("{} nodes are running in {}", args.nodes, folder.path().display());
-    crate::record::record(&lab.cluster.admin(), load, history, || {
-        let outcome = script(&mut lab);
-        lab.read_logs().and(outcome)
+    crate::record::record(&nemesis.lab.cluster.admin(), load, history, || {
+        let outcome = script(&mut nemesis);
+        nemesis.read_logs().and(outcome)
     })?;
-    drop(lab);
+    drop(nemesis);
     ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
     let verdict = check_file(&path);
     folder.disable_cleanup(args.keep || verdict.is_err());

@@ -1,12 +1,13 @@
 //! Records clients' histories under faults, and checks them.
 //!
-//! Three steps that share only the [`history`] file: `record` sends load to any cluster, `lab`
-//! breaks a local one, and [`check`] judges the file.
+//! Three steps that share only the [`history`] file: `record` sends load to any cluster, `nemesis`
+//! breaks a local one in the [`lab`], and [`check`] judges the file.
 
 mod check;
 mod command;
 pub mod history;
-mod lab;
+pub mod lab;
+mod nemesis;
 mod record;
 
 pub use check::{Findings, Promise, check};

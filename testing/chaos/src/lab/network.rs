@@ -14,7 +14,8 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
 const CHUNK_BYTES: usize = 64 << 10;
-const MAX_CHUNKS_IN_FLIGHT: usize = 256;
+/// Enough that small writes, 50 ms late, do not also have to queue.
+const MAX_CHUNKS_IN_FLIGHT: usize = 1024;
 /// What a lost packet costs TCP.
 const RETRANSMISSION_TIME: Duration = Duration::from_millis(200);
 /// The share of losses that break their connection.
@@ -48,16 +49,20 @@ type Troubles = Vec<(BTreeSet<Path>, Trouble)>;
 pub struct Network {
     troubles: watch::Sender<Troubles>,
     paths: Vec<Path>,
-    _proxies: Runtime,
+    proxies: Runtime,
 }
 
 impl Network {
-    /// Points every node's routes at the proxies.
-    pub fn interpose(cluster: &mut Cluster) -> Result<Self> {
+    pub(super) fn new() -> Result<Self> {
         let threads = (braidstream_config::cores() / 4).clamp(1, 6);
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let runtime = builder.worker_threads(threads).enable_all().build()?;
-        let (troubles, mut paths) = (watch::Sender::new(Troubles::new()), Vec::new());
+        Ok(Self { troubles: watch::Sender::default(), paths: Vec::new(), proxies: runtime })
+    }
+
+    /// Points every node's routes at the proxies.
+    pub(super) fn interpose(&mut self, cluster: &mut Cluster) -> Result<()> {
+        let Self { troubles, paths, proxies: runtime } = self;
         for from in cluster.ids() {
             let mut routes = Vec::new();
             for to in cluster.ids().into_iter().filter(|&to| to != from) {
@@ -78,7 +83,11 @@ impl Network {
             }
             cluster.edit_config(from, |config| config.routes = routes)?;
         }
-        Ok(Self { troubles, paths, _proxies: runtime })
+        Ok(())
+    }
+
+    pub(super) fn has_proxies(&self) -> bool {
+        !self.paths.is_empty()
     }
 
     pub fn trouble(&self, trouble: Trouble, is_affected: impl Fn(&Path) -> bool) {

@@ -1,4 +1,4 @@
-//! The kinds of fault. Each stays in force until [`Lab::repair`].
+//! The kinds of fault. Each stays in force until [`Nemesis::repair`].
 
 use std::fs;
 use std::time::{Duration, Instant};
@@ -9,8 +9,9 @@ use clap::ValueEnum;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
-use super::network::{Plane, Trouble};
-use super::{Knob, Lab, disks};
+use super::{Nemesis, disks};
+use crate::lab::network::{Plane, Trouble};
+use crate::lab::{Knob, Sickness};
 
 const STOP_TIME: Duration = Duration::from_secs(30);
 /// A node whose disk fails must stop by itself within this time.
@@ -47,11 +48,25 @@ pub enum Kind {
     FullDisk,
     FailedSync,
     SlowDisk,
+    HungSyncs,
+    ThrottledDisk,
+    ThrottledDisks,
+    LatePackets,
+    Stutter,
+    CrashLoop,
+    TwoDead,
 }
 
 impl Kind {
     pub fn name(self) -> String {
         self.to_possible_value().expect("none is skipped").get_name().to_owned()
+    }
+
+    /// These outlast the cluster's reaction to them, and end by recovery.
+    pub fn lasts(self) -> bool {
+        use Kind::*;
+        let of_disks = matches!(self, HungSyncs | ThrottledDisk | ThrottledDisks);
+        of_disks || matches!(self, LatePackets | Stutter | CrashLoop | TwoDead)
     }
 
     /// The promises allow only one such disk until the cluster is healthy again.
@@ -61,7 +76,7 @@ impl Kind {
     }
 }
 
-impl Lab {
+impl Nemesis {
     /// Returns the nodes that it hit, or `None` if the fault is not possible now.
     pub(super) fn inject(&mut self, kind: Kind) -> Result<Option<Vec<u32>>> {
         use Kind::*;
@@ -71,43 +86,47 @@ impl Lab {
             node = status.raft_leader.expect("it was waited for");
         }
         match kind {
-            Kill | KillLeader => self.cluster.kill(node)?,
+            Kill | KillLeader => self.lab.cluster.kill(node)?,
             Pause | PauseLeader => self.pause(node)?,
             CleanStop => self.stop_cleanly(node)?,
             StallOneThenKill => return self.stall_then_kill(1),
             StallBothThenKill => return self.stall_then_kill(2),
-            CutNode | CutLeader => self.network.trouble(Trouble::Cut, |path| path.touches(node)),
+            CutNode | CutLeader => {
+                self.lab.network.trouble(Trouble::Cut, |path| path.touches(node))
+            }
             CutInTwo => return self.cut_in_two().map(Some),
             CutOneWay => {
                 let is_outgoing = self.random.random();
                 let cut = |from, to| node == if is_outgoing { from } else { to };
-                self.network.trouble(Trouble::Cut, |path| cut(path.from, path.to));
+                self.lab.network.trouble(Trouble::Cut, |path| cut(path.from, path.to));
             }
             CutPair => {
-                self.network
+                self.lab
+                    .network
                     .trouble(Trouble::Cut, |path| path.touches(node) && path.touches(other));
                 return Ok(Some(vec![node, other]));
             }
             CutLinks | CutControl => {
                 let plane = if kind == CutLinks { Plane::Link } else { Plane::Control };
-                self.network
+                self.lab
+                    .network
                     .trouble(Trouble::Cut, |path| path.touches(node) && path.plane == plane);
             }
             Delay => {
                 let delay = Duration::from_millis(self.random.random_range(20..600));
-                self.network.trouble(Trouble::Delay(delay), |path| path.touches(node));
+                self.lab.network.trouble(Trouble::Delay(delay), |path| path.touches(node));
             }
             Loss => {
                 let chance = self.random.random_range(0.005..0.1);
-                self.network.trouble(Trouble::Loss(chance), |path| path.touches(node));
+                self.lab.network.trouble(Trouble::Loss(chance), |path| path.touches(node));
             }
             ClockForward | ClockBack => self.jump_clock(node, kind == ClockForward)?,
             PowerLossOne => return self.cut_power(vec![node]).map(Some),
             PowerLossTwo => return self.cut_power(vec![node, other]).map(Some),
-            PowerLossAll => return self.cut_power(self.cluster.ids()).map(Some),
+            PowerLossAll => return self.cut_power(self.lab.cluster.ids()).map(Some),
             EmptyDisk => {
-                self.cluster.kill(node)?;
-                fs::remove_dir_all(self.cluster.data_dir(node))?;
+                self.lab.cluster.kill(node)?;
+                fs::remove_dir_all(self.lab.cluster.data_dir(node))?;
             }
             OldDisk => self.restore_old_disk(node)?,
             CorruptLog => return self.corrupt("", "log-"),
@@ -115,7 +134,21 @@ impl Lab {
             CorruptRaft => return self.corrupt("raft", "log"),
             FullDisk => self.fail_disk(node, Knob::Full)?,
             FailedSync => self.fail_disk(node, Knob::SyncFails)?,
-            SlowDisk => self.turn(node, Knob::Slowdown, 100)?,
+            SlowDisk => self.lab.turn(node, Knob::Slowdown, 100)?,
+            HungSyncs => self.lab.sicken(node, Sickness::HungSyncs)?,
+            ThrottledDisk => return self.throttle(vec![node]).map(Some),
+            ThrottledDisks => return self.throttle(self.lab.cluster.ids()).map(Some),
+            LatePackets => self.lab.sicken(node, Sickness::LatePackets)?,
+            Stutter => {
+                self.paused_since.insert(node, self.history.now());
+                self.lab.sicken(node, Sickness::Stutter)?;
+            }
+            CrashLoop => self.lab.sicken(node, Sickness::CrashLoop)?,
+            TwoDead => {
+                self.lab.cluster.kill(node)?;
+                self.lab.cluster.kill(other)?;
+                return Ok(Some(vec![node, other]));
+            }
         }
         Ok(Some(vec![node]))
     }
@@ -124,11 +157,11 @@ impl Lab {
         // A process that has only just started has no signal handler yet.
         let is_up = |it: &ClusterStatus| it.node(node).is_some_and(|it| it.member.is_some());
         self.wait_until("start a node", is_up)?;
-        let status = self.cluster.stop(node, STOP_TIME)?;
+        let status = self.lab.cluster.stop(node, STOP_TIME)?;
         ensure!(
             status.success(),
             "node {node} stopped with {status}:\n{}",
-            self.cluster.log_tail(node)
+            self.lab.cluster.log_tail(node)
         );
         Ok(())
     }
@@ -143,8 +176,11 @@ impl Lab {
         for &replica in &nodes {
             match self.random.random_range(0..3) {
                 0 => self.pause(replica)?,
-                1 => self.turn(replica, Knob::Stalled, 1)?,
-                _ => self.network.trouble(Trouble::Cut, |it| (it.from, it.to) == (active, replica)),
+                1 => self.lab.turn(replica, Knob::Stalled, 1)?,
+                _ => self
+                    .lab
+                    .network
+                    .trouble(Trouble::Cut, |it| (it.from, it.to) == (active, replica)),
             }
         }
         self.sleep_between(100, 1000)?;
@@ -153,71 +189,81 @@ impl Lab {
         Ok(Some(nodes))
     }
 
+    fn throttle(&mut self, nodes: Vec<u32>) -> Result<Vec<u32>> {
+        let sickness =
+            Sickness::ThrottledDisk { kib_per_second: 256 << self.random.random_range(0..6) };
+        nodes.iter().try_for_each(|&node| self.lab.sicken(node, sickness))?;
+        Ok(nodes)
+    }
+
     fn cut_in_two(&mut self) -> Result<Vec<u32>> {
-        let nodes = self.cluster.ids();
+        let nodes = self.lab.cluster.ids();
         let size = self.random.random_range(1..=nodes.len() / 2).max(nodes.len() / 4);
         let side: Vec<_> = nodes.sample(&mut self.random, size).copied().collect();
-        self.network.trouble(Trouble::Cut, |it| side.contains(&it.from) != side.contains(&it.to));
+        self.lab
+            .network
+            .trouble(Trouble::Cut, |it| side.contains(&it.from) != side.contains(&it.to));
         Ok(side)
     }
 
     /// Half of the jumps end in a failover to a node whose clock is right.
     fn jump_clock(&mut self, node: u32, is_forward: bool) -> Result<()> {
         let seconds = *[1, 30, 3600].choose(&mut self.random).expect("it is not empty");
-        self.turn(node, Knob::ClockSeconds, if is_forward { seconds } else { -seconds })?;
+        self.lab.turn(node, Knob::ClockSeconds, if is_forward { seconds } else { -seconds })?;
         if self.random.random() {
             self.sleep_between(200, 600)?;
-            self.cluster.kill(node)?;
+            self.lab.cluster.kill(node)?;
         }
         Ok(())
     }
 
     fn cut_power(&mut self, nodes: Vec<u32>) -> Result<Vec<u32>> {
-        nodes.iter().try_for_each(|&node| self.turn(node, Knob::Volatile, 1))?;
+        nodes.iter().try_for_each(|&node| self.lab.turn(node, Knob::Volatile, 1))?;
         self.sleep_between(100, 300)?;
         // Frozen first, so that they all die at the same moment.
         nodes.iter().try_for_each(|&node| self.pause(node))?;
-        nodes.iter().try_for_each(|&node| self.cluster.kill(node))?;
+        nodes.iter().try_for_each(|&node| self.lab.cluster.kill(node))?;
         Ok(nodes)
     }
 
     /// The node goes on from where it was copied, and is then taken back there.
     fn restore_old_disk(&mut self, node: u32) -> Result<()> {
-        let data = self.cluster.data_dir(node);
+        let data = self.lab.cluster.data_dir(node);
         let copy = data.with_extension("old");
-        self.cluster.kill(node)?;
+        self.lab.cluster.kill(node)?;
         disks::copy_folder(&data, &copy)?;
-        self.cluster.start(node)?;
+        self.lab.cluster.start(node)?;
         let is_ready = |it: &NodeStatus| it.unready_reason().is_none();
         self.wait_until("take a node back", |it| {
             it.healthy && it.node(node).is_some_and(is_ready)
         })?;
         self.sleep_between(200, 1000)?;
-        self.cluster.kill(node)?;
+        self.lab.cluster.kill(node)?;
         fs::remove_dir_all(&data)?;
         Ok(fs::rename(copy, data)?)
     }
 
     /// Damages every such file, since some of them may be free.
     fn corrupt(&mut self, subfolder: &str, prefix: &str) -> Result<Option<Vec<u32>>> {
-        let files =
-            |lab: &Self, node| disks::files(&lab.cluster.data_dir(node).join(subfolder), prefix);
-        let mut nodes = self.cluster.ids();
+        let files = |this: &Self, node| {
+            disks::files(&this.lab.cluster.data_dir(node).join(subfolder), prefix)
+        };
+        let mut nodes = self.lab.cluster.ids();
         nodes.retain(|&node| files(self, node).is_ok_and(|files| !files.is_empty()));
         let Some(&node) = nodes.choose(&mut self.random) else { return Ok(None) };
-        self.cluster.kill(node)?;
+        self.lab.cluster.kill(node)?;
         files(self, node)?.iter().try_for_each(|file| disks::corrupt(file, &mut self.random))?;
         Ok(Some(vec![node]))
     }
 
     fn fail_disk(&mut self, node: u32, failure: Knob) -> Result<()> {
-        self.turn(node, Knob::Volatile, 1)?;
-        self.turn(node, failure, 1)?;
+        self.lab.turn(node, Knob::Volatile, 1)?;
+        self.lab.turn(node, failure, 1)?;
         let deadline = Instant::now() + FAIL_STOP_TIME;
-        while self.cluster.is_running(node) {
+        while self.lab.cluster.is_running(node) {
             ensure!(Instant::now() < deadline, "node {node} goes on with a failed disk");
             self.sleep(10)?;
         }
-        self.cluster.kill(node)
+        self.lab.cluster.kill(node)
     }
 }

@@ -9,8 +9,8 @@ use braidstream_runtime::admin::NodeState;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
-use super::network::Trouble;
-use super::{Kind, Lab};
+use super::{Kind, Nemesis};
+use crate::lab::network::Trouble;
 
 /// Slows a catch-up enough for a fault to land in it.
 const CATCH_UP_DELAY: Duration = Duration::from_millis(40);
@@ -25,7 +25,7 @@ struct Deck<'a> {
     has_forgotten: bool,
 }
 
-impl Lab {
+impl Nemesis {
     pub fn run_faults(&mut self, kinds: &[Kind], count: usize) -> Result<()> {
         let mut deck = Deck { kinds, cards: VecDeque::new(), dealt: 0, has_forgotten: false };
         self.sleep(1000)?;
@@ -34,7 +34,9 @@ impl Lab {
                 0..5 => self.strike(&mut deck, "alone")?,
                 5..9 => self.strike_during_move(&mut deck)?,
                 9..13 => self.strike_during_catch_up(&mut deck)?,
-                13 if self.cluster.ids().len() > 5 => self.restart_beside_the_dead(&mut deck)?,
+                13 if self.lab.cluster.ids().len() > 5 => {
+                    self.restart_beside_the_dead(&mut deck)?
+                }
                 _ => self.strike_during_repair(&mut deck)?,
             }
             self.heal()?;
@@ -63,8 +65,10 @@ impl Lab {
                 (deck.dealt + 1, deck.has_forgotten || kind.forgets());
             self.note_fault(began, &kind.name(), during, &nodes)?;
             // A dead node is missed at once. Anything else must be able to outlast the timeouts.
-            let is_dead = nodes.iter().all(|&node| !self.cluster.is_running(node));
-            return if is_dead {
+            let is_dead = nodes.iter().all(|&node| !self.lab.cluster.is_running(node));
+            return if kind.lasts() {
+                self.sleep_between(5000, 10_000)
+            } else if is_dead {
                 self.sleep_between(0, 1200)
             } else {
                 self.sleep_between(400, 3600)
@@ -75,9 +79,9 @@ impl Lab {
     }
 
     fn strike_during_move(&mut self, deck: &mut Deck) -> Result<()> {
-        let admin = self.cluster.admin();
+        let admin = self.lab.cluster.admin();
         // With three nodes there is nowhere to move to, and earlier moves may still be running.
-        if self.cluster.ids().len() > 3 && self.healthy.moves.remaining() == 0 {
+        if self.lab.cluster.ids().len() > 3 && self.healthy.moves.remaining() == 0 {
             admin.rebalance(Rebalance::Shuffle(self.healthy.partitions.div_ceil(4)), false)?;
         }
         self.sleep_between(0, 200)?;
@@ -89,10 +93,10 @@ impl Lab {
         let [node] = self.pick()?;
         self.note_fault(self.history.now(), &Kind::Kill.name(), "alone", &[node])?;
         deck.dealt += 1;
-        self.cluster.kill(node)?;
+        self.lab.cluster.kill(node)?;
         self.sleep_between(500, 1500)?;
-        self.network.trouble(Trouble::Delay(CATCH_UP_DELAY), |path| path.touches(node));
-        self.cluster.start(node)?;
+        self.lab.network.trouble(Trouble::Delay(CATCH_UP_DELAY), |path| path.touches(node));
+        self.lab.cluster.start(node)?;
         let status = self.wait_until("take a node back", |status| {
             status.node(node).is_some_and(|it| it.state == NodeState::Up && it.links_up() > 0)
         })?;
@@ -103,7 +107,7 @@ impl Lab {
         self.strike(deck, "alone")?;
         self.repair()?;
         self.sleep_between(0, 300)?;
-        let is_healthy = self.cluster.admin().status().is_ok_and(|status| status.healthy);
+        let is_healthy = self.lab.cluster.admin().status().is_ok_and(|status| status.healthy);
         self.strike(deck, if is_healthy { "alone" } else { "in a repair" })
     }
 
@@ -111,7 +115,7 @@ impl Lab {
     fn restart_beside_the_dead(&mut self, deck: &mut Deck) -> Result<()> {
         let [dead, restarted] = self.pick()?;
         self.note_fault(self.history.now(), &Kind::Kill.name(), "alone", &[dead])?;
-        self.cluster.kill(dead)?;
+        self.lab.cluster.kill(dead)?;
         self.wait_until("fail over", |it| !it.map.is_alive(dead) && it.without_active == 0)?;
         self.sleep(500)?;
         self.note_fault(
@@ -121,9 +125,9 @@ impl Lab {
             &[restarted],
         )?;
         deck.dealt += 2;
-        self.cluster.kill(restarted)?;
+        self.lab.cluster.kill(restarted)?;
         self.sleep_between(0, 1000)?;
-        self.cluster.start(restarted)?;
+        self.lab.cluster.start(restarted)?;
         self.wait_until("go on without a dead node (rule F7)", |it| {
             it.without_active == 0
                 && it.node(restarted).is_some_and(|it| it.unready_reason().is_none())

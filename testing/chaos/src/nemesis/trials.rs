@@ -3,9 +3,9 @@
 use anyhow::Result;
 use braidstream_runtime::admin::ClusterStatus;
 
-use super::network::{Plane, Trouble};
-use super::{Kind, Lab};
+use super::{Kind, Nemesis};
 use crate::history::{Micros, Note, Trial};
+use crate::lab::network::{Plane, Trouble};
 
 const KILL_LIMIT: Micros = 1_000_000;
 const SILENCE_LIMIT: Micros = 2_000_000;
@@ -14,7 +14,7 @@ const MARGIN_MILLIS: u64 = 500;
 /// Every so many trials hit the Raft leader.
 const LEADER_EVERY: usize = 4;
 
-impl Lab {
+impl Nemesis {
     pub fn run_trials(&mut self, count: usize) -> Result<()> {
         for round in 0..count {
             self.failure_trial("kill", KILL_LIMIT, Kind::Kill, round)?;
@@ -24,11 +24,11 @@ impl Lab {
             self.failure_trial("silent failure", SILENCE_LIMIT, kind, round)?;
         }
         self.flawless_trial("rolling restart", Self::restart_in_turn)?;
-        self.flawless_trial("no Raft leader", |lab| {
-            lab.note_fault(lab.history.now(), "cut-all-control", "alone", &[])?;
-            lab.network.trouble(Trouble::Cut, |path| path.plane == Plane::Control);
-            lab.wait_until("lose its Raft leader", |status| status.raft_leader.is_none())?;
-            lab.sleep(5000)
+        self.flawless_trial("no Raft leader", |this| {
+            this.note_fault(this.history.now(), "cut-all-control", "alone", &[])?;
+            this.lab.network.trouble(Trouble::Cut, |path| path.plane == Plane::Control);
+            this.wait_until("lose its Raft leader", |status| status.raft_leader.is_none())?;
+            this.sleep(5000)
         })?;
         self.heal()
     }
@@ -48,15 +48,15 @@ impl Lab {
     ) -> Result<()> {
         self.settle()?;
         let leader = self.healthy.raft_leader.filter(|_| round.is_multiple_of(LEADER_EVERY));
-        let nodes = self.cluster.ids();
+        let nodes = self.lab.cluster.ids();
         let node = leader.unwrap_or(nodes[round % nodes.len()]);
         let partitions = self.healthy.map.partitions();
         let is_spared = partitions.map(|(_, it)| !it.assignment.is_held_by(node)).collect();
         let from = self.history.now();
         match kind {
-            Kind::Kill => self.cluster.kill(node)?,
+            Kind::Kill => self.lab.cluster.kill(node)?,
             Kind::Pause => self.pause(node)?,
-            _ => self.network.trouble(Trouble::Cut, |path| path.touches(node)),
+            _ => self.lab.network.trouble(Trouble::Cut, |path| path.touches(node)),
         }
         let is_leader = self.healthy.raft_leader == Some(node);
         self.note_fault(
@@ -86,7 +86,7 @@ impl Lab {
     }
 
     fn restart_in_turn(&mut self) -> Result<()> {
-        for node in self.cluster.ids() {
+        for node in self.lab.cluster.ids() {
             self.note_fault(self.history.now(), &Kind::CleanStop.name(), "alone", &[node])?;
             self.stop_cleanly(node)?;
             self.heal()?;
