@@ -32,7 +32,7 @@ pub fn run(args: Args) -> Result<()> {
     let mut config = Config::load(&args.config)?;
     if args.check {
         braidstream_net::Transport::new(&config)?;
-        braidstream_net::client_port_tls(&config)?;
+        braidstream_net::ClientCredentials::load(&config)?;
         let (id, cluster, data) = (config.node_id, config.cluster_id, config.data_dir.display());
         println!("node {id} of cluster {cluster} at {}, with data in {data}", config.me().client);
         return Ok(());

@@ -33,8 +33,10 @@ fn a_cluster_across_hosts_is_protected_and_its_secrets_are_private() {
     assert!(second.listen.http.unwrap().ip().is_loopback());
     assert_eq!(config(folder, 2).client_listen().to_string(), "[::]:7000");
     let password = fs::read_to_string(folder.join("c/password")).unwrap();
-    assert_eq!(second.password.unwrap().0, password.trim());
-    for secret in ["", "ca.key", "password", "node0", "node0/node.key", "node0/config.toml"] {
+    assert_eq!(second.password, Some(password.trim().into()));
+    for secret in
+        ["", "ca.key", "password", "admin-password", "node0", "node0/node.key", "node0/config.toml"]
+    {
         let mode = fs::metadata(folder.join("c").join(secret)).unwrap().permissions().mode();
         assert_eq!(mode & 0o077, 0, "{secret}");
     }
@@ -51,7 +53,7 @@ async fn a_node_added_later_is_trusted_by_the_founders() {
     braidstream(folder, "init --dir c --hosts a.test,b.test").unwrap();
     let advice = braidstream(folder, "init --dir c --add --hosts b.test").unwrap();
     assert!(advice.contains("--add b.test:7001"), "{advice}");
-    assert!(advice.contains("--password-file c/password --ca c/ca.pem"), "{advice}");
+    assert!(advice.contains("--password-file c/admin-password --ca c/ca.pem"), "{advice}");
     let (founder, added) = (config(folder, 0), config(folder, 2));
     assert_eq!((&added.members, added.join.is_some()), (&founder.members, true));
 

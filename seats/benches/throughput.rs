@@ -23,7 +23,7 @@ fn main() -> io::Result<()> {
     let listener = braidstream_net::bind(([127, 0, 0, 1], 0).into())?;
     let (address, poll) = (listener.local_addr()?, Poll::new()?);
     let waker = Arc::new(Waker::new(poll.registry(), Token(0))?);
-    let (port, end) = Port::start(listener, Config::default(), waker, Box::new(|_, _| {}))?;
+    let (port, end) = Port::start(listener, Config::default(), waker, Box::new(|_, _, _| {}))?;
     thread::spawn(move || answer(&end, poll));
     for (connections, depth) in SHAPES {
         let sockets = connect(address, connections)?;

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, anyhow, ensure};
 use braidstream_config::{
     Address, ClientTls, ClusterId, Config, DEFAULT_CLIENT_PORT, DEFAULT_PARTITIONS,
-    HTTP_PORT_OFFSET, Listen, Member, Secret,
+    HTTP_PORT_OFFSET, Listen, Member,
 };
 use braidstream_local::{Folder, create_private_dir, joining_config};
 use rand::distr::{Alphanumeric, SampleString};
@@ -18,6 +18,7 @@ use self::certificates::{Authority, CA_CERT, CA_KEY, save};
 use crate::terminal::print;
 
 const PASSWORD_FILE: &str = "password";
+const ADMIN_PASSWORD_FILE: &str = "admin-password";
 const PASSWORD_CHARACTERS: usize = 32;
 
 #[derive(clap::Args)]
@@ -72,14 +73,16 @@ pub fn run(args: Args) -> Result<()> {
 
 fn found(args: &Args, folder: &Folder) -> Result<()> {
     let members = new_members(args, 0, Vec::new())?;
-    let password = Alphanumeric.sample_string(&mut rand::rng(), PASSWORD_CHARACTERS);
+    let [password, admin_password] =
+        [(); 2].map(|()| Alphanumeric.sample_string(&mut rand::rng(), PASSWORD_CHARACTERS));
     let files = node_files();
     let is_local = members.iter().all(|member| member.client.is_loopback());
     let has_client_tls = args.client_tls || !(is_local || args.plaintext_clients);
     let shared = Config {
         plaintext_clients: args.plaintext_clients,
         partitions: args.partitions,
-        password: Some(Secret(password.clone())),
+        password: Some(password.as_str().into()),
+        admin_password: Some(admin_password.as_str().into()),
         client_tls: has_client_tls.then_some(ClientTls { cert: files.cert, key: files.key }),
         tls: Some(node_files()),
         ..Config::new(ClusterId(rand::random()), 0, members.clone())
@@ -90,6 +93,7 @@ fn found(args: &Args, folder: &Folder) -> Result<()> {
     create_private_dir(&folder.0)?;
     let authority = Authority::create(&folder.0, shared.cluster_id)?;
     save(&folder.0.join(PASSWORD_FILE), &format!("{password}\n"))?;
+    save(&folder.0.join(ADMIN_PASSWORD_FILE), &format!("{admin_password}\n"))?;
     write_nodes(folder, &configs, Some(&authority))?;
 
     Ok(print(&format!(
@@ -104,7 +108,7 @@ fn found(args: &Args, folder: &Folder) -> Result<()> {
 fn admin_flags(folder: &Folder, config: &Config) -> String {
     let mut flags = format!("--node {}", config.me().client);
     if config.password.is_some() {
-        flags += &format!(" --password-file {}", folder.0.join(PASSWORD_FILE).display());
+        flags += &format!(" --password-file {}", folder.0.join(ADMIN_PASSWORD_FILE).display());
     }
     if config.client_tls.is_some() {
         flags += &format!(" --ca {}", folder.0.join(CA_CERT).display());

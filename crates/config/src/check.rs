@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use crate::{ByteSize, Config, FORMAT_VERSION, MAX_PARTITIONS};
+use crate::{ByteSize, Config, FORMAT_VERSION, MAX_PARTITIONS, Passwords};
 
 /// Higher ids name observers of the replication streams.
 const MAX_NODE_ID: u32 = (1 << 31) - 1;
@@ -35,6 +35,7 @@ fn require(
 impl Config {
     pub fn check(&self) -> Result<(), Problem> {
         self.check_limits()?;
+        self.check_passwords()?;
         self.check_members()?;
         self.check_own_entry()?;
         self.check_exposure()
@@ -76,12 +77,24 @@ impl Config {
             "memory_limit",
             format!("is under {MIN_MEMORY_LIMIT}"),
             "give a unit, as in \"16 GiB\", or remove the key",
-        )?;
+        )
+    }
+
+    fn check_passwords(&self) -> Result<(), Problem> {
+        let keys = [("password", &self.password), ("admin_password", &self.admin_password)];
+        for (key, passwords) in keys {
+            let Some(Passwords(list)) = passwords else { continue };
+            let is_set = !list.is_empty() && list.iter().all(|password| !password.0.is_empty());
+            require(is_set, key, "is empty", "set one, or remove the key")?;
+        }
+        let Some((client, admin)) = self.password.as_ref().zip(self.admin_password.as_ref()) else {
+            return Ok(());
+        };
         require(
-            self.password.as_ref().is_none_or(|password| !password.0.is_empty()),
-            "password",
-            "is empty",
-            "set one, or remove the key",
+            !admin.0.iter().any(|password| client.0.contains(password)),
+            "admin_password",
+            "is the same as `password`",
+            "choose one that the applications do not know",
         )
     }
 

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::check::Problem;
 pub use crate::file::{Error, write_private};
-pub use crate::values::{Address, ClusterId, Secret};
+pub use crate::values::{Address, ClusterId, Passwords, Secret};
 
 /// The version of the file's format that this build reads and writes.
 pub const FORMAT_VERSION: u32 = 1;
@@ -44,8 +44,10 @@ pub struct Config {
     pub data_dir: PathBuf,
     /// Where `braidstream node` writes its process id.
     pub pid_file: Option<PathBuf>,
-    /// What clients and admin commands must send with `AUTH`.
-    pub password: Option<Secret>,
+    /// What clients must send with `AUTH`.
+    pub password: Option<Passwords>,
+    /// What a command that changes the cluster must send.
+    pub admin_password: Option<Passwords>,
     /// Lets other machines reach a client port that has no TLS.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub plaintext_clients: bool,
@@ -150,6 +152,7 @@ impl Config {
             data_dir: default_data_dir(),
             pid_file: None,
             password: None,
+            admin_password: None,
             plaintext_clients: false,
             memory_limit: None,
             rebuild_delay: default_rebuild_delay(),

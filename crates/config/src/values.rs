@@ -122,3 +122,39 @@ impl fmt::Debug for Secret {
         f.write_str("<secret>")
     }
 }
+
+/// One password, or a list of them while one replaces another. Any of them is accepted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "OneOrMany", into = "OneOrMany")]
+pub struct Passwords(pub Vec<Secret>);
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum OneOrMany {
+    One(Secret),
+    Many(Vec<Secret>),
+}
+
+impl From<&str> for Passwords {
+    fn from(password: &str) -> Self {
+        Self(vec![Secret(password.into())])
+    }
+}
+
+impl From<OneOrMany> for Passwords {
+    fn from(written: OneOrMany) -> Self {
+        match written {
+            OneOrMany::One(password) => Self(vec![password]),
+            OneOrMany::Many(passwords) => Self(passwords),
+        }
+    }
+}
+
+impl From<Passwords> for OneOrMany {
+    fn from(Passwords(passwords): Passwords) -> Self {
+        match <[Secret; 1]>::try_from(passwords) {
+            Ok([password]) => Self::One(password),
+            Err(passwords) => Self::Many(passwords),
+        }
+    }
+}

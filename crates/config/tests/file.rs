@@ -1,7 +1,7 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
-use braidstream_config::{Address, ByteSize, Config, Secret};
+use braidstream_config::{Address, ByteSize, Config};
 
 const MEMBERS: &str = r#"
 [[members]]
@@ -84,7 +84,7 @@ fn a_joining_node_describes_itself_and_routes_override_addresses() {
 #[test]
 fn a_saved_file_is_private_and_loads_unchanged() {
     let mut config = load(&text(0, "")).unwrap();
-    config.password = Some(Secret("hunter2".into()));
+    config.password = Some("hunter2".into());
     config.memory_limit = Some(ByteSize::gib(3));
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("node.toml");

@@ -3,8 +3,11 @@
 //! Nodes reach each other through a [`Transport`], which dials, accepts and shakes hands on a tokio
 //! runtime. The resulting [`AsyncStream`] either stays there (the control plane), or becomes a
 //! non-blocking [`Stream`] for a mio event loop ([`links`]). The client port makes its [`Stream`]s
-//! directly from accepted sockets. Other threads reach an event loop through its [`mailbox`].
+//! from the sockets that its [`Door`] accepts, and asks [`ClientAccess`] who they are. Other threads
+//! reach an event loop through its [`mailbox`].
 
+mod access;
+mod door;
 pub mod links;
 pub mod mailbox;
 mod round_trip;
@@ -15,8 +18,10 @@ mod transport;
 use std::io;
 use std::net::SocketAddr;
 
+pub use crate::access::{ClientAccess, ClientCredentials, Login, NotAdmin};
+pub use crate::door::{Door, Place};
 pub use crate::stream::Stream;
-pub use crate::tls::{NODE_NAME, TlsError, client_port_tls, trusting};
+pub use crate::tls::{NODE_NAME, TlsError, trusting};
 pub use crate::transport::{AsyncStream, HANDSHAKE_TIMEOUT, Transport};
 
 /// Connections that may wait to be accepted. Thousands of clients reconnect at once after a restart.

@@ -1,10 +1,12 @@
 //! A non-blocking connection for a mio event loop.
 
 use std::io::{self, BufReader, ErrorKind, Read, Write};
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 
 use mio::event::Source;
 use mio::net::TcpStream;
+use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use rustls::{Connection, ServerConfig, ServerConnection};
 
@@ -30,24 +32,28 @@ const CLIENT_RECEIVE_BUFFER_BYTES: usize = 16 << 10;
 #[derive(Debug)]
 pub struct Stream {
     /// Only TLS uses the buffer.
-    socket: BufReader<TcpStream>,
+    socket: BufReader<Socket>,
     session: Option<Box<Connection>>,
 }
 
+/// Shared, so that a [`Door`](crate::Door) can shut it down from its own thread.
+#[derive(Debug)]
+struct Socket(Arc<TcpStream>);
+
 impl Stream {
     /// Wraps a client's socket. With `tls`, the handshake runs inside the first reads.
-    pub fn accept(socket: TcpStream, tls: Option<&Arc<ServerConfig>>) -> io::Result<Self> {
+    pub fn accept(socket: Arc<TcpStream>, tls: Option<&Arc<ServerConfig>>) -> io::Result<Self> {
         let session = tls.map(|config| ServerConnection::new(config.clone())).transpose();
         let session = session.map_err(io::Error::other)?.map(Connection::from);
         Self::with_buffer(socket, session, CLIENT_RECEIVE_BUFFER_BYTES)
     }
 
     pub(crate) fn new(socket: TcpStream, session: Option<Connection>) -> io::Result<Self> {
-        Self::with_buffer(socket, session, LINK_RECEIVE_BUFFER_BYTES)
+        Self::with_buffer(socket.into(), session, LINK_RECEIVE_BUFFER_BYTES)
     }
 
     fn with_buffer(
-        socket: TcpStream,
+        socket: Arc<TcpStream>,
         mut session: Option<Connection>,
         tls_receive_bytes: usize,
     ) -> io::Result<Self> {
@@ -58,14 +64,14 @@ impl Stream {
             capacity = tls_receive_bytes;
         }
         Ok(Self {
-            socket: BufReader::with_capacity(capacity, socket),
+            socket: BufReader::with_capacity(capacity, Socket(socket)),
             session: session.map(Box::new),
         })
     }
 
     /// For addresses and socket options. Reading or writing it directly would corrupt TLS.
     pub fn socket(&self) -> &TcpStream {
-        self.socket.get_ref()
+        &self.socket.get_ref().0
     }
 
     /// Whether bytes are still waiting for `flush`.
@@ -120,7 +126,7 @@ impl Write for Stream {
 
 fn read_tls(
     session: &mut Connection,
-    socket: &mut BufReader<TcpStream>,
+    socket: &mut BufReader<Socket>,
     buffer: &mut [u8],
 ) -> io::Result<usize> {
     loop {
@@ -141,7 +147,7 @@ fn read_tls(
     }
 }
 
-fn process_records(session: &mut Connection, socket: &mut TcpStream) -> io::Result<()> {
+fn process_records(session: &mut Connection, socket: &mut Socket) -> io::Result<()> {
     let Err(error) = session.process_new_packets() else { return Ok(()) };
     // The alert that tells the peer why is a courtesy.
     let _ = send_some(session, socket);
@@ -149,7 +155,7 @@ fn process_records(session: &mut Connection, socket: &mut TcpStream) -> io::Resu
 }
 
 /// Sends waiting TLS records. False means that the socket filled up first.
-fn send_some(session: &mut Connection, socket: &mut TcpStream) -> io::Result<bool> {
+fn send_some(session: &mut Connection, socket: &mut Socket) -> io::Result<bool> {
     while session.wants_write() {
         match session.write_tls(socket) {
             Ok(0) => return Err(ErrorKind::WriteZero.into()),
@@ -161,9 +167,29 @@ fn send_some(session: &mut Connection, socket: &mut TcpStream) -> io::Result<boo
     Ok(true)
 }
 
+impl Read for Socket {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        (&*self.0).read(buffer)
+    }
+}
+
+impl Write for Socket {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        (&*self.0).write(bytes)
+    }
+
+    fn write_vectored(&mut self, parts: &[io::IoSlice]) -> io::Result<usize> {
+        (&*self.0).write_vectored(parts)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 impl Source for Stream {
     fn register(&mut self, registry: &Registry, token: Token, wanted: Interest) -> io::Result<()> {
-        self.socket.get_mut().register(registry, token, wanted)
+        SourceFd(&self.socket().as_raw_fd()).register(registry, token, wanted)
     }
 
     fn reregister(
@@ -172,10 +198,10 @@ impl Source for Stream {
         token: Token,
         wanted: Interest,
     ) -> io::Result<()> {
-        self.socket.get_mut().reregister(registry, token, wanted)
+        SourceFd(&self.socket().as_raw_fd()).reregister(registry, token, wanted)
     }
 
     fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
-        self.socket.get_mut().deregister(registry)
+        SourceFd(&self.socket().as_raw_fd()).deregister(registry)
     }
 }

@@ -27,8 +27,7 @@ fn blame<E: Display>(path: &Path, role: &'static str) -> impl Fn(E) -> TlsError 
     move |cause| TlsError { path: path.into(), role, cause: cause.to_string() }
 }
 
-/// What the client port passes to [`Stream::accept`](crate::Stream::accept).
-pub fn client_port_tls(config: &Config) -> Result<Option<Arc<ServerConfig>>, TlsError> {
+pub(crate) fn client_port(config: &Config) -> Result<Option<Arc<ServerConfig>>, TlsError> {
     let Some(files) = &config.client_tls else { return Ok(None) };
     let server = server_builder()
         .with_no_client_auth()

@@ -110,14 +110,15 @@ fn the_client_port_shakes_hands_inside_its_event_loop() {
     let NodeTls { ca, cert, key } = certificates(folder.path());
     let mut config = Config::new(ClusterId(1), 0, Vec::new());
     config.client_tls = Some(ClientTls { cert, key });
-    let tls = braidstream_net::client_port_tls(&config).unwrap();
+    let tls = braidstream_net::ClientCredentials::load(&config).unwrap().tls;
 
     let listener = bind("127.0.0.1:0".parse().unwrap()).unwrap();
     let socket = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
     listener.set_nonblocking(false).unwrap();
     let accepted = listener.accept().unwrap().0;
     accepted.set_nonblocking(true).unwrap();
-    let stream = Stream::accept(mio::net::TcpStream::from_std(accepted), tls.as_ref()).unwrap();
+    let stream =
+        Stream::accept(mio::net::TcpStream::from_std(accepted).into(), tls.as_ref()).unwrap();
     let server = thread::spawn(|| exchange(stream, b"PONG"));
 
     let trust = braidstream_net::trusting(&ca).unwrap();

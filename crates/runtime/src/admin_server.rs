@@ -7,6 +7,7 @@ use crate::admin::{Digest, NodeStatus, Operation, Request, Response};
 use anyhow::Context;
 use braidstream_cluster::Rebalance;
 use braidstream_cluster::raft::{Control, RequestError};
+use braidstream_net::{ClientAccess, Login};
 use braidstream_replication::PartitionId;
 use braidstream_seats::port::AdminReply;
 use tokio::sync::mpsc;
@@ -24,6 +25,7 @@ pub struct Admin {
     /// What the config says about the node.
     pub blank_status: NodeStatus,
     pub founders: usize,
+    pub access: ClientAccess,
     pub outbox: Outbox,
     pub control: Control,
     pub port: braidstream_seats::port::Handle,
@@ -33,11 +35,14 @@ pub struct Admin {
 }
 
 impl Admin {
-    pub async fn serve(self: Arc<Self>, mut commands: mpsc::Receiver<(Vec<u8>, AdminReply)>) {
-        while let Some((json, reply)) = commands.recv().await {
+    pub async fn serve(
+        self: Arc<Self>,
+        mut commands: mpsc::Receiver<(Vec<u8>, Login, AdminReply)>,
+    ) {
+        while let Some((json, login, reply)) = commands.recv().await {
             let this = Arc::clone(&self);
             tokio::spawn(async move {
-                match this.answer(&json).await {
+                match this.answer(&json, &login).await {
                     Ok(response) => reply.ok(&response.to_json()),
                     Err(error) => reply.error(&format!("{error:#}")),
                 }
@@ -45,8 +50,12 @@ impl Admin {
         }
     }
 
-    async fn answer(self: Arc<Self>, json: &[u8]) -> anyhow::Result<Response> {
-        Ok(match Request::from_json(json).context("not an admin request")? {
+    async fn answer(self: Arc<Self>, json: &[u8], login: &Login) -> anyhow::Result<Response> {
+        let request = Request::from_json(json).context("not an admin request")?;
+        if request.needs_admin_password() {
+            self.access.require_admin(login)?;
+        }
+        Ok(match request {
             Request::Status { partitions } => {
                 Response::Status(Box::new(self.status(partitions).await))
             }

@@ -23,7 +23,7 @@ use crate::admin::{NodeStatus, serve_http};
 use anyhow::Context;
 use braidstream_cluster::raft::Control;
 use braidstream_config::Config;
-use braidstream_net::Transport;
+use braidstream_net::{ClientAccess, ClientCredentials, Login, Transport};
 use braidstream_replication::Identity;
 use braidstream_seats::port::{EngineEnd, Port};
 use mio::{Poll, Waker};
@@ -57,6 +57,7 @@ async fn serve(config: Arc<Config>) -> anyhow::Result<()> {
     let signals = Signals::watch()?;
     let folder = storage::open(&config)?;
     let transport = Transport::new(&config)?;
+    let access = ClientAccess::new(ClientCredentials::load(&config)?);
     let link_listener = braidstream_net::listen(config.link_listen())?;
     let poll = Poll::new()?;
     let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
@@ -64,10 +65,11 @@ async fn serve(config: Arc<Config>) -> anyhow::Result<()> {
     let (command_sender, commands) = mpsc::channel(MAX_QUEUED_COMMANDS);
     // This waits for the disk, and a client that was let in meanwhile would get no answer.
     let control = Control::start(&config).await?;
-    let (port, clients) = start_port(&config, waker, command_sender)?;
+    let (port, clients) = start_port(&config, access.clone(), waker, command_sender)?;
     let admin = Arc::new(Admin {
         blank_status: NodeStatus::new(&config),
         founders: config.members.len(),
+        access,
         outbox: outbox.clone(),
         control: control.clone(),
         port: port.handle(),
@@ -109,17 +111,19 @@ async fn serve(config: Arc<Config>) -> anyhow::Result<()> {
 
 fn start_port(
     config: &Config,
+    access: ClientAccess,
     waker: Arc<Waker>,
-    commands: mpsc::Sender<(Vec<u8>, braidstream_seats::port::AdminReply)>,
+    commands: mpsc::Sender<(Vec<u8>, Login, braidstream_seats::port::AdminReply)>,
 ) -> anyhow::Result<(Port, EngineEnd)> {
     let port_config = braidstream_seats::port::Config {
         threads: config.client_threads(),
         max_connections: config.max_connections,
-        password: config.password.as_ref().map(|secret| secret.0.clone()),
-        tls: braidstream_net::client_port_tls(config)?,
+        access,
     };
     let listener = braidstream_net::bind(config.client_listen())?;
-    let on_command = move |json: &[u8], reply| drop(commands.try_send((json.to_vec(), reply)));
+    let on_command = move |json: &[u8], login: &Login, reply| {
+        drop(commands.try_send((json.to_vec(), login.clone(), reply)))
+    };
     Ok(Port::start(listener, port_config, waker, Box::new(on_command))?)
 }
 

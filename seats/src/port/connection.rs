@@ -53,6 +53,7 @@ pub(crate) struct Connection {
     output: Output,
     reply_estimate: usize,
     backlog: Option<Backlog>,
+    last_request: Instant,
 }
 
 /// Input that has had to wait. Its requests count as having arrived when the wait began, or each
@@ -65,24 +66,20 @@ struct Backlog {
 }
 
 impl Connection {
-    pub fn new(stream: Stream, admission: Admission, session: Session) -> Self {
-        let (mut phase, mut output) = (Phase::Serving, Output::default());
-        if admission.refused {
-            output.push_with(|out| write::error(out, "ERR max number of clients reached"));
-            phase = Phase::Closing;
-        }
+    pub fn new(stream: Stream, admission: Admission, session: Session, now: Instant) -> Self {
         let (readable, hung_up, ended, full_since) = (false, false, false, None);
         Self {
             socket: Some(Socket { stream, admission, readable, hung_up, ended, full_since }),
-            phase,
+            phase: Phase::Serving,
             input: Vec::new(),
             consumed: 0,
             needs_input: true,
             parser: RequestParser::default(),
             session,
-            output,
+            output: Output::default(),
             reply_estimate: FIRST_REPLY_ESTIMATE,
             backlog: None,
+            last_request: now,
         }
     }
 
@@ -160,10 +157,7 @@ impl Connection {
         let is_flushed = self.output.open_requests() == 0 && socket.full_since.is_none();
         if self.phase == Phase::Closing && is_flushed {
             self.phase = Phase::Lingering(dispatch.now);
-            // A refusal over TLS still has its handshake to send.
-            if !socket.admission.refused {
-                let _ = socket.stream.socket().shutdown(Shutdown::Write);
-            }
+            let _ = socket.stream.socket().shutdown(Shutdown::Write);
         }
         if socket.ended && matches!(self.phase, Phase::Lingering(_)) {
             self.close();
@@ -174,10 +168,14 @@ impl Connection {
     pub fn sweep(&mut self, linger: Duration, dispatch: &mut Dispatch) {
         let Some(socket) = &self.socket else { return };
         let is_stalled = socket.full_since.is_some_and(|at| dispatch.now - at > STALL_TIMEOUT);
+        let is_unused = self.is_idle() && dispatch.now - self.last_request > IDLE_WHEN_FULL;
         match self.phase {
             Phase::Lingering(since) if dispatch.now - since >= linger => self.close(),
             _ if is_stalled && (self.phase == Phase::Closing || self.is_output_full()) => {
                 self.evict("it does not read its replies", dispatch);
+            }
+            _ if is_unused && socket.admission.place.is_wanted() => {
+                self.evict("it is idle, and other clients are being refused", dispatch);
             }
             _ => self.shrink(),
         }
@@ -231,10 +229,14 @@ impl Connection {
         let is_alone = request.consumed == self.input.len() && self.output.open_requests() == 0;
         self.consumed += request.consumed;
         self.needs_input = self.consumed == self.input.len();
-        if !request.args.is_empty() {
+        if !request.args.is_empty()
+            && let Some(socket) = &mut self.socket
+        {
             dispatch.counters.requests += 1;
+            self.last_request = dispatch.now;
             let mut sink = Sink { dispatch, output: &mut self.output, connection: index };
-            if self.session.handle(request.args, is_alone, &mut sink) == Flow::Close {
+            let place = &mut socket.admission.place;
+            if self.session.handle(request.args, is_alone, place, &mut sink) == Flow::Close {
                 self.phase = Phase::Closing;
             }
         }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use crate::resp::write;
+use braidstream_net::Login;
 
 use crate::port::batch::{Request, RequestBatch, Ticket, ticket};
 use crate::port::counters::Counters;
@@ -108,7 +109,7 @@ impl Sink<'_> {
         }
     }
 
-    pub fn submit_admin(&mut self, json: &[u8]) {
+    pub fn submit_admin(&mut self, json: &[u8], login: &Login) {
         if self.dispatch.admin_requests >= THREAD_ADMIN_REQUESTS {
             let busy = "TRYAGAIN too many admin requests are in progress";
             return self.output.push_with(|out| write::error(out, busy));
@@ -116,7 +117,11 @@ impl Sink<'_> {
         self.dispatch.admin_requests += 1;
         let ticket = self.reserve(json.len());
         let Dispatch { shared, thread, .. } = &*self.dispatch;
-        (shared.admin)(json, AdminReply::new(ticket, shared.threads[*thread].outbox.clone()));
+        (shared.admin)(
+            json,
+            login,
+            AdminReply::new(ticket, shared.threads[*thread].outbox.clone()),
+        );
     }
 
     fn reserve(&mut self, request_bytes: usize) -> Ticket {

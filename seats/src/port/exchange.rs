@@ -17,7 +17,7 @@ const SPARE_BATCHES: usize = 64;
 
 /// What a port thread can be sent.
 pub(crate) enum Message {
-    Accepted(TcpStream, Admission),
+    Accepted(Arc<TcpStream>, Admission),
     Replies(ReplyBatch),
     AdminReply(Ticket, Vec<u8>),
     Stop,

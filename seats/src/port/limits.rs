@@ -44,10 +44,8 @@ pub const THREAD_ADMIN_REQUESTS: usize = 256;
 pub const CACHED_SCRIPTS: usize = 10_000;
 pub const CACHED_SCRIPT_BYTES: usize = 64 << 20;
 
-/// Connections that are being told of the connection limit. More are dropped without a word.
-pub const REFUSALS: usize = 128;
-/// An idle connection is probed after this long, so that a vanished client frees its place.
-pub const KEEPALIVE: Duration = Duration::from_secs(300);
+/// While clients are being refused, those that have been silent this long are closed.
+pub const IDLE_WHEN_FULL: Duration = Duration::from_secs(30);
 
 /// How long input is discarded after the last reply. Closing with input unread would reset the
 /// connection, and could cost the client the error that tells it why.

@@ -6,40 +6,39 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use braidstream_net::mailbox::mailbox;
-use mio::{Interest, Poll, Waker};
-use socket2::{SockRef, TcpKeepalive};
+use braidstream_net::{ClientAccess, Door, Login};
+use mio::{Poll, Waker};
 
-use crate::port::acceptor::Acceptor;
+use crate::port::acceptor;
 use crate::port::batch::{MAX_CONNECTIONS, MAX_THREADS};
 use crate::port::exchange::Message;
-use crate::port::limits::KEEPALIVE;
 use crate::port::shared::{Shared, ThreadShare};
-use crate::port::worker::{LISTENER, WAKER, Worker};
+use crate::port::worker::{WAKER, Worker};
 use crate::port::{AdminReply, Counters, EngineEnd, Topology};
 
-/// Called on a port thread with the JSON of each `BRAID` command. It must not block.
-pub type AdminHandler = Box<dyn Fn(&[u8], AdminReply) + Send + Sync>;
+/// Called on a port thread with the JSON of each `BRAID` command, and who sent it. It must not block.
+pub type AdminHandler = Box<dyn Fn(&[u8], &Login, AdminReply) + Send + Sync>;
 
 #[derive(Clone)]
 pub struct Config {
     /// From 1 to [`MAX_THREADS`].
     pub threads: usize,
-    /// Connections past this many are refused with an error. Keep it below the limit on open files.
+    /// Clients past this many are refused with an error. Keep it below the limit on open files.
     pub max_connections: usize,
     /// With a password, a connection must send `AUTH` or `HELLO ... AUTH` first.
-    pub password: Option<String>,
-    pub tls: Option<Arc<rustls::ServerConfig>>,
+    pub access: ClientAccess,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { threads: 1, max_connections: 20_000, password: None, tls: None }
+        Self { threads: 1, max_connections: 20_000, access: ClientAccess::default() }
     }
 }
 
 /// The port's threads. Dropping it stops them, as [`Port::stop`] does.
 pub struct Port {
     shared: Arc<Shared>,
+    door: Option<Door>,
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -64,15 +63,15 @@ impl Port {
             shares.push(ThreadShare::new(outbox));
             loops.push((poll, inbox));
         }
-        let mut acceptor = Some(listen(listener, &loops[0].0)?);
         let (engine, requests) = mailbox(engine_waker);
         let shared = Arc::new(Shared::new(config, admin, shares, engine));
-        let mut port = Self { shared: shared.clone(), threads: Vec::new() };
+        let mut port = Self { shared: shared.clone(), door: None, threads: Vec::new() };
         for (index, (poll, inbox)) in loops.into_iter().enumerate() {
-            let worker = Worker::new(index, shared.clone(), poll, inbox, acceptor.take());
+            let worker = Worker::new(index, shared.clone(), poll, inbox);
             let thread = thread::Builder::new().name(format!("port-{index}"));
             port.threads.push(thread.spawn(move || worker.run())?);
         }
+        port.door = Some(acceptor::accept(listener, shared.clone())?);
         Ok((port, EngineEnd { requests, shared }))
     }
 
@@ -89,6 +88,7 @@ impl Port {
 
 impl Drop for Port {
     fn drop(&mut self) {
+        self.door = None;
         self.shared.threads.iter().for_each(|thread| thread.outbox.send(Message::Stop));
         for thread in self.threads.drain(..) {
             if thread.join().is_err() {
@@ -112,13 +112,4 @@ impl Handle {
     pub fn counters(&self) -> Counters {
         self.0.counters()
     }
-}
-
-fn listen(listener: TcpListener, poll: &Poll) -> io::Result<Acceptor> {
-    listener.set_nonblocking(true)?;
-    // Accepted sockets inherit it.
-    SockRef::from(&listener).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
-    let mut listener = mio::net::TcpListener::from_std(listener);
-    poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
-    Ok(Acceptor::new(listener))
 }

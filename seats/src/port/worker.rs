@@ -11,7 +11,7 @@ use mio::net::TcpStream;
 use mio::{Events, Interest, Poll, Token};
 use slab::Slab;
 
-use crate::port::acceptor::{Acceptor, Admission};
+use crate::port::acceptor::Admission;
 use crate::port::batch::{Ticket, connection_of, sequence_of};
 use crate::port::connection::Connection;
 use crate::port::dispatch::Dispatch;
@@ -21,7 +21,6 @@ use crate::port::session::Session;
 use crate::port::shared::Shared;
 
 pub(crate) const WAKER: Token = Token(usize::MAX);
-pub(crate) const LISTENER: Token = Token(usize::MAX - 1);
 
 /// Few enough that replies are not kept waiting behind a long run of reads.
 const EVENTS_PER_POLL: usize = 256;
@@ -39,8 +38,6 @@ struct Entry {
 pub(crate) struct Worker {
     poll: Poll,
     inbox: Inbox<Message>,
-    /// Only the first thread has one.
-    acceptor: Option<Acceptor>,
     dispatch: Dispatch,
     /// An index is a connection's token and part of its tickets, so it is kept until all are back.
     entries: Slab<Entry>,
@@ -57,17 +54,10 @@ pub(crate) struct Worker {
 }
 
 impl Worker {
-    pub fn new(
-        thread: usize,
-        shared: Arc<Shared>,
-        poll: Poll,
-        inbox: Inbox<Message>,
-        acceptor: Option<Acceptor>,
-    ) -> Self {
+    pub fn new(thread: usize, shared: Arc<Shared>, poll: Poll, inbox: Inbox<Message>) -> Self {
         Self {
             poll,
             inbox,
-            acceptor,
             dispatch: Dispatch::new(thread, shared),
             entries: Slab::new(),
             ready: VecDeque::new(),
@@ -113,19 +103,11 @@ impl Worker {
     fn handle_events(&mut self, events: &Events) {
         for event in events {
             let Token(index) = event.token();
-            if event.token() == LISTENER {
-                self.accept();
-            } else if let Some(entry) = self.entries.get_mut(index) {
+            if let Some(entry) = self.entries.get_mut(index) {
                 entry.connection.handle_event(event);
                 self.touch(index);
                 self.queue_if_ready(index);
             }
-        }
-    }
-
-    fn accept(&self) {
-        if let Some(acceptor) = &self.acceptor {
-            acceptor.accept_all(&self.dispatch.shared);
         }
     }
 
@@ -147,7 +129,6 @@ impl Worker {
                     }
                 }
                 Message::Stop => {
-                    self.acceptor = None;
                     self.stop_by = Some(self.dispatch.now + STOP_TIMEOUT);
                     self.next_sweep = self.dispatch.now;
                 }
@@ -164,21 +145,18 @@ impl Worker {
         self.touch(index);
     }
 
-    fn adopt(&mut self, socket: TcpStream, admission: Admission) -> io::Result<()> {
+    fn adopt(&mut self, socket: Arc<TcpStream>, admission: Admission) -> io::Result<()> {
         let Dispatch { shared, counters, now, .. } = &mut self.dispatch;
         let session = Session::new(shared, socket.peer_addr()?, socket.local_addr()?, *now);
-        let mut stream = Stream::accept(socket, shared.config.tls.as_ref())?;
+        let mut stream = Stream::accept(socket, shared.config.access.tls().as_ref())?;
         let token = Token(self.entries.vacant_key());
         self.poll.registry().register(
             &mut stream,
             token,
             Interest::READABLE | Interest::WRITABLE,
         )?;
-        match admission.refused {
-            true => counters.connections_refused += 1,
-            false => counters.connections_accepted += 1,
-        }
-        let connection = Connection::new(stream, admission, session);
+        counters.connections_accepted += 1;
+        let connection = Connection::new(stream, admission, session, *now);
         self.entries.insert(Entry {
             connection,
             is_queued: false,
@@ -262,7 +240,6 @@ impl Worker {
             None => (SWEEP_INTERVAL, LINGER),
         };
         self.next_sweep = self.dispatch.now + interval;
-        self.accept();
         for (index, entry) in &mut self.entries {
             entry.connection.sweep(linger, &mut self.dispatch);
             if !std::mem::replace(&mut entry.is_touched, true) {

@@ -4,6 +4,7 @@ use std::net::{Shutdown, TcpStream};
 use std::sync::Arc;
 use std::thread;
 
+use braidstream_net::{ClientAccess, ClientCredentials};
 use braidstream_seats::port::Config;
 use braidstream_seats::resp::{Connection, MAX_VALUE_BYTES, write};
 use rustls::crypto::aws_lc_rs;
@@ -13,7 +14,8 @@ use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, Stream
 use crate::node::{Client, Node};
 
 fn with_password() -> Node {
-    Node::with(Config { password: Some("sesame".into()), ..Config::default() })
+    let credentials = ClientCredentials { password: Some("sesame".into()), ..Default::default() };
+    Node::with(Config { access: ClientAccess::new(credentials), ..Config::default() })
 }
 
 #[test]
@@ -128,6 +130,24 @@ fn the_connection_limit_is_explained_and_a_freed_place_is_reused() {
 }
 
 #[test]
+fn silent_connections_make_way_for_clients_and_a_full_port_still_hears_operators() {
+    let node = Node::with(Config { max_connections: 1, ..Config::default() });
+    let mut silent: Vec<_> = (0..200).map(|_| node.connect()).collect();
+    let mut client = node.connect();
+    assert_eq!(client.call("ping"), "PONG");
+    assert!(silent[0].is_at_end());
+    node.wait_for(|counters| counters.connections <= 33);
+
+    silent.extend((0..200).map(|_| node.connect()));
+    let mut operator = node.connect();
+    operator.send("braid status");
+    node.admin_requests.recv().unwrap().1.ok(b"{}");
+    assert_eq!(operator.receive(), "{}");
+    assert_eq!(operator.call("get k"), "-ERR max number of clients reached");
+    assert_eq!(client.call("ping"), "PONG");
+}
+
+#[test]
 fn stopping_delivers_the_replies_that_are_owed() {
     let mut node = Node::start();
     let (mut client, mut idle) = (node.connect(), node.connect());
@@ -169,7 +189,8 @@ fn tls_carries_large_values_and_the_refusal_at_the_limit() {
     let server = server.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
     let server = server.with_single_cert(vec![cert.clone()], PrivateKeyDer::Pkcs8(key.into()));
     let tls = Some(Arc::new(server.unwrap()));
-    let node = Node::with(Config { tls, max_connections: 1, ..Config::default() });
+    let access = ClientAccess::new(ClientCredentials { tls, ..Default::default() });
+    let node = Node::with(Config { access, max_connections: 1, ..Config::default() });
     let mut roots = RootCertStore::empty();
     roots.add(cert.clone()).unwrap();
     let trust = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();

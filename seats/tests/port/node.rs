@@ -51,7 +51,8 @@ impl Node {
         let poll = Poll::new().unwrap();
         let waker = Arc::new(Waker::new(poll.registry(), Token(0)).unwrap());
         let (sender, admin_requests) = mpsc::channel();
-        let admin = Box::new(move |json: &[u8], reply| drop(sender.send((json.to_vec(), reply))));
+        let admin =
+            Box::new(move |json: &[u8], _: &_, reply| drop(sender.send((json.to_vec(), reply))));
         let (port, end) = Port::start(listener, config, waker.clone(), admin).unwrap();
         let (handle, engine) = (port.handle(), Arc::new(Engine::default()));
         handle.publish(topology(&[0; PARTITIONS]));

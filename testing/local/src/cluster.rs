@@ -107,9 +107,9 @@ impl Cluster {
 
     /// An admin client that starts from whichever node answers.
     pub fn admin(&self) -> Admin {
-        let password = self.nodes.values().find_map(|node| node.config.password.clone());
+        let password = self.nodes.values().find_map(|node| node.config.admin_password.as_ref());
         let seeds = self.nodes.keys().map(|&id| self.client_address(id));
-        Admin::new(seeds).with_password(password.map(|password| password.0))
+        Admin::new(seeds).with_password(password.map(|list| list.0[0].0.clone()))
     }
 
     /// Changes a node's file. The node reads it at its next start.

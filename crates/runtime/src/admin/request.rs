@@ -66,6 +66,22 @@ pub struct Digest {
 }
 
 impl Request {
+    /// True of every request but those listed here, which only look.
+    pub fn needs_admin_password(&self) -> bool {
+        !matches!(
+            self,
+            Self::Status { .. }
+                | Self::Map
+                | Self::Mark { .. }
+                | Self::Digests { .. }
+                | Self::Operate(
+                    Operation::Health
+                        | Operation::Rebalance { dry_run: true, .. }
+                        | Operation::Force { dry_run: true }
+                )
+        )
+    }
+
     pub fn from_json(json: &[u8]) -> serde_json::Result<Self> {
         serde_json::from_slice(json).map(|Versioned::V1(request)| request)
     }

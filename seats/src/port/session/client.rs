@@ -2,7 +2,6 @@
 
 use crate::commands::Refusal;
 use crate::resp::{Args, Protocol, parse_integer, write};
-use subtle::ConstantTimeEq;
 
 use super::server::{COMPATIBLE_VERSION, integer};
 use super::{Failure, Session, Subcommand, quoted};
@@ -99,7 +98,7 @@ pub(super) fn reset(session: &mut Session, _: Args, sink: &mut Sink) -> Result<(
     session.identity.name.clear();
     session.protocol = Protocol::default();
     session.reads_stale = false;
-    session.is_authenticated = sink.dispatch.shared.config.password.is_none();
+    session.login = sink.dispatch.shared.config.access.anonymous();
     sink.output.push_with(|out| write::simple(out, "RESET"));
     Ok(())
 }
@@ -111,7 +110,7 @@ pub(super) fn auth(
     out: &mut Vec<u8>,
 ) -> Result<(), Failure> {
     match args.len() {
-        2 if dispatch.shared.config.password.is_none() => {
+        2 if !dispatch.shared.config.access.has_passwords() => {
             return Err("ERR AUTH <password> called without any password configured for the \
                         default user. Are you sure your configuration is correct?"
                 .into());
@@ -130,13 +129,12 @@ fn log_in(
     password: &[u8],
     dispatch: &mut Dispatch,
 ) -> Result<(), Failure> {
-    let expected = dispatch.shared.config.password.as_ref();
-    let matches = expected.is_none_or(|expected| expected.as_bytes().ct_eq(password).into());
-    if user != ONLY_USER || !matches {
+    let login = dispatch.shared.config.access.log_in(password);
+    if user != ONLY_USER || login.is_none() {
         dispatch.counters.auth_failures += 1;
         return Err("WRONGPASS invalid username-password pair or user is disabled.".into());
     }
-    session.is_authenticated = true;
+    session.login = login;
     Ok(())
 }
 
@@ -166,7 +164,7 @@ pub(super) fn hello(
     if let Some(login) = login {
         log_in(session, &login[1], &login[2], dispatch)?;
     }
-    if !session.is_authenticated {
+    if !session.is_authenticated() {
         return Err(
             "NOAUTH HELLO must be called with the client already authenticated, otherwise \
                     the HELLO <proto> AUTH <user> <pass> option can be used to authenticate the \

@@ -12,6 +12,8 @@ mod server;
 use std::net::SocketAddr;
 use std::time::Instant;
 
+use braidstream_net::{Login, Place};
+
 use crate::commands::{Refusal, Transaction, lookup};
 use crate::resp::{Args, Protocol, write};
 
@@ -24,6 +26,9 @@ use crate::port::shared::Shared;
 
 /// How much of a client's words an error repeats.
 const QUOTED_BYTES: usize = 128;
+const NO_AUTH: &str = "NOAUTH Authentication required.";
+/// What an admin command sends. These take no client's place, so they work when the port is full.
+const OPERATOR_COMMANDS: [&[u8]; 2] = [b"auth", b"braid"];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Flow {
@@ -53,7 +58,7 @@ pub(crate) struct Session {
     opened: Instant,
     identity: Identity,
     protocol: Protocol,
-    is_authenticated: bool,
+    login: Option<Login>,
     reads_stale: bool,
     /// Between `MULTI` and `EXEC`.
     is_queueing: bool,
@@ -80,7 +85,7 @@ impl Session {
             opened: now,
             identity: Identity::default(),
             protocol: Protocol::default(),
-            is_authenticated: shared.config.password.is_none(),
+            login: shared.config.access.anonymous(),
             reads_stale: false,
             is_queueing: false,
             is_watching: false,
@@ -92,7 +97,7 @@ impl Session {
     }
 
     pub fn is_authenticated(&self) -> bool {
-        self.is_authenticated
+        self.login.is_some()
     }
 
     pub fn allocated_bytes(&self) -> usize {
@@ -100,9 +105,32 @@ impl Session {
     }
 
     /// Acts on a request of at least one word. `is_alone` says that it is not part of a pipeline.
-    pub fn handle(&mut self, args: Args, is_alone: bool, sink: &mut Sink) -> Flow {
+    pub fn handle(
+        &mut self,
+        args: Args,
+        is_alone: bool,
+        place: &mut Place,
+        sink: &mut Sink,
+    ) -> Flow {
+        if place.is_client() {
+            return self.execute(args, is_alone, sink);
+        }
+        let is_operator = OPERATOR_COMMANDS.iter().any(|name| args[0].eq_ignore_ascii_case(name));
+        if self.is_authenticated() && !is_operator && !place.become_client() {
+            sink.dispatch.counters.connections_refused += 1;
+            sink.output.push_with(|out| write::error(out, "ERR max number of clients reached"));
+            return Flow::Close;
+        }
+        let flow = self.execute(args, is_alone, sink);
+        if self.is_authenticated() {
+            place.trust();
+        }
+        flow
+    }
+
+    fn execute(&mut self, args: Args, is_alone: bool, sink: &mut Sink) -> Flow {
         let outcome = match lookup(&args[0]) {
-            Some(spec) if self.is_authenticated => {
+            Some(spec) if self.is_authenticated() => {
                 self.data_command(spec, args, is_alone, sink).map(|()| Flow::Continue)
             }
             _ => self.own_command(args, sink),
@@ -131,8 +159,8 @@ impl Session {
         if [&b"post"[..], b"host:"].iter().any(|word| args[0].eq_ignore_ascii_case(word)) {
             return Ok(Flow::Close);
         }
-        if !self.is_authenticated && !own.is_some_and(|own| own.has_flag("no_auth")) {
-            return Err("NOAUTH Authentication required.".into());
+        if !self.is_authenticated() && !own.is_some_and(|own| own.has_flag("no_auth")) {
+            return Err(NO_AUTH.into());
         }
         let own = own.ok_or_else(|| unknown_command(args))?;
         own.info.check_arity(args.len())?;

@@ -15,8 +15,8 @@ pub(super) fn integer(word: &[u8]) -> Result<i64, Failure> {
     Ok(parse_integer(word).ok_or("ERR value is not an integer or out of range")?)
 }
 
-pub(super) fn admin(_: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
-    sink.submit_admin(&args[1]);
+pub(super) fn admin(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
+    sink.submit_admin(&args[1], session.login.as_ref().ok_or(super::NO_AUTH)?);
     Ok(())
 }
 
