@@ -4,20 +4,20 @@
 
 A voter can come back with an empty disk or an old copy of it, and cannot tell. Raft assumes that
 this never happens, and openraft has no guard. With the guard switched off, the socket tests in
-`crates/cluster/src/raft/src/tests/forgetting.rs` elect a leader that lacks a committed entry, with three
+`crates/cluster/src/raft/tests/forgetting.rs` elect a leader that lacks a committed entry, with three
 voters and with five.
 
 ## The rule
 
-It is in `crates/cluster/src/raft/src/guard`, and assumes that one disk at a time has forgotten.
+It is in `crates/cluster/src/raft/guard`, and assumes that one disk at a time has forgotten.
 
-**The hearing.** Every start is treated as forgetful. The voter takes no part until the voters it
+**The recovery.** Every start is treated as forgetful. The voter takes no part until the voters it
 has not heard, itself included, are no majority: 3 of the other 4, 2 of 3, 2 of 2, 1 of 1. It
 promises the highest ballot heard. It votes, or campaigns, only for a log that is as new as that many
 answers. The voters that count are those of the newest log heard. An answer from a blank disk counts
 only once all the voters have answered.
 
-**The tally.** A hearing misses a majority that is still forming. With five voters: the leader holds
+**The tally.** A recovery misses a majority that is still forming. With five voters: the leader holds
 R's acknowledgement; R forgets, and hears the three that lack the entry; one of them then
 acknowledges, and the entry commits on two disks. So each reply names the runs that its sender has
 answered, and the sender's own. A leader or candidate that meets an unknown run drops the replies to
@@ -38,7 +38,7 @@ no bootstrap step that an emptied founder could run again.
 
 ## The model
 
-`cargo test -p braidstream-cluster model` runs stateright on the real `Hearing` and `Tally` inside
+`cargo test -p braidstream-cluster model` runs stateright on the real `Recovery` and `Tally` inside
 a small Raft. It checks that later leaders hold every committed entry and that no ballot is won
 twice. In openraft a ballot is a term and a candidate, so it is the ballot that has one leader.
 
@@ -59,10 +59,10 @@ process. Those are reasoned; the first is also covered by unit and socket tests.
 
 ## What it costs, and what went wrong
 
-- With three voters and one dead, a restart of a second cannot be made safe. So the leader takes a
-  dead voter's seat away after 3 s, down to two voters. A restart within those 3 s waits for the dead
+- With three voters and one dead, a restart of a second cannot be made safe. So the leader demotes a
+  dead voter after 3 s, down to two voters. A restart within those 3 s waits for the dead
   node.
-- A node at first registered while its hearing was still open. A test that cut off the leader straight
+- A node at first registered while its recovery was still open. A test that cut off the leader straight
   afterwards got no new leader in 27 of 30 runs on busy cores. A voter now registers only when it can
   vote and has caught up.
 - Keeping each voter's first answer looked safest. But that answer can name an unsynced entry, which

@@ -14,7 +14,7 @@ pub enum Command {
     /// Gives a starting process a new incarnation, which is the death of the one before (F2).
     ///
     /// `token` is random, and the same in all of one process's attempts. `replaces` is the node's
-    /// incarnation as last seen, or 0; on [`Refusal::StaleIncarnation`] try again with `current`.
+    /// incarnation as last seen, or 0; on [`CommandError::StaleIncarnation`] try again with `current`.
     /// A dead process's late attempt cannot name its successor, so it cannot displace it.
     /// Afterwards [`Map::incarnation_of`](crate::Map::incarnation_of) gives the result.
     Register { info: NodeInfo, token: u64, replaces: Incarnation },
@@ -40,7 +40,7 @@ pub struct PartitionStep {
 
 /// Why a command left the map as it was.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Refusal {
+pub enum CommandError {
     #[error("the cluster already exists")]
     AlreadyBootstrapped,
     #[error("the cluster does not exist yet")]

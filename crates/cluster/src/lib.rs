@@ -18,7 +18,7 @@ pub mod raft;
 mod settings;
 pub mod time;
 
-pub use command::{Command, PartitionStep, Refusal};
+pub use command::{Command, CommandError, PartitionStep};
 pub use coordinator::{Coordinator, ForcePlan, Health, PossibleLoss, WaitReason, Waiting};
 pub use heartbeat::{Delays, Heartbeat, HeartbeatReply, Reporter, Vitals};
 pub use map::{COPIES, MAX_PARTITIONS, Map, MoveCounts};

@@ -35,7 +35,7 @@ pub enum MemberState {
     Stopped,
     /// Declared dead, or never started. Its heartbeats bring it back.
     Down,
-    /// Dead for so long that its copies are rebuilt elsewhere and its Raft seat is refilled.
+    /// Dead for so long that its copies are rebuilt elsewhere and another node votes in its place.
     Lost,
 }
 
@@ -84,7 +84,7 @@ impl Member {
 
 /// The nodes that should be Raft voters, given those that are (none, for a new cluster).
 ///
-/// A lost voter keeps its seat until a live node can take it. Free seats go to the racks that
+/// A lost voter stays one until a live node can replace it. New voters come from the racks that
 /// have the fewest.
 pub fn voters(map: &Map, current: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
     let mut candidates: Vec<&Member> = map
@@ -96,14 +96,14 @@ pub fn voters(map: &Map, current: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
                 || member.state == MemberState::Up
         })
         .collect();
-    let mut seated: Vec<&NodeInfo> = Vec::new();
-    while seated.len() < MAX_VOTERS {
+    let mut chosen: Vec<&NodeInfo> = Vec::new();
+    while chosen.len() < MAX_VOTERS {
         let next = candidates.iter().enumerate().min_by_key(|(_, member)| {
-            let in_rack = seated.iter().filter(|info| info.shares_rack_with(&member.info)).count();
+            let in_rack = chosen.iter().filter(|info| info.shares_rack_with(&member.info)).count();
             (member.state == MemberState::Lost, !current.contains(&member.info.id), in_rack)
         });
         let Some((index, _)) = next else { break };
-        seated.push(&candidates.remove(index).info);
+        chosen.push(&candidates.remove(index).info);
     }
-    seated.iter().map(|info| info.id).collect()
+    chosen.iter().map(|info| info.id).collect()
 }

@@ -8,15 +8,15 @@ use braidstream_replication::{Appointment, FIRST_OBSERVER_ID, Incarnation, NodeI
 use super::{CHUNK, MAX_PARTITIONS, Map};
 use crate::placement::ring_layout;
 use crate::{
-    Command, Member, MemberState, NodeInfo, Partition, PartitionStep, Plan, Refusal, Step,
+    Command, CommandError, Member, MemberState, NodeInfo, Partition, PartitionStep, Plan, Step,
 };
 
 impl Map {
     /// Applies a committed command. A refused one changes nothing.
-    pub fn apply(&mut self, command: &Command) -> Result<(), Refusal> {
+    pub fn apply(&mut self, command: &Command) -> Result<(), CommandError> {
         match command {
             Command::Bootstrap { members, partitions } => self.bootstrap(members, *partitions)?,
-            _ if !self.is_bootstrapped() => return Err(Refusal::NotBootstrapped),
+            _ if !self.is_bootstrapped() => return Err(CommandError::NotBootstrapped),
             Command::Register { info, token, replaces } => {
                 self.register(info, *token, *replaces)?
             }
@@ -32,15 +32,15 @@ impl Map {
         Ok(())
     }
 
-    fn bootstrap(&mut self, nodes: &[NodeInfo], partitions: u32) -> Result<(), Refusal> {
+    fn bootstrap(&mut self, nodes: &[NodeInfo], partitions: u32) -> Result<(), CommandError> {
         if self.is_bootstrapped() {
-            return Err(Refusal::AlreadyBootstrapped);
+            return Err(CommandError::AlreadyBootstrapped);
         }
         if nodes.is_empty() {
-            return Err(Refusal::NoMembers);
+            return Err(CommandError::NoMembers);
         }
         if !(1..=MAX_PARTITIONS).contains(&partitions) {
-            return Err(Refusal::PartitionCount(partitions));
+            return Err(CommandError::PartitionCount(partitions));
         }
         self.members = Arc::new(self.members_with(nodes)?);
         let nodes: Vec<&NodeInfo> = self.members().map(|member| &member.info).collect();
@@ -55,15 +55,15 @@ impl Map {
     pub(crate) fn members_with(
         &self,
         added: &[NodeInfo],
-    ) -> Result<BTreeMap<NodeId, Member>, Refusal> {
+    ) -> Result<BTreeMap<NodeId, Member>, CommandError> {
         let mut members = (*self.members).clone();
         for info in added {
             if info.id >= FIRST_OBSERVER_ID {
-                return Err(Refusal::IdTooLarge(info.id));
+                return Err(CommandError::IdTooLarge(info.id));
             }
             check_addresses_are_free(&members, info)?;
             if members.insert(info.id, Member::new(info.clone())).is_some() {
-                return Err(Refusal::IdTaken(info.id));
+                return Err(CommandError::IdTaken(info.id));
             }
         }
         Ok(members)
@@ -74,13 +74,13 @@ impl Map {
         info: &NodeInfo,
         token: u64,
         replaces: Incarnation,
-    ) -> Result<(), Refusal> {
-        let current = self.member(info.id).ok_or(Refusal::UnknownNode(info.id))?.incarnation;
+    ) -> Result<(), CommandError> {
+        let current = self.member(info.id).ok_or(CommandError::UnknownNode(info.id))?.incarnation;
         if self.incarnation_of(info.id, token).is_some() {
             return Ok(());
         }
         if current != replaces {
-            return Err(Refusal::StaleIncarnation { current });
+            return Err(CommandError::StaleIncarnation { current });
         }
         check_addresses_are_free(&self.members, info)?;
         if current != 0 {
@@ -95,10 +95,15 @@ impl Map {
         Ok(())
     }
 
-    fn set_state(&mut self, node: NodeId, revision: u64, to: MemberState) -> Result<(), Refusal> {
-        let member = self.member(node).ok_or(Refusal::UnknownNode(node))?;
+    fn set_state(
+        &mut self,
+        node: NodeId,
+        revision: u64,
+        to: MemberState,
+    ) -> Result<(), CommandError> {
+        let member = self.member(node).ok_or(CommandError::UnknownNode(node))?;
         if member.revision != revision {
-            return Err(Refusal::Stale);
+            return Err(CommandError::Stale);
         }
         if member.state.is_alive() && !to.is_alive() {
             self.raise_epochs_of(node);
@@ -106,9 +111,9 @@ impl Map {
         self.change_state(node, to).map(drop)
     }
 
-    fn change_state(&mut self, node: NodeId, to: MemberState) -> Result<&mut Member, Refusal> {
+    fn change_state(&mut self, node: NodeId, to: MemberState) -> Result<&mut Member, CommandError> {
         let members = Arc::make_mut(&mut self.members);
-        let member = members.get_mut(&node).ok_or(Refusal::UnknownNode(node))?;
+        let member = members.get_mut(&node).ok_or(CommandError::UnknownNode(node))?;
         self.share_owed |= member.state == MemberState::Lost && to.is_alive();
         member.state = to;
         member.revision = self.version + 1;
@@ -119,9 +124,9 @@ impl Map {
         self.change_where(|partition| partition.depends_on(node), Partition::raise);
     }
 
-    fn forget(&mut self, node: NodeId) -> Result<(), Refusal> {
-        if !self.member(node).ok_or(Refusal::UnknownNode(node))?.removing || self.uses(node) {
-            return Err(Refusal::Stale);
+    fn forget(&mut self, node: NodeId) -> Result<(), CommandError> {
+        if !self.member(node).ok_or(CommandError::UnknownNode(node))?.removing || self.uses(node) {
+            return Err(CommandError::Stale);
         }
         Arc::make_mut(&mut self.members).remove(&node);
         Ok(())
@@ -156,17 +161,17 @@ impl Map {
         }
     }
 
-    fn queue_moves(&mut self, plan: &Plan) -> Result<(), Refusal> {
+    fn queue_moves(&mut self, plan: &Plan) -> Result<(), CommandError> {
         let mut members = self.members_with(&plan.added)?;
         let fits = plan.moves.iter().all(|(id, to)| {
             self.partition(*id).is_some_and(|partition| !partition.is_joint())
                 && to.copies.iter().all(|node| members.contains_key(node))
         });
         if plan.replaces != self.plan_id || !fits {
-            return Err(Refusal::Stale);
+            return Err(CommandError::Stale);
         }
         for node in &plan.removed {
-            members.get_mut(node).ok_or(Refusal::UnknownNode(*node))?.removing = true;
+            members.get_mut(node).ok_or(CommandError::UnknownNode(*node))?.removing = true;
         }
         self.members = Arc::new(members);
         let before = self.move_counts();
@@ -180,9 +185,9 @@ impl Map {
         Ok(())
     }
 
-    fn cancel_moves(&mut self, plan_id: u64) -> Result<(), Refusal> {
+    fn cancel_moves(&mut self, plan_id: u64) -> Result<(), CommandError> {
         if plan_id != self.plan_id {
-            return Err(Refusal::Stale);
+            return Err(CommandError::Stale);
         }
         let done = self.move_counts().done();
         self.change_where(|partition| partition.movement.is_some(), Partition::cancel_move);
@@ -210,7 +215,7 @@ impl Map {
 fn check_addresses_are_free(
     members: &BTreeMap<NodeId, Member>,
     info: &NodeInfo,
-) -> Result<(), Refusal> {
+) -> Result<(), CommandError> {
     fn addresses(info: &NodeInfo) -> [&String; 3] {
         [&info.client_address, &info.link_address, &info.control_address]
     }
@@ -218,7 +223,7 @@ fn check_addresses_are_free(
         let is_taken =
             |address: &&String| !address.is_empty() && addresses(other).contains(address);
         if let Some(address) = addresses(info).into_iter().find(is_taken) {
-            return Err(Refusal::AddressTaken { address: address.clone(), owner: other.id });
+            return Err(CommandError::AddressTaken { address: address.clone(), owner: other.id });
         }
     }
     Ok(())

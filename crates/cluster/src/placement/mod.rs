@@ -12,7 +12,7 @@ use draft::Draft;
 pub(crate) use ring::ring_layout;
 
 use crate::partition::same_nodes;
-use crate::{COPIES, Map, Member, MemberState, NodeInfo, Placement, Refusal};
+use crate::{COPIES, CommandError, Map, Member, MemberState, NodeInfo, Placement};
 
 /// An operator's request.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,7 +41,7 @@ pub struct Plan {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum PlanError {
     #[error(transparent)]
-    Refused(#[from] Refusal),
+    Refused(#[from] CommandError),
     #[error("{0} moves are still under way; wait for them, or cancel them")]
     Busy(usize),
     #[error("node {0} is not up; start it, or remove it")]
@@ -55,7 +55,7 @@ pub enum PlanError {
 /// Works out the moves for an operator's request. Nothing changes until the plan is proposed.
 pub fn plan_rebalance(map: &Map, request: &Rebalance) -> Result<Plan, PlanError> {
     if !map.is_bootstrapped() {
-        return Err(Refusal::NotBootstrapped.into());
+        return Err(CommandError::NotBootstrapped.into());
     }
     match (map.move_counts().remaining(), request) {
         (0, Rebalance::EvenOut { add, remove }) => plan_even_out(map, add, remove),
@@ -71,7 +71,7 @@ pub fn plan_rebalance(map: &Map, request: &Rebalance) -> Result<Plan, PlanError>
 
 fn plan_even_out(map: &Map, add: &[NodeInfo], remove: &[NodeId]) -> Result<Plan, PlanError> {
     if let Some(&unknown) = remove.iter().find(|&&node| map.member(node).is_none()) {
-        return Err(Refusal::UnknownNode(unknown).into());
+        return Err(CommandError::UnknownNode(unknown).into());
     }
     check_all_are_up(map, |node| remove.contains(&node) || add.iter().any(|new| new.id == node))?;
     let is_new = |info: &&NodeInfo| map.member(info.id).is_none_or(|known| known.info != **info);

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use crate::{PlanError, Refusal};
+use crate::{CommandError, PlanError};
 use braidstream_config::ClusterId;
 use braidstream_replication::NodeId;
 use serde::{Deserialize, Serialize};
@@ -19,7 +19,7 @@ pub enum Error {
     #[error("{path} has format {version}, which this build cannot read; run the one that wrote it")]
     OtherFormat { path: PathBuf, version: u32 },
     #[error("the cluster refused this node's config: {0}")]
-    Refused(Refusal),
+    Refused(CommandError),
     #[error("another process has started as this node; check that `node_id` is not used twice")]
     Superseded,
     /// The planned end of a node that an operator removed.
@@ -51,7 +51,7 @@ pub enum RequestError {
     #[error("the Raft leader did not answer, so the outcome is unknown; check `status`")]
     NoAnswer,
     #[error(transparent)]
-    Refused(#[from] Refusal),
+    Refused(#[from] CommandError),
     #[error(transparent)]
     Plan(#[from] PlanError),
 }

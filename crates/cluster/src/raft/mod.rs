@@ -94,7 +94,7 @@ impl Control {
     }
 
     pub fn raft_status(&self) -> RaftStatus {
-        let voters = self.node.store.state().seating().voter_ids().collect();
+        let voters = self.node.store.state().membership().voter_ids().collect();
         RaftStatus { leader: self.node.route.fresh_leader(), voters }
     }
 

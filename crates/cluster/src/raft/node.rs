@@ -20,7 +20,7 @@ use crate::raft::leader::Leader;
 use crate::raft::peers::{CallError, Peers};
 use crate::raft::route::Route;
 use crate::raft::storage::{Store, Stored};
-use crate::raft::voter::{self, Seat};
+use crate::raft::voter::{self, Voter};
 use crate::raft::wire::{Answer, Question, Reply, Request};
 use crate::raft::{Error, RequestError, registration, server};
 use crate::time::ClusterClock;
@@ -40,7 +40,7 @@ pub struct Node {
     pub route: Route,
     pub feed: Feed,
     pub outbox: Outbox,
-    pub seat: Seat,
+    pub voter: Voter,
     pub clock: ClusterClock,
     /// Set while this node acts as the leader.
     pub leader: Mutex<Option<Arc<Leader>>>,
@@ -61,8 +61,8 @@ impl Node {
         let (store, writer) = opened.map_err(Error::raft)??;
 
         let node = Arc::new(Self::new(config, store, transport.clone()));
-        for (id, seat) in node.store.state().seating().nodes() {
-            node.peers.suggest_address(*id, &seat.addr);
+        for (id, voter) in node.store.state().membership().nodes() {
+            node.peers.suggest_address(*id, &voter.addr);
         }
         node.spawn_vital(writer.run());
         node.spawn_vital(registration::track_members(node.clone()));
@@ -87,7 +87,7 @@ impl Node {
             route: Route::default(),
             feed: Feed::default(),
             outbox: Outbox::default(),
-            seat: Seat::new(run),
+            voter: Voter::new(run),
             clock: ClusterClock::from_wall_clock(),
             leader: Mutex::new(None),
             incarnation: watch::Sender::new(0),
@@ -138,7 +138,7 @@ impl Node {
             }
             sleep(LEADER_SEARCH_STEP).await;
         }
-        Err(RequestError::NoLeader(self.store.state().seating().voter_ids().collect()))
+        Err(RequestError::NoLeader(self.store.state().membership().voter_ids().collect()))
     }
 
     /// Puts a question to `via`, which may be this node.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::raft::node_info;
-use crate::{Map, Refusal};
+use crate::{CommandError, Map};
 use tokio::time::sleep;
 
 use crate::raft::node::Node;
@@ -14,7 +14,7 @@ use crate::raft::wire::Question;
 use crate::raft::{Error, RequestError, voter};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
-const SEAT_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+const VOTER_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Registers, and then publishes each map for as long as this process is the node's latest.
 pub async fn register_and_publish(node: Arc<Node>) -> Result<Infallible, Error> {
@@ -53,13 +53,13 @@ async fn register(node: &Node) -> Result<(), Error> {
             continue;
         };
         if !voter::is_ready(node) {
-            sleep(SEAT_CHECK_INTERVAL).await;
+            sleep(VOTER_CHECK_INTERVAL).await;
             continue;
         }
         let (info, replaces) = (node_info(node.config.me()), member.incarnation);
         match node.ask(Question::Register { info, token: node.run, replaces }).await {
             Ok(_) => return Ok(()),
-            Err(RequestError::Refused(refusal @ Refusal::AddressTaken { .. })) => {
+            Err(RequestError::Refused(refusal @ CommandError::AddressTaken { .. })) => {
                 return Err(Error::Refused(refusal));
             }
             Err(error) => tracing::debug!(%error, "registering again"),
@@ -81,9 +81,9 @@ pub async fn track_members(node: Arc<Node>) -> Result<Infallible, Error> {
             }
         }
         previous = applied.map;
-        if applied.seating.log_id() > node.store.state().heard_seating.log_id() {
-            let seating = Change::Seating(Arc::unwrap_or_clone(applied.seating));
-            node.store.change(seating, None).await.map_err(Error::raft)?;
+        if applied.membership.log_id() > node.store.state().heard_membership.log_id() {
+            let membership = Change::Membership(Arc::unwrap_or_clone(applied.membership));
+            node.store.change(membership, None).await.map_err(Error::raft)?;
         }
     }
 }

@@ -93,7 +93,7 @@ async fn write_replies(
 
 async fn handle(node: &Node, request: Request) -> Reply {
     match request {
-        Request::Hearing(run) => voter::answer_hearing(node, run),
+        Request::Recovery(run) => voter::answer_recovery(node, run),
         Request::Raft(request) => voter::handle(node, request).await,
         Request::Announce(leader) => {
             if node.route.path().is_none_or(|path| path.leader < leader) {

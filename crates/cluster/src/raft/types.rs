@@ -3,12 +3,12 @@
 use std::fmt;
 use std::sync::Arc;
 
-use crate::{Command, Map, Refusal};
+use crate::{Command, CommandError, Map};
 use braidstream_replication::NodeId;
 use openraft::{EntryPayload, alias};
 use serde::{Deserialize, Serialize};
 
-openraft::declare_raft_types!(pub Types: D = Proposal, R = Result<(), Refusal>, NodeId = NodeId);
+openraft::declare_raft_types!(pub Types: D = Proposal, R = Result<(), CommandError>, NodeId = NodeId);
 
 pub type Raft = openraft::Raft<Types, crate::raft::storage::Machine>;
 /// A term and its candidate. Ballots are totally ordered, so votes never split: of two candidates
@@ -18,9 +18,9 @@ pub type Vote = alias::VoteOf<Types>;
 pub type LogId = alias::LogIdOf<Types>;
 pub type Entry = alias::EntryOf<Types>;
 /// The members of the Raft group, and the entry that named them.
-pub type Seating = alias::StoredMembershipOf<Types>;
-pub type Standing = crate::raft::guard::Standing<Ballot, Option<LogId>>;
-pub type Hearing = crate::raft::guard::Hearing<Ballot, Option<LogId>>;
+pub type StoredMembership = alias::StoredMembershipOf<Types>;
+pub type DurableState = crate::raft::guard::DurableState<Ballot, Option<LogId>>;
+pub type Recovery = crate::raft::guard::Recovery<Ballot, Option<LogId>>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Proposal(Arc<Command>);
@@ -41,18 +41,18 @@ impl fmt::Display for Proposal {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Applied {
     pub log_id: Option<LogId>,
-    pub seating: Arc<Seating>,
+    pub membership: Arc<StoredMembership>,
     pub map: Map,
 }
 
 impl Applied {
-    pub fn apply(&mut self, entry: &Entry) -> Result<(), Refusal> {
+    pub fn apply(&mut self, entry: &Entry) -> Result<(), CommandError> {
         self.log_id = Some(entry.log_id);
         match &entry.payload {
             EntryPayload::Blank => {}
             EntryPayload::Normal(proposal) => self.map.apply(&proposal.0)?,
-            EntryPayload::Membership(seats) => {
-                self.seating = Arc::new(Seating::new(self.log_id, seats.clone()));
+            EntryPayload::Membership(members) => {
+                self.membership = Arc::new(StoredMembership::new(self.log_id, members.clone()));
             }
         }
         Ok(())

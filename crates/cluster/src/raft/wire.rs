@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::raft::RequestError;
 use crate::raft::guard::{RunId, Stamp};
-use crate::raft::types::{Applied, Ballot, Entry, LogId, Standing, Types, Vote};
+use crate::raft::types::{Applied, Ballot, DurableState, Entry, LogId, Types, Vote};
 
 /// How long a node holds a call that waits for something to happen.
 pub const HOLD: Duration = Duration::from_secs(5);
@@ -21,7 +21,7 @@ pub const HELD_CALL_PATIENCE: Duration = Duration::from_secs(7);
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Request {
     /// A starting voter asks what this node has promised and stored (F5).
-    Hearing(RunId),
+    Recovery(RunId),
     Raft(RaftRequest),
     /// A leader makes itself known. The call is held, so that it fails when this process dies.
     Announce(Ballot),
@@ -36,8 +36,8 @@ pub enum Request {
 
 #[derive(Serialize, Deserialize)]
 pub enum Reply {
-    Standing {
-        standing: Standing,
+    Recovery {
+        durable_state: DurableState,
         addresses: Vec<(NodeId, String)>,
         stamp: Stamp,
     },

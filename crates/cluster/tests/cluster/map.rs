@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use braidstream_cluster::{
-    Command, Map, MemberState, NodeInfo, PartitionStep, Rebalance, Refusal, Step, voters,
+    Command, CommandError, Map, MemberState, NodeInfo, PartitionStep, Rebalance, Step, voters,
 };
 use braidstream_replication::{Appointment, NodeId};
 
@@ -24,12 +24,12 @@ fn a_bad_bootstrap_is_refused_with_its_cause() {
         let command = Command::Bootstrap { members: members.to_vec(), partitions };
         Map::default().apply(&command).unwrap_err()
     };
-    assert_eq!(refusal(&[], 1), Refusal::NoMembers);
-    assert_eq!(refusal(&[info(0)], 0), Refusal::PartitionCount(0));
-    assert_eq!(refusal(&[info(0)], 16_385), Refusal::PartitionCount(16_385));
-    assert_eq!(refusal(&[info(0), info(0)], 1), Refusal::IdTaken(0));
+    assert_eq!(refusal(&[], 1), CommandError::NoMembers);
+    assert_eq!(refusal(&[info(0)], 0), CommandError::PartitionCount(0));
+    assert_eq!(refusal(&[info(0)], 16_385), CommandError::PartitionCount(16_385));
+    assert_eq!(refusal(&[info(0), info(0)], 1), CommandError::IdTaken(0));
     let twin = NodeInfo { id: 1, ..info(0) };
-    assert!(matches!(refusal(&[info(0), twin], 1), Refusal::AddressTaken { owner: 0, .. }));
+    assert!(matches!(refusal(&[info(0), twin], 1), CommandError::AddressTaken { owner: 0, .. }));
 }
 
 #[test]
@@ -47,7 +47,10 @@ fn a_dead_process_cannot_displace_its_successor() {
     let (dead, live) = (1, 2);
     let mut map = new_map(vec![info(0)], 1);
     map.apply(&register(0, dead, 0)).unwrap();
-    assert_eq!(map.apply(&register(0, live, 0)), Err(Refusal::StaleIncarnation { current: 1 }));
+    assert_eq!(
+        map.apply(&register(0, live, 0)),
+        Err(CommandError::StaleIncarnation { current: 1 })
+    );
     map.apply(&register(0, live, 1)).unwrap();
     assert!(map.apply(&register(0, dead, 0)).is_err());
     assert_eq!(map.incarnation_of(0, live), Some(2));
@@ -120,7 +123,7 @@ fn a_map_survives_serialisation() {
 }
 
 #[test]
-fn a_lost_voter_gives_its_seat_only_to_a_live_node() {
+fn only_a_live_node_replaces_a_lost_voter() {
     let mut map = World::running(6, 1).map;
     let first = voters(&map, &BTreeSet::new());
     assert_eq!(first, (0..5).collect());
@@ -149,5 +152,5 @@ fn a_late_stop_does_not_stop_a_node_that_was_removed_and_added_again() {
     world.start(3);
     world.settle();
     let late = Command::SetState { node: 3, revision, state: MemberState::Stopped };
-    assert_eq!(world.map.apply(&late), Err(Refusal::Stale));
+    assert_eq!(world.map.apply(&late), Err(CommandError::Stale));
 }

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use braidstream_cluster::{
-    Command, Map, NodeInfo, PartitionStep, Placement, Plan, PlanError, Rebalance, Refusal, Step,
-    plan_rebalance,
+    Command, CommandError, Map, NodeInfo, PartitionStep, Placement, Plan, PlanError, Rebalance,
+    Step, plan_rebalance,
 };
 use braidstream_replication::{Appointment, NodeId};
 
@@ -217,8 +217,8 @@ fn impossible_requests_say_why() {
         PlanError::CannotShuffle { asked: 1, possible: 0 }
     );
     assert_eq!(error(&small, removing(0..1)), PlanError::TooFewNodes { left: 2, copies: 3 });
-    assert_eq!(error(&small, removing(9..10)), Refusal::UnknownNode(9).into());
-    assert_eq!(error(&small, adding(0..1, racked)), Refusal::IdTaken(0).into());
+    assert_eq!(error(&small, removing(9..10)), CommandError::UnknownNode(9).into());
+    assert_eq!(error(&small, adding(0..1, racked)), CommandError::IdTaken(0).into());
 
     let mut world = World::running(5, 8);
     assert_eq!(

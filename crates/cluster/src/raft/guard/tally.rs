@@ -1,6 +1,6 @@
 //! How the votes and acknowledgements of an earlier run stop counting.
 //!
-//! Every reply names the runs that its sender has answered in a hearing, and the sender's own. A
+//! Every reply names the recovering runs that its sender has answered, and the sender's own. A
 //! run that the receiver has not met before means that someone may have restarted, so whatever it
 //! collected or asked for until now may come from a dead run. Runs are random numbers and need no
 //! order, and nothing here is kept on disk.

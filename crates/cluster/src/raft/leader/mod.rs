@@ -1,6 +1,6 @@
 //! What a node does while it leads: runs the coordinator, and answers the other nodes.
 
-mod seats;
+mod voters;
 mod watch;
 
 use std::convert::Infallible;
@@ -38,7 +38,7 @@ pub async fn lead(node: &Arc<Node>, raft: &Raft, ballot: Ballot) -> Result<(), E
     tracing::info!(term = ballot.term, reason, "no longer the Raft leader");
     *node.leader.lock() = None;
     node.route.lose(node.id);
-    node.seat.screen.abandon(ballot);
+    node.voter.filter.abandon(ballot);
     raft.trigger().heartbeat().await.map_err(Error::raft)
 }
 
@@ -65,7 +65,7 @@ async fn act(node: &Arc<Node>, raft: &Raft, ballot: Ballot) -> Result<Infallible
     tokio::select! {
         error = leader.coordinate(node) => error,
         never = watch::members(node, &leader) => match never {},
-        never = seats::keep_filled(node, raft) => match never {},
+        never = voters::maintain(node, raft) => match never {},
     }
 }
 
@@ -84,10 +84,10 @@ async fn bootstrap(node: &Node, raft: &Raft) -> Result<(), Error> {
     Ok(())
 }
 
-/// A node exits once it is forgotten, so it first gives up its seat. The coordinator asks again.
+/// A node exits once it is forgotten, so it first stops being a voter. The coordinator asks again.
 fn evicts_voter(node: &Node, command: &Command) -> bool {
     let Command::Forget { node: leaver } = command else { return false };
-    node.feed.latest().seating.voter_ids().any(|voter| voter == *leaver)
+    node.feed.latest().membership.voter_ids().any(|voter| voter == *leaver)
 }
 
 impl Leader {

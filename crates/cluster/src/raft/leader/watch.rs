@@ -40,7 +40,7 @@ pub async fn until_unfit(node: &Node, raft: &Raft, ballot: Ballot) -> &'static s
         if is_replaced {
             return "another election has begun";
         }
-        if node.seat.screen.is_abandoned(ballot) {
+        if node.voter.filter.is_abandoned(ballot) {
             return "a voter restarted during a commit";
         }
         if has_lost_quorum(raft, since) {

@@ -11,7 +11,7 @@ use openraft::{RaftSnapshotBuilder, Snapshot, SnapshotMeta};
 
 use super::{Change, Store};
 use crate::raft::feed::Feed;
-use crate::raft::types::{Applied, LogId, Seating, Types};
+use crate::raft::types::{Applied, LogId, StoredMembership, Types};
 
 #[derive(Clone)]
 pub struct Machine {
@@ -31,7 +31,7 @@ impl Machine {
 
 impl From<Applied> for SnapshotOf<Types, Applied> {
     fn from(applied: Applied) -> Self {
-        let last_membership = Seating::clone(&applied.seating);
+        let last_membership = StoredMembership::clone(&applied.membership);
         let meta = SnapshotMeta { last_log_id: applied.log_id, last_membership };
         Snapshot { meta, snapshot: applied }
     }
@@ -41,8 +41,8 @@ impl RaftStateMachine<Types> for Machine {
     type SnapshotData = Applied;
     type SnapshotBuilder = Self;
 
-    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Seating)> {
-        Ok((self.applied.log_id, Seating::clone(&self.applied.seating)))
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
+        Ok((self.applied.log_id, StoredMembership::clone(&self.applied.membership)))
     }
 
     async fn apply<S>(&mut self, mut stream: S) -> io::Result<()>

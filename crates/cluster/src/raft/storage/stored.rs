@@ -8,7 +8,7 @@ use braidstream_replication::NodeId;
 use openraft::{BasicNode, EntryPayload, Membership};
 use serde::{Deserialize, Serialize};
 
-use crate::raft::types::{Applied, Ballot, Entry, LogId, Seating, Standing, Vote};
+use crate::raft::types::{Applied, Ballot, DurableState, Entry, LogId, StoredMembership, Vote};
 
 /// The first entry of every log. All nodes derive it from their config, so that a first start is
 /// just a restart of the whole group, and goes through the same guard.
@@ -21,9 +21,9 @@ pub struct Stored {
     pub snapshot: Applied,
     pub purged: Option<LogId>,
     pub entries: VecDeque<Entry>,
-    /// The newest committed voters heard of. A node without a seat gets no log, and would otherwise
+    /// The newest committed voters heard of. A non-voter gets no log, and would otherwise
     /// vouch for voters that were replaced long ago.
-    pub heard_seating: Seating,
+    pub heard_membership: StoredMembership,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -35,7 +35,7 @@ pub enum Change {
     /// Drops the entries up to this one.
     Purge(LogId),
     Snapshot(Applied),
-    Seating(Seating),
+    Membership(StoredMembership),
 }
 
 impl Stored {
@@ -52,7 +52,7 @@ impl Stored {
             purged: None,
             entries: [Entry { log_id: FOUNDING, payload: EntryPayload::Membership(membership) }]
                 .into(),
-            heard_seating: Seating::default(),
+            heard_membership: StoredMembership::default(),
         }
     }
 
@@ -66,7 +66,7 @@ impl Stored {
                 self.purged = Some(upto);
             }
             Change::Snapshot(snapshot) => self.keep_snapshot(snapshot),
-            Change::Seating(seating) => self.heard_seating = seating,
+            Change::Membership(membership) => self.heard_membership = membership,
         }
     }
 
@@ -81,23 +81,23 @@ impl Stored {
     }
 
     /// The newest membership that this node knows.
-    pub fn seating(&self) -> Seating {
+    pub fn membership(&self) -> StoredMembership {
         let in_log = self.entries.iter().rev().find_map(|entry| match &entry.payload {
-            EntryPayload::Membership(seats) => {
-                Some(Seating::new(Some(entry.log_id), seats.clone()))
+            EntryPayload::Membership(members) => {
+                Some(StoredMembership::new(Some(entry.log_id), members.clone()))
             }
             _ => None,
         });
-        let known = [&*self.snapshot.seating, &self.heard_seating].into_iter().chain(&in_log);
-        known.max_by_key(|seating| seating.log_id()).cloned().unwrap_or_default()
+        let known = [&*self.snapshot.membership, &self.heard_membership].into_iter().chain(&in_log);
+        known.max_by_key(|membership| membership.log_id()).cloned().unwrap_or_default()
     }
 
-    pub fn standing(&self) -> Standing {
-        let (seating, own_log) = (self.seating(), self.last_log().max(self.snapshot.log_id));
-        Standing {
+    pub fn durable_state(&self) -> DurableState {
+        let (membership, own_log) = (self.membership(), self.last_log().max(self.snapshot.log_id));
+        DurableState {
             promised: self.vote.leader_id,
-            last_log: own_log.max(*seating.log_id()),
-            voter_sets: seating.get_joint_config().clone(),
+            last_log: own_log.max(*membership.log_id()),
+            voter_sets: membership.get_joint_config().clone(),
             is_blank: own_log <= Some(FOUNDING),
         }
     }

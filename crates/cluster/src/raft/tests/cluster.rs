@@ -194,7 +194,7 @@ impl Cluster {
     /// Waits until every running node knows exactly these voters.
     pub fn await_voters(&self, voters: &[NodeId]) {
         let agrees = |(_, control): &(_, Control)| {
-            control.node.feed.latest().seating.get_joint_config().len() == 1
+            control.node.feed.latest().membership.get_joint_config().len() == 1
                 && control.raft_status().voters == voters
         };
         eventually("the voters have changed", || self.running.values().all(agrees).then_some(()));

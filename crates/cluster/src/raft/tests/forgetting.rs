@@ -103,7 +103,7 @@ fn a_voter_restarts_after_another_has_been_dead_for_long() {
 }
 
 #[test]
-fn a_voter_that_cannot_finish_its_hearing_registers_without_its_seat() {
+fn a_voter_that_cannot_finish_its_recovery_registers_as_a_non_voter() {
     let mut cluster = Cluster::running(3);
     let leader = cluster.leader();
     let followers = cluster.all_but(&[leader]);

@@ -1,4 +1,4 @@
-//! Registration, joining and seats.
+//! Registration, joining and voters.
 
 use std::thread::sleep;
 
@@ -45,7 +45,7 @@ fn a_process_stops_when_another_starts_as_its_node() {
 }
 
 #[test]
-fn a_new_node_waits_until_it_is_added_and_then_gets_a_seat() {
+fn a_new_node_waits_until_it_is_added_and_then_becomes_a_voter() {
     let mut cluster = Cluster::new(3, 1);
     cluster.start(3);
     cluster.start_all(0..3);
@@ -70,7 +70,7 @@ fn the_emptied_sole_founder_of_a_grown_cluster_rejoins_it() {
 }
 
 #[test]
-fn a_dead_voters_seat_goes_to_a_spare_node() {
+fn a_spare_node_replaces_a_dead_voter() {
     let mut cluster = Cluster::new(6, 0);
     cluster.start_all(0..6);
     cluster.kill(2);
@@ -81,7 +81,7 @@ fn a_dead_voters_seat_goes_to_a_spare_node() {
 }
 
 #[test]
-fn removed_voters_give_up_their_seats_before_they_exit() {
+fn removed_voters_are_demoted_before_they_exit() {
     let mut cluster = Cluster::new(8, 0);
     cluster.configs.iter_mut().for_each(|config| config.partitions = 1);
     cluster.start_all(0..8);
@@ -95,7 +95,7 @@ fn removed_voters_give_up_their_seats_before_they_exit() {
     for &id in &leavers {
         assert_eq!(cluster.on(id, Control::failed), Error::Removed);
         assert!(
-            !cluster.control(id).node.feed.latest().seating.voter_ids().any(|voter| voter == id)
+            !cluster.control(id).node.feed.latest().membership.voter_ids().any(|voter| voter == id)
         );
         cluster.kill(id);
     }

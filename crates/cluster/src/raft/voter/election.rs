@@ -54,7 +54,7 @@ async fn campaign_until_led(node: &Node, raft: &Raft) {
             (state.vote.leader_id, state.last_log())
         };
         let has_yielded =
-            node.seat.yielded_at.lock().is_some_and(|at| at.elapsed() < election_time);
+            node.voter.yielded_at.lock().is_some_and(|at| at.elapsed() < election_time);
         if std::mem::replace(&mut last_ballot, ballot) != ballot {
             let candidate_first = if ballot.node_id == node.id { 0 } else { turn(node) + 2 };
             let mut routes = node.route.subscribe();
@@ -64,7 +64,7 @@ async fn campaign_until_led(node: &Node, raft: &Raft) {
             continue;
         }
         let is_disk_stuck = node.store.busy_for().is_some_and(|busy| busy > FIRST_ELECTION_TIME);
-        if node.seat.may_lead(last_log) && !has_yielded && !is_disk_stuck {
+        if node.voter.may_lead(last_log) && !has_yielded && !is_disk_stuck {
             release_lease(node, raft).await;
             raft.trigger().elect(true).await.ok();
         }
@@ -75,8 +75,8 @@ async fn campaign_until_led(node: &Node, raft: &Raft) {
 /// The highest id goes first, because its ballot also wins a tie.
 fn turn(node: &Node) -> u32 {
     let last_leader = node.route.last_heard().map(|(leader, _)| leader);
-    let seating = node.store.state().seating();
-    seating.voter_ids().filter(|&voter| voter > node.id && Some(voter) != last_leader).count()
+    let membership = node.store.state().membership();
+    membership.voter_ids().filter(|&voter| voter > node.id && Some(voter) != last_leader).count()
         as u32
 }
 

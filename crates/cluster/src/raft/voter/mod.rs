@@ -1,9 +1,9 @@
-//! A node's seat in the Raft group. Raft runs only on nodes that have one or are offered one, and
-//! only after their hearing (F5).
+//! A node's part in the Raft group. Raft runs only on voters and on nodes being promoted, and
+//! only after their recovery (F5).
 
 mod election;
-mod hearing;
 mod network;
+mod recovery;
 
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -17,25 +17,25 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 
-pub use self::hearing::answer as answer_hearing;
-use self::network::{Network, Screen};
+use self::network::{Network, ReplyFilter};
+pub use self::recovery::answer as answer_recovery;
 use crate::raft::guard::{RunId, Stamp};
 use crate::raft::node::Node;
 use crate::raft::storage::{Change, Machine};
-use crate::raft::types::{Hearing, LogId, Raft, Vote};
+use crate::raft::types::{LogId, Raft, Recovery, Vote};
 use crate::raft::wire::{RaftReply, RaftRequest, Reply};
 use crate::raft::{Error, leader};
 
 /// Raft's own heartbeats only tell the leader that it still has a quorum.
 const RAFT_HEARTBEAT_MS: u64 = 250;
 const RAFT_LEASE_MS: u64 = 1000;
-const ENTRIES_PER_SNAPSHOT: u64 = if cfg!(test) { 16 } else { 1000 };
+const ENTRIES_PER_SNAPSHOT: u64 = 1000;
 const RETIRE_PATIENCE: Duration = Duration::from_millis(500);
 
-pub struct Seat {
+pub struct Voter {
     pub raft: OnceLock<Raft>,
-    pub screen: Arc<Screen>,
-    hearing: watch::Sender<Option<Hearing>>,
+    pub filter: Arc<ReplyFilter>,
+    recovery: watch::Sender<Option<Recovery>>,
     stamp: Mutex<Stamp>,
     /// Another node has treated this one as a member of the group.
     offered: Notify,
@@ -44,12 +44,12 @@ pub struct Seat {
     is_retiring: AtomicBool,
 }
 
-impl Seat {
+impl Voter {
     pub fn new(run: RunId) -> Self {
         Self {
             raft: OnceLock::new(),
-            screen: Arc::default(),
-            hearing: watch::Sender::new(None),
+            filter: Arc::default(),
+            recovery: watch::Sender::new(None),
             stamp: Mutex::new(Stamp::new(run)),
             offered: Notify::new(),
             yielded_at: Mutex::new(None),
@@ -58,7 +58,7 @@ impl Seat {
     }
 
     fn allows(&self, last_log: Option<LogId>) -> bool {
-        self.hearing.borrow().as_ref().is_some_and(|hearing| hearing.allows(last_log))
+        self.recovery.borrow().as_ref().is_some_and(|recovery| recovery.allows(last_log))
     }
 
     fn may_lead(&self, last_log: Option<LogId>) -> bool {
@@ -66,29 +66,29 @@ impl Seat {
     }
 }
 
-/// Whether this node has no seat, or can vote and holds all that it may have forgotten. It registers
-/// only then, so that once it shows as up, the next node can fail. If it cannot get that far, the
-/// leader soon takes its seat away.
+/// Whether this node is no voter, or can vote and holds all that it may have forgotten. It
+/// registers only then, so that once it shows as up, the next node can fail. If it cannot get that
+/// far, the leader soon demotes it.
 pub fn is_ready(node: &Node) -> bool {
-    let (seating, own_log) = {
+    let (membership, own_log) = {
         let state = node.store.state();
-        (state.seating(), state.last_log())
+        (state.membership(), state.last_log())
     };
-    !seating.voter_ids().any(|voter| voter == node.id)
-        || node.seat.raft.get().is_some() && node.seat.allows(own_log)
+    !membership.voter_ids().any(|voter| voter == node.id)
+        || node.voter.raft.get().is_some() && node.voter.allows(own_log)
 }
 
 pub async fn run(node: Arc<Node>) -> Result<Infallible, Error> {
-    if node.store.state().seating().get_node(&node.id).is_none() {
-        node.seat.offered.notified().await;
+    if node.store.state().membership().get_node(&node.id).is_none() {
+        node.voter.offered.notified().await;
     }
-    let ballot = hearing::hold(&node).await;
+    let ballot = recovery::hold(&node).await;
     if ballot > node.store.state().vote.leader_id {
         let promise = Change::Vote(Vote::new(ballot.term, ballot.node_id));
         node.store.change_and_sync(promise).await.map_err(Error::raft)?;
     }
     let raft = start_raft(&node).await?;
-    node.spawn(hearing::complete(node.clone()));
+    node.spawn(recovery::complete(node.clone()));
     node.spawn(election::campaign(node.clone(), raft.clone()));
     let mut server = raft.server_metrics();
     loop {
@@ -96,7 +96,7 @@ pub async fn run(node: Arc<Node>) -> Result<Infallible, Error> {
             let now = server.borrow_and_update();
             (now.state, now.vote)
         };
-        if state.is_leader() && !node.seat.screen.is_abandoned(vote.leader_id) {
+        if state.is_leader() && !node.voter.filter.is_abandoned(vote.leader_id) {
             leader::lead(&node, &raft, vote.leader_id).await?;
         } else if server.changed().await.is_err() {
             let stopped = raft.is_initialized().await.err();
@@ -122,9 +122,9 @@ async fn start_raft(node: &Node) -> Result<Raft, Error> {
         ..openraft::Config::default()
     };
     let config = Arc::new(config.validate().map_err(Error::raft)?);
-    let screen = node.seat.screen.clone();
-    let machine = Machine::new(node.store.clone(), node.feed.clone(), screen.committed.clone());
-    let network = Network { peers: node.peers.clone(), screen };
+    let filter = node.voter.filter.clone();
+    let machine = Machine::new(node.store.clone(), node.feed.clone(), filter.committed.clone());
+    let network = Network { peers: node.peers.clone(), filter };
     let raft = Raft::new(node.id, config, network, node.store.clone(), machine).await;
     let raft = raft.map_err(Error::raft)?;
     let (stopped, running) = (node.stopped.clone(), raft.clone());
@@ -132,23 +132,23 @@ async fn start_raft(node: &Node) -> Result<Raft, Error> {
         stopped.cancelled().await;
         running.shutdown().await.ok();
     });
-    Ok(node.seat.raft.get_or_init(|| raft).clone())
+    Ok(node.voter.raft.get_or_init(|| raft).clone())
 }
 
 pub async fn handle(node: &Node, request: RaftRequest) -> Reply {
-    let Some(raft) = node.seat.raft.get() else {
-        node.seat.offered.notify_one();
+    let Some(raft) = node.voter.raft.get() else {
+        node.voter.offered.notify_one();
         return Reply::Nothing;
     };
     let reply = pass_to_raft(node, raft, request).await;
-    // Stamped last, so that it names every hearing that this request's effect may have missed.
-    reply.map_or(Reply::Nothing, |reply| Reply::Raft(reply, node.seat.stamp.lock().clone()))
+    // Stamped last, so that it names every recovery that this request's effect may have missed.
+    reply.map_or(Reply::Nothing, |reply| Reply::Raft(reply, node.voter.stamp.lock().clone()))
 }
 
 async fn pass_to_raft(node: &Node, raft: &Raft, request: RaftRequest) -> Option<RaftReply> {
     match request {
         RaftRequest::PreVote(request) | RaftRequest::Vote(request)
-            if !node.seat.allows(request.last_log_id) =>
+            if !node.voter.allows(request.last_log_id) =>
         {
             Some(refuse_vote(node))
         }
@@ -161,7 +161,7 @@ async fn pass_to_raft(node: &Node, raft: &Raft, request: RaftRequest) -> Option<
             raft.pre_vote(request).await.ok().map(RaftReply::Vote)
         }
         RaftRequest::Vote(request) => {
-            *node.seat.yielded_at.lock() = Some(Instant::now());
+            *node.voter.yielded_at.lock() = Some(Instant::now());
             election::release_lease(node, raft).await;
             raft.vote(request).await.ok().map(RaftReply::Vote)
         }
@@ -180,10 +180,10 @@ async fn pass_to_raft(node: &Node, raft: &Raft, request: RaftRequest) -> Option<
         }
         RaftRequest::Transfer(request) => {
             let is_heir = *request.to_node_id() == node.id;
-            if is_heir && !node.seat.may_lead(request.last_log_id().copied()) {
+            if is_heir && !node.voter.may_lead(request.last_log_id().copied()) {
                 return None;
             }
-            *node.seat.yielded_at.lock() = Some(Instant::now());
+            *node.voter.yielded_at.lock() = Some(Instant::now());
             raft.handle_transfer_leader(request).await.ok().map(RaftReply::Transfer)
         }
     }
@@ -196,8 +196,8 @@ fn refuse_vote(node: &Node) -> RaftReply {
 
 /// Stops campaigning and, on a leader, waits until another voter has taken over.
 pub async fn retire(node: &Node) {
-    node.seat.is_retiring.store(true, Ordering::Relaxed);
-    let Some(raft) = node.seat.raft.get().filter(|raft| raft.is_leader()) else { return };
+    node.voter.is_retiring.store(true, Ordering::Relaxed);
+    let Some(raft) = node.voter.raft.get().filter(|raft| raft.is_leader()) else { return };
     let hand_over = async {
         if leader::hand_over(node, raft).await {
             let mut routes = node.route.subscribe();

@@ -23,18 +23,18 @@ use crate::raft::wire::{RaftReply, RaftRequest, Reply, Request};
 /// A reply may wait for a slow disk. A dead connection fails the call sooner.
 const PATIENCE: Duration = Duration::from_secs(10);
 
-pub struct Screen {
+pub struct ReplyFilter {
     tally: Mutex<Tally<Ballot>>,
     pub committed: Arc<AtomicU64>,
 }
 
-impl Default for Screen {
+impl Default for ReplyFilter {
     fn default() -> Self {
         Self { tally: Mutex::new(Tally::new()), committed: Arc::default() }
     }
 }
 
-impl Screen {
+impl ReplyFilter {
     pub fn meet(&self, stamp: &Stamp) {
         self.tally.lock().meet(stamp, self.committed.load(Ordering::Relaxed));
     }
@@ -51,21 +51,21 @@ impl Screen {
 
 pub struct Network {
     pub peers: Arc<Peers>,
-    pub screen: Arc<Screen>,
+    pub filter: Arc<ReplyFilter>,
 }
 
 pub struct Client {
     target: NodeId,
     peers: Arc<Peers>,
-    screen: Arc<Screen>,
+    filter: Arc<ReplyFilter>,
 }
 
 impl RaftNetworkFactory<Types> for Network {
     type Network = Client;
 
-    async fn new_client(&mut self, target: NodeId, seat: &BasicNode) -> Client {
-        self.peers.suggest_address(target, &seat.addr);
-        Client { target, peers: self.peers.clone(), screen: self.screen.clone() }
+    async fn new_client(&mut self, target: NodeId, voter: &BasicNode) -> Client {
+        self.peers.suggest_address(target, &voter.addr);
+        Client { target, peers: self.peers.clone(), filter: self.filter.clone() }
     }
 }
 
@@ -73,7 +73,7 @@ impl Client {
     async fn call(&self, request: RaftRequest) -> Result<RaftReply, Unreachable<Types>> {
         match self.peers.call(self.target, Request::Raft(request), PATIENCE).await {
             Ok(Reply::Raft(reply, stamp)) => {
-                self.screen.meet(&stamp);
+                self.filter.meet(&stamp);
                 Ok(reply)
             }
             Ok(_) => Err(no_answer()),
@@ -89,10 +89,10 @@ impl Client {
         supports: u64,
         request: RaftRequest,
     ) -> Result<Option<RaftReply>, Unreachable<Types>> {
-        while !self.screen.is_abandoned(ballot) {
-            let ticket = self.screen.tally.lock().ticket();
+        while !self.filter.is_abandoned(ballot) {
+            let ticket = self.filter.tally.lock().ticket();
             let reply = self.call(request.clone()).await?;
-            if self.screen.tally.lock().judge(ballot, ticket, supports) == Verdict::Count {
+            if self.filter.tally.lock().judge(ballot, ticket, supports) == Verdict::Count {
                 return Ok(Some(reply));
             }
         }

@@ -1,4 +1,4 @@
-//! A model of Raft's elections and commits, run with the real [`Hearing`] and [`Tally`].
+//! A model of Raft's elections and commits, run with the real [`Recovery`] and [`Tally`].
 //!
 //! Node 0 leads, and has appended an entry that nobody else has yet. From there the checker tries
 //! every order of calls, campaigns and restarts within [`Bounds`]. Any call may be lost, and one
@@ -13,7 +13,7 @@ use braidstream_replication::NodeId;
 use stateright::{Model, Property};
 
 use super::tally::Ticket;
-use super::{Hearing, RunId, Stamp, Standing, Tally, Verdict};
+use super::{DurableState, Recovery, RunId, Stamp, Tally, Verdict};
 
 /// A term and a candidate.
 type Ballot = (u8, u8);
@@ -60,7 +60,7 @@ struct Group {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Role {
-    Hearing,
+    Recovery,
     Follower,
     /// With the set of nodes that have voted, or that have acknowledged the whole log.
     Candidate(u8),
@@ -72,7 +72,7 @@ struct Voter {
     promised: Ballot,
     log: Log,
     role: Role,
-    hearing: Option<Hearing<Ballot, LogId>>,
+    recovery: Option<Recovery<Ballot, LogId>>,
     stamp: Stamp,
     tally: Tally<Ballot>,
 }
@@ -127,8 +127,8 @@ impl Group {
         nodes.count_ones() * 2 > self.bounds.voters.into()
     }
 
-    fn standing(&self, voter: &Voter) -> Standing<Ballot, LogId> {
-        Standing {
+    fn durable_state(&self, voter: &Voter) -> DurableState<Ballot, LogId> {
+        DurableState {
             promised: voter.promised,
             last_log: last_id(&voter.log),
             voter_sets: vec![(0..NodeId::from(self.bounds.voters)).collect()],
@@ -137,7 +137,7 @@ impl Group {
     }
 
     fn allows(&self, voter: &Voter, log: &Log, part: Part) -> bool {
-        !self.has(part) || voter.hearing.as_ref().is_none_or(|heard| heard.allows(last_id(log)))
+        !self.has(part) || voter.recovery.as_ref().is_none_or(|heard| heard.allows(last_id(log)))
     }
 
     fn campaign(&self, state: &mut State, id: u8) -> Option<()> {
@@ -157,7 +157,9 @@ impl Group {
         let callee = &mut state.voters[usize::from(to)];
         let is_log_new_enough = last_id(&log) >= last_id(&callee.log)
             && self.allows(callee, &log, Part::VoteOnlyForNewLogs);
-        if callee.role == Role::Hearing || ballot < callee.promised || is_vote && !is_log_new_enough
+        if callee.role == Role::Recovery
+            || ballot < callee.promised
+            || is_vote && !is_log_new_enough
         {
             return None;
         }
@@ -205,10 +207,10 @@ impl Group {
             Disk::Old => (voter.promised, voter.log) = (FIRST_BALLOT, vec![FIRST_BALLOT]),
             Disk::Empty => (voter.promised, voter.log) = (Ballot::default(), Vec::new()),
         }
-        // A hearing only ever forbids, so skipping that of an intact disk hides no violation.
+        // A recovery only ever forbids, so skipping that of an intact disk hides no violation.
         let is_heard = self.has(Part::Everything) && disk != Disk::Intact;
-        voter.role = if is_heard { Role::Hearing } else { Role::Follower };
-        voter.hearing = is_heard.then(|| Hearing::new(id.into(), self.standing(voter)));
+        voter.role = if is_heard { Role::Recovery } else { Role::Follower };
+        voter.recovery = is_heard.then(|| Recovery::new(id.into(), self.durable_state(voter)));
         voter.stamp = Stamp::new(if self.has(Part::StampOwnRun) { second_run(id) } else { 0 });
         voter.tally = fresh_tally();
     }
@@ -218,11 +220,12 @@ impl Group {
         if self.has(Part::StampAnsweredRuns) {
             witness.stamp.add(second_run(asker), || unreachable!("the stamp has room"));
         }
-        let answer = self.standing(witness);
+        let answer = self.durable_state(witness);
         let voter = &mut state.voters[usize::from(asker)];
-        let hearing = voter.hearing.as_mut()?;
-        hearing.hear(asked.into(), answer);
-        if let Some(ballot) = hearing.ballot_to_promise().filter(|_| voter.role == Role::Hearing) {
+        let recovery = voter.recovery.as_mut()?;
+        recovery.hear(asked.into(), answer);
+        if let Some(ballot) = recovery.ballot_to_promise().filter(|_| voter.role == Role::Recovery)
+        {
             voter.role = Role::Follower;
             if self.has(Part::PromiseHighestBallot) {
                 voter.promised = ballot;
@@ -265,7 +268,7 @@ impl Model for Group {
             promised: FIRST_BALLOT,
             log: vec![FIRST_BALLOT],
             role: Role::Follower,
-            hearing: None,
+            recovery: None,
             stamp: Stamp::new(0),
             tally: fresh_tally(),
         };
@@ -289,10 +292,10 @@ impl Model for Group {
         for (id, voter) in (0..).zip(&state.voters) {
             self.calls(state, id, actions);
             let may_campaign = candidates.contains(&id) && state.campaigns < campaigns;
-            if may_campaign && voter.role != Role::Hearing {
+            if may_campaign && voter.role != Role::Recovery {
                 actions.push(Action::Campaign(id));
             }
-            if voter.hearing.is_some() {
+            if voter.recovery.is_some() {
                 let others = (0..self.bounds.voters).filter(|&other| other != id);
                 actions.extend(others.map(|asked| Action::Hear { asker: id, asked }));
             } else if state.restarted & 1 << id != 0 {

@@ -1,8 +1,8 @@
-//! Keeps the Raft group's seats with live nodes.
+//! Keeps the Raft group's voters on live nodes.
 //!
 //! A restarted voter must hear from one member of every majority (F5), so a dead voter makes the
-//! next restart harder: with three voters, impossible. Its seat is therefore taken away within
-//! seconds, even if no other node can fill it.
+//! next restart harder: with three voters, impossible. It is therefore demoted within
+//! seconds, even if no other node can replace it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -18,14 +18,14 @@ use tokio::time::{Instant, sleep_until};
 use super::watch::synced_by;
 use crate::raft::heartbeats::next_beat;
 use crate::raft::node::Node;
-use crate::raft::types::{Raft, Seating, Types};
+use crate::raft::types::{Raft, StoredMembership, Types};
 
 /// Longer than an ordinary restart takes to register.
-const UNSEAT_AFTER: Duration = Duration::from_millis(if cfg!(test) { 1000 } else { 3000 });
+const DEMOTE_AFTER: Duration = Duration::from_millis(3000);
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(2);
 
-pub async fn keep_filled(node: &Node, raft: &Raft) -> Infallible {
+pub async fn maintain(node: &Node, raft: &Raft) -> Infallible {
     let mut dead_since = BTreeMap::new();
     let mut feed = node.feed.subscribe();
     loop {
@@ -33,16 +33,16 @@ pub async fn keep_filled(node: &Node, raft: &Raft) -> Infallible {
             () = sleep_until(next_beat(CHECK_INTERVAL)) => {}
             _ = feed.changed() => {}
         }
-        let seating = raft.server_metrics().borrow_watched().membership_config.clone();
+        let membership = raft.server_metrics().borrow_watched().membership_config.clone();
         let map = node.feed.latest().map;
-        let current = seating.get_joint_config().last().cloned().unwrap_or_default();
+        let current = membership.get_joint_config().last().cloned().unwrap_or_default();
         dead_since.retain(|&voter, _| current.contains(&voter) && !map.is_alive(voter));
         let is_kept = |voter: &NodeId| {
-            dead_since.entry(*voter).or_insert_with(Instant::now).elapsed() < UNSEAT_AFTER
+            dead_since.entry(*voter).or_insert_with(Instant::now).elapsed() < DEMOTE_AFTER
         };
         let kept = current.iter().copied().filter(is_kept).collect();
         let wanted = choose(&map, &current, &kept);
-        if let Err(cause) = seat(raft, &map, &seating, wanted).await {
+        if let Err(cause) = reconfigure(raft, &map, &membership, wanted).await {
             tracing::debug!(%cause, "could not change the Raft voters");
         }
     }
@@ -54,27 +54,27 @@ fn choose(map: &Map, current: &BTreeSet<NodeId>, kept: &BTreeSet<NodeId>) -> BTr
     if kept.is_empty() || wanted.len() < 2 { voters(map, current) } else { wanted }
 }
 
-async fn seat(
+async fn reconfigure(
     raft: &Raft,
     map: &Map,
-    seating: &Seating,
+    membership: &StoredMembership,
     wanted: BTreeSet<NodeId>,
 ) -> Result<(), RaftError<Types, ClientWriteError<Types>>> {
-    let is_joint = seating.get_joint_config().len() > 1;
+    let is_joint = membership.get_joint_config().len() > 1;
     let mut ready = wanted.clone();
     for member in map.members().filter(|member| wanted.contains(&member.info.id)) {
         let (id, address) = (member.info.id, BasicNode::new(&member.info.control_address));
-        if !seating.voter_ids().any(|voter| voter == id) {
-            if !catch_up(raft, seating, id, address).await? {
+        if !membership.voter_ids().any(|voter| voter == id) {
+            if !catch_up(raft, membership, id, address).await? {
                 ready.remove(&id);
             }
-        } else if seating.get_node(&id) != Some(&address) && !is_joint {
+        } else if membership.get_node(&id) != Some(&address) && !is_joint {
             raft.change_membership(ChangeMembers::SetNodes([(id, address)].into()), true).await?;
         }
     }
-    let learners = seating.membership().non_write_voter_ids();
+    let learners = membership.membership().non_write_voter_ids();
     let unwanted: BTreeSet<_> = learners.filter(|id| !wanted.contains(id)).collect();
-    let is_different = is_joint || !seating.voter_ids().eq(ready.iter().copied());
+    let is_different = is_joint || !membership.voter_ids().eq(ready.iter().copied());
     if is_different && ready.len() >= wanted.len().clamp(1, 2) {
         raft.change_membership(ready.clone(), false).await?;
         tracing::info!(voters = ?ready, "changed the Raft voters");
@@ -84,14 +84,14 @@ async fn seat(
     Ok(())
 }
 
-/// Sends a node the log, so that its seat will hold nothing up. Returns whether it has it in time.
+/// Sends a node the log, so that promoting it holds nothing up. Returns whether it has it in time.
 async fn catch_up(
     raft: &Raft,
-    seating: &Seating,
+    membership: &StoredMembership,
     id: NodeId,
     address: BasicNode,
 ) -> Result<bool, RaftError<Types, ClientWriteError<Types>>> {
-    if seating.get_node(&id).is_none() {
+    if membership.get_node(&id).is_none() {
         raft.add_learner(id, address, false).await?;
     }
     let committed = raft.metrics().borrow_watched().last_applied;

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 /// What one node has on its disk. `B` is a ballot and `L` the id of a log entry.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Standing<B, L> {
+pub struct DurableState<B, L> {
     pub promised: B,
     pub last_log: L,
     /// The voters as of `last_log`: two sets while they are being changed.
@@ -18,21 +18,21 @@ pub struct Standing<B, L> {
 
 /// The answers that one run of a node has collected since it started.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Hearing<B, L> {
+pub struct Recovery<B, L> {
     me: NodeId,
-    own: Standing<B, L>,
-    answers: BTreeMap<NodeId, Standing<B, L>>,
+    own: DurableState<B, L>,
+    answers: BTreeMap<NodeId, DurableState<B, L>>,
 }
 
-impl<B: Ord + Copy, L: Ord + Copy> Hearing<B, L> {
-    pub fn new(me: NodeId, own: Standing<B, L>) -> Self {
+impl<B: Ord + Copy, L: Ord + Copy> Recovery<B, L> {
+    pub fn new(me: NodeId, own: DurableState<B, L>) -> Self {
         Self { me, own, answers: BTreeMap::new() }
     }
 
     /// Any answer since this run began is good enough, so the one that asks least of candidates is
     /// kept. A log can shrink: a crash drops the entries that it had not synced.
-    pub fn hear(&mut self, node: NodeId, answer: Standing<B, L>) {
-        let is_better = |old: &Standing<B, L>| old.is_blank || answer.last_log < old.last_log;
+    pub fn hear(&mut self, node: NodeId, answer: DurableState<B, L>) {
+        let is_better = |old: &DurableState<B, L>| old.is_blank || answer.last_log < old.last_log;
         if node != self.me && self.answers.get(&node).is_none_or(is_better) {
             self.answers.insert(node, answer);
         }
@@ -62,7 +62,7 @@ impl<B: Ord + Copy, L: Ord + Copy> Hearing<B, L> {
     /// includes another voter that answered with a log no newer. So no majority, with or without
     /// an earlier run of this node, has committed anything that the candidate lacks.
     pub fn allows(&self, last_log: L) -> bool {
-        let no_newer = |answer: &&Standing<B, L>| answer.last_log <= last_log;
+        let no_newer = |answer: &&DurableState<B, L>| answer.last_log <= last_log;
         let answer_of = |voter| self.answers.get(voter).filter(no_newer);
         let voter_sets = &self.newest(self.answers.values().filter(no_newer)).voter_sets;
         self.own.last_log <= last_log
@@ -77,8 +77,8 @@ impl<B: Ord + Copy, L: Ord + Copy> Hearing<B, L> {
 
     fn newest<'a>(
         &'a self,
-        answers: impl Iterator<Item = &'a Standing<B, L>>,
-    ) -> &'a Standing<B, L> {
+        answers: impl Iterator<Item = &'a DurableState<B, L>>,
+    ) -> &'a DurableState<B, L> {
         answers
             .fold(&self.own, |best, next| if next.last_log > best.last_log { next } else { best })
     }
@@ -88,17 +88,17 @@ impl<B: Ord + Copy, L: Ord + Copy> Hearing<B, L> {
 mod tests {
     use super::*;
 
-    fn standing(last_log: u8, voter_sets: &[&[NodeId]]) -> Standing<u8, u8> {
+    fn durable_state(last_log: u8, voter_sets: &[&[NodeId]]) -> DurableState<u8, u8> {
         let voter_sets = voter_sets.iter().map(|set| set.iter().copied().collect()).collect();
-        Standing { promised: last_log, last_log, voter_sets, is_blank: last_log == 0 }
+        DurableState { promised: last_log, last_log, voter_sets, is_blank: last_log == 0 }
     }
 
     fn answers_needed(voters: &[NodeId], last_log: u8) -> usize {
-        let mut hearing = Hearing::new(0, standing(0, &[voters]));
+        let mut recovery = Recovery::new(0, durable_state(0, &[voters]));
         let mut asked = 0;
-        while hearing.ballot_to_promise().is_none() {
+        while recovery.ballot_to_promise().is_none() {
             asked += 1;
-            hearing.hear(voters[asked], standing(last_log, &[voters]));
+            recovery.hear(voters[asked], durable_state(last_log, &[voters]));
         }
         asked
     }
@@ -116,33 +116,33 @@ mod tests {
 
     #[test]
     fn a_newer_log_replaces_the_voters_that_must_answer() {
-        let mut hearing = Hearing::new(0, standing(1, &[&[0, 1]]));
-        hearing.hear(1, standing(5, &[&[0, 1], &[0, 7, 8]]));
-        assert_eq!(hearing.missing(), [7, 8].into());
-        hearing.hear(7, standing(5, &[&[0, 1], &[0, 7, 8]]));
-        assert_eq!(hearing.ballot_to_promise(), None);
-        hearing.hear(8, standing(6, &[&[0, 7, 8]]));
-        assert_eq!(hearing.ballot_to_promise(), Some(6));
+        let mut recovery = Recovery::new(0, durable_state(1, &[&[0, 1]]));
+        recovery.hear(1, durable_state(5, &[&[0, 1], &[0, 7, 8]]));
+        assert_eq!(recovery.missing(), [7, 8].into());
+        recovery.hear(7, durable_state(5, &[&[0, 1], &[0, 7, 8]]));
+        assert_eq!(recovery.ballot_to_promise(), None);
+        recovery.hear(8, durable_state(6, &[&[0, 7, 8]]));
+        assert_eq!(recovery.ballot_to_promise(), Some(6));
     }
 
     #[test]
     fn an_entry_that_only_one_of_five_holds_does_not_block_elections() {
         let voters: &[&[NodeId]] = &[&[0, 1, 2, 3, 4]];
-        let mut hearing = Hearing::new(0, standing(3, voters));
+        let mut recovery = Recovery::new(0, durable_state(3, voters));
         for (node, last_log) in [(1, 4), (2, 3), (3, 3)] {
-            hearing.hear(node, standing(last_log, voters));
+            recovery.hear(node, durable_state(last_log, voters));
         }
-        assert!(hearing.allows(4) && !hearing.allows(3));
-        hearing.hear(4, standing(3, voters));
-        assert!(hearing.allows(3) && !hearing.allows(2));
+        assert!(recovery.allows(4) && !recovery.allows(3));
+        recovery.hear(4, durable_state(3, voters));
+        assert!(recovery.allows(3) && !recovery.allows(2));
     }
 
     #[test]
     fn an_entry_that_its_only_holder_has_lost_does_not_block_elections() {
-        let mut hearing = Hearing::new(0, standing(3, &[&[0, 1]]));
-        hearing.hear(1, standing(4, &[&[0, 1]]));
-        assert!(!hearing.allows(3));
-        hearing.hear(1, standing(3, &[&[0, 1]]));
-        assert!(hearing.allows(3));
+        let mut recovery = Recovery::new(0, durable_state(3, &[&[0, 1]]));
+        recovery.hear(1, durable_state(4, &[&[0, 1]]));
+        assert!(!recovery.allows(3));
+        recovery.hear(1, durable_state(3, &[&[0, 1]]));
+        assert!(recovery.allows(3));
     }
 }

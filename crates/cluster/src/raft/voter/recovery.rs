@@ -11,13 +11,13 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::raft::guard::RunId;
 use crate::raft::node::Node;
-use crate::raft::types::{Ballot, Hearing};
+use crate::raft::types::{Ballot, Recovery};
 use crate::raft::wire::{Reply, Request};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 const LATE_RETRY_DELAY: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(2);
-/// A hearing that takes this long starts again, in case the voters have changed meanwhile.
+/// A recovery that takes this long starts again, in case the voters have changed meanwhile.
 const MAX_LENGTH: Duration = Duration::from_secs(3);
 /// A sole voter has nobody to ask, though the group may have grown since its disk was current.
 /// If it has, its members dial this node well within this time, and are then asked.
@@ -25,27 +25,30 @@ const SOLE_VOTER_WAIT: Duration = Duration::from_millis(500);
 
 pub fn answer(node: &Node, run: RunId) -> Reply {
     let stamp = {
-        let mut stamp = node.seat.stamp.lock();
+        let mut stamp = node.voter.stamp.lock();
         stamp.add(run, rand::random);
         stamp.clone()
     };
     let state = node.store.state();
-    let addresses = state.seating().nodes().map(|(id, seat)| (*id, seat.addr.clone())).collect();
-    Reply::Standing { standing: state.standing(), addresses, stamp }
+    let addresses =
+        state.membership().nodes().map(|(id, voter)| (*id, voter.addr.clone())).collect();
+    Reply::Recovery { durable_state: state.durable_state(), addresses, stamp }
 }
 
 /// Asks until enough voters have answered, and returns the ballot to promise.
 pub async fn hold(node: &Node) -> Ballot {
-    let mut answers = node.seat.hearing.subscribe();
-    let is_sole_voter = node.store.state().seating().voter_ids().eq([node.id]);
+    let mut answers = node.voter.recovery.subscribe();
+    let is_sole_voter = node.store.state().membership().voter_ids().eq([node.id]);
     let earliest_end =
         Instant::now() + if is_sole_voter { SOLE_VOTER_WAIT } else { Duration::ZERO };
     loop {
-        node.seat.hearing.send_replace(Some(Hearing::new(node.id, node.store.state().standing())));
+        node.voter
+            .recovery
+            .send_replace(Some(Recovery::new(node.id, node.store.state().durable_state())));
         let enough = async {
             sleep_until(earliest_end).await;
             let heard =
-                answers.wait_for(|h| h.as_ref().and_then(Hearing::ballot_to_promise).is_some());
+                answers.wait_for(|h| h.as_ref().and_then(Recovery::ballot_to_promise).is_some());
             heard.await.ok()?.as_ref()?.ballot_to_promise()
         };
         tokio::select! {
@@ -58,7 +61,7 @@ pub async fn hold(node: &Node) -> Ballot {
     }
 }
 
-/// Asks every known node, each at its own pace. One without a seat may know of newer voters.
+/// Asks every known node, each at its own pace. A non-voter may know of newer voters.
 async fn ask_everyone(node: &Node) {
     let mut asked = vec![node.id];
     let mut asking = FuturesUnordered::new();
@@ -84,9 +87,9 @@ async fn ask_everyone(node: &Node) {
 /// show that the entries it lacks were never committed.
 pub async fn complete(node: Arc<Node>) {
     let own_log = || node.store.state().last_log();
-    while !node.seat.allows(own_log()) {
+    while !node.voter.allows(own_log()) {
         if node.route.fresh_leader().is_none() {
-            let voters = node.seat.hearing.borrow().as_ref().map(Hearing::other_voters);
+            let voters = node.voter.recovery.borrow().as_ref().map(Recovery::other_voters);
             let asks = voters.into_iter().flatten().map(|voter| ask(&node, voter));
             join_all(asks).await;
         }
@@ -95,20 +98,20 @@ pub async fn complete(node: Arc<Node>) {
 }
 
 fn missing(node: &Node) -> Vec<NodeId> {
-    node.seat.hearing.borrow().iter().flat_map(Hearing::missing).collect()
+    node.voter.recovery.borrow().iter().flat_map(Recovery::missing).collect()
 }
 
 /// Returns whether `peer` answered.
 async fn ask(node: &Node, peer: NodeId) -> bool {
-    let reply = node.peers.call(peer, Request::Hearing(node.run), PATIENCE).await;
-    let Ok(Reply::Standing { standing, addresses, stamp }) = reply else { return false };
-    node.seat.screen.meet(&stamp);
+    let reply = node.peers.call(peer, Request::Recovery(node.run), PATIENCE).await;
+    let Ok(Reply::Recovery { durable_state, addresses, stamp }) = reply else { return false };
+    node.voter.filter.meet(&stamp);
     for (voter, address) in addresses {
         node.peers.suggest_address(voter, &address);
     }
-    node.seat.hearing.send_modify(|hearing| {
-        if let Some(hearing) = hearing {
-            hearing.hear(peer, standing);
+    node.voter.recovery.send_modify(|recovery| {
+        if let Some(recovery) = recovery {
+            recovery.hear(peer, durable_state);
         }
     });
     true
