@@ -110,6 +110,8 @@ impl Admin {
         let mut status = filled.await.unwrap_or_else(|| self.blank_status.clone());
         let raft = self.control.raft_status();
         (status.raft_leader, status.raft_voters) = (raft.leader, raft.voters);
+        let clock = self.control.clock_status();
+        (status.clock_skew_ms, status.clock_problem) = (clock.skew_ms, clock.problem);
         status.loaded_bytes = self.storage.progress.bytes_done();
         status.bytes_to_load = self.storage.progress.bytes_total();
         status.usage.client_connections = self.port.counters().connections;

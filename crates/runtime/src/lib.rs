@@ -22,6 +22,7 @@ use std::time::Instant;
 use crate::admin::{NodeStatus, serve_http};
 use anyhow::Context;
 use braidstream_cluster::raft::Control;
+use braidstream_cluster::time::ClusterClock;
 use braidstream_config::Config;
 use braidstream_net::{ClientAccess, ClientCredentials, Login, Transport};
 use braidstream_replication::Identity;
@@ -65,7 +66,8 @@ async fn serve(config: Arc<Config>) -> anyhow::Result<()> {
     let (command_sender, commands) = mpsc::channel(MAX_QUEUED_COMMANDS);
     // This waits for the disk, and a client that was let in meanwhile would get no answer.
     let control = Control::start(&config).await?;
-    let (port, clients) = start_port(&config, access.clone(), waker, command_sender)?;
+    let (port, clients) =
+        start_port(&config, control.clock(), access.clone(), waker, command_sender)?;
     let admin = Arc::new(Admin {
         blank_status: NodeStatus::new(&config),
         founders: config.members.len(),
@@ -111,6 +113,7 @@ async fn serve(config: Arc<Config>) -> anyhow::Result<()> {
 
 fn start_port(
     config: &Config,
+    clock: ClusterClock,
     access: ClientAccess,
     waker: Arc<Waker>,
     commands: mpsc::Sender<(Vec<u8>, Login, braidstream_seats::port::AdminReply)>,
@@ -118,6 +121,7 @@ fn start_port(
     let port_config = braidstream_seats::port::Config {
         threads: config.client_threads(),
         max_connections: config.max_connections,
+        clock: Arc::new(move || clock.now()),
         access,
     };
     let listener = braidstream_net::bind(config.client_listen())?;

@@ -27,11 +27,18 @@ pub struct Config {
     pub max_connections: usize,
     /// With a password, a connection must send `AUTH` or `HELLO ... AUTH` first.
     pub access: ClientAccess,
+    /// The time by which keys expire, in Unix milliseconds, or 0 while it is not known.
+    pub clock: Arc<dyn Fn() -> u64 + Send + Sync>,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { threads: 1, max_connections: 20_000, access: ClientAccess::default() }
+        Self {
+            threads: 1,
+            max_connections: 20_000,
+            access: ClientAccess::default(),
+            clock: Arc::new(|| 0),
+        }
     }
 }
 

@@ -24,6 +24,7 @@ mod server;
 mod storage;
 #[cfg(test)]
 mod tests;
+mod timekeeping;
 mod types;
 mod voter;
 mod wire;
@@ -37,6 +38,7 @@ use tokio::sync::watch;
 
 pub use crate::raft::error::{Error, RequestError};
 use crate::raft::node::Node;
+pub use crate::raft::timekeeping::ClockStatus;
 use crate::raft::wire::{Answer, Question};
 use crate::time::ClusterClock;
 
@@ -90,7 +92,11 @@ impl Control {
 
     /// Cluster time (T1). It is valid once [`Self::registered`] has returned.
     pub fn clock(&self) -> ClusterClock {
-        self.node.clock.clone()
+        self.node.time.clock.clone()
+    }
+
+    pub fn clock_status(&self) -> ClockStatus {
+        self.node.time.status()
     }
 
     pub fn raft_status(&self) -> RaftStatus {

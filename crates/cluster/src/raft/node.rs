@@ -20,10 +20,10 @@ use crate::raft::leader::Leader;
 use crate::raft::peers::{CallError, Peers};
 use crate::raft::route::Route;
 use crate::raft::storage::{Store, Stored};
+use crate::raft::timekeeping::{self, Timekeeper};
 use crate::raft::voter::{self, Voter};
 use crate::raft::wire::{Answer, Question, Reply, Request};
 use crate::raft::{Error, RequestError, registration, server};
-use crate::time::ClusterClock;
 
 /// Long enough for an election after a silent failure.
 const LEADER_SEARCH: Duration = Duration::from_millis(1200);
@@ -41,7 +41,7 @@ pub struct Node {
     pub feed: Feed,
     pub outbox: Outbox,
     pub voter: Voter,
-    pub clock: ClusterClock,
+    pub time: Timekeeper,
     /// Set while this node acts as the leader.
     pub leader: Mutex<Option<Arc<Leader>>>,
     /// 0 until this process has registered.
@@ -67,6 +67,7 @@ impl Node {
         node.spawn_vital(writer.run());
         node.spawn_vital(registration::track_members(node.clone()));
         node.spawn_vital(registration::register_and_publish(node.clone()));
+        node.spawn_vital(timekeeping::run(node.clone()));
         node.spawn_vital(voter::run(node.clone()));
         node.spawn(server::serve(node.clone(), listener, transport));
         node.spawn(heartbeats::send(node.clone()));
@@ -88,7 +89,7 @@ impl Node {
             feed: Feed::default(),
             outbox: Outbox::default(),
             voter: Voter::new(run),
-            clock: ClusterClock::from_wall_clock(),
+            time: Timekeeper::new(),
             leader: Mutex::new(None),
             incarnation: watch::Sender::new(0),
             map: watch::Sender::default(),

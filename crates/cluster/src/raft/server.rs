@@ -102,6 +102,7 @@ async fn handle(node: &Node, request: Request) -> Reply {
             sleep(HOLD).await;
             Reply::Nothing
         }
+        Request::Time => Reply::Time(node.time.read()),
         Request::Feed(from) => node.feed.serve(from).await,
         Request::Leader { question, may_relay } => node.answer(question, may_relay).await,
     }

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::raft::RequestError;
 use crate::raft::guard::{RunId, Stamp};
 use crate::raft::types::{Applied, Ballot, DurableState, Entry, LogId, Types, Vote};
+use crate::time::Reading;
 
 /// How long a node holds a call that waits for something to happen.
 pub const HOLD: Duration = Duration::from_secs(5);
@@ -32,6 +33,8 @@ pub enum Request {
         question: Question,
         may_relay: bool,
     },
+    /// Asks what the node's clocks read (T1).
+    Time,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -55,6 +58,7 @@ pub enum Reply {
     Nothing,
     /// The node passed the question on, and got no answer.
     RelayFailed,
+    Time(Reading),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -7,3 +7,4 @@ mod model;
 mod moves;
 mod placement;
 mod random;
+mod time;

@@ -61,6 +61,10 @@ impl ClusterStatus {
                 status.healthy &= !status.map.uses(id);
                 status.problems.push(format!("node {id} {fault}"));
             }
+            if let Ok(NodeStatus { clock_problem: Some(problem), .. }) = &answer {
+                status.healthy = false;
+                status.problems.push(format!("node {id} {problem}"));
+            }
             let down = || NodeStatus { id, state: NodeState::Down, ..NodeStatus::default() };
             status.nodes.push(answer.unwrap_or_else(|_| down()));
         }

@@ -18,6 +18,8 @@ pub fn metrics(status: &NodeStatus) -> String {
     for (name, help, value) in gauges(status) {
         registry.register(name, help, ConstGauge::new(value as i64));
     }
+    let skew = ConstGauge::new(status.clock_skew_ms);
+    registry.register("clock_skew_milliseconds", "The wall clock minus cluster time", skew);
     for (name, help, value) in counters(&status.counters) {
         registry.register(name, help, ConstCounter::new(value));
     }

@@ -29,6 +29,10 @@ pub struct NodeStatus {
     pub map_version: u64,
     pub raft_leader: Option<NodeId>,
     pub raft_voters: Vec<NodeId>,
+    /// The wall clock minus cluster time.
+    pub clock_skew_ms: i64,
+    /// Set if the skew is too large, or cluster time cannot start.
+    pub clock_problem: Option<String>,
     pub actives: u32,
     pub replicas: u32,
     pub learners: u32,

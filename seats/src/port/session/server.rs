@@ -1,7 +1,7 @@
 //! Commands about the node.
 
 use std::fmt::Write;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use crate::resp::{Args, MAX_VALUE_BYTES, parse_integer, write};
 
@@ -23,10 +23,13 @@ pub(super) fn admin(session: &mut Session, args: Args, sink: &mut Sink) -> Resul
 pub(super) fn time(
     _: &mut Session,
     _: Args,
-    _: &mut Dispatch,
+    dispatch: &mut Dispatch,
     out: &mut Vec<u8>,
 ) -> Result<(), Failure> {
-    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    let now = Duration::from_millis((dispatch.shared.config.clock)());
+    if now.is_zero() {
+        return Err("LOADING the node has not learnt the cluster's time yet".into());
+    }
     write::array(out, 2);
     write::bulk(out, now.as_secs().to_string());
     write::bulk(out, now.subsec_micros().to_string());
