@@ -1,6 +1,6 @@
 # When an election may be decided
 
-The rule is `Ballot::is_decisive` in `crates/cluster`. It departs in three places from F7 as
+The rule is `Votes::is_decisive` in `crates/cluster`. It departs in three places from F7 as
 first worded. [The architecture](../docs/architecture.md#failover) states the rule as it now is.
 
 ## The problem

@@ -13,7 +13,7 @@ pub struct Settings {
     /// How long an election that could be decided waits for a live copy's answer.
     pub answer_grace: Millis,
     /// The same for the previous active and its successor, whose absence clients would notice.
-    pub favourite_grace: Millis,
+    pub preferred_grace: Millis,
     /// How long an active may lack links to a majority before it is replaced.
     pub cut_off_timeout: Millis,
     /// The least time between two such replacements in one partition.
@@ -25,13 +25,13 @@ pub struct Settings {
     /// How long a returned node stays up before it gets its actives back. Flapping doubles it.
     pub return_delay: Millis,
     /// It also waits this long after its latest copy caught up, since catching up makes it slow.
-    pub catch_up_rest: Millis,
+    pub catch_up_cooldown: Millis,
     /// How long a stopping node is kept for partitions that still need it.
     pub stop_timeout: Millis,
     /// How long a node is dead before its copies are rebuilt elsewhere.
     pub rebuild_delay: Millis,
     /// Steps that no client waits for are gathered for this long into one map change.
-    pub wave_interval: Millis,
+    pub batch_interval: Millis,
     /// A proposal that has not changed the map after this long is made again.
     pub proposal_timeout: Millis,
     /// The most copies that one node sends, or receives, at a time.
@@ -51,16 +51,16 @@ impl Default for Settings {
             silence_timeout: 1200,
             unlinked_timeout: 300,
             answer_grace: 20,
-            favourite_grace: 300,
+            preferred_grace: 300,
             cut_off_timeout: 400,
             replacement_damping: 3000,
             handover_timeout: 300,
             handover_damping: 1000,
             return_delay: 2000,
-            catch_up_rest: 500,
+            catch_up_cooldown: 500,
             stop_timeout: 10_000,
             rebuild_delay: 600_000,
-            wave_interval: 20,
+            batch_interval: 20,
             proposal_timeout: 250,
             moves_per_node: 16,
             gentle_moves_per_node: 4,

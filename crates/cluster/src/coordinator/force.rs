@@ -6,9 +6,9 @@ use std::fmt;
 use braidstream_replication::{NodeId, NodeList, PartitionId, Position};
 use serde::{Deserialize, Serialize};
 
-use super::ballot::Ballot;
 use super::health::{WaitReason, name_nodes, wait_cause};
 use super::view::View;
+use super::votes::Votes;
 use crate::partition::majority_of;
 use crate::{Command, Partition, PartitionStep, Step};
 
@@ -46,8 +46,8 @@ pub(super) fn plan_force(view: &View) -> ForcePlan {
         if copies.is_empty() {
             continue;
         }
-        let ballot = Ballot::collect(view, id, partition);
-        let mut missing: Vec<NodeId> = ballot.silent().into_iter().chain(ballot.lost()).collect();
+        let votes = Votes::collect(view, id, partition);
+        let mut missing: Vec<NodeId> = votes.silent().into_iter().chain(votes.lost()).collect();
         missing.sort_unstable();
         let survivor = present.first().copied().filter(|(_, position)| position.branch_epoch != 0);
         losses.push(PossibleLoss { partition: id, survivor, missing });

@@ -6,8 +6,8 @@ use std::fmt;
 use braidstream_replication::{Millis, NodeId, NodeList, PartitionId};
 use serde::{Deserialize, Serialize};
 
-use super::ballot::Ballot;
 use super::view::View;
+use super::votes::Votes;
 use crate::Partition;
 use crate::partition::nodes_where;
 
@@ -77,19 +77,19 @@ pub(super) fn wait_cause(
     id: PartitionId,
     partition: &Partition,
 ) -> (WaitReason, NodeList) {
-    let ballot = Ballot::collect(view, id, partition);
-    let mut silent = ballot.silent();
+    let votes = Votes::collect(view, id, partition);
+    let mut silent = votes.silent();
     silent.sort_unstable();
     let loading = nodes_where(&silent, |node| view.is_loading(node));
     let alive = nodes_where(&silent, |node| view.map.is_alive(node));
-    if !loading.is_empty() && !ballot.is_decisive() {
+    if !loading.is_empty() && !votes.is_decisive() {
         (WaitReason::Loading, loading)
-    } else if !alive.is_empty() || ballot.is_decisive() {
+    } else if !alive.is_empty() || votes.is_decisive() {
         (WaitReason::Electing, alive)
     } else if !silent.is_empty() {
         (WaitReason::NodesDown, silent)
     } else {
-        let mut lost = ballot.lost();
+        let mut lost = votes.lost();
         lost.sort_unstable();
         (WaitReason::CopiesLost, lost)
     }

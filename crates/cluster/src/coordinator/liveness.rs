@@ -2,7 +2,7 @@
 
 use braidstream_replication::NodeId;
 
-use super::view::{Heard, View};
+use super::view::{NodeTracker, View};
 use crate::{Member, MemberState};
 
 /// The state that `member` should change to, if any.
@@ -10,15 +10,15 @@ pub(super) fn next_state(view: &View, member: &Member) -> Option<MemberState> {
     use MemberState::{Down, Lost, Stopped, Stopping, Up};
 
     let node = member.info.id;
-    let heard = view.nodes.get(&node)?;
+    let tracker = view.nodes.get(&node)?;
     let settings = &view.settings;
-    let in_state_for = view.now - heard.state_since;
-    let wants_to_stop = heard.vitals.as_ref().is_some_and(|vitals| vitals.stopping);
+    let in_state_for = view.now - tracker.state_since;
+    let wants_to_stop = tracker.vitals.as_ref().is_some_and(|vitals| vitals.stopping);
     // A heartbeat that was already on its way when the node died does not bring it back.
-    let is_back =
-        view.is_in_touch(heard) && heard.silent_for + settings.heartbeat_interval <= in_state_for;
+    let is_back = view.is_responsive(tracker)
+        && tracker.silent_for + settings.heartbeat_interval <= in_state_for;
     match member.state {
-        Up | Stopping if is_dead(view, node, heard) => Some(Down),
+        Up | Stopping if is_dead(view, node, tracker) => Some(Down),
         Up if wants_to_stop => Some(Stopping),
         Stopping if in_state_for >= settings.stop_timeout || !is_needed(view, node) => {
             Some(Stopped)
@@ -30,17 +30,17 @@ pub(super) fn next_state(view: &View, member: &Member) -> Option<MemberState> {
 }
 
 /// Overload makes heartbeats late but breaks no link, so only broken links shorten the wait.
-fn is_dead(view: &View, node: NodeId, heard: &Heard) -> bool {
-    let had_links = heard.vitals.as_ref().is_none_or(|vitals| !vitals.links_up.is_empty());
-    let is_late = had_links && heard.silent_for >= view.settings.unlinked_timeout;
-    let is_suspect = heard.connection_lost || (is_late && view.hears_others());
-    heard.silent_for >= view.settings.silence_timeout || (is_suspect && is_unlinked(view, node))
+fn is_dead(view: &View, node: NodeId, tracker: &NodeTracker) -> bool {
+    let had_links = tracker.vitals.as_ref().is_none_or(|vitals| !vitals.links_up.is_empty());
+    let is_late = had_links && tracker.silent_for >= view.settings.unlinked_timeout;
+    let is_suspect = tracker.connection_lost || (is_late && view.hears_others());
+    tracker.silent_for >= view.settings.silence_timeout || (is_suspect && is_unlinked(view, node))
 }
 
 /// No node heard lately has a link to `node`, though at least one of them needs it.
 fn is_unlinked(view: &View, node: NodeId) -> bool {
     let observers: Vec<NodeId> = (view.nodes.iter())
-        .filter(|(_, heard)| view.is_in_touch(heard))
+        .filter(|(_, tracker)| view.is_responsive(tracker))
         .map(|(&observer, _)| observer)
         .filter(|&observer| observer != node && view.is_loaded(observer))
         .collect();

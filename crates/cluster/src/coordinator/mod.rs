@@ -1,23 +1,23 @@
 //! The Raft leader's decisions.
 
-mod ballot;
-mod case;
 mod election;
 mod force;
 mod health;
+mod leadership;
 mod liveness;
 mod moves;
-mod upkeep;
+mod reconciler;
 mod view;
+mod votes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
-use case::{Case, Decision, Timers};
 pub use force::{ForcePlan, PossibleLoss};
 pub use health::{Health, WaitReason, Waiting};
-use moves::Room;
+use moves::Throttle;
+use reconciler::{Decision, Reconciler, Timers};
 use view::View;
 
 use crate::placement::plan_repair;
@@ -33,10 +33,10 @@ pub struct Coordinator {
     view: View,
     timers: Vec<Timers>,
     /// Partitions to consider at the next poll.
-    stirred: BTreeSet<PartitionId>,
-    /// Partitions to consider in the next wave. All others cost nothing.
-    unsettled: BTreeSet<PartitionId>,
-    next_wave: Millis,
+    dirty: BTreeSet<PartitionId>,
+    /// Partitions to consider in the next batch. All others cost nothing.
+    requeued: BTreeSet<PartitionId>,
+    next_batch: Millis,
     /// When a change of state was last proposed for a member, and for which of its revisions.
     state_proposals: BTreeMap<NodeId, (Millis, u64)>,
     /// Placement may need repair.
@@ -49,9 +49,9 @@ impl Coordinator {
         let mut coordinator = Self {
             view: View { settings, map: Map::default(), now, nodes: BTreeMap::new() },
             timers: Vec::new(),
-            stirred: BTreeSet::new(),
-            unsettled: BTreeSet::new(),
-            next_wave: now,
+            dirty: BTreeSet::new(),
+            requeued: BTreeSet::new(),
+            next_batch: now,
             state_proposals: BTreeMap::new(),
             review_wanted: false,
             next_review: now,
@@ -71,11 +71,11 @@ impl Coordinator {
         self.timers.resize(map.partition_count(), Timers::default());
         for (id, partition) in map.changed_since(&older) {
             self.timers[usize::from(id)].follow(older.partition(id), partition, self.view.now);
-            self.stirred.insert(id);
+            self.dirty.insert(id);
         }
         let changed = map.members().filter(|member| older.member(member.info.id) != Some(member));
         for member in changed {
-            self.stirred.extend(map.partitions_using(member.info.id));
+            self.dirty.extend(map.partitions_using(member.info.id));
         }
         self.review_wanted = true;
     }
@@ -84,21 +84,21 @@ impl Coordinator {
         self.view.advance_to(now);
         let Heartbeat { node, incarnation, .. } = heartbeat;
         let is_current = incarnation >= self.view.process(node).incarnation;
-        let Some(heard) = self.view.nodes.get_mut(&node) else {
+        let Some(tracker) = self.view.nodes.get_mut(&node) else {
             return HeartbeatReply { wants_all: false };
         };
-        let condition = heard.condition();
-        self.stirred.extend(heard.take(heartbeat));
-        if heard.condition() != condition {
-            self.stirred.extend(self.view.map.partitions_using(node));
+        let condition = tracker.condition();
+        self.dirty.extend(tracker.take(heartbeat));
+        if tracker.condition() != condition {
+            self.dirty.extend(self.view.map.partitions_using(node));
         }
-        HeartbeatReply { wants_all: is_current && !heard.has_all_reports }
+        HeartbeatReply { wants_all: is_current && !tracker.has_all_reports }
     }
 
     /// A control connection with `node` was reset or refused.
     pub fn handle_connection_lost(&mut self, node: NodeId) {
-        if let Some(heard) = self.view.nodes.get_mut(&node) {
-            heard.connection_lost = true;
+        if let Some(tracker) = self.view.nodes.get_mut(&node) {
+            tracker.connection_lost = true;
         }
     }
 
@@ -107,8 +107,10 @@ impl Coordinator {
         // However long that was, the node gets some time to find the new leader.
         let Settings { silence_timeout, unlinked_timeout, .. } = self.view.settings;
         let most = silence_timeout.saturating_sub(unlinked_timeout);
-        if let Some(heard) = self.view.nodes.get_mut(&node).filter(|heard| heard.vitals.is_none()) {
-            heard.silent_for = heard.silent_for.max(silent_for.min(most));
+        if let Some(tracker) =
+            self.view.nodes.get_mut(&node).filter(|tracker| tracker.vitals.is_none())
+        {
+            tracker.silent_for = tracker.silent_for.max(silent_for.min(most));
         }
     }
 
@@ -125,7 +127,7 @@ impl Coordinator {
 
     pub fn next_poll(&self) -> Millis {
         let tick = self.view.now + self.view.settings.heartbeat_interval / 2;
-        if self.unsettled.is_empty() { tick } else { tick.min(self.next_wave) }
+        if self.requeued.is_empty() { tick } else { tick.min(self.next_batch) }
     }
 
     pub fn health(&self) -> Health {
@@ -158,25 +160,25 @@ impl Coordinator {
 
     fn decide_partitions(&mut self) -> Vec<PartitionStep> {
         let view = &self.view;
-        let mut room = None;
-        if view.now >= self.next_wave && !(self.stirred.is_empty() && self.unsettled.is_empty()) {
-            self.next_wave = view.now + view.settings.wave_interval;
-            room = Some(room_left(view, &self.timers, self.unsettled.union(&self.stirred)));
-            self.stirred.append(&mut self.unsettled);
+        let mut limits = None;
+        if view.now >= self.next_batch && !(self.dirty.is_empty() && self.requeued.is_empty()) {
+            self.next_batch = view.now + view.settings.batch_interval;
+            limits = Some(throttle(view, &self.timers, self.requeued.union(&self.dirty)));
+            self.dirty.append(&mut self.requeued);
         }
         let mut steps = Vec::new();
-        for id in std::mem::take(&mut self.stirred) {
+        for id in std::mem::take(&mut self.dirty) {
             let Some(partition) = view.map.partition(id) else { continue };
             let timers = &mut self.timers[usize::from(id)];
-            let decision = Case { view, id, partition, timers }.decide();
-            // A move takes up room while it rests.
-            if !matches!(decision, Decision::Rest) || partition.is_moving() {
-                self.unsettled.insert(id);
+            let decision = Reconciler { view, id, partition, timers }.decide();
+            // An idle move still counts against the throttle.
+            if !matches!(decision, Decision::Idle) || partition.is_moving() {
+                self.requeued.insert(id);
             }
             let step = match decision {
-                Decision::Now(step) => step,
-                Decision::InWave(step)
-                    if room.as_mut().is_some_and(|r| r.admit(partition, &step)) =>
+                Decision::Urgent(step) => step,
+                Decision::Batched(step)
+                    if limits.as_mut().is_some_and(|r| r.admit(partition, &step)) =>
                 {
                     step
                 }
@@ -196,8 +198,8 @@ impl Coordinator {
         }
         let map = &view.map;
         let mut plan = plan_repair(map);
-        let all_settled = map.members().all(|m| !m.is_staying() || view.is_settled(m.info.id));
-        if plan.is_none() && map.is_share_owed() && all_settled {
+        let all_stable = map.members().all(|m| !m.is_staying() || view.is_stable(m.info.id));
+        if plan.is_none() && map.is_share_owed() && all_stable {
             let even_out = Rebalance::EvenOut { add: Vec::new(), remove: Vec::new() };
             plan = plan_rebalance(map, &even_out).ok();
         }
@@ -212,18 +214,19 @@ impl Coordinator {
     }
 }
 
-fn room_left<'a, 'b>(
+fn throttle<'a, 'b>(
     view: &'a View,
     timers: &[Timers],
     busy: impl Iterator<Item = &'b PartitionId> + Clone,
-) -> Room<'a> {
+) -> Throttle<'a> {
     let has_move =
         |&&id: &&PartitionId| view.map.partition(id).is_some_and(|it| it.movement.is_some());
-    let mut room = Room::new(view, busy.clone().filter(has_move).count());
+    let mut limits = Throttle::new(view, busy.clone().filter(has_move).count());
     for &id in busy {
         if let Some(partition) = view.map.partition(id) {
-            room.count(partition, timers[usize::from(id)].proposal.as_ref().map(|(_, step)| step));
+            limits
+                .count(partition, timers[usize::from(id)].proposal.as_ref().map(|(_, step)| step));
         }
     }
-    room
+    limits
 }

@@ -4,17 +4,18 @@ use std::collections::BTreeMap;
 
 use braidstream_replication::{NodeId, NodeList};
 
-use super::case::{Case, Decision};
+use super::reconciler::{Decision, Reconciler};
 use super::view::View;
 use crate::partition::{is_majority, same_nodes};
 use crate::{Partition, Settings, Step};
 
-/// A node gets room for one move for each this many in its share of those left.
-const MOVES_LEFT_PER_PLACE: usize = 10;
+/// A node may run one move at a time for every ten that it has left, so that a long rebalance goes
+/// fast and a short one disturbs clients little.
+const MOVES_LEFT_PER_SLOT: usize = 10;
 
-impl Case<'_> {
+impl Reconciler<'_> {
     pub(super) fn advance_move(&self, active: NodeId, in_step: &[NodeId]) -> Decision {
-        let Case { view, partition, .. } = *self;
+        let Reconciler { view, partition, .. } = *self;
         let to = partition.destination();
         let newcomers = partition.newcomers();
         let home_can_take_over = active != to.home && self.can_take_over(to.home, in_step);
@@ -25,20 +26,20 @@ impl Case<'_> {
                 self.hand_over_within(&[to.home], in_step)
             } else {
                 // A home that cannot take over now does so later, as a returned node does.
-                Decision::InWave(Step::FinishMove)
+                Decision::Batched(Step::FinishMove)
             }
         } else if partition.allows(&Step::StartMove) {
             if newcomers.iter().all(|&node| view.is_up(node) && view.is_loaded(node)) {
-                Decision::InWave(Step::StartMove)
+                Decision::Batched(Step::StartMove)
             } else {
-                Decision::Rest
+                Decision::Idle
             }
         } else if !self.can_enter_joint(in_step) {
-            Decision::Rest
+            Decision::Idle
         } else if home_can_take_over || !to.copies.contains(&active) {
             self.hand_over_within(&to.copies, in_step)
         } else {
-            Decision::InWave(Step::EnterJoint)
+            Decision::Batched(Step::EnterJoint)
         }
     }
 
@@ -50,7 +51,7 @@ impl Case<'_> {
     /// Goes forward, or back if the move was cancelled or a newcomer has died. Either way the
     /// copies that stay must include the active, and a majority of them must hold its branch.
     fn leave_joint(&self, active: NodeId, in_step: &[NodeId]) -> Decision {
-        let Case { view, partition, .. } = *self;
+        let Reconciler { view, partition, .. } = *self;
         let goes_back = partition.is_cancelled()
             || partition.newcomers().iter().any(|&node| !view.map.is_alive(node));
         let (staying, step) = if goes_back {
@@ -59,9 +60,9 @@ impl Case<'_> {
             (&partition.assignment.next_copies, Step::EndJoint)
         };
         if !self.are_ready(staying, in_step) {
-            Decision::Rest
+            Decision::Idle
         } else if staying.contains(&active) {
-            Decision::InWave(step)
+            Decision::Batched(step)
         } else {
             self.hand_over_within(staying, in_step)
         }
@@ -76,8 +77,8 @@ impl Case<'_> {
     }
 }
 
-/// How much of each node's room for moves and handovers is taken.
-pub(super) struct Room<'a> {
+/// Limits the moves and handovers that each node runs at a time.
+pub(super) struct Throttle<'a> {
     view: &'a View,
     moves_per_node: usize,
     taken: BTreeMap<(Work, NodeId), usize>,
@@ -90,10 +91,10 @@ enum Work {
     Handover,
 }
 
-impl<'a> Room<'a> {
+impl<'a> Throttle<'a> {
     pub fn new(view: &'a View, moves_left: usize) -> Self {
         let Settings { moves_per_node, gentle_moves_per_node, lag_step, .. } = view.settings;
-        let wanted = moves_left / (MOVES_LEFT_PER_PLACE * view.nodes.len().max(1));
+        let wanted = moves_left / (MOVES_LEFT_PER_SLOT * view.nodes.len().max(1));
         let halvings = view.max_lag() / lag_step.max(1);
         let moves_per_node = wanted.max(gentle_moves_per_node).min(moves_per_node);
         let moves_per_node = (moves_per_node >> halvings.min(31)).max(1);
@@ -111,7 +112,7 @@ impl<'a> Room<'a> {
         }
     }
 
-    /// Takes the room for `step`, if there is any.
+    /// Counts `step` and returns true, unless that would pass a limit.
     pub fn admit(&mut self, partition: &Partition, step: &Step) -> bool {
         let fits = work_for(partition, step).all(|need| {
             let limit = match need.0 {

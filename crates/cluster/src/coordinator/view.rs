@@ -19,7 +19,7 @@ pub(super) fn backed_off(delay: Millis, failures: u32) -> Millis {
 
 /// One incarnation of a node, as heard by this coordinator.
 #[derive(Default)]
-pub(super) struct Heard {
+pub(super) struct NodeTracker {
     incarnation: Incarnation,
     sequence: u64,
     /// `None` until a new coordinator gets the node's first heartbeat.
@@ -38,7 +38,7 @@ pub(super) struct Heard {
     flaps: u32,
 }
 
-impl Heard {
+impl NodeTracker {
     /// Returns the partitions that the heartbeat reports on.
     pub fn take(&mut self, heartbeat: Heartbeat) -> Vec<PartitionId> {
         if heartbeat.incarnation != self.incarnation || heartbeat.sequence <= self.sequence {
@@ -66,7 +66,7 @@ pub(super) struct View {
     pub map: Map,
     pub now: Millis,
     /// One entry for each member.
-    pub nodes: BTreeMap<NodeId, Heard>,
+    pub nodes: BTreeMap<NodeId, NodeTracker>,
 }
 
 impl View {
@@ -79,19 +79,23 @@ impl View {
             if before.is_some_and(|before| before.revision == member.revision) {
                 continue;
             }
-            let heard = self.nodes.entry(member.info.id).or_default();
-            let mut flaps = heard.flaps;
+            let tracker = self.nodes.entry(member.info.id).or_default();
+            let mut flaps = tracker.flaps;
             if before.is_some_and(|before| before.state == MemberState::Up) {
                 let stable_after = backed_off(self.settings.return_delay, MAX_DOUBLINGS);
-                flaps = if self.now - heard.state_since < stable_after { flaps + 1 } else { 0 };
+                flaps = if self.now - tracker.state_since < stable_after { flaps + 1 } else { 0 };
             }
-            if heard.incarnation != member.incarnation {
+            if tracker.incarnation != member.incarnation {
                 // A process that has just registered is known to be loading.
                 let vitals = before.map(|_| Vitals::default());
-                *heard = Heard { incarnation: member.incarnation, vitals, ..Heard::default() };
+                *tracker = NodeTracker {
+                    incarnation: member.incarnation,
+                    vitals,
+                    ..NodeTracker::default()
+                };
             }
-            heard.flaps = flaps;
-            heard.state_since = self.now;
+            tracker.flaps = flaps;
+            tracker.state_since = self.now;
         }
         self.note_readmissions(&older);
         older
@@ -103,8 +107,8 @@ impl View {
             let was_excluded =
                 older.partition(id).into_iter().flat_map(|it| &it.assignment.excluded);
             for node in was_excluded.filter(|node| !partition.assignment.excluded.contains(node)) {
-                if let Some(heard) = self.nodes.get_mut(node) {
-                    heard.busy_until = self.now + self.settings.catch_up_rest;
+                if let Some(tracker) = self.nodes.get_mut(node) {
+                    tracker.busy_until = self.now + self.settings.catch_up_cooldown;
                 }
             }
         }
@@ -117,20 +121,20 @@ impl View {
         if elapsed > 0 && self.hears_others() {
             // Polls are due twice per interval, so a longer gap was a pause of this process.
             let listened = elapsed.min(self.settings.heartbeat_interval);
-            self.nodes.values_mut().for_each(|heard| heard.silent_for += listened);
+            self.nodes.values_mut().for_each(|tracker| tracker.silent_for += listened);
         }
     }
 
-    pub fn is_in_touch(&self, heard: &Heard) -> bool {
-        heard.vitals.is_some()
-            && !heard.connection_lost
-            && heard.silent_for < self.settings.unlinked_timeout
+    pub fn is_responsive(&self, tracker: &NodeTracker) -> bool {
+        tracker.vitals.is_some()
+            && !tracker.connection_lost
+            && tracker.silent_for < self.settings.unlinked_timeout
     }
 
     /// A leader that hears no node but its own is more likely cut off than the last one alive.
     pub fn hears_others(&self) -> bool {
         self.nodes.len() <= 2
-            || self.nodes.values().filter(|h| self.is_in_touch(h)).nth(1).is_some()
+            || self.nodes.values().filter(|h| self.is_responsive(h)).nth(1).is_some()
     }
 
     pub fn is_up(&self, node: NodeId) -> bool {
@@ -151,11 +155,11 @@ impl View {
     }
 
     /// Whether a node has been up for long enough to be given work back.
-    pub fn is_settled(&self, node: NodeId) -> bool {
+    pub fn is_stable(&self, node: NodeId) -> bool {
         self.is_up(node)
-            && self.nodes.get(&node).is_some_and(|heard| {
-                let delay = backed_off(self.settings.return_delay, heard.flaps.saturating_sub(1));
-                self.now - heard.state_since >= delay && self.now >= heard.busy_until
+            && self.nodes.get(&node).is_some_and(|tracker| {
+                let delay = backed_off(self.settings.return_delay, tracker.flaps.saturating_sub(1));
+                self.now - tracker.state_since >= delay && self.now >= tracker.busy_until
             })
     }
 

@@ -22,7 +22,7 @@ impl Schedule {
     fn run(seed: u64) -> World {
         let settings = Settings {
             return_delay: 50,
-            catch_up_rest: 20,
+            catch_up_cooldown: 20,
             handover_damping: 50,
             rebuild_delay: if seed.is_multiple_of(3) { 800 } else { 600_000 },
             ..Settings::default()

@@ -2,20 +2,20 @@
 
 use braidstream_replication::NodeId;
 
-use super::case::{Case, Decision};
+use super::reconciler::{Decision, Reconciler};
 use super::view::backed_off;
 use crate::Step;
 
-impl Case<'_> {
-    pub(super) fn decide_upkeep(&mut self, active: NodeId) -> Decision {
-        let Case { view, id, partition, .. } = *self;
+impl Reconciler<'_> {
+    pub(super) fn decide_with_active(&mut self, active: NodeId) -> Decision {
+        let Reconciler { view, id, partition, .. } = *self;
         let assignment = &partition.assignment;
         let in_step = view.in_step(id, partition);
         if let Some(successor) = assignment.handover_to {
             return self.follow_handover(successor, &in_step);
         }
         if let Some(&copy) = assignment.excluded.iter().find(|copy| in_step.contains(copy)) {
-            return Decision::InWave(Step::Readmit(view.process(copy)));
+            return Decision::Batched(Step::Readmit(view.process(copy)));
         }
         if !partition.has_majority(|copy| assignment.counts(copy) && view.are_linked(active, copy))
         {
@@ -23,9 +23,9 @@ impl Case<'_> {
         }
         self.timers.cut_off_since = None;
         if !view.progress(id, partition).is_some_and(|progress| progress.established) {
-            Decision::Rest
+            Decision::Idle
         } else if !partition.established {
-            Decision::InWave(Step::MarkEstablished)
+            Decision::Batched(Step::MarkEstablished)
         } else if !view.is_up(active) {
             self.hand_over_within(&partition.all_copies(), &in_step)
         } else if partition.movement.is_some() {
@@ -37,39 +37,39 @@ impl Case<'_> {
 
     /// The active is alive, but lacks links to a majority of the copies that count (F6).
     fn rescue_from_cut(&mut self, active: NodeId) -> Decision {
-        let Case { view, partition, .. } = *self;
+        let Reconciler { view, partition, .. } = *self;
         let cut_off_since = *self.timers.cut_off_since.get_or_insert(view.now);
         if view.now - cut_off_since < view.settings.cut_off_timeout {
-            return Decision::Revisit;
+            return Decision::Requeue;
         }
         let can_help = |&&copy: &&NodeId| view.is_loaded(copy) && view.are_linked(active, copy);
         if let Some(&copy) = partition.assignment.excluded.iter().find(can_help) {
-            return Decision::Now(Step::Readmit(view.process(copy)));
+            return Decision::Urgent(Step::Readmit(view.process(copy)));
         }
         let would_do_better = |&copy: &NodeId| {
             copy != active && view.is_loaded(copy) && view.reaches_majority(partition, copy)
         };
         if !partition.all_copies().iter().any(would_do_better) {
-            return Decision::Rest;
+            return Decision::Idle;
         }
         let is_recent = |(at, _)| view.now - at < view.settings.replacement_damping;
         if self.timers.last_replacement.is_some_and(is_recent) {
-            return Decision::Revisit;
+            return Decision::Requeue;
         }
         self.timers.last_replacement = Some((view.now, partition.assignment.epoch));
-        Decision::Now(Step::Raise)
+        Decision::Urgent(Step::Raise)
     }
 
     fn return_home(&self, active: NodeId, in_step: &[NodeId]) -> Decision {
-        let Case { view, partition, .. } = *self;
+        let Reconciler { view, partition, .. } = *self;
         let home = partition.home;
         let feeds_as_many = in_step.iter().all(|&copy| view.are_linked(home, copy));
         if active == home || !feeds_as_many || !self.can_take_over(home, in_step) {
-            Decision::Rest
-        } else if view.is_settled(home) {
+            Decision::Idle
+        } else if view.is_stable(home) {
             self.hand_over_within(&[home], in_step)
         } else {
-            Decision::Revisit
+            Decision::Requeue
         }
     }
 
@@ -83,30 +83,30 @@ impl Case<'_> {
     pub(super) fn hand_over_within(&self, candidates: &[NodeId], in_step: &[NodeId]) -> Decision {
         let home = self.partition.destination().home;
         let fit = candidates.iter().copied().filter(|&node| self.can_take_over(node, in_step));
-        let Some(successor) = fit.min_by_key(|&node| node != home) else { return Decision::Rest };
+        let Some(successor) = fit.min_by_key(|&node| node != home) else { return Decision::Idle };
         let damping = backed_off(self.view.settings.handover_damping, self.timers.failed_handovers);
         if self.timers.last_handover.is_some_and(|at| self.view.now - at < damping) {
-            return Decision::Revisit;
+            return Decision::Requeue;
         }
-        Decision::InWave(Step::HandOver(Some(successor)))
+        Decision::Batched(Step::HandOver(Some(successor)))
     }
 
     fn follow_handover(&self, successor: NodeId, in_step: &[NodeId]) -> Decision {
-        let Case { view, id, partition, .. } = *self;
+        let Reconciler { view, id, partition, .. } = *self;
         let is_drained = view.progress(id, partition).is_some_and(|p| p.drained_at.is_some());
         let is_late = |started| view.now - started >= view.settings.handover_timeout;
         if is_drained && view.is_up(successor) {
             if partition.destination().copies.contains(&successor) && self.can_enter_joint(in_step)
             {
-                return Decision::Now(Step::EnterJoint);
+                return Decision::Urgent(Step::EnterJoint);
             }
             if partition.all_copies().contains(&successor) {
-                return Decision::Now(Step::Raise);
+                return Decision::Urgent(Step::Raise);
             }
         }
         if !view.is_up(successor) || self.timers.last_handover.is_none_or(is_late) {
-            return Decision::Now(Step::HandOver(None));
+            return Decision::Urgent(Step::HandOver(None));
         }
-        Decision::Revisit
+        Decision::Requeue
     }
 }

@@ -8,12 +8,12 @@ use crate::Partition;
 use crate::partition::{majority_of, nodes_where};
 
 /// The answers that a partition's copies and next copies have given in its present epoch.
-pub(super) struct Ballot<'a> {
+pub(super) struct Votes<'a> {
     partition: &'a Partition,
     pub answers: ArrayVec<(NodeId, Position), MAX_COPIES>,
 }
 
-impl<'a> Ballot<'a> {
+impl<'a> Votes<'a> {
     pub fn collect(view: &View, id: PartitionId, partition: &'a Partition) -> Self {
         let answer = |node| Some((node, view.position(id, partition.assignment.epoch, node)?));
         Self { partition, answers: partition.all_copies().into_iter().filter_map(answer).collect() }

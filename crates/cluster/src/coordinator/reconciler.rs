@@ -1,4 +1,4 @@
-//! One partition under consideration, and what may be decided about it.
+//! Decides the next step for one partition.
 
 use braidstream_replication::{Epoch, Millis, PartitionId};
 
@@ -7,13 +7,13 @@ use crate::{Partition, Step};
 
 pub(super) enum Decision {
     /// Nothing, until a report, a node or the map changes.
-    Rest,
+    Idle,
     /// Nothing yet, but time alone may change that.
-    Revisit,
+    Requeue,
     /// A step that clients are waiting for.
-    Now(Step),
-    /// A step that can wait for the next wave, and for room in it.
-    InWave(Step),
+    Urgent(Step),
+    /// A step that can wait for the next batch, and for the throttle.
+    Batched(Step),
 }
 
 /// What the coordinator remembers about a partition.
@@ -48,24 +48,24 @@ impl Timers {
     }
 }
 
-pub(super) struct Case<'a> {
+pub(super) struct Reconciler<'a> {
     pub view: &'a View,
     pub id: PartitionId,
     pub partition: &'a Partition,
     pub timers: &'a mut Timers,
 }
 
-impl Case<'_> {
+impl Reconciler<'_> {
     pub fn decide(&mut self) -> Decision {
         if let Some((proposed_at, _)) = self.timers.proposal
             && self.view.now - proposed_at < self.view.settings.proposal_timeout
         {
-            return Decision::Revisit;
+            return Decision::Requeue;
         }
         self.timers.proposal = None;
         match self.partition.active() {
             None => self.decide_election(),
-            Some(active) => self.decide_upkeep(active),
+            Some(active) => self.decide_with_active(active),
         }
     }
 }
