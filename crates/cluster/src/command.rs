@@ -3,7 +3,7 @@
 use braidstream_replication::{Epoch, Incarnation, NodeId, PartitionId};
 use serde::{Deserialize, Serialize};
 
-use crate::{MAX_PARTITIONS, MemberState, NodeInfo, Plan, Step};
+use crate::{MAX_PARTITIONS, MemberState, NodeInfo, Plan, Slowness, Step};
 
 /// A change to the map. Each names the state it was made for, so a late or repeated one is
 /// harmless.
@@ -28,6 +28,10 @@ pub enum Command {
     Rebalance(Plan),
     /// Cancels all moves and removals, if [`Map::plan_id`](crate::Map::plan_id) is still this.
     CancelMoves { plan_id: u64 },
+    /// Marks a member as slow, or with `None` as recovered, unless it has restarted since (H2).
+    SetSlow { node: NodeId, incarnation: Incarnation, slow: Option<Slowness> },
+    /// Keeps actives off a member, or lets it have them again.
+    SetDrained { node: NodeId, drained: bool },
 }
 
 /// A step that is taken only while the partition is in `epoch`.
@@ -61,4 +65,6 @@ pub enum CommandError {
     StaleIncarnation { current: Incarnation },
     #[error("the cluster changed in the meantime; try again")]
     Stale,
+    #[error("partition {0} has no other copy on a node that is not drained")]
+    LastUndrainedCopy(PartitionId),
 }

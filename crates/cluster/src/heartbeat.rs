@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use braidstream_replication::{Incarnation, Millis, NodeId, PartitionId, Report};
 use serde::{Deserialize, Serialize};
 
+const NEWSWORTHY_STALL: Millis = 100;
+
 /// The state of a node as a whole.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vitals {
@@ -91,8 +93,10 @@ impl Reporter {
         }
     }
 
-    /// Any change but that of the lag and the delays is news.
+    /// Any change but that of the lag and the delays is news. So is a stall of the process, which
+    /// may not be running when its next heartbeat is due.
     pub fn set_vitals(&mut self, vitals: Vitals) {
+        self.vitals_are_news |= vitals.delays.process_ms >= NEWSWORTHY_STALL;
         self.vitals.lag_ms = vitals.lag_ms;
         self.vitals.delays.clone_from(&vitals.delays);
         self.vitals_are_news |= self.vitals != vitals;

@@ -16,6 +16,7 @@ mod partition;
 mod placement;
 pub mod raft;
 mod settings;
+mod slowness;
 pub mod time;
 
 pub use command::{Command, CommandError, PartitionStep};
@@ -26,3 +27,4 @@ pub use member::{MAX_VOTERS, Member, MemberState, NodeInfo, voters};
 pub use partition::{Move, Partition, Placement, Step};
 pub use placement::{Plan, PlanError, Rebalance, plan_rebalance};
 pub use settings::Settings;
+pub use slowness::{SlowCause, Slowness};

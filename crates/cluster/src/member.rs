@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use braidstream_replication::{Incarnation, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::Map;
+use crate::{Map, Slowness};
 
 pub const MAX_VOTERS: usize = 5;
 
@@ -56,6 +56,7 @@ impl MemberState {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredMember", into = "StoredMember")]
 pub struct Member {
     pub info: NodeInfo,
     /// 0 until the node first registers.
@@ -68,12 +69,65 @@ pub struct Member {
     pub revision: u64,
     /// Its copies are moving away, and then it leaves the map.
     pub removing: bool,
+    /// An operator keeps actives off it. That outlasts restarts.
+    pub drained: bool,
+    /// It is much slower than its peers, or was a moment ago. A restart clears this.
+    pub slow: Option<Slowness>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredMember {
+    info: NodeInfo,
+    incarnation: Incarnation,
+    token: u64,
+    state: MemberState,
+    revision: u64,
+    flags: StoredFlags,
+}
+
+/// Version 0.1.0 stored `removing` here. Its `false` and `true` read as the first two variants.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum StoredFlags {
+    None,
+    Removing,
+    All { removing: bool, drained: bool, slow: Option<Slowness> },
+}
+
+impl From<StoredMember> for Member {
+    fn from(
+        StoredMember { info, incarnation, token, state, revision, flags }: StoredMember,
+    ) -> Self {
+        let (removing, drained, slow) = match flags {
+            StoredFlags::None => (false, false, None),
+            StoredFlags::Removing => (true, false, None),
+            StoredFlags::All { removing, drained, slow } => (removing, drained, slow),
+        };
+        Self { info, incarnation, token, state, revision, removing, drained, slow }
+    }
+}
+
+impl From<Member> for StoredMember {
+    fn from(member: Member) -> Self {
+        let Member { info, incarnation, token, state, revision, removing, drained, slow } = member;
+        let flags = StoredFlags::All { removing, drained, slow };
+        Self { info, incarnation, token, state, revision, flags }
+    }
 }
 
 impl Member {
     pub(crate) fn new(info: NodeInfo) -> Self {
         let state = MemberState::Down;
-        Self { info, incarnation: 0, token: 0, state, revision: 0, removing: false }
+        Self {
+            info,
+            incarnation: 0,
+            token: 0,
+            state,
+            revision: 0,
+            removing: false,
+            drained: false,
+            slow: None,
+        }
     }
 
     /// Whether placement may count on this node.

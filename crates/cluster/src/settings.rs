@@ -26,9 +26,11 @@ pub struct Settings {
     pub return_delay: Millis,
     /// It also waits this long after its latest copy caught up, since catching up makes it slow.
     pub catch_up_cooldown: Millis,
+    /// How long a slow node must be well to count as recovered. `return_delay` starts then.
+    pub recovery_time: Millis,
     /// How long a stopping node is kept for partitions that still need it.
     pub stop_timeout: Millis,
-    /// How long a node is dead before its copies are rebuilt elsewhere.
+    /// How long a node is dead, or keeps dying before it has caught up, until it is replaced.
     pub rebuild_delay: Millis,
     /// Steps that no client waits for are gathered for this long into one map change.
     pub batch_interval: Millis,
@@ -40,6 +42,8 @@ pub struct Settings {
     pub gentle_moves_per_node: usize,
     /// The most partitions that one node hands over at a time.
     pub handovers_per_node: usize,
+    /// The most that a node which was slow gets back at a time.
+    pub returns_per_node: usize,
     /// Each multiple of this in the worst live lag halves `moves_per_node`, down to one.
     pub lag_step: Millis,
 }
@@ -58,6 +62,7 @@ impl Default for Settings {
             handover_damping: 1000,
             return_delay: 2000,
             catch_up_cooldown: 500,
+            recovery_time: 7000,
             stop_timeout: 10_000,
             rebuild_delay: 600_000,
             batch_interval: 20,
@@ -65,6 +70,7 @@ impl Default for Settings {
             moves_per_node: 16,
             gentle_moves_per_node: 4,
             handovers_per_node: 32,
+            returns_per_node: 4,
             lag_step: 100,
         }
     }

@@ -21,10 +21,8 @@ impl Reconciler<'_> {
         if view.now - decisive_since < self.grace(&votes) {
             return Decision::Requeue;
         }
-        // A cut-off active has the longest log, and would win again.
-        let without_cut_off = votes.without(self.cut_off_active());
-        if without_cut_off.is_decisive() {
-            votes = without_cut_off;
+        if let Some(eligible) = self.eligible(&votes) {
+            votes = eligible;
         }
         let Some(winner) = self.winner(&votes) else { return Decision::Idle };
         let is_proven = |node| node == winner || votes.is_proven(node);
@@ -34,6 +32,14 @@ impl Reconciler<'_> {
             votes.silent()
         };
         Decision::Urgent(Step::Publish { active: view.process(winner), excluded })
+    }
+
+    /// The answers of all but slow nodes and a cut-off active, if they are decisive. Such an active
+    /// has the longest log, and would win again. A forced election needs whatever is left.
+    fn eligible<'a>(&self, votes: &Votes<'a>) -> Option<Votes<'a>> {
+        let is_slow = |node| self.view.is_slow(node) && !votes.is_forced();
+        let others = votes.without(|node| is_slow(node) || Some(node) == self.cut_off_active());
+        others.is_decisive().then_some(others)
     }
 
     /// The joint phase could commit nothing, but the old copies by themselves could.
@@ -46,13 +52,16 @@ impl Reconciler<'_> {
     /// How long a decisive election still waits for live copies that have not answered.
     fn grace(&self, votes: &Votes) -> Millis {
         let Reconciler { view, partition, .. } = *self;
+        let may_elect_slow = self.eligible(votes).is_none()
+            && votes.answers.iter().any(|&(node, _)| view.is_slow(node));
         let grace_for = |node: NodeId| {
             let is_preferred = [partition.successor, partition.last_active].contains(&Some(node));
             match () {
                 _ if !view.map.is_alive(node) => 0,
                 _ if votes.is_forced() => Millis::MAX,
                 _ if view.is_loading(node) || partition.assignment.excluded.contains(&node) => 0,
-                _ if is_preferred => view.settings.preferred_grace,
+                _ if view.is_slow(node) => 0,
+                _ if is_preferred || may_elect_slow => view.settings.preferred_grace,
                 _ => view.settings.answer_grace,
             }
         };
@@ -71,7 +80,9 @@ impl Reconciler<'_> {
                 !position.damaged,
                 position.proven,
                 follows_a_cut && view.reaches_majority(partition, node),
+                !view.is_slow(node),
                 Some(node) == partition.successor,
+                !view.map.is_drained(node),
                 Some(node) == partition.last_active,
                 view.is_up(node),
                 node == home,

@@ -14,6 +14,7 @@ use crate::partition::nodes_where;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Health {
     /// Every partition has an active, and all its copies count, are proven and are in step.
+    /// No node is slow.
     pub healthy: bool,
     /// Partitions that have an active, but not all their copies in step.
     pub degraded: usize,
@@ -66,8 +67,10 @@ pub(super) fn health(view: &View) -> Health {
     for ((reason, nodes), partitions) in waiting {
         health.waiting.push(Waiting { partitions, nodes: nodes.to_vec(), reason });
     }
-    health.healthy =
-        view.map.is_bootstrapped() && health.degraded == 0 && health.waiting.is_empty();
+    health.healthy = view.map.is_bootstrapped()
+        && health.degraded == 0
+        && health.waiting.is_empty()
+        && view.map.members().all(|member| member.slow.is_none());
     health
 }
 

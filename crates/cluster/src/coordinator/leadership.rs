@@ -12,8 +12,12 @@ impl Reconciler<'_> {
         let assignment = &partition.assignment;
         let in_step = view.in_step(id, partition);
         if let Some(successor) = assignment.handover_to {
-            return self.follow_handover(successor, &in_step);
+            return self.follow_handover(active, successor, &in_step);
         }
+        if self.can_evict(active) {
+            return self.evict(&in_step);
+        }
+        self.timers.evicting_since = None;
         if let Some(&copy) = assignment.excluded.iter().find(|copy| in_step.contains(copy)) {
             return Decision::Batched(Step::Readmit(view.process(copy)));
         }
@@ -28,6 +32,8 @@ impl Reconciler<'_> {
             Decision::Batched(Step::MarkEstablished)
         } else if !view.is_up(active) {
             self.hand_over_within(&partition.all_copies(), &in_step)
+        } else if let Some(decision) = self.step_down(active, &in_step) {
+            decision
         } else if partition.movement.is_some() {
             self.advance_move(active, &in_step)
         } else {
@@ -52,6 +58,12 @@ impl Reconciler<'_> {
         if !partition.all_copies().iter().any(would_do_better) {
             return Decision::Idle;
         }
+        self.replace_active()
+    }
+
+    /// Calls an election that the active takes no part in, if the others can decide it.
+    pub(super) fn replace_active(&mut self) -> Decision {
+        let Reconciler { view, partition, .. } = *self;
         let is_recent = |(at, _)| view.now - at < view.settings.replacement_damping;
         if self.timers.last_replacement.is_some_and(is_recent) {
             return Decision::Requeue;
@@ -64,7 +76,7 @@ impl Reconciler<'_> {
         let Reconciler { view, partition, .. } = *self;
         let home = partition.home;
         let feeds_as_many = in_step.iter().all(|&copy| view.are_linked(home, copy));
-        if active == home || !feeds_as_many || !self.can_take_over(home, in_step) {
+        if active == home || !feeds_as_many || !self.is_home_ready(home, in_step) {
             Decision::Idle
         } else if view.is_stable(home) {
             self.hand_over_within(&[home], in_step)
@@ -73,17 +85,33 @@ impl Reconciler<'_> {
         }
     }
 
-    pub(super) fn can_take_over(&self, node: NodeId, in_step: &[NodeId]) -> bool {
+    pub(super) fn is_home_ready(&self, home: NodeId, in_step: &[NodeId]) -> bool {
+        self.view.takes_actives(home) && self.can_take_over(home, in_step)
+    }
+
+    fn can_take_over(&self, node: NodeId, in_step: &[NodeId]) -> bool {
         self.view.is_up(node)
+            && !self.view.is_slow(node)
             && in_step.contains(&node)
             && self.view.reaches_majority(self.partition, node)
     }
 
-    /// Starts a handover to one of `candidates`, the partition's future home if possible (M2).
-    pub(super) fn hand_over_within(&self, candidates: &[NodeId], in_step: &[NodeId]) -> Decision {
+    /// The partition's future home if possible, and a drained node only as the last resort.
+    pub(super) fn successor_among(
+        &self,
+        candidates: &[NodeId],
+        in_step: &[NodeId],
+    ) -> Option<NodeId> {
         let home = self.partition.destination().home;
         let fit = candidates.iter().copied().filter(|&node| self.can_take_over(node, in_step));
-        let Some(successor) = fit.min_by_key(|&node| node != home) else { return Decision::Idle };
+        fit.min_by_key(|&node| (self.view.map.is_drained(node), node != home))
+    }
+
+    /// Starts a handover to one of `candidates` (M2).
+    pub(super) fn hand_over_within(&self, candidates: &[NodeId], in_step: &[NodeId]) -> Decision {
+        let Some(successor) = self.successor_among(candidates, in_step) else {
+            return Decision::Idle;
+        };
         let damping = backed_off(self.view.settings.handover_damping, self.timers.failed_handovers);
         if self.timers.last_handover.is_some_and(|at| self.view.now - at < damping) {
             return Decision::Requeue;
@@ -91,7 +119,12 @@ impl Reconciler<'_> {
         Decision::Batched(Step::HandOver(Some(successor)))
     }
 
-    fn follow_handover(&self, successor: NodeId, in_step: &[NodeId]) -> Decision {
+    fn follow_handover(
+        &mut self,
+        active: NodeId,
+        successor: NodeId,
+        in_step: &[NodeId],
+    ) -> Decision {
         let Reconciler { view, id, partition, .. } = *self;
         let is_drained = view.progress(id, partition).is_some_and(|p| p.drained_at.is_some());
         let is_late = |started| view.now - started >= view.settings.handover_timeout;
@@ -105,6 +138,11 @@ impl Reconciler<'_> {
             }
         }
         if !view.is_up(successor) || self.timers.last_handover.is_none_or(is_late) {
+            if self.can_evict(active)
+                && let urgent @ Decision::Urgent(_) = self.replace_active()
+            {
+                return urgent;
+            }
             return Decision::Urgent(Step::HandOver(None));
         }
         Decision::Requeue

@@ -13,6 +13,7 @@ pub(super) fn next_state(view: &View, member: &Member) -> Option<MemberState> {
     let tracker = view.nodes.get(&node)?;
     let settings = &view.settings;
     let in_state_for = view.now - tracker.state_since;
+    let absent_for = tracker.history.absent_since.map_or(0, |since| view.now - since);
     let wants_to_stop = tracker.vitals.as_ref().is_some_and(|vitals| vitals.stopping);
     // A heartbeat that was already on its way when the node died does not bring it back.
     let is_back = view.is_responsive(tracker)
@@ -24,7 +25,7 @@ pub(super) fn next_state(view: &View, member: &Member) -> Option<MemberState> {
             Some(Stopped)
         }
         Down | Lost if is_back => Some(if wants_to_stop { Stopped } else { Up }),
-        Down | Stopped if in_state_for >= settings.rebuild_delay => Some(Lost),
+        Down | Stopped if absent_for >= settings.rebuild_delay => Some(Lost),
         _ => None,
     }
 }

@@ -1,11 +1,13 @@
 //! The Raft leader's decisions.
 
 mod election;
+mod eviction;
 mod force;
 mod health;
 mod leadership;
 mod liveness;
 mod moves;
+mod outliers;
 mod reconciler;
 mod view;
 mod votes;
@@ -17,6 +19,7 @@ use braidstream_replication::{Millis, NodeId, PartitionId};
 pub use force::{ForcePlan, PossibleLoss};
 pub use health::{Health, WaitReason, Waiting};
 use moves::Throttle;
+use outliers::OutlierDetector;
 use reconciler::{Decision, Reconciler, Timers};
 use view::View;
 
@@ -31,6 +34,7 @@ use crate::{
 /// commands in order. Their results need not be reported: a command that is lost is made again.
 pub struct Coordinator {
     view: View,
+    outliers: OutlierDetector,
     timers: Vec<Timers>,
     /// Partitions to consider at the next poll.
     dirty: BTreeSet<PartitionId>,
@@ -48,6 +52,7 @@ impl Coordinator {
     pub fn new(settings: Settings, map: Map, now: Millis) -> Self {
         let mut coordinator = Self {
             view: View { settings, map: Map::default(), now, nodes: BTreeMap::new() },
+            outliers: OutlierDetector::new(now),
             timers: Vec::new(),
             dirty: BTreeSet::new(),
             requeued: BTreeSet::new(),
@@ -116,7 +121,9 @@ impl Coordinator {
 
     pub fn poll(&mut self, now: Millis) -> Vec<Command> {
         self.view.advance_to(now);
+        self.view.note_returns();
         let mut commands = self.decide_members();
+        commands.extend(self.outliers.poll(&self.view));
         let steps = self.decide_partitions();
         if !steps.is_empty() {
             commands.push(Command::Steps(steps));

@@ -18,7 +18,7 @@ impl Reconciler<'_> {
         let Reconciler { view, partition, .. } = *self;
         let to = partition.destination();
         let newcomers = partition.newcomers();
-        let home_can_take_over = active != to.home && self.can_take_over(to.home, in_step);
+        let home_can_take_over = active != to.home && self.is_home_ready(to.home, in_step);
         if partition.is_joint() {
             self.leave_joint(active, in_step)
         } else if same_nodes(&to.copies, &partition.assignment.copies) {
@@ -89,6 +89,8 @@ enum Work {
     Sending,
     Receiving,
     Handover,
+    /// A handover to a home that was slow lately (H2).
+    Return,
 }
 
 impl<'a> Throttle<'a> {
@@ -114,9 +116,10 @@ impl<'a> Throttle<'a> {
 
     /// Counts `step` and returns true, unless that would pass a limit.
     pub fn admit(&mut self, partition: &Partition, step: &Step) -> bool {
-        let fits = work_for(partition, step).all(|need| {
+        let fits = self.work_for(partition, step).all(|need| {
             let limit = match need.0 {
                 Work::Handover => self.view.settings.handovers_per_node,
+                Work::Return => self.view.settings.returns_per_node,
                 Work::Sending | Work::Receiving => self.moves_per_node,
             };
             self.taken.get(&need).is_none_or(|&taken| taken < limit)
@@ -128,17 +131,24 @@ impl<'a> Throttle<'a> {
     }
 
     fn take(&mut self, partition: &Partition, step: &Step) {
-        work_for(partition, step).for_each(|need| *self.taken.entry(need).or_default() += 1);
+        self.work_for(partition, step).for_each(|need| *self.taken.entry(need).or_default() += 1);
     }
-}
 
-fn work_for(partition: &Partition, step: &Step) -> impl Iterator<Item = (Work, NodeId)> + use<> {
-    let (of_active, of_others, others) = match step {
-        Step::StartMove => (Work::Sending, Work::Receiving, partition.newcomers()),
-        Step::HandOver(to) => (Work::Handover, Work::Handover, to.iter().copied().collect()),
-        _ => (Work::Handover, Work::Handover, NodeList::new()),
-    };
-    let active = partition.active().filter(|_| !others.is_empty());
-    let others = others.into_iter().map(move |node| (of_others, node));
-    active.map(|node| (of_active, node)).into_iter().chain(others)
+    fn work_for(
+        &self,
+        partition: &Partition,
+        step: &Step,
+    ) -> impl Iterator<Item = (Work, NodeId)> + use<> {
+        let (of_active, of_others, others) = match step {
+            Step::StartMove => (Work::Sending, Work::Receiving, partition.newcomers()),
+            Step::HandOver(Some(to)) if *to == partition.home && self.view.is_on_probation(*to) => {
+                (Work::Handover, Work::Return, [*to].into_iter().collect())
+            }
+            Step::HandOver(to) => (Work::Handover, Work::Handover, to.iter().copied().collect()),
+            _ => (Work::Handover, Work::Handover, NodeList::new()),
+        };
+        let active = partition.active().filter(|_| !others.is_empty());
+        let others = others.into_iter().map(move |node| (of_others, node));
+        active.map(|node| (of_active, node)).into_iter().chain(others)
+    }
 }

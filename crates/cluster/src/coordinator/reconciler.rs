@@ -23,7 +23,8 @@ pub(super) struct Timers {
     pub proposal: Option<(Millis, Step)>,
     pub decisive_since: Option<Millis>,
     pub cut_off_since: Option<Millis>,
-    /// When a cut-off active was last replaced, and in which epoch it had been the active.
+    pub evicting_since: Option<Millis>,
+    /// When a cut-off or slow active was last replaced, and in which epoch it had been the active.
     pub last_replacement: Option<(Millis, Epoch)>,
     pub last_handover: Option<Millis>,
     /// Handovers that were withdrawn in this epoch.
@@ -37,6 +38,7 @@ impl Timers {
         if same_epoch.is_none() {
             self.decisive_since = None;
             self.cut_off_since = None;
+            self.evicting_since = None;
             self.failed_handovers = 0;
         }
         let handover_before = same_epoch.and_then(|entry| entry.assignment.handover_to);

@@ -13,6 +13,11 @@ use crate::{Heartbeat, Map, MemberState, Partition, Settings, Vitals};
 /// A delay that doubles with each failure does so at most this many times.
 const MAX_DOUBLINGS: u32 = 5;
 
+/// The same for a node that was slow, which may be well only for as long as it has no actives.
+const MAX_RELAPSE_DOUBLINGS: u32 = 8;
+/// A node that turns slow again within this time has relapsed.
+const PROBATION: Millis = 30 * 60 * 1000;
+
 pub(super) fn backed_off(delay: Millis, failures: u32) -> Millis {
     delay << failures.min(MAX_DOUBLINGS)
 }
@@ -34,8 +39,26 @@ pub(super) struct NodeTracker {
     pub state_since: Millis,
     /// Until then, the node is taken to be busy catching up.
     busy_until: Millis,
+    pub history: History,
+}
+
+/// What is remembered about a node across its restarts.
+#[derive(Clone, Copy, Default)]
+pub(super) struct History {
     /// How many times in a row the node died soon after coming back.
     flaps: u32,
+    /// When it died, if it has not caught up since. Starts that get no further change nothing.
+    pub absent_since: Option<Millis>,
+    /// How many times in a row it turned slow soon after recovering.
+    relapses: u32,
+    /// When it last stopped being slow.
+    recovered_at: Option<Millis>,
+}
+
+impl History {
+    fn is_on_probation(&self, now: Millis) -> bool {
+        self.recovered_at.is_some_and(|at| now - at < PROBATION)
+    }
 }
 
 impl NodeTracker {
@@ -80,11 +103,13 @@ impl View {
                 continue;
             }
             let tracker = self.nodes.entry(member.info.id).or_default();
-            let mut flaps = tracker.flaps;
+            let mut history = tracker.history;
             if before.is_some_and(|before| before.state == MemberState::Up) {
                 let stable_after = backed_off(self.settings.return_delay, MAX_DOUBLINGS);
-                flaps = if self.now - tracker.state_since < stable_after { flaps + 1 } else { 0 };
+                let is_flap = self.now - tracker.state_since < stable_after;
+                history.flaps = if is_flap { history.flaps + 1 } else { 0 };
             }
+            history.absent_since.get_or_insert(self.now);
             if tracker.incarnation != member.incarnation {
                 // A process that has just registered is known to be loading.
                 let vitals = before.map(|_| Vitals::default());
@@ -94,11 +119,40 @@ impl View {
                     ..NodeTracker::default()
                 };
             }
-            tracker.flaps = flaps;
+            tracker.history = history;
             tracker.state_since = self.now;
         }
         self.note_readmissions(&older);
+        self.note_slowness(&older);
         older
+    }
+
+    /// Notes the nodes that a change of the map has marked as slow, or as recovered.
+    fn note_slowness(&mut self, older: &Map) {
+        for (&node, NodeTracker { history, .. }) in &mut self.nodes {
+            match (older.slowness(node), self.map.slowness(node)) {
+                (None, Some(_)) if history.is_on_probation(self.now) => history.relapses += 1,
+                (None, Some(_)) => history.relapses = 0,
+                (Some(_), None) => history.recovered_at = Some(self.now),
+                _ => {}
+            }
+        }
+    }
+
+    /// Ends the absence of each node that has loaded and caught up.
+    pub fn note_returns(&mut self) {
+        let has_returned = |&node: &NodeId| {
+            self.is_up(node)
+                && self.is_loaded(node)
+                && self.nodes[&node].history.absent_since.is_some()
+                && !self.map.partitions().any(|(_, partition)| {
+                    partition.active().is_some() && partition.assignment.excluded.contains(&node)
+                })
+        };
+        let returned: Vec<NodeId> = self.nodes.keys().copied().filter(has_returned).collect();
+        for node in returned {
+            self.nodes.entry(node).and_modify(|tracker| tracker.history.absent_since = None);
+        }
     }
 
     /// Notes the nodes whose copies a change of the map has readmitted.
@@ -141,6 +195,23 @@ impl View {
         self.map.member(node).is_some_and(|member| member.state == MemberState::Up)
     }
 
+    pub fn is_slow(&self, node: NodeId) -> bool {
+        self.map.slowness(node).is_some()
+    }
+
+    pub fn takes_actives(&self, node: NodeId) -> bool {
+        self.is_up(node) && !self.is_slow(node) && !self.map.is_drained(node)
+    }
+
+    pub fn is_catching_up(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|tracker| tracker.history.absent_since.is_some())
+    }
+
+    /// Whether a node was slow lately.
+    pub fn is_on_probation(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|tracker| tracker.history.is_on_probation(self.now))
+    }
+
     /// What a live node last said about itself.
     pub fn vitals(&self, node: NodeId) -> Option<&Vitals> {
         self.nodes.get(&node)?.vitals.as_ref().filter(|_| self.map.is_alive(node))
@@ -154,13 +225,18 @@ impl View {
         self.vitals(node).is_some_and(|vitals| !vitals.loaded)
     }
 
-    /// Whether a node has been up for long enough to be given work back.
+    /// Whether a node has been up and well for long enough to be given work back.
     pub fn is_stable(&self, node: NodeId) -> bool {
+        let Some(tracker) = self.nodes.get(&node) else { return false };
+        let (History { flaps, relapses, recovered_at, .. }, delay) =
+            (tracker.history, self.settings.return_delay);
         self.is_up(node)
-            && self.nodes.get(&node).is_some_and(|tracker| {
-                let delay = backed_off(self.settings.return_delay, tracker.flaps.saturating_sub(1));
-                self.now - tracker.state_since >= delay && self.now >= tracker.busy_until
-            })
+            && self.is_loaded(node)
+            && !self.is_slow(node)
+            && self.now >= tracker.busy_until
+            && self.now - tracker.state_since >= backed_off(delay, flaps.saturating_sub(1))
+            && recovered_at
+                .is_none_or(|at| self.now - at >= delay << relapses.min(MAX_RELAPSE_DOUBLINGS))
     }
 
     /// Whether two live nodes have a link, unless either says that they have not.

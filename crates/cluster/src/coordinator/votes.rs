@@ -19,8 +19,8 @@ impl<'a> Votes<'a> {
         Self { partition, answers: partition.all_copies().into_iter().filter_map(answer).collect() }
     }
 
-    pub fn without(&self, node: Option<NodeId>) -> Self {
-        let answers = self.answers.iter().copied().filter(|answer| Some(answer.0) != node);
+    pub fn without(&self, is_left_out: impl Fn(NodeId) -> bool) -> Self {
+        let answers = self.answers.iter().copied().filter(|answer| !is_left_out(answer.0));
         Self { partition: self.partition, answers: answers.collect() }
     }
 

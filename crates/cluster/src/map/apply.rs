@@ -8,7 +8,8 @@ use braidstream_replication::{Appointment, FIRST_OBSERVER_ID, Incarnation, NodeI
 use super::{CHUNK, MAX_PARTITIONS, Map};
 use crate::placement::ring_layout;
 use crate::{
-    Command, CommandError, Member, MemberState, NodeInfo, Partition, PartitionStep, Plan, Step,
+    Command, CommandError, Member, MemberState, NodeInfo, Partition, PartitionStep, Plan, Slowness,
+    Step,
 };
 
 impl Map {
@@ -27,6 +28,10 @@ impl Map {
             Command::Steps(steps) => steps.iter().for_each(|step| self.take_step(step)),
             Command::Rebalance(plan) => self.queue_moves(plan)?,
             Command::CancelMoves { plan_id } => self.cancel_moves(*plan_id)?,
+            Command::SetSlow { node, incarnation, slow } => {
+                self.set_slow(*node, *incarnation, *slow)?
+            }
+            Command::SetDrained { node, drained } => self.set_drained(*node, *drained)?,
         }
         self.version += 1;
         Ok(())
@@ -92,6 +97,7 @@ impl Map {
         member.info = info.clone();
         member.incarnation = incarnation;
         member.token = token;
+        member.slow = None;
         Ok(())
     }
 
@@ -118,6 +124,37 @@ impl Map {
         member.state = to;
         member.revision = self.version + 1;
         Ok(member)
+    }
+
+    fn set_slow(
+        &mut self,
+        node: NodeId,
+        incarnation: Incarnation,
+        slow: Option<Slowness>,
+    ) -> Result<(), CommandError> {
+        let member = self.member_mut(node)?;
+        if member.incarnation != incarnation {
+            return Err(CommandError::Stale);
+        }
+        member.slow = slow;
+        Ok(())
+    }
+
+    fn set_drained(&mut self, node: NodeId, drained: bool) -> Result<(), CommandError> {
+        let is_drained = |&copy: &NodeId| copy == node || self.is_drained(copy);
+        let stranded = self.partitions().find(|(_, partition)| {
+            let copies = partition.destination().copies;
+            drained && copies.contains(&node) && copies.iter().all(is_drained)
+        });
+        if let Some((id, _)) = stranded {
+            return Err(CommandError::LastUndrainedCopy(id));
+        }
+        self.member_mut(node)?.drained = drained;
+        Ok(())
+    }
+
+    fn member_mut(&mut self, node: NodeId) -> Result<&mut Member, CommandError> {
+        Arc::make_mut(&mut self.members).get_mut(&node).ok_or(CommandError::UnknownNode(node))
     }
 
     fn raise_epochs_of(&mut self, node: NodeId) {

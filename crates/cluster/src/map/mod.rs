@@ -8,7 +8,7 @@ use std::sync::Arc;
 use braidstream_replication::{Assignment, Incarnation, NodeId, PartitionId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Member, MemberState, Partition};
+use crate::{Member, MemberState, Partition, Slowness};
 
 pub const MAX_PARTITIONS: u32 = 16_384;
 /// The copies of each partition, in a cluster with at least that many nodes.
@@ -77,6 +77,15 @@ impl Map {
 
     pub fn is_alive(&self, node: NodeId) -> bool {
         self.member(node).is_some_and(|member| member.state.is_alive())
+    }
+
+    pub fn is_drained(&self, node: NodeId) -> bool {
+        self.member(node).is_some_and(|member| member.drained)
+    }
+
+    /// Why `node` counts as slow, if it does.
+    pub fn slowness(&self, node: NodeId) -> Option<Slowness> {
+        self.member(node)?.slow
     }
 
     /// The incarnation of the process that registered with `token`, while it is the node's latest.

@@ -1,10 +1,12 @@
 //! Drives the map and the coordinator against a model of the nodes, in virtual time.
 
 mod detection;
+mod drain;
 mod elections;
 mod map;
 mod model;
 mod moves;
 mod placement;
 mod random;
+mod slow_nodes;
 mod time;

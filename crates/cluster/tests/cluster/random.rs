@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use braidstream_cluster::{Command, Rebalance, Settings, Step, plan_rebalance};
+use braidstream_cluster::{
+    Command, Rebalance, Settings, SlowCause, Slowness, Step, plan_rebalance,
+};
 use braidstream_replication::NodeId;
 use rand::RngExt;
 
@@ -10,6 +12,10 @@ use crate::model::{Disk, LEADER, World, info};
 
 /// Set `CONTROLLER_SEEDS` for a longer search.
 const SEEDS: u64 = 150;
+
+fn seeds() -> u64 {
+    std::env::var("CONTROLLER_SEEDS").map_or(SEEDS, |count| count.parse().unwrap())
+}
 
 struct Schedule {
     world: World,
@@ -20,6 +26,10 @@ struct Schedule {
 
 impl Schedule {
     fn run(seed: u64) -> World {
+        Self::run_with(seed, |_| {})
+    }
+
+    fn run_with(seed: u64, also: fn(&mut World)) -> World {
         let settings = Settings {
             return_delay: 50,
             catch_up_cooldown: 20,
@@ -35,6 +45,7 @@ impl Schedule {
         let mut schedule = Self { world, backups, forgetful: None };
         for _ in 0..120 {
             schedule.disturb();
+            also(&mut schedule.world);
             let longest = [15, 100, 500][schedule.world.rng.random_range(0..3)];
             let pause = schedule.world.rng.random_range(0..longest);
             schedule.world.run(pause);
@@ -79,6 +90,11 @@ impl Schedule {
     fn heal(mut self) -> World {
         let world = &mut self.world;
         end_cuts_and_stalls(world);
+        world.end_sickness();
+        let drained = world.map.members().filter(|member| member.drained);
+        for node in Vec::from_iter(drained.map(|member| member.info.id)) {
+            world.apply(Command::SetDrained { node, drained: false });
+        }
         world.trouble = 0.0;
         world.write_rate = 0.01;
         for node in 0..world.nodes.len() as NodeId {
@@ -146,9 +162,8 @@ fn request(world: &mut World, request: Rebalance) {
 
 #[test]
 fn random_faults_lose_no_committed_record_and_heal_by_themselves() {
-    let seeds = std::env::var("CONTROLLER_SEEDS").map_or(SEEDS, |count| count.parse().unwrap());
     let mut reached = BTreeSet::new();
-    for seed in 0..seeds {
+    for seed in 0..seeds() {
         println!("seed {seed}");
         for command in Schedule::run(seed).applied {
             let Command::Steps(steps) = command else { continue };
@@ -164,6 +179,30 @@ fn random_faults_lose_no_committed_record_and_heal_by_themselves() {
         }
     }
     assert_eq!(reached.len(), 7, "only reached {reached:?}");
+}
+
+/// Marks are also set and cleared for no reason, since a wrong suspicion may cost only time (F6).
+fn suspect_or_drain(world: &mut World) {
+    let node = world.rng.random_range(0..world.nodes.len() as NodeId);
+    let incarnation = world.map.member(node).map_or(0, |member| member.incarnation);
+    let slowness = Slowness { cause: SlowCause::Disk, delay_ms: 1000, peers_ms: 1 };
+    match world.rng.random_range(0..12) {
+        0..2 => world.apply(Command::SetSlow { node, incarnation, slow: Some(slowness) }),
+        2..4 => world.apply(Command::SetSlow { node, incarnation, slow: None }),
+        4 => world.hang_disk(node),
+        5..7 => world.end_sickness(),
+        7 => world.apply(Command::SetDrained { node, drained: true }),
+        8 => world.apply(Command::SetDrained { node, drained: false }),
+        _ => {}
+    }
+}
+
+#[test]
+fn suspicions_and_drains_among_random_faults_lose_no_committed_record() {
+    for seed in 0..seeds() {
+        println!("seed {seed}");
+        Schedule::run_with(seed, suspect_or_drain);
+    }
 }
 
 #[test]

@@ -3,10 +3,10 @@
 mod node;
 mod step;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use braidstream_cluster::{
-    Command, Coordinator, Map, MemberState, NodeInfo, Partition, Plan, Rebalance, Settings,
+    Command, Coordinator, Delays, Map, MemberState, NodeInfo, Partition, Plan, Rebalance, Settings,
     plan_rebalance,
 };
 use braidstream_replication::{Epoch, Millis, NodeId, PartitionId};
@@ -32,6 +32,12 @@ pub struct World {
     pub frozen: BTreeSet<NodeId>,
     /// Nodes that take no records, but otherwise work.
     pub stalled: BTreeSet<NodeId>,
+    /// Nodes that sync nothing: they take no records, and answer no election.
+    pub hung: BTreeSet<NodeId>,
+    /// What nodes measure of themselves. Round trips are worked out from `late_ms`.
+    pub delays: BTreeMap<NodeId, Delays>,
+    /// What a node adds to the round trip of each of its links.
+    pub late_ms: BTreeMap<NodeId, Millis>,
     pub lag_ms: Millis,
     /// The chance that any one message is late, lost or repeated.
     pub trouble: f64,
@@ -74,6 +80,9 @@ impl World {
             cuts: BTreeSet::new(),
             frozen: BTreeSet::new(),
             stalled: BTreeSet::new(),
+            hung: BTreeSet::new(),
+            delays: BTreeMap::new(),
+            late_ms: BTreeMap::new(),
             lag_ms: 0,
             trouble: 0.0,
             write_rate: 0.1,
@@ -125,6 +134,17 @@ impl World {
 
     pub fn cut(&mut self, a: NodeId, b: NodeId) {
         self.cuts.insert((a.min(b), a.max(b)));
+    }
+
+    pub fn hang_disk(&mut self, node: NodeId) {
+        self.hung.insert(node);
+        self.delays.entry(node).or_default().disk_ms = 5000;
+    }
+
+    pub fn end_sickness(&mut self) {
+        self.hung.clear();
+        self.delays.clear();
+        self.late_ms.clear();
     }
 
     pub fn change_leader(&mut self) {

@@ -76,7 +76,7 @@ impl Copy {
 impl Node {
     /// Acts on the node's map by itself: drops the copy, answers the election, or takes office.
     /// Returns the assignment if the node is the active.
-    pub fn obey(&mut self, me: NodeId, id: PartitionId) -> Option<Assignment> {
+    pub fn obey(&mut self, me: NodeId, id: PartitionId, can_sync: bool) -> Option<Assignment> {
         let process = self.process.as_mut()?;
         let assignment = process.map.assignment(id)?.clone();
         if !assignment.is_held_by(me) {
@@ -84,7 +84,7 @@ impl Node {
             return None;
         }
         let copy = self.disk.entry(id).or_default();
-        if assignment.active.is_none() {
+        if assignment.active.is_none() && can_sync {
             let answer = Report::Position(assignment.epoch, copy.position());
             process.reporter.as_mut()?.record(id, answer);
         }

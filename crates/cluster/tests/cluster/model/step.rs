@@ -1,6 +1,6 @@
 //! One tick of the model.
 
-use braidstream_cluster::{Command, Reporter, Vitals};
+use braidstream_cluster::{Command, Delays, Reporter, Vitals};
 use braidstream_replication::{Assignment, NodeId, PartitionId, Report};
 use rand::RngExt;
 
@@ -46,9 +46,10 @@ impl World {
         if self.can_talk(node, LEADER) && !self.has_trouble() {
             self.fetch_map(node);
         }
+        let can_sync = !self.hung.contains(&node);
         for id in 0..self.map.partition_count() as PartitionId {
             if self.is_loaded(node)
-                && let Some(assignment) = self.node(node).obey(node, id)
+                && let Some(assignment) = self.node(node).obey(node, id, can_sync)
             {
                 self.lead(node, id, &assignment);
             }
@@ -76,13 +77,18 @@ impl World {
 
     fn send_heartbeat(&mut self, node: NodeId) {
         let peers = 0..self.nodes.len() as NodeId;
-        let links_up = peers.filter(|&peer| self.are_linked(node, peer)).collect();
+        let links_up: Vec<_> = peers.filter(|&peer| self.are_linked(node, peer)).collect();
+        let late = |node| self.late_ms.get(&node).copied().unwrap_or(0);
+        let delays = Delays {
+            round_trips_ms: links_up.iter().map(|&to| (to, 1 + late(node) + late(to))).collect(),
+            ..self.delays.get(&node).cloned().unwrap_or_default()
+        };
         let loaded = self.is_loaded(node);
         let arrives = self.can_talk(node, LEADER) && !self.has_trouble();
         let Some(process) = &mut self.nodes[node as usize].process else { return };
         let Some(reporter) = &mut process.reporter else { return };
         let (stopping, lag_ms) = (process.stopping, self.lag_ms);
-        reporter.set_vitals(Vitals { loaded, stopping, links_up, lag_ms, ..Vitals::default() });
+        reporter.set_vitals(Vitals { loaded, stopping, links_up, lag_ms, delays });
         if reporter.has_news() || process.next_heartbeat <= self.now {
             process.next_heartbeat = self.now + self.settings.heartbeat_interval;
             let heartbeat = reporter.heartbeat();
@@ -102,7 +108,9 @@ impl World {
         term.acknowledged.retain(|&peer, (incarnation, _)| {
             self.are_linked(node, peer) && self.process(peer).unwrap().incarnation == *incarnation
         });
-        term.acknowledged.insert(node, (0, log.len()));
+        if !self.hung.contains(&node) {
+            term.acknowledged.insert(node, (0, log.len()));
+        }
         for peer in assignment.holders() {
             if self.takes_records(node, peer, id, assignment) && !self.has_trouble() {
                 let batch = if self.has_trouble() { 1 } else { 200 };
@@ -126,6 +134,7 @@ impl World {
         self.are_linked(from, to)
             && !self.frozen.contains(&to)
             && !self.stalled.contains(&to)
+            && !self.hung.contains(&to)
             && (self.process(to).and_then(|process| process.map.assignment(id)))
                 .is_some_and(|known| known.epoch == sent.epoch && known.is_held_by(to))
     }

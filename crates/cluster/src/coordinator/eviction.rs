@@ -1,0 +1,45 @@
+//! Takes a partition's active off a node that is slow or drained (H2).
+
+use braidstream_replication::NodeId;
+
+use super::reconciler::{Decision, Reconciler};
+use crate::Step;
+
+impl Reconciler<'_> {
+    /// Whether the active is slow, and the other copies could elect and commit without it.
+    pub(super) fn can_evict(&self, active: NodeId) -> bool {
+        let Reconciler { view, partition, .. } = *self;
+        let is_well =
+            |copy| partition.assignment.counts(copy) && view.is_loaded(copy) && !view.is_slow(copy);
+        let could_lead = |&copy: &NodeId| {
+            is_well(copy) && partition.has_majority(|to| is_well(to) && view.are_linked(copy, to))
+        };
+        view.is_slow(active) && partition.all_copies().iter().any(could_lead)
+    }
+
+    /// A handover leaves no write in doubt, and needs no sync on the active, so it is tried first.
+    /// Clients are waiting, so all the node's partitions go at once.
+    pub(super) fn evict(&mut self, in_step: &[NodeId]) -> Decision {
+        let Reconciler { view, partition, .. } = *self;
+        let evicting_since = *self.timers.evicting_since.get_or_insert(view.now);
+        if view.now - evicting_since >= view.settings.handover_timeout {
+            return self.replace_active();
+        }
+        let successor = self.successor_among(&partition.all_copies(), in_step);
+        successor.map_or(Decision::Requeue, |to| Decision::Urgent(Step::HandOver(Some(to))))
+    }
+
+    /// An ordinary handover, if the active should not have the partition and another copy may.
+    pub(super) fn step_down(&self, active: NodeId, in_step: &[NodeId]) -> Option<Decision> {
+        let Reconciler { view, partition, .. } = *self;
+        // The joint phase chooses its own actives, and is short.
+        if view.takes_actives(active) || partition.is_joint() {
+            return None;
+        }
+        let mut candidates = partition.destination().copies;
+        candidates
+            .retain(|&mut copy| partition.assignment.counts(copy) && view.takes_actives(copy));
+        let decision = self.hand_over_within(&candidates, in_step);
+        (!matches!(decision, Decision::Idle)).then_some(decision)
+    }
+}

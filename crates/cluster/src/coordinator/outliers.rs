@@ -1,0 +1,208 @@
+//! Finds the nodes that are much slower than their peers, and says when they have recovered (H1, H4).
+
+use std::collections::BTreeMap;
+
+use braidstream_replication::{Incarnation, Millis, NodeId};
+
+use super::view::View;
+use crate::{COPIES, Command, Member, SlowCause, Slowness};
+
+/// When one kind of delay makes a node slow.
+struct Limit {
+    /// Shorter delays are never held against a node.
+    floor_ms: Millis,
+    /// How many times its peers' delay it must be.
+    ratio: u64,
+    /// How long that must last. Clients suffer at once only from a stalling process.
+    duration_ms: Millis,
+}
+
+fn limit(cause: SlowCause) -> Limit {
+    match cause {
+        SlowCause::Process => Limit { floor_ms: 80, ratio: 5, duration_ms: 600 },
+        SlowCause::Disk => Limit { floor_ms: 100, ratio: 10, duration_ms: 900 },
+        SlowCause::Tables => Limit { floor_ms: 250, ratio: 10, duration_ms: 900 },
+        SlowCause::Network => Limit { floor_ms: 35, ratio: 3, duration_ms: 1000 },
+    }
+}
+
+/// A slow node must come this close to its peers to count as well, so that it does not waver.
+const RECOVERY_RATIO: u64 = 2;
+/// A node that has much more to do than its peers may take this many times longer.
+const BUSY_ALLOWANCE: u64 = 4;
+/// A node is busy if it answers this many times the requests of any other...
+const BUSY_RATIO: u64 = 2;
+/// ...and at least this many between two vitals.
+const BUSY_REQUESTS: u64 = 1000;
+/// Time within the limits cancels this many times as much outside them, so noise adds up to nothing.
+const FORGIVENESS: u64 = 2;
+
+pub(super) struct OutlierDetector {
+    scores: BTreeMap<NodeId, Score>,
+    sampled_at: Millis,
+}
+
+/// The evidence against one incarnation.
+struct Score {
+    incarnation: Incarnation,
+    /// For how long each of [`SlowCause::ALL`] has been over its limit.
+    over_ms: [Millis; SlowCause::ALL.len()],
+    /// The likeliest cause in the latest sample that was over a limit.
+    latest: Option<Slowness>,
+    well_since: Millis,
+    proposed_at: Option<Millis>,
+}
+
+impl OutlierDetector {
+    pub fn new(now: Millis) -> Self {
+        Self { scores: BTreeMap::new(), sampled_at: now }
+    }
+
+    /// Samples the nodes' latest delays, and returns the changes that the map needs.
+    pub fn poll(&mut self, view: &View) -> Vec<Command> {
+        let elapsed = view.now - self.sampled_at;
+        if elapsed < view.settings.heartbeat_interval / 2 {
+            return Vec::new();
+        }
+        self.sampled_at = view.now;
+        // This process may be the one that stalls. Its gaps count, but no single one decides.
+        self.sample(view, elapsed.min(limit(SlowCause::Process).duration_ms / 2));
+
+        let live = || view.map.members().filter(|member| member.state.is_alive());
+        let looks_slow = |member: &&Member| {
+            member.slow.is_some() || self.scores.get(&member.info.id).is_some_and(Score::is_suspect)
+        };
+        let is_overloaded = live().filter(looks_slow).count() * 2 >= live().count();
+        let mut commands = Vec::new();
+        for (&node, score) in &mut self.scores {
+            let marked = view.map.slowness(node);
+            let slow = match marked {
+                None if is_overloaded => None,
+                Some(_) if view.now - score.well_since >= view.settings.recovery_time => None,
+                _ => score.verdict(marked),
+            };
+            let is_proposed = |at| view.now - at < view.settings.proposal_timeout;
+            if slow != marked && !score.proposed_at.is_some_and(is_proposed) {
+                score.proposed_at = Some(view.now);
+                commands.push(Command::SetSlow { node, incarnation: score.incarnation, slow });
+            }
+        }
+        commands
+    }
+
+    fn sample(&mut self, view: &View, elapsed: Millis) {
+        self.scores.retain(|&node, score| {
+            view.is_loaded(node) && view.process(node).incarnation == score.incarnation
+        });
+        let delays = SlowCause::ALL.map(|cause| delays(view, cause));
+        for &node in view.nodes.keys().filter(|&&node| view.is_loaded(node)) {
+            let score = self.scores.entry(node).or_insert_with(|| Score {
+                incarnation: view.process(node).incarnation,
+                over_ms: Default::default(),
+                latest: None,
+                well_since: view.now,
+                proposed_at: None,
+            });
+            let over =
+                SlowCause::ALL.map(|cause| excess(view, node, cause, &delays[cause as usize]));
+            score.add(over, elapsed);
+            if score.is_suspect() {
+                score.well_since = view.now;
+            }
+        }
+    }
+}
+
+impl Score {
+    fn add(&mut self, over: [Option<Slowness>; SlowCause::ALL.len()], elapsed: Millis) {
+        for cause in SlowCause::ALL {
+            let time = &mut self.over_ms[cause as usize];
+            *time = match over[cause as usize] {
+                Some(_) => (*time + elapsed).min(limit(cause).duration_ms),
+                None => time.saturating_sub(elapsed * FORGIVENESS),
+            };
+        }
+        // A passing blip of one kind does not explain a lasting delay of another.
+        let lasting = over.into_iter().flatten().find(|slowness| self.is_half_way(slowness.cause));
+        self.latest = lasting.or(self.latest);
+    }
+
+    fn is_half_way(&self, cause: SlowCause) -> bool {
+        self.over_ms[cause as usize] * 2 >= limit(cause).duration_ms
+    }
+
+    fn is_suspect(&self) -> bool {
+        SlowCause::ALL.into_iter().any(|cause| self.is_half_way(cause))
+    }
+
+    /// A node keeps the mark that it has, until that cause has passed and another has lasted.
+    fn verdict(&self, marked: Option<Slowness>) -> Option<Slowness> {
+        let has_lasted = |cause| self.over_ms[cause as usize] == limit(cause).duration_ms;
+        let has_passed = marked.is_none_or(|slowness| self.over_ms[slowness.cause as usize] == 0);
+        if has_passed && SlowCause::ALL.into_iter().any(has_lasted) { self.latest } else { marked }
+    }
+}
+
+/// One kind of delay, for each node that has it, longest first.
+fn delays(view: &View, cause: SlowCause) -> Vec<(NodeId, Millis)> {
+    let delay = |&node: &NodeId| {
+        let own = &view.vitals(node).filter(|vitals| vitals.loaded)?.delays;
+        let delay = match cause {
+            SlowCause::Process => own.process_ms,
+            SlowCause::Disk => own.disk_ms,
+            SlowCause::Tables => own.tables_ms,
+            SlowCause::Network => round_trip_to(view, node)?,
+        };
+        Some((node, delay))
+    };
+    let mut delays: Vec<_> = view.nodes.keys().filter_map(delay).collect();
+    delays.sort_unstable_by_key(|&(node, delay)| (std::cmp::Reverse(delay), node));
+    delays
+}
+
+/// The lower median of what its peers measure, so that one bad link is held against neither end.
+/// A node that is silent, or linked to only one peer, has none: failover deals with it.
+fn round_trip_to(view: &View, node: NodeId) -> Option<Millis> {
+    let vitals = view.vitals(node).filter(|_| view.is_responsive(&view.nodes[&node]))?;
+    let measured_by = |&peer: &NodeId| {
+        let round_trips = &view.vitals(peer)?.delays.round_trips_ms;
+        round_trips.iter().find(|(to, _)| *to == node).map(|&(_, round_trip)| round_trip)
+    };
+    let mut round_trips: Vec<Millis> = vitals.links_up.iter().filter_map(measured_by).collect();
+    round_trips.sort_unstable();
+    (round_trips.len() > 1).then(|| round_trips[(round_trips.len() - 1) / 2])
+}
+
+/// The node's delay, if it is over the limit.
+///
+/// A costly partition slows all its copies alike. So a node is compared with the second slowest of
+/// its peers, which is as slow as itself if the cause is a partition or is shared by all.
+fn excess(
+    view: &View,
+    node: NodeId,
+    cause: SlowCause,
+    delays: &[(NodeId, Millis)],
+) -> Option<Slowness> {
+    let Limit { floor_ms, ratio, .. } = limit(cause);
+    let &(_, delay_ms) = delays.iter().find(|&&(of, delay)| of == node && delay >= floor_ms)?;
+    let peers = delays.iter().filter(|&&(peer, _)| peer != node && !view.is_slow(peer));
+    let &(_, peers_ms) = peers.take(COPIES - 1).last()?;
+    let threshold = if view.is_slow(node) {
+        peers_ms.saturating_mul(RECOVERY_RATIO)
+    } else if cause != SlowCause::Process && is_busy(view, node) {
+        peers_ms.saturating_mul(ratio).max(floor_ms * BUSY_ALLOWANCE)
+    } else {
+        peers_ms.saturating_mul(ratio)
+    };
+    (delay_ms >= threshold).then_some(Slowness { cause, delay_ms, peers_ms })
+}
+
+/// Whether the node is being filled with copies, or has the hot partitions.
+fn is_busy(view: &View, node: NodeId) -> bool {
+    let requests = |node| view.vitals(node).map_or(0, |vitals| vitals.delays.requests);
+    let busiest_peer = view.nodes.keys().filter(|&&peer| peer != node).map(|&peer| requests(peer));
+    let usual = busiest_peer.max().unwrap_or(0).saturating_mul(BUSY_RATIO);
+    requests(node) >= usual.max(BUSY_REQUESTS)
+        || view.is_catching_up(node)
+        || view.map.partitions().any(|(_, entry)| entry.assignment.learners.contains(&node))
+}
