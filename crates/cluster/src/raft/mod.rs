@@ -125,6 +125,11 @@ impl Control {
         self.node.ask(Question::CancelMoves).await.map(drop)
     }
 
+    /// Keeps actives off `node`, or lets it have them again. It does not wait for them to move.
+    pub async fn set_drained(&self, node: NodeId, drained: bool) -> Result<(), RequestError> {
+        self.node.ask(Question::Drain { node, drained }).await.map(drop)
+    }
+
     /// Says what forcing the elections of waiting partitions may lose and, unless this is a dry
     /// run, forces them.
     pub async fn force(&self, dry_run: bool) -> Result<Vec<PossibleLoss>, RequestError> {

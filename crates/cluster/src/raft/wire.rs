@@ -98,6 +98,10 @@ pub enum Question {
     Force {
         dry_run: bool,
     },
+    Drain {
+        node: NodeId,
+        drained: bool,
+    },
 }
 
 #[derive(Serialize, Deserialize)]

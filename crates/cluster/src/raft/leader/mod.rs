@@ -154,6 +154,9 @@ impl Leader {
                 let plan_id = node.feed.latest().map.plan_id();
                 (Some(Command::CancelMoves { plan_id }), Answer::Done)
             }
+            Question::Drain { node, drained } => {
+                (Some(Command::SetDrained { node, drained }), Answer::Done)
+            }
             Question::Force { dry_run } => {
                 let plan = self.coordinator.lock().plan_force();
                 ((!dry_run).then_some(plan.command), Answer::Losses(plan.losses))

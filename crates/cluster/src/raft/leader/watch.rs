@@ -31,6 +31,7 @@ const ANNOUNCE_RETRY_DELAY: Duration = Duration::from_millis(100);
 pub async fn until_unfit(node: &Node, raft: &Raft, ballot: Ballot) -> &'static str {
     let since = Instant::now();
     let mut server = raft.server_metrics();
+    let mut feed = node.feed.subscribe();
     let mut disk = DiskLag::default();
     loop {
         let is_replaced = {
@@ -46,12 +47,14 @@ pub async fn until_unfit(node: &Node, raft: &Raft, ballot: Ballot) -> &'static s
         if has_lost_quorum(raft, since) {
             return "a majority of the voters does not answer";
         }
-        if disk.is_far_behind(node, raft) && hand_over(node, raft).await {
+        let is_slow = feed.borrow_and_update().applied.map.slowness(node.id).is_some();
+        if (is_slow || disk.is_far_behind(node, raft)) && hand_over(node, raft).await {
             sleep(TRANSFER_PATIENCE).await;
-            return "its disk is slow";
+            return "it is slower than the other voters";
         }
         tokio::select! {
             Ok(()) = server.changed() => {}
+            Ok(()) = feed.changed() => {}
             () = sleep_until(next_beat(CHECK_INTERVAL)) => {}
         }
     }
@@ -93,7 +96,8 @@ fn has_lost_quorum(raft: &Raft, since: Instant) -> bool {
     is_silent && metrics.membership_config.voter_ids().count() > 1
 }
 
-/// Starts a transfer to a voter that has synced everything committed. Returns whether there is one.
+/// Starts a transfer to a voter that is not slow and has synced everything committed. Returns
+/// whether there is one.
 pub async fn hand_over(node: &Node, raft: &Raft) -> bool {
     let metrics = raft.metrics().borrow_watched().clone();
     let map = node.feed.latest().map;
@@ -103,6 +107,7 @@ pub async fn hand_over(node: &Node, raft: &Raft) -> bool {
         .membership_config
         .voter_ids()
         .filter(|&voter| voter != node.id && synced(voter) >= metrics.last_applied)
+        .filter(|&voter| map.slowness(voter).is_none())
         .max_by_key(|&voter| (state(voter) == Some(MemberState::Up), synced(voter)));
     match heir {
         Some(heir) => raft.trigger().transfer_leader(heir).await.is_ok(),
