@@ -1,10 +1,9 @@
 //! The flags by which every admin command finds its cluster.
 
-use std::fs;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
-use braidstream_config::Address;
+use anyhow::Result;
+use braidstream_config::{Address, read_password};
 use braidstream_runtime::admin::Admin;
 
 #[derive(clap::Args)]
@@ -33,11 +32,7 @@ impl Target {
 
     pub fn password(&self) -> Result<Option<String>> {
         Ok(match &self.password_file {
-            Some(path) => {
-                let text = fs::read_to_string(path)
-                    .with_context(|| format!("cannot read the password in {}", path.display()))?;
-                Some(text.trim_end_matches(['\r', '\n']).to_owned())
-            }
+            Some(path) => Some(read_password(path)?),
             None => std::env::var("BRAIDSTREAM_PASSWORD").ok(),
         })
     }

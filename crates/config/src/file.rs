@@ -1,11 +1,11 @@
 //! Reading and writing the file.
 
-use std::fs::{self, OpenOptions};
+use std::fs::OpenOptions;
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use crate::{Config, Problem};
+use crate::{Config, Problem, read_text};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -16,8 +16,10 @@ pub enum Error {
     /// The parser's message quotes the line and lists the keys or values that it expected.
     #[error("{path}: {cause}")]
     Malformed { path: PathBuf, cause: Box<toml::de::Error> },
-    #[error("{path}: line {line} is wrong; write it as password = \"...\"")]
-    MalformedPassword { path: PathBuf, line: usize },
+    #[error("{path}: line {line} is wrong; write it as {key} = \"...\", with straight quotes")]
+    MalformedPassword { path: PathBuf, line: usize, key: &'static str },
+    #[error("the password file {path} {problem}")]
+    PasswordFile { path: PathBuf, problem: &'static str },
     #[error("{path}: {problem}")]
     Invalid { path: PathBuf, problem: Problem },
 }
@@ -38,8 +40,8 @@ impl Config {
 
     /// Reads and checks a file, leaving its paths alone, for a caller that will save it again.
     pub fn load_as_written(path: &Path) -> Result<Self, Error> {
-        let text = fs::read_to_string(path)
-            .map_err(|cause| Error::Unreadable { path: path.into(), cause })?;
+        let text =
+            read_text(path).map_err(|cause| Error::Unreadable { path: path.into(), cause })?;
         let config: Self = toml::from_str(&text).map_err(|cause| malformed(path, &text, cause))?;
         config.check().map_err(|problem| Error::Invalid { path: path.into(), problem })?;
         Ok(config)
@@ -59,12 +61,16 @@ impl Config {
 fn malformed(path: &Path, text: &str, cause: toml::de::Error) -> Error {
     let before = cause.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
     let index = before.matches('\n').count();
-    match text.lines().nth(index).or(text.lines().last()) {
-        Some(line) if line.trim_start().to_lowercase().starts_with("pass") => {
-            Error::MalformedPassword { path: path.into(), line: index + 1 }
-        }
-        _ => Error::Malformed { path: path.into(), cause: Box::new(cause) },
-    }
+    // A list of passwords may run over several lines, so look back for the key.
+    let lines = text.lines().take(index + 1).map(|line| line.trim_start().to_lowercase());
+    let starts_entry = |line: &String| line.starts_with(|c: char| c.is_alphabetic() || c == '[');
+    let entry = lines.filter(starts_entry).last().unwrap_or_default();
+    let key = match entry.split(['=', ':', ' ']).next() {
+        Some(name) if name.starts_with("admin") => "admin_password",
+        Some(name) if name.contains("pass") => "password",
+        _ => return Error::Malformed { path: path.into(), cause: Box::new(cause) },
+    };
+    Error::MalformedPassword { path: path.into(), line: index + 1, key }
 }
 
 /// Writes a file that, if it is new, only its owner can read.

@@ -5,6 +5,7 @@
 
 mod check;
 mod file;
+mod text;
 mod values;
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::check::Problem;
 pub use crate::file::{Error, write_private};
+pub use crate::text::{read_password, read_text};
 pub use crate::values::{Address, ClusterId, Passwords, Secret};
 
 /// The version of the file's format that this build reads and writes.
@@ -127,7 +129,9 @@ pub struct ClientTls {
 #[serde(rename_all = "lowercase")]
 pub enum LogFormat {
     #[default]
+    #[serde(alias = "Text", alias = "TEXT")]
     Text,
+    #[serde(alias = "Json", alias = "JSON")]
     Json,
 }
 

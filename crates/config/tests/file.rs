@@ -96,7 +96,13 @@ fn a_saved_file_is_private_and_loads_unchanged() {
 
 #[test]
 fn a_mistyped_password_line_is_not_quoted() {
-    for line in ["password = 7654321", "password = 'a7654321", "Password = '7654321'"] {
+    for line in [
+        "password = 7654321",
+        "password = 'a7654321",
+        "Password = '7654321'",
+        "admin_password = “7654321”",
+        "password = [\n  'old'\n  '7654321',\n]",
+    ] {
         let message = load(&text(0, line)).unwrap_err();
         assert!(message.contains("line") && !message.contains("7654321"), "{message}");
     }
