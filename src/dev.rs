@@ -41,7 +41,9 @@ pub fn run(args: Args) -> Result<()> {
     let base_port = base_port.or(is_new.then_some(DEFAULT_CLIENT_PORT));
     let binary = std::env::current_exe()?;
     let mut cluster = Cluster::open(Plan { binary, dir, nodes, partitions, base_port })?;
-    cluster.start_all()?;
+    cluster.start_stopped()?;
+    // Also for an existing folder, whose first run may have ended before this.
+    cluster.found()?;
 
     let admin = cluster.admin();
     let (mut is_ready, mut reminded) = (false, Instant::now());

@@ -4,6 +4,7 @@ mod chaos;
 mod demo;
 mod dev;
 mod force;
+mod found;
 mod init;
 mod interrupts;
 mod node;
@@ -34,6 +35,8 @@ enum Command {
     Node(node::Args),
     /// Write the configs, certificates and password of a cluster, or add a node to them
     Init(init::Args),
+    /// Found a new cluster, once all its founders are running
+    Found(found::Args),
     /// Show nodes, links, streams, lag and moves
     Status(status::Args),
     /// Watch the cluster live
@@ -60,6 +63,7 @@ fn main() -> ExitCode {
         Command::Dev(args) => dev::run(args),
         Command::Node(args) => node::run(args),
         Command::Init(args) => init::run(args),
+        Command::Found(args) => found::run(args),
         Command::Status(args) => status::run(args),
         Command::Top(args) => top::run(args),
         Command::Rebalance(args) => rebalance::run(args),

@@ -97,7 +97,7 @@ fn found(args: &Args, folder: &Folder) -> Result<()> {
     write_nodes(folder, &configs, Some(&authority))?;
 
     Ok(print(&format!(
-        "Then check the cluster:\n  braidstream status {}\n\
+        "Then found the cluster, once:\n  braidstream found {}\n\
          Keep {} off the nodes. Only `init --add` needs it.",
         admin_flags(folder, &configs[0]),
         folder.0.join(CA_KEY).display(),

@@ -5,7 +5,6 @@ use std::sync::{Arc, Mutex};
 
 use crate::admin::{Digest, NodeStatus, Operation, Request, Response};
 use anyhow::Context;
-use braidstream_cluster::Rebalance;
 use braidstream_cluster::raft::{Control, RequestError};
 use braidstream_net::{ClientAccess, Login};
 use braidstream_replication::PartitionId;
@@ -18,13 +17,9 @@ use crate::storage::Storage;
 /// Commands that wait to be started. Further ones get an error.
 pub const MAX_QUEUED_COMMANDS: usize = 256;
 
-const SOLE_FOUNDER: &str = "a cluster founded with one node cannot grow: after losing its disk, that \
-    node would know of no others, and would serve an empty cluster; found one with at least 3 nodes";
-
 pub struct Admin {
     /// What the config says about the node.
     pub blank_status: NodeStatus,
-    pub founders: usize,
     pub access: ClientAccess,
     pub outbox: Outbox,
     pub control: Control,
@@ -60,12 +55,7 @@ impl Admin {
                 Response::Status(Box::new(self.status(partitions).await))
             }
             Request::Map => Response::Map(self.control.maps().borrow().clone()),
-            Request::Operate(Operation::Rebalance {
-                request: Rebalance::EvenOut { add, .. },
-                ..
-            }) if self.founders == 1 && !add.is_empty() => {
-                anyhow::bail!(SOLE_FOUNDER)
-            }
+            Request::Found { dry_run } => Response::Founded(self.control.found(dry_run).await?),
             Request::Operate(operation) => self.operate(operation).await?,
             Request::Mark { token, partitions } => {
                 let mut partitions = self.checked(partitions)?;
@@ -108,6 +98,7 @@ impl Admin {
             status
         });
         let mut status = filled.await.unwrap_or_else(|| self.blank_status.clone());
+        status.waiting_reason = self.control.waiting_reason();
         let raft = self.control.raft_status();
         (status.raft_leader, status.raft_voters) = (raft.leader, raft.voters);
         let clock = self.control.clock_status();

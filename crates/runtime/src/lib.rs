@@ -70,7 +70,6 @@ async fn serve(config: Arc<Config>) -> anyhow::Result<()> {
         start_port(&config, control.clock(), access.clone(), waker, command_sender)?;
     let admin = Arc::new(Admin {
         blank_status: NodeStatus::new(&config),
-        founders: config.members.len(),
         access,
         outbox: outbox.clone(),
         control: control.clone(),

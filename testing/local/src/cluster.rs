@@ -19,6 +19,7 @@ pub const DEFAULT_NODES: u32 = 8;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The nodes of a launcher that was just killed keep their ports while their memory is freed.
 const DYING_TIME: Duration = Duration::from_secs(2);
+const FOUNDING_PATIENCE: Duration = Duration::from_secs(60);
 const LOG_LINES_QUOTED: usize = 5;
 
 /// What to run. If `dir` already holds a cluster, `None` means what is there, and anything else
@@ -109,7 +110,10 @@ impl Cluster {
     pub fn admin(&self) -> Admin {
         let password = self.nodes.values().find_map(|node| node.config.admin_password.as_ref());
         let seeds = self.nodes.keys().map(|&id| self.client_address(id));
-        Admin::new(seeds).with_password(password.map(|list| list.0[0].0.clone()))
+        let admin = Admin::new(seeds).with_password(password.map(|list| list.0[0].0.clone()));
+        let has_tls = self.nodes.values().any(|node| node.config.client_tls.is_some());
+        let ca = has_tls.then(|| self.folder.0.join("ca.pem"));
+        admin.with_ca(ca.as_deref()).expect("`init` writes ca.pem beside the nodes' folders")
     }
 
     /// Changes a node's file. The node reads it at its next start.
@@ -150,12 +154,32 @@ impl Cluster {
         Ok(())
     }
 
-    /// Starts every node that is not running.
+    /// Starts every node that is not running. If none has been part of a cluster, founds it.
     pub fn start_all(&mut self) -> Result<()> {
+        let is_new = !self.ids().into_iter().any(|id| self.data_dir(id).join("raft").exists());
+        self.start_stopped()?;
+        if is_new { self.found() } else { Ok(()) }
+    }
+
+    pub fn start_stopped(&mut self) -> Result<()> {
         for id in self.ids() {
             if !self.is_running(id) {
                 self.start(id)?;
             }
+        }
+        Ok(())
+    }
+
+    /// Returns once the cluster exists, whether or not it did before. Its founders must be running.
+    pub fn found(&mut self) -> Result<()> {
+        let (admin, deadline) = (self.admin(), Instant::now() + FOUNDING_PATIENCE);
+        while let Err(error) = admin.found(false) {
+            self.check_running()?;
+            if admin.status().is_ok_and(|status| status.map.is_bootstrapped()) {
+                break;
+            }
+            ensure!(Instant::now() < deadline, "cannot found the cluster: {error:#}");
+            std::thread::sleep(POLL_INTERVAL);
         }
         Ok(())
     }

@@ -38,7 +38,7 @@ fn nodes_pause_resume_die_and_restart() {
     let folder = tempfile::tempdir().unwrap();
     let mut cluster = Cluster::open(plan(folder.path(), "exec sleep 60")).unwrap();
     // The thread that starts the nodes may end before they do.
-    std::thread::scope(|scope| scope.spawn(|| cluster.start_all().unwrap()).join().unwrap());
+    std::thread::scope(|scope| scope.spawn(|| cluster.start_stopped().unwrap()).join().unwrap());
     let pid = cluster.pid(1).unwrap();
     cluster.pause(1).unwrap();
     eventually(|| state(pid) == Some('T'));

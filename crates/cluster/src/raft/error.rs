@@ -18,6 +18,10 @@ pub enum Error {
     ForeignData { path: PathBuf, cluster: ClusterId, node: NodeId },
     #[error("{path} has format {version}, which this build cannot read; run the one that wrote it")]
     OtherFormat { path: PathBuf, version: u32 },
+    #[error(
+        "{path} has good checksums, but this build cannot decode it; run the one that wrote it"
+    )]
+    Undecodable { path: PathBuf },
     #[error("the cluster refused this node's config: {0}")]
     Refused(CommandError),
     #[error("another process has started as this node; check that `node_id` is not used twice")]
@@ -55,6 +59,8 @@ pub enum RequestError {
     NoLeader(Vec<NodeId>),
     #[error("the Raft leader did not answer, so the outcome is unknown; check `status`")]
     NoAnswer,
+    #[error("the founders {0:?} do not answer, so nothing was changed; founding needs them all")]
+    FoundersMissing(Vec<NodeId>),
     #[error(transparent)]
     Refused(#[from] CommandError),
     #[error(transparent)]

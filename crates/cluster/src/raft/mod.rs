@@ -12,6 +12,7 @@
 
 mod error;
 mod feed;
+mod founding;
 mod framing;
 mod guard;
 mod heartbeats;
@@ -27,6 +28,7 @@ mod tests;
 mod timekeeping;
 mod types;
 mod voter;
+mod waiting;
 mod wire;
 
 use std::sync::Arc;
@@ -71,6 +73,17 @@ impl Control {
             Ok(incarnation) = incarnation.wait_for(|&given| given != 0) => Ok(*incarnation),
             error = self.failed() => Err(error),
         }
+    }
+
+    /// What keeps this process from registering, to follow "the node". `None` once it has.
+    pub fn waiting_reason(&self) -> Option<String> {
+        waiting::reason(&self.node)
+    }
+
+    /// Founds the cluster (N1), unless this is a dry run. Returns false, having changed nothing,
+    /// if any founder knows that it exists. All the founders must answer.
+    pub async fn found(&self, dry_run: bool) -> Result<bool, RequestError> {
+        founding::found(&self.node, dry_run).await
     }
 
     /// The committed map. It is empty until [`Self::registered`] returns, and never goes

@@ -23,7 +23,7 @@ use crate::raft::storage::{Store, Stored};
 use crate::raft::timekeeping::{self, Timekeeper};
 use crate::raft::voter::{self, Voter};
 use crate::raft::wire::{Answer, Question, Reply, Request};
-use crate::raft::{Error, RequestError, registration, server};
+use crate::raft::{Error, RequestError, registration, server, waiting};
 
 /// Long enough for an election after a silent failure.
 const LEADER_SEARCH: Duration = Duration::from_millis(1200);
@@ -72,6 +72,7 @@ impl Node {
         node.spawn(server::serve(node.clone(), listener, transport));
         node.spawn(heartbeats::send(node.clone()));
         node.spawn(feed::follow(node.clone()));
+        node.spawn(waiting::log(node.clone()));
         Ok(node)
     }
 

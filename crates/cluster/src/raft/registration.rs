@@ -46,14 +46,9 @@ pub async fn register_and_publish(node: Arc<Node>) -> Result<Infallible, Error> 
 
 async fn register(node: &Node) -> Result<(), Error> {
     let mut feed = node.feed.subscribe();
-    let mut has_explained = false;
     loop {
         let map = feed.borrow_and_update().applied.map.clone();
         let Some(member) = map.member(node.id) else {
-            if map.is_bootstrapped() && !std::mem::replace(&mut has_explained, true) {
-                let address = &node.config.me().client;
-                tracing::info!("not a member; waiting for `braidstream rebalance --add {address}`");
-            }
             feed.changed().await.map_err(|_| Error::Stopped)?;
             continue;
         };

@@ -16,8 +16,8 @@ use tokio::time::{sleep, timeout};
 use crate::raft::framing::{self, Complaints};
 use crate::raft::node::Node;
 use crate::raft::route::Path;
-use crate::raft::voter;
 use crate::raft::wire::{HOLD, Reply, Request};
+use crate::raft::{founding, voter};
 
 const MAX_CONNECTIONS: usize = 4096;
 const MAX_CALLS_IN_PROGRESS: usize = 1024;
@@ -103,6 +103,7 @@ async fn handle(node: &Node, request: Request) -> Reply {
             Reply::Nothing
         }
         Request::Time => Reply::Time(node.time.read()),
+        Request::Found { go_ahead } => founding::answer(node, go_ahead),
         Request::Feed(from) => node.feed.serve(from).await,
         Request::Leader { question, may_relay } => node.answer(question, may_relay).await,
     }

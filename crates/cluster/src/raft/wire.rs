@@ -35,6 +35,10 @@ pub enum Request {
     },
     /// Asks what the node's clocks read (T1).
     Time,
+    /// Asks a founder whether the cluster exists. With `go_ahead`, a blank one may then found it.
+    Found {
+        go_ahead: bool,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -59,6 +63,9 @@ pub enum Reply {
     /// The node passed the question on, and got no answer.
     RelayFailed,
     Time(Reading),
+    Founder {
+        knows_cluster: bool,
+    },
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -5,6 +5,7 @@
 
 mod client;
 mod cluster_status;
+mod found;
 mod http;
 mod metrics;
 mod node_status;

@@ -23,6 +23,8 @@ pub struct NodeStatus {
     pub founders: BTreeMap<NodeId, String>,
     /// 0 until this run has registered through Raft.
     pub incarnation: Incarnation,
+    /// What keeps it from registering, worded to follow "node 3".
+    pub waiting_reason: Option<String>,
     pub loaded_bytes: u64,
     pub bytes_to_load: u64,
     /// 0 while the node has no map.
@@ -175,6 +177,7 @@ impl NodeStatus {
     /// Why the node is not yet a full member of its cluster, if it is not.
     pub fn unready_reason(&self) -> Option<String> {
         match self.state {
+            _ if self.waiting_reason.is_some() => self.waiting_reason.clone(),
             NodeState::Loading => Some(format!("is loading ({}%)", self.percent_loaded())),
             NodeState::Stopping | NodeState::Down => Some(format!("is {}", self.state)),
             NodeState::Up if self.incarnation == 0 || self.map_version == 0 => {

@@ -20,6 +20,8 @@ pub enum Request {
     Status { partitions: bool },
     /// Gives [`Response::Map`]: this node's own, however old.
     Map,
+    /// Gives [`Response::Founded`]: false if the cluster exists already.
+    Found { dry_run: bool },
     /// Forwarded to the Raft leader.
     Operate(Operation),
     /// Logs a digest mark in those of the partitions that are active here. Gives
@@ -49,6 +51,7 @@ pub enum Operation {
 pub enum Response {
     Status(Box<NodeStatus>),
     Map(Map),
+    Founded(bool),
     Plan(Plan),
     Health(Health),
     Losses(Vec<PossibleLoss>),

@@ -51,11 +51,16 @@ impl<B: Ord + Copy, L: Ord + Copy> Recovery<B, L> {
         voters
     }
 
+    /// The end of the newest log heard of, this node's included.
+    pub fn newest_log(&self) -> L {
+        self.newest(self.answers.values()).last_log
+    }
+
     /// The ballot to promise before taking part, or `None` while too few have answered.
     pub fn ballot_to_promise(&self) -> Option<B> {
         let promises = self.answers.values().map(|answer| answer.promised);
         let highest = promises.fold(self.own.promised, B::max);
-        self.allows(self.newest(self.answers.values()).last_log).then_some(highest)
+        self.allows(self.newest_log()).then_some(highest)
     }
 
     /// Whether a candidate whose log ends at `last_log` may have this node's vote: every majority

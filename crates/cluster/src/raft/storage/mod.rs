@@ -19,7 +19,7 @@ use tokio::time::Instant;
 
 use self::file::{Contents, FrameFile};
 pub use self::machine::Machine;
-pub use self::stored::{Change, Stored};
+pub use self::stored::{Change, FOUNDING, Stored};
 use crate::raft::Error;
 use crate::raft::types::Types;
 
@@ -156,19 +156,19 @@ fn load(path: &Path) -> Result<Option<Stored>, Error> {
         Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Ok(None),
         read => read.map_err(|cause| Error::disk(path, &cause))?,
     };
-    let stored = match file::parse(&bytes) {
-        Contents::Frames(frames) => replay(&frames),
-        Contents::Corrupt => None,
-        Contents::OtherVersion(version) => {
-            return Err(Error::OtherFormat { path: path.into(), version });
+    match file::parse(&bytes) {
+        // Not damage, so every voter's file may be the same. Relearning would empty them all.
+        Contents::Frames(frames) => {
+            replay(&frames).map(Some).ok_or_else(|| Error::Undecodable { path: path.into() })
         }
-    };
-    if stored.is_none() {
-        let aside = path.with_extension("corrupt");
-        fs::rename(path, &aside).map_err(|cause| Error::disk(path, &cause))?;
-        tracing::error!(?aside, "the Raft log is corrupt; set it aside, to relearn it from peers");
+        Contents::OtherVersion(version) => Err(Error::OtherFormat { path: path.into(), version }),
+        Contents::Corrupt => {
+            let aside = path.with_extension("corrupt");
+            fs::rename(path, &aside).map_err(|cause| Error::disk(path, &cause))?;
+            tracing::error!(?aside, "the Raft log is corrupt; set it aside, to relearn it");
+            Ok(None)
+        }
     }
-    Ok(stored)
 }
 
 fn replay(frames: &[&[u8]]) -> Option<Stored> {

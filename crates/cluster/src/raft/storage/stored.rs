@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::raft::types::{Applied, Ballot, DurableState, Entry, LogId, StoredMembership, Vote};
 
 /// The first entry of every log. All nodes derive it from their config, so that a first start is
-/// just a restart of the whole group, and goes through the same guard.
-const FOUNDING: LogId = LogId { leader_id: Ballot { term: 0, node_id: 0 }, index: 0 };
+/// a restart of the whole group, and goes through the same guard. A log that ends here is blank.
+pub const FOUNDING: LogId = LogId { leader_id: Ballot { term: 0, node_id: 0 }, index: 0 };
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Stored {
@@ -78,6 +78,11 @@ impl Stored {
 
     pub fn last_log(&self) -> Option<LogId> {
         self.entries.back().map(|entry| entry.log_id).or(self.purged)
+    }
+
+    /// Whether a leader's entries have ever reached this disk.
+    pub fn has_history(&self) -> bool {
+        !self.durable_state().is_blank || self.heard_membership.log_id().is_some()
     }
 
     /// The newest membership that this node knows.

@@ -15,7 +15,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
 use super::proxy;
-use crate::raft::{Control, Error};
+use crate::raft::{Control, Error, RequestError};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 /// Long enough for several elections, when a test expects none to succeed.
@@ -25,6 +25,7 @@ pub struct Cluster {
     pub configs: Vec<Config>,
     running: BTreeMap<NodeId, (Runtime, Control)>,
     cuts: BTreeMap<(NodeId, NodeId), watch::Sender<bool>>,
+    is_founded: bool,
     runtime: Runtime,
     /// Bound and never listening, which keeps a dead node's port from being given out again.
     _ports: Vec<TcpSocket>,
@@ -80,7 +81,15 @@ impl Cluster {
             ..Config::new(cluster_id, me.id, members[..founders as usize].to_vec())
         });
         let (configs, running, cuts) = (configs.collect(), BTreeMap::new(), BTreeMap::new());
-        Self { configs, running, cuts, runtime: runtime(), _ports: ports, _folder: folder }
+        Self {
+            configs,
+            running,
+            cuts,
+            is_founded: false,
+            runtime: runtime(),
+            _ports: ports,
+            _folder: folder,
+        }
     }
 
     /// A registered cluster whose connections can be cut.
@@ -125,10 +134,17 @@ impl Cluster {
         self.try_start(id).unwrap();
     }
 
-    /// Starts the nodes, and waits until all have registered.
+    /// Starts the nodes, founds the cluster the first time, and waits until all have registered.
     pub fn start_all(&mut self, ids: impl IntoIterator<Item = NodeId> + Clone) -> Vec<Incarnation> {
         ids.clone().into_iter().for_each(|id| self.start(id));
+        if !std::mem::replace(&mut self.is_founded, true) {
+            assert!(eventually("all the founders answer", || self.found(0).ok()));
+        }
         ids.into_iter().map(|id| self.registered(id)).collect()
+    }
+
+    pub fn found(&self, id: NodeId) -> Result<bool, RequestError> {
+        self.on(id, async |control| control.found(false).await)
     }
 
     pub fn kill(&mut self, id: NodeId) {

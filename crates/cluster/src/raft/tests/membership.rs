@@ -105,11 +105,13 @@ fn removed_voters_are_demoted_before_they_exit() {
 #[test]
 fn a_node_of_another_cluster_is_kept_out() {
     let mut cluster = Cluster::new(6, 0);
+    let before = cluster.start_all(0..6)[5];
+    cluster.kill(5);
+    cluster.wipe(5);
     cluster.configs[5].cluster_id = ClusterId(1);
     cluster.start(5);
-    cluster.start_all(0..5);
     sleep(A_WHILE);
-    assert_eq!(cluster.incarnation_seen(0, 5), 0);
+    assert_eq!(cluster.incarnation_seen(0, 5), before);
     assert_eq!(cluster.control(5).raft_status().leader, None);
 }
 

@@ -18,10 +18,10 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 
 use self::network::{Network, ReplyFilter};
-pub use self::recovery::answer as answer_recovery;
+pub use self::recovery::{answer as answer_recovery, missing as missing_voters};
 use crate::raft::guard::{RunId, Stamp};
 use crate::raft::node::Node;
-use crate::raft::storage::{Change, Machine};
+use crate::raft::storage::{Change, FOUNDING, Machine};
 use crate::raft::types::{LogId, Raft, Recovery, Vote};
 use crate::raft::wire::{RaftReply, RaftRequest, Reply};
 use crate::raft::{Error, leader};
@@ -42,6 +42,7 @@ pub struct Voter {
     /// When this node last helped another candidate, which then gets time to finish.
     yielded_at: Mutex<Option<Instant>>,
     is_retiring: AtomicBool,
+    may_found: AtomicBool,
 }
 
 impl Voter {
@@ -54,11 +55,28 @@ impl Voter {
             offered: Notify::new(),
             yielded_at: Mutex::new(None),
             is_retiring: AtomicBool::new(false),
+            may_found: AtomicBool::new(false),
         }
     }
 
+    pub fn allow_founding(&self) {
+        self.may_found.store(true, Ordering::Relaxed);
+        // Wakes the recovery, which may have waited only for this.
+        self.recovery.send_modify(|_| {});
+    }
+
+    pub fn has_heard_of_a_log(&self) -> bool {
+        self.recovery.borrow().as_ref().is_some_and(|it| it.newest_log() > Some(FOUNDING))
+    }
+
+    /// A group may go on from a blank log only when it is being founded (N1).
+    fn may_build_on(&self, last_log: Option<LogId>) -> bool {
+        last_log > Some(FOUNDING) || self.may_found.load(Ordering::Relaxed)
+    }
+
     fn allows(&self, last_log: Option<LogId>) -> bool {
-        self.recovery.borrow().as_ref().is_some_and(|recovery| recovery.allows(last_log))
+        self.may_build_on(last_log)
+            && self.recovery.borrow().as_ref().is_some_and(|recovery| recovery.allows(last_log))
     }
 
     fn may_lead(&self, last_log: Option<LogId>) -> bool {

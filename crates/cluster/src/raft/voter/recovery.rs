@@ -47,16 +47,16 @@ pub async fn hold(node: &Node) -> Ballot {
             .send_replace(Some(Recovery::new(node.id, node.store.state().durable_state())));
         let enough = async {
             sleep_until(earliest_end).await;
-            let heard =
-                answers.wait_for(|h| h.as_ref().and_then(Recovery::ballot_to_promise).is_some());
-            heard.await.ok()?.as_ref()?.ballot_to_promise()
+            let ballot = |recovery: &Option<Recovery>| {
+                let usable = |it: &&Recovery| node.voter.may_build_on(it.newest_log());
+                recovery.as_ref().filter(usable)?.ballot_to_promise()
+            };
+            ballot(&*answers.wait_for(|recovery| ballot(recovery).is_some()).await.ok()?)
         };
         tokio::select! {
             Some(ballot) = enough => return ballot,
             () = ask_everyone(node) => {}
-            () = sleep(MAX_LENGTH) => {
-                tracing::warn!(voters = ?missing(node), "waiting to hear from other Raft voters");
-            }
+            () = sleep(MAX_LENGTH) => {}
         }
     }
 }
@@ -97,7 +97,7 @@ pub async fn complete(node: Arc<Node>) {
     }
 }
 
-fn missing(node: &Node) -> Vec<NodeId> {
+pub fn missing(node: &Node) -> Vec<NodeId> {
     node.voter.recovery.borrow().iter().flat_map(Recovery::missing).collect()
 }
 

@@ -1,0 +1,117 @@
+//! Rule N1: only `found` makes a cluster of blank nodes.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
+use crate::site::{Site, eventually};
+
+const HINT: &str = "braidstream found";
+/// Several times what blank nodes need to elect a leader and serve.
+const A_WHILE: Duration = Duration::from_secs(2);
+
+fn ready_page(site: &Site, node: u32) -> String {
+    let mut socket = TcpStream::connect(site.config(node).listen.http.unwrap()).unwrap();
+    socket.write_all(b"GET /ready HTTP/1.0\r\n\r\n").unwrap();
+    let mut page = String::new();
+    socket.read_to_string(&mut page).unwrap();
+    page
+}
+
+/// Empties the founders one at a time, while the others make up for them. They stay stopped.
+fn wipe_founders(site: &mut Site, founders: u32) {
+    for id in site.ids() {
+        site.edit_config(id, |config| config.rebuild_delay = Duration::from_secs(1)).unwrap();
+    }
+    site.kill_all().unwrap();
+    site.start_all().unwrap();
+    site.settle();
+    for founder in 0..founders {
+        site.wipe(founder);
+        let is_replaced = |status: &braidstream_runtime::admin::ClusterStatus| {
+            let votes = status.nodes.iter().any(|node| node.raft_voters.contains(&founder));
+            status.is_settled() && !status.map.uses(founder) && !votes
+        };
+        site.wait_until(crate::site::PATIENCE, is_replaced).unwrap();
+    }
+}
+
+#[test]
+fn blank_nodes_say_what_they_wait_for_until_they_are_founded_once() {
+    let mut site = Site::new(3);
+    (0..2).for_each(|id| site.start(id).unwrap());
+    site.wait_for_log(0, HINT);
+    let refusal = site.admin().found(false).unwrap_err().to_string();
+    assert!(refusal.contains("founders [2] do not answer"), "{refusal}");
+
+    site.start(2).unwrap();
+    site.wait_for_log(2, HINT);
+    assert_eq!(site.hold_seats(0, "early"), 0);
+    let (status, page) = (site.run(1, "status"), ready_page(&site, 1));
+    assert!(status.starts_with("NOT HEALTHY") && status.contains(HINT), "{status}");
+    assert!(page.contains(" 503 ") && page.contains(HINT), "{page}");
+
+    assert!(site.run(1, "found").contains("founded the cluster"));
+    site.settle();
+    site.hold_seats(0, "first");
+    assert!(site.run(2, "found").contains("already exists; nothing was changed"));
+    site.assert_seats_are_held(0);
+}
+
+#[test]
+fn wiped_founders_wait_for_the_cluster_that_went_on_without_them() {
+    let mut site = Site::running(3, 3);
+    wipe_founders(&mut site, 3);
+    (3..6).for_each(|id| site.pause(id).unwrap());
+    (0..3).for_each(|id| site.start(id).unwrap());
+    std::thread::sleep(A_WHILE);
+    assert_eq!(site.hold_seats(0, "second"), 0);
+
+    // The others come back while a mistaken `found` is under way.
+    let command = std::thread::scope(|scope| {
+        let pids = Vec::from_iter((3..6).map(|id| site.pid(id).unwrap()));
+        scope.spawn(|| {
+            std::thread::sleep(Duration::from_secs(1));
+            for pid in pids {
+                let pid = rustix::process::Pid::from_raw(pid as i32).unwrap();
+                rustix::process::kill_process(pid, braidstream_local::Signal::CONT).unwrap();
+            }
+        });
+        site.run(0, "found")
+    });
+    assert!(command.contains("already exists"), "{command}");
+    site.wait_until(crate::site::PATIENCE, |it| it.healthy && it.problems.is_empty()).unwrap();
+    site.assert_seats_are_held(0);
+}
+
+#[test]
+fn a_cluster_of_one_grows_and_then_outlives_its_founders_disk() {
+    let mut site = Site::running(1, 2);
+    site.kill_all().unwrap();
+    site.wipe(0);
+    site.start(0).unwrap();
+    site.wait_for_log(0, HINT);
+    assert_eq!(site.hold_seats(0, "second"), 0);
+    site.start_all().unwrap();
+    site.settle();
+    site.assert_seats_are_held(0);
+}
+
+#[test]
+fn a_raft_file_with_good_checksums_that_cannot_be_decoded_stops_the_start() {
+    let mut site = Site::running(1, 0);
+    site.kill(0).unwrap();
+    let path = site.data_dir(0).join("raft/log");
+    let mut file = b"BRAIDRFT".to_vec();
+    for body in [&1u32.to_le_bytes()[..], &[0xff; 40]] {
+        let header =
+            [body.len() as u32, crc_fast::crc32_iscsi(body)].map(u32::to_le_bytes).concat();
+        file.extend([&header[..], &crc_fast::crc32_iscsi(&header).to_le_bytes(), body].concat());
+    }
+    fs::write(&path, &file).unwrap();
+    site.start(0).unwrap();
+    eventually("the node exits", || !site.is_running(0));
+    assert!(site.log_tail(0).contains("cannot decode it"), "{}", site.log_tail(0));
+    assert_eq!(fs::read(&path).unwrap(), file);
+}

@@ -1,0 +1,4 @@
+//! Rules N1 and N2 on real nodes: who may found a cluster, and who may speak for a node.
+
+mod founding;
+mod site;

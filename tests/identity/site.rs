@@ -1,0 +1,132 @@
+//! A cluster in a temporary folder, and what the tests do to it.
+
+use std::fs;
+use std::ops::{Deref, DerefMut};
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use braidstream_local::{Cluster, Plan};
+use braidstream_runtime::admin::ClusterStatus;
+use braidstream_seats::resp::{Connection, OwnedReply};
+use tempfile::TempDir;
+
+pub const PATIENCE: Duration = Duration::from_secs(60);
+const BINARY: &str = env!("CARGO_BIN_EXE_braidstream");
+const SEATS: usize = 64;
+
+pub struct Site {
+    cluster: Cluster,
+    _folder: TempDir,
+}
+
+impl Site {
+    /// The configs of `founders` nodes, none of them running.
+    pub fn new(founders: u32) -> Self {
+        let _folder = tempfile::tempdir().unwrap();
+        let plan = Plan::new(BINARY, _folder.path());
+        let plan = Plan { nodes: Some(founders), partitions: Some(32), ..plan };
+        Self { cluster: Cluster::open(plan).unwrap(), _folder }
+    }
+
+    /// A settled cluster whose seats are held.
+    pub fn running(founders: u32, added: u32) -> Self {
+        let mut site = Self::new(founders);
+        site.start_all().unwrap();
+        site.settle();
+        for _ in 0..added {
+            let id = site.add_node().unwrap();
+            site.start(id).unwrap();
+            site.run(0, &format!("rebalance --add {}", site.client_address(id)));
+        }
+        site.settle();
+        assert_eq!(site.hold_seats(0, "first"), SEATS);
+        site
+    }
+
+    pub fn settle(&mut self) -> ClusterStatus {
+        self.wait_until(PATIENCE, ClusterStatus::is_settled).unwrap()
+    }
+
+    /// Runs an admin command against a node, and returns whether it succeeded and what it printed.
+    pub fn attempt(&self, node: u32, line: &str) -> (bool, String) {
+        let mut command = Command::new(BINARY);
+        let ran = command.args(line.split(' ')).arg("--node").arg(self.client_address(node));
+        let output = ran.output().unwrap();
+        let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        (output.status.success(), text)
+    }
+
+    pub fn run(&self, node: u32, line: &str) -> String {
+        let (succeeded, output) = self.attempt(node, line);
+        assert!(succeeded, "{line}: {output}");
+        output
+    }
+
+    /// Tries to hold each seat until one fails, and returns how many holds were granted.
+    pub fn hold_seats(&self, node: u32, buyer: &str) -> usize {
+        let hold = |seat| self.call(node, &["SET", &format!("seat{seat}"), buyer, "NX"]);
+        (0..SEATS).take_while(|&seat| hold(seat).as_str() == Some("OK")).count()
+    }
+
+    pub fn assert_seats_are_held(&self, node: u32) {
+        for seat in 0..SEATS {
+            let reply = self.call(node, &["GET", &format!("seat{seat}")]);
+            assert_eq!(reply.as_str(), Some("first"), "{reply:?}");
+        }
+    }
+
+    /// Follows redirections, which must stay within this cluster's ports.
+    pub fn call(&self, node: u32, words: &[&str]) -> OwnedReply {
+        let mut client = Connection::connect(self.client_address(node), PATIENCE).unwrap();
+        match client.call(words).unwrap() {
+            OwnedReply::Error(text) if text.starts_with(b"MOVED") => {
+                let target = str::from_utf8(&text).unwrap().rsplit(' ').next().unwrap();
+                let next = self.ids().into_iter().find(|&id| self.client_address(id) == target);
+                self.call(next.unwrap_or_else(|| panic!("redirected to {target}")), words)
+            }
+            reply => reply,
+        }
+    }
+
+    pub fn wipe(&mut self, node: u32) {
+        self.kill(node).unwrap();
+        fs::remove_dir_all(self.data_dir(node)).unwrap();
+        fs::write(self.folder().log_path(node), "").unwrap();
+    }
+
+    pub fn wait_for_log(&self, node: u32, words: &str) {
+        let log = || fs::read_to_string(self.folder().log_path(node)).unwrap();
+        eventually(&format!("node {node} logs {words:?}"), || log().contains(words));
+    }
+}
+
+impl Deref for Site {
+    type Target = Cluster;
+
+    fn deref(&self) -> &Cluster {
+        &self.cluster
+    }
+}
+
+impl DerefMut for Site {
+    fn deref_mut(&mut self) -> &mut Cluster {
+        &mut self.cluster
+    }
+}
+
+impl Drop for Site {
+    fn drop(&mut self) {
+        for node in self.ids().into_iter().filter(|_| std::thread::panicking()) {
+            eprintln!("node {node} at {}:\n{}", self.client_address(node), self.log_tail(node));
+        }
+    }
+}
+
+#[track_caller]
+pub fn eventually(what: &str, mut is_true: impl FnMut() -> bool) {
+    let started = Instant::now();
+    while !is_true() {
+        assert!(started.elapsed() < PATIENCE, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
