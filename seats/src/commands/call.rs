@@ -1,11 +1,13 @@
 //! What a command's handler works with, and how it fails.
 
 use std::borrow::Cow;
+use std::rc::Rc;
 
 use crate::resp::{Args, Protocol, parse_integer, write};
 use crate::table::{Txn, WriteError};
 use braidstream_replication::Malformed;
 
+use crate::commands::lua::Budget;
 use crate::commands::refusal::NOT_AN_INTEGER;
 use crate::commands::{Refusal, Spec};
 
@@ -69,12 +71,13 @@ impl From<Malformed> for Failure {
 pub(crate) struct Limits {
     work_left: usize,
     memory_full: bool,
-    pub has_run_script: bool,
+    /// Set by the first script.
+    pub script_budget: Option<Rc<Budget>>,
 }
 
 impl Limits {
     pub fn new(memory_full: bool) -> Self {
-        Self { work_left: MAX_WORK_BYTES, memory_full, has_run_script: false }
+        Self { work_left: MAX_WORK_BYTES, memory_full, script_budget: None }
     }
 
     pub fn steps_spent(&self) -> usize {
@@ -87,7 +90,8 @@ impl Limits {
             let what = "bytes of hashes and patterns";
             Failure::Program(format!("ERR a request may search {MAX_WORK_BYTES} {what}").into())
         })?;
-        Ok(())
+        let in_time = self.script_budget.as_deref().map_or(Ok(()), Budget::check);
+        in_time.map_err(|exhausted| Failure::Program(exhausted.into()))
     }
 }
 
@@ -137,11 +141,19 @@ impl Call<'_, '_, '_> {
 /// Fails once the reply that starts at `start` is too long.
 #[inline]
 pub(crate) fn check_reply_size(out: &[u8], start: usize) -> Outcome {
-    if out.len() - start <= MAX_REPLY_BYTES {
-        return Ok(());
+    ReplyTooLarge::check(out.len() - start)
+        .map_err(|error| Failure::Program(format!("ERR {error}").into()))
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("reply is too large, the limit is {MAX_REPLY_BYTES} bytes")]
+pub(crate) struct ReplyTooLarge;
+
+impl ReplyTooLarge {
+    #[inline]
+    pub fn check(bytes: usize) -> Result<(), Self> {
+        if bytes <= MAX_REPLY_BYTES { Ok(()) } else { Err(Self) }
     }
-    let text = format!("ERR reply is too large, the limit is {MAX_REPLY_BYTES} bytes");
-    Err(Failure::Program(text.into()))
 }
 
 #[inline]

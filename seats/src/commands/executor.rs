@@ -7,19 +7,19 @@ use braidstream_replication::codec::{Reader, put_bytes, put_varint};
 
 use crate::commands::call::{Call, Failure, Limits, Outcome, check_reply_size};
 use crate::commands::handlers::keys;
-use crate::commands::lua::{Interpreter, Invocation};
+use crate::commands::lua::{Invocation, ScriptRunner};
 use crate::commands::program::{COUNT, EXEC, Head, REPLY, SCAN, WATCH, read_words};
 use crate::commands::script_host::ScriptHost;
 
 /// Evaluates programs against any number of partitions, on one thread.
 ///
-/// Given the same programs, tables and times, it gives the same replies and changes.
+/// Given the same programs, tables and times, it gives the same replies and changes, unless a
+/// script runs out of time or depends on the order of a large Lua table.
 #[derive(Default)]
 pub struct Executor {
     spans: Vec<Span>,
     memory_full: bool,
-    /// Started by the first script.
-    lua: Option<Interpreter>,
+    scripts: ScriptRunner,
 }
 
 impl Executor {
@@ -49,8 +49,9 @@ impl Executor {
             reply.truncate(reply_start);
             write::error(reply, failure.as_bytes());
         }
-        let lua = self.lua.as_ref().filter(|_| limits.has_run_script);
-        limits.steps_spent() + lua.map_or(0, Interpreter::steps_spent)
+        // Enough to end the caller's batch after a slow script.
+        limits.steps_spent()
+            + limits.script_budget.map_or(0, |budget| budget.has_been_read() as usize * 100_000)
     }
 
     fn program(&mut self, call: &mut Call, mut reader: Reader) -> Outcome {
@@ -109,10 +110,10 @@ impl Executor {
             may_write: spec.writes,
             protocol: call.protocol,
             now: call.txn.now(),
-            continues_program: std::mem::replace(&mut call.limits.has_run_script, true),
         };
+        call.limits.script_budget.get_or_insert_with(|| self.scripts.start_budget());
         let mut host = ScriptHost::new(call.txn, call.limits, script.slot);
-        let outcome = self.lua.get_or_insert_default().run(&invocation, &mut host, call.out);
+        let outcome = self.scripts.run(&invocation, &mut host, call.out);
         host.finish()?;
         outcome.map_err(Failure::Program)
     }

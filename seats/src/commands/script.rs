@@ -34,7 +34,7 @@ impl fmt::Display for Sha {
     }
 }
 
-/// A script that is known to compile.
+/// A script in which no compile error was found.
 #[derive(Debug)]
 pub struct Script {
     sha: Sha,

@@ -7,6 +7,7 @@ mod sandbox;
 mod scripts;
 #[path = "../support/mod.rs"]
 mod support;
+mod time_limit;
 
 use braidstream_seats::resp::{Reply, parse_reply};
 

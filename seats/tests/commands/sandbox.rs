@@ -30,7 +30,6 @@ fn endless_scripts_are_stopped_whatever_they_catch() {
 fn library_functions_cannot_outrun_the_budget() {
     let scripts = [
         "string.rep('', 2e9)",
-        "('a'):rep(2e9)",
         "('a'):rep(60):find(('a*'):rep(30) .. 'b')",
         "('a'):rep(1e5):match('.-.-.-b')",
         "('('):rep(1e5):gsub('%b()', '')",
@@ -41,7 +40,6 @@ fn library_functions_cannot_outrun_the_budget() {
         "local s = '1' for i = 1, 23 do s = s .. s end while true do local t = s + s end",
         "local s = '\\0' for i = 1, 20 do s = s .. s end local t = s .. 'a' while s < t do end",
         "local s = 'x' for i = 1, 23 do s = s .. s end while true do local t = s:upper() end",
-        "local s, t = ('x'):rep(1e6), {} for i = 1, 7000 do t[i] = s end redis.call('DEL', unpack(t))",
         "local t = {} for i = 1, 50 do t = {t, t} end return t",
         "local t = {} for i = 1, 50 do t = {t, t} end cjson.encode(t)",
     ];
@@ -54,14 +52,19 @@ fn the_scripts_of_a_transaction_share_one_budget() {
     let script = "for i = 1, 3e5 do end";
     assert_eq!(session.eval(script, "0"), "nil");
     session.say("MULTI");
-    (0..10).for_each(|_| assert_eq!(session.eval(script, "0"), "QUEUED"));
+    (0..1_000).for_each(|_| assert_eq!(session.eval(script, "0"), "QUEUED"));
     assert_error(&session.say("EXEC"), "exceeded its limit of");
 }
 
 #[test]
 fn memory_is_bounded() {
     // On a slow machine, the limit on time may come first.
-    assert_stopped(&["local s = 'x' for i = 1, 40 do s = s .. s end"], "exceeded its limit");
+    let scripts = [
+        "local s = 'x' for i = 1, 40 do s = s .. s end",
+        "('a'):rep(2e9)",
+        "local s, t = ('x'):rep(1e6), {} for i = 1, 7000 do t[i] = s end redis.call('DEL', unpack(t))",
+    ];
+    assert_stopped(&scripts, "exceeded its limit");
 }
 
 #[test]

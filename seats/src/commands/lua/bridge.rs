@@ -8,15 +8,14 @@ use std::ffi::{c_int, c_void};
 use std::mem::ManuallyDrop;
 use std::ptr;
 
-use crate::resp::{Args, ArgsBuf, Reply, parse_integer, parse_reply};
+use crate::resp::{Args, ArgsBuf, Reply, parse_integer, parse_reply, write};
 use mlua::ffi::{self, lua_State};
 use mlua::{Function, Lua, RegistryKey, Result, Table, Value};
 
-use super::budget::{Budget, Exhausted, INSTRUCTIONS_PER_TICK};
-use super::{Host, Invocation, Shared, number};
+use super::{Host, Invocation, MAX_HEAP_BYTES, Shared, number};
 
-const STEPS_PER_COMMAND: usize = 50;
-const STEPS_PER_WORD: usize = 8;
+/// Buffers that a command has grown beyond this are not kept for the next script.
+const MAX_KEPT_BYTES: usize = 64 << 10;
 
 /// Its address is the key under which the registry holds the address of [`Shared`].
 static SHARED_KEY: u8 = 0;
@@ -30,6 +29,15 @@ pub(super) struct CurrentRun(Cell<*mut c_void>);
 pub(super) struct Buffers {
     args: ArgsBuf,
     reply: Vec<u8>,
+    are_large: bool,
+}
+
+impl Buffers {
+    pub fn trim(&mut self) {
+        if self.are_large {
+            *self = Self::default();
+        }
+    }
 }
 
 pub(super) struct Run<'a> {
@@ -89,7 +97,6 @@ impl Bridge {
         // and the stack is left as it was.
         let outcome = lua.exec_raw_lua(|raw| unsafe {
             let state = raw.state();
-            ffi::lua_sethook(state, Some(tick), ffi::LUA_MASKCOUNT, INSTRUCTIONS_PER_TICK.into());
             ffi::lua_rawgeti_(state, ffi::LUA_REGISTRYINDEX, self.error_handler.id());
             ffi::lua_rawgeti_(state, ffi::LUA_REGISTRYINDEX, self.enter.id());
             let status = ffi::lua_pcall(state, 0, 1, -2);
@@ -106,12 +113,12 @@ fn shared_key() -> *const c_void {
     (&raw const SHARED_KEY).cast()
 }
 
-/// The state of a closure made by [`Bridge::new`]. Those only run within [`Bridge::run`].
+/// For a closure made by [`Bridge::new`]. Those only run within [`Bridge::run`].
 #[inline]
-unsafe fn context<'a>(state: *mut lua_State) -> (&'a Shared, *mut Run<'a>) {
+unsafe fn current_run<'a>(state: *mut lua_State) -> *mut Run<'a> {
     // SAFETY: the upvalue is the address that `Bridge::new` was promised to stay valid.
     let shared = unsafe { &*ffi::lua_touserdata(state, ffi::lua_upvalueindex(1)).cast::<Shared>() };
-    (shared, shared.run.0.get().cast())
+    shared.run.0.get().cast()
 }
 
 /// Calls the script with `KEYS` and `ARGV`. Building them can fail, so it is done under `pcall`.
@@ -119,7 +126,7 @@ unsafe extern "C-unwind" fn enter(state: *mut lua_State) -> c_int {
     // SAFETY: the run outlives this call, and nothing else uses it until the script starts. A C
     // function has room for 20 values.
     unsafe {
-        let run = context(state).1;
+        let run = current_run(state);
         ffi::lua_rawgeti_(state, ffi::LUA_REGISTRYINDEX, (*run).script.id());
         push_list(state, (*run).invocation.keys);
         push_list(state, (*run).invocation.args);
@@ -128,27 +135,31 @@ unsafe extern "C-unwind" fn enter(state: *mut lua_State) -> c_int {
     1
 }
 
-/// The hook that charges for instructions.
-unsafe extern "C-unwind" fn tick(state: *mut lua_State, _: *mut ffi::lua_Debug) {
-    // SAFETY: `Bridge::new` stored the address, and a hook has room for 20 values.
+/// Set by a tick, to run before the next instruction. It removes itself unless the time is up.
+/// From then on every instruction fails, so `pcall` cannot help the script.
+#[cold]
+pub(super) unsafe extern "C-unwind" fn hook(state: *mut lua_State, _: *mut ffi::lua_Debug) {
+    // SAFETY: `Bridge::new` stored the address. The caller was called by Lua, has room for a value
+    // and holds nothing to drop.
     unsafe {
         ffi::lua_rawgetp(state, ffi::LUA_REGISTRYINDEX, shared_key());
         let shared = &*ffi::lua_touserdata(state, -1).cast::<Shared>();
-        if shared.budget.tick().is_err() {
-            stop(state);
+        if shared.budget.read_clock().is_err() {
+            ffi::lua_error(state);
         }
         ffi::lua_pop(state, 1);
+        ffi::lua_sethook(state, None, 0, 0);
     }
 }
 
-/// Ends a script that is out of budget. Every further instruction fails, so `pcall` cannot help it.
-#[cold]
-unsafe fn stop(state: *mut lua_State) -> ! {
-    // SAFETY: the caller was called by Lua, has room for a value and holds nothing to drop.
+/// Runs the hook if it is set, for loops that execute no instruction. It may raise an error.
+#[inline]
+pub(super) unsafe fn check_time(state: *mut lua_State) {
+    // SAFETY: the caller promises what the hook needs.
     unsafe {
-        ffi::lua_sethook(state, Some(tick), ffi::LUA_MASKCOUNT, 1);
-        ffi::lua_pushnil(state);
-        ffi::lua_error(state)
+        if ffi::lua_gethookmask(state) != 0 {
+            hook(state, ptr::null_mut());
+        }
     }
 }
 
@@ -156,18 +167,15 @@ unsafe fn stop(state: *mut lua_State) -> ! {
 unsafe extern "C-unwind" fn command<const RAISES: bool>(state: *mut lua_State) -> c_int {
     // SAFETY: no Lua code runs within this function, so it has the only reference to the run.
     unsafe {
-        let (shared, run) = context(state);
-        let Run { buffers: Buffers { args, reply }, host, may_write, .. } = &mut *run;
+        let run = current_run(state);
+        let Run { buffers: Buffers { args, reply, are_large }, host, may_write, .. } = &mut *run;
         reply.clear();
-        match read_arguments(state, args, &shared.budget) {
-            Ok(true) => host.call(args.args(), *may_write, reply),
-            Ok(false) => reply.extend(b"-ERR Command arguments must be strings or integers\r\n"),
-            Err(Exhausted) => stop(state),
+        match read_arguments(state, args, are_large) {
+            Ok(()) => host.call(args.args(), *may_write, reply),
+            Err(text) => write::error(reply, text),
         }
-        if shared.budget.charge_bytes(reply.len()).is_err() {
-            stop(state);
-        }
-        push_reply(state, &mut &reply[..], &shared.budget);
+        *are_large |= reply.len() > MAX_KEPT_BYTES;
+        push_reply(state, &mut &reply[..]);
         if RAISES && reply.starts_with(b"-") {
             ffi::lua_error(state);
         }
@@ -175,36 +183,40 @@ unsafe extern "C-unwind" fn command<const RAISES: bool>(state: *mut lua_State) -
     1
 }
 
-/// Copies a C function's arguments. Returns whether all are strings or numbers.
+/// Copies a C function's arguments, or gives the text of an error.
 #[inline]
 unsafe fn read_arguments(
     state: *mut lua_State,
     args: &mut ArgsBuf,
-    budget: &Budget,
-) -> std::result::Result<bool, Exhausted> {
+    are_large: &mut bool,
+) -> std::result::Result<(), &'static str> {
     args.clear();
     // SAFETY: the indexes are on the stack, which keeps each string alive while it is copied.
     unsafe {
-        let count = ffi::lua_gettop(state);
-        budget.charge(STEPS_PER_COMMAND + STEPS_PER_WORD * count as usize)?;
-        for index in 1..=count {
+        for index in 1..=ffi::lua_gettop(state) {
             match ffi::lua_type(state, index) {
                 ffi::LUA_TSTRING => {
                     let mut length = 0;
                     let bytes = ffi::lua_tolstring(state, index, &mut length);
-                    budget.charge_bytes(length)?;
+                    let total = args.byte_len() + length;
+                    if total > MAX_HEAP_BYTES {
+                        return Err("ERR Command exceeded its limit on memory");
+                    } else if total > MAX_KEPT_BYTES {
+                        *are_large = true;
+                        check_time(state);
+                    }
                     args.push(std::slice::from_raw_parts(bytes.cast(), length));
                 }
                 ffi::LUA_TNUMBER => number::push(args, ffi::lua_tonumber(state, index)),
-                _ => return Ok(false),
+                _ => return Err("ERR Command arguments must be strings or integers"),
             }
         }
     }
-    Ok(true)
+    Ok(())
 }
 
 /// Pushes the first value of a command's reply, and moves past it.
-unsafe fn push_reply(state: *mut lua_State, reply: &mut &[u8], budget: &Budget) {
+unsafe fn push_reply(state: *mut lua_State, reply: &mut &[u8]) {
     // SAFETY: replies nest two deep at most, so the room of a C function is enough.
     unsafe {
         // Arrays are walked here, because the parser would allocate for them.
@@ -212,12 +224,10 @@ unsafe fn push_reply(state: *mut lua_State, reply: &mut &[u8], budget: &Budget) 
             let (digits, items) = rest.split_at(memchr::memchr(b'\r', rest).unwrap_or(0));
             let count = parse_integer(digits).unwrap_or(0).max(0) as c_int;
             *reply = items.get(2..).unwrap_or_default();
-            if budget.charge(STEPS_PER_WORD * count as usize).is_err() {
-                stop(state);
-            }
             ffi::lua_createtable(state, count, 0);
             for index in 1..=count {
-                push_reply(state, reply, budget);
+                check_time(state);
+                push_reply(state, reply);
                 ffi::lua_rawseti_(state, -2, index);
             }
             return;
@@ -253,6 +263,7 @@ unsafe fn push_list(state: *mut lua_State, words: Args) {
     unsafe {
         ffi::lua_createtable(state, words.len() as c_int, 0);
         for index in 0..words.len() {
+            check_time(state);
             push_bytes(state, &words[index]);
             ffi::lua_rawseti_(state, -2, index as c_int + 1);
         }

@@ -1,24 +1,22 @@
-//! How much work one script may do. Other requests on its thread wait for it.
+//! The CPU time that one request's scripts may take.
+//!
+//! Reading that clock is a system call, so a script reads it only when the [`Ticker`] has asked it
+//! to. Whatever can loop for long calls [`Budget::check`], which is otherwise one load.
+//!
+//! [`Ticker`]: super::ticker::Ticker
 
 use std::cell::Cell;
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 
-/// A step is one Lua instruction, or about as much work in a library function.
-const MAX_SCRIPT_STEPS: usize = 2_000_000;
-/// One instruction can copy or compare a huge string, so steps alone do not bound the time.
 const MAX_CPU_TIME: Duration = Duration::from_millis(50);
-/// The CPU clock takes a system call, so it is only read for scripts that last this long.
-const SLOW_SCRIPT: Duration = Duration::from_millis(1);
-pub(super) const INSTRUCTIONS_PER_TICK: u8 = 50;
-const BYTES_PER_STEP: usize = 32;
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]
-#[error(
-    "ERR Script exceeded its limit of {MAX_SCRIPT_STEPS} steps or {MAX_CPU_TIME:?}, and had no effect"
-)]
-pub(super) struct Exhausted;
+#[error("ERR Script exceeded its limit of {MAX_CPU_TIME:?}, and had no effect")]
+pub(crate) struct Exhausted;
 
 impl From<Exhausted> for mlua::Error {
     fn from(exhausted: Exhausted) -> Self {
@@ -33,54 +31,56 @@ impl From<Exhausted> for Vec<u8> {
 }
 
 #[derive(Default)]
-pub(super) struct Budget {
-    steps: Cell<usize>,
-    first_tick: Cell<Option<Instant>>,
-    cpu_when_slow: Cell<Option<Duration>>,
+pub(crate) struct Budget {
+    /// Set by the ticker, and left set once the time is up.
+    pub(super) is_check_due: Arc<AtomicBool>,
+    /// Starts at the first reading of the clock, which is at most a tick late.
+    timer: Cell<Option<CpuTimer>>,
+    is_exhausted: Cell<bool>,
 }
 
 impl Budget {
-    pub fn reset(&self) {
-        self.steps.set(0);
-        self.first_tick.set(None);
-        self.cpu_when_slow.set(None);
+    pub(super) fn reset(&self) {
+        self.timer.set(None);
+        self.is_exhausted.set(false);
     }
 
-    pub fn steps(&self) -> usize {
-        self.steps.get().min(MAX_SCRIPT_STEPS)
-    }
-
-    /// Once this has failed, it fails until the next script.
+    /// Once this has failed, it fails until the next request.
     #[inline]
-    pub fn charge(&self, steps: usize) -> Result<(), Exhausted> {
-        self.steps.set(self.steps.get().saturating_add(steps));
-        if self.steps.get() <= MAX_SCRIPT_STEPS { Ok(()) } else { Err(Exhausted) }
+    pub fn check(&self) -> Result<(), Exhausted> {
+        if self.is_check_due.load(Ordering::Relaxed) { self.read_clock() } else { Ok(()) }
     }
 
-    /// Charges for copying or searching.
-    #[inline]
-    pub fn charge_bytes(&self, bytes: usize) -> Result<(), Exhausted> {
-        self.charge(bytes / BYTES_PER_STEP)
-    }
-
-    /// Charges for [`INSTRUCTIONS_PER_TICK`], and checks the time.
-    pub fn tick(&self) -> Result<(), Exhausted> {
-        self.charge(if self.is_overdue() { usize::MAX } else { INSTRUCTIONS_PER_TICK.into() })
-    }
-
-    fn is_overdue(&self) -> bool {
-        let now = Instant::now();
-        if now - first_value(&self.first_tick, now) < SLOW_SCRIPT {
-            return false;
+    #[cold]
+    pub(super) fn read_clock(&self) -> Result<(), Exhausted> {
+        match self.timer.get() {
+            None => self.timer.set(Some(CpuTimer::start())),
+            Some(_) if self.is_exhausted() => {}
+            Some(timer) => self.is_exhausted.set(timer.elapsed() > MAX_CPU_TIME),
         }
-        // CPU time, so that a paused or starved process does not fail a harmless script.
-        let cpu = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
-        cpu.saturating_sub(first_value(&self.cpu_when_slow, cpu)) > MAX_CPU_TIME
+        self.is_check_due.store(self.is_exhausted(), Ordering::Relaxed);
+        if self.is_exhausted() { Err(Exhausted) } else { Ok(()) }
+    }
+
+    pub fn has_been_read(&self) -> bool {
+        self.timer.get().is_some()
+    }
+
+    pub(super) fn is_exhausted(&self) -> bool {
+        self.is_exhausted.get()
     }
 }
 
-fn first_value<T: Copy>(cell: &Cell<Option<T>>, value: T) -> T {
-    let first = cell.get().unwrap_or(value);
-    cell.set(Some(first));
-    first
+/// Measures this thread's CPU time, so that a paused or starved process fails no harmless script.
+#[derive(Clone, Copy)]
+pub(super) struct CpuTimer(Duration);
+
+impl CpuTimer {
+    pub fn start() -> Self {
+        Self(Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default())
+    }
+
+    pub fn elapsed(self) -> Duration {
+        Self::start().0.saturating_sub(self.0)
+    }
 }

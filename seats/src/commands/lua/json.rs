@@ -1,39 +1,102 @@
 //! `cjson.encode` and `cjson.decode`.
 
-use mlua::{Error, Lua, LuaString, Result, Table, Value};
-use serde_json::Value as Json;
+use std::{fmt, io};
 
+use mlua::{Error, Lua, LuaString, Result, Table, Value};
+use serde::de::{self, DeserializeSeed, MapAccess, SeqAccess};
+
+use super::MAX_HEAP_BYTES;
 use super::budget::Budget;
 
 /// The same as the decoder's limit.
 const MAX_DEPTH: usize = 128;
-const STEPS_PER_VALUE: usize = 32;
 /// An array longer than this may be at most half holes.
 const MAX_SPARSE_LENGTH: usize = 10;
+/// A long string is encoded in pieces of this size, with the limits checked between them.
+const PIECE_BYTES: usize = 4 << 10;
 
 pub(super) fn decode(lua: &Lua, budget: &Budget, text: LuaString) -> Result<Value> {
     let text = text.as_bytes();
-    budget.charge(4 * text.len())?;
-    to_lua(lua, &serde_json::from_slice(&text).map_err(Error::runtime)?)
+    let mut json = serde_json::Deserializer::from_reader(TimedReader { rest: &text, budget });
+    let value = Decoder(lua).deserialize(&mut json);
+    value.and_then(|value| json.end().map(|()| value)).map_err(Error::runtime)
 }
 
-fn to_lua(lua: &Lua, json: &Json) -> Result<Value> {
-    Ok(match json {
-        Json::Null => Value::NULL,
-        Json::Bool(value) => Value::Boolean(*value),
-        Json::Number(number) => Value::Number(number.as_f64().unwrap_or(f64::NAN)),
-        Json::String(text) => Value::String(lua.create_string(text)?),
-        Json::Array(items) => {
-            let table = lua.create_table_with_capacity(items.len(), 0)?;
-            items.iter().try_for_each(|item| table.raw_push(to_lua(lua, item)?))?;
-            Value::Table(table)
+/// Fails once the time is up, even in the middle of a long string or number.
+struct TimedReader<'a> {
+    rest: &'a [u8],
+    budget: &'a Budget,
+}
+
+impl io::Read for TimedReader<'_> {
+    #[inline]
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.budget.check().map_err(io::Error::other)?;
+        self.rest.read(buffer)
+    }
+}
+
+/// Builds Lua's values directly, so that they count against its limit on memory.
+#[derive(Clone, Copy)]
+struct Decoder<'a>(&'a Lua);
+
+type Decoded<E> = std::result::Result<Value, E>;
+
+impl<'de> DeserializeSeed<'de> for Decoder<'_> {
+    type Value = Value;
+
+    fn deserialize<D: de::Deserializer<'de>>(self, json: D) -> Decoded<D::Error> {
+        json.deserialize_any(self)
+    }
+}
+
+impl<'de> de::Visitor<'de> for Decoder<'_> {
+    type Value = Value;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("JSON")
+    }
+
+    fn visit_unit<E>(self) -> Decoded<E> {
+        Ok(Value::NULL)
+    }
+
+    fn visit_bool<E>(self, value: bool) -> Decoded<E> {
+        Ok(Value::Boolean(value))
+    }
+
+    fn visit_i64<E>(self, number: i64) -> Decoded<E> {
+        Ok(Value::Number(number as f64))
+    }
+
+    fn visit_u64<E>(self, number: u64) -> Decoded<E> {
+        Ok(Value::Number(number as f64))
+    }
+
+    fn visit_f64<E>(self, number: f64) -> Decoded<E> {
+        Ok(Value::Number(number))
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Decoded<E> {
+        self.0.create_string(text).map(Value::String).map_err(E::custom)
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Decoded<A::Error> {
+        let table = self.0.create_table().map_err(de::Error::custom)?;
+        for index in 1.. {
+            let Some(item) = items.next_element_seed(self)? else { break };
+            table.raw_seti(index, item).map_err(de::Error::custom)?;
         }
-        Json::Object(members) => {
-            let table = lua.create_table()?;
-            members.iter().try_for_each(|(key, item)| table.raw_set(&**key, to_lua(lua, item)?))?;
-            Value::Table(table)
+        Ok(Value::Table(table))
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Decoded<A::Error> {
+        let table = self.0.create_table().map_err(de::Error::custom)?;
+        while let Some((key, item)) = members.next_entry_seed(self, self)? {
+            table.raw_set(key, item).map_err(de::Error::custom)?;
         }
-    })
+        Ok(Value::Table(table))
+    }
 }
 
 /// Written by hand because Lua strings need not be UTF-8, and applications compare the output.
@@ -51,7 +114,7 @@ struct Encoder<'a> {
 
 impl Encoder<'_> {
     fn value(&mut self, value: Value, depth: usize) -> Result<()> {
-        self.budget.charge(STEPS_PER_VALUE)?;
+        self.check_limits()?;
         match value {
             Value::Nil | Value::LightUserData(_) => self.out.extend_from_slice(b"null"),
             Value::Boolean(true) => self.out.extend_from_slice(b"true"),
@@ -79,7 +142,7 @@ impl Encoder<'_> {
     fn array_length(&self, table: &Table) -> Result<usize> {
         let (mut length, mut items) = (0, 0);
         for pair in table.pairs::<Value, Value>() {
-            self.budget.charge(STEPS_PER_VALUE)?;
+            self.budget.check()?;
             let Value::Integer(index @ 1..) = pair?.0 else { return Ok(0) };
             length = length.max(index as usize);
             items += 1;
@@ -117,8 +180,16 @@ impl Encoder<'_> {
     }
 
     fn string(&mut self, text: &[u8]) -> Result<()> {
-        self.budget.charge(text.len())?;
         self.out.push(b'"');
+        for piece in text.chunks(PIECE_BYTES) {
+            self.check_limits()?;
+            self.escape(piece);
+        }
+        self.out.push(b'"');
+        Ok(())
+    }
+
+    fn escape(&mut self, text: &[u8]) {
         for &byte in text {
             match byte {
                 b'"' | b'\\' | b'/' => self.out.extend([b'\\', byte]),
@@ -131,8 +202,13 @@ impl Encoder<'_> {
                 _ => self.out.push(byte),
             }
         }
-        self.out.push(b'"');
-        Ok(())
+    }
+
+    fn check_limits(&self) -> Result<()> {
+        if self.out.len() > MAX_HEAP_BYTES {
+            return Err(Error::runtime("not enough memory"));
+        }
+        Ok(self.budget.check()?)
     }
 }
 

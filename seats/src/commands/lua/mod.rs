@@ -4,10 +4,12 @@ mod bridge;
 mod budget;
 mod json;
 mod number;
+mod patches;
 mod pattern;
 mod result;
 mod sandbox;
 mod source;
+mod ticker;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -18,19 +20,20 @@ use foldhash::HashMap;
 use mlua::{Lua, LuaOptions, StdLib, Table, Value, ffi};
 
 use self::bridge::{Bridge, Buffers, CurrentRun, Run};
-use self::budget::Budget;
+pub(crate) use self::budget::Budget;
+use self::budget::Exhausted;
 use self::result::ReplyWriter;
 use self::sandbox::root_cause;
 use self::source::Compiled;
 pub(crate) use self::source::check;
+use self::ticker::Ticker;
 use crate::commands::Sha;
+use crate::commands::call::ReplyTooLarge;
 
 /// The interpreter's whole heap.
 const MAX_HEAP_BYTES: usize = 64 << 20;
 /// Lua does not collect when it runs out, so no script may leave more than this to the next.
 const MAX_IDLE_HEAP_BYTES: usize = 16 << 20;
-/// A script that took this many steps may have left the buffers large.
-const LARGE_SCRIPT_STEPS: usize = 10_000;
 const MAX_CACHED_SCRIPTS: usize = 1024;
 const MAX_CACHED_SOURCE_BYTES: usize = 1 << 20;
 
@@ -48,64 +51,40 @@ pub(crate) struct Invocation<'a> {
     pub may_write: bool,
     pub protocol: Protocol,
     pub now: UnixMillis,
-    /// The scripts of one transaction share a budget.
-    pub continues_program: bool,
 }
 
 /// What the functions that scripts call have in common.
 struct Shared {
-    budget: Budget,
+    budget: Rc<Budget>,
     runs: Cell<u64>,
     random: RefCell<fastrand::Rng>,
     run: CurrentRun,
 }
 
-pub(crate) struct Interpreter {
-    lua: Lua,
+/// Runs scripts on one thread.
+pub(crate) struct ScriptRunner {
     shared: Rc<Shared>,
-    environment: Table,
-    bridge: Bridge,
-    buffers: Buffers,
-    scripts: HashMap<Sha, Compiled>,
-    cached_source_bytes: usize,
+    /// Started when a script needs it.
+    interpreter: Option<Interpreter>,
 }
 
-impl Default for Interpreter {
+impl Default for ScriptRunner {
     fn default() -> Self {
-        Self::start(Rc::new(Shared {
-            budget: Budget::default(),
+        let shared = Shared {
+            budget: Rc::default(),
             runs: Cell::new(0),
             random: RefCell::new(fastrand::Rng::with_seed(0)),
             run: CurrentRun::default(),
-        }))
+        };
+        Self { shared: Rc::new(shared), interpreter: None }
     }
 }
 
-impl Interpreter {
-    fn start(shared: Rc<Shared>) -> Self {
-        Self::try_start(shared).expect("the prelude is valid Lua")
-    }
-
-    fn try_start(shared: Rc<Shared>) -> mlua::Result<Self> {
-        let lua = Lua::new_with(StdLib::STRING | StdLib::TABLE | StdLib::MATH, LuaOptions::new())?;
-        lua.set_memory_limit(MAX_HEAP_BYTES)?;
-        let native = sandbox::native_functions(&lua, &shared)?;
-        // SAFETY: the interpreter keeps the `Rc` for as long as the state.
-        let bridge = unsafe { Bridge::new(&lua, &shared, &native, sandbox::error_handler(&lua)?)? };
-        Ok(Self {
-            environment: lua.load(include_str!("prelude.lua")).set_name("=library").call(native)?,
-            bridge,
-            buffers: Buffers::default(),
-            lua,
-            shared,
-            scripts: HashMap::default(),
-            cached_source_bytes: 0,
-        })
-    }
-
-    /// What the last program's scripts took.
-    pub fn steps_spent(&self) -> usize {
-        self.shared.budget.steps()
+impl ScriptRunner {
+    /// Starts the time limit that all the scripts of one request share.
+    pub fn start_budget(&self) -> Rc<Budget> {
+        self.shared.budget.reset();
+        self.shared.budget.clone()
     }
 
     /// Appends the script's reply. If it fails, the caller undoes its writes and the partial reply.
@@ -116,23 +95,57 @@ impl Interpreter {
         out: &mut Vec<u8>,
     ) -> Result<(), Vec<u8>> {
         let Shared { budget, runs, random, .. } = &*self.shared;
-        if invocation.continues_program {
-            // The script before may have ended before its first tick.
-            budget.tick()?;
-        } else {
-            budget.reset();
-        }
+        budget.check()?;
+        let interpreter = match &mut self.interpreter {
+            Some(interpreter) => interpreter,
+            none => none.insert(Interpreter::start(self.shared.clone()).map_err(error_text)?),
+        };
         runs.update(|runs| runs + 1);
         random.borrow_mut().seed(invocation.now.rotate_left(32) ^ runs.get());
-        let outcome = self.evaluate(invocation, host, out);
-        if self.shared.budget.steps() > LARGE_SCRIPT_STEPS {
-            self.buffers = Buffers::default();
-        }
-        if self.lua.used_memory() > MAX_IDLE_HEAP_BYTES {
-            // Unlike collecting, this also drops Lua's grown stack and buffers.
-            *self = Self::start(Rc::clone(&self.shared));
+        interpreter.ticker.script_started();
+        let outcome = interpreter.evaluate(invocation, host, out);
+        interpreter.ticker.script_ended();
+        interpreter.buffers.trim();
+        // Running out is final, even if the script caught the error.
+        let outcome = if budget.is_exhausted() { Err(Exhausted.into()) } else { outcome };
+        // Unlike collecting, this also drops Lua's grown stack and buffers. And what a stopped
+        // script leaves, such as strings with one hash, would slow the next.
+        if budget.is_exhausted() || interpreter.lua.used_memory() > MAX_IDLE_HEAP_BYTES {
+            self.interpreter = None;
         }
         outcome
+    }
+}
+
+struct Interpreter {
+    lua: Lua,
+    ticker: Ticker,
+    shared: Rc<Shared>,
+    environment: Table,
+    bridge: Bridge,
+    buffers: Buffers,
+    scripts: HashMap<Sha, Compiled>,
+    cached_source_bytes: usize,
+}
+
+impl Interpreter {
+    #[cold]
+    fn start(shared: Rc<Shared>) -> mlua::Result<Self> {
+        let lua = Lua::new_with(StdLib::STRING | StdLib::TABLE | StdLib::MATH, LuaOptions::new())?;
+        lua.set_memory_limit(MAX_HEAP_BYTES)?;
+        let native = sandbox::native_functions(&lua, &shared)?;
+        // SAFETY: the interpreter keeps the `Rc` for as long as the state.
+        let bridge = unsafe { Bridge::new(&lua, &shared, &native, sandbox::error_handler(&lua)?)? };
+        Ok(Self {
+            environment: lua.load(include_str!("prelude.lua")).set_name("=library").call(native)?,
+            bridge,
+            buffers: Buffers::default(),
+            ticker: Ticker::start(&lua, &shared.budget)?,
+            lua,
+            shared,
+            scripts: HashMap::default(),
+            cached_source_bytes: 0,
+        })
     }
 
     fn evaluate(
@@ -158,23 +171,23 @@ impl Interpreter {
         };
         // SAFETY: the bridge was made for these two, and scripts cannot call scripts.
         let (status, value) = unsafe { self.bridge.run(&self.lua, &self.shared, run) };
-        let budget = &self.shared.budget;
-        let outcome = match (status, value) {
+        match (status, value) {
             (ffi::LUA_OK, value) => {
-                let mut writer = ReplyWriter { out, protocol: invocation.protocol, budget };
+                let (protocol, budget) = (invocation.protocol, &*self.shared.budget);
+                let mut writer = ReplyWriter { start: out.len(), out, protocol, budget };
                 writer.value(&value, 0).map_err(error_text)
             }
-            (ffi::LUA_ERRRUN, Value::String(text)) => Err(text.as_bytes().to_vec()),
+            (ffi::LUA_ERRRUN, Value::String(text)) => {
+                let text = text.as_bytes();
+                ReplyTooLarge::check(text.len()).map_err(|error| format!("ERR {error}"))?;
+                Err(text.to_vec())
+            }
             _ => Err(b"ERR Script exceeded its limit on memory, and had no effect".into()),
-        };
-        // Running out is final, even if the script caught the error.
-        budget.charge(0)?;
-        outcome
+        }
     }
 
     #[cold]
     fn compile(&mut self, invocation: &Invocation) -> Result<(), Vec<u8>> {
-        self.shared.budget.charge(invocation.body.len())?;
         self.cached_source_bytes += invocation.body.len();
         if self.scripts.len() == MAX_CACHED_SCRIPTS
             || self.cached_source_bytes > MAX_CACHED_SOURCE_BYTES
@@ -183,7 +196,8 @@ impl Interpreter {
             self.lua.expire_registry_values();
             self.cached_source_bytes = invocation.body.len();
         }
-        let script = source::compile(&self.lua, self.environment.clone(), invocation.body);
+        let has_time = || self.shared.budget.check().is_ok();
+        let script = source::compile(&self.lua, &self.environment, invocation.body, &has_time);
         self.scripts.insert(invocation.sha, script.map_err(|refusal| refusal.to_string())?);
         Ok(())
     }

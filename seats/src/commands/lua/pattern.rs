@@ -1,4 +1,4 @@
-//! Lua 5.1's string patterns, under a budget.
+//! Lua 5.1's string patterns, under the time limit.
 //!
 //! Lua's own matcher cannot be interrupted, and a short pattern can keep it busy for years.
 
@@ -24,11 +24,9 @@ pub(super) fn find(
         init @ 0.. => (init as usize).saturating_sub(1).min(text.len()),
         init => text.len().saturating_sub(init.unsigned_abs() as usize),
     };
-    budget.charge_bytes(pattern.len())?;
     let mut matcher = Matcher { text, budget, captures: Vec::new() };
-    let found = if plain || !pattern.iter().any(|byte| b"^$*+?.([%-".contains(byte)) {
+    let found = if plain || !pattern.iter().copied().any(is_special) {
         let offset = memchr::memmem::find(&text[start..], pattern);
-        budget.charge_bytes(offset.unwrap_or(text.len() - start))?;
         offset.map(|offset| start + offset..start + offset + pattern.len())
     } else {
         matcher.search(start, pattern)?
@@ -37,9 +35,16 @@ pub(super) fn find(
     let captures = matcher.captures.into_iter().map(|capture| match capture {
         Capture::Open(_) => Err(Error::runtime("unfinished capture")),
         Capture::Position(at) => (at + 1).into_lua(lua),
-        Capture::Closed(range) => lua.create_string(&text[range]).map(Value::String),
+        Capture::Closed(range) => {
+            budget.check()?;
+            lua.create_string(&text[range]).map(Value::String)
+        }
     });
     [found.start + 1, found.end].map(|at| at.into_lua(lua)).into_iter().chain(captures).collect()
+}
+
+fn is_special(byte: u8) -> bool {
+    matches!(byte, b'^' | b'$' | b'*' | b'+' | b'?' | b'.' | b'(' | b'[' | b'%' | b'-')
 }
 
 enum Capture {
@@ -76,7 +81,7 @@ impl Matcher<'_> {
             return Err(Error::runtime("pattern too complex"));
         }
         loop {
-            self.budget.charge(2)?;
+            self.budget.check()?;
             let (next, rest) = match pattern {
                 [] => return Ok(Some(at)),
                 [b'$'] => return Ok((at == self.text.len()).then_some(at)),
@@ -163,7 +168,7 @@ impl Matcher<'_> {
         }
         let mut unclosed = 1;
         for (position, &byte) in self.text.iter().enumerate().skip(at + 1) {
-            self.budget.charge(1)?;
+            self.budget.check()?;
             match (byte == close, unclosed) {
                 (true, 1) => return Ok(Some(position + 1)),
                 (true, _) => unclosed -= 1,
@@ -179,7 +184,6 @@ impl Matcher<'_> {
             return Err(Error::runtime("missing '[' after '%f' in pattern"));
         }
         let (set, rest) = split_class(pattern)?;
-        self.budget.charge(set.len())?;
         let contains = |at: usize| class_contains(set, self.text.get(at).copied().unwrap_or(0));
         Ok(((!contains(at.wrapping_sub(1)) && contains(at)).then_some(at), rest))
     }
@@ -190,14 +194,13 @@ impl Matcher<'_> {
             None | Some(Capture::Open(_)) => Err(Error::runtime("invalid capture index")),
             Some(Capture::Position(_)) => Ok(None),
             Some(Capture::Closed(range)) => {
-                self.budget.charge_bytes(range.len())?;
                 Ok(self.text[at..].starts_with(&self.text[range.clone()]).then(|| at + range.len()))
             }
         }
     }
 
     fn is_in_class(&self, at: usize, class: &[u8]) -> Result<bool> {
-        self.budget.charge(class.len())?;
+        self.budget.check()?;
         Ok(self.text.get(at).is_some_and(|&byte| class_contains(class, byte)))
     }
 }

@@ -1,14 +1,14 @@
 -- Builds the environment that scripts run in, from Lua's libraries and the functions in `native`.
 --
 -- Nothing that a script can reach may be changed, so no state passes between scripts. No function
--- may loop for long in C, where the budget is not charged: those that could are redone here.
+-- may loop for long in C, where nothing looks at the time: see patches.h, and those redone here.
 
 local native = ...
 local find, describe = native.find, native.describe
 local error, pcall, select, type, unpack = error, pcall, select, type, unpack
 local rawget, rawset = rawget, rawset
 local concat, insert, remove, sort = table.concat, table.insert, table.remove, table.sort
-local rep, sub = string.rep, string.sub
+local sub = string.sub
 
 local function refuse_change()
   error("Attempt to modify a readonly table", 2)
@@ -51,7 +51,7 @@ local function with_handler(handler, ok, ...)
   return false, (select(2, pcall(handler, (...))))
 end
 
--- Lua's own would run the handler inside the budget's hook, where nothing is counted.
+-- Lua's own would run the handler inside the time limit's hook, where hooks are off.
 function globals.xpcall(body, handler)
   return with_handler(handler, globals.pcall(body))
 end
@@ -65,37 +65,8 @@ function globals.unpack(list, first, last)
   return unpack(list, first, last)
 end
 
--- Charges for a long result, which Lua has put together a byte at a time.
-local function charged(text)
-  if #text > 256 then
-    native.charge_bytes(#text)
-  end
-  return text
-end
-
-local strings = pick(string, "byte char len sub")
+local strings = pick(string, "byte char format len lower rep reverse sub upper")
 strings.find = find
-
-function strings.format(...)
-  return charged(string.format(...))
-end
-
-function strings.lower(text)
-  return charged(string.lower(text))
-end
-
-function strings.upper(text)
-  return charged(string.upper(text))
-end
-
-function strings.reverse(text)
-  return charged(string.reverse(text))
-end
-
-function strings.rep(text, count)
-  native.charge_bytes((#(text .. "") + 1) * count)
-  return rep(text, count)
-end
 
 -- Turns the results of find into the captures, or the whole match if there are none.
 local function captures(text, first, last, ...)
@@ -135,7 +106,7 @@ local function expand(template, whole, ...)
   while true do
     local percent = find(template, "%", at, true)
     if not percent then
-      return charged(concat(parts)) .. sub(template, at)
+      return concat(parts) .. sub(template, at)
     end
     local code = sub(template, percent + 1, percent + 1)
     local index = tonumber(code)
@@ -181,17 +152,13 @@ function strings.gsub(text, pattern, replacement, limit)
     parts[2 * count - 1], parts[2 * count] = sub(text, copied + 1, first - 1), value
     copied, at = last, (last < first and first or last) + 1
   end
-  return charged(concat(parts)) .. sub(text, copied + 1), count
+  return concat(parts) .. sub(text, copied + 1), count
 end
 
 local string_meta = getmetatable("")
 string_meta.__index, string_meta.__metatable = strings, false
 
-local tables = pick(table, "getn maxn")
-
-function tables.concat(...)
-  return charged(concat(...))
-end
+local tables = pick(table, "concat getn maxn")
 
 function tables.insert(list, ...)
   if select("#", ...) ~= 2 then

@@ -6,10 +6,8 @@ use mlua::{Error, FromLuaMulti, Function, IntoLuaMulti, Lua, LuaString, Result, 
 
 use super::source::CHUNK_NAME;
 use super::{Shared, json, pattern};
-use crate::commands::Sha;
 
-/// What entering a Rust function costs.
-const STEPS_PER_NATIVE_CALL: usize = 32;
+const DIGEST_PIECE_BYTES: usize = 64 << 10;
 /// How many frames to search for the script's own, from the one that failed.
 const MAX_LIBRARY_FRAMES: usize = 16;
 
@@ -18,13 +16,13 @@ pub(super) fn native_functions(lua: &Lua, shared: &Rc<Shared>) -> Result<Table> 
     native.add("find", |lua, shared, args| pattern::find(lua, &shared.budget, args))?;
     native.add("encode", |lua, shared, value| json::encode(lua, &shared.budget, value))?;
     native.add("decode", |lua, shared, text| json::decode(lua, &shared.budget, text))?;
-    native.add("charge_bytes", |_, shared, bytes: f64| {
-        // Lua's string functions copy a byte at a time.
-        Ok(shared.budget.charge_bytes((8.0 * bytes) as usize)?)
-    })?;
     native.add("sha1hex", |_, shared, text: LuaString| {
-        shared.budget.charge(text.as_bytes().len())?;
-        Ok(Sha::of(&text.as_bytes()).to_string())
+        let mut digest = sha1_smol::Sha1::new();
+        for piece in text.as_bytes().chunks(DIGEST_PIECE_BYTES) {
+            shared.budget.check()?;
+            digest.update(piece);
+        }
+        Ok(digest.digest().to_string())
     })?;
     native.add("random", |_, shared, ()| Ok(shared.random.borrow_mut().f64()))?;
     native.add("randomseed", |_, shared, seed: f64| {
@@ -49,10 +47,7 @@ impl Natives<'_> {
         function: impl Fn(&Lua, &Shared, A) -> Result<R> + 'static,
     ) -> Result<()> {
         let shared = Rc::clone(self.shared);
-        let function = self.lua.create_function(move |lua, args| {
-            shared.budget.charge(STEPS_PER_NATIVE_CALL)?;
-            function(lua, &shared, args)
-        })?;
+        let function = self.lua.create_function(move |lua, args| function(lua, &shared, args))?;
         self.table.raw_set(name, function)
     }
 }

@@ -1,12 +1,21 @@
 //! Compiles a script's text.
 
-use mlua::chunk::ChunkMode;
-use mlua::{Lua, LuaOptions, RegistryKey, StdLib, Table};
+use std::ffi::{CStr, c_char, c_void};
+use std::time::Duration;
 
+use mlua::ffi::{self, lua_State};
+use mlua::{Function, Lua, LuaOptions, RegistryKey, StdLib, Table};
+
+use super::budget::CpuTimer;
 use super::sandbox::root_cause;
 use crate::commands::Refusal;
 
+const C_CHUNK_NAME: &CStr = c"@user_script";
 pub(super) const CHUNK_NAME: &str = "@user_script";
+/// The compiler is given this much text at a time. Some expressions take it quadratic time.
+const PIECE_BYTES: usize = 128;
+/// How long [`check`] looks for an error. An ordinary script of the longest size takes less.
+const MAX_CHECK_TIME: Duration = Duration::from_millis(5);
 
 /// Locals are faster than globals, and end with the call. On the first line, to keep line numbers.
 const PARAMETERS: &[u8] = b"local KEYS, ARGV = ...; ";
@@ -17,13 +26,23 @@ pub(super) struct Compiled {
     pub may_write: bool,
 }
 
-/// Whether the script compiles, for threads that have no interpreter.
+/// Looks for a compile error, on a thread that has no interpreter and cannot wait long. An error
+/// that it has no time to find is reported when the script runs.
 pub(crate) fn check(body: &[u8]) -> Result<(), Refusal> {
     let lua = Lua::new_with(StdLib::NONE, LuaOptions::new()).map_err(compile_error)?;
-    compile(&lua, lua.globals(), body).map(drop)
+    let timer = CpuTimer::start();
+    let has_time = || timer.elapsed() < MAX_CHECK_TIME;
+    let outcome = compile(&lua, &lua.globals(), body, &has_time).map(drop);
+    if has_time() { outcome } else { Ok(()) }
 }
 
-pub(super) fn compile(lua: &Lua, environment: Table, body: &[u8]) -> Result<Compiled, Refusal> {
+/// Once `has_time` has said no, the text ends there for the compiler: do not use the result.
+pub(super) fn compile(
+    lua: &Lua,
+    environment: &Table,
+    body: &[u8],
+    has_time: &dyn Fn() -> bool,
+) -> Result<Compiled, Refusal> {
     let (may_write, code) = match body.strip_prefix(b"#!") {
         None => (true, body),
         Some(rest) => {
@@ -31,10 +50,43 @@ pub(super) fn compile(lua: &Lua, environment: Table, body: &[u8]) -> Result<Comp
             (shebang_allows_writes(&String::from_utf8_lossy(shebang))?, code)
         }
     };
-    let chunk = lua.load([PARAMETERS, code].concat()).set_name(CHUNK_NAME);
-    let function = chunk.set_mode(ChunkMode::Text).set_environment(environment).into_function();
-    let function = function.and_then(|f| lua.create_registry_value(f)).map_err(compile_error)?;
-    Ok(Compiled { function, may_write })
+    let text = [PARAMETERS, code].concat();
+    let function = load(lua, Reader { pieces: text.chunks(PIECE_BYTES), has_time });
+    let function = function.and_then(|function| {
+        function.set_environment(environment.clone())?;
+        lua.create_registry_value(function)
+    });
+    Ok(Compiled { function: function.map_err(compile_error)?, may_write })
+}
+
+struct Reader<'a> {
+    pieces: std::slice::Chunks<'a, u8>,
+    has_time: &'a dyn Fn() -> bool,
+}
+
+/// The text starts with [`PARAMETERS`], so Lua cannot take it for bytecode.
+fn load(lua: &Lua, mut reader: Reader) -> mlua::Result<Function> {
+    unsafe extern "C-unwind" fn read(
+        _: *mut lua_State,
+        reader: *mut c_void,
+        length: *mut usize,
+    ) -> *const c_char {
+        // SAFETY: Lua passes the reader that it was given below, and a place for the length.
+        let (reader, length) = unsafe { (&mut *reader.cast::<Reader>(), &mut *length) };
+        let piece = reader.pieces.next().filter(|_| (reader.has_time)()).unwrap_or_default();
+        *length = piece.len();
+        piece.as_ptr().cast()
+    }
+    // SAFETY: the reader outlives the call, which catches errors and leaves one value.
+    let loaded = unsafe {
+        lua.exec_raw((), |state| {
+            ffi::lua_load(state, read, (&raw mut reader).cast(), C_CHUNK_NAME.as_ptr());
+        })?
+    };
+    match loaded {
+        mlua::Value::Function(function) => Ok(function),
+        error => Err(mlua::Error::runtime(error.to_string()?)),
+    }
 }
 
 fn shebang_allows_writes(shebang: &str) -> Result<bool, Refusal> {

@@ -1,0 +1,31 @@
+/* Changes to Lua 5.1.5, for the places where one step could outlast a script's time limit.
+ *
+ * lua.h includes this as LUA_USER_H. Each of Lua's files defines its own name first, so a macro
+ * here reaches only that file. The functions are in patches.rs. */
+
+#if defined(lstrlib_c) || defined(ltablib_c)
+/* string.rep, string.format, table.concat and the like look at the time as their result grows. */
+#define luaL_addlstring braidstream_add_bytes
+#define luaL_addvalue braidstream_add_value
+#define luaL_prepbuffer braidstream_flush
+#endif
+
+#ifdef ltable_c
+/* The file's only memcpy is in hashnum, and copies the number `n` for hashing in the table `t`.
+ * Small tables keep Lua's order of keys. */
+unsigned long long braidstream_scramble(double number);
+#define memcpy(bits, n, size) \
+  memcpy(bits, t->lsizenode > 10 ? &(unsigned long long){braidstream_scramble(*n)} : (void *)n, size)
+#endif
+
+#ifdef lvm_c
+/* The file's only strcoll is in l_strcmp, whose loop would call it once for each zero byte of the
+ * strings `l` and `r`. Their lengths are `ll` and `lr`. */
+size_t braidstream_common_prefix(const char *left, const char *right, size_t length);
+#define strcoll(l, r) \
+  ({ \
+    size_t same = braidstream_common_prefix(l, r, ll < lr ? ll : lr); \
+    l += same, r += same, ll -= same, lr -= same; \
+    (unsigned char)*l - (unsigned char)*r; \
+  })
+#endif
