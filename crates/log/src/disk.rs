@@ -2,6 +2,8 @@
 
 use std::{fmt, io};
 
+use rustix::io::Errno;
+
 /// A file of the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum FileName {
@@ -70,8 +72,24 @@ pub trait File: Send {
     fn sync(&self) -> io::Result<()>;
 }
 
-/// Whether the device failed to return stored bytes, which is damage. Other errors, such as a
-/// lack of permission, say nothing about the data and must not make us give it up.
-pub(crate) fn is_media_error(error: &io::Error) -> bool {
-    rustix::io::Errno::from_io_error(error) == Some(rustix::io::Errno::IO)
+/// How Linux reports stored bytes that it cannot return.
+const MEDIA_ERRORS: [Errno; 8] = [
+    Errno::IO,
+    // The block layer, which direct I/O exposes: a bad sector, a failed integrity check, and a
+    // fault in the device.
+    Errno::NODATA,
+    Errno::ILSEQ,
+    Errno::REMOTEIO,
+    // File systems: a bad checksum in ext4 or XFS, a corrupt structure, and a bad checksum in ZFS.
+    Errno::BADMSG,
+    Errno::UCLEAN,
+    Errno::BADE,
+    // Persistent memory.
+    Errno::HWPOISON,
+];
+
+/// Whether a failed read shows damage. Other errors, such as a lack of permission or a timeout,
+/// say nothing about the data and must not make us give it up.
+pub fn is_media_error(error: &io::Error) -> bool {
+    Errno::from_io_error(error).is_some_and(|errno| MEDIA_ERRORS.contains(&errno))
 }

@@ -28,6 +28,11 @@ pub enum Error {
          folder so that the node is refilled from its peers"
     )]
     UnknownOwner { path: PathBuf, problem: String },
+    #[error(
+        "{path:?} was {how} while the node was running, so its writes are no longer safe there: \
+         start the node again, and it is repaired from its peers"
+    )]
+    Changed { path: PathBuf, how: &'static str },
 }
 
 impl From<io::Error> for Error {

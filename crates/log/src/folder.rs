@@ -3,6 +3,7 @@
 use std::fs::{self, TryLockError};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::{fmt, io};
 
 use braidstream_replication::NodeId;
@@ -10,7 +11,8 @@ use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
-use crate::{Disk, Error, File, FileName};
+use crate::inventory::{Entry, FileStamp, Inventory};
+use crate::{Disk, Error, File, FileName, Watch, is_media_error};
 
 /// Covers every file of the store. Raise it when any of their layouts changes.
 const FORMAT: u32 = 1;
@@ -52,6 +54,13 @@ pub struct Folder {
     path: PathBuf,
     /// The folder itself, which carries the lock.
     handle: fs::File,
+    inventory: Arc<Inventory>,
+}
+
+/// A file that keeps its entry in the inventory true.
+struct OpenFile {
+    file: fs::File,
+    entry: Entry,
 }
 
 impl Folder {
@@ -65,7 +74,7 @@ impl Folder {
             TryLockError::WouldBlock => Error::Locked(path.clone()),
             TryLockError::Error(error) => cannot_open(error),
         })?;
-        let folder = Self { path: path.clone(), handle };
+        let folder = Self { path: path.clone(), handle, inventory: Arc::default() };
         match Self::identity(&path)? {
             Some(found) if found == expected => {}
             Some(found) => return Err(Error::WrongIdentity { path, found, expected }),
@@ -77,7 +86,22 @@ impl Folder {
                 return Err(Error::UnknownOwner { path, problem });
             }
         }
+        folder.take_inventory().map_err(cannot_open)?;
         Ok(folder)
+    }
+
+    pub fn watch(&self) -> Watch {
+        Watch(Arc::clone(&self.inventory))
+    }
+
+    fn take_inventory(&self) -> io::Result<()> {
+        self.inventory.add(self.path.clone(), &self.handle.metadata()?);
+        let files = self.list()?.into_iter().map(|(name, _)| self.path_of(name));
+        for path in files.chain([self.path.join(IDENTITY_FILE)]) {
+            let metadata = fs::metadata(&path)?;
+            self.inventory.add(path, &metadata);
+        }
+        Ok(())
     }
 
     /// Reads a folder's identity without locking it. A new or absent folder has none.
@@ -86,6 +110,10 @@ impl Folder {
         let text = match fs::read(path.join(IDENTITY_FILE)) {
             Ok(text) => text,
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            Err(error) if is_media_error(&error) => {
+                let problem = format!("{IDENTITY_FILE}: {error}");
+                return Err(Error::UnknownOwner { path, problem });
+            }
             Err(error) => return Err(Error::Open { path, error }),
         };
         let garbled = |error: &dyn fmt::Display| Error::UnknownOwner {
@@ -116,19 +144,25 @@ impl Folder {
     }
 
     fn open_direct(&self, name: FileName, create: bool) -> io::Result<Box<dyn File>> {
+        let path = self.path_of(name);
+        if create {
+            self.inventory.take(&path);
+        }
         let file = fs::File::options()
             .read(true)
             .write(true)
             .create(create)
             .truncate(create)
             .mode(0o600)
-            .open(self.path_of(name))
+            .open(&path)
             .map_err(|error| io::Error::new(error.kind(), format!("{name}: {error}")))?;
         match fcntl_setfl(&file, OFlags::DIRECT) {
             // A file system without direct I/O says INVAL. Syncs make it just as durable.
-            Ok(()) | Err(Errno::INVAL) => Ok(Box::new(file)),
-            Err(error) => Err(error.into()),
+            Ok(()) | Err(Errno::INVAL) => {}
+            Err(error) => return Err(error.into()),
         }
+        let entry = self.inventory.add(path, &file.metadata()?);
+        Ok(Box::new(OpenFile { file, entry }))
     }
 }
 
@@ -165,10 +199,16 @@ impl Disk for Folder {
     }
 
     fn rename(&self, from: FileName, to: FileName) -> io::Result<()> {
-        fs::rename(self.path_of(from), self.path_of(to))
+        let (from, to) = (self.path_of(from), self.path_of(to));
+        let entry = self.inventory.take(&from);
+        self.inventory.take(&to);
+        fs::rename(from, &to)?;
+        entry.into_iter().for_each(|entry| self.inventory.put(to.clone(), entry));
+        Ok(())
     }
 
     fn remove(&self, name: FileName) -> io::Result<()> {
+        self.inventory.take(&self.path_of(name));
         fs::remove_file(self.path_of(name))
     }
 
@@ -177,9 +217,9 @@ impl Disk for Folder {
     }
 }
 
-impl File for fs::File {
+impl File for OpenFile {
     fn length(&self) -> io::Result<u64> {
-        Ok(self.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
@@ -187,7 +227,7 @@ impl File for fs::File {
         let mut filled = 0;
         // Not `read_exact_at`: a direct read must ask for whole blocks, even past the end.
         while filled < available {
-            match FileExt::read_at(self, &mut buffer[filled..], offset + filled as u64)? {
+            match self.file.read_at(&mut buffer[filled..], offset + filled as u64)? {
                 0 => break,
                 count => filled += count,
             }
@@ -196,14 +236,30 @@ impl File for fs::File {
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.write_all_at(bytes, offset)
+        self.entry.lock().modified = None;
+        self.file.write_all_at(bytes, offset)?;
+        let mut entry = self.entry.lock();
+        entry.min_length = entry.min_length.max(offset + bytes.len() as u64);
+        Ok(())
     }
 
     fn truncate(&self, length: u64) -> io::Result<()> {
-        self.set_len(length)
+        let mut entry = self.entry.lock();
+        (entry.modified, entry.min_length) = (None, entry.min_length.min(length));
+        drop(entry);
+        self.file.set_len(length)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.sync_data()
+        self.file.sync_data()
+    }
+}
+
+impl Drop for OpenFile {
+    fn drop(&mut self) {
+        let was_written = self.entry.lock().modified.is_none();
+        if was_written && let Ok(metadata) = self.file.metadata() {
+            self.entry.lock().modified = FileStamp::of(&metadata).modified;
+        }
     }
 }

@@ -197,28 +197,38 @@ impl Scanner {
     fn view(&mut self, file: &dyn File, offset: u64, length: usize, end: u64) -> io::Result<&[u8]> {
         let needed_end = end.min(offset + length as u64);
         if needed_end > self.held.end {
+            let block_bytes = self.window.block_bytes;
             let kept = self.held.end.saturating_sub(offset) as usize;
             let read_at = offset + kept as u64;
             let read_end = end.min(needed_end.max(read_at + self.transfer_bytes as u64));
-            let total = ((read_end - offset) as usize).next_multiple_of(self.window.block_bytes);
+            let total = ((read_end - offset) as usize).next_multiple_of(block_bytes);
             self.window.resize(total.max(self.window.bytes().len()));
             let window = &mut self.window.storage[self.window.start..];
             let held_bytes = (self.held.end - self.held.start) as usize;
             window.copy_within(held_bytes - kept..held_bytes, 0);
             let fresh = &mut window[kept..total];
-            let filled = match file.read_at(fresh, read_at) {
-                Err(error) if is_media_error(&error) => {
-                    self.hit_media_error = true;
-                    0
+            if !read_or_zero(file, fresh, read_at)? {
+                // The blocks beside a bad one may hold the manifest's other copy, or whole frames.
+                for (index, block) in fresh.chunks_mut(block_bytes).enumerate() {
+                    let at = read_at + (index * block_bytes) as u64;
+                    self.hit_media_error |= !read_or_zero(file, block, at)?;
                 }
-                result => result?,
-            };
-            fresh[filled..].fill(0);
+            }
             self.held = offset..offset + total as u64;
         }
         let (from, to) = (offset - self.held.start, self.held.end - self.held.start);
         Ok(&self.window.bytes()[from as usize..to as usize])
     }
+}
+
+/// Reads, with zeros for what is past the end or unreadable. Returns whether it was readable.
+fn read_or_zero(file: &dyn File, buffer: &mut [u8], offset: u64) -> io::Result<bool> {
+    let filled = match file.read_at(buffer, offset) {
+        Err(error) if is_media_error(&error) => None,
+        result => Some(result?),
+    };
+    buffer[filled.unwrap_or(0)..].fill(0);
+    Ok(filled.is_some())
 }
 
 /// For fuzzing: the position and payload of each intact frame with tag 0, in 32-byte blocks.

@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use braidstream_config::{Config, cores};
-use braidstream_log::{Event, Folder, Identity, LoadProgress, Monitor, Options, Threads, load};
+use braidstream_log::{
+    Event, Folder, Identity, LoadProgress, Monitor, Options, Threads, Watch, load,
+};
 use tokio::sync::mpsc;
 
 use crate::inbox::{Message, Outbox};
@@ -32,8 +34,20 @@ pub fn open(config: &Config) -> anyhow::Result<Folder> {
 }
 
 impl Storage {
-    /// Returns only if the store fails, which must stop the node (rule W1).
+    /// Returns only if the store fails or loses its files, which must stop the node (rule W1).
     pub async fn run(
+        self: Arc<Self>,
+        folder: Folder,
+        config: Arc<Config>,
+        outbox: Outbox,
+    ) -> anyhow::Result<()> {
+        tokio::select! {
+            lost = watch_files(folder.watch()) => lost,
+            failed = self.load_and_write(folder, config, outbox) => failed,
+        }
+    }
+
+    async fn load_and_write(
         self: Arc<Self>,
         folder: Folder,
         config: Arc<Config>,
@@ -71,5 +85,13 @@ impl Storage {
         std::mem::forget(threads);
         let error = failure.recv().await.context("the store's threads have ended")?;
         Err(error).context("the node must stop")
+    }
+}
+
+async fn watch_files(watch: Watch) -> anyhow::Result<()> {
+    loop {
+        tokio::time::sleep(Watch::INTERVAL).await;
+        let watch = watch.clone();
+        tokio::task::spawn_blocking(move || watch.check()).await?.context("the node must stop")?;
     }
 }

@@ -9,6 +9,8 @@ pub const KNOBS_BYTES: usize = 4096;
 pub enum Knob {
     /// Added to the wall clock.
     ClockSeconds,
+    /// Taken from the monotonic clock that cluster time runs on, as by a frozen virtual machine.
+    FrozenSeconds,
     /// Writes stay in the process until they are synced, so that killing it loses them.
     Volatile,
     /// Writes and syncs take this many times longer.
@@ -21,4 +23,7 @@ pub enum Knob {
     BytesPerSecond,
     Full,
     SyncFails,
+    /// Reads that touch the first block of the file with this inode fail, with `ReadErrno`.
+    UnreadableInode,
+    ReadErrno,
 }

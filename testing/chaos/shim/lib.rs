@@ -4,6 +4,7 @@ mod knobs;
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::fs::File;
+use std::io::Seek;
 use std::mem::ManuallyDrop;
 use std::os::fd::{AsRawFd, FromRawFd};
 use std::os::unix::fs::MetadataExt;
@@ -18,6 +19,7 @@ const RTLD_NEXT: *mut c_void = -1isize as *mut c_void;
 const PROT_READ: c_int = 1;
 const MAP_SHARED: c_int = 1;
 const CLOCK_REALTIME: c_int = 0;
+const CLOCK_BOOTTIME: c_int = 7;
 const EIO: c_int = 5;
 const ENOSPC: c_int = 28;
 const BLOCK_BYTES: usize = 4096;
@@ -33,6 +35,7 @@ unsafe extern "C" {
 
 type Pwrite = unsafe extern "C" fn(c_int, *const u8, usize, i64) -> isize;
 type Pread = unsafe extern "C" fn(c_int, *mut u8, usize, i64) -> isize;
+type Read = unsafe extern "C" fn(c_int, *mut u8, usize) -> isize;
 type SyncFile = extern "C" fn(c_int) -> c_int;
 type GetTime = unsafe extern "C" fn(c_int, *mut [i64; 2]) -> c_int;
 
@@ -40,6 +43,8 @@ type GetTime = unsafe extern "C" fn(c_int, *mut [i64; 2]) -> c_int;
 static PWRITE: LazyLock<Pwrite> = LazyLock::new(|| unsafe { original(c"pwrite64") });
 // SAFETY: as above.
 static PREAD: LazyLock<Pread> = LazyLock::new(|| unsafe { original(c"pread64") });
+// SAFETY: as above.
+static READ: LazyLock<Read> = LazyLock::new(|| unsafe { original(c"read") });
 // SAFETY: as above.
 static FDATASYNC: LazyLock<SyncFile> = LazyLock::new(|| unsafe { original(c"fdatasync") });
 // SAFETY: as above.
@@ -92,6 +97,11 @@ fn fail(errno: c_int) -> c_int {
 fn borrow(descriptor: c_int) -> ManuallyDrop<File> {
     // SAFETY: the node has it open during its call, and it is not closed here.
     ManuallyDrop::new(unsafe { File::from_raw_fd(descriptor) })
+}
+
+fn has_bad_block(descriptor: c_int) -> bool {
+    let inode @ 1.. = knob(Knob::UnreadableInode) else { return false };
+    borrow(descriptor).metadata().is_ok_and(|it| it.is_file() && it.ino() == inode as u64)
 }
 
 fn wait_while(condition: impl Fn() -> bool) {
@@ -174,8 +184,23 @@ unsafe extern "C" fn pwrite64(descriptor: c_int, bytes: *const u8, len: usize, a
 #[unsafe(no_mangle)]
 unsafe extern "C" fn pread64(descriptor: c_int, bytes: *mut u8, len: usize, at: i64) -> isize {
     wait_while(|| knob(Knob::ReadsStalled) != 0);
+    if at < BLOCK_BYTES as i64 && has_bad_block(descriptor) {
+        return fail(knob(Knob::ReadErrno) as c_int) as isize;
+    }
     // SAFETY: the caller's arguments are passed on.
     unsafe { PREAD(descriptor, bytes, len, at) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn read(descriptor: c_int, bytes: *mut u8, len: usize) -> isize {
+    let is_in_first_block = |at| at < BLOCK_BYTES as u64;
+    if has_bad_block(descriptor)
+        && borrow(descriptor).stream_position().is_ok_and(is_in_first_block)
+    {
+        return fail(knob(Knob::ReadErrno) as c_int) as isize;
+    }
+    // SAFETY: the caller's arguments are passed on.
+    unsafe { READ(descriptor, bytes, len) }
 }
 
 #[unsafe(no_mangle)]
@@ -193,8 +218,10 @@ unsafe extern "C" fn clock_gettime(clock: c_int, time: *mut [i64; 2]) -> c_int {
     // SAFETY: the caller passes a `timespec`, whose first field is the seconds.
     unsafe {
         let result = GET_TIME(clock, time);
-        if result == 0 && clock == CLOCK_REALTIME {
-            (*time)[0] += knob(Knob::ClockSeconds);
+        match (result, clock) {
+            (0, CLOCK_REALTIME) => (*time)[0] += knob(Knob::ClockSeconds),
+            (0, CLOCK_BOOTTIME) => (*time)[0] -= knob(Knob::FrozenSeconds),
+            _ => {}
         }
         result
     }

@@ -29,7 +29,7 @@ fn threads_log_checkpoint_and_reload_on_real_files() {
     let mut expected = [Digest::default(); PARTITIONS];
     for loading_threads in [1, 2, 8] {
         let folder = Folder::open(root.path().join("new/data"), IDENTITY).unwrap();
-        let progress = LoadProgress::default();
+        let (progress, watch) = (LoadProgress::default(), folder.watch());
         let Loaded { copies, damage, mut store, log, checkpointer } =
             load::<Digest, _>(folder, options, loading_threads, &progress).unwrap();
         assert_eq!((&copies[..], &damage[..]), (&expected[..], &[][..]));
@@ -46,6 +46,7 @@ fn threads_log_checkpoint_and_reload_on_real_files() {
             put_entry(&mut batch, partition as u16, &change);
             expected[partition].replay(&change).unwrap();
             store.append(batch, token);
+            watch.check().expect("the store's own work is no change");
             loop {
                 match events.recv_timeout(PATIENCE).unwrap() {
                     Event::Synced(_) => break,
@@ -128,7 +129,7 @@ fn only_the_owner_can_read_the_data() {
 }
 
 #[test]
-fn a_folder_can_be_listed_while_a_segment_is_renamed() {
+fn a_folder_can_be_listed_and_checked_while_a_segment_is_renamed() {
     use braidstream_log::{Disk, FileName::Segment};
 
     let root = tempfile::tempdir().unwrap();
@@ -140,6 +141,7 @@ fn a_folder_can_be_listed_while_a_segment_is_renamed() {
         let renaming = scope.spawn(move || (1..3_000).for_each(rename));
         while !renaming.is_finished() {
             assert!(folder.list().unwrap().contains(&(Segment(0), 0)));
+            folder.watch().check().unwrap();
         }
     });
 }

@@ -11,6 +11,8 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use braidstream_log::FileStamp;
+
 const MAGIC: &[u8; 8] = b"BRAIDRFT";
 const FORMAT_VERSION: u32 = 1;
 const FRAME_HEADER_BYTES: usize = 12;
@@ -69,13 +71,15 @@ pub struct FrameFile {
     file: File,
     end: u64,
     zeroed_to: u64,
+    stamp: FileStamp,
 }
 
 impl FrameFile {
     /// Atomically replaces whatever is at `path` with a file of one frame.
     pub fn create(path: &Path, body: &[u8]) -> io::Result<Self> {
         let draft = path.with_extension("draft");
-        let mut file = Self { file: File::create(&draft)?, end: 0, zeroed_to: 0 };
+        let file = File::create(&draft)?;
+        let mut file = Self { stamp: FileStamp::of(&file.metadata()?), file, end: 0, zeroed_to: 0 };
         let mut bytes = MAGIC.to_vec();
         put_frame(&mut bytes, &FORMAT_VERSION.to_le_bytes());
         put_frame(&mut bytes, body);
@@ -91,6 +95,11 @@ impl FrameFile {
         self.write(bytes)
     }
 
+    /// Fails if another program has removed or changed the file since the last write.
+    pub fn check(&self, path: &Path) -> io::Result<()> {
+        self.stamp.check(path).map_err(io::Error::other)
+    }
+
     fn write(&mut self, mut bytes: Vec<u8>) -> io::Result<()> {
         let start = self.end;
         self.end += bytes.len() as u64;
@@ -99,7 +108,9 @@ impl FrameFile {
             self.zeroed_to = start + bytes.len() as u64;
         }
         self.file.write_all_at(&bytes, start)?;
-        self.file.sync_data()
+        self.file.sync_data()?;
+        self.stamp = FileStamp::of(&self.file.metadata()?);
+        Ok(())
     }
 }
 

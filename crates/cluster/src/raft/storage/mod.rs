@@ -11,11 +11,12 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
+use braidstream_log::{Watch, is_media_error};
 use openraft::storage::IOFlushed;
 use openraft::type_config::TypeConfigExt;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::mpsc;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use self::file::{Contents, FrameFile};
 pub use self::machine::Machine;
@@ -117,7 +118,10 @@ impl Writer {
     /// Runs until a write fails. It is never retried: the kernel may have dropped the pages.
     pub async fn run(mut self) -> Result<Infallible, Error> {
         let mut jobs = Vec::new();
-        while self.jobs.recv_many(&mut jobs, MAX_QUEUED_WRITES).await > 0 {
+        // A turn with no job only checks that the file is still there.
+        while timeout(Watch::INTERVAL, self.jobs.recv_many(&mut jobs, MAX_QUEUED_WRITES)).await
+            != Ok(0)
+        {
             let (writes, waiting): (Vec<_>, Vec<_>) = jobs.drain(..).unzip();
             *self.disk.busy_since.lock() = Some(Instant::now());
             let disk = self.disk.clone();
@@ -144,6 +148,7 @@ impl Disk {
             }
         }
         let mut file = self.file.lock();
+        file.check(&self.path)?;
         if let Some(stored) = replacement {
             *file = FrameFile::create(&self.path, &encode(&stored)?)?;
         }
@@ -154,6 +159,8 @@ impl Disk {
 fn load(path: &Path) -> Result<Option<Stored>, Error> {
     let bytes = match fs::read(path) {
         Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Ok(None),
+        // A bad sector. An empty file counts as corrupt too.
+        Err(cause) if is_media_error(&cause) => Vec::new(),
         read => read.map_err(|cause| Error::disk(path, &cause))?,
     };
     match file::parse(&bytes) {
