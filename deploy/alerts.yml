@@ -71,3 +71,22 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Node {{ $labels.node }} will soon refuse writes for lack of memory"
+
+      - alert: BraidstreamCertificateExpiring
+        expr: braidstream_certificate_expiry_timestamp_seconds - time() < 90 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "A certificate of node {{ $labels.node }}, or its CA, ends in {{ $value | humanizeDuration }}"
+
+      - alert: BraidstreamCertificateAboutToExpire
+        expr: braidstream_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: {severity: page}
+        annotations:
+          summary: "New connections to node {{ $labels.node }} fail in {{ $value | humanizeDuration }}; renew its certificate"
+
+      - alert: BraidstreamReloadFailing
+        expr: braidstream_reload_failures > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Node {{ $labels.node }} cannot use its config or certificate files; `braidstream status` says why"

@@ -1,5 +1,6 @@
 //! The `braidstream` program: one module for each subcommand.
 
+mod certs;
 mod chaos;
 mod demo;
 mod dev;
@@ -33,8 +34,10 @@ enum Command {
     Dev(dev::Args),
     /// Run one node
     Node(node::Args),
-    /// Write the configs, certificates and password of a cluster, or add a node to them
+    /// Write the configs, certificates and passwords of a cluster, or add a node to them
     Init(init::Args),
+    /// Reissue certificates, or replace the CA
+    Certs(certs::Args),
     /// Found a new cluster, once all its founders are running
     Found(found::Args),
     /// Show nodes, links, streams, lag and moves
@@ -64,6 +67,7 @@ fn main() -> ExitCode {
         Command::Node(args) => node::run(args),
         Command::Init(args) => init::run(args),
         Command::Found(args) => found::run(args),
+        Command::Certs(args) => certs::run(args),
         Command::Status(args) => status::run(args),
         Command::Top(args) => top::run(args),
         Command::Rebalance(args) => rebalance::run(args),

@@ -31,8 +31,8 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let mut config = Config::load(&args.config)?;
     if args.check {
-        braidstream_net::Transport::new(&config)?;
-        braidstream_net::ClientCredentials::load(&config)?;
+        let warnings = braidstream_runtime::Credentials::load(&config)?.status().warnings();
+        warnings.iter().for_each(|warning| eprintln!("warning: this node {warning}"));
         let (id, cluster, data) = (config.node_id, config.cluster_id, config.data_dir.display());
         println!("node {id} of cluster {cluster} at {}, with data in {data}", config.me().client);
         return Ok(());
@@ -42,7 +42,7 @@ pub fn run(args: Args) -> Result<()> {
     config.max_connections = make_room_for_connections(config.max_connections)?;
     crate::interrupts::avoid_their_core();
     braidstream_runtime::memory::keep_headroom_ready(config.memory_limit())?;
-    braidstream_runtime::run(config)
+    braidstream_runtime::run(&args.config, config)
 }
 
 fn start_logging(filter: &str, format: LogFormat) -> Result<()> {

@@ -88,6 +88,10 @@ pub fn headline(status: &ClusterStatus) -> String {
 /// What is wrong or under way, a line each.
 pub fn notes(status: &ClusterStatus) -> Vec<String> {
     let mut notes = status.problems.clone();
+    for node in &status.nodes {
+        let warnings = node.credentials.warnings().into_iter();
+        notes.extend(warnings.map(|warning| format!("warning: node {} {warning}", node.id)));
+    }
     notes.extend(status.waiting.iter().map(ToString::to_string));
     let may_be_forced = [WaitReason::NodesDown, WaitReason::CopiesLost];
     if status.waiting.iter().any(|waiting| may_be_forced.contains(&waiting.reason)) {

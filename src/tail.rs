@@ -7,7 +7,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
-use braidstream_config::NodeTls;
 use braidstream_net::Transport;
 use braidstream_tail::{Consumer, Output};
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -26,7 +25,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     position: Option<PathBuf>,
 
-    /// For links with TLS: a folder with ca.pem, node.pem and node.key, as `init` writes them
+    /// For links with TLS: the `observer` folder that `init` wrote
     #[arg(long, value_name = "DIR")]
     link_tls: Option<PathBuf>,
 
@@ -37,11 +36,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     tracing_subscriber::fmt().with_writer(io::stderr).with_ansi(io::stderr().is_terminal()).init();
     let transport = match &args.link_tls {
-        Some(folder) => {
-            let NodeTls { ca, cert, key } = crate::init::node_files();
-            let [ca, cert, key] = [ca, cert, key].map(|name| folder.join(name));
-            Transport::mutual_tls(&NodeTls { ca, cert, key })?
-        }
+        Some(folder) => Transport::mutual_tls(&crate::init::authority::files_in(folder))?,
         None => Transport::default(),
     };
     let (mut output, position) = match &args.output {

@@ -14,8 +14,9 @@ pub struct Target {
     #[arg(default_value = "127.0.0.1:7000")]
     node: Address,
 
-    /// A file that holds the password, such as the one that `init` wrote. Or put the password
-    /// in BRAIDSTREAM_PASSWORD: it has no flag, because other users of the machine can see those
+    /// A file that holds the password, such as those that `init` wrote. Changing the cluster needs
+    /// the admin password. Or put it in BRAIDSTREAM_PASSWORD: it has no flag, because other users
+    /// of the machine can see those
     #[arg(long, value_name = "FILE", env = "BRAIDSTREAM_PASSWORD_FILE")]
     password_file: Option<PathBuf>,
 
@@ -27,7 +28,7 @@ pub struct Target {
 impl Target {
     pub fn admin(&self) -> Result<Admin> {
         let admin = Admin::new([self.node.to_string()]).with_password(self.password()?);
-        admin.with_ca(self.ca.as_deref())
+        admin.with_password_file(self.password_file.as_deref())?.with_ca(self.ca.as_deref())
     }
 
     pub fn password(&self) -> Result<Option<String>> {

@@ -1,6 +1,6 @@
 //! `braidstream init`: writes one folder for each node, ready to copy to its host.
 
-mod certificates;
+pub mod authority;
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
@@ -8,22 +8,25 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, anyhow, ensure};
 use braidstream_config::{
     Address, ClientTls, ClusterId, Config, DEFAULT_CLIENT_PORT, DEFAULT_PARTITIONS,
-    HTTP_PORT_OFFSET, Listen, Member,
+    HTTP_PORT_OFFSET, Listen, Member, read_text,
 };
 use braidstream_local::{Folder, create_private_dir, joining_config};
 use rand::distr::{Alphanumeric, SampleString};
 
-pub use self::certificates::node_files;
-use self::certificates::{Authority, CA_CERT, CA_KEY, save};
+use self::authority::{
+    Authority, CA_CERT, CA_KEY, DEFAULT_DAYS, OBSERVER_DIR, REQUEST_FILE, Subject, node_files, save,
+};
 use crate::terminal::print;
 
 const PASSWORD_FILE: &str = "password";
 const ADMIN_PASSWORD_FILE: &str = "admin-password";
+/// A removed node's key is refused by its id, so an id is never given out again.
+const NEXT_ID_FILE: &str = "next-node-id";
 const PASSWORD_CHARACTERS: usize = 32;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Where to write
+    /// Where to write. If it holds ca.pem and ca.key, that CA signs the certificates
     #[arg(long, default_value = "braidstream-cluster")]
     dir: PathBuf,
 
@@ -65,7 +68,7 @@ pub fn run(args: Args) -> Result<()> {
         return add(&args, &folder, &existing);
     }
     ensure!(
-        existing.is_empty() && !args.dir.join(CA_KEY).exists(),
+        existing.is_empty() && !args.dir.join(PASSWORD_FILE).exists(),
         "{dir} already holds a cluster; use --add to grow it, or another --dir"
     );
     found(&args, &folder)
@@ -75,7 +78,6 @@ fn found(args: &Args, folder: &Folder) -> Result<()> {
     let members = new_members(args, 0, Vec::new())?;
     let [password, admin_password] =
         [(); 2].map(|()| Alphanumeric.sample_string(&mut rand::rng(), PASSWORD_CHARACTERS));
-    let files = node_files();
     let is_local = members.iter().all(|member| member.client.is_loopback());
     let has_client_tls = args.client_tls || !(is_local || args.plaintext_clients);
     let shared = Config {
@@ -83,7 +85,7 @@ fn found(args: &Args, folder: &Folder) -> Result<()> {
         partitions: args.partitions,
         password: Some(password.as_str().into()),
         admin_password: Some(admin_password.as_str().into()),
-        client_tls: has_client_tls.then_some(ClientTls { cert: files.cert, key: files.key }),
+        client_tls: has_client_tls.then(client_files),
         tls: Some(node_files()),
         ..Config::new(ClusterId(rand::random()), 0, members.clone())
     };
@@ -91,17 +93,26 @@ fn found(args: &Args, folder: &Folder) -> Result<()> {
     let configs = configs.collect::<Result<Vec<_>>>()?;
 
     create_private_dir(&folder.0)?;
-    let authority = Authority::create(&folder.0, shared.cluster_id)?;
+    if ![CA_CERT, CA_KEY].iter().any(|name| folder.0.join(name).exists()) {
+        Authority::generate(shared.cluster_id)?.save(&folder.0)?;
+    }
+    let authority = Authority::load(&folder.0)?;
+    authority.issue(Subject::Observer, DEFAULT_DAYS)?.save(&folder.0.join(OBSERVER_DIR))?;
     save(&folder.0.join(PASSWORD_FILE), &format!("{password}\n"))?;
     save(&folder.0.join(ADMIN_PASSWORD_FILE), &format!("{admin_password}\n"))?;
     write_nodes(folder, &configs, Some(&authority))?;
 
     Ok(print(&format!(
         "Then found the cluster, once:\n  braidstream found {}\n\
-         Keep {} off the nodes. Only `init --add` needs it.",
+         Keep {} off the nodes. Only `init --add` and `certs` need it.",
         admin_flags(folder, &configs[0]),
         folder.0.join(CA_KEY).display(),
     ))?)
+}
+
+fn client_files() -> ClientTls {
+    let files = node_files();
+    ClientTls { cert: files.cert, key: files.key }
 }
 
 /// What an admin command needs to reach the node with this config.
@@ -120,6 +131,7 @@ fn add(args: &Args, folder: &Folder, existing: &[Config]) -> Result<()> {
     let model = &existing[existing.len() - 1];
     let known = existing.iter().map(Config::me).chain(&model.members);
     let next_id = known.clone().map(|member| member.id + 1).max().unwrap_or(0);
+    let next_id = next_id.max(recorded_next_id(folder)?);
     let configs = if args.hosts.is_empty() {
         ensure!(model.tls.is_none(), "name the new nodes with --hosts");
         let mut config = joining_config(model, next_id)?;
@@ -130,17 +142,45 @@ fn add(args: &Args, folder: &Folder, existing: &[Config]) -> Result<()> {
         let public_metrics = model.listen.http.is_some_and(|http| !http.ip().is_loopback());
         let members = new_members(args, next_id, known.cloned().collect())?;
         let configs = members.into_iter().map(|member| {
-            let shared = Config { join: Some(member.clone()), ..model.clone() };
+            let shared = Config { join: Some(member.clone()), ..with_usual_files(model) };
             config_of(&member, &shared, public_metrics)
         });
         configs.collect::<Result<_>>()?
     };
-    let authority = model.tls.as_ref().map(|_| Authority::load(&folder.0, model.cluster_id));
-    write_nodes(folder, &configs, authority.transpose()?.as_ref())?;
+    let nodes_ca = model.tls.as_ref().map(|tls| folder.node_dir(model.node_id).join(&tls.ca));
+    let has_key = nodes_ca.is_some() && folder.0.join(CA_KEY).exists();
+    let authority = has_key.then(|| Authority::load(&folder.0)).transpose()?;
+    if let Some((authority, ca)) = authority.as_ref().zip(nodes_ca.filter(|ca| ca.exists()))
+        && !authority.is_trusted_by(&ca)?
+    {
+        eprintln!(
+            "warning: {} lacks the CA that signs; nodes that use it will refuse the new ones",
+            ca.display()
+        );
+    }
+    write_nodes(folder, &configs, authority.as_ref())?;
 
     let added: Vec<_> = configs.iter().map(|config| config.me().client.to_string()).collect();
     let (flags, added) = (admin_flags(folder, &existing[0]), added.join(","));
     Ok(print(&format!("Then join:\n  braidstream rebalance {flags} --add {added}"))?)
+}
+
+fn recorded_next_id(folder: &Folder) -> Result<u32> {
+    let path = folder.0.join(NEXT_ID_FILE);
+    if !path.exists() {
+        return Ok(0);
+    }
+    let read = || anyhow::Ok(read_text(&path)?.trim().parse()?);
+    read().with_context(|| format!("cannot read a number in {}", path.display()))
+}
+
+/// The operator may have renamed a node's files. A separate client certificate stays their concern.
+fn with_usual_files(model: &Config) -> Config {
+    let is_shared =
+        |files: &ClientTls| model.tls.as_ref().is_some_and(|tls| tls.cert == files.cert);
+    let client_tls =
+        model.client_tls.clone().map(|it| if is_shared(&it) { client_files() } else { it });
+    Config { tls: Some(node_files()), client_tls, ..model.clone() }
 }
 
 /// Numbers the hosts from `first_id`, and gives them ports that `known` members do not use.
@@ -202,11 +242,24 @@ fn config_of(member: &Member, shared: &Config, public_metrics: bool) -> Result<C
 fn write_nodes(folder: &Folder, configs: &[Config], authority: Option<&Authority>) -> Result<()> {
     for config in configs {
         let (dir, client) = (folder.node_dir(config.node_id), &config.me().client);
+        let subject = Subject::Node(config);
+        let issued = authority.map(|it| it.issue(subject, DEFAULT_DAYS)).transpose()?;
         folder.save(config)?;
-        if let Some(authority) = authority {
-            authority.certify(&dir, &client.host)?;
-        }
         print(&format!("wrote {} for {client}", dir.display()))?;
+        if config.tls.is_none() {
+            continue;
+        }
+        save(&folder.0.join(NEXT_ID_FILE), &format!("{}\n", config.node_id + 1))?;
+        if let Some(issued) = issued {
+            issued.save(&dir)?;
+        } else {
+            subject.save_request(&dir)?;
+            print(&format!(
+                "There is no {CA_KEY}, so have your CA sign {}, keeping its names and uses.\n\
+                 Put the certificate beside it as node.pem, and the CA's own as {CA_CERT}.",
+                dir.join(REQUEST_FILE).display()
+            ))?;
+        }
     }
     Ok(print(
         "Put each folder on its host, and run:\n  braidstream node --config FOLDER/config.toml",

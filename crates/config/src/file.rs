@@ -1,8 +1,8 @@
 //! Reading and writing the file.
 
-use std::fs::OpenOptions;
+use std::fs::{File, OpenOptions, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use crate::{Config, Problem, read_text};
@@ -73,9 +73,17 @@ fn malformed(path: &Path, text: &str, cause: toml::de::Error) -> Error {
     Error::MalformedPassword { path: path.into(), line: index + 1, key }
 }
 
-/// Writes a file that, if it is new, only its owner can read.
+/// Writes a file with [`open_private`].
 pub fn write_private(path: &Path, text: &str) -> io::Result<()> {
-    let mut options = OpenOptions::new();
-    options.write(true).create(true).truncate(true).mode(0o600);
-    options.open(path)?.write_all(text.as_bytes())
+    open_private(File::options().write(true).truncate(true), path)?.write_all(text.as_bytes())
+}
+
+/// Opens or creates a file for users' data or for secrets. Only its owner can read it, unless it
+/// was there already and had been shared with just its group.
+pub fn open_private(options: &mut OpenOptions, path: &Path) -> io::Result<File> {
+    let file = options.create(true).mode(0o600).open(path)?;
+    if file.metadata()?.permissions().mode() & 0o007 != 0 {
+        file.set_permissions(Permissions::from_mode(0o600))?;
+    }
+    Ok(file)
 }

@@ -16,7 +16,7 @@ pub use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
 pub use crate::check::Problem;
-pub use crate::file::{Error, write_private};
+pub use crate::file::{Error, open_private, write_private};
 pub use crate::text::{read_password, read_text};
 pub use crate::values::{Address, ClusterId, Passwords, Secret};
 
@@ -108,7 +108,7 @@ pub struct Route {
     pub control: Option<Address>,
 }
 
-/// PEM files. Whoever holds a certificate signed by `ca` counts as a node of the cluster.
+/// PEM files. The names in a certificate signed by `ca` say which node, or observer, holds it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeTls {

@@ -2,11 +2,11 @@
 
 use std::sync::{Arc, RwLock, RwLockReadGuard};
 
-use braidstream_config::{Config, Passwords, Secret};
+use braidstream_config::{Passwords, Secret};
 use rustls::ServerConfig;
 use subtle::ConstantTimeEq;
 
-use crate::{TlsError, tls};
+use crate::PortTls;
 
 /// Clones share one set of credentials. The default has no passwords and no TLS.
 #[derive(Clone, Default)]
@@ -16,7 +16,7 @@ pub struct ClientAccess(Arc<RwLock<ClientCredentials>>);
 pub struct ClientCredentials {
     pub password: Option<Passwords>,
     pub admin_password: Option<Passwords>,
-    pub tls: Option<Arc<ServerConfig>>,
+    pub tls: Option<PortTls>,
 }
 
 /// Who a connection is. A port keeps it, and passes it on with each admin request.
@@ -40,26 +40,24 @@ pub enum NotAdmin {
     NoneSet,
 }
 
-impl ClientCredentials {
-    pub fn load(config: &Config) -> Result<Self, TlsError> {
-        let (password, admin_password) = (config.password.clone(), config.admin_password.clone());
-        Ok(Self { password, admin_password, tls: tls::client_port(config)? })
-    }
-}
-
 impl ClientAccess {
     pub fn new(credentials: ClientCredentials) -> Self {
         Self(Arc::new(RwLock::new(credentials)))
     }
 
     /// Open connections stay open, and logged in.
-    pub fn replace(&self, credentials: ClientCredentials) {
-        *self.0.write().expect("a panic aborts") = credentials;
+    pub fn change(&self, change: impl FnOnce(&mut ClientCredentials)) {
+        change(&mut self.0.write().expect("a panic aborts"));
     }
 
     /// What the port passes to [`Stream::accept`](crate::Stream::accept), afresh for each client.
     pub fn tls(&self) -> Option<Arc<ServerConfig>> {
-        self.current().tls.clone()
+        self.current().tls.as_ref().map(|tls| tls.server.clone())
+    }
+
+    /// In Unix seconds.
+    pub fn certificate_end(&self) -> Option<i64> {
+        self.current().tls.as_ref().map(|tls| tls.expires_at)
     }
 
     /// What a new connection starts with: nothing, if it must give a password.

@@ -8,6 +8,7 @@
 
 mod access;
 mod door;
+mod holder;
 pub mod links;
 pub mod mailbox;
 mod round_trip;
@@ -20,8 +21,9 @@ use std::net::SocketAddr;
 
 pub use crate::access::{ClientAccess, ClientCredentials, Login, NotAdmin};
 pub use crate::door::{Door, Place};
+pub use crate::holder::{Holder, NODE_NAME, OBSERVER_NAME, name_of_node};
 pub use crate::stream::Stream;
-pub use crate::tls::{NODE_NAME, TlsError, trusting};
+pub use crate::tls::{PortTls, TlsError, certificates, private_key, trusting};
 pub use crate::transport::{AsyncStream, HANDSHAKE_TIMEOUT, Transport};
 
 /// Connections that may wait to be accepted. Thousands of clients reconnect at once after a restart.

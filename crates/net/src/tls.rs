@@ -1,19 +1,30 @@
-//! Turns PEM files into rustls configurations.
+//! Turns PEM files into rustls configurations, refusing those that a peer would refuse.
 
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use braidstream_config::{Config, NodeTls};
+use braidstream_config::{ClientTls, NodeTls, read_text};
+use braidstream_replication::NodeId;
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::ServerCertVerifier;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
-use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier};
+use rustls::{
+    CertificateError, ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier,
+};
+use x509_parser::certificate::X509Certificate;
+use x509_parser::time::ASN1Time;
 
-/// The DNS name in every node's certificate. Peers check this rather than the host, which routes
-/// and NAT make meaningless.
-pub const NODE_NAME: &str = "node.braidstream.internal";
+use crate::holder::{Holder, NODE_NAME, has_name};
+
+const CERTIFICATE: &str = "a PEM certificate";
+const KEY: &str = "a PEM private key";
+const AUTHORITY: &str = "a CA certificate";
+const OWN_CERTIFICATE: &str = "this machine's certificate";
+const OWN_KEY: &str = "the certificate's key";
 
 #[derive(Debug, thiserror::Error)]
 #[error("cannot use {path} as {role}: {cause}")]
@@ -27,35 +38,132 @@ fn blame<E: Display>(path: &Path, role: &'static str) -> impl Fn(E) -> TlsError 
     move |cause| TlsError { path: path.into(), role, cause: cause.to_string() }
 }
 
-pub(crate) fn client_port(config: &Config) -> Result<Option<Arc<ServerConfig>>, TlsError> {
-    let Some(files) = &config.client_tls else { return Ok(None) };
-    let server = server_builder()
-        .with_no_client_auth()
-        .with_single_cert(certificates(&files.cert)?, private_key(&files.key)?)
-        .map_err(blame(&files.key, "the certificate's key"))?;
-    Ok(Some(Arc::new(server)))
+/// A client port's certificate.
+pub struct PortTls {
+    pub server: Arc<ServerConfig>,
+    /// In Unix seconds.
+    pub expires_at: i64,
+}
+
+/// A certificate for the connections between nodes, and the CAs that it trusts.
+pub(crate) struct MutualTls {
+    pub files: NodeTls,
+    pub client: Arc<ClientConfig>,
+    pub server: Arc<ServerConfig>,
+    pub holder: Holder,
+    /// When the certificate ends, or its CA if that is sooner. In Unix seconds.
+    pub expires_at: i64,
+}
+
+impl PortTls {
+    /// `host` is the name by which clients know the node. Which CA they trust is their business.
+    pub fn load(files: &ClientTls, host: &str) -> Result<Self, TlsError> {
+        let chain = certificates(&files.cert)?;
+        let unfit = blame(&files.cert, "the client port's certificate");
+        let expires_at = end_of(&chain[0]).map_err(&unfit)?;
+        if !has_name(&chain[0], host) {
+            return Err(unfit(format!("it has the wrong name: clients expect {host}")));
+        }
+        let server = server_builder()
+            .with_no_client_auth()
+            .with_single_cert(chain, private_key(&files.key)?)
+            .map_err(blame(&files.key, OWN_KEY))?;
+        Ok(Self { server: Arc::new(server), expires_at })
+    }
+}
+
+impl MutualTls {
+    /// `node` is the id that the certificate must serve for, or `None` for an observer.
+    pub fn load(files: &NodeTls, node: Option<NodeId>) -> Result<Self, TlsError> {
+        let (authorities, chain) = (certificates(&files.ca)?, certificates(&files.cert)?);
+        let (roots, key) = (roots(&files.ca, &authorities)?, private_key(&files.key)?);
+        let expires_at = end_of_chain(files, &chain, &authorities)?;
+        let holder = Holder::of(&chain[0])
+            .and_then(|holder| node.map_or(Ok(()), |id| holder.check_claim(id)).map(|()| holder))
+            .map_err(blame(&files.cert, OWN_CERTIFICATE))?;
+
+        let clients = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider());
+        let clients = clients.build().map_err(blame(&files.ca, AUTHORITY))?;
+        let servers = WebPkiServerVerifier::builder_with_provider(roots, provider());
+        let servers = servers.build().map_err(blame(&files.ca, AUTHORITY))?;
+        let (leaf, rest, now) = (&chain[0], &chain[1..], UnixTime::now());
+        let unverified = |error| blame(&files.cert, OWN_CERTIFICATE)(explain(error, &files.ca));
+        clients.verify_client_cert(leaf, rest, now).map_err(unverified)?;
+        if node.is_some() {
+            servers.verify_server_cert(leaf, rest, &node_name(), &[], now).map_err(unverified)?;
+        }
+
+        let client = client_builder()
+            .with_webpki_verifier(servers)
+            .with_client_auth_cert(chain.clone(), key.clone_key())
+            .map_err(blame(&files.key, OWN_KEY))?;
+        let mut server = server_builder()
+            .with_client_cert_verifier(clients)
+            .with_single_cert(chain, key)
+            .map_err(blame(&files.key, OWN_KEY))?;
+        // Without resumption, every connection proves its certificate afresh.
+        server.send_tls13_tickets = 0;
+        server.session_storage = Arc::new(rustls::server::NoServerSessionStorage {});
+        let (client, server) = (Arc::new(client), Arc::new(server));
+        Ok(Self { files: files.clone(), client, server, holder, expires_at })
+    }
 }
 
 /// For a client of a TLS client port whose certificate was signed by `ca`.
 pub fn trusting(ca: &Path) -> Result<Arc<ClientConfig>, TlsError> {
-    Ok(Arc::new(client_builder().with_root_certificates(roots(ca)?).with_no_client_auth()))
+    let roots = roots(ca, &certificates(ca)?)?;
+    Ok(Arc::new(client_builder().with_root_certificates(roots).with_no_client_auth()))
 }
 
-pub(crate) fn mutual(files: &NodeTls) -> Result<(ClientConfig, ServerConfig), TlsError> {
-    let (roots, chain) = (roots(&files.ca)?, certificates(&files.cert)?);
-    let key = private_key(&files.key)?;
-    let client = client_builder()
-        .with_root_certificates(roots.clone())
-        .with_client_auth_cert(chain.clone(), key.clone_key())
-        .map_err(blame(&files.key, "the certificate's key"))?;
-    let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider()).build();
-    let mut server = server_builder()
-        .with_client_cert_verifier(verifier.map_err(blame(&files.ca, "a CA certificate"))?)
-        .with_single_cert(chain, key)
-        .map_err(blame(&files.key, "the certificate's key"))?;
-    // Without resumption, every connection proves its certificate afresh.
-    server.send_tls13_tickets = 0;
-    Ok((client, server))
+pub(crate) fn node_name() -> ServerName<'static> {
+    ServerName::try_from(NODE_NAME).expect("a valid DNS name")
+}
+
+fn explain(error: rustls::Error, ca: &Path) -> String {
+    match error {
+        rustls::Error::InvalidCertificate(
+            CertificateError::UnknownIssuer | CertificateError::BadSignature,
+        ) => format!("it does not chain to a CA in {}", ca.display()),
+        error => error.to_string(),
+    }
+}
+
+/// rustls does not look at a CA's dates, but clients with other libraries do.
+fn end_of_chain(
+    files: &NodeTls,
+    chain: &[CertificateDer],
+    authorities: &[CertificateDer],
+) -> Result<i64, TlsError> {
+    let unfit = blame(&files.cert, OWN_CERTIFICATE);
+    let (mut end, mut issuers) = (i64::MAX, Vec::new());
+    for certificate in chain {
+        end = end.min(end_of(certificate).map_err(&unfit)?);
+        issuers.push(parse(certificate).map_err(&unfit)?.tbs_certificate.issuer);
+    }
+    let is_issuer = |it: &&CertificateDer| parse(it).is_ok_and(|it| issuers.contains(&it.subject));
+    // A renewed CA may stand beside its expired self.
+    let best = authorities.iter().filter(is_issuer).map(end_of).max_by_key(|end| end.clone().ok());
+    Ok(end.min(best.unwrap_or(Ok(end)).map_err(blame(&files.ca, AUTHORITY))?))
+}
+
+/// Fails unless the certificate is valid now.
+fn end_of(certificate: &CertificateDer) -> Result<i64, String> {
+    let (validity, now) = (parse(certificate)?.tbs_certificate.validity, ASN1Time::now());
+    if now > validity.not_after {
+        Err(format!("it expired on {}", validity.not_after))
+    } else if now < validity.not_before {
+        Err(format!(
+            "it is not valid until {}; is this machine's clock right?",
+            validity.not_before
+        ))
+    } else {
+        Ok(validity.not_after.timestamp())
+    }
+}
+
+fn parse<'a>(certificate: &'a CertificateDer) -> Result<X509Certificate<'a>, String> {
+    let parsed = x509_parser::parse_x509_certificate(certificate);
+    parsed.map(|(_, parsed)| parsed).map_err(|error| error.to_string())
 }
 
 fn provider() -> Arc<CryptoProvider> {
@@ -72,24 +180,26 @@ fn server_builder() -> ConfigBuilder<ServerConfig, WantsVerifier> {
     builder.with_safe_default_protocol_versions().expect("the provider has the default versions")
 }
 
-fn roots(path: &Path) -> Result<Arc<RootCertStore>, TlsError> {
+fn roots(path: &Path, authorities: &[CertificateDer]) -> Result<Arc<RootCertStore>, TlsError> {
     let mut roots = RootCertStore::empty();
-    for certificate in certificates(path)? {
-        roots.add(certificate).map_err(blame(path, "a CA certificate"))?;
+    for certificate in authorities {
+        roots.add(certificate.clone()).map_err(blame(path, AUTHORITY))?;
     }
     Ok(Arc::new(roots))
 }
 
-fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, TlsError> {
-    let chain: Vec<_> = CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect)
-        .map_err(blame(path, "a PEM certificate"))?;
+/// The certificates in a PEM file. There is at least one.
+pub fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, TlsError> {
+    let text = read_text(path).map_err(blame(path, CERTIFICATE))?;
+    let chain: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(text.as_bytes()).collect();
+    let chain = chain.map_err(blame(path, CERTIFICATE))?;
     if chain.is_empty() {
-        return Err(blame(path, "a PEM certificate")("it has no BEGIN CERTIFICATE line"));
+        return Err(blame(path, CERTIFICATE)("it has no BEGIN CERTIFICATE line"));
     }
     Ok(chain)
 }
 
-fn private_key(path: &Path) -> Result<PrivateKeyDer<'static>, TlsError> {
-    PrivateKeyDer::from_pem_file(path).map_err(blame(path, "a PEM private key"))
+pub fn private_key(path: &Path) -> Result<PrivateKeyDer<'static>, TlsError> {
+    let text = read_text(path).map_err(blame(path, KEY))?;
+    PrivateKeyDer::from_pem_slice(text.as_bytes()).map_err(blame(path, KEY))
 }

@@ -2,36 +2,70 @@
 
 use std::io;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, RwLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use braidstream_config::{Config, NodeTls};
-use rustls::pki_types::ServerName;
+use braidstream_replication::NodeId;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use crate::{NODE_NAME, Stream, TlsError, tls};
+use crate::tls::{MutualTls, node_name};
+use crate::{Holder, Stream, TlsError};
 
 /// How long a name lookup, connect and TLS handshake may take together.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Dials and accepts connections between nodes. Cheap to clone; the default is plain TCP.
+/// Dials and accepts connections between nodes. The default is plain TCP.
+///
+/// Clones share their certificates, and so see each other's reloads.
 #[derive(Clone, Default)]
 pub struct Transport {
-    tls: Option<(TlsConnector, TlsAcceptor)>,
+    tls: Option<Arc<RwLock<Arc<MutualTls>>>>,
+    /// `None` for an observer.
+    node: Option<NodeId>,
 }
 
 impl Transport {
-    /// Mutual TLS if the config has a `[tls]` table, and plain TCP otherwise.
+    /// For a node: mutual TLS if the config has a `[tls]` table, and plain TCP otherwise.
     pub fn new(config: &Config) -> Result<Self, TlsError> {
-        config.tls.as_ref().map_or_else(|| Ok(Self::default()), Self::mutual_tls)
+        let load = |files| Self::load(files, Some(config.node_id));
+        config.tls.as_ref().map_or_else(|| Ok(Self::default()), load)
     }
 
+    /// For an observer.
     pub fn mutual_tls(files: &NodeTls) -> Result<Self, TlsError> {
-        let (client, server) = tls::mutual(files)?;
-        Ok(Self { tls: Some((Arc::new(client).into(), Arc::new(server).into())) })
+        Self::load(files, None)
+    }
+
+    fn load(files: &NodeTls, node: Option<NodeId>) -> Result<Self, TlsError> {
+        let tls = Arc::new(MutualTls::load(files, node)?);
+        Ok(Self { tls: Some(Arc::new(RwLock::new(tls))), node })
+    }
+
+    /// Reads the files again, for later connections. After a failure, nothing has changed.
+    pub fn reload(&self) -> Result<(), TlsError> {
+        self.tls().map_or(Ok(()), |tls| self.reload_from(&tls.files))
+    }
+
+    /// [`Self::reload`], from other files. A plain transport stays plain.
+    pub fn reload_from(&self, files: &NodeTls) -> Result<(), TlsError> {
+        if let Some(current) = &self.tls {
+            let loaded = Arc::new(MutualTls::load(files, self.node)?);
+            *current.write().expect("a panic aborts") = loaded;
+        }
+        Ok(())
+    }
+
+    /// Whom its own certificate names, and when that or its CA ends, in Unix seconds.
+    pub fn certificate(&self) -> Option<(Holder, i64)> {
+        self.tls().map(|tls| (tls.holder, tls.expires_at))
+    }
+
+    fn tls(&self) -> Option<Arc<MutualTls>> {
+        self.tls.as_ref().map(|current| current.read().expect("a panic aborts").clone())
     }
 
     /// Connects to `host:port`, within [`HANDSHAKE_TIMEOUT`].
@@ -39,9 +73,9 @@ impl Transport {
         in_time(async {
             let socket = TcpStream::connect(address).await?;
             socket.set_nodelay(true)?;
-            let Some((connector, _)) = &self.tls else { return Ok(AsyncStream::Plain(socket)) };
-            let name = ServerName::try_from(NODE_NAME).expect("a valid DNS name");
-            Ok(AsyncStream::Tls(Box::new(connector.connect(name, socket).await?.into())))
+            let Some(tls) = self.tls() else { return Ok(AsyncStream::Plain(socket)) };
+            let connector = TlsConnector::from(tls.client.clone());
+            AsyncStream::named(connector.connect(node_name(), socket).await?.into())
         })
         .await
     }
@@ -50,8 +84,9 @@ impl Transport {
     /// its own, so that a silent peer holds up no other.
     pub async fn accept(&self, socket: TcpStream) -> io::Result<AsyncStream> {
         socket.set_nodelay(true)?;
-        let Some((_, acceptor)) = &self.tls else { return Ok(AsyncStream::Plain(socket)) };
-        Ok(AsyncStream::Tls(Box::new(in_time(acceptor.accept(socket)).await?.into())))
+        let Some(tls) = self.tls() else { return Ok(AsyncStream::Plain(socket)) };
+        let acceptor = TlsAcceptor::from(tls.server.clone());
+        AsyncStream::named(in_time(acceptor.accept(socket)).await?.into())
     }
 }
 
@@ -63,19 +98,34 @@ async fn in_time<T>(handshake: impl Future<Output = io::Result<T>>) -> io::Resul
 #[derive(Debug)]
 pub enum AsyncStream {
     Plain(TcpStream),
-    Tls(Box<TlsStream<TcpStream>>),
+    Tls(Box<TlsStream<TcpStream>>, Holder),
 }
 
 trait Duplex: AsyncRead + AsyncWrite + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Unpin> Duplex for T {}
 
 impl AsyncStream {
+    /// The CA may also sign certificates for other uses, so its signature is not enough.
+    fn named(stream: TlsStream<TcpStream>) -> io::Result<Self> {
+        let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
+        let holder = Holder::of(chain.first().ok_or(io::ErrorKind::InvalidData)?)?;
+        Ok(Self::Tls(Box::new(stream), holder))
+    }
+
+    /// Check the id that the peer goes on to claim against this.
+    pub fn holder(&self) -> Holder {
+        match self {
+            Self::Plain(_) => Holder::AnyNode,
+            Self::Tls(_, holder) => *holder,
+        }
+    }
+
     /// Takes the connection off the runtime, for a mio event loop. Read it once without waiting for
     /// an event: the peer's first bytes may have arrived with the handshake.
     pub fn into_mio(self) -> io::Result<Stream> {
         let (socket, session) = match self {
             Self::Plain(socket) => (socket, None),
-            Self::Tls(stream) => match *stream {
+            Self::Tls(stream, _) => match *stream {
                 TlsStream::Client(stream) => {
                     let (socket, session) = stream.into_inner();
                     (socket, Some(session.into()))
@@ -92,7 +142,7 @@ impl AsyncStream {
     fn duplex(self: Pin<&mut Self>) -> Pin<&mut dyn Duplex> {
         Pin::new(match self.get_mut() {
             Self::Plain(socket) => socket as &mut dyn Duplex,
-            Self::Tls(stream) => stream,
+            Self::Tls(stream, _) => stream,
         })
     }
 }

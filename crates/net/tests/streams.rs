@@ -3,7 +3,7 @@ use std::path::Path;
 use std::time::Duration;
 use std::{fs, thread};
 
-use braidstream_config::{ClientTls, ClusterId, Config, NodeTls};
+use braidstream_config::{ClientTls, NodeTls};
 use braidstream_net::{AsyncStream, NODE_NAME, Stream, Transport, bind, listen};
 use mio::{Events, Interest, Poll, Token};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
@@ -98,7 +98,9 @@ async fn async_streams_carry_bytes_under_tls() {
 async fn a_node_with_another_clusters_certificate_is_refused() {
     let (ours, theirs) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let (ours, theirs) = (certificates(ours.path()), certificates(theirs.path()));
-    let stranger = Transport::mutual_tls(&NodeTls { ca: ours.ca.clone(), ..theirs }).unwrap();
+    let both = [&ours.ca, &theirs.ca].map(|ca| fs::read(ca).unwrap()).concat();
+    fs::write(&theirs.ca, both).unwrap();
+    let stranger = Transport::mutual_tls(&theirs).unwrap();
     let member = Transport::mutual_tls(&ours).unwrap();
     assert!(connect(&stranger, &member).await.1.is_err());
     assert!(connect(&member, &stranger).await.0.is_err());
@@ -108,9 +110,7 @@ async fn a_node_with_another_clusters_certificate_is_refused() {
 fn the_client_port_shakes_hands_inside_its_event_loop() {
     let folder = tempfile::tempdir().unwrap();
     let NodeTls { ca, cert, key } = certificates(folder.path());
-    let mut config = Config::new(ClusterId(1), 0, Vec::new());
-    config.client_tls = Some(ClientTls { cert, key });
-    let tls = braidstream_net::ClientCredentials::load(&config).unwrap().tls;
+    let tls = braidstream_net::PortTls::load(&ClientTls { cert, key }, NODE_NAME).unwrap().server;
 
     let listener = bind("127.0.0.1:0".parse().unwrap()).unwrap();
     let socket = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
@@ -118,7 +118,7 @@ fn the_client_port_shakes_hands_inside_its_event_loop() {
     let accepted = listener.accept().unwrap().0;
     accepted.set_nonblocking(true).unwrap();
     let stream =
-        Stream::accept(mio::net::TcpStream::from_std(accepted).into(), tls.as_ref()).unwrap();
+        Stream::accept(mio::net::TcpStream::from_std(accepted).into(), Some(&tls)).unwrap();
     let server = thread::spawn(|| exchange(stream, b"PONG"));
 
     let trust = braidstream_net::trusting(&ca).unwrap();

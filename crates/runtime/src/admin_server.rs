@@ -6,11 +6,12 @@ use std::sync::{Arc, Mutex};
 use crate::admin::{Digest, NodeStatus, Operation, Request, Response};
 use anyhow::Context;
 use braidstream_cluster::raft::{Control, RequestError};
-use braidstream_net::{ClientAccess, Login};
+use braidstream_net::Login;
 use braidstream_replication::PartitionId;
 use braidstream_seats::port::AdminReply;
 use tokio::sync::mpsc;
 
+use crate::Credentials;
 use crate::inbox::Outbox;
 use crate::storage::Storage;
 
@@ -20,7 +21,7 @@ pub const MAX_QUEUED_COMMANDS: usize = 256;
 pub struct Admin {
     /// What the config says about the node.
     pub blank_status: NodeStatus,
-    pub access: ClientAccess,
+    pub credentials: Arc<Credentials>,
     pub outbox: Outbox,
     pub control: Control,
     pub port: braidstream_seats::port::Handle,
@@ -48,7 +49,7 @@ impl Admin {
     async fn answer(self: Arc<Self>, json: &[u8], login: &Login) -> anyhow::Result<Response> {
         let request = Request::from_json(json).context("not an admin request")?;
         if request.needs_admin_password() {
-            self.access.require_admin(login)?;
+            self.credentials.access.require_admin(login)?;
         }
         Ok(match request {
             Request::Status { partitions } => {
@@ -103,6 +104,7 @@ impl Admin {
         (status.raft_leader, status.raft_voters) = (raft.leader, raft.voters);
         let clock = self.control.clock_status();
         (status.clock_skew_ms, status.clock_problem) = (clock.skew_ms, clock.problem);
+        status.credentials = self.credentials.status();
         status.loaded_bytes = self.storage.progress.bytes_done();
         status.bytes_to_load = self.storage.progress.bytes_total();
         status.usage.client_connections = self.port.counters().connections;

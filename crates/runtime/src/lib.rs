@@ -5,6 +5,7 @@
 
 pub mod admin;
 mod admin_server;
+mod credentials;
 mod data_thread;
 mod dialer;
 mod event_log;
@@ -16,6 +17,7 @@ mod stopping;
 mod storage;
 mod topology;
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -24,7 +26,7 @@ use anyhow::Context;
 use braidstream_cluster::raft::Control;
 use braidstream_cluster::time::ClusterClock;
 use braidstream_config::Config;
-use braidstream_net::{ClientAccess, ClientCredentials, Login, Transport};
+use braidstream_net::{ClientAccess, Login};
 use braidstream_replication::Identity;
 use braidstream_seats::port::{EngineEnd, Port};
 use mio::{Poll, Waker};
@@ -32,6 +34,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use crate::admin_server::{Admin, MAX_QUEUED_COMMANDS};
+pub use crate::credentials::Credentials;
 use crate::data_thread::{WAKER, Wiring};
 use crate::dialer::Dialer;
 use crate::inbox::{Inbox, Message, Outbox};
@@ -42,11 +45,11 @@ use crate::storage::Storage;
 const MAX_QUEUED_GARBAGE: usize = 4096;
 
 /// Runs a node until SIGTERM or SIGINT has stopped it cleanly, or it fails. The process must then
-/// exit: threads that may be stuck on the disk are left behind.
-pub fn run(config: Config) -> anyhow::Result<()> {
+/// exit: threads that may be stuck on the disk are left behind. `path` is the config's file.
+pub fn run(path: &Path, config: Config) -> anyhow::Result<()> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(2).thread_name("control").enable_all().build()?;
-    let result = runtime.block_on(serve(Arc::new(config)));
+    let result = runtime.block_on(serve(path, Arc::new(config)));
     runtime.shutdown_background();
     result
 }
@@ -54,23 +57,23 @@ pub fn run(config: Config) -> anyhow::Result<()> {
 /// Each task ends only by failing.
 type Tasks = JoinSet<anyhow::Result<()>>;
 
-async fn serve(config: Arc<Config>) -> anyhow::Result<()> {
+async fn serve(path: &Path, config: Arc<Config>) -> anyhow::Result<()> {
     let signals = Signals::watch()?;
+    let credentials = Arc::new(Credentials::load(&config)?);
+    credentials.follow_files(path, &config)?;
+    let (transport, access) = (credentials.transport.clone(), credentials.access.clone());
     let folder = storage::open(&config)?;
-    let transport = Transport::new(&config)?;
-    let access = ClientAccess::new(ClientCredentials::load(&config)?);
     let link_listener = braidstream_net::listen(config.link_listen())?;
     let poll = Poll::new()?;
     let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
     let (outbox, inbox) = inbox::channel(Arc::clone(&waker));
     let (command_sender, commands) = mpsc::channel(MAX_QUEUED_COMMANDS);
     // This waits for the disk, and a client that was let in meanwhile would get no answer.
-    let control = Control::start(&config).await?;
-    let (port, clients) =
-        start_port(&config, control.clock(), access.clone(), waker, command_sender)?;
+    let control = Control::start(&config, transport.clone()).await?;
+    let (port, clients) = start_port(&config, control.clock(), access, waker, command_sender)?;
     let admin = Arc::new(Admin {
         blank_status: NodeStatus::new(&config),
-        access,
+        credentials,
         outbox: outbox.clone(),
         control: control.clone(),
         port: port.handle(),

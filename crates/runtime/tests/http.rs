@@ -15,6 +15,7 @@ async fn get(status: Option<NodeStatus>, path: &str) -> String {
 fn ready_node() -> NodeStatus {
     let mut status = NodeStatus { id: 4, incarnation: 1, map_version: 1, ..NodeStatus::default() };
     status.state = NodeState::Up;
+    status.credentials.certificate_expires_at = Some(2_000_000_000);
     status.links.push(LinkStatus { peer: 2, lag_ms: 35, ..LinkStatus::default() });
     status.counters.stream_ends.insert("closed".into(), 6);
     status

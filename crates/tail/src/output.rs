@@ -5,6 +5,7 @@ use std::io::{self, BufWriter, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use braidstream_config::open_private;
 use serde::{Deserialize, Serialize};
 
 use crate::{Batch, Position};
@@ -58,7 +59,7 @@ impl Output {
             _ => bail!("{name} has contents, but there is no {position_name} to go with them"),
         };
         ensure!(length >= kept, "{name} is shorter than {position_name} says; was it edited?");
-        let file = File::options().create(true).append(true).open(path);
+        let file = open_private(File::options().append(true), path);
         let file = file.and_then(|file| file.set_len(kept).map(|()| file));
         let file = file.with_context(|| format!("cannot write {name}"))?;
         bookmark.save(Some(kept), position.as_ref())?;
@@ -91,7 +92,8 @@ impl Bookmark {
     fn claim(path: PathBuf) -> Result<Self> {
         let lock_path = path.with_added_extension("lock");
         let unwritable = || format!("cannot write {}", lock_path.display());
-        let lock = File::create(&lock_path).with_context(unwritable)?;
+        let lock =
+            open_private(File::options().write(true), &lock_path).with_context(unwritable)?;
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => bail!("another tail is using {}", path.display()),
             locked => locked.with_context(unwritable)?,
@@ -113,7 +115,7 @@ impl Bookmark {
     fn save(&self, output_bytes: Option<u64>, position: Option<&Position>) -> Result<()> {
         let replace = || -> io::Result<()> {
             let draft_path = self.path.with_added_extension("new");
-            let mut draft = File::create(&draft_path)?;
+            let mut draft = open_private(File::options().write(true).truncate(true), &draft_path)?;
             draft.write_all(&serde_json::to_vec(&Saved { output_bytes, position })?)?;
             draft.sync_data()?;
             fs::rename(draft_path, &self.path)?;

@@ -33,13 +33,19 @@ pub struct Reach {
 impl Reach {
     pub fn new(admin: Admin, transport: Transport, outbox: Outbox) -> io::Result<Self> {
         let (map_wanted, wishes) = crossbeam_channel::bounded(1);
-        let maps = outbox.clone();
+        let (maps, certificates) = (outbox.clone(), transport.clone());
         std::thread::Builder::new().name("tail-map".into()).spawn(move || {
+            let mut last_failure = None;
             loop {
                 maps.send(match admin.status() {
                     Ok(status) => Message::Map(status.map),
                     Err(error) => Message::Trouble(format!("{error:#}")),
                 });
+                let failure = certificates.reload().err().map(|error| error.to_string());
+                if failure.is_some() && failure != last_failure {
+                    tracing::warn!(failure, "cannot reload; keeping the old certificate");
+                }
+                last_failure = failure;
                 std::thread::sleep(RETRY_DELAY);
                 if wishes.recv_timeout(MAP_INTERVAL) == Err(RecvTimeoutError::Disconnected) {
                     return;
@@ -69,7 +75,8 @@ impl Reach {
 }
 
 async fn connect(transport: Transport, outbox: Outbox, node: NodeId, address: String) {
-    match transport.dial(&address).await.and_then(|stream| stream.into_mio()) {
+    let stream = transport.dial(&address).await;
+    match stream.and_then(|it| it.holder().check_claim(node).and_then(|()| it.into_mio())) {
         Ok(stream) => {
             let (_on_close, closed) = oneshot::channel();
             outbox.send(Message::Connected(Connection { stream, dialed: Some(node), _on_close }));

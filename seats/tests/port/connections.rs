@@ -4,7 +4,7 @@ use std::net::{Shutdown, TcpStream};
 use std::sync::Arc;
 use std::thread;
 
-use braidstream_net::{ClientAccess, ClientCredentials};
+use braidstream_net::{ClientAccess, ClientCredentials, PortTls};
 use braidstream_seats::port::Config;
 use braidstream_seats::resp::{Connection, MAX_VALUE_BYTES, write};
 use rustls::crypto::aws_lc_rs;
@@ -188,7 +188,7 @@ fn tls_carries_large_values_and_the_refusal_at_the_limit() {
     let server = ServerConfig::builder_with_provider(provider.clone());
     let server = server.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
     let server = server.with_single_cert(vec![cert.clone()], PrivateKeyDer::Pkcs8(key.into()));
-    let tls = Some(Arc::new(server.unwrap()));
+    let tls = Some(PortTls { server: Arc::new(server.unwrap()), expires_at: i64::MAX });
     let access = ClientAccess::new(ClientCredentials { tls, ..Default::default() });
     let node = Node::with(Config { access, max_connections: 1, ..Config::default() });
     let mut roots = RootCertStore::empty();

@@ -35,6 +35,7 @@ use std::sync::Arc;
 
 use crate::{Health, Map, NodeInfo, Plan, PossibleLoss, Rebalance, Vitals};
 use braidstream_config::{Config, Member};
+use braidstream_net::Transport;
 use braidstream_replication::{Incarnation, NodeId, PartitionId, Report};
 use tokio::sync::watch;
 
@@ -61,8 +62,8 @@ pub struct RaftStatus {
 impl Control {
     /// Opens `<data>/raft/` and the control port, and starts on the current runtime. It does not
     /// wait for other nodes. The caller must already hold the lock on the data folder.
-    pub async fn start(config: &Config) -> Result<Self, Error> {
-        Ok(Self { node: Node::start(config).await? })
+    pub async fn start(config: &Config, transport: Transport) -> Result<Self, Error> {
+        Ok(Self { node: Node::start(config, transport).await? })
     }
 
     /// Waits until Raft has given this process its incarnation (F2), and the map shows it. A node

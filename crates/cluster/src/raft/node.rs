@@ -52,8 +52,7 @@ pub struct Node {
 }
 
 impl Node {
-    pub async fn start(config: &Config) -> Result<Arc<Self>, Error> {
-        let transport = Transport::new(config).map_err(|cause| Error::Port(cause.to_string()))?;
+    pub async fn start(config: &Config, transport: Transport) -> Result<Arc<Self>, Error> {
         let listener = braidstream_net::listen(config.control_listen());
         let listener = listener.map_err(|cause| Error::Port(cause.to_string()))?;
         let (folder, blank) = (config.data_dir.join("raft"), Stored::blank(config));

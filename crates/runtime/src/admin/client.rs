@@ -1,16 +1,16 @@
 //! The asking side: one short blocking connection for each request.
 
 use std::io::{self, Read, Write};
-use std::path::Path;
-use std::sync::{Arc, Mutex};
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use braidstream_cluster::{Map, Plan, PossibleLoss, Rebalance};
-use braidstream_config::{Address, Secret};
+use braidstream_config::{Address, Secret, read_password};
 use braidstream_seats::resp::{Connection, OwnedReply, Value};
 use rustls::pki_types::ServerName;
-use rustls::{ClientConfig, ClientConnection, StreamOwned};
+use rustls::{ClientConnection, StreamOwned};
 use serde::de::DeserializeOwned;
 
 use crate::admin::{NodeState, NodeStatus, Operation, Request};
@@ -26,23 +26,32 @@ pub struct Admin {
     pub(crate) seeds: Vec<String>,
     pub(crate) newest_map: Mutex<Map>,
     password: Option<Secret>,
-    tls: Option<Arc<ClientConfig>>,
+    /// The files are read for each request, so that a long run follows their changes.
+    password_file: Option<PathBuf>,
+    ca: Option<PathBuf>,
 }
 
 impl Admin {
     /// `seeds` are client addresses of any of the cluster's nodes.
     pub fn new(seeds: impl IntoIterator<Item = String>) -> Self {
         let seeds = seeds.into_iter().collect();
-        Self { seeds, newest_map: Mutex::default(), password: None, tls: None }
+        Self { seeds, newest_map: Mutex::default(), password: None, password_file: None, ca: None }
     }
 
     pub fn with_password(self, password: Option<String>) -> Self {
         Self { password: password.map(Secret), ..self }
     }
 
+    /// Takes the password from this file, in place of any other.
+    pub fn with_password_file(self, file: Option<&Path>) -> Result<Self> {
+        file.map(read_password).transpose()?;
+        Ok(Self { password_file: file.map(Path::to_owned), ..self })
+    }
+
     /// Uses TLS, trusting the CA certificate in this PEM file.
     pub fn with_ca(self, ca: Option<&Path>) -> Result<Self> {
-        Ok(Self { tls: ca.map(braidstream_net::trusting).transpose()?, ..self })
+        ca.map(braidstream_net::trusting).transpose()?;
+        Ok(Self { ca: ca.map(Path::to_owned), ..self })
     }
 
     /// One node's status, with its copies if `partitions` is set.
@@ -98,32 +107,35 @@ impl Admin {
     }
 
     fn exchange(&self, address: &str, request: &Request, timeout: Duration) -> Result<OwnedReply> {
+        let in_file = self.password_file.as_deref().map(read_password).transpose()?.map(Secret);
+        let password = in_file.as_ref().or(self.password.as_ref());
         let plain = Connection::connect(address, timeout)?;
-        let Some(tls) = &self.tls else {
-            return self.converse(plain, request).map_err(|error| match error.kind() {
+        let Some(ca) = &self.ca else {
+            return converse(plain, password, request).map_err(|error| match error.kind() {
                 io::ErrorKind::TimedOut => error.into(),
                 _ => anyhow!("{error} (if its client port has TLS, give --ca)"),
             });
         };
         let host = address.parse::<Address>().map_err(anyhow::Error::msg)?.host;
-        let session = ClientConnection::new(tls.clone(), ServerName::try_from(host)?)?;
+        let session =
+            ClientConnection::new(braidstream_net::trusting(ca)?, ServerName::try_from(host)?)?;
         let stream = StreamOwned::new(session, plain.stream().try_clone()?);
-        Ok(self.converse(Connection::new(stream), request)?)
+        Ok(converse(Connection::new(stream), password, request)?)
     }
+}
 
-    fn converse(
-        &self,
-        mut connection: Connection<impl Read + Write>,
-        request: &Request,
-    ) -> io::Result<OwnedReply> {
-        if let Some(password) = &self.password {
-            let reply = connection.call(&["AUTH", &password.0])?;
-            if matches!(reply, Value::Error(_)) {
-                return Ok(reply);
-            }
+fn converse(
+    mut connection: Connection<impl Read + Write>,
+    password: Option<&Secret>,
+    request: &Request,
+) -> io::Result<OwnedReply> {
+    if let Some(password) = password {
+        let reply = connection.call(&["AUTH", &password.0])?;
+        if matches!(reply, Value::Error(_)) {
+            return Ok(reply);
         }
-        connection.call(&[b"BRAID".as_slice(), &request.to_json()])
     }
+    connection.call(&[b"BRAID".as_slice(), &request.to_json()])
 }
 
 /// Runs `ask` on all the items at once, so that silent nodes cost one timeout between them.

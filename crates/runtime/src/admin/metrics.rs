@@ -20,6 +20,10 @@ pub fn metrics(status: &NodeStatus) -> String {
     }
     let skew = ConstGauge::new(status.clock_skew_ms);
     registry.register("clock_skew_milliseconds", "The wall clock minus cluster time", skew);
+    if let Some(end) = status.credentials.certificate_expires_at {
+        let help = "When the first of the node's certificates ends, or their CA";
+        registry.register("certificate_expiry_timestamp_seconds", help, ConstGauge::new(end));
+    }
     for (name, help, value) in counters(&status.counters) {
         registry.register(name, help, ConstCounter::new(value));
     }
@@ -72,6 +76,11 @@ fn gauges(status: &NodeStatus) -> Vec<Row<u64>> {
         ("keys", "Keys in the partitions that are active here", usage.keys),
         ("log_bytes", "Size of the log on disk", usage.log_bytes),
         ("checkpoint_bytes", "Size of the checkpoints on disk", usage.checkpoint_bytes),
+        (
+            "reload_failures",
+            "Password or certificate files that cannot be used",
+            status.credentials.reload_failures.len() as u64,
+        ),
         ("client_connections", "Open client connections", usage.client_connections),
     ]
 }

@@ -5,6 +5,7 @@
 
 mod client;
 mod cluster_status;
+mod credential_status;
 mod found;
 mod http;
 mod metrics;
@@ -15,6 +16,7 @@ mod verify;
 
 pub use crate::admin::client::Admin;
 pub use crate::admin::cluster_status::{ClusterStatus, STATUS_FORMAT};
+pub use crate::admin::credential_status::CredentialStatus;
 pub use crate::admin::http::serve_http;
 pub use crate::admin::metrics::metrics;
 pub use crate::admin::node_status::{

@@ -7,6 +7,8 @@ use braidstream_config::{Config, Member};
 use braidstream_replication::{Epoch, Incarnation, NodeId, PartitionId, Seqno};
 use serde::{Deserialize, Serialize};
 
+use crate::admin::CredentialStatus;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct NodeStatus {
@@ -47,6 +49,8 @@ pub struct NodeStatus {
     pub counters: Counters,
     #[serde(flatten)]
     pub usage: Usage,
+    #[serde(flatten)]
+    pub credentials: CredentialStatus,
     /// Every copy here, if the request asked for them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub partitions: Vec<PartitionStatus>,

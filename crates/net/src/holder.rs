@@ -1,0 +1,86 @@
+//! What the names in a certificate from the cluster's CA allow its holder to be.
+
+use std::{fmt, io};
+
+use braidstream_replication::{FIRST_OBSERVER_ID, NodeId};
+use rustls::client::verify_server_name;
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::server::ParsedCertificate;
+use x509_parser::extensions::GeneralName;
+
+/// The DNS name in every node's certificate. Peers check this rather than the host, which routes
+/// and NAT make meaningless.
+pub const NODE_NAME: &str = "node.braidstream.internal";
+/// The DNS name in a certificate that may only read the streams.
+pub const OBSERVER_NAME: &str = "observer.braidstream.internal";
+
+/// The DNS name that ties a node's certificate to its id.
+pub fn name_of_node(id: NodeId) -> String {
+    format!("node{id}.braidstream.internal")
+}
+
+/// Who is at the other end of a connection, as far as it has proved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Holder {
+    /// Its certificate names no id, or the connection has no TLS.
+    AnyNode,
+    Node(NodeId),
+    Observer,
+}
+
+impl Holder {
+    pub(crate) fn of(certificate: &CertificateDer) -> io::Result<Self> {
+        if has_name(certificate, NODE_NAME) {
+            match ids_in(certificate)[..] {
+                [] => Ok(Self::AnyNode),
+                [id] => Ok(Self::Node(id)),
+                _ => Err(invalid("the certificate names more than one node".into())),
+            }
+        } else if has_name(certificate, OBSERVER_NAME) {
+            Ok(Self::Observer)
+        } else {
+            Err(invalid(format!("the certificate has the wrong name: it lacks {NODE_NAME}")))
+        }
+    }
+
+    /// Whether it may speak as `claimed`. A node may also be an observer.
+    pub fn check_claim(self, claimed: NodeId) -> io::Result<()> {
+        if claimed >= FIRST_OBSERVER_ID || [Self::AnyNode, Self::Node(claimed)].contains(&self) {
+            return Ok(());
+        }
+        Err(invalid(format!("the certificate has the name of {self}, not of node {claimed}")))
+    }
+}
+
+impl fmt::Display for Holder {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::AnyNode => write!(f, "any node"),
+            Self::Node(id) => write!(f, "node {id}"),
+            Self::Observer => write!(f, "an observer"),
+        }
+    }
+}
+
+pub(crate) fn has_name(certificate: &CertificateDer, name: &str) -> bool {
+    let parsed = ParsedCertificate::try_from(certificate).ok().zip(ServerName::try_from(name).ok());
+    parsed.is_some_and(|(certificate, name)| verify_server_name(&certificate, &name).is_ok())
+}
+
+fn ids_in(certificate: &CertificateDer) -> Vec<NodeId> {
+    let Ok((_, parsed)) = x509_parser::parse_x509_certificate(certificate) else {
+        return Vec::new();
+    };
+    let names = parsed.subject_alternative_name().ok().flatten();
+    let id_in = |name: &GeneralName| {
+        let GeneralName::DNSName(name) = name else { return None };
+        let name = name.to_ascii_lowercase();
+        let id = name.strip_prefix("node")?.split('.').next()?.parse().ok()?;
+        (name == name_of_node(id)).then_some(id)
+    };
+    names.iter().flat_map(|names| &names.value.general_names).filter_map(id_in).collect()
+}
+
+fn invalid(reason: String) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, reason)
+}

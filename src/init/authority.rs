@@ -1,0 +1,209 @@
+//! The certificate authority in a cluster's folder, and the certificates that it signs.
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use braidstream_config::{ClusterId, Config, NodeTls, write_private};
+use braidstream_local::create_private_dir;
+use braidstream_net::{
+    NODE_NAME, OBSERVER_NAME, Transport, certificates, name_of_node, private_key,
+};
+use pem::{EncodeConfig, LineEnding, Pem};
+use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose,
+    PublicKeyData,
+};
+use rustls::pki_types::CertificateDer;
+use time::{Duration, OffsetDateTime};
+use x509_parser::parse_x509_certificate;
+
+pub const CA_CERT: &str = "ca.pem";
+pub const CA_KEY: &str = "ca.key";
+pub const OBSERVER_DIR: &str = "observer";
+pub const REQUEST_FILE: &str = "node.csr";
+pub const DEFAULT_DAYS: u16 = 730;
+const CA_DAYS: u16 = 3650;
+/// So that a machine whose clock is behind accepts a new certificate.
+const BACKDATING: Duration = Duration::days(2);
+
+pub struct Authority {
+    issuer: Issuer<'static, KeyPair>,
+    /// The certificate of the key that signs.
+    pub own: CertificateDer<'static>,
+    /// Everything in `ca.pem`: more than one while a CA is replaced, or with an intermediate CA.
+    pub trusted: Vec<CertificateDer<'static>>,
+}
+
+/// Whom a certificate is for.
+#[derive(Clone, Copy)]
+pub enum Subject<'a> {
+    Node(&'a Config),
+    Observer,
+}
+
+/// A node's or an observer's files, relative to its folder.
+pub fn node_files() -> NodeTls {
+    NodeTls { ca: CA_CERT.into(), cert: "node.pem".into(), key: "node.key".into() }
+}
+
+pub fn files_in(folder: &Path) -> NodeTls {
+    let NodeTls { ca, cert, key } = node_files();
+    NodeTls { ca: folder.join(ca), cert: folder.join(cert), key: folder.join(key) }
+}
+
+impl Authority {
+    pub fn generate(cluster: ClusterId) -> Result<Self> {
+        // Clients choose among the CAs that they trust by name, so no two may share one.
+        let name = format!("Braidstream {cluster} {:08x}", rand::random::<u32>());
+        let mut params = lasting(CA_DAYS, Vec::new(), &name)?;
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        let key = KeyPair::generate()?;
+        let own = params.self_signed(&key)?.der().clone();
+        Ok(Self { issuer: Issuer::new(params, key), trusted: vec![own.clone()], own })
+    }
+
+    pub fn load(dir: &Path) -> Result<Self> {
+        Self::from_files(&dir.join(CA_CERT), &dir.join(CA_KEY))
+    }
+
+    pub fn from_files(cert_path: &Path, key_path: &Path) -> Result<Self> {
+        let (cert_name, key_name) = (cert_path.display(), key_path.display());
+        let key = KeyPair::try_from(&private_key(key_path)?)
+            .with_context(|| format!("cannot sign with the kind of key in {key_name}"))?;
+        let trusted = certificates(cert_path)?;
+        let has_key = |certificate: &&CertificateDer| {
+            parse_x509_certificate(certificate).is_ok_and(|(_, it)| {
+                it.public_key().subject_public_key.data == key.der_bytes()
+                    && it.validity().is_valid()
+            })
+        };
+        let own = trusted.iter().find(has_key).cloned().with_context(|| {
+            format!("{key_name} is not the key of a certificate in {cert_name} that is valid now")
+        })?;
+        let issuer = Issuer::from_ca_cert_der(&own, key)
+            .with_context(|| format!("cannot use {cert_name} as a CA"))?;
+        Ok(Self { issuer, own, trusted })
+    }
+
+    pub fn save(&self, dir: &Path) -> Result<()> {
+        save(&dir.join(CA_KEY), &self.issuer.key().serialize_pem())?;
+        self.save_trusted(dir)
+    }
+
+    pub fn save_trusted(&self, dir: &Path) -> Result<()> {
+        save(&dir.join(CA_CERT), &to_pem(&self.trusted))
+    }
+
+    /// Stops trusting all but the signing CA, and those above it.
+    pub fn drop_others(&mut self) {
+        let mut kept = vec![self.own.clone()];
+        while let Some(above) =
+            self.trusted.iter().find(|it| !kept.contains(it) && issued(it, &kept))
+        {
+            kept.push(above.clone());
+        }
+        self.trusted = kept;
+    }
+
+    /// A new key and certificate, tried out as a node would load them.
+    pub fn issue(&self, subject: Subject, days: u16) -> Result<Issued> {
+        let (mut params, key) = (subject.params(days)?, KeyPair::generate()?);
+        params.use_authority_key_identifier_extension = true;
+        let mut chain = vec![params.signed_by(&key, &self.issuer)?.der().clone()];
+        // Clients may know only the root above an intermediate CA.
+        if !issued(&self.own, std::slice::from_ref(&self.own)) {
+            chain.push(self.own.clone());
+        }
+        let (ca, cert, key) = (to_pem(&self.trusted), to_pem(&chain), key.serialize_pem());
+        let (issued, trial) = (Issued { ca, cert, key }, tempfile::tempdir()?);
+        issued.save(trial.path())?;
+        Transport::mutual_tls(&files_in(trial.path())).with_context(|| {
+            format!("nodes would refuse what this CA signs; without {CA_KEY}, `init --add` writes a request for it")
+        })?;
+        Ok(issued)
+    }
+
+    /// Whether the certificate in this folder is from the signing CA.
+    pub fn has_signed(&self, folder: &Path) -> Result<bool> {
+        Ok(issued(&self.own, &certificates(&files_in(folder).cert)?[..1]))
+    }
+
+    /// Whether a node with this `ca` file would trust what the CA signs.
+    pub fn is_trusted_by(&self, ca: &Path) -> Result<bool> {
+        let own = std::slice::from_ref(&self.own);
+        Ok(certificates(ca)?.iter().any(|it| *it == self.own || issued(it, own)))
+    }
+}
+
+/// The text of a folder's three files.
+pub struct Issued {
+    ca: String,
+    cert: String,
+    key: String,
+}
+
+impl Issued {
+    pub fn save(&self, folder: &Path) -> Result<()> {
+        let files = files_in(folder);
+        create_private_dir(folder)?;
+        save(&files.ca, &self.ca)?;
+        save(&files.cert, &self.cert)?;
+        save(&files.key, &self.key)
+    }
+}
+
+impl Subject<'_> {
+    /// Writes a key and a signing request, for a CA whose key is not at hand.
+    pub fn save_request(self, folder: &Path) -> Result<()> {
+        let key = KeyPair::generate()?;
+        save(
+            &folder.join(REQUEST_FILE),
+            &self.params(DEFAULT_DAYS)?.serialize_request(&key)?.pem()?,
+        )?;
+        save(&files_in(folder).key, &key.serialize_pem())
+    }
+
+    /// A node's certificate serves for its peers, and for its clients.
+    fn params(self, days: u16) -> Result<CertificateParams> {
+        let Self::Node(config) = self else {
+            let mut params = lasting(days, vec![OBSERVER_NAME.into()], "observer")?;
+            params.extended_key_usages = vec![ClientAuth];
+            return Ok(params);
+        };
+        let (own_name, host) = (name_of_node(config.node_id), config.me().client.host.as_str());
+        // redis-py turns this name into its address before it checks the certificate.
+        let alias = (host == "localhost").then_some("127.0.0.1");
+        let names = [NODE_NAME, &own_name, host].into_iter().chain(alias).map(String::from);
+        let mut params = lasting(days, names.collect(), host)?;
+        params.extended_key_usages = vec![ServerAuth, ClientAuth];
+        Ok(params)
+    }
+}
+
+fn lasting(days: u16, names: Vec<String>, common_name: &str) -> Result<CertificateParams> {
+    let (mut params, now) = (CertificateParams::new(names)?, OffsetDateTime::now_utc());
+    params.distinguished_name.push(DnType::CommonName, common_name);
+    (params.not_before, params.not_after) = (now - BACKDATING, now + Duration::days(days.into()));
+    Ok(params)
+}
+
+/// Whether any of `certificates` gives `authority` as its issuer, and bears its signature.
+fn issued(authority: &CertificateDer, certificates: &[CertificateDer]) -> bool {
+    let Ok((_, authority)) = parse_x509_certificate(authority) else { return false };
+    certificates.iter().filter_map(|it| parse_x509_certificate(it).ok()).any(|(_, it)| {
+        it.issuer() == authority.subject()
+            && it.verify_signature(Some(authority.public_key())).is_ok()
+    })
+}
+
+fn to_pem(certificates: &[CertificateDer]) -> String {
+    let blocks: Vec<_> =
+        certificates.iter().map(|it| Pem::new("CERTIFICATE", it.to_vec())).collect();
+    pem::encode_many_config(&blocks, EncodeConfig::new().set_line_ending(LineEnding::LF))
+}
+
+pub fn save(path: &Path, text: &str) -> Result<()> {
+    write_private(path, text).with_context(|| format!("cannot write {}", path.display()))
+}
