@@ -6,11 +6,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use braidstream_seats::resp::{SLOT_COUNT, SlotRange, key_slot};
+use braidstream_seats::resp::{SLOT_COUNT, SlotRange};
 
-use crate::client::Client;
+use crate::client::{Client, NodeIndex, SlotMap, hash_tags};
 use crate::plan::Plan;
-use crate::slot_map::{NodeIndex, SlotMap};
 use crate::workload::run_name;
 
 const PROBE_EVERY: Duration = Duration::from_millis(50);
@@ -39,12 +38,12 @@ impl<'a> LagProbes<'a> {
 
     /// Probes until the run is over. A server without `CLUSTER COPIES` gets no probes.
     pub fn run(&self) {
-        let (mut client, mut probed, tags) = (self.client(), HashSet::new(), tag_for_each_slot());
+        let (mut client, mut probed, tags) = (self.client(), HashSet::new(), hash_tags(SLOT_COUNT));
         thread::scope(|scope| {
             for round in (0..).take_while(|_| !self.plan.is_finished()) {
                 if round % PROBES_PER_REFRESH == 0 {
-                    let source = round / PROBES_PER_REFRESH % self.map.node_count();
-                    let source = self.map.name(source as NodeIndex);
+                    let source = round / PROBES_PER_REFRESH % self.map.nodes.count();
+                    let source = self.map.nodes.name(source as NodeIndex);
                     let Ok(copies) = client.slot_ranges(&source, "COPIES") else { continue };
                     for replica in copies.iter().flat_map(|range| &range.replicas) {
                         if probed.insert(replica.clone()) {
@@ -66,7 +65,8 @@ impl<'a> LagProbes<'a> {
             thread::sleep(PROBE_EVERY);
             let Some(slot) = self.pick_slot(replica) else { continue };
             let key = format!("{{{}}}:lag:{run}:{replica}", tags[slot]);
-            let (active, value) = (self.map.name(self.map.owner(slot as u16)), serial.to_string());
+            let (active, value) =
+                (self.map.nodes.name(self.map.owner(slot as u16)), serial.to_string());
             // A node that is down or loading serves no stale reads, so it has no lag to report.
             let _ = reader
                 .call(replica, &["READONLY", "STALE"])
@@ -110,20 +110,6 @@ impl<'a> LagProbes<'a> {
     fn client(&self) -> Client {
         Client::new(self.plan.options.password.clone(), CALL_TIMEOUT)
     }
-}
-
-/// For each slot, a number that hashes to it.
-fn tag_for_each_slot() -> Vec<u32> {
-    let (mut tags, mut missing, mut tag) = (vec![0; SLOT_COUNT], SLOT_COUNT, 0u32);
-    while missing > 0 {
-        tag += 1;
-        let entry = &mut tags[usize::from(key_slot(itoa::Buffer::new().format(tag).as_bytes()))];
-        if *entry == 0 {
-            *entry = tag;
-            missing -= 1;
-        }
-    }
-    tags
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

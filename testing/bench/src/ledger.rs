@@ -3,9 +3,9 @@
 use braidstream_seats::resp::Value;
 
 use crate::calendar::Calendar;
+use crate::client::{NodeIndex, SlotMap};
 use crate::figures::{Fault, Figures, GIVE_UP_AFTER};
 use crate::report::Checks;
-use crate::slot_map::{NodeIndex, SlotMap};
 use crate::workload::{Effect, Loss, Times, Workload};
 
 pub(crate) const GIVE_UP_US: u64 = GIVE_UP_AFTER.as_micros() as u64;
@@ -107,11 +107,9 @@ impl<'a, W: Workload> Ledger<'a, W> {
     /// Handles an error reply from node `from`.
     pub fn refused(&mut self, request: Request<W::Op>, error: &[u8], from: NodeIndex, now_us: u64) {
         let error = String::from_utf8_lossy(error);
-        let mut words = error.split(' ');
-        let fault = match words.next().unwrap_or("") {
+        let fault = match error.split(' ').next().unwrap_or("") {
             "MOVED" => {
-                let target = words.nth(1).unwrap_or("");
-                if self.map.follow(request.slot, target, from).is_ok() {
+                if self.map.follow(request.slot, error.as_bytes(), from).is_ok() {
                     return self.redirect(request, now_us);
                 }
                 Fault::TryAgain
@@ -124,7 +122,8 @@ impl<'a, W: Workload> Ledger<'a, W> {
             "OOM" => return self.failed(request, Fault::OutOfMemory, Loss::NotApplied, now_us),
             "AMBIGUOUS" => return self.failed(request, Fault::Ambiguous, Loss::Unknown, now_us),
             _ => {
-                self.checks.record_wrong(format!("{} answered {error:?}", self.map.name(from)));
+                self.checks
+                    .record_wrong(format!("{} answered {error:?}", self.map.nodes.name(from)));
                 return self.give_up(request, Fault::Unexpected, Loss::Unknown, now_us);
             }
         };

@@ -4,7 +4,7 @@
 //! background uses [`Load`].
 
 mod calendar;
-mod client;
+pub mod client;
 mod command;
 mod compare;
 mod connection;
@@ -16,7 +16,6 @@ mod options;
 mod plan;
 mod pool;
 mod report;
-mod slot_map;
 mod worker;
 mod workload;
 

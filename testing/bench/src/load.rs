@@ -9,13 +9,12 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, anyhow, bail};
 use braidstream_seats::resp::{Value, key_slot};
 
-use crate::client::Client;
+use crate::client::{Client, SlotMap};
 use crate::figures::Figures;
 use crate::lag::LagProbes;
 use crate::options::{Options, WorkloadName};
 use crate::plan::Plan;
 use crate::report::{Checks, REPORT_FORMAT, Report, Second, keep_highest, keep_longest};
-use crate::slot_map::SlotMap;
 use crate::worker::{Closing, SECOND_US, Worker};
 use crate::workload::{Counter, OnSale, Plain, Workload, run_name};
 
@@ -93,7 +92,7 @@ fn join(coordinator: JoinHandle<Result<Report>>) -> Result<Report> {
 /// Keys left by an earlier run with this seed would look like wrong answers.
 fn claim_seed(client: &mut Client, map: &SlotMap, seed: u64) -> Result<()> {
     let key = format!("bench:{}", run_name(seed).escape_ascii());
-    let node = map.name(map.owner(key_slot(key.as_bytes())));
+    let node = map.nodes.name(map.owner(key_slot(key.as_bytes())));
     if let Ok(Value::Null) = client.call(&node, &["SET", &key, "used", "NX"]) {
         bail!("this cluster has the keys of an earlier run with seed {seed}; choose another");
     }

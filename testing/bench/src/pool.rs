@@ -4,15 +4,13 @@ use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
-use braidstream_seats::resp::write;
-use mio::net::TcpStream;
-use mio::{Events, Interest, Poll, Token};
+use mio::{Events, Poll, Token};
 
+use crate::client::{NodeIndex, Pipeline, SlotMap};
 use crate::connection::Connection;
 use crate::figures::Fault;
 use crate::ledger::{GIVE_UP_US, Ledger, Request};
 use crate::plan::Plan;
-use crate::slot_map::{NodeIndex, SlotMap};
 use crate::workload::{Loss, Workload};
 
 const EVENTS_PER_POLL: usize = 4096;
@@ -40,7 +38,7 @@ pub(crate) struct Pool<'a, W: Workload> {
     map_version: u64,
     poll: Poll,
     events: Events,
-    greetings: Vec<Vec<u8>>,
+    greetings: Vec<Vec<&'a str>>,
     nodes: Vec<Node<W::Op>>,
     /// Node `n` has the `n`th run of `plan.connections` sockets. A socket's index is its token.
     sockets: Vec<Socket<W::Op>>,
@@ -48,14 +46,10 @@ pub(crate) struct Pool<'a, W: Workload> {
 }
 
 impl<'a, W: Workload> Pool<'a, W> {
-    pub fn new(plan: &'a Plan, map: &'a SlotMap, script: Option<&str>) -> io::Result<Self> {
+    pub fn new(plan: &'a Plan, map: &'a SlotMap, script: Option<&'a str>) -> io::Result<Self> {
         let auth = plan.options.password.as_deref().map(|password| vec!["AUTH", password]);
         let load = script.map(|script| vec!["SCRIPT", "LOAD", script]);
-        let greetings = [auth, load, Some(vec!["PING"])].into_iter().flatten().map(|words| {
-            let mut request = Vec::new();
-            write::request(&mut request, &words);
-            request
-        });
+        let greetings = [auth, load, Some(vec!["PING"])].into_iter().flatten();
         let mut pool = Self {
             plan,
             map,
@@ -184,12 +178,9 @@ impl<'a, W: Workload> Pool<'a, W> {
 
     fn dial(&mut self, index: usize, now_us: u64) -> io::Result<()> {
         let node = self.node_of(index);
-        let mut stream = TcpStream::connect(self.map.address(node))?;
-        stream.set_nodelay(true)?;
-        let interest = Interest::READABLE | Interest::WRITABLE;
-        self.poll.registry().register(&mut stream, Token(index), interest)?;
-        let connection = Connection::new(stream, node, &self.greetings, now_us);
-        self.sockets[index].connection = Some(connection);
+        let (address, registry) = (self.map.nodes.address(node), self.poll.registry());
+        let pipeline = Pipeline::open(address, &self.greetings, registry, Token(index))?;
+        self.sockets[index].connection = Some(Connection::new(pipeline, node, now_us));
         Ok(())
     }
 
@@ -206,14 +197,14 @@ impl<'a, W: Workload> Pool<'a, W> {
     }
 
     fn close(&mut self, index: usize, fault: Fault, cause: &io::Error, ledger: &mut Ledger<W>) {
-        self.last_failure = Some(format!("{}: {cause}", self.map.name(self.node_of(index))));
+        self.last_failure = Some(format!("{}: {cause}", self.map.nodes.name(self.node_of(index))));
         if let Some(connection) = self.sockets[index].connection.take() {
             connection.abandon(ledger, fault, self.plan.now_us());
         }
     }
 
     fn learn_nodes(&mut self) {
-        let count = self.map.node_count();
+        let count = self.map.nodes.count();
         self.nodes.resize_with(count, || Node {
             queue: VecDeque::new(),
             ready: VecDeque::new(),

@@ -9,12 +9,12 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Exp1;
 
+use crate::client::{NodeIndex, SlotMap};
 use crate::figures::Figures;
 use crate::ledger::{Ledger, LongestWait, millis};
 use crate::plan::Plan;
 use crate::pool::Pool;
 use crate::report::{Checks, Outage, Second};
-use crate::slot_map::{NodeIndex, SlotMap};
 use crate::workload::Workload;
 
 pub(crate) const SECOND_US: u64 = 1_000_000;
@@ -235,7 +235,7 @@ impl<'a, W: Workload> Worker<'a, W> {
     fn outages(&self, start_us: u64) -> BTreeMap<String, Outage> {
         let outage = |(node, &LongestWait { wait_us, due_us })| {
             let from_s = due_us.saturating_sub(start_us) as f64 / 1e6;
-            (self.map.name(node as NodeIndex), Outage { ms: wait_us as f64 / 1e3, from_s })
+            (self.map.nodes.name(node as NodeIndex), Outage { ms: wait_us as f64 / 1e3, from_s })
         };
         self.ledger.longest_waits.iter().enumerate().map(outage).collect()
     }
