@@ -13,7 +13,8 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 const MAGIC: &[u8; 8] = b"BRAIDHST";
-const VERSION: u32 = 1;
+/// Each version only appends variants to the one before.
+const VERSION: u32 = 2;
 const MAX_BLOCK_BYTES: u32 = 16 << 20;
 /// One bit of a `u128` for each, and one for the final read.
 pub const MAX_OPERATIONS: usize = 127;
@@ -67,13 +68,22 @@ pub struct Operation {
     pub took: Micros,
 }
 
-/// A brief hold expires within milliseconds. The others outlast the run.
+/// How long a hold lasts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Life {
+    /// Longer than any run and clock step together.
+    Long,
+    /// It may end at any moment. Version 1 has these in place of `Millis`.
+    Brief,
+    Millis(u16),
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
     /// `SET NX GET PX`
-    Hold { seat: u8, is_brief: bool },
+    Hold { seat: u8, life: Life },
     /// `MSETEX NX PX`
-    HoldBoth { is_brief: bool },
+    HoldBoth { life: Life },
     /// `SET IFEQ`
     Confirm { seat: u8, holder: Buyer },
     /// `DELIFEQ`
@@ -138,6 +148,12 @@ pub enum Note {
         has_all_faults: bool,
         equal_partitions: usize,
     },
+    Death(Death),
+    /// A connection that ended, and a time by which it had been made.
+    Hangup {
+        connection: u32,
+        made_by: Micros,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -145,6 +161,15 @@ pub struct Absence {
     pub node: Node,
     pub from: Micros,
     pub until: Micros,
+}
+
+/// Proof that a node's process had ended, from before a new one answered in its place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Death {
+    pub node: Node,
+    /// Every connection made by this time was to a process that was dead by `dead_by`.
+    pub connected_by: Micros,
+    pub dead_by: Micros,
 }
 
 /// A time in which service must go on.
@@ -239,7 +264,10 @@ pub(crate) fn blocks(
     let mut file = BufReader::with_capacity(1 << 20, File::open(path)?);
     ensure!(read_array(&mut file).is_ok_and(|it| it == *MAGIC), "it is not a history file");
     let version = u32::from_le_bytes(read_array(&mut file)?);
-    ensure!(version == VERSION, "it has format {version}, and this program reads {VERSION}");
+    ensure!(
+        (1..=VERSION).contains(&version),
+        "it has format {version}, and this program reads up to {VERSION}"
+    );
     Ok(std::iter::from_fn(move || next_block(&mut file, kind).transpose()))
 }
 

@@ -2,11 +2,13 @@
 
 use braidstream_chaos::history::Reply::{self, *};
 use braidstream_chaos::history::Request::{self, *};
-use braidstream_chaos::history::{self, Absence, Note, Operation, Section, Trial, Writer};
+use braidstream_chaos::history::{
+    self, Absence, Death, Life, Note, Operation, Section, Trial, Writer,
+};
 use braidstream_chaos::{Promise, check};
 
-const HOLD: Request = Hold { seat: 0, is_brief: false };
-const BRIEF_HOLD: Request = Hold { seat: 0, is_brief: true };
+const HOLD: Request = Hold { seat: 0, life: Life::Long };
+const BRIEF_HOLD: Request = Hold { seat: 0, life: Life::Brief };
 const SECOND: u64 = 1_000_000;
 const PASS: [Promise; 0] = [];
 
@@ -93,6 +95,40 @@ fn an_expired_hold_does_not_return() {
     assert_eq!(broken(steps(0, 1), seen([0, 0], 0)), [Promise::Linearizability]);
 }
 
+/// A hold of 1 s whose own request takes 50 ms, and one more request of 50 ms.
+fn after_a_timed_hold(sent_at: u64, request: Request, reply: Reply) -> Vec<Operation> {
+    let hold = Hold { seat: 0, life: Life::Millis(1000) };
+    let mut steps = in_turn(&[(hold, Holder(0)), (request, reply)]);
+    steps[0] = Operation { sent_at: 0, took: 50_000, ..steps[0] };
+    steps[1] = Operation { sent_at, took: 50_000, ..steps[1] };
+    steps
+}
+
+#[test]
+fn a_hold_does_not_end_over_100_ms_early() {
+    let (free, release) = (seen([0, 0], 0), Release { seat: 0, holder: 1 });
+    for (request, reply, last) in
+        [(HOLD, Holder(0), seen([2, 0], 0)), (Read, free, free), (release, Applied(false), free)]
+    {
+        assert_eq!(broken(after_a_timed_hold(850_000, request, reply), last), PASS);
+        assert_eq!(broken(after_a_timed_hold(849_999, request, reply), last), [Promise::Expiry]);
+    }
+}
+
+#[test]
+fn a_hold_does_not_end_over_100_ms_late() {
+    let (free, confirm) = (seen([0, 0], 0), Confirm { seat: 0, holder: 1 });
+    for (request, reply, last) in [
+        (HOLD, Holder(1), free),
+        (HoldBoth { life: Life::Long }, Applied(false), free),
+        (Read, seen([1, 0], 0), free),
+        (confirm, Applied(true), seen([2, 0], 0)),
+    ] {
+        assert_eq!(broken(after_a_timed_hold(1_150_000, request, reply), last), PASS);
+        assert_eq!(broken(after_a_timed_hold(1_150_001, request, reply), last), [Promise::Expiry]);
+    }
+}
+
 #[test]
 fn a_confirmed_hold_does_not_expire() {
     let confirm = Confirm { seat: 0, holder: 1 };
@@ -103,7 +139,7 @@ fn a_confirmed_hold_does_not_expire() {
 
 #[test]
 fn a_write_to_several_keys_is_all_or_nothing() {
-    for (request, whole) in [(HoldBoth { is_brief: false }, 1), (Assign, 2)] {
+    for (request, whole) in [(HoldBoth { life: Life::Long }, 1), (Assign, 2)] {
         let steps = |read| in_turn(&[(Count, Counted(1)), (request, Unanswered), (Read, read)]);
         let last = seen([2, 2], whole);
         assert_eq!(broken(steps(last), last), PASS);
@@ -159,6 +195,29 @@ fn only_a_node_that_was_not_running_may_answer_late() {
     assert_eq!(judge(Note::Silence(absence(0)), false), PASS);
     assert_eq!(judge(Note::Pause(absence(1)), true), [Promise::TimelyAnswers]);
     assert_eq!(judge(Note::Silence(absence(0)), true), [Promise::TimelyAnswers]);
+}
+
+#[test]
+fn a_request_needs_no_answer_only_if_its_own_process_was_dead_within_2_s() {
+    let judge = |death, reply, made_by| {
+        let mut steps = in_turn(&[(Count, Counted(1)), (Read, reply)]);
+        steps[1] = Operation { sent_at: SECOND, took: 3 * SECOND, ..steps[1] };
+        let hangup = Note::Hangup { connection: steps[1].connection, made_by };
+        broken_with(steps, &[Note::Death(death), hangup, final_read(seen([0, 0], 1)), end(false)])
+    };
+    let (death, late) =
+        (Death { node: 0, connected_by: SECOND, dead_by: 3 * SECOND }, [Promise::TimelyAnswers]);
+    assert_eq!(judge(death, Unanswered, SECOND), PASS);
+    assert_eq!(judge(Death { dead_by: 3 * SECOND + 1, ..death }, Unanswered, SECOND), late);
+    assert_eq!(judge(Death { node: 1, ..death }, Unanswered, SECOND), late);
+    assert_eq!(judge(death, Unanswered, SECOND + 1), late, "it may be to the next process");
+    assert_eq!(judge(death, Refused, SECOND), late);
+}
+
+#[test]
+fn a_history_of_version_1_is_still_checked() {
+    let findings = check(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/history-1").as_ref()).unwrap();
+    assert!(findings.violations.is_empty() && findings.writes() > 100, "{findings}");
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use super::lateness::Excuse;
 use crate::history::{Micros, Node, Operation, Reply, Request, Section, Traffic, Trial};
 
 const EXAMPLE_BYTES_PER_PROMISE: usize = 12_000;
@@ -11,6 +12,7 @@ const EXAMPLE_BYTES_PER_PROMISE: usize = 12_000;
 pub enum Promise {
     Linearizability,
     Durability,
+    Expiry,
     Refusals,
     ConnectionOrder,
     StaleReads,
@@ -25,6 +27,7 @@ impl Promise {
         match self {
             Self::Linearizability => "linearizable: no double hold, half write or undone expiry",
             Self::Durability => "no acknowledged write is lost",
+            Self::Expiry => "a hold lasts its time, within 100 ms",
             Self::Refusals => "a refused request is never applied",
             Self::ConnectionOrder => "a connection's requests take effect in order",
             Self::StaleReads => "stale reads are committed, whole, and never go backwards",
@@ -49,6 +52,7 @@ pub struct Findings {
     replies: [u64; REPLY_CLASSES.len()],
     /// How many answers were late, and the latest, by the second of the request and the node.
     late: BTreeMap<(Micros, Node), (u64, Operation)>,
+    excused: BTreeMap<Excuse, u64>,
 }
 
 const REPLY_CLASSES: [&str; 8] = [
@@ -154,7 +158,10 @@ impl Findings {
         }
     }
 
-    pub(super) fn count_late(&mut self, operation: &Operation) {
+    pub(super) fn count_late(&mut self, operation: &Operation, excuse: Option<Excuse>) {
+        if let Some(excuse) = excuse {
+            return *self.excused.entry(excuse).or_default() += 1;
+        }
         let key = (operation.sent_at / 1_000_000, operation.node);
         let (count, latest) = self.late.entry(key).or_insert((0, *operation));
         *count += 1;
@@ -214,6 +221,9 @@ impl fmt::Display for Findings {
         writeln!(f, "{requests} requests to {} sections in {seconds:.0} s", self.sections)?;
         for (class, count) in REPLY_CLASSES.iter().zip(self.replies) {
             writeln!(f, "  {class:<20} {count}")?;
+        }
+        for (excuse, count) in &self.excused {
+            writeln!(f, "{count} requests took over 2 s because {}", excuse.text())?;
         }
         if self.load_time > 0 {
             writeln!(f, "{:.0} changes/s, outages included", self.writes() as f64 / seconds)?;

@@ -1,6 +1,7 @@
 //! Judges a history. It keeps the notes in memory, and streams the sections through all cores.
 
 mod findings;
+mod lateness;
 mod model;
 
 use std::collections::HashMap;
@@ -11,21 +12,17 @@ use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 
 use crate::history::{
-    Absence, BlockKind, MAX_OPERATIONS, Micros, Note, Operation, Reply, Request, Section, blocks,
+    BlockKind, Life, MAX_OPERATIONS, Note, Operation, Reply, Request, Section, blocks,
 };
 use findings::TrialFindings;
 pub use findings::{Findings, Promise};
-use model::{Verdict, judge};
-
-const ANSWER_LIMIT: Micros = 2_000_000;
-/// Later than any real time, and earlier than the return of an unknown write.
-const END_OF_TIME: Micros = i64::MAX as Micros - 1;
+use lateness::Excuses;
+use model::{END_OF_TIME, Verdict, judge};
 
 #[derive(Default)]
 struct Notes {
     final_reads: HashMap<u64, Reply>,
-    /// The times in which a node owed no answers.
-    absences: Vec<Absence>,
+    excuses: Excuses,
 }
 
 /// Fails only if the file cannot be read.
@@ -46,8 +43,8 @@ fn check_blocks(path: &Path) -> Result<Findings> {
         if let Some(promise) = broken {
             findings.violate(promise, || list(&section, &notes));
         }
-        for operation in section.operations.iter().filter(|it| notes.is_late(it)) {
-            findings.count_late(operation);
+        for operation in section.operations.iter().filter(|it| lateness::is_late(it)) {
+            findings.count_late(operation, notes.excuses.find(operation));
         }
         Ok(())
     })?;
@@ -60,12 +57,16 @@ fn check_blocks(path: &Path) -> Result<Findings> {
 }
 
 fn read_notes(path: &Path, findings: &mut Findings) -> Result<Notes> {
-    let (mut notes, mut silences, mut has_ended) = (Notes::default(), Vec::new(), false);
+    let (mut notes, mut has_ended) = (Notes::default(), false);
     for body in blocks(path, BlockKind::Note)? {
         match postcard::from_bytes(&body?).context("it is damaged")? {
             Note::FinalReads(reads) => notes.final_reads.extend(reads),
-            Note::Silence(absence) => silences.push(absence),
-            Note::Pause(absence) => notes.absences.push(absence),
+            Note::Silence(absence) => notes.excuses.silences.push(absence),
+            Note::Pause(absence) => notes.excuses.pauses.push(absence),
+            Note::Death(death) => notes.excuses.deaths.push(death),
+            Note::Hangup { connection, made_by } => {
+                notes.excuses.made_by.insert(connection, made_by);
+            }
             Note::Fault { kind, during, .. } => {
                 *findings.faults.entry(kind).or_default().entry(during).or_default() += 1;
             }
@@ -74,9 +75,7 @@ fn read_notes(path: &Path, findings: &mut Findings) -> Result<Notes> {
             Note::End { load_time, has_all_faults, equal_partitions } => {
                 (findings.load_time, findings.equal_partitions) = (load_time, equal_partitions);
                 has_ended = true;
-                if !has_all_faults {
-                    notes.absences.append(&mut silences);
-                }
+                notes.excuses.has_all_faults = has_all_faults;
             }
         }
     }
@@ -84,17 +83,6 @@ fn read_notes(path: &Path, findings: &mut Findings) -> Result<Notes> {
         findings.violate(Promise::Complete, || "the recording did not end".into());
     }
     Ok(notes)
-}
-
-impl Notes {
-    fn is_late(&self, operation: &Operation) -> bool {
-        let is_excused = |absence: &Absence| {
-            absence.node == operation.node
-                && absence.from <= operation.ended_at()
-                && operation.sent_at <= absence.until
-        };
-        operation.took > ANSWER_LIMIT && !self.absences.iter().any(is_excused)
-    }
 }
 
 fn broken_promise(section: &Section, notes: &Notes) -> Option<Promise> {
@@ -123,6 +111,13 @@ fn broken_promise(section: &Section, notes: &Notes) -> Option<Promise> {
 fn diagnose(operations: &[Operation]) -> Promise {
     let waive = |promise, index: usize, mut it: Operation| {
         match (promise, it.request, it.reply) {
+            (Promise::Expiry, ..) => {
+                if let Request::Hold { life: life @ Life::Millis(_), .. }
+                | Request::HoldBoth { life: life @ Life::Millis(_) } = &mut it.request
+                {
+                    *life = Life::Brief;
+                }
+            }
             (Promise::StaleReads, Request::StaleRead, _) => it.reply = Reply::NotSent,
             (Promise::ConnectionOrder, ..) => it.connection = index as u32,
             (Promise::Refusals, _, Reply::Moved | Reply::Refused) => it.reply = Reply::Ambiguous,
@@ -135,8 +130,13 @@ fn diagnose(operations: &[Operation]) -> Promise {
         let waived = operations.iter().enumerate().map(|(index, &it)| waive(promise, index, it));
         judge(&waived.collect::<Vec<_>>()) == Verdict::Legal
     };
-    let suspects =
-        [Promise::StaleReads, Promise::ConnectionOrder, Promise::Refusals, Promise::Durability];
+    let suspects = [
+        Promise::Expiry,
+        Promise::StaleReads,
+        Promise::ConnectionOrder,
+        Promise::Refusals,
+        Promise::Durability,
+    ];
     suspects.into_iter().find(explains).unwrap_or(Promise::Linearizability)
 }
 

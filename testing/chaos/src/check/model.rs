@@ -1,6 +1,8 @@
 //! A section as one sequential object, for the linearizability checker.
 //!
-//! - A brief hold may vanish at any step, since no clock is trusted. It never comes back.
+//! - A hold's time runs from some moment between its request and its reply. A request answered
+//!   before it can be up must find the hold, and one sent after it must be up must not. Once gone,
+//!   it never comes back.
 //! - A write of unknown outcome never returns. To put it after everything else is to drop it.
 //! - A stale read is called at the start of time: it must show a state that existed by its reply.
 //! - Order on a connection, and on a replica, is kept through the set of steps already taken.
@@ -9,9 +11,13 @@ use std::cell::Cell;
 
 use porcupine_rs::Model;
 
-use crate::history::{Buyer, Contents, FREE, Operation, Reply, Request};
+use crate::history::{Buyer, Contents, FREE, Life, Micros, Operation, Reply, Request};
 
 const MAX_STEPS: u64 = 20_000_000;
+/// How far a hold may end from its time.
+const EXPIRY_TOLERANCE: Micros = 100_000;
+/// Later than any real time, and earlier than the return of an unknown write.
+pub const END_OF_TIME: Micros = i64::MAX as Micros - 1;
 
 thread_local! {
     /// The checker's own timeout would cost a thread for each section.
@@ -31,13 +37,39 @@ struct SectionModel;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct State {
     contents: Contents,
-    is_brief: [bool; 2],
+    expiries: [Span; 2],
     /// Bits, by the operations' indexes.
     taken: u128,
 }
 
+/// The earliest and latest time at which something happens.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Span {
+    from: Micros,
+    until: Micros,
+}
+
+impl Span {
+    const NEVER: Self = Self { from: Micros::MAX, until: Micros::MAX };
+
+    /// When a hold ends that was made in this span.
+    fn expiry(self, life: Life) -> Self {
+        match life {
+            Life::Long => Self::NEVER,
+            Life::Brief => Self { from: 0, until: Micros::MAX },
+            Life::Millis(millis) => {
+                let life = Micros::from(millis) * 1000;
+                let from = self.from.saturating_add(life).saturating_sub(EXPIRY_TOLERANCE);
+                Self { from, until: self.until.saturating_add(life + EXPIRY_TOLERANCE) }
+            }
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 struct Step {
+    /// When the node read its clock for this request.
+    time: Span,
     index: u8,
     request: Request,
     /// `None` if the outcome is unknown.
@@ -72,11 +104,14 @@ fn describe(operations: &[Operation], index: usize) -> porcupine_rs::Operation<S
     let ordered = ordered.fold(0u128, |bits, (index, _)| bits | 1 << index);
     let (earlier, later) = (ordered & ((1 << index) - 1), ordered >> index >> 1 << index << 1);
     let reply = Some(this.reply).filter(|reply| reply.is_answer());
+    // A stale read may be of any age, and the time of the final read is not recorded.
+    let from = if is_stale || this.sent_at == END_OF_TIME { 0 } else { this.sent_at };
+    let time = Span { from, until: if reply.is_some() { this.ended_at() } else { END_OF_TIME } };
     porcupine_rs::Operation {
         client_id: None,
         call_time: if is_stale { 0 } else { this.sent_at as i64 },
         return_time: if reply.is_some() { this.ended_at() as i64 } else { i64::MAX },
-        op: Step { index: index as u8, request: this.request, reply, earlier, later },
+        op: Step { time, index: index as u8, request: this.request, reply, earlier, later },
         metadata: None,
     }
 }
@@ -87,7 +122,7 @@ impl Model for SectionModel {
     type Metadata = ();
 
     fn init() -> State {
-        State::default()
+        State { expiries: [Span::NEVER; 2], ..State::default() }
     }
 
     fn step(state: &State, step: &Step) -> (bool, State) {
@@ -102,46 +137,52 @@ impl Model for SectionModel {
 
 impl State {
     /// Returns whether the reply is possible.
-    fn apply(&mut self, &Step { index, request, reply, .. }: &Step) -> bool {
+    fn apply(&mut self, &Step { time, index, request, reply, .. }: &Step) -> bool {
         let me = index + 1;
         let refused = reply == Some(Reply::Applied(false));
+        for seat in [0, 1] {
+            self.put_if(self.expiry(seat).until < time.from, &[seat], FREE, Span::NEVER);
+        }
         match request {
             Request::Hold { seat, .. } if let Some(Reply::Holder(holder @ 1..)) = reply => {
                 self.holder(seat) == holder
             }
-            Request::Hold { seat, is_brief } => {
-                self.put_if(self.may_be_free(seat), &[seat], me, is_brief) || reply.is_none()
+            Request::Hold { seat, life } => {
+                let is_free = self.may_be_free(seat, time);
+                self.put_if(is_free, &[seat], me, time.expiry(life)) || reply.is_none()
             }
             Request::HoldBoth { .. } if refused => self.contents.seats != [FREE; 2],
-            Request::HoldBoth { is_brief } => {
-                let are_free = self.may_be_free(0) && self.may_be_free(1);
-                self.put_if(are_free, &[0, 1], me, is_brief) || reply.is_none()
+            Request::HoldBoth { life } => {
+                let are_free = self.may_be_free(0, time) && self.may_be_free(1, time);
+                self.put_if(are_free, &[0, 1], me, time.expiry(life)) || reply.is_none()
             }
             Request::Confirm { seat, holder } | Request::Release { seat, holder } if refused => {
-                self.holder(seat) != holder || self.expire(seat)
+                self.holder(seat) != holder || self.expire(seat, time)
             }
             Request::Confirm { seat, holder } => {
-                self.put_if(self.holder(seat) == holder, &[seat], me, false) || reply.is_none()
+                self.put_if(self.holder(seat) == holder, &[seat], me, Span::NEVER)
+                    || reply.is_none()
             }
             Request::Release { seat, holder } => {
-                self.put_if(self.holder(seat) == holder, &[seat], FREE, false) || reply.is_none()
+                self.put_if(self.holder(seat) == holder, &[seat], FREE, Span::NEVER)
+                    || reply.is_none()
             }
             Request::Count | Request::Assign | Request::Clear => {
                 let buyer = if request == Request::Assign { me } else { FREE };
-                self.put_if(request != Request::Count, &[0, 1], buyer, false);
+                self.put_if(request != Request::Count, &[0, 1], buyer, Span::NEVER);
                 self.contents.count += 1;
                 reply.is_none_or(|reply| reply == Reply::Counted(self.contents.count))
             }
-            Request::Read => self.shows(reply),
+            Request::Read => self.shows(reply, time),
             // A replica hides an overdue hold by its own clock, which expires nothing.
-            Request::StaleRead => { *self }.shows(reply),
+            Request::StaleRead => { *self }.shows(reply, time),
         }
     }
 
-    fn shows(&mut self, reply: Option<Reply>) -> bool {
+    fn shows(&mut self, reply: Option<Reply>, time: Span) -> bool {
         let Some(Reply::Contents(seen)) = reply else { return false };
         for seat in [0, 1].into_iter().filter(|&seat| seen.seats[usize::from(seat)] == FREE) {
-            self.expire(seat);
+            self.expire(seat, time);
         }
         seen == self.contents
     }
@@ -150,17 +191,21 @@ impl State {
         self.contents.seats[usize::from(seat & 1)]
     }
 
-    fn may_be_free(&self, seat: u8) -> bool {
-        self.holder(seat) == FREE || self.is_brief[usize::from(seat & 1)]
+    fn expiry(&self, seat: u8) -> Span {
+        self.expiries[usize::from(seat & 1)]
     }
 
-    fn expire(&mut self, seat: u8) -> bool {
-        self.put_if(self.may_be_free(seat), &[seat], FREE, false)
+    fn may_be_free(&self, seat: u8, time: Span) -> bool {
+        self.holder(seat) == FREE || self.expiry(seat).from <= time.until
     }
 
-    fn put_if(&mut self, condition: bool, seats: &[u8], buyer: Buyer, is_brief: bool) -> bool {
+    fn expire(&mut self, seat: u8, time: Span) -> bool {
+        self.put_if(self.may_be_free(seat, time), &[seat], FREE, Span::NEVER)
+    }
+
+    fn put_if(&mut self, condition: bool, seats: &[u8], buyer: Buyer, expiry: Span) -> bool {
         for seat in seats.iter().filter(|_| condition).map(|seat| usize::from(seat & 1)) {
-            (self.contents.seats[seat], self.is_brief[seat]) = (buyer, is_brief);
+            (self.contents.seats[seat], self.expiries[seat]) = (buyer, expiry);
         }
         condition
     }

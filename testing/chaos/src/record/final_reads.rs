@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
 
-use super::routes::PROBE_INTERVAL;
+use super::probe::PROBE_INTERVAL;
 use super::{HEALING_TIME, Run};
 use crate::history::{FREE, Node, Note, Reply, Request};
 
@@ -20,7 +20,7 @@ impl Run {
             let deadline = Instant::now() + HEALING_TIME;
             while !reads.iter().all(|(_, reply)| reply.is_answer()) {
                 ensure!(Instant::now() < deadline, "some sections cannot be read at the end");
-                for node in 0..self.routes.node_count() {
+                for node in 0..self.routes.nodes.count() as Node {
                     // What a broken connection left unread is tried again.
                     self.read_from(node, &mut reads).ok();
                 }
@@ -36,7 +36,8 @@ impl Run {
             !reply.is_answer() && copies[self.keys.partition_of(*id)][0] == node
         };
         let mut due: Vec<_> = reads.iter_mut().filter(is_due).collect();
-        let mut connection = self.connect(node, TIMEOUT)?;
+        let mut client = self.client(TIMEOUT);
+        let connection = client.connection(&self.routes.nodes.name(node))?;
         for batch in due.chunks_mut(PIPELINE_DEPTH) {
             let keys: Vec<_> = batch.iter().map(|(id, _)| self.keys.section(*id)).collect();
             let mut requests = Vec::new();

@@ -1,12 +1,11 @@
 //! Turns requests into commands, and the server's replies back into the history's.
 
-use braidstream_seats::resp::{SLOT_COUNT, Value, key_slot, write};
+use braidstream_bench::client::hash_tags;
+use braidstream_seats::resp::{Value, write};
 
-use crate::history::{Buyer, Contents, FREE, Reply, Request};
+use crate::history::{Buyer, Contents, FREE, Life, Reply, Request};
 
-const BRIEF_HOLD_MS: &str = "40";
-/// Longer than any run and clock jump together.
-const LONG_HOLD_MS: &str = "86400000";
+const LONG_HOLD_MS: u32 = 86_400_000;
 const CLEAR_SCRIPT: &str = "redis.call('DEL',KEYS[1],KEYS[2]) return redis.call('INCR',KEYS[3])";
 
 /// Names the keys of one run.
@@ -18,14 +17,7 @@ pub struct Keys {
 
 impl Keys {
     pub fn new(partitions: usize) -> Self {
-        let mut tags = vec![None; partitions];
-        let (mut missing, mut tag) = (partitions, 0u32);
-        while missing > 0 {
-            let slot = usize::from(key_slot(tag.to_string().as_bytes()));
-            missing -= usize::from(tags[slot * partitions / SLOT_COUNT].replace(tag).is_none());
-            tag += 1;
-        }
-        Self { run: rand::random(), tags: tags.into_iter().flatten().collect() }
+        Self { run: rand::random(), tags: hash_tags(partitions) }
     }
 
     pub fn partitions(&self) -> usize {
@@ -51,19 +43,22 @@ pub struct SectionKeys {
 }
 
 impl SectionKeys {
-    /// Returns how many replies come before the one that counts.
+    /// Returns how many commands it took.
     pub fn encode(&self, request: Request, buyer: Buyer, out: &mut Vec<u8>) -> u8 {
         let ([a, b], counter) = (&self.seats, self.counter.as_str());
         let key = |seat: u8| self.seats[usize::from(seat)].as_str();
         let value = |buyer: Buyer| (self.id << 8 | u64::from(buyer)).to_string();
-        let life = |is_brief| if is_brief { BRIEF_HOLD_MS } else { LONG_HOLD_MS };
+        let millis = |life| match life {
+            Life::Millis(millis) => millis.to_string(),
+            Life::Long | Life::Brief => LONG_HOLD_MS.to_string(),
+        };
         let (me, mut send) = (&value(buyer), |words: &[&str]| write::request(out, words));
         match request {
-            Request::Hold { seat, is_brief } => {
-                send(&["SET", key(seat), me, "NX", "GET", "PX", life(is_brief)]);
+            Request::Hold { seat, life } => {
+                send(&["SET", key(seat), me, "NX", "GET", "PX", &millis(life)]);
             }
-            Request::HoldBoth { is_brief } => {
-                send(&["MSETEX", "2", a, me, b, me, "NX", "PX", life(is_brief)]);
+            Request::HoldBoth { life } => {
+                send(&["MSETEX", "2", a, me, b, me, "NX", "PX", &millis(life)]);
             }
             Request::Confirm { seat, holder } => {
                 send(&["SET", key(seat), me, "IFEQ", &value(holder)]);
@@ -76,12 +71,12 @@ impl SectionKeys {
                 send(&["SET", b, me]);
                 send(&["INCR", counter]);
                 send(&["EXEC"]);
-                return 4;
+                return 5;
             }
             Request::Clear => send(&["EVAL", CLEAR_SCRIPT, "3", a, b, counter]),
             Request::Read | Request::StaleRead => send(&["MGET", a, b, counter]),
         }
-        0
+        1
     }
 
     pub fn decode(&self, request: Request, reply: &Value<impl AsRef<[u8]>>) -> Reply {

@@ -2,7 +2,7 @@
 
 mod final_reads;
 mod keys;
-mod pipeline;
+mod probe;
 mod routes;
 mod section;
 mod worker;
@@ -13,12 +13,14 @@ use std::thread::{Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use braidstream_bench::client::Client;
 use braidstream_runtime::admin::{Admin, ClusterStatus};
 use braidstream_seats::resp::Value;
 
 use crate::history::{Node, Note, Writer};
 use keys::Keys;
-use routes::{PROBE_INTERVAL, Routes};
+use probe::PROBE_INTERVAL;
+use routes::Routes;
 use worker::Worker;
 
 /// For a cluster to become healthy once nothing is broken.
@@ -81,19 +83,16 @@ impl Run {
             is_over: AtomicBool::new(false),
         };
         for member in status.map.members() {
-            run.routes.node(&member.info.client_address)?;
+            run.routes.nodes.index_of(&member.info.client_address)?;
         }
-        let mut nodes = 0..run.routes.node_count();
-        let connection = nodes.find_map(|node| run.connect(node, Duration::from_secs(5)).ok());
-        run.routes.refresh(
-            &mut connection.context("cannot log in; the client port must be without TLS")?,
-            status.partitions,
-        )?;
-        ensure!(
-            !run.routes.copies().is_empty(),
-            "the client port lists no partitions; does it have TLS?"
-        );
+        let (mut client, node) = (run.client(Duration::from_secs(5)), run.routes.nodes.name(0));
+        let fetched = run.routes.refresh(&mut client, &node, status.partitions);
+        fetched.context("cannot fetch the map; the client port must be without TLS")?;
         Ok(run)
+    }
+
+    fn client(&self, timeout: Duration) -> Client {
+        Client::new(self.password.clone(), timeout)
     }
 
     fn is_load_stopped(&self) -> bool {
@@ -111,7 +110,7 @@ impl Run {
     fn keep_probing<'scope>(&'scope self, scope: &'scope Scope<'scope, '_>) -> Result<()> {
         let mut probes = Vec::new();
         while !self.is_over() {
-            let new_nodes = probes.len() as Node..self.routes.node_count();
+            let new_nodes = probes.len() as Node..self.routes.nodes.count() as Node;
             probes.extend(new_nodes.map(|node| scope.spawn(move || self.probe(node))));
             std::thread::sleep(PROBE_INTERVAL);
         }

@@ -3,7 +3,7 @@
 use rand::RngExt;
 
 use super::keys::{Keys, SectionKeys};
-use crate::history::{Buyer, FREE, Micros, Node, Operation, Reply, Request, Section};
+use crate::history::{Buyer, FREE, Life, Micros, Node, Operation, Reply, Request, Section};
 
 /// Requests that race each other on the same keys.
 pub const BURST: usize = 4;
@@ -55,14 +55,23 @@ impl OpenSection {
         }
     }
 
+    /// From 40 ms, so that most holds are seen to end, to 10 s, so that some span a restart.
+    fn choose_life(random: &mut impl RngExt) -> Life {
+        match random.random_range(0..10) {
+            0..3 => Life::Millis(40),
+            3..6 => Life::Millis(10f64.powf(random.random_range(2.0..4.0)) as u16),
+            _ => Life::Long,
+        }
+    }
+
     pub fn choose(&self, random: &mut impl RngExt) -> Request {
-        let (seat, is_brief) = (random.random_range(0..2), random.random_bool(0.3));
+        let (seat, life) = (random.random_range(0..2), Self::choose_life(random));
         let holder = self.holders[usize::from(seat)];
         match random.random_range(0..100) {
             0..12 if holder != FREE => Request::Confirm { seat, holder },
             12..32 if holder != FREE => Request::Release { seat, holder },
-            0..45 => Request::Hold { seat, is_brief },
-            45..53 => Request::HoldBoth { is_brief },
+            0..45 => Request::Hold { seat, life },
+            45..53 => Request::HoldBoth { life },
             53..65 => Request::Read,
             65..73 => Request::StaleRead,
             _ => Self::choose_counting(random),

@@ -4,13 +4,13 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use anyhow::Result;
+use braidstream_bench::client::{Answer, Arrival, Pipeline};
 use mio::{Events, Poll, Token};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 use super::Run;
-use super::pipeline::{Awaited, Pipeline};
 use super::routes::Copies;
 use super::section::{BURST, OpenSection};
 use crate::history::{Buyer, Micros, Node, Note, Operation, Reply, Request, Traffic};
@@ -34,9 +34,16 @@ enum Lane {
     Stale,
 }
 
+/// A section's id, and an operation's index in it.
+type Awaited = (u64, usize);
+
 #[derive(Default)]
 struct Slot {
-    pipeline: Option<Pipeline>,
+    /// Bounded by the burst that each section may have in flight, and by `PATIENCE`.
+    pipeline: Option<Pipeline<Awaited>>,
+    connection: u32,
+    /// When the pipeline first sent something.
+    made_by: Option<Micros>,
     redial_at: Micros,
 }
 
@@ -174,8 +181,8 @@ impl<'a> Worker<'a> {
         let (slot, sent_at) = (usize::from(node) * LANES + lane as usize, self.run.history.now());
         self.dial(slot, lane == Lane::Stale, sent_at);
         let section = self.sections.get_mut(&id).expect("it is open");
+        let (reply, connection) = (Reply::Unanswered, self.slots[slot].connection);
         let pipeline = self.slots[slot].pipeline.as_mut();
-        let (reply, connection) = (Reply::Unanswered, pipeline.as_ref().map_or(0, |it| it.id));
         let index = section.begin(Operation {
             request,
             reply,
@@ -186,9 +193,7 @@ impl<'a> Worker<'a> {
             took: 0,
         });
         let Some(pipeline) = pipeline else { return section.end(index, Reply::NotSent, sent_at) };
-        let replies_to_skip =
-            section.keys.encode(request, index as Buyer + 1, &mut pipeline.output);
-        pipeline.awaited.push_back(Awaited { section: id, index, replies_to_skip });
+        pipeline.push((id, index), |out| section.keys.encode(request, index as Buyer + 1, out));
     }
 
     fn dial(&mut self, index: usize, is_stale: bool, now: Micros) {
@@ -197,12 +202,14 @@ impl<'a> Worker<'a> {
         }
         let (slot, run) = (&mut self.slots[index], self.run);
         if slot.pipeline.is_none() && now >= slot.redial_at {
-            let log_in = run.password.as_deref().map(|password| ["AUTH", password]);
-            let greetings =
-                Vec::from_iter(log_in.into_iter().chain(is_stale.then_some(["READONLY", "STALE"])));
-            let address = run.routes.address((index / LANES) as Node);
-            let (id, registry) = (run.next_connection_id(), self.poll.registry());
-            slot.pipeline = Pipeline::open(id, address, &greetings, registry, Token(index)).ok();
+            let log_in = run.password.as_deref().map(|password| vec!["AUTH", password]);
+            let greetings = Vec::from_iter(
+                log_in.into_iter().chain(is_stale.then(|| vec!["READONLY", "STALE"])),
+            );
+            let address = run.routes.nodes.address((index / LANES) as Node);
+            slot.pipeline =
+                Pipeline::open(address, &greetings, self.poll.registry(), Token(index)).ok();
+            (slot.connection, slot.made_by) = (run.next_connection_id(), None);
             slot.redial_at = now + REDIAL_DELAY;
         }
     }
@@ -210,19 +217,27 @@ impl<'a> Worker<'a> {
     fn exchange(&mut self, events: &mut Events) -> Result<()> {
         let now = self.run.history.now();
         for slot in 0..self.slots.len() {
-            let Some(pipeline) = &mut self.slots[slot].pipeline else { continue };
-            let is_overdue = pipeline.awaited.front().is_some_and(|first| {
-                self.sections[&first.section].record.operations[first.index].sent_at + PATIENCE
-                    < now
+            let Slot { pipeline: Some(pipeline), made_by, .. } = &mut self.slots[slot] else {
+                continue;
+            };
+            let is_overdue = pipeline.awaited().next().is_some_and(|&(section, index)| {
+                self.sections[&section].record.operations[index].sent_at + PATIENCE < now
             });
-            if is_overdue || pipeline.flush().is_err() {
-                self.receive(slot);
-                self.hang_up(slot);
+            let is_broken = is_overdue || pipeline.flush().is_err();
+            if pipeline.has_sent() {
+                made_by.get_or_insert_with(|| self.run.history.now());
+            }
+            if is_broken {
+                // The replies that have arrived still count.
+                self.receive(slot).ok();
+                self.hang_up(slot)?;
             }
         }
         // An interrupted wait is just a short one.
         self.poll.poll(events, Some(Duration::from_millis(1))).ok();
-        events.iter().for_each(|event| self.receive(event.token().0));
+        for Token(slot) in events.iter().map(|event| event.token()) {
+            self.receive(slot).or_else(|_| self.hang_up(slot))?;
+        }
         for id in self.draining.extract_if(.., |id| self.sections[id].is_idle()).collect::<Vec<_>>()
         {
             self.run.history.section(&self.sections.remove(&id).expect("it is open").record)?;
@@ -230,29 +245,32 @@ impl<'a> Worker<'a> {
         Ok(())
     }
 
-    fn receive(&mut self, slot: usize) {
-        let Some(pipeline) = &mut self.slots[slot].pipeline else { return };
-        let received = pipeline.receive(|awaited, value| {
-            let section = self.sections.get_mut(&awaited.section).expect("it is not idle");
-            let request = section.record.operations[awaited.index].request;
-            let reply = section.keys.decode(request, value);
-            if reply == Reply::Unexpected && self.unexpected.len() < MAX_REPORTED_REPLIES {
-                self.unexpected
-                    .push(format!("{request:?} was answered with {}", super::show(value)));
-            }
-            section.end(awaited.index, reply, self.run.history.now());
-        });
-        if received.is_err() {
-            self.hang_up(slot);
+    fn receive(&mut self, slot: usize) -> std::io::Result<()> {
+        let Some(pipeline) = &mut self.slots[slot].pipeline else { return Ok(()) };
+        while pipeline.read()? != Arrival::Nothing {
+            pipeline.settle(|Answer { request: (section, index), reply: value, .. }| {
+                let section = self.sections.get_mut(&section).expect("it is not idle");
+                let request = section.record.operations[index].request;
+                let reply = section.keys.decode(request, &value);
+                if reply == Reply::Unexpected && self.unexpected.len() < MAX_REPORTED_REPLIES {
+                    self.unexpected
+                        .push(format!("{request:?} was answered with {}", super::show(&value)));
+                }
+                section.end(index, reply, self.run.history.now());
+            })?;
         }
+        Ok(())
     }
 
-    fn hang_up(&mut self, slot: usize) {
-        let Some(pipeline) = self.slots[slot].pipeline.take() else { return };
-        let reply = if pipeline.has_sent { Reply::Unanswered } else { Reply::NotSent };
-        for Awaited { section, index, .. } in pipeline.awaited {
+    fn hang_up(&mut self, slot: usize) -> Result<()> {
+        let Slot { connection, made_by, .. } = self.slots[slot];
+        let Some(pipeline) = self.slots[slot].pipeline.take() else { return Ok(()) };
+        let reply = if made_by.is_some() { Reply::Unanswered } else { Reply::NotSent };
+        for (section, index) in pipeline.abandon() {
             let section = self.sections.get_mut(&section).expect("it is not idle");
             section.end(index, reply, self.run.history.now());
         }
+        made_by
+            .map_or(Ok(()), |made_by| self.run.history.note(&Note::Hangup { connection, made_by }))
     }
 }
