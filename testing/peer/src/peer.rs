@@ -1,21 +1,22 @@
 //! One connection to a node, driven message by message.
 
-use std::io::{self, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
 use braidstream_replication::PartitionId;
 use braidstream_replication::wire::{Hello, LinkMessage, StreamId, ToProducer};
 
-use crate::frames::FrameReader;
+use crate::frames::{Splitter, hello};
 use crate::{Trace, frame, parts};
 
 /// A node pings far more often than this.
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
+const READ_BYTES: usize = 64 << 10;
 
 pub struct Peer {
     socket: TcpStream,
-    reader: FrameReader,
+    frames: Splitter,
     own: Hello,
     last_stream: StreamId,
     last_ping: u64,
@@ -27,11 +28,11 @@ impl Peer {
     pub fn connect(address: &str, own: Hello) -> io::Result<Self> {
         let socket = TcpStream::connect(address)?;
         socket.set_read_timeout(Some(READ_TIMEOUT))?;
-        let reader = FrameReader::new(&socket)?;
-        let trace = Trace::default();
-        let mut peer = Self { socket, reader, own, last_stream: 0, last_ping: 0, trace };
+        socket.set_nodelay(true)?;
+        let (frames, trace) = Default::default();
+        let mut peer = Self { socket, frames, own, last_stream: 0, last_ping: 0, trace };
         peer.send(|out| LinkMessage::Hello(own).put(out))?;
-        peer.reader.next_hello()?;
+        hello(&peer.next_payload()?);
         Ok(peer)
     }
 
@@ -63,11 +64,24 @@ impl Peer {
         self.send(|out| LinkMessage::Ping(round).put(out))?;
         let mut is_answered = false;
         while !is_answered {
-            for (part, _) in parts(&self.reader.next_payload()?) {
+            for (part, _) in parts(&self.next_payload()?) {
                 self.trace.record(self.own.dialed, self.own.node, part);
                 is_answered |= LinkMessage::read(part) == Ok(Some(LinkMessage::Pong(round)));
             }
         }
         Ok(())
+    }
+
+    fn next_payload(&mut self) -> io::Result<Vec<u8>> {
+        loop {
+            if let Some(payload) = self.frames.next_payload() {
+                return Ok(payload);
+            }
+            let mut buffer = [0; READ_BYTES];
+            match self.socket.read(&mut buffer)? {
+                0 => return Err(ErrorKind::UnexpectedEof.into()),
+                count => self.frames.push(&buffer[..count]),
+            }
+        }
     }
 }

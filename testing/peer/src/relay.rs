@@ -1,17 +1,17 @@
 //! Sits on one link, traces what both nodes send, and lets a script change what they receive.
 
 use std::collections::VecDeque;
-use std::io::{self, Write};
-use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
-use std::sync::{Arc, Mutex, MutexGuard, Weak};
-use std::thread;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Instant;
 
 use braidstream_replication::NodeId;
 use braidstream_replication::wire::{Direction, Hello, LinkMessage, Part};
 
-use crate::frames::FrameReader;
-use crate::{Trace, frame, parts};
+use crate::frames::{Splitter, hello};
+use crate::proxy::{Filter, Hangup};
+use crate::{Proxy, Trace, frame, parts};
 
 /// What a script does with a part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,7 +27,7 @@ type Script = Box<dyn FnMut(Part, &mut Vec<u8>) -> Fate + Send>;
 
 /// Give the dialing node a route to [`address`](Self::address).
 pub struct Relay {
-    address: SocketAddr,
+    proxy: Proxy,
     shared: Arc<Mutex<Shared>>,
 }
 
@@ -44,9 +44,9 @@ struct Connection {
     hello: Hello,
     trace: Trace,
     lanes: [Lane; 2],
-    /// `None` once it has ended.
-    dialer: Option<TcpStream>,
-    keeps_acceptor: bool,
+    hangup: Option<Hangup>,
+    /// The filters hold it too, until the connection ends.
+    place: Arc<OnceLock<usize>>,
 }
 
 #[derive(Default)]
@@ -60,16 +60,18 @@ struct Lane {
 
 impl Relay {
     pub fn start(dialer: NodeId, acceptor: NodeId, acceptor_address: String) -> io::Result<Self> {
-        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
         let shared =
             Arc::new(Mutex::new(Shared { nodes: [dialer, acceptor], ..Shared::default() }));
-        let (address, weak) = (listener.local_addr()?, Arc::downgrade(&shared));
-        thread::spawn(move || accept(&listener, &acceptor_address, &weak));
-        Ok(Self { address, shared })
+        let same = Arc::clone(&shared);
+        let proxy = Proxy::filtering(acceptor_address, move |hangup| {
+            let place = Arc::default();
+            [filter(&same, &place, 0, Some(hangup)), filter(&same, &place, 1, None)]
+        })?;
+        Ok(Self { proxy, shared })
     }
 
     pub fn address(&self) -> SocketAddr {
-        self.address
+        self.proxy.address()
     }
 
     /// Runs `script` on what `sender` sends from now on.
@@ -105,15 +107,21 @@ impl Relay {
 
     /// Ends the newest connection. With `keeps_acceptor`, only the dialer is told.
     pub fn cut(&self, keeps_acceptor: bool) {
-        if let Some(connection) = lock(&self.shared).connections.last_mut() {
-            connection.keeps_acceptor = keeps_acceptor;
-            connection.dialer.iter().for_each(hang_up);
+        if let Some(hangup) =
+            lock(&self.shared).connections.last_mut().and_then(|it| it.hangup.take())
+        {
+            // It fails only if the connection has ended already.
+            hangup.send(keeps_acceptor).ok();
         }
     }
 
     /// The dialer's hello on each connection so far, and whether either node is still on it.
     pub fn connections(&self) -> Vec<(Hello, bool)> {
-        lock(&self.shared).connections.iter().map(|it| (it.hello, it.dialer.is_some())).collect()
+        lock(&self.shared)
+            .connections
+            .iter()
+            .map(|it| (it.hello, Arc::strong_count(&it.place) > 1))
+            .collect()
     }
 
     /// The trace of each connection so far.
@@ -127,79 +135,46 @@ impl Relay {
     }
 }
 
-impl Drop for Relay {
-    fn drop(&mut self) {
-        // The listening thread finds that the relay is gone when this wakes it.
-        self.shared = Arc::default();
-        let _ = TcpStream::connect(self.address);
-    }
-}
-
 fn lock(shared: &Mutex<Shared>) -> MutexGuard<'_, Shared> {
     shared.lock().expect("a script or the trace panicked")
 }
 
-fn hang_up(socket: &TcpStream) {
-    // It fails only if the other end has gone already.
-    let _ = socket.shutdown(Shutdown::Both);
-}
-
-fn accept(listener: &TcpListener, acceptor_address: &str, shared: &Weak<Mutex<Shared>>) {
-    for dialer in listener.incoming().flatten() {
-        let Some(shared) = shared.upgrade() else { return };
-        if let Ok(acceptor) = TcpStream::connect(acceptor_address) {
-            thread::spawn(move || serve(&shared, &[dialer, acceptor]));
-        }
-    }
-}
-
-fn serve(shared: &Mutex<Shared>, sockets: &[TcpStream; 2]) -> io::Result<()> {
-    let mut from_dialer = FrameReader::new(&sockets[0])?;
-    let from_acceptor = FrameReader::new(&sockets[1])?;
-    let hello = from_dialer.next_hello()?;
-    (&sockets[1]).write_all(&frame(|out| LinkMessage::Hello(hello).put(out)))?;
-    let (dialer, trace) = (Some(sockets[0].try_clone()?), Trace::default());
-    let index = {
-        let connections = &mut lock(shared).connections;
-        let lanes = Default::default();
-        connections.push(Connection { hello, trace, lanes, dialer, keeps_acceptor: false });
-        connections.len() - 1
-    };
-    thread::scope(|scope| {
-        for (side, reader) in [from_dialer, from_acceptor].into_iter().enumerate() {
-            scope.spawn(move || {
-                pump(shared, index, side, reader, &sockets[1 - side]);
-                hang_up(&sockets[0]);
-                if side == 1 || !lock(shared).connections[index].keeps_acceptor {
-                    hang_up(&sockets[1]);
-                }
-            });
-        }
-    });
-    lock(shared).connections[index].dialer = None;
-    Ok(())
-}
-
-/// Runs until the sender is gone. Its heartbeats are what drives the release of held parts.
-fn pump(
-    shared: &Mutex<Shared>,
-    index: usize,
+/// The dialer's filter has the `hangup`, and gives the connection its `place` in the list once it
+/// has seen the hello. The sender's heartbeats are what drives the release of held parts.
+fn filter(
+    shared: &Arc<Mutex<Shared>>,
+    place: &Arc<OnceLock<usize>>,
     side: usize,
-    mut from: FrameReader,
-    mut to: &TcpStream,
-) {
-    let mut previous = Instant::now();
-    while let Ok(payload) = from.next_payload() {
-        let seconds = std::mem::replace(&mut previous, Instant::now()).elapsed().as_secs_f64();
+    mut hangup: Option<Hangup>,
+) -> Filter {
+    let (shared, place) = (Arc::clone(shared), Arc::clone(place));
+    let (mut splitter, mut previous) = (Splitter::default(), Instant::now());
+    Box::new(move |bytes| {
+        splitter.push(&bytes);
         let mut frames = Vec::new();
-        {
-            let mut shared = lock(shared);
-            shared.release(index, side, seconds, &mut frames);
-            frames.extend(frame(|out| shared.pass(index, side, &payload, out)));
+        while let Some(payload) = splitter.next_payload() {
+            let mut shared = lock(&shared);
+            if let Some(&index) = place.get() {
+                let elapsed = std::mem::replace(&mut previous, Instant::now()).elapsed();
+                shared.release(index, side, elapsed.as_secs_f64(), &mut frames);
+                frames.extend(frame(|out| shared.pass(index, side, &payload, out)));
+                continue;
+            }
+            if let hangup @ Some(_) = hangup.take() {
+                place.get_or_init(|| shared.connections.len());
+                let ((trace, lanes), place) = (Default::default(), Arc::clone(&place));
+                shared.connections.push(Connection {
+                    hello: hello(&payload),
+                    trace,
+                    lanes,
+                    hangup,
+                    place,
+                });
+            }
+            frames.extend(frame(|out| out.extend(payload)));
         }
-        // If the receiver is gone, the other pump finds that out too.
-        let _ = to.write_all(&frames);
-    }
+        frames
+    })
 }
 
 impl Shared {

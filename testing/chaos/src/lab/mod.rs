@@ -51,7 +51,7 @@ impl Lab {
     /// For heavy loads, which the proxies would slow. The network cannot be broken.
     pub fn without_proxies(plan: Plan) -> Result<Self> {
         let binary = plan.binary.clone();
-        let (cluster, network) = (Cluster::open(plan)?, Network::new()?);
+        let (cluster, network) = (Cluster::open(plan)?, Network::default());
         let mut lab = Self { routines: Vec::new(), cluster, network, binary };
         fs::write(lab.shim_path()?, SHIM)?;
         lab.cluster.ids().into_iter().try_for_each(|node| lab.preload_shim(node))?;
