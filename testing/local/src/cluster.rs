@@ -140,6 +140,11 @@ impl Cluster {
         Ok(id)
     }
 
+    /// Forgets a node that is leaving the cluster, and hands over its process. Its files stay.
+    pub fn release(&mut self, id: u32) -> Option<Process> {
+        self.nodes.remove(&id)?.process
+    }
+
     /// Starts a node, appending its output to its `log`. Returns without waiting for it.
     pub fn start(&mut self, id: u32) -> Result<()> {
         let log = File::options().create(true).append(true).open(self.folder.log_path(id))?;

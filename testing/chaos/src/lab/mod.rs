@@ -7,7 +7,7 @@ mod sickness;
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use braidstream_local::{Cluster, Plan};
@@ -56,6 +56,20 @@ impl Lab {
         fs::write(lab.shim_path()?, SHIM)?;
         lab.cluster.ids().into_iter().try_for_each(|node| lab.preload_shim(node))?;
         Ok(lab)
+    }
+
+    pub fn binary(&self) -> &Path {
+        &self.binary
+    }
+
+    /// As [`Cluster::add_node`]. A running node dials it without a proxy until its next start.
+    pub fn add_node(&mut self) -> Result<u32> {
+        let node = self.cluster.add_node()?;
+        self.preload_shim(node)?;
+        if self.network.has_proxies() {
+            self.network.interpose(&mut self.cluster)?;
+        }
+        Ok(node)
     }
 
     /// Takes effect at once, and outlasts restarts.

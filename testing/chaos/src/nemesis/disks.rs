@@ -1,6 +1,7 @@
-//! Harm to the data folder of a stopped node.
+//! Copies and damages nodes' data folders.
 
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -10,13 +11,17 @@ use rand::RngExt;
 /// Within the first frames of a file, which are in use unless the whole file is free.
 const DAMAGED_RANGE_BYTES: u64 = 16 << 10;
 
+/// A running node may remove a file meanwhile, and the copy then lacks it.
 pub fn copy_folder(from: &Path, to: &Path) -> Result<()> {
     fs::create_dir(to)?;
     for entry in fs::read_dir(from)? {
         let entry = entry?;
         match entry.file_type()?.is_dir() {
             true => copy_folder(&entry.path(), &to.join(entry.file_name()))?,
-            false => drop(fs::copy(entry.path(), to.join(entry.file_name()))?),
+            false => match fs::copy(entry.path(), to.join(entry.file_name())) {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                copied => drop(copied?),
+            },
         }
     }
     Ok(())

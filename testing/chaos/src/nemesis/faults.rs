@@ -37,6 +37,8 @@ pub enum Kind {
     Loss,
     ClockForward,
     ClockBack,
+    ClockRestart,
+    ClockRestartAll,
     PowerLossOne,
     PowerLossTwo,
     PowerLossAll,
@@ -55,6 +57,12 @@ pub enum Kind {
     Stutter,
     CrashLoop,
     TwoDead,
+    ReplaceNode,
+    ReplaceDeadNode,
+    ImpostorOne,
+    ImpostorSome,
+    ImpostorAll,
+    BlankFounders,
 }
 
 impl Kind {
@@ -66,7 +74,15 @@ impl Kind {
     pub fn lasts(self) -> bool {
         use Kind::*;
         let of_disks = matches!(self, HungSyncs | ThrottledDisk | ThrottledDisks);
-        of_disks || matches!(self, LatePackets | Stutter | CrashLoop | TwoDead)
+        let of_clocks = matches!(self, ClockRestart | ClockRestartAll);
+        of_disks || of_clocks || matches!(self, LatePackets | Stutter | CrashLoop | TwoDead)
+    }
+
+    /// These start from a healthy cluster, and take their own course.
+    pub fn is_scene(self) -> bool {
+        use Kind::*;
+        let is_impostor = matches!(self, ImpostorOne | ImpostorSome | ImpostorAll | BlankFounders);
+        is_impostor || matches!(self, ReplaceNode | ReplaceDeadNode)
     }
 
     /// The promises allow only one such disk until the cluster is healthy again.
@@ -84,6 +100,9 @@ impl Nemesis {
         if matches!(kind, KillLeader | PauseLeader | CutLeader) {
             let status = self.wait_until("elect a Raft leader", |it| it.raft_leader.is_some())?;
             node = status.raft_leader.expect("it was waited for");
+            if !self.lab.cluster.ids().contains(&node) {
+                return Ok(None);
+            }
         }
         match kind {
             Kill | KillLeader => self.lab.cluster.kill(node)?,
@@ -121,6 +140,15 @@ impl Nemesis {
                 self.lab.network.trouble(Trouble::Loss(chance), |path| path.touches(node));
             }
             ClockForward | ClockBack => self.jump_clock(node, kind == ClockForward)?,
+            ClockRestart | ClockRestartAll => {
+                match kind {
+                    ClockRestart => self.lab.cluster.kill(node)?,
+                    _ => self.lab.cluster.kill_all()?,
+                }
+                let is_forward = self.random.random();
+                self.step_clock(node, is_forward)?;
+                self.lab.cluster.start_stopped()?;
+            }
             PowerLossOne => return self.cut_power(vec![node]).map(Some),
             PowerLossTwo => return self.cut_power(vec![node, other]).map(Some),
             PowerLossAll => return self.cut_power(self.lab.cluster.ids()).map(Some),
@@ -144,6 +172,8 @@ impl Nemesis {
                 self.lab.sicken(node, Sickness::Stutter)?;
             }
             CrashLoop => self.lab.sicken(node, Sickness::CrashLoop)?,
+            ReplaceNode | ReplaceDeadNode | ImpostorOne | ImpostorSome | ImpostorAll
+            | BlankFounders => return Ok(None),
             TwoDead => {
                 self.lab.cluster.kill(node)?;
                 self.lab.cluster.kill(other)?;
@@ -171,6 +201,9 @@ impl Nemesis {
         let partition = self.random.random_range(0..self.healthy.partitions) as u16;
         let entry = self.healthy.map.partition(partition).context("the map has shrunk")?;
         let active = entry.active().context("a healthy partition has an active")?;
+        if !entry.assignment.copies.iter().all(|node| self.lab.cluster.ids().contains(node)) {
+            return Ok(None);
+        }
         let others = entry.assignment.copies.iter().copied().filter(|&node| node != active);
         let mut nodes: Vec<_> = others.take(replicas).collect();
         for &replica in &nodes {
@@ -206,10 +239,14 @@ impl Nemesis {
         Ok(side)
     }
 
+    fn step_clock(&mut self, node: u32, is_forward: bool) -> Result<()> {
+        let seconds = *[1, 30, 3600, 6 * 3600].choose(&mut self.random).expect("it is not empty");
+        self.lab.turn(node, Knob::ClockSeconds, if is_forward { seconds } else { -seconds })
+    }
+
     /// Half of the jumps end in a failover to a node whose clock is right.
     fn jump_clock(&mut self, node: u32, is_forward: bool) -> Result<()> {
-        let seconds = *[1, 30, 3600].choose(&mut self.random).expect("it is not empty");
-        self.lab.turn(node, Knob::ClockSeconds, if is_forward { seconds } else { -seconds })?;
+        self.step_clock(node, is_forward)?;
         if self.random.random() {
             self.sleep_between(200, 600)?;
             self.lab.cluster.kill(node)?;

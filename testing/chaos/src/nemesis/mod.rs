@@ -2,6 +2,8 @@
 
 mod disks;
 mod faults;
+mod impostors;
+mod membership;
 mod schedule;
 mod trials;
 
@@ -121,7 +123,7 @@ impl Nemesis {
 
     /// Notes the alarms in the nodes' logs.
     pub fn read_logs(&self) -> Result<()> {
-        for node in self.lab.cluster.ids() {
+        for node in self.lab.cluster.folder().configs()?.into_keys() {
             let log = fs::read(self.lab.cluster.folder().log_path(node))?;
             let is_alarm = |line: &&str| ALARMS.iter().any(|alarm| line.contains(alarm));
             for line in String::from_utf8_lossy(&log).lines().filter(is_alarm) {

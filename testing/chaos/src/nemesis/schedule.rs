@@ -25,19 +25,25 @@ struct Deck<'a> {
     has_forgotten: bool,
 }
 
+impl Deck<'_> {
+    fn refill(&mut self, random: &mut impl RngExt) {
+        if self.cards.len() < self.kinds.len().div_ceil(4) {
+            let mut kinds = self.kinds.to_vec();
+            kinds.shuffle(random);
+            self.cards.extend(kinds);
+        }
+    }
+}
+
 impl Nemesis {
     pub fn run_faults(&mut self, kinds: &[Kind], count: usize) -> Result<()> {
         let mut deck = Deck { kinds, cards: VecDeque::new(), dealt: 0, has_forgotten: false };
         self.sleep(1000)?;
         while deck.dealt < count {
-            match self.random.random_range(0..20) {
-                0..5 => self.strike(&mut deck, "alone")?,
-                5..9 => self.strike_during_move(&mut deck)?,
-                9..13 => self.strike_during_catch_up(&mut deck)?,
-                13 if self.lab.cluster.ids().len() > 5 => {
-                    self.restart_beside_the_dead(&mut deck)?
-                }
-                _ => self.strike_during_repair(&mut deck)?,
+            deck.refill(&mut self.random);
+            match deck.cards.pop_front_if(|kind| kind.is_scene()) {
+                Some(kind) => self.play(kind, &mut deck)?,
+                None => self.strike_somehow(&mut deck)?,
             }
             self.heal()?;
             deck.has_forgotten = false;
@@ -46,13 +52,31 @@ impl Nemesis {
         Ok(())
     }
 
+    fn play(&mut self, scene: Kind, deck: &mut Deck) -> Result<()> {
+        deck.dealt += 1;
+        match scene {
+            Kind::ReplaceNode => self.replace_node(|this, during| {
+                deck.has_forgotten = false;
+                this.strike(deck, during)
+            }),
+            Kind::ReplaceDeadNode => self.replace_dead_node(),
+            _ => self.start_impostors(scene),
+        }
+    }
+
+    fn strike_somehow(&mut self, deck: &mut Deck) -> Result<()> {
+        match self.random.random_range(0..20) {
+            0..5 => self.strike(deck, "alone"),
+            5..9 => self.strike_during_move(deck),
+            9..13 => self.strike_during_catch_up(deck),
+            13 if self.lab.cluster.ids().len() > 5 => self.restart_beside_the_dead(deck),
+            _ => self.strike_during_repair(deck),
+        }
+    }
+
     /// Injects the next fault that is possible, and leaves it in force for a while.
     fn strike(&mut self, deck: &mut Deck, during: &str) -> Result<()> {
-        if deck.cards.len() < deck.kinds.len().div_ceil(4) {
-            let mut kinds = deck.kinds.to_vec();
-            kinds.shuffle(&mut self.random);
-            deck.cards.extend(kinds);
-        }
+        deck.refill(&mut self.random);
         for place in 0..deck.cards.len() {
             let kind = deck.cards[place];
             if kind.forgets() && deck.has_forgotten {
@@ -74,7 +98,7 @@ impl Nemesis {
                 self.sleep_between(400, 3600)
             };
         }
-        deck.cards.clear();
+        deck.cards.retain(|kind| kind.is_scene());
         Ok(())
     }
 

@@ -8,7 +8,7 @@ use crate::history::{Micros, Note, Trial};
 use crate::lab::network::{Plane, Trouble};
 
 const KILL_LIMIT: Micros = 1_000_000;
-const SILENCE_LIMIT: Micros = 2_000_000;
+pub const SILENCE_LIMIT: Micros = 2_000_000;
 /// How long a trial watches after its limit.
 const MARGIN_MILLIS: u64 = 500;
 /// Every so many trials hit the Raft leader.
@@ -23,8 +23,8 @@ impl Nemesis {
             let kind = if round % 3 == 2 { Kind::CutNode } else { Kind::Pause };
             self.failure_trial("silent failure", SILENCE_LIMIT, kind, round)?;
         }
-        self.flawless_trial("rolling restart", Self::restart_in_turn)?;
-        self.flawless_trial("no Raft leader", |this| {
+        self.flawless_trial("rolling restart", KILL_LIMIT, Self::restart_in_turn)?;
+        self.flawless_trial("no Raft leader", KILL_LIMIT, |this| {
             this.note_fault(this.history.now(), "cut-all-control", "alone", &[])?;
             this.lab.network.trouble(Trouble::Cut, |path| path.plane == Plane::Control);
             this.wait_until("lose its Raft leader", |status| status.raft_leader.is_none())?;
@@ -71,18 +71,17 @@ impl Nemesis {
     }
 
     /// No client may see an error.
-    fn flawless_trial(&mut self, name: &str, body: fn(&mut Self) -> Result<()>) -> Result<()> {
+    pub(super) fn flawless_trial(
+        &mut self,
+        name: &str,
+        gap_limit: Micros,
+        body: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
         self.settle()?;
         let (from, is_spared) = (self.history.now(), vec![true; self.healthy.partitions]);
         body(self)?;
         let (name, until) = (name.into(), self.history.now());
-        self.history.note(&Note::Trial(Trial {
-            name,
-            from,
-            until,
-            gap_limit: KILL_LIMIT,
-            is_spared,
-        }))
+        self.history.note(&Note::Trial(Trial { name, from, until, gap_limit, is_spared }))
     }
 
     fn restart_in_turn(&mut self) -> Result<()> {

@@ -57,7 +57,7 @@ pub fn record(
 ) -> Result<()> {
     let run = &Run::new(admin, load.password.clone(), history)?;
     let end = std::thread::scope(|scope| {
-        let probes = scope.spawn(|| run.keep_probing(scope));
+        let probes = scope.spawn(|| run.keep_probing(admin, scope));
         let end = run.load_and_read_back(admin, &load, meanwhile);
         run.is_over.store(true, Ordering::Relaxed);
         join(probes).and(end)
@@ -107,11 +107,19 @@ impl Run {
         self.connections.fetch_add(1, Ordering::Relaxed)
     }
 
-    fn keep_probing<'scope>(&'scope self, scope: &'scope Scope<'scope, '_>) -> Result<()> {
+    fn keep_probing<'scope>(
+        &'scope self,
+        admin: &Admin,
+        scope: &'scope Scope<'scope, '_>,
+    ) -> Result<()> {
         let mut probes = Vec::new();
         while !self.is_over() {
             let new_nodes = probes.len() as Node..self.routes.nodes.count() as Node;
-            probes.extend(new_nodes.map(|node| scope.spawn(move || self.probe(node))));
+            if !new_nodes.is_empty() {
+                probes.extend(new_nodes.map(|node| scope.spawn(move || self.probe(node))));
+                // So that it still finds the cluster once the first nodes have all been replaced.
+                admin.status().ok();
+            }
             std::thread::sleep(PROBE_INTERVAL);
         }
         probes.into_iter().try_for_each(join)

@@ -1,0 +1,89 @@
+//! Second processes under the names of live nodes, as a restore drill would start.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use braidstream_bench::client::Client;
+use braidstream_config::{Address, Config, Listen, Member};
+use braidstream_local::{Cluster, Folder, MAX_NODES, Plan, PortBlock};
+use braidstream_runtime::admin::ClusterStatus;
+use braidstream_seats::resp::Value;
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use super::trials::SILENCE_LIMIT;
+use super::{Kind, Nemesis, disks};
+
+impl Nemesis {
+    /// The live cluster must not notice them: no client error, no new run of a node, no new link.
+    pub(super) fn start_impostors(&mut self, kind: Kind) -> Result<()> {
+        self.finish_moves()?;
+        self.flawless_trial(&kind.name(), SILENCE_LIMIT, |this| {
+            let (before, nodes) = (this.lab.cluster.admin().status()?, this.choose_originals(kind));
+            this.note_fault(this.history.now(), &kind.name(), "alone", &nodes)?;
+            let folder = Folder(this.lab.cluster.folder().0.join("impostors"));
+            let mut impostors = this.copy_nodes(&folder, &nodes, kind != Kind::BlankFounders)?;
+            impostors.start_stopped()?;
+            this.sleep_between(3000, 6000)?;
+            if kind == Kind::BlankFounders {
+                refuse_writes(&impostors)?;
+            }
+            let (before, after) = (runs(&before), runs(&this.lab.cluster.admin().status()?));
+            ensure!(before == after, "impostors changed the nodes' (id, incarnation, links opened) from {before:?} to {after:?}");
+            drop(impostors);
+            Ok(std::fs::remove_dir_all(folder.0)?)
+        })
+    }
+
+    fn choose_originals(&mut self, kind: Kind) -> Vec<u32> {
+        let nodes = self.lab.cluster.ids();
+        let count = match kind {
+            Kind::ImpostorOne => 1,
+            Kind::ImpostorSome => self.random.random_range(2..nodes.len()),
+            Kind::ImpostorAll => nodes.len(),
+            _ => return self.lab.cluster.config(nodes[0]).members.iter().map(|it| it.id).collect(),
+        };
+        nodes.sample(&mut self.random, count).copied().collect()
+    }
+
+    /// The copies have new ports, and know all other nodes by their live addresses.
+    fn copy_nodes(&self, folder: &Folder, nodes: &[u32], with_data: bool) -> Result<Cluster> {
+        let (ports, live) = (PortBlock::find(MAX_NODES)?, self.lab.cluster.folder());
+        // These include the founders that have since been removed.
+        let originals = live.configs()?;
+        for &node in nodes {
+            let mut config = Config {
+                listen: Listen::default(),
+                routes: Vec::new(),
+                ..originals[&node].clone()
+            };
+            let members = config.members.iter_mut().chain(&mut config.join);
+            for member in members.filter(|member| nodes.contains(&member.id)) {
+                let client = Address::loopback(ports.base() + member.id as u16);
+                *member = Member::at(member.id, client).expect("the block has room");
+            }
+            folder.save(&config)?;
+            if with_data {
+                let data = |folder: &Folder| folder.node_dir(node).join(&config.data_dir);
+                disks::copy_folder(&data(live), &data(folder))?;
+            }
+        }
+        drop(ports);
+        Cluster::open(Plan::new(self.lab.binary(), &folder.0))
+    }
+}
+
+fn runs(status: &ClusterStatus) -> Vec<(u32, u64, u64)> {
+    status.nodes.iter().map(|it| (it.id, it.incarnation, it.counters.links_opened)).collect()
+}
+
+/// Blank founders that took a write would have founded a second cluster, with every seat free.
+fn refuse_writes(impostors: &Cluster) -> Result<()> {
+    let mut client = Client::new(None, Duration::from_secs(5));
+    for node in impostors.ids() {
+        let reply =
+            client.call_via(&impostors.client_address(node), &["SET", "seat", "1", "NX"])?;
+        ensure!(matches!(reply, Value::Error(_)), "blank founders founded a second cluster");
+    }
+    Ok(())
+}
