@@ -9,7 +9,7 @@ use braidstream_config::DEFAULT_CLIENT_PORT;
 use braidstream_local::{Cluster, Folder, Plan};
 use braidstream_runtime::admin::ClusterStatus;
 
-use crate::terminal::{interrupt_flag, print};
+use crate::terminal::{interrupt_flag, print, warn};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How often to say what a slow start is waiting for.
@@ -61,7 +61,7 @@ pub fn run(args: Args) -> Result<()> {
             status if reminded.elapsed() > REMINDER_INTERVAL => {
                 reminded = Instant::now();
                 let why = status.map_or_else(|e| format!("{e:#}"), |s| s.problems.join("; "));
-                eprintln!("waiting: {why}");
+                warn(&format!("waiting: {why}"));
             }
             _ => {}
         }

@@ -8,6 +8,7 @@ mod force;
 mod found;
 mod init;
 mod interrupts;
+mod logging;
 mod node;
 mod rebalance;
 mod status;
@@ -78,13 +79,10 @@ fn main() -> ExitCode {
         Command::Chaos(args) => chaos::run(args),
         Command::Compare(args) => time_load(|| braidstream_bench::compare(args)),
     };
-    match result {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
-    }
+    logging::finish(
+        result.as_ref().err().map(|error| format!("error: {error:#}\n")).unwrap_or_default(),
+    );
+    if result.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
 /// A load thread's stalls would count as the cluster's latency.

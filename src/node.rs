@@ -1,13 +1,15 @@
 //! `braidstream node`: prepares the process, and runs one node in it.
 
 use std::fs::{File, TryLockError};
-use std::io::{IsTerminal, Write};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use braidstream_config::{Config, DEFAULT_MAX_CONNECTIONS, LogFormat};
+use braidstream_config::{Config, DEFAULT_MAX_CONNECTIONS};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tracing_subscriber::EnvFilter;
+
+use crate::logging;
+use crate::terminal::{print, warn};
 
 /// Files and sockets other than clients' connections.
 const OWN_FILES: u64 = 1024;
@@ -29,30 +31,23 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    logging::start_writer()?;
     let mut config = Config::load(&args.config)?;
     if args.check {
         let warnings = braidstream_runtime::Credentials::load(&config)?.status().warnings();
-        warnings.iter().for_each(|warning| eprintln!("warning: this node {warning}"));
+        warnings.iter().for_each(|warning| warn(&format!("warning: this node {warning}")));
         let (id, cluster, data) = (config.node_id, config.cluster_id, config.data_dir.display());
-        println!("node {id} of cluster {cluster} at {}, with data in {data}", config.me().client);
-        return Ok(());
+        let address = &config.me().client;
+        return Ok(print(&format!(
+            "node {id} of cluster {cluster} at {address}, with data in {data}"
+        ))?);
     }
-    start_logging(&args.log, config.log_format)?;
+    logging::subscribe(&args.log, config.log_format)?;
     let _pid_file = config.pid_file.as_deref().map(claim_pid_file).transpose()?;
     config.max_connections = make_room_for_connections(config.max_connections)?;
     crate::interrupts::avoid_their_core();
     braidstream_runtime::memory::keep_headroom_ready(config.memory_limit())?;
     braidstream_runtime::run(&args.config, config)
-}
-
-fn start_logging(filter: &str, format: LogFormat) -> Result<()> {
-    let filter = EnvFilter::try_new(filter).context("cannot understand --log")?;
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-    match format {
-        LogFormat::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),
-        LogFormat::Json => logger.json().flatten_event(true).init(),
-    }
-    Ok(())
 }
 
 /// The lock keeps a second process, which will be refused anyway, from overwriting the first's id.

@@ -9,7 +9,7 @@ use braidstream_config::Address;
 use braidstream_runtime::admin::{Admin, ClusterStatus};
 
 use crate::target::Target;
-use crate::terminal::{print, progress_bar};
+use crate::terminal::{print, progress_bar, warn};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a new node that a script has only just started may take to answer.
@@ -118,7 +118,7 @@ fn watch(admin: &Admin, has_begun: impl Fn(&ClusterStatus) -> bool) -> Result<Cl
         bar.set_message(format!("lag {} ms", status.max_lag_ms));
         if reminded.elapsed() > REMINDER_INTERVAL && !status.problems.is_empty() {
             reminded = Instant::now();
-            bar.suspend(|| eprintln!("waiting: {}", status.problems.join("; ")));
+            bar.suspend(|| warn(&format!("waiting: {}", status.problems.join("; "))));
         }
         std::thread::sleep(POLL_INTERVAL);
     }

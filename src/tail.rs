@@ -1,16 +1,18 @@
 //! `braidstream tail`: prints committed changes as JSON lines.
 
-use std::io::{self, ErrorKind, IsTerminal};
+use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
+use braidstream_config::LogFormat;
 use braidstream_net::Transport;
 use braidstream_tail::{Consumer, Output};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
+use crate::logging;
 use crate::target::Target;
 
 const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -34,7 +36,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    tracing_subscriber::fmt().with_writer(io::stderr).with_ansi(io::stderr().is_terminal()).init();
+    logging::start_writer()?;
+    logging::subscribe("info", LogFormat::Text)?;
     let transport = match &args.link_tls {
         Some(folder) => Transport::mutual_tls(&crate::init::authority::files_in(folder))?,
         None => Transport::default(),

@@ -34,6 +34,11 @@ pub fn print(line: &str) -> io::Result<()> {
     }
 }
 
+/// Prints a line on standard error, if that works.
+pub fn warn(line: &str) {
+    writeln!(io::stderr(), "{line}").ok();
+}
+
 pub fn bytes(count: u64) -> String {
     ByteSize::b(count).to_string()
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use braidstream_runtime::admin::ClusterStatus;
 use indicatif::ProgressBar;
 
-use crate::terminal::progress_bar;
+use crate::terminal::{progress_bar, warn};
 
 /// How long progress may pause before the reason is given.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -42,7 +42,7 @@ impl Progress {
         if Instant::now() >= self.explain_at {
             self.explain_at = Instant::now() + REMINDER_INTERVAL;
             let reasons = [reasons(), status.problems.clone()].concat();
-            self.bar.suspend(|| eprintln!("waiting: {}", reasons.join("; ")));
+            self.bar.suspend(|| warn(&format!("waiting: {}", reasons.join("; "))));
         }
     }
 }

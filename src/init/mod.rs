@@ -16,7 +16,7 @@ use rand::distr::{Alphanumeric, SampleString};
 use self::authority::{
     Authority, CA_CERT, CA_KEY, DEFAULT_DAYS, OBSERVER_DIR, REQUEST_FILE, Subject, node_files, save,
 };
-use crate::terminal::print;
+use crate::terminal::{print, warn};
 
 const PASSWORD_FILE: &str = "password";
 const ADMIN_PASSWORD_FILE: &str = "admin-password";
@@ -153,10 +153,10 @@ fn add(args: &Args, folder: &Folder, existing: &[Config]) -> Result<()> {
     if let Some((authority, ca)) = authority.as_ref().zip(nodes_ca.filter(|ca| ca.exists()))
         && !authority.is_trusted_by(&ca)?
     {
-        eprintln!(
+        warn(&format!(
             "warning: {} lacks the CA that signs; nodes that use it will refuse the new ones",
             ca.display()
-        );
+        ));
     }
     write_nodes(folder, &configs, authority.as_ref())?;
 

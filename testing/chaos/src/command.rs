@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use anstream::{eprintln, print, println};
 use anyhow::{Result, ensure};
 use braidstream_local::Scratch;
 use braidstream_runtime::admin::Admin;

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use anstream::eprintln;
 use anyhow::{Result, bail, ensure};
 use braidstream_local::Plan;
 use braidstream_runtime::admin::ClusterStatus;

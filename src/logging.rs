@@ -1,0 +1,97 @@
+//! A node's log. Standard error may be closed, full or blocked, and the node must not care.
+//!
+//! Only one thread writes to it. The others queue their lines, and drop them if the queue is full.
+
+use std::backtrace::{Backtrace, BacktraceStatus};
+use std::io::{self, IsTerminal, Write};
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use braidstream_config::LogFormat;
+use crossbeam_channel::{Receiver, Sender, bounded};
+use nix::sys::signal::{SigSet, Signal};
+use tracing_subscriber::EnvFilter;
+
+const MAX_QUEUED_LINES: usize = 8192;
+/// How long an ending process waits for its last lines to be written.
+const FINISH_PATIENCE: Duration = Duration::from_millis(500);
+
+static QUEUE: OnceLock<Sender<Line>> = OnceLock::new();
+static LOST_LINES: AtomicU64 = AtomicU64::new(0);
+
+struct Line {
+    text: Vec<u8>,
+    /// Dropped once the line is written, for a sender who waits for that.
+    _receipt: Option<Sender<()>>,
+}
+
+/// Starts the writing thread, and sends panics' messages through it.
+pub fn start_writer() -> io::Result<()> {
+    let (queue, lines) = bounded(MAX_QUEUED_LINES);
+    std::thread::Builder::new().name("logger".into()).spawn(|| write_lines(lines))?;
+    QUEUE.get_or_init(|| queue);
+    std::panic::set_hook(Box::new(|panic| {
+        let (thread, trace) = (std::thread::current(), Backtrace::capture());
+        let mut text = format!("thread '{}' {panic}\n", thread.name().unwrap_or("<unnamed>"));
+        if trace.status() == BacktraceStatus::Captured {
+            text += &trace.to_string();
+        }
+        finish(text);
+    }));
+    Ok(())
+}
+
+/// Sends `tracing`'s events to the writing thread.
+pub fn subscribe(filter: &str, format: LogFormat) -> Result<()> {
+    let filter = EnvFilter::try_new(filter).context("cannot understand --log")?;
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| QueueWriter);
+    let logger = logger.log_internal_errors(false);
+    match format {
+        LogFormat::Text => logger.with_ansi(io::stderr().is_terminal()).init(),
+        LogFormat::Json => logger.json().flatten_event(true).init(),
+    }
+    Ok(())
+}
+
+/// Writes `text` to standard error after every queued line. A node gives up if that takes long.
+pub fn finish(text: String) {
+    let Some(queue) = QUEUE.get() else { return drop(io::stderr().write_all(text.as_bytes())) };
+    let (deadline, (receipt, written)) = (Instant::now() + FINISH_PATIENCE, bounded(0));
+    if queue.send_deadline(Line { text: text.into(), _receipt: Some(receipt) }, deadline).is_ok() {
+        written.recv_deadline(deadline).ok();
+    }
+}
+
+fn write_lines(lines: Receiver<Line>) {
+    // A write would raise these on a file at its size limit, and from a terminal's background.
+    SigSet::from_iter([Signal::SIGXFSZ, Signal::SIGTTOU]).thread_block().ok();
+    for line in &lines {
+        if io::stderr().write_all(&line.text).is_err() {
+            LOST_LINES.fetch_add(1, Relaxed);
+        } else if lines.is_empty()
+            && let count @ 1.. = LOST_LINES.swap(0, Relaxed)
+        {
+            tracing::warn!(count, "lines of this log were lost: standard error did not take them");
+        }
+    }
+}
+
+/// `tracing` writes each event in one call.
+struct QueueWriter;
+
+impl Write for QueueWriter {
+    fn write(&mut self, text: &[u8]) -> io::Result<usize> {
+        let line = Line { text: text.into(), _receipt: None };
+        if QUEUE.get().is_none_or(|queue| queue.try_send(line).is_err()) {
+            LOST_LINES.fetch_add(1, Relaxed);
+        }
+        Ok(text.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
