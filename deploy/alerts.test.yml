@@ -11,6 +11,7 @@ tests:
       - {series: 'braidstream_aborts_total{node="0"}', values: 0x20 1+1x20}
       - {series: 'braidstream_link_up{node="0",peer="1"}', values: 1x41}
       - {series: 'braidstream_link_lag_milliseconds{node="0",peer="1"}', values: 9x20 2500x20}
+      - {series: 'braidstream_slow{node="0",cause="disk"}', values: 0x20 1x20}
       - {series: 'braidstream_actives_not_in_step{node="0"}', values: 0x20 3x20}
       - {series: 'braidstream_stream_ends_total{node="0",reason="closed"}', values: 0+5x41}
       - {series: 'braidstream_stream_ends_total{node="0",reason="abort_without_prepare"}', values: 0x30 1x10}
@@ -25,4 +26,4 @@ tests:
         exp_samples: []
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 40m
-        exp_samples: [{labels: "{}", value: 10}]
+        exp_samples: [{labels: "{}", value: 11}]

@@ -29,6 +29,13 @@ groups:
         annotations:
           summary: "Replicas on node {{ $labels.peer }} are {{ $value }} ms behind node {{ $labels.node }}"
 
+      - alert: BraidstreamNodeSlow
+        expr: braidstream_slow == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Node {{ $labels.node }} has given up its actives, for its slow {{ $labels.cause }}"
+
       - alert: BraidstreamCopiesNotInStep
         expr: braidstream_actives_not_in_step > 0
         for: 15m

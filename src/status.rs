@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use braidstream_cluster::{MemberState, WaitReason};
-use braidstream_runtime::admin::{ClusterStatus, NodeState, NodeStatus};
+use braidstream_runtime::admin::{ClusterStatus, ConditionKind, NodeState, NodeStatus};
 use comfy_table::{CellAlignment, Table, presets};
 
 use crate::target::Target;
@@ -97,6 +97,12 @@ pub fn notes(status: &ClusterStatus) -> Vec<String> {
     if status.waiting.iter().any(|waiting| may_be_forced.contains(&waiting.reason)) {
         notes.push("`braidstream force-election` lists what forcing would put at risk".into());
     }
+    for node in status.nodes.iter().filter(|node| node.drained) {
+        notes.push(format!(
+            "node {0} is drained; `braidstream drain {0} --undo` ends that",
+            node.id
+        ));
+    }
     let moves = status.moves;
     if moves.remaining() > 0 {
         let (done, total, running) = (moves.done(), moves.total, moves.running);
@@ -122,7 +128,7 @@ pub fn node_cells(status: &ClusterStatus, node: &NodeStatus) -> Vec<String> {
         format!("{}{learners}", node.replicas),
         format!("{}/{}", node.links_up(), node.links.len()),
         streams.to_string(),
-        node.max_lag_ms().to_string(),
+        node.caused_lag_ms.to_string(),
         node.usage.keys.to_string(),
         bytes(node.usage.memory_bytes),
         bytes(node.usage.log_bytes + node.usage.checkpoint_bytes),
@@ -131,12 +137,18 @@ pub fn node_cells(status: &ClusterStatus, node: &NodeStatus) -> Vec<String> {
 }
 
 fn state(status: &ClusterStatus, node: &NodeStatus) -> String {
-    match status.map.member(node.id) {
+    let state = match status.map.member(node.id) {
         _ if node.state == NodeState::Loading => format!("loading {}%", node.percent_loaded()),
         Some(member) if member.removing => format!("{}, leaving", node.state),
         Some(member) if member.state == MemberState::Lost => format!("{}, lost", node.state),
+        _ if node.drained => format!("{}, drained", node.state),
         _ => node.state.to_string(),
-    }
+    };
+    let conditions = status.conditions.iter().filter(|condition| condition.node == node.id);
+    conditions.fold(state, |text, condition| match (condition.kind, node.slow) {
+        (ConditionKind::Slow, Some(slow)) => format!("{text}, slow {}", slow.cause.name()),
+        (kind, _) => format!("{text}, {}", kind.name()),
+    })
 }
 
 fn raft_role(status: &ClusterStatus, node: &NodeStatus) -> &'static str {

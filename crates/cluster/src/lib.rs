@@ -20,7 +20,9 @@ mod slowness;
 pub mod time;
 
 pub use command::{Command, CommandError, PartitionStep};
-pub use coordinator::{Coordinator, ForcePlan, Health, PossibleLoss, WaitReason, Waiting};
+pub use coordinator::{
+    Coordinator, ForcePlan, Health, PossibleLoss, WaitReason, Waiting, name_nodes,
+};
 pub use heartbeat::{Delays, Heartbeat, HeartbeatReply, Reporter, Vitals};
 pub use map::{COPIES, MAX_PARTITIONS, Map, MoveCounts};
 pub use member::{MAX_VOTERS, Member, MemberState, NodeInfo, voters};

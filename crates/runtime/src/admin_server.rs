@@ -79,6 +79,9 @@ impl Admin {
                 self.control.rebalance(request, dry_run).await.map(Response::Plan)
             }
             Operation::CancelMoves => self.control.cancel_moves().await.map(|()| Response::Done),
+            Operation::Drain { node, drained } => {
+                self.control.set_drained(node, drained).await.map(|()| Response::Done)
+            }
             Operation::Health => self.control.health().await.map(Response::Health),
             Operation::Force { dry_run } => self.control.force(dry_run).await.map(Response::Losses),
         }
@@ -105,6 +108,7 @@ impl Admin {
         let clock = self.control.clock_status();
         (status.clock_skew_ms, status.clock_problem) = (clock.skew_ms, clock.problem);
         status.credentials = self.credentials.status();
+        status.take_marks_from(&self.control.maps().borrow());
         status.loaded_bytes = self.storage.progress.bytes_done();
         status.bytes_to_load = self.storage.progress.bytes_total();
         status.usage.client_connections = self.port.counters().connections;

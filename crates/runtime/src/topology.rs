@@ -26,6 +26,14 @@ pub fn topology(map: &Map, myself: NodeId) -> Topology {
 pub fn log_member_changes(map: &Map, older: &Map) {
     for member in map.members().filter(|member| older.member(member.info.id) != Some(member)) {
         let (node, state, incarnation) = (member.info.id, member.state.name(), member.incarnation);
-        tracing::info!(node, state, incarnation, removing = member.removing, "a member changed");
+        let (removing, drained) = (member.removing, member.drained);
+        tracing::info!(node, state, incarnation, removing, drained, "a member changed");
+        match (older.slowness(node), member.slow) {
+            (before, Some(why)) if before != Some(why) => {
+                tracing::warn!(node, %why, "a node is slow")
+            }
+            (Some(_), None) => tracing::info!(node, "a node is no longer slow"),
+            _ => {}
+        }
     }
 }

@@ -24,8 +24,13 @@ fn one_address_is_enough_to_find_the_whole_cluster() {
 #[test]
 fn any_doubt_about_one_node_makes_the_cluster_unhealthy() {
     type Spoil = fn(&mut NodeStatus);
-    let cases: [(Spoil, &str); 6] = [
+    let cases: [(Spoil, &str); 8] = [
         (|node| node.state = NodeState::Loading, "node 2 is loading"),
+        (
+            |node| (node.usage.memory_bytes, node.usage.memory_limit_bytes) = (9, 9),
+            "node 2 is full",
+        ),
+        (|node| node.clock_problem = Some("has a bad clock".into()), "node 2 has a bad clock"),
         (|node| node.unproven = 1, "1 copies that have not caught up"),
         (|node| node.not_in_step = 1, "1 partitions have a copy that is not in step"),
         (|node| node.incarnation += 9, "have not heard from it"),
@@ -39,6 +44,22 @@ fn any_doubt_about_one_node_makes_the_cluster_unhealthy() {
         assert!(!status.healthy, "{expected}");
         let problem = &status.problems[0];
         assert!(problem.contains(expected), "{problem}");
+    }
+}
+
+#[test]
+fn lag_is_blamed_on_the_node_that_the_lagging_links_share() {
+    let cases: [&[(u32, u32)]; 3] =
+        [&[(0, 2), (1, 2), (3, 2)], &[(2, 0), (2, 1), (2, 3)], &[(0, 2)]];
+    for lagging in cases {
+        let cluster = FakeCluster::start();
+        for (&active, node) in &mut cluster.world().statuses {
+            let links = node.links.iter_mut().filter(|link| lagging.contains(&(active, link.peer)));
+            links.for_each(|link| link.lag_ms = 5000);
+        }
+        let status = cluster.admin().status().unwrap();
+        assert!(!status.healthy);
+        assert_eq!(status.problems, ["node 2 is lagging: it holds copies back by 5000 ms"]);
     }
 }
 

@@ -122,7 +122,8 @@ impl fmt::Display for Waiting {
     }
 }
 
-pub(super) fn name_nodes(nodes: &[NodeId]) -> String {
+/// "node 1", or "nodes 1, 2".
+pub fn name_nodes(nodes: &[NodeId]) -> String {
     let ids: Vec<String> = nodes.iter().map(NodeId::to_string).collect();
     format!("{} {}", if ids.len() == 1 { "node" } else { "nodes" }, ids.join(", "))
 }

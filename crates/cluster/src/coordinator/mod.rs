@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
 pub use force::{ForcePlan, PossibleLoss};
-pub use health::{Health, WaitReason, Waiting};
+pub use health::{Health, WaitReason, Waiting, name_nodes};
 use moves::Throttle;
 use outliers::OutlierDetector;
 use reconciler::{Decision, Reconciler, Timers};

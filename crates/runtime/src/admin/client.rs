@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use braidstream_cluster::{Map, Plan, PossibleLoss, Rebalance};
 use braidstream_config::{Address, Secret, read_password};
+use braidstream_replication::NodeId;
 use braidstream_seats::resp::{Connection, OwnedReply, Value};
 use rustls::pki_types::ServerName;
 use rustls::{ClientConnection, StreamOwned};
@@ -66,6 +67,11 @@ impl Admin {
 
     pub fn cancel_moves(&self) -> Result<()> {
         self.operate(Operation::CancelMoves)
+    }
+
+    /// Keeps actives off a node, or lets it have them again. Returns without waiting for them.
+    pub fn set_drained(&self, node: NodeId, drained: bool) -> Result<()> {
+        self.operate(Operation::Drain { node, drained })
     }
 
     /// Ends the wait of partitions that have too few copies to elect an active safely.

@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use braidstream_cluster::{Map, MoveCounts, Partition, Waiting};
+use braidstream_cluster::{Map, MoveCounts, Partition, Waiting, name_nodes};
 use braidstream_replication::NodeId;
 use serde::Serialize;
 
-use crate::admin::{NodeState, NodeStatus};
+use crate::admin::{Condition, NodeState, NodeStatus, lag};
 
 /// The version of the JSON form of [`ClusterStatus`].
 pub const STATUS_FORMAT: u32 = 1;
@@ -14,16 +14,19 @@ pub const STATUS_FORMAT: u32 = 1;
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct ClusterStatus {
     pub format: u32,
-    /// Every partition has an active, and all its copies are proven and in step.
+    /// Every partition has an active, and all its copies are proven and in step. No node has a
+    /// condition.
     pub healthy: bool,
     /// Why it is not healthy, and anything else that is wrong.
     pub problems: Vec<String>,
+    /// The nodes that are slow, full, skewed or lagging. `problems` has the same in words.
+    pub conditions: Vec<Condition>,
     pub max_lag_ms: u64,
     pub partitions: usize,
     pub without_active: usize,
     /// Why partitions have no active, if the Raft leader could say.
     pub waiting: Vec<Waiting>,
-    /// Partitions whose active is not on the node where it belongs.
+    /// Partitions whose active is not on the node where it belongs, unless that is drained.
     pub away_from_home: usize,
     pub moves: MoveCounts,
     /// Links that are up at both ends.
@@ -46,7 +49,9 @@ impl ClusterStatus {
             healthy: true,
             partitions: map.partition_count(),
             without_active: count(&map, |entry| entry.active().is_none()),
-            away_from_home: count(&map, |entry| entry.active().is_some_and(|id| id != entry.home)),
+            away_from_home: count(&map, |entry| {
+                entry.active().is_some_and(|id| id != entry.home) && !map.is_drained(entry.home)
+            }),
             moves: map.move_counts(),
             map_version: map.version(),
             map,
@@ -54,20 +59,17 @@ impl ClusterStatus {
         };
         for (id, answer) in answers {
             let fault = match &answer {
-                Ok(node) => node.unready_reason().or_else(|| status.fault_of(node)),
+                Ok(node) => node.absence().or_else(|| status.fault_of(node)),
                 Err(why) => Some(format!("is down ({why})")),
             };
             if let Some(fault) = fault {
                 status.healthy &= !status.map.uses(id);
                 status.problems.push(format!("node {id} {fault}"));
             }
-            if let Ok(NodeStatus { clock_problem: Some(problem), .. }) = &answer {
-                status.healthy = false;
-                status.problems.push(format!("node {id} {problem}"));
-            }
             let down = || NodeStatus { id, state: NodeState::Down, ..NodeStatus::default() };
             status.nodes.push(answer.unwrap_or_else(|_| down()));
         }
+        status.judge_conditions();
         status.judge_partitions();
         status.sum_up_nodes();
         status
@@ -103,6 +105,23 @@ impl ClusterStatus {
         }
     }
 
+    /// They are listed first, being the likely cause of the other problems.
+    fn judge_conditions(&mut self) {
+        // A slow node may have an old map, or may not have answered in time.
+        self.nodes.iter_mut().for_each(|node| node.take_marks_from(&self.map));
+        let caused = lag::blame(&self.nodes);
+        for node in &mut self.nodes {
+            node.caused_lag_ms = caused.get(&node.id).copied().unwrap_or(0);
+        }
+        let is_running =
+            |node: &&NodeStatus| node.state != NodeState::Down || self.map.is_alive(node.id);
+        self.conditions =
+            self.nodes.iter().filter(is_running).flat_map(NodeStatus::conditions).collect();
+        self.healthy &= self.conditions.is_empty();
+        let sentences = self.conditions.iter().map(|it| format!("node {} {}", it.node, it.detail));
+        self.problems.splice(..0, sentences);
+    }
+
     fn judge_partitions(&mut self) {
         let mut problems = Vec::new();
         if !self.map.is_bootstrapped() {
@@ -124,7 +143,13 @@ impl ClusterStatus {
         let reported: usize = self.nodes.iter().map(|node| node.not_in_step as usize).sum();
         let short = reported.max(count(&self.map, |entry| !entry.assignment.excluded.is_empty()));
         if short > 0 {
-            problems.push(format!("{short} partitions have a copy that is not in step"));
+            let mut problem = format!("{short} partitions have a copy that is not in step");
+            let excluded = self.map.partitions().flat_map(|(_, entry)| &entry.assignment.excluded);
+            let behind = Vec::from_iter(BTreeSet::from_iter(excluded.copied()));
+            if !behind.is_empty() {
+                problem += &format!("; waiting for {}", name_nodes(&behind));
+            }
+            problems.push(problem);
         }
         self.healthy &= problems.is_empty();
         self.problems.extend(problems);

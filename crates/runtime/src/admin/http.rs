@@ -68,7 +68,13 @@ async fn serve(mut listener: TcpListener, router: Router) -> ! {
 }
 
 fn readiness(status: &NodeStatus) -> Response {
-    status.unready_reason().map_or_else(|| "ready\n".into_response(), |why| unavailable(&why))
+    match (status.unready_reason(), status.conditions().first()) {
+        (Some(why), _) => unavailable(&why),
+        (None, Some(harmless)) => {
+            format!("ready, but the node {}\n", harmless.detail).into_response()
+        }
+        (None, None) => "ready\n".into_response(),
+    }
 }
 
 fn unavailable(why: &str) -> Response {

@@ -7,7 +7,7 @@ use braidstream_replication::NodeId;
 use crate::admin::{NodeState, NodeStatus};
 
 /// A node that causes this much lag makes the cluster unhealthy.
-pub const LAGGING_MS: u64 = 1000;
+pub(crate) const LAGGING_MS: u64 = 1000;
 
 /// The worst lag that each node causes.
 pub(crate) fn blame(nodes: &[NodeStatus]) -> BTreeMap<NodeId, u64> {
@@ -21,7 +21,8 @@ pub(crate) fn blame(nodes: &[NodeStatus]) -> BTreeMap<NodeId, u64> {
             (None, Some(_)) => false,
             _ => from_active.count() > to_replica.count(),
         };
-        let worst = caused.entry(if is_actives_fault { active.id } else { replica.id }).or_insert(0);
+        let worst =
+            caused.entry(if is_actives_fault { active.id } else { replica.id }).or_insert(0);
         *worst = lag_ms.max(*worst);
     }
     caused

@@ -1,5 +1,6 @@
 //! A node's status as Prometheus metrics.
 
+use braidstream_cluster::SlowCause;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
@@ -32,6 +33,12 @@ pub fn metrics(status: &NodeStatus) -> String {
         ends.get_or_create(&[("reason", reason.clone())]).inc_by(count);
     }
     registry.register("stream_ends", "Streams ended", ends);
+    let slow = Family::<Label, Gauge>::default();
+    for cause in SlowCause::ALL {
+        let is_cause = status.slow.is_some_and(|slowness| slowness.cause == cause);
+        slow.get_or_create(&[("cause", cause.name().into())]).set(is_cause.into());
+    }
+    registry.register("slow", "Whether the node is much slower than its peers", slow);
     for (name, help, value_of) in LINK_GAUGES {
         let family = Family::<Label, Gauge>::default();
         for link in &status.links {
@@ -59,6 +66,7 @@ fn gauges(status: &NodeStatus) -> Vec<Row<u64>> {
     vec![
         ("ready", "Whether /ready succeeds", status.unready_reason().is_none().into()),
         ("loading", "Whether the node is loading", (status.state == NodeState::Loading).into()),
+        ("drained", "Whether an operator keeps actives off the node", status.drained.into()),
         ("loaded_bytes", "Bytes loaded from disk at the start", status.loaded_bytes),
         ("to_load_bytes", "Bytes on disk at the start", status.bytes_to_load),
         ("incarnation", "Rises with each start of the node", status.incarnation),

@@ -5,9 +5,11 @@
 
 mod client;
 mod cluster_status;
+mod conditions;
 mod credential_status;
 mod found;
 mod http;
+mod lag;
 mod metrics;
 mod node_status;
 mod request;
@@ -16,6 +18,7 @@ mod verify;
 
 pub use crate::admin::client::Admin;
 pub use crate::admin::cluster_status::{ClusterStatus, STATUS_FORMAT};
+pub use crate::admin::conditions::{Condition, ConditionKind};
 pub use crate::admin::credential_status::CredentialStatus;
 pub use crate::admin::http::serve_http;
 pub use crate::admin::metrics::metrics;

@@ -3,9 +3,12 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use braidstream_cluster::{Map, Slowness};
 use braidstream_config::{Config, Member};
 use braidstream_replication::{Epoch, Incarnation, NodeId, PartitionId, Seqno};
 use serde::{Deserialize, Serialize};
+
+use crate::admin::ConditionKind;
 
 use crate::admin::CredentialStatus;
 
@@ -37,6 +40,11 @@ pub struct NodeStatus {
     pub clock_skew_ms: i64,
     /// Set if the skew is too large, or cluster time cannot start.
     pub clock_problem: Option<String>,
+    /// Set from when the cluster judges the node slow until it has recovered.
+    pub slow: Option<Slowness>,
+    pub drained: bool,
+    /// The worst lag that is this node's fault. The asker works it out from all the nodes' links.
+    pub caused_lag_ms: u64,
     pub actives: u32,
     pub replicas: u32,
     pub learners: u32,
@@ -165,6 +173,10 @@ impl NodeStatus {
         }
     }
 
+    pub fn take_marks_from(&mut self, map: &Map) {
+        (self.slow, self.drained) = (map.slowness(self.id), map.is_drained(self.id));
+    }
+
     /// The worst lag of any replica that an active here feeds.
     pub fn max_lag_ms(&self) -> u64 {
         self.links.iter().map(|link| link.lag_ms).max().unwrap_or(0)
@@ -178,8 +190,14 @@ impl NodeStatus {
         self.loaded_bytes.saturating_mul(100) / self.bytes_to_load.max(1)
     }
 
-    /// Why the node is not yet a full member of its cluster, if it is not.
+    /// Why the node is not fit for clients, if it is not. A skewed clock does them no harm.
     pub fn unready_reason(&self) -> Option<String> {
+        let harmful = self.conditions().into_iter().find(|it| it.kind != ConditionKind::Skewed);
+        self.absence().or(harmful.map(|condition| condition.detail))
+    }
+
+    /// Why the node is not a full member of its cluster, if it is not.
+    pub(crate) fn absence(&self) -> Option<String> {
         match self.state {
             _ if self.waiting_reason.is_some() => self.waiting_reason.clone(),
             NodeState::Loading => Some(format!("is loading ({}%)", self.percent_loaded())),

@@ -1,7 +1,7 @@
 //! The requests and their answers.
 
 use braidstream_cluster::{Health, Map, Plan, PossibleLoss, Rebalance};
-use braidstream_replication::{PartitionId, Seqno};
+use braidstream_replication::{NodeId, PartitionId, Seqno};
 use serde::{Deserialize, Serialize};
 
 use crate::admin::NodeStatus;
@@ -43,6 +43,8 @@ pub enum Operation {
     Health,
     /// Forces the elections of the waiting partitions. Gives [`Response::Losses`].
     Force { dry_run: bool },
+    /// Gives [`Response::Done`], once the map says so. The actives move afterwards.
+    Drain { node: NodeId, drained: bool },
 }
 
 /// On the wire, just the content: the asker knows which kind to expect.
