@@ -23,7 +23,7 @@ pub use crate::access::{ClientAccess, ClientCredentials, Login, NotAdmin};
 pub use crate::door::{Door, Place};
 pub use crate::holder::{Holder, NODE_NAME, OBSERVER_NAME, name_of_node};
 pub use crate::stream::Stream;
-pub use crate::tls::{PortTls, TlsError, certificates, private_key, trusting};
+pub use crate::tls::{CertificateSummary, PortTls, TlsError, certificates, private_key, trusting};
 pub use crate::transport::{AsyncStream, HANDSHAKE_TIMEOUT, Transport};
 
 /// Connections that may wait to be accepted. Thousands of clients reconnect at once after a restart.

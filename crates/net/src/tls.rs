@@ -50,9 +50,15 @@ pub(crate) struct MutualTls {
     pub files: NodeTls,
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
+    pub summary: CertificateSummary,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct CertificateSummary {
     pub holder: Holder,
     /// When the certificate ends, or its CA if that is sooner. In Unix seconds.
     pub expires_at: i64,
+    pub trusted_cas: usize,
 }
 
 impl PortTls {
@@ -105,7 +111,8 @@ impl MutualTls {
         server.send_tls13_tickets = 0;
         server.session_storage = Arc::new(rustls::server::NoServerSessionStorage {});
         let (client, server) = (Arc::new(client), Arc::new(server));
-        Ok(Self { files: files.clone(), client, server, holder, expires_at })
+        let summary = CertificateSummary { holder, expires_at, trusted_cas: authorities.len() };
+        Ok(Self { files: files.clone(), client, server, summary })
     }
 }
 

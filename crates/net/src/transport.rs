@@ -12,7 +12,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use crate::tls::{MutualTls, node_name};
+use crate::tls::{CertificateSummary, MutualTls, node_name};
 use crate::{Holder, Stream, TlsError};
 
 /// How long a name lookup, connect and TLS handshake may take together.
@@ -59,9 +59,9 @@ impl Transport {
         Ok(())
     }
 
-    /// Whom its own certificate names, and when that or its CA ends, in Unix seconds.
-    pub fn certificate(&self) -> Option<(Holder, i64)> {
-        self.tls().map(|tls| (tls.holder, tls.expires_at))
+    /// Its own, if it has one.
+    pub fn certificate(&self) -> Option<CertificateSummary> {
+        self.tls().map(|tls| tls.summary)
     }
 
     fn tls(&self) -> Option<Arc<MutualTls>> {

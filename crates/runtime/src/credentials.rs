@@ -58,10 +58,11 @@ impl Credentials {
 
     pub fn status(&self) -> CredentialStatus {
         let own = self.transport.certificate();
-        let ends = own.map(|(_, end)| end).into_iter().chain(self.access.certificate_end());
+        let ends = own.map(|own| own.expires_at).into_iter().chain(self.access.certificate_end());
         CredentialStatus {
             certificate_expires_at: ends.min(),
-            certificate_lacks_id: own.is_some_and(|(holder, _)| holder == Holder::AnyNode),
+            certificate_lacks_id: own.is_some_and(|own| own.holder == Holder::AnyNode),
+            trusted_cas: own.map_or(0, |own| own.trusted_cas),
             reload_failures: self.failures.lock().expect("a panic aborts").clone(),
         }
     }

@@ -120,7 +120,7 @@ impl Map {
     fn change_state(&mut self, node: NodeId, to: MemberState) -> Result<&mut Member, CommandError> {
         let members = Arc::make_mut(&mut self.members);
         let member = members.get_mut(&node).ok_or(CommandError::UnknownNode(node))?;
-        self.share_owed |= member.state == MemberState::Lost && to.is_alive();
+        self.departures.share_owed |= member.state == MemberState::Lost && to.is_alive();
         member.state = to;
         member.revision = self.version + 1;
         Ok(member)
@@ -166,6 +166,7 @@ impl Map {
             return Err(CommandError::Stale);
         }
         Arc::make_mut(&mut self.members).remove(&node);
+        Arc::make_mut(&mut self.departures.removed).insert(node);
         Ok(())
     }
 
@@ -210,6 +211,7 @@ impl Map {
         for node in &plan.removed {
             members.get_mut(node).ok_or(CommandError::UnknownNode(*node))?.removing = true;
         }
+        Arc::make_mut(&mut self.departures.removed).retain(|node| !members.contains_key(node));
         self.members = Arc::new(members);
         let before = self.move_counts();
         for (id, to) in &plan.moves {
@@ -217,7 +219,7 @@ impl Map {
         }
         let done = if before.remaining() == 0 { 0 } else { before.done() };
         self.planned_moves = done + self.move_counts().remaining();
-        self.share_owed &= !plan.evens_out;
+        self.departures.share_owed &= !plan.evens_out;
         self.plan_id += 1;
         Ok(())
     }
@@ -232,7 +234,7 @@ impl Map {
             member.removing = false;
         }
         self.planned_moves = done + self.move_counts().remaining();
-        self.share_owed = false;
+        self.departures.share_owed = false;
         self.plan_id += 1;
         Ok(())
     }

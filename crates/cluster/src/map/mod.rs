@@ -1,6 +1,7 @@
 //! The cluster map: the state that Raft replicates.
 
 mod apply;
+mod departures;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,6 +9,7 @@ use std::sync::Arc;
 use braidstream_replication::{Assignment, Incarnation, NodeId, PartitionId};
 use serde::{Deserialize, Serialize};
 
+use self::departures::Departures;
 use crate::{Member, MemberState, Partition, Slowness};
 
 pub const MAX_PARTITIONS: u32 = 16_384;
@@ -29,8 +31,7 @@ pub struct Map {
     plan_id: u64,
     /// How many moves have been queued since there were last none.
     planned_moves: usize,
-    /// A lost node has returned, and has not been given its share yet.
-    share_owed: bool,
+    departures: Departures,
 }
 
 /// The progress of the current rebalance, or of the last one.
@@ -73,6 +74,11 @@ impl Map {
 
     pub fn member(&self, node: NodeId) -> Option<&Member> {
         self.members.get(&node)
+    }
+
+    /// Whether an operator has removed `node`, and has not added it again.
+    pub fn was_removed(&self, node: NodeId) -> bool {
+        self.departures.removed.contains(&node)
     }
 
     pub fn is_alive(&self, node: NodeId) -> bool {
@@ -160,6 +166,6 @@ impl Map {
     }
 
     pub(crate) fn is_share_owed(&self) -> bool {
-        self.share_owed
+        self.departures.share_owed
     }
 }

@@ -15,6 +15,8 @@ pub struct CredentialStatus {
     pub certificate_expires_at: Option<i64>,
     /// The node's key would pass for any node's.
     pub certificate_lacks_id: bool,
+    /// Shows that a node has taken up a step in replacing the CA.
+    pub trusted_cas: usize,
     /// Why files are not in use. The node goes on with what it loaded before.
     pub reload_failures: Vec<String>,
 }

@@ -11,6 +11,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use braidstream_config::open_private;
 use braidstream_log::FileStamp;
 
 const MAGIC: &[u8; 8] = b"BRAIDRFT";
@@ -78,7 +79,7 @@ impl FrameFile {
     /// Atomically replaces whatever is at `path` with a file of one frame.
     pub fn create(path: &Path, body: &[u8]) -> io::Result<Self> {
         let draft = path.with_extension("draft");
-        let file = File::create(&draft)?;
+        let file = open_private(File::options().write(true).truncate(true), &draft)?;
         let mut file = Self { stamp: FileStamp::of(&file.metadata()?), file, end: 0, zeroed_to: 0 };
         let mut bytes = MAGIC.to_vec();
         put_frame(&mut bytes, &FORMAT_VERSION.to_le_bytes());

@@ -1,0 +1,8 @@
+//! Who is let in, on real nodes with passwords and TLS on every port.
+
+mod certificates;
+mod passwords;
+mod peers;
+mod ports;
+mod rotation;
+mod site;

@@ -1,0 +1,95 @@
+//! The two passwords, and the files that hold secrets or data.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use crate::site::{RELOAD_TIME, Site, assert_refused, say, within};
+
+const CANCEL: &str = r#"BRAID {"v1":{"operate":"cancel_moves"}}"#;
+
+#[test]
+fn the_applications_password_looks_and_only_the_admin_password_changes() {
+    let site = Site::running(4);
+    for look in ["status", "verify", "force-election", "rebalance --remove 3 --dry-run"] {
+        site.admin("password", look).unwrap();
+    }
+    let before = site.cluster.admin().status().unwrap().map;
+    for change in ["rebalance --remove 3", "rebalance --cancel", "drain 3"] {
+        assert_refused(site.admin("password", change), "needs the admin password");
+    }
+    let mut application = site.log_in(1, &site.read("password")).unwrap();
+    for request in [CANCEL, r#"BRAID {"v1":{"operate":{"force":{"dry_run":false}}}}"#] {
+        assert!(say(&mut application, request).contains("needs the admin password"), "{request}");
+    }
+    assert_eq!(site.cluster.admin().status().unwrap().map.plan_id(), before.plan_id());
+    site.admin("admin-password", "rebalance --remove 3").unwrap();
+}
+
+#[test]
+fn a_cluster_without_an_admin_password_says_how_to_add_one_and_takes_it_while_running() {
+    let mut site = Site::running(1);
+    let mut operator = site.log_in(0, &site.read("admin-password")).unwrap();
+    assert_eq!(say(&mut operator, CANCEL), "null");
+
+    site.edit_configs(|config| config.admin_password = None);
+    within(RELOAD_TIME, "the open connection loses its rights", || {
+        say(&mut operator, CANCEL) != "null"
+    });
+    assert_refused(site.admin("password", "rebalance --cancel"), "add admin_password =");
+
+    site.write("new", "sesame");
+    site.edit_configs(|config| config.admin_password = Some("sesame".into()));
+    within(RELOAD_TIME, "the new one works", || site.admin("new", "rebalance --cancel").is_ok());
+    assert!(say(&mut operator, CANCEL).contains("needs the admin password"));
+}
+
+#[test]
+fn a_broken_config_keeps_the_passwords_and_is_reported_without_its_text() {
+    let site = Site::running(1);
+    let good = site.read("node0/config.toml");
+    site.write("node0/config.toml", &format!("hunter2\n{good}"));
+    let status = || site.admin("password", "status").unwrap();
+    within(RELOAD_TIME, "status reports the file", || {
+        status().contains("config.toml is malformed")
+    });
+    assert!(!status().contains("hunter2") && site.log_in(0, "wrong").is_err());
+    site.write("node0/config.toml", &good);
+    within(RELOAD_TIME, "the report ends", || !status().contains("warning"));
+}
+
+#[test]
+fn nothing_with_data_or_secrets_is_open_to_other_users() {
+    let mut site = Site::new(1);
+    // As an operator would make a mount point, and as an earlier release left its output.
+    fs::create_dir(site.cluster.data_dir(0)).unwrap();
+    site.write("changes", "");
+    for (name, mode) in [("node0/data", 0o755), ("changes", 0o644)] {
+        fs::set_permissions(site.path(name), Permissions::from_mode(mode)).unwrap();
+    }
+    site.start();
+    site.set("seat:1");
+    let tail = site.tail("observer");
+    site.wait_for_change("seat:1");
+    drop(tail);
+    site.run("certs new-ca --dir .").unwrap();
+    site.cluster.kill_all().unwrap();
+
+    let mut open = Vec::new();
+    list_open_files(site.folder.path(), &mut open);
+    open.retain(|name| {
+        !["data/identity.json", "log"].map(|it| site.path("node0").join(it)).contains(name)
+    });
+    assert!(open.is_empty(), "{open:?}");
+}
+
+fn list_open_files(folder: &Path, open: &mut Vec<std::path::PathBuf>) {
+    for entry in fs::read_dir(folder).unwrap().map(Result::unwrap) {
+        let metadata = entry.metadata().unwrap();
+        if metadata.is_dir() {
+            list_open_files(&entry.path(), open);
+        } else if metadata.permissions().mode() & 0o077 != 0 {
+            open.push(entry.path());
+        }
+    }
+}
