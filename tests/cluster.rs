@@ -6,8 +6,9 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
+use braidstream_bench::client::Client;
 use braidstream_local::{Cluster, Plan, PortBlock, Process, Signal};
-use braidstream_seats::resp::{Connection, OwnedReply, Value};
+use braidstream_seats::resp::{Connection, OwnedReply};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_braidstream");
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -41,13 +42,7 @@ fn start(folder: &Path, nodes: u32) -> Cluster {
 
 /// Follows redirections.
 fn call(address: &str, words: &[&str]) -> OwnedReply {
-    let reply = Connection::connect(address, PATIENCE).unwrap().call(words).unwrap();
-    match &reply {
-        Value::Error(text) if text.starts_with(b"MOVED") => {
-            call(str::from_utf8(text).unwrap().rsplit(' ').next().unwrap(), words)
-        }
-        _ => reply,
-    }
+    Client::new(None, PATIENCE).call_via(address, words).unwrap()
 }
 
 fn hold_seats(address: &str) {

@@ -3,6 +3,7 @@
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
+use braidstream_bench::client::hash_tags;
 use braidstream_bench::{Load, Options, Report, WorkloadName};
 use braidstream_cluster::Map;
 use braidstream_config::{Address, Route};
@@ -11,8 +12,7 @@ use braidstream_peer::{Relay, StreamTrace};
 use braidstream_replication::wire::{Hello, Open, ToProducer};
 use braidstream_replication::{FIRST_OBSERVER_ID, History, NodeId, PartitionId};
 use braidstream_runtime::admin::{ClusterStatus, NodeStatus};
-use braidstream_seats::port::partition_of;
-use braidstream_seats::resp::{Connection, OwnedReply, key_slot};
+use braidstream_seats::resp::{Connection, OwnedReply};
 use tempfile::TempDir;
 
 pub const PATIENCE: Duration = Duration::from_secs(60);
@@ -55,7 +55,7 @@ impl Rig {
             relay
         }));
         cluster.start_all().unwrap();
-        let (map, tags) = (Map::default(), tags(partitions as usize));
+        let (map, tags) = (Map::default(), hash_tags(partitions as usize));
         let mut rig = Self { cluster, subject, relays, map, tags, _folder, _turn };
         rig.settle();
         rig
@@ -168,15 +168,6 @@ impl Drop for Rig {
             eprintln!("node {node}:\n{}", lines[lines.len().saturating_sub(20)..].join("\n"));
         }
     }
-}
-
-fn tags(partitions: usize) -> Vec<u32> {
-    let mut tags = vec![0; partitions];
-    for tag in 1..200_000 {
-        tags[usize::from(partition_of(key_slot(tag.to_string().as_bytes()), partitions))] = tag;
-    }
-    assert!(!tags.contains(&0));
-    tags
 }
 
 #[track_caller]

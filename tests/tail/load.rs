@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use braidstream_seats::resp::{Connection, OwnedReply, Value};
+use braidstream_bench::client;
+use braidstream_seats::resp::{OwnedReply, Value};
 
 use crate::replay::{Contents, Item};
 
@@ -14,26 +15,18 @@ const TIMEOUT: Duration = Duration::from_millis(500);
 /// Follows redirections, and goes back to its first node after any failure.
 pub struct Client {
     seed: String,
-    connections: BTreeMap<String, Connection>,
+    cluster: client::Client,
 }
 
 impl Client {
     pub fn new(seed: &str) -> Self {
-        Self { seed: seed.to_owned(), connections: BTreeMap::new() }
+        Self { seed: seed.to_owned(), cluster: client::Client::new(None, TIMEOUT) }
     }
 
     /// `None` if the outcome is unknown or the request was refused.
     pub fn call(&mut self, words: &[impl AsRef<[u8]>]) -> Option<OwnedReply> {
-        let mut address = self.seed.clone();
-        loop {
-            let known = self.connections.remove(&address);
-            let mut connection = known.or_else(|| Connection::connect(&*address, TIMEOUT).ok())?;
-            let reply = connection.call(words).ok()?;
-            self.connections.insert(address, connection);
-            let Value::Error(text) = reply else { return Some(reply) };
-            let target = str::from_utf8(&text).ok()?.strip_prefix("MOVED ")?.split_once(' ')?.1;
-            address = target.to_owned();
-        }
+        let reply = self.cluster.call_via(&self.seed, words).ok();
+        reply.filter(|reply| !matches!(reply, Value::Error(_)))
     }
 
     pub fn write_until(&mut self, is_done: &AtomicBool) {

@@ -8,13 +8,12 @@ use std::time::{Duration, Instant};
 
 use crate::{Map, Vitals};
 use braidstream_config::{ClusterId, Config, Member, Route};
+use braidstream_peer::{Proxy, Side, Trouble};
 use braidstream_replication::{Incarnation, NodeId};
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
 use tokio::runtime::Runtime;
-use tokio::sync::watch;
 
-use super::proxy;
 use crate::raft::{Control, Error, RequestError};
 
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -24,9 +23,8 @@ pub const A_WHILE: Duration = Duration::from_millis(1500);
 pub struct Cluster {
     pub configs: Vec<Config>,
     running: BTreeMap<NodeId, (Runtime, Control)>,
-    cuts: BTreeMap<(NodeId, NodeId), watch::Sender<bool>>,
+    proxies: BTreeMap<(NodeId, NodeId), Proxy>,
     is_founded: bool,
-    runtime: Runtime,
     /// Bound and never listening, which keeps a dead node's port from being given out again.
     _ports: Vec<TcpSocket>,
     _folder: TempDir,
@@ -80,16 +78,8 @@ impl Cluster {
             join: (me.id >= founders).then(|| me.clone()),
             ..Config::new(cluster_id, me.id, members[..founders as usize].to_vec())
         });
-        let (configs, running, cuts) = (configs.collect(), BTreeMap::new(), BTreeMap::new());
-        Self {
-            configs,
-            running,
-            cuts,
-            is_founded: false,
-            runtime: runtime(),
-            _ports: ports,
-            _folder: folder,
-        }
+        let (configs, running, proxies) = (configs.collect(), BTreeMap::new(), BTreeMap::new());
+        Self { configs, running, proxies, is_founded: false, _ports: ports, _folder: folder }
     }
 
     /// A registered cluster whose connections can be cut.
@@ -101,16 +91,17 @@ impl Cluster {
     }
 
     pub fn add_proxies(&mut self) {
-        let _context = self.runtime.enter();
         let targets: Vec<_> =
             self.configs.iter().map(|c| (c.node_id, c.control_listen())).collect();
         for config in &mut self.configs {
             for &(node, target) in &targets {
-                let listener = braidstream_net::listen((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
-                let control = Some(listener.local_addr().unwrap().into());
-                config.routes.push(Route { node, link: None, control });
-                let cut = self.cuts.entry((config.node_id, node)).or_default();
-                tokio::spawn(proxy::forward(listener, target, cut.subscribe()));
+                let proxy = Proxy::start(target.to_string()).unwrap();
+                config.routes.push(Route {
+                    node,
+                    link: None,
+                    control: Some(proxy.address().into()),
+                });
+                self.proxies.insert((config.node_id, node), proxy);
             }
         }
     }
@@ -231,15 +222,13 @@ impl Cluster {
 
     pub fn cut(&self, side: &[NodeId], other_side: &[NodeId]) {
         for (&a, &b) in side.iter().flat_map(|a| other_side.iter().map(move |b| (a, b))) {
-            self.cuts[&(a, b)].send_replace(true);
-            self.cuts[&(b, a)].send_replace(true);
+            self.proxies[&(a, b)].trouble(Side::Dialer, Trouble::Severed);
+            self.proxies[&(b, a)].trouble(Side::Dialer, Trouble::Severed);
         }
     }
 
     pub fn heal(&self) {
-        for cut in self.cuts.values() {
-            cut.send_replace(false);
-        }
+        self.proxies.values().for_each(Proxy::heal);
     }
 
     pub fn log_file(&self, id: NodeId) -> PathBuf {

@@ -4,4 +4,3 @@ mod cluster;
 mod forgetting;
 mod leadership;
 mod membership;
-mod proxy;
