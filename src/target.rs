@@ -27,14 +27,18 @@ pub struct Target {
 
 impl Target {
     pub fn admin(&self) -> Result<Admin> {
-        let admin = Admin::new([self.node.to_string()]).with_password(self.password()?);
+        let admin = Admin::new([self.node.to_string()]).with_password(password_in_environment());
         admin.with_password_file(self.password_file.as_deref())?.with_ca(self.ca.as_deref())
     }
 
     pub fn password(&self) -> Result<Option<String>> {
         Ok(match &self.password_file {
             Some(path) => Some(read_password(path)?),
-            None => std::env::var("BRAIDSTREAM_PASSWORD").ok(),
+            None => password_in_environment(),
         })
     }
+}
+
+fn password_in_environment() -> Option<String> {
+    std::env::var("BRAIDSTREAM_PASSWORD").ok()
 }

@@ -2,7 +2,8 @@
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use crate::site::{RELOAD_TIME, Site, assert_refused, say, within};
 
@@ -59,6 +60,22 @@ fn a_broken_config_keeps_the_passwords_and_is_reported_without_its_text() {
 }
 
 #[test]
+fn a_password_and_a_ca_may_come_through_pipes() {
+    let site = Site::running(1);
+    let (binary, node) = (env!("CARGO_BIN_EXE_braidstream"), site.cluster.client_address(0));
+    let line =
+        format!("{binary} verify --node {node} --password-file <(cat password) --ca <(cat ca.pem)");
+    assert!(
+        Command::new("bash")
+            .args(["-c", &line])
+            .current_dir(site.path("."))
+            .status()
+            .unwrap()
+            .success()
+    );
+}
+
+#[test]
 fn nothing_with_data_or_secrets_is_open_to_other_users() {
     let mut site = Site::new(1);
     // As an operator would make a mount point, and as an earlier release left its output.
@@ -83,7 +100,7 @@ fn nothing_with_data_or_secrets_is_open_to_other_users() {
     assert!(open.is_empty(), "{open:?}");
 }
 
-fn list_open_files(folder: &Path, open: &mut Vec<std::path::PathBuf>) {
+fn list_open_files(folder: &Path, open: &mut Vec<PathBuf>) {
     for entry in fs::read_dir(folder).unwrap().map(Result::unwrap) {
         let metadata = entry.metadata().unwrap();
         if metadata.is_dir() {

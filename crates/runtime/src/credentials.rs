@@ -1,5 +1,6 @@
 //! Keeps a node's passwords and certificates the same as its files, without a restart.
 
+use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -93,6 +94,10 @@ impl Reloader {
         files: Vec<PathBuf>,
         take_up: fn(&mut Self) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
+        // A pipe gives its contents only once.
+        if files.iter().any(|file| file.metadata().is_ok_and(|it| it.file_type().is_fifo())) {
+            return Ok(());
+        }
         let contents = Some(files.iter().map(|file| fs::read(file).ok()).collect());
         if contents != self.loaded[part] {
             take_up(self)?;

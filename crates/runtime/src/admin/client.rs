@@ -2,7 +2,7 @@
 
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -11,7 +11,7 @@ use braidstream_config::{Address, Secret, read_password};
 use braidstream_replication::NodeId;
 use braidstream_seats::resp::{Connection, OwnedReply, Value};
 use rustls::pki_types::ServerName;
-use rustls::{ClientConnection, StreamOwned};
+use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use serde::de::DeserializeOwned;
 
 use crate::admin::{NodeState, NodeStatus, Operation, Request};
@@ -27,7 +27,8 @@ pub struct Admin {
     pub(crate) seeds: Vec<String>,
     pub(crate) newest_map: Mutex<Map>,
     password: Option<Secret>,
-    /// The files are read for each request, so that a long run follows their changes.
+    tls: Option<Arc<ClientConfig>>,
+    /// The files are read again for each request, so that a long run follows their changes.
     password_file: Option<PathBuf>,
     ca: Option<PathBuf>,
 }
@@ -36,7 +37,14 @@ impl Admin {
     /// `seeds` are client addresses of any of the cluster's nodes.
     pub fn new(seeds: impl IntoIterator<Item = String>) -> Self {
         let seeds = seeds.into_iter().collect();
-        Self { seeds, newest_map: Mutex::default(), password: None, password_file: None, ca: None }
+        Self {
+            seeds,
+            newest_map: Mutex::default(),
+            password: None,
+            tls: None,
+            password_file: None,
+            ca: None,
+        }
     }
 
     pub fn with_password(self, password: Option<String>) -> Self {
@@ -45,14 +53,14 @@ impl Admin {
 
     /// Takes the password from this file, in place of any other.
     pub fn with_password_file(self, file: Option<&Path>) -> Result<Self> {
-        file.map(read_password).transpose()?;
-        Ok(Self { password_file: file.map(Path::to_owned), ..self })
+        let password = file.map(read_password).transpose()?.map(Secret).or(self.password);
+        Ok(Self { password, password_file: rereadable(file), ..self })
     }
 
     /// Uses TLS, trusting the CA certificate in this PEM file.
     pub fn with_ca(self, ca: Option<&Path>) -> Result<Self> {
-        ca.map(braidstream_net::trusting).transpose()?;
-        Ok(Self { ca: ca.map(Path::to_owned), ..self })
+        let tls = ca.map(braidstream_net::trusting).transpose()?;
+        Ok(Self { tls, ca: rereadable(ca), ..self })
     }
 
     /// One node's status, with its copies if `partitions` is set.
@@ -115,19 +123,24 @@ impl Admin {
     fn exchange(&self, address: &str, request: &Request, timeout: Duration) -> Result<OwnedReply> {
         let in_file = self.password_file.as_deref().map(read_password).transpose()?.map(Secret);
         let password = in_file.as_ref().or(self.password.as_ref());
+        let tls = self.ca.as_deref().map(braidstream_net::trusting).transpose()?;
         let plain = Connection::connect(address, timeout)?;
-        let Some(ca) = &self.ca else {
+        let Some(tls) = tls.or_else(|| self.tls.clone()) else {
             return converse(plain, password, request).map_err(|error| match error.kind() {
                 io::ErrorKind::TimedOut => error.into(),
                 _ => anyhow!("{error} (if its client port has TLS, give --ca)"),
             });
         };
         let host = address.parse::<Address>().map_err(anyhow::Error::msg)?.host;
-        let session =
-            ClientConnection::new(braidstream_net::trusting(ca)?, ServerName::try_from(host)?)?;
+        let session = ClientConnection::new(tls, ServerName::try_from(host)?)?;
         let stream = StreamOwned::new(session, plain.stream().try_clone()?);
         Ok(converse(Connection::new(stream), password, request)?)
     }
+}
+
+/// A pipe gives its contents only once.
+fn rereadable(path: Option<&Path>) -> Option<PathBuf> {
+    path.filter(|path| path.is_file()).map(Path::to_owned)
 }
 
 fn converse(
