@@ -1,0 +1,212 @@
+//! Rule T1. The test's own clock is the truth, and each check allows for how long its calls took.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::ops::RangeInclusive;
+use std::time::{Duration, SystemTime};
+
+use braidstream_chaos::lab::Knob;
+use braidstream_seats::resp::OwnedReply;
+
+use crate::rig::{Rig, SEATS, attempt, eventually};
+
+const HOUR: i64 = 3_600;
+const HOLD_MS: i64 = 600_000;
+const TOLERANCE_MS: i64 = 100;
+
+/// A call's result, and when it may have taken effect, in Unix milliseconds.
+fn timed<T>(call: impl FnOnce() -> T) -> (T, RangeInclusive<i64>) {
+    let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
+    let (before, result) = (now(), call());
+    (result, before..=now())
+}
+
+/// Each hold's key, and when it should end.
+#[derive(Default)]
+struct Holds(Vec<(String, RangeInclusive<i64>)>);
+
+impl Holds {
+    /// Checks the holds so far, and makes more.
+    #[track_caller]
+    fn check(&mut self, rig: &Rig) {
+        for (seat, end) in &self.0 {
+            let taken = rig.call(&["SET", seat, "bob", "NX"]);
+            assert_eq!(taken.as_str(), None, "{seat} went to a second buyer");
+            let (left, asked) = timed(|| rig.call(&["PTTL", seat]).as_integer().unwrap());
+            let (least, most) = (end.start() - asked.end(), end.end() - asked.start());
+            let allowed = least - TOLERANCE_MS..=most + TOLERANCE_MS;
+            assert!(allowed.contains(&left), "{seat} has {left} ms left, not {allowed:?}");
+        }
+        for _ in 0..SEATS {
+            let seat = format!("seat{}", self.0.len());
+            let (_, made) = timed(|| rig.call(&["SET", &seat, "ada", "PX", &HOLD_MS.to_string()]));
+            self.0.push((seat, made.start() + HOLD_MS..=made.end() + HOLD_MS));
+        }
+    }
+}
+
+fn set_clock(rig: &Rig, node: u32, seconds: i64) {
+    rig.lab.turn(node, Knob::ClockSeconds, seconds).unwrap();
+}
+
+fn leader(rig: &mut Rig) -> u32 {
+    rig.wait_until(|status| status.raft_leader.is_some()).raft_leader.unwrap()
+}
+
+#[track_caller]
+fn assert_time(offset_seconds: i64, call: impl FnOnce() -> OwnedReply) {
+    let (reply, asked) = timed(call);
+    let part = |at: usize| reply.as_array().unwrap()[at].as_str().unwrap().parse::<i64>().unwrap();
+    let time = (part(0) - offset_seconds) * 1_000 + part(1) / 1_000;
+    let allowed = asked.start() - TOLERANCE_MS..=asked.end() + TOLERANCE_MS;
+    assert!(allowed.contains(&time), "{time} is not in {allowed:?}");
+}
+
+/// Long enough for several rounds of steering.
+fn let_clocks_act() {
+    std::thread::sleep(Duration::from_millis(500));
+}
+
+#[test]
+fn a_step_of_the_leaders_clock_moves_no_hold_and_no_time_that_a_client_sees() {
+    let (mut rig, mut holds) = (Rig::running(3), Holds::default());
+    holds.check(&rig);
+    let node = leader(&mut rig);
+    for step in [HOUR, -HOUR] {
+        set_clock(&rig, node, step);
+        let_clocks_act();
+        holds.check(&rig);
+        assert_time(0, || rig.ask(node, &["TIME"]).unwrap());
+        for seat in (0..SEATS).map(|seat| format!("brief{seat}")) {
+            assert_time(0, || rig.call(&["EVAL", "return redis.call('TIME')", "1", &seat]));
+            let end = timed(|| ()).1.end() + 200;
+            rig.call(&["SET", &seat, "ada", "PXAT", &end.to_string()]);
+        }
+        let_clocks_act();
+        for seat in (0..SEATS).map(|seat| format!("brief{seat}")) {
+            assert_eq!(rig.call(&["GET", &seat]).as_str(), None, "{seat} outlived its time");
+        }
+    }
+}
+
+#[test]
+fn status_the_metrics_and_the_log_name_a_skewed_node() {
+    let mut rig = Rig::running(3);
+    set_clock(&rig, 1, -HOUR);
+    let status = format!("status --node {}", rig.lab.cluster.client_address(0));
+    let (_, text) = attempt(".".as_ref(), &status);
+    assert!(!text.starts_with("healthy"), "{text}");
+    assert!(text.contains("node 1 has a clock 3600.0 s behind"), "{text}");
+    assert_eq!(text.matches("has a clock").count(), 1, "{text}");
+
+    let mut http = TcpStream::connect(rig.lab.cluster.config(1).listen.http.unwrap()).unwrap();
+    http.write_all(b"GET /metrics HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n").unwrap();
+    let mut metrics = String::new();
+    http.read_to_string(&mut metrics).unwrap();
+    let line = metrics.lines().find(|it| it.starts_with("braidstream_clock_skew_milliseconds"));
+    let skew: i64 = line.unwrap().rsplit(' ').next().unwrap().parse().unwrap();
+    assert!((skew + HOUR * 1_000).abs() <= TOLERANCE_MS, "{skew}");
+
+    eventually("a warning", || rig.log(1).contains("behind cluster time").then_some(()));
+    set_clock(&rig, 1, 0);
+    rig.wait_until(|status| status.healthy);
+}
+
+#[test]
+fn holds_last_across_a_failover_and_restarts_with_a_wrong_clock() {
+    let (mut rig, mut holds) = (Rig::new(3), Holds::default());
+    set_clock(&rig, 0, HOUR);
+    rig.start_all();
+    holds.check(&rig);
+    for (killed, step) in [(1, HOUR), (0, -HOUR), (0, HOUR)] {
+        rig.lab.cluster.kill(killed).unwrap();
+        set_clock(&rig, 0, step);
+        holds.check(&rig);
+        rig.start_all();
+        holds.check(&rig);
+    }
+}
+
+#[test]
+fn holds_last_across_a_restart_of_every_node() {
+    let (mut rig, mut holds) = (Rig::running(3), Holds::default());
+    holds.check(&rig);
+    for (node, step) in [(0, HOUR), (1, -HOUR), (2, HOUR)] {
+        rig.lab.cluster.kill_all().unwrap();
+        set_clock(&rig, node, step);
+        rig.start_all();
+        holds.check(&rig);
+        set_clock(&rig, node, 0);
+    }
+}
+
+#[test]
+fn two_nodes_whose_clocks_disagree_after_a_restart_wait_until_one_is_set_right() {
+    let (mut rig, mut holds) = (Rig::running(2), Holds::default());
+    holds.check(&rig);
+    rig.lab.cluster.kill_all().unwrap();
+    set_clock(&rig, 0, HOUR);
+    rig.lab.cluster.start_all().unwrap();
+    rig.wait_until(|status| status.problems.iter().any(|it| it.contains("cannot tell the time")));
+    assert!(
+        matches!(rig.ask(0, &["TIME"]), Some(OwnedReply::Error(it)) if it.starts_with(b"LOADING"))
+    );
+    set_clock(&rig, 0, 0);
+    rig.start_all();
+    holds.check(&rig);
+}
+
+#[test]
+fn holds_last_while_there_is_no_raft_leader() {
+    let mut rig = Rig::running(5);
+    let mut holds = Holds::default();
+    holds.check(&rig);
+    let status = rig.start_all();
+    let (paused, others) = status.nodes[0].raft_voters.split_at(3);
+    paused.iter().for_each(|&node| rig.lab.cluster.pause(node).unwrap());
+    let (node, admin) = (others[0], rig.lab.cluster.admin());
+    let address = rig.lab.cluster.client_address(node);
+    eventually("no leader", || {
+        admin.node_status(&address, false).ok().filter(|it| it.raft_leader.is_none())
+    });
+    set_clock(&rig, node, HOUR);
+    let_clocks_act();
+    assert_time(0, || rig.ask(node, &["TIME"]).unwrap());
+    paused.iter().for_each(|&node| rig.lab.cluster.resume(node).unwrap());
+    rig.start_all();
+    holds.check(&rig);
+}
+
+#[test]
+fn a_node_that_was_frozen_with_its_clocks_catches_up_before_it_serves() {
+    let (mut rig, mut holds) = (Rig::running(3), Holds::default());
+    holds.check(&rig);
+    rig.lab.cluster.pause(2).unwrap();
+    rig.wait_until(|status| status.away_from_home > 0);
+    rig.lab.turn(2, Knob::FrozenSeconds, 60).unwrap();
+    set_clock(&rig, 2, -60);
+    rig.lab.cluster.resume(2).unwrap();
+    rig.start_all();
+    holds.check(&rig);
+    holds.check(&rig);
+}
+
+#[test]
+fn when_most_clocks_step_only_a_restart_of_every_node_follows_them() {
+    for nodes in [1, 2, 3] {
+        let (mut rig, mut holds) = (Rig::running(nodes), Holds::default());
+        holds.check(&rig);
+        (0..nodes).for_each(|node| set_clock(&rig, node, HOUR));
+        let_clocks_act();
+        holds.check(&rig);
+        rig.wait_until(|it| !it.healthy && it.problems.iter().any(|it| it.contains("most nodes")));
+        if nodes > 1 {
+            rig.lab.cluster.kill(0).unwrap();
+            rig.start_all();
+            holds.check(&rig);
+        }
+        rig.lab.cluster.kill_all().unwrap();
+        rig.start_all();
+        assert_time(HOUR, || rig.call(&["TIME"]));
+    }
+}

@@ -1,0 +1,8 @@
+//! Real nodes, with trouble around them: clocks, files, sectors and pipes.
+
+mod bad_sectors;
+mod clocks;
+mod lost_files;
+mod pipes;
+mod rig;
+mod text_files;

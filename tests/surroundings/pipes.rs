@@ -1,0 +1,107 @@
+//! Standard error and output that are closed, full or blocked.
+
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, PipeReader, PipeWriter, Write};
+use std::os::fd::AsRawFd;
+use std::process::Stdio;
+
+use braidstream_local::{Process, Signal};
+
+use crate::rig::{Rig, command, eventually};
+
+const PANIC: i32 = 101;
+
+fn closed_pipe() -> Stdio {
+    io::pipe().unwrap().1.into()
+}
+
+/// The next write blocks for as long as the reader is kept and not read.
+fn full_pipe() -> (PipeReader, PipeWriter) {
+    let (reader, mut writer) = io::pipe().unwrap();
+    // SAFETY: the descriptor is open, and this command takes no argument.
+    let capacity = unsafe { libc::fcntl(writer.as_raw_fd(), libc::F_GETPIPE_SZ) };
+    writer.write_all(&vec![b'\n'; capacity as usize]).unwrap();
+    (reader, writer)
+}
+
+/// Starts the only node of a cluster again, by hand, logging all that it can.
+fn restart_node(rig: &mut Rig, stderr: Stdio) -> Process {
+    rig.lab.cluster.kill(0).unwrap();
+    let mut node = command("node --log trace --config");
+    node.arg(rig.lab.cluster.folder().config_path(0)).stderr(stderr);
+    Process::spawn(node).unwrap()
+}
+
+fn exit_code(process: &mut Process) -> Option<i32> {
+    eventually("the process ends", || process.try_wait().unwrap()).code()
+}
+
+fn assert_node_serves_stops_and_fails(stderr: impl Fn() -> Stdio) {
+    let mut rig = Rig::running(1);
+    let mut node = restart_node(&mut rig, stderr());
+    rig.fill();
+    node.signal(Signal::TERM).unwrap();
+    assert_eq!(exit_code(&mut node), Some(0));
+
+    let mut node = restart_node(&mut rig, stderr());
+    rig.assert_filled();
+    fs::remove_dir_all(rig.lab.cluster.data_dir(0)).unwrap();
+    assert_eq!(exit_code(&mut node), Some(1));
+
+    fs::write(rig.lab.cluster.folder().config_path(0), "no config").unwrap();
+    assert_eq!(exit_code(&mut restart_node(&mut rig, stderr())), Some(1));
+}
+
+#[test]
+fn a_node_ignores_a_closed_standard_error() {
+    assert_node_serves_stops_and_fails(closed_pipe);
+}
+
+#[test]
+fn a_node_ignores_a_standard_error_on_a_full_disk() {
+    assert_node_serves_stops_and_fails(|| {
+        File::options().write(true).open("/dev/full").unwrap().into()
+    });
+}
+
+#[test]
+fn a_node_ignores_a_blocked_standard_error() {
+    let (_reader, writer) = full_pipe();
+    assert_node_serves_stops_and_fails(|| writer.try_clone().unwrap().into());
+}
+
+#[test]
+fn a_log_that_flows_again_says_that_lines_were_lost() {
+    let (mut rig, (reader, writer)) = (Rig::running(1), full_pipe());
+    // SAFETY: the descriptor is open. With this flag a write to the full pipe fails at once.
+    unsafe { libc::fcntl(writer.as_raw_fd(), libc::F_SETFL, libc::O_NONBLOCK) };
+    let mut node = restart_node(&mut rig, writer.into());
+    rig.fill();
+    let mut lines = BufReader::new(reader).lines().map_while(Result::ok);
+    let reading = std::thread::spawn(move || lines.any(|line| line.contains("were lost")));
+    node.signal(Signal::TERM).unwrap();
+    assert!(reading.join().unwrap());
+}
+
+#[test]
+fn no_command_panics_when_its_reader_has_left() {
+    let rig = Rig::running(1);
+    let (node, folder) = (rig.lab.cluster.client_address(0), tempfile::tempdir().unwrap());
+    let config = rig.lab.cluster.folder().config_path(0);
+    for (line, expected) in [
+        (format!("status --node {node}"), 0),
+        (format!("status --json --node {node}"), 0),
+        (format!("verify --node {node}"), 0),
+        (format!("rebalance --dry-run --node {node}"), 0),
+        (format!("node --check --config {}", config.display()), 0),
+        (format!("chaos record history --seconds 1 --rate 200 --node {node}"), 0),
+        ("chaos check history".into(), 0),
+        ("init --dir new --hosts a.example,b.example,c.example".into(), 0),
+        ("node --config missing".into(), 1),
+        ("chaos check missing".into(), 1),
+    ] {
+        let mut command = command(&line);
+        command.current_dir(&folder).stdout(closed_pipe()).stderr(closed_pipe());
+        assert_eq!(command.status().unwrap().code(), Some(expected), "{line} ({PANIC} is a panic)");
+    }
+}
