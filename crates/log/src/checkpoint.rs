@@ -94,7 +94,9 @@ impl Rounds {
                 return self.publish(shared);
             }
             let mut state = shared.state.lock();
-            self.current = state.supplied.pop_front().map(|image| (image, self.writer.end()));
+            let is_ready = |it: &mut Supplied| it.image.as_mut().is_none_or(|it| it.is_ready());
+            self.current =
+                state.supplied.pop_front_if(is_ready).map(|image| (image, self.writer.end()));
             if self.current.is_none() && state.wanted.is_empty() {
                 let postponed = std::mem::take(&mut state.postponed);
                 state.wanted.extend(postponed);

@@ -102,13 +102,14 @@ impl ImageWriter {
 
 /// Replays an image, calling `advance` with each frame's size. `None` means that it is damaged.
 pub(crate) fn read_image<R: Replay>(
+    copy: R,
     file: &dyn File,
     scanner: &mut Scanner,
     options: &Options,
     (partition, extent): (PartitionId, Extent),
     advance: impl Fn(u64),
 ) -> io::Result<Option<R>> {
-    let mut copy = Some(R::default());
+    let mut copy = Some(copy);
     let (mut expected, end) = (extent.offset, extent.offset + extent.length);
     scanner.scan(file, expected..end, extent.file, |Frame { position, payload }| {
         copy.take_if(|copy| {

@@ -32,7 +32,7 @@ pub use fake::FakeDisk;
 pub use folder::{Folder, Identity};
 pub use frame::{encode_frame, parse_segment};
 pub use inventory::{FileStamp, Watch};
-pub use load::{Cause, Damage, LoadProgress, Loaded, load};
+pub use load::{Cause, Damage, LoadProgress, Loaded, load, load_with};
 pub use log::Log;
 pub use options::Options;
 pub use store::{Monitor, Offer, Stats, Store};

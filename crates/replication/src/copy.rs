@@ -1,5 +1,7 @@
 //! One node's instance of a partition, and the role that it plays.
 
+use std::collections::VecDeque;
+
 use crate::credit::ReceiveWindow;
 use crate::log::Log;
 use crate::outbound::Outbound;
@@ -47,8 +49,17 @@ pub(crate) struct Inbound {
     pub window: ReceiveWindow,
     /// How much of `window` the acknowledgements sent or queued so far return.
     pub returned: u64,
+    /// Data that waits for the state, and its cost. Its credit is not returned meanwhile.
+    pub deferred: VecDeque<Deferred>,
+    pub deferred_bytes: u64,
     pub opened_at: Millis,
     pub heard_at: Millis,
+}
+
+pub(crate) struct Deferred {
+    pub kind: u8,
+    pub body: Vec<u8>,
+    pub wire_bytes: u64,
 }
 
 pub(crate) struct Active<S: State> {

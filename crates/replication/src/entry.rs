@@ -2,7 +2,7 @@
 
 use crate::codec::{Body, Reader, put_varint};
 use crate::wire::Data;
-use crate::{Epoch, Malformed, PartitionId, Seqno};
+use crate::{Epoch, History, Malformed, PartitionId, Seqno};
 
 // Data entries have the kinds that they have on the wire.
 const PROMISE: u8 = 0x01;
@@ -10,6 +10,7 @@ const ROLLBACK: u8 = 0x02;
 const DAMAGED: u8 = 0x03;
 const REPAIRED: u8 = 0x04;
 const DELETE: u8 = 0x05;
+const DURABLE: u8 = 0x06;
 
 /// One step in a copy's life, as the journal keeps it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,6 +22,8 @@ pub enum Entry<'a> {
     Damaged,
     Repaired,
     Delete,
+    /// In place of a snapshot in the image of a state that keeps itself on disk.
+    Durable(Seqno, History),
 }
 
 impl<'a> Entry<'a> {
@@ -33,6 +36,7 @@ impl<'a> Entry<'a> {
             Self::Damaged => put(DAMAGED, Body(&[], &[])),
             Self::Repaired => put(REPAIRED, Body(&[], &[])),
             Self::Delete => put(DELETE, Body(&[], &[])),
+            Self::Durable(seqno, ref history) => put(DURABLE, Body(&[seqno], &history.to_bytes())),
         }
     }
 
@@ -62,6 +66,7 @@ impl<'a> Entry<'a> {
             DAMAGED => Self::Damaged,
             REPAIRED => Self::Repaired,
             DELETE => Self::Delete,
+            DURABLE => Self::Durable(reader.varint()?, History::read(&mut reader)?),
             kind => Self::Data(Data::read(kind, reader.rest())?),
         };
         reader.finish().map(|()| entry)

@@ -32,10 +32,20 @@ pub trait Replay: Default + Send + 'static {
 
     /// Notes that entries after the ones replayed so far were lost.
     fn mark_damaged(&mut self);
+
+    /// Asked after the last entry. A copy that says no is started afresh, as damaged.
+    fn is_consistent(&self) -> bool {
+        true
+    }
 }
 
 /// A copy frozen between two batches, as entries that replace all of its earlier ones.
 pub trait Image: Send + 'static {
+    /// Whether its entries may be read yet.
+    fn is_ready(&mut self) -> bool {
+        true
+    }
+
     /// Appends the next entry, without [`put_entry`]'s header. Returns whether more follow.
     fn next_entry(&mut self, out: &mut Vec<u8>) -> bool;
 }

@@ -32,6 +32,14 @@ struct ArrivingSnapshot<S> {
     state: S,
 }
 
+impl<S> Log<S> {
+    /// Swaps the state, which must be applied, and drops any snapshot that was arriving.
+    pub fn map_state<T>(self, convert: impl FnOnce(S) -> T) -> Log<T> {
+        let Self { tail, commit, applied, aborted, state, history, .. } = self;
+        Log { tail, commit, applied, aborted, state: convert(state), history, arriving: None }
+    }
+}
+
 impl<S: State> Log<S> {
     /// A log of which only the committed `state` at `seqno` is held.
     pub fn at(seqno: Seqno, history: History, state: S) -> Self {
@@ -44,6 +52,22 @@ impl<S: State> Log<S> {
             state,
             history,
             arriving: None,
+        }
+    }
+
+    /// Drops every record, and goes on from `seqno`.
+    pub fn restart_at(&mut self, seqno: Seqno, history: History) {
+        (self.tail, self.history) = (Tail::after(seqno), history);
+        (self.commit, self.applied) = (seqno, seqno);
+        self.aborted.clear();
+    }
+
+    /// Whether the state can take this now.
+    #[inline]
+    pub fn is_ready_for(&self, data: &Data) -> bool {
+        match (&self.arriving, data) {
+            (Some(arriving), Data::SnapshotEnd) => arriving.state.has_absorbed(),
+            _ => self.state.has_room(),
         }
     }
 
@@ -149,7 +173,7 @@ impl<S: State> Log<S> {
                     return Err(EndReason::OutOfOrder);
                 }
                 self.apply_to(self.commit);
-                let state = if since == 0 { S::default() } else { self.state.fork() };
+                let state = if since == 0 { self.state.empty() } else { self.state.fork() };
                 let arriving = ArrivingSnapshot { to, history: history.clone(), state };
                 Ok(self.arriving.replace(Box::new(arriving)).map(|abandoned| abandoned.state))
             }
@@ -160,8 +184,8 @@ impl<S: State> Log<S> {
             }
             Data::SnapshotEnd => {
                 let arrived = self.arriving.take().ok_or(EndReason::OutOfOrder)?;
-                let installed = Self::at(arrived.to, arrived.history, arrived.state);
-                Ok(Some(std::mem::replace(self, installed).state))
+                self.restart_at(arrived.to, arrived.history);
+                Ok(Some(self.state.replace(arrived.state, arrived.to)))
             }
         }
     }

@@ -6,7 +6,7 @@ use crate::credit::SendWindow;
 use crate::link::Link;
 use crate::log::Log;
 use crate::wire::{Data, Open, StreamId, put_data};
-use crate::{LinkId, Millis, NodeId, PartitionId, SNAPSHOT_CHUNK_BYTES, Seqno, Snapshot, State};
+use crate::{History, LinkId, Millis, NodeId, PartitionId, Seqno, Snapshot, State};
 
 /// Samples kept of a lagging stream. Past this they are thinned out.
 const MAX_LAG_SAMPLES: usize = 32;
@@ -36,6 +36,8 @@ pub(crate) struct SendingSnapshot<T> {
     /// `None` once only the end is left to send.
     unread: Option<T>,
     to: Seqno,
+    /// The history up to `to`, until the start is sent.
+    unsent_history: Option<History>,
     pub advanced_at: Millis,
 }
 
@@ -113,8 +115,26 @@ impl<T: Snapshot> Outbound<T> {
         bytes
     }
 
-    /// Appends a snapshot's next message, if one is ready. Returns its cost in credit, and the
-    /// snapshot if that has been read to its end.
+    /// Freezes a snapshot, if none is under way. Returns whether its next message is ready.
+    pub fn prepare_snapshot<S: State<Snapshot = T>>(&mut self, log: &Log<S>, now: Millis) -> bool {
+        let sending = self.sending.get_or_insert_with(|| {
+            // A consumer from before the remembered branches cannot be compared with this log.
+            let is_comparable = self.told_commit > log.history().forgotten_up_to();
+            let snapshot = log.state.snapshot(if is_comparable { self.told_commit } else { 0 });
+            let to = log.commit();
+            let unsent_history = Some(log.history().up_to(to));
+            Box::new(SendingSnapshot {
+                unread: Some(snapshot),
+                to,
+                unsent_history,
+                advanced_at: now,
+            })
+        });
+        sending.unread.as_mut().is_none_or(Snapshot::is_ready)
+    }
+
+    /// Appends a prepared snapshot's next message. Returns its cost in credit, and the snapshot if
+    /// that has been read to its end.
     pub fn put_snapshot_step<S: State<Snapshot = T>>(
         &mut self,
         out: &mut Vec<u8>,
@@ -123,15 +143,18 @@ impl<T: Snapshot> Outbound<T> {
         now: Millis,
     ) -> (u64, Option<T>) {
         let (mut chunk, mut finished) = (Vec::new(), None);
-        let data = match self.sending.as_deref_mut() {
-            None => Some(self.start_snapshot(log, now)),
-            Some(SendingSnapshot { unread: unread @ Some(_), advanced_at, .. }) => {
-                *advanced_at = now;
-                chunk.reserve(2 * SNAPSHOT_CHUNK_BYTES);
+        let sending = self.sending.as_deref_mut().expect("it was prepared");
+        let to = sending.to;
+        sending.advanced_at = now;
+        let data = match (sending.unsent_history.take(), &mut sending.unread) {
+            (Some(history), Some(snapshot)) => {
+                Some(Data::SnapshotStart { since: snapshot.since(), to, history })
+            }
+            (_, unread @ Some(_)) => {
                 finished = unread.take_if(|snapshot| !snapshot.next_chunk(&mut chunk));
                 (!chunk.is_empty()).then_some(Data::SnapshotChunk(&chunk))
             }
-            Some(&mut SendingSnapshot { to, .. }) => {
+            (_, None) => {
                 self.sending = None;
                 (self.sent, self.told_commit, self.step_target) = (to, to, log.last());
                 Some(Data::SnapshotEnd)
@@ -140,20 +163,6 @@ impl<T: Snapshot> Outbound<T> {
         let bytes = data.map_or(0, |data| put_data(out, partition, self.id, &data));
         self.window.sent += bytes;
         (bytes, finished)
-    }
-
-    fn start_snapshot<S: State<Snapshot = T>>(
-        &mut self,
-        log: &Log<S>,
-        now: Millis,
-    ) -> Data<'static> {
-        // A consumer from before the remembered branches cannot be compared with this log.
-        let is_comparable = self.told_commit > log.history().forgotten_up_to();
-        let snapshot = log.state.snapshot(if is_comparable { self.told_commit } else { 0 });
-        let (since, to) = (snapshot.since(), log.commit());
-        let sending = SendingSnapshot { unread: Some(snapshot), to, advanced_at: now };
-        self.sending = Some(Box::new(sending));
-        Data::SnapshotStart { since, to, history: log.history().up_to(to) }
     }
 
     /// The age of the oldest committed record that the consumer has not acknowledged.

@@ -16,6 +16,14 @@ pub struct StoredCopy<S> {
     pub(crate) damaged: bool,
 }
 
+impl<S> StoredCopy<S> {
+    /// The same copy, with its state in another form.
+    pub fn map_state<T>(self, convert: impl FnOnce(S) -> T) -> StoredCopy<T> {
+        let Self { log, promised, damaged } = self;
+        StoredCopy { log: log.map_state(convert), promised, damaged }
+    }
+}
+
 impl<S: State> StoredCopy<S> {
     /// A copy that has committed exactly up to `seqno`, for a consumer that keeps its position
     /// without a journal. `None` if `history` cannot be that of such a log.
@@ -25,6 +33,31 @@ impl<S: State> StoredCopy<S> {
         is_valid.then(|| Self { log: Log::at(seqno, history, state), promised: 0, damaged: false })
     }
 
+    /// The committed state.
+    pub fn state(&self) -> &S {
+        &self.log.state
+    }
+
+    /// The seqno of the last record, committed or not.
+    pub fn last_seqno(&self) -> Seqno {
+        self.log.last()
+    }
+
+    /// Takes as committed what a durable state turns out to have applied.
+    pub fn commit_to(&mut self, seqno: Seqno) {
+        self.log.commit_to(seqno.min(self.log.last()));
+        self.log.apply_to(self.log.commit());
+    }
+
+    /// Forgets everything. Returns the state, to be dropped.
+    pub fn clear(&mut self) -> S {
+        (self.promised, self.damaged) = (0, false);
+        self.log.abandon_snapshot();
+        self.log.restart_at(0, History::default());
+        let empty = self.log.state.empty();
+        self.log.state.replace(empty, 0)
+    }
+
     pub(crate) fn freeze(&self) -> CopyImage<S> {
         let log = &self.log;
         let (commit, mut image) = (log.commit(), CopyImage::default());
@@ -32,10 +65,13 @@ impl<S: State> StoredCopy<S> {
         if self.damaged {
             image.queue(&Entry::Damaged);
         }
-        if commit > 0 {
-            let history = log.history().up_to(commit);
+        let history = log.history().up_to(commit);
+        if S::IS_DURABLE {
+            image.syncing = Some(log.state.image(commit));
+            image.queue(&Entry::Durable(commit, history));
+        } else if commit > 0 {
             image.queue(&Entry::Data(Data::SnapshotStart { since: 0, to: commit, history }));
-            image.steps.push_back(Step::Chunks(log.state.snapshot(0)));
+            image.steps.push_back(Step::Chunks(log.state.image(commit)));
             image.queue(&Entry::Data(Data::SnapshotEnd));
         }
         let mut after = commit;
@@ -52,6 +88,12 @@ impl<S: State> StoredCopy<S> {
 impl<S: State> Replay for StoredCopy<S> {
     fn replay(&mut self, entry: &[u8]) -> Result<(), Malformed> {
         match Entry::read(entry)? {
+            // A chunk can be journaled before it is refused. Its snapshot then has no end.
+            Entry::Data(chunk @ Data::SnapshotChunk(_)) => {
+                if self.log.receive(&chunk, Epoch::MAX).is_err() {
+                    self.log.abandon_snapshot();
+                }
+            }
             Entry::Data(data) => {
                 self.log.receive(&data, Epoch::MAX).or(Err(Malformed))?;
                 self.log.apply_to(self.log.commit());
@@ -61,7 +103,12 @@ impl<S: State> Replay for StoredCopy<S> {
             Entry::Rollback(last) => self.log.roll_back(last).or(Err(Malformed))?,
             Entry::Damaged => self.damaged = true,
             Entry::Repaired => self.damaged = false,
-            Entry::Delete => *self = Self::default(),
+            Entry::Delete => drop(self.clear()),
+            Entry::Durable(seqno, history) if S::IS_DURABLE && history.fits(seqno) => {
+                self.log.restart_at(seqno, history);
+                self.log.state.resume(seqno);
+            }
+            Entry::Durable(..) => return Err(Malformed),
         }
         Ok(())
     }
@@ -74,6 +121,8 @@ impl<S: State> Replay for StoredCopy<S> {
 /// A copy frozen for a checkpoint.
 pub struct CopyImage<S: State> {
     steps: VecDeque<Step<S::Snapshot>>,
+    /// Ready once a durable state is synced.
+    syncing: Option<S::Snapshot>,
 }
 
 enum Step<T> {
@@ -83,7 +132,7 @@ enum Step<T> {
 
 impl<S: State> Default for CopyImage<S> {
     fn default() -> Self {
-        Self { steps: VecDeque::new() }
+        Self { steps: VecDeque::new(), syncing: None }
     }
 }
 
@@ -96,6 +145,14 @@ impl<S: State> CopyImage<S> {
 }
 
 impl<S: State> Image for CopyImage<S> {
+    fn is_ready(&mut self) -> bool {
+        let mut snapshots = self.steps.iter_mut().filter_map(|step| match step {
+            Step::Chunks(snapshot) => Some(snapshot),
+            Step::Entry(_) => None,
+        });
+        snapshots.all(Snapshot::is_ready) && self.syncing.as_mut().is_none_or(Snapshot::is_ready)
+    }
+
     fn next_entry(&mut self, out: &mut Vec<u8>) -> bool {
         match self.steps.pop_front() {
             Some(Step::Entry(entry)) => out.extend_from_slice(&entry),

@@ -8,9 +8,15 @@ pub const MAX_CHANGE_BYTES: usize = 16 << 20;
 pub const SNAPSHOT_CHUNK_BYTES: usize = 64 << 10;
 
 /// One partition's committed state. `Default` is the state before any change.
+///
+/// A state in memory needs only the methods that have no default. The others let it live on
+/// another thread or on disk.
 pub trait State: Default + Send + 'static {
     /// What [`State::snapshot`] returns.
     type Snapshot: Snapshot;
+
+    /// Whether the state keeps itself on disk. A checkpoint then holds only its position.
+    const IS_DURABLE: bool = false;
 
     /// Whether [`State::apply`] can take this change. A peer that sends another loses its stream.
     fn is_valid_change(change: &[u8]) -> bool;
@@ -32,10 +38,47 @@ pub trait State: Default + Send + 'static {
     /// A full snapshot is absorbed by the default state. A partial one is absorbed by a fork of a
     /// state that stood anywhere from the snapshot's start to its end.
     fn absorb(&mut self, chunk: &[u8]) -> Result<(), Malformed>;
+
+    /// The same partition's state before any change.
+    fn empty(&self) -> Self {
+        Self::default()
+    }
+
+    /// Becomes `new`, an [`empty`](Self::empty) state or a fork that now stands at `seqno`.
+    /// Returns what is to be dropped.
+    fn replace(&mut self, new: Self, _seqno: Seqno) -> Self {
+        std::mem::replace(self, new)
+    }
+
+    /// Whether it keeps up with what it is given. If not, its stream's data waits for
+    /// [`Replicator::handle_state_ready`](crate::Replicator::handle_state_ready).
+    fn has_room(&self) -> bool {
+        true
+    }
+
+    /// Whether every chunk so far is known to be good. A snapshot's end waits for that likewise.
+    fn has_absorbed(&self) -> bool {
+        true
+    }
+
+    /// Freezes everything, for a checkpoint at `seqno`. Of a durable state's image nothing is read:
+    /// it need only become [ready](Snapshot::is_ready) once the state is synced up to there.
+    fn image(&self, _seqno: Seqno) -> Self::Snapshot {
+        self.snapshot(0)
+    }
+
+    /// While loading, says that a checkpoint found this durable state synced up to `seqno`.
+    fn resume(&mut self, _seqno: Seqno) {}
 }
 
 /// A state, frozen at one seqno, that is read out in chunks while changes go on.
 pub trait Snapshot: Send + 'static {
+    /// Whether the other methods may be called now. One that is read out on another thread says no
+    /// until it has its next chunk, and its host then starts a turn.
+    fn is_ready(&mut self) -> bool {
+        true
+    }
+
     /// The seqno after which it holds every change: the one asked for, or 0 if it is a full image.
     fn since(&self) -> Seqno;
 

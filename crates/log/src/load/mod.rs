@@ -109,20 +109,35 @@ pub fn load<R: Replay, D: Disk>(
     threads: usize,
     progress: &LoadProgress,
 ) -> Result<Loaded<R>, Error> {
+    load_with(disk, options, threads, progress, &|_| R::default())
+}
+
+/// What a partition's entries are replayed into.
+type Open<'a, R> = &'a (dyn Fn(PartitionId) -> R + Sync);
+
+/// [`load`], for copies that are opened for their partition. One that is reset is opened again.
+pub fn load_with<R: Replay, D: Disk>(
+    disk: D,
+    options: Options,
+    threads: usize,
+    progress: &LoadProgress,
+    open: Open<R>,
+) -> Result<Loaded<R>, Error> {
     let disk: Arc<dyn Disk> = Arc::new(disk);
     let source = Source::survey(&*disk, &options, progress)?;
-    let (rebuilt, end) = workers::rebuild_all::<R>(&source, threads)?;
+    let (rebuilt, end) = workers::rebuild_all(&source, threads, open)?;
     progress.done.store(progress.bytes_total(), Relaxed);
     let Source { mut manifest, segments, checkpoints, .. } = source;
 
     let (mut copies, mut last_entry) = (Vec::new(), Vec::new());
     let mut damage = BTreeMap::<Cause, Vec<PartitionId>>::new();
-    for (index, (rebuild, slot)) in rebuilt.into_iter().zip(&mut manifest.slots).enumerate() {
+    for (index, (mut rebuild, slot)) in rebuilt.into_iter().zip(&mut manifest.slots).enumerate() {
+        rebuild.check_consistency();
         if let Some(cause) = rebuild.cause() {
             damage.entry(cause).or_default().push(index as PartitionId);
         }
         last_entry.push(AtomicU64::new(rebuild.last_entry));
-        copies.push(rebuild.finish(slot, end));
+        copies.push(rebuild.finish(slot, end, || open(index as PartitionId)));
     }
     if !damage.is_empty() {
         // First, because the new run's segments would hide that the last ones are missing.

@@ -6,7 +6,7 @@ use std::ops::Range;
 use braidstream_replication::PartitionId;
 use braidstream_replication::journal::Replay;
 
-use super::{Cause, Source};
+use super::{Cause, Open, Source};
 use crate::frame::Scanner;
 use crate::image_file::read_image;
 use crate::manifest::Slot;
@@ -32,16 +32,23 @@ enum Health {
 }
 
 impl<R: Replay> Rebuild<R> {
-    pub fn from_image(source: &Source, scanner: &mut Scanner, index: usize) -> io::Result<Self> {
+    pub fn from_image(
+        source: &Source,
+        scanner: &mut Scanner,
+        index: usize,
+        open: Open<R>,
+    ) -> io::Result<Self> {
+        let partition = index as PartitionId;
         let slot = &source.manifest.slots[index];
         let copy = match slot.image {
             None if source.manifest_is_lost => Err(FileName::Manifest),
-            None => Ok(R::default()),
+            None => Ok(open(partition)),
             Some(extent) if source.checkpoints.contains_key(&extent.file) => {
                 let name = FileName::Checkpoint(extent.file);
-                let (file, image) = (source.disk.open(name)?, (index as PartitionId, extent));
+                let (file, image) = (source.disk.open(name)?, (partition, extent));
                 let advance = |bytes| source.progress.advance(bytes);
-                read_image(&*file, scanner, source.options, image, advance)?.ok_or(name)
+                read_image(open(partition), &*file, scanner, source.options, image, advance)?
+                    .ok_or(name)
             }
             Some(extent) => Err(FileName::Checkpoint(extent.file)),
         };
@@ -88,6 +95,13 @@ impl<R: Replay> Rebuild<R> {
         }
     }
 
+    pub fn check_consistency(&mut self) {
+        if !self.copy.is_consistent() {
+            let cause = self.cause().unwrap_or(Cause::Refused);
+            (self.copy, self.health) = (R::default(), Health::Reset(cause));
+        }
+    }
+
     pub fn cause(&self) -> Option<Cause> {
         match self.health {
             Health::Intact => None,
@@ -97,7 +111,7 @@ impl<R: Replay> Rebuild<R> {
 
     /// Returns the copy, and changes its slot so that later loads rebuild the same one before
     /// they go on with the new run's entries, which start at `end`.
-    pub fn finish(mut self, slot: &mut Slot, end: Position) -> R {
+    pub fn finish(mut self, slot: &mut Slot, end: Position, open: impl FnOnce() -> R) -> R {
         let lost_from = match self.health {
             Health::Intact => {
                 self.reach(end);
@@ -108,6 +122,7 @@ impl<R: Replay> Rebuild<R> {
                 from
             }
             Health::Reset(_) => {
+                self.copy = open();
                 *slot = Slot { position: end, ..Slot::default() };
                 end
             }

@@ -9,7 +9,7 @@ use braidstream_replication::journal::{Replay, entries};
 
 use super::rebuild::Rebuild;
 use super::segments::{Stretch, read_log};
-use super::{Cause, Source};
+use super::{Cause, Open, Source};
 use crate::Position;
 use crate::frame::{Frame, Scanner};
 
@@ -20,9 +20,10 @@ const MAX_QUEUED_PIECES: usize = 16;
 pub(super) fn rebuild_all<R: Replay>(
     source: &Source,
     threads: usize,
+    open: Open<R>,
 ) -> io::Result<(Vec<Rebuild<R>>, Position)> {
     if threads <= 1 {
-        let mut share = Share::from_images(source, 0, 1)?;
+        let mut share = Share::from_images(source, 0, 1, open)?;
         let end = read_log(source, |stretch| share.take(stretch))?;
         return Ok((share.rebuilds, end));
     }
@@ -30,7 +31,7 @@ pub(super) fn rebuild_all<R: Replay>(
         let (mut senders, mut workers) = (Vec::new(), Vec::new());
         for first in 0..threads {
             let (sender, pieces) = sync_channel(MAX_QUEUED_PIECES);
-            let work = move || Ok(Share::<R>::from_images(source, first, threads)?.follow(pieces));
+            let work = move || Ok(Share::from_images(source, first, threads, open)?.follow(pieces));
             workers.push(thread::Builder::new().name("load".into()).spawn_scoped(scope, work)?);
             senders.push(sender);
         }
@@ -85,12 +86,17 @@ struct Share<R> {
 }
 
 impl<R: Replay> Share<R> {
-    fn from_images(source: &Source, first: usize, stride: usize) -> io::Result<Self> {
+    fn from_images(
+        source: &Source,
+        first: usize,
+        stride: usize,
+        open: Open<R>,
+    ) -> io::Result<Self> {
         let mut scanner = Scanner::new(source.options);
         let mut share = Self { rebuilds: vec![], places: vec![None; source.options.partitions] };
         for index in (first..source.options.partitions).step_by(stride) {
             share.places[index] = Some(share.rebuilds.len() as u32);
-            share.rebuilds.push(Rebuild::from_image(source, &mut scanner, index)?);
+            share.rebuilds.push(Rebuild::from_image(source, &mut scanner, index, open)?);
         }
         Ok(share)
     }

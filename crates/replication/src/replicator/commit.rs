@@ -41,14 +41,24 @@ impl<S: State> Replicator<S> {
     pub fn admission(&self, partition: PartitionId) -> Admission {
         let copy = self.copy(partition);
         if copy.active().is_some() {
-            let has_room = self.journal.backlog_bytes() < self.settings.journal_backlog_bytes;
-            let is_open = has_room && copy.takes_prepares();
+            let is_open = self.has_journal_room() && copy.takes_prepares();
             return if is_open { Admission::Open(copy.stored.promised) } else { Admission::Wait };
         }
         match copy.assignment.active {
             Some(active) if active.node != self.identity.node => Admission::Elsewhere(active.node),
             _ => Admission::Wait,
         }
+    }
+
+    /// The part of [`admission`](Self::admission) that is the same for all partitions.
+    #[inline]
+    pub fn has_journal_room(&self) -> bool {
+        self.journal.backlog_bytes() < self.settings.journal_backlog_bytes
+    }
+
+    /// The other part: this is an established active, with no handover or abort under way.
+    pub fn takes_prepares(&self, partition: PartitionId) -> bool {
+        self.copy(partition).takes_prepares()
     }
 
     /// Logs a prepare, and returns its seqno. [`outcome`](Self::outcome) tells when it commits.

@@ -2,7 +2,7 @@
 
 use super::Replicator;
 use super::journaling::AfterSync;
-use crate::copy::{Inbound, Role};
+use crate::copy::{Deferred, Inbound, Role};
 use crate::credit::ReceiveWindow;
 use crate::entry::Entry;
 use crate::wire::{Data, EndReason, Open, Part, StreamId, ToConsumer, ToProducer};
@@ -42,6 +42,8 @@ impl<S: State> Replicator<S> {
             log_end: None,
             window,
             returned: 0,
+            deferred: Default::default(),
+            deferred_bytes: 0,
             opened_at: self.now,
             heard_at: self.now,
         });
@@ -99,17 +101,69 @@ impl<S: State> Replicator<S> {
         let result = match (inbound.window.charge(wire_bytes), inbound.log_end) {
             (false, _) => Err(EndReason::CreditOverspent),
             (true, None) => Err(EndReason::OutOfOrder),
-            (true, Some(log_end)) => self.take_data(part, log_end, wire_bytes),
+            (true, Some(log_end)) => self.take_or_defer(part, log_end, wire_bytes),
         };
         if let Err(reason) = result {
             self.close_inbound(part.partition, reason);
         }
     }
 
-    fn take_data(&mut self, part: Part, log_end: Seqno, wire_bytes: u64) -> Result<(), EndReason> {
-        let partition = part.partition;
+    fn take_or_defer(
+        &mut self,
+        part: Part,
+        log_end: Seqno,
+        wire_bytes: u64,
+    ) -> Result<(), EndReason> {
+        let data = Data::read(part.kind, part.body)?;
+        let copy = &mut self.copies[usize::from(part.partition)];
+        if let Role::Consumer(inbound) = &mut copy.role
+            && !(inbound.deferred.is_empty() && copy.stored.log.is_ready_for(&data))
+        {
+            inbound.deferred_bytes += wire_bytes;
+            inbound.deferred.push_back(Deferred {
+                kind: part.kind,
+                body: part.body.into(),
+                wire_bytes,
+            });
+            return Ok(());
+        }
+        self.take_data(part.partition, data, log_end, wire_bytes)
+    }
+
+    /// The state may have [room](State::has_room) again, or have [absorbed](State::has_absorbed)
+    /// its chunks.
+    pub fn handle_state_ready(&mut self, partition: PartitionId) {
+        loop {
+            let copy = &mut self.copies[usize::from(partition)];
+            let Role::Consumer(inbound) = &mut copy.role else { return };
+            let read = |it: &Deferred| {
+                Data::read(it.kind, &it.body).is_ok_and(|data| copy.stored.log.is_ready_for(&data))
+            };
+            let Some(next) = inbound.deferred.pop_front_if(|it| read(it)) else { return };
+            inbound.deferred_bytes -= next.wire_bytes;
+            let log_end = inbound.log_end.expect("data follows the accept");
+            let data = Data::read(next.kind, &next.body).expect("it was read before");
+            if let Err(reason) = self.take_data(partition, data, log_end, next.wire_bytes) {
+                self.close_inbound(partition, reason);
+            }
+            self.apply_commits();
+        }
+    }
+
+    /// The state that is absorbing a snapshot has found a chunk bad after taking it.
+    pub fn handle_chunk_refused(&mut self, partition: PartitionId) {
+        self.close_inbound(partition, EndReason::Undecodable);
+    }
+
+    fn take_data(
+        &mut self,
+        partition: PartitionId,
+        data: Data,
+        log_end: Seqno,
+        wire_bytes: u64,
+    ) -> Result<(), EndReason> {
         let copy = &mut self.copies[usize::from(partition)];
-        let (log, data) = (&mut copy.stored.log, Data::read(part.kind, part.body)?);
+        let log = &mut copy.stored.log;
         let is_catch_up = log.last() < log_end || !matches!(data, Data::Changes { .. });
         let was_applied = log.applied() == log.commit();
         let replaced = log.receive(&data, copy.stored.promised)?;
@@ -152,7 +206,7 @@ impl<S: State> Replicator<S> {
         }
         let log = &copy.stored.log;
         copy.is_readable |= inbound.log_end.is_some_and(|log_end| log.commit() >= log_end);
-        let received = inbound.window.received;
+        let received = inbound.window.received - inbound.deferred_bytes;
         if has_news || inbound.window.is_worth_returning(received - inbound.returned) {
             inbound.returned = received;
             // An observer keeps only a commit point, and resumes from there.

@@ -138,8 +138,9 @@ impl<S: State> Replicator<S> {
         self.journal.append(partition, &Entry::Delete);
         let copy = &mut self.copies[usize::from(partition)];
         let assignment = std::mem::take(&mut copy.assignment);
-        let deleted = std::mem::replace(copy, Copy { assignment, ..Copy::default() });
-        self.retire(Some(deleted.stored));
+        let (deleted, stored) = (copy.stored.clear(), std::mem::take(&mut copy.stored));
+        *copy = Copy { assignment, stored, ..Copy::default() };
+        self.retire(Some(deleted));
     }
 
     /// Starts an empty copy in place of one that a forced election has left behind.

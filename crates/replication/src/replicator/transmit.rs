@@ -4,10 +4,12 @@ use super::Replicator;
 use crate::copy::Role;
 use crate::log::Log;
 use crate::wire::{FRAME_HEADER_BYTES, LinkMessage, begin_frame, finish_frame};
-use crate::{Event, LinkId, Settings, State};
+use crate::{Event, LinkId, Millis, Settings, State};
 
 /// How many times faster than its partition's writes a snapshot may be sent.
 const SNAPSHOT_LEAD: u64 = 4;
+/// A snapshot whose state is busy for this long lets the next one go first.
+const SNAPSHOT_PATIENCE: Millis = 100;
 
 impl<S: State> Replicator<S> {
     /// Appends one frame for the link, and returns whether there was anything to send.
@@ -104,6 +106,13 @@ impl<S: State> Replicator<S> {
             };
             let log = &copy.stored.log;
             if !link.has_credit_for_catch_up(catch_up_window(&self.settings, log)) {
+                break;
+            }
+            if !stream.prepare_snapshot(log, self.now) {
+                let since = stream.sending.as_ref().map_or(self.now, |sending| sending.advanced_at);
+                if self.now - since >= SNAPSHOT_PATIENCE {
+                    link.catching_up.rotate_left(1);
+                }
                 break;
             }
             self.snapshot_steps_left -= 1;

@@ -64,6 +64,7 @@ impl Outline {
                 self.branches.retain(|&(_, first)| first <= last);
             }
             Entry::Delete => *self = Self::default(),
+            Entry::Durable(..) => anyhow::bail!("the seat store is not durable by itself"),
             Entry::Damaged | Entry::Repaired => {}
         }
         Ok(())
