@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use braidstream_chaos::{FaultArgs, RecordArgs, TrialArgs};
+use braidstream_chaos::{FaultArgs, RecordArgs, SickArgs, TrialArgs};
 
 use crate::target::Target;
 use crate::terminal::interrupt_flag;
@@ -31,6 +31,14 @@ enum Step {
     Check { history: PathBuf },
     /// Time a local cluster's recovery from kills, silent failures and restarts
     Trials(TrialArgs),
+    /// Time what a node that is alive but unwell costs clients, under the load generator
+    Sick(SickArgs),
+}
+
+impl Args {
+    pub fn times_load(&self) -> bool {
+        matches!(self.step, Some(Step::Sick(_)))
+    }
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -43,6 +51,7 @@ pub fn run(args: Args) -> Result<()> {
             &*interrupt_flag()?,
         ),
         Some(Step::Check { history }) => braidstream_chaos::check_file(&history),
+        Some(Step::Sick(args)) => braidstream_chaos::run_sick(args, &*interrupt_flag()?),
         Some(Step::Trials(args)) => braidstream_chaos::run_trials(args, interrupt_flag()?),
     }
 }

@@ -53,7 +53,9 @@ fn watch_return(admin: &Admin, id: u32) -> Result<String> {
     })?;
     Ok(match left {
         0 => format!("node {id} is not drained, and has its actives"),
-        _ => format!("node {id} is not drained; {left} actives return once it has stayed up and well"),
+        _ => format!(
+            "node {id} is not drained; {left} actives return once it has stayed up and well"
+        ),
     })
 }
 

@@ -4,6 +4,7 @@ mod certs;
 mod chaos;
 mod demo;
 mod dev;
+mod drain;
 mod force;
 mod found;
 mod init;
@@ -17,6 +18,7 @@ mod target;
 mod terminal;
 mod top;
 mod verify;
+mod waiting;
 
 use std::process::ExitCode;
 
@@ -47,6 +49,8 @@ enum Command {
     Top(top::Args),
     /// Even out placement, add or remove nodes, or cancel moves
     Rebalance(rebalance::Args),
+    /// Move a node's actives to other copies, and keep them away
+    Drain(drain::Args),
     /// Compare all the copies of each partition
     Verify(verify::Args),
     /// Print committed changes as JSON lines, resuming from a saved position
@@ -72,10 +76,12 @@ fn main() -> ExitCode {
         Command::Status(args) => status::run(args),
         Command::Top(args) => top::run(args),
         Command::Rebalance(args) => rebalance::run(args),
+        Command::Drain(args) => drain::run(args),
         Command::Verify(args) => verify::run(args),
         Command::Tail(args) => tail::run(args),
         Command::ForceElection(args) => force::run(args),
         Command::Bench(args) => time_load(|| braidstream_bench::bench(args)),
+        Command::Chaos(args) if args.times_load() => time_load(|| chaos::run(args)),
         Command::Chaos(args) => chaos::run(args),
         Command::Compare(args) => time_load(|| braidstream_bench::compare(args)),
     };

@@ -1,23 +1,23 @@
 //! `braidstream rebalance`. The moves live in the cluster map, so this only asks and watches.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use braidstream_cluster::raft::node_info;
-use braidstream_cluster::{NodeInfo, Plan, Rebalance};
+use braidstream_cluster::{Map, NodeInfo, Partition, Plan, Rebalance, name_nodes};
 use braidstream_config::Address;
 use braidstream_runtime::admin::{Admin, ClusterStatus};
 
 use crate::target::Target;
-use crate::terminal::{print, progress_bar, warn};
+use crate::terminal::print;
+use crate::waiting::Progress;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a new node that a script has only just started may take to answer.
 const STARTING_TIME: Duration = Duration::from_secs(3);
 /// How long after the last move to wait for its streams to be in step.
 const SETTLING_TIME: Duration = Duration::from_secs(5);
-/// How often to say what moves that make no progress are waiting for.
-const REMINDER_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -100,27 +100,52 @@ fn newcomer(admin: &Admin, cluster: &ClusterStatus, address: &Address) -> Result
 
 /// Shows progress until a map that `has_begun` has no move or removal left.
 fn watch(admin: &Admin, has_begun: impl Fn(&ClusterStatus) -> bool) -> Result<ClusterStatus> {
-    let bar = progress_bar("moves");
-    let (mut last_progress, mut reminded) = (Instant::now(), Instant::now());
+    let mut progress = Progress::new("moves");
     loop {
         let status = admin.status().context("lost sight of the moves, which go on regardless")?;
         let is_over = status.moves.remaining() == 0 && !status.map.members().any(|m| m.removing);
         if has_begun(&status) {
-            if bar.position() != status.moves.done() as u64 {
-                (last_progress, reminded) = (Instant::now(), Instant::now());
-            }
-            bar.set_length(status.moves.total as u64);
-            bar.set_position(status.moves.done() as u64);
-            if is_over && (status.is_settled() || last_progress.elapsed() > SETTLING_TIME) {
+            progress.set(status.moves.done(), status.moves.total);
+            if is_over && (status.is_settled() || progress.stalled_for() > SETTLING_TIME) {
                 return Ok(status);
             }
         }
-        bar.set_message(format!("lag {} ms", status.max_lag_ms));
-        if reminded.elapsed() > REMINDER_INTERVAL && !status.problems.is_empty() {
-            reminded = Instant::now();
-            bar.suspend(|| warn(&format!("waiting: {}", status.problems.join("; "))));
-        }
+        progress.explain(&status, || awaited(&status.map));
         std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+/// What the moves that are left are waiting for. It is never nothing.
+fn awaited(map: &Map) -> Vec<String> {
+    let mut stages: BTreeMap<&str, (usize, BTreeSet<u32>)> = BTreeMap::new();
+    for (_, partition) in map.partitions().filter(|(_, entry)| entry.movement.is_some()) {
+        let (stage, nodes) = stage(map, partition);
+        let (count, all_nodes) = stages.entry(stage).or_default();
+        *count += 1;
+        all_nodes.extend(nodes);
+    }
+    let moves = stages.into_iter().map(|(stage, (count, nodes))| {
+        format!("{count} moves {stage} {}", name_nodes(&Vec::from_iter(nodes)))
+    });
+    let leaving = map.members().filter(|member| member.removing && !map.uses(member.info.id));
+    let removals = leaving.map(|it| format!("node {} has yet to leave the Raft group", it.info.id));
+    let awaited: Vec<String> = moves.chain(removals).collect();
+    if awaited.is_empty() { vec!["the nodes have yet to settle".into()] } else { awaited }
+}
+
+/// How far one move has got, and the nodes that it is waiting for.
+fn stage(map: &Map, partition: &Partition) -> (&'static str, Vec<u32>) {
+    let (assignment, to) = (&partition.assignment, partition.destination());
+    let mut newcomers = to.copies.to_vec();
+    newcomers.retain(|node| !assignment.copies.contains(node));
+    let dead: Vec<u32> = newcomers.iter().copied().filter(|&node| !map.is_alive(node)).collect();
+    match partition.active() {
+        None => ("need an election among", assignment.copies.to_vec()),
+        Some(_) if !dead.is_empty() => ("need the start of", dead),
+        Some(_) if partition.is_joint() => ("are switching over to", newcomers),
+        Some(_) if partition.is_moving() => ("are filling copies on", newcomers),
+        Some(_) if newcomers.is_empty() => ("are handing over to", vec![to.home]),
+        Some(_) => ("are queued for", newcomers),
     }
 }
 

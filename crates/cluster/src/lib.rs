@@ -29,4 +29,4 @@ pub use member::{MAX_VOTERS, Member, MemberState, NodeInfo, voters};
 pub use partition::{Move, Partition, Placement, Step};
 pub use placement::{Plan, PlanError, Rebalance, plan_rebalance};
 pub use settings::Settings;
-pub use slowness::{SlowCause, Slowness};
+pub use slowness::{Overload, SlowCause, Slowness};

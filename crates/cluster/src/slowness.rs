@@ -1,9 +1,14 @@
-//! What the map says about a node that is alive but unwell (rule H1).
+//! How a node can be alive but unwell (rules H1 and H4).
 
 use std::fmt;
 
 use braidstream_replication::Millis;
 use serde::{Deserialize, Serialize};
+
+use crate::Delays;
+
+/// A delay that is too long whatever the other nodes' are.
+const OVERLOAD_MS: Millis = 250;
 
 /// Why a node was judged slow, with the figures at that moment. `Display` says it in words.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,6 +17,13 @@ pub struct Slowness {
     pub delay_ms: Millis,
     /// The same measure on the nodes that it was compared with.
     pub peers_ms: Millis,
+}
+
+/// A long delay as the node itself sees it. It moves nothing, since its peers may have it too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Overload {
+    pub cause: SlowCause,
+    pub delay_ms: Millis,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,17 +49,39 @@ impl SlowCause {
     }
 }
 
+impl Delays {
+    /// `None` for the network, which a node's peers measure.
+    pub(crate) fn own(&self, cause: SlowCause) -> Option<Millis> {
+        match cause {
+            SlowCause::Process => Some(self.process_ms),
+            SlowCause::Disk => Some(self.disk_ms),
+            SlowCause::Tables => Some(self.tables_ms),
+            SlowCause::Network => None,
+        }
+    }
+
+    pub(crate) fn overload(&self) -> Option<Overload> {
+        SlowCause::ALL.into_iter().find_map(|cause| {
+            Some(Overload { cause, delay_ms: self.own(cause).filter(|&ms| ms >= OVERLOAD_MS)? })
+        })
+    }
+}
+
 impl fmt::Display for Slowness {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { delay_ms, peers_ms, .. } = self;
-        match self.cause {
-            SlowCause::Process => {
-                write!(f, "its process kept stalling, for {delay_ms} ms at a time")
-            }
-            SlowCause::Disk => write!(f, "its disk kept a sync waiting for {delay_ms} ms"),
-            SlowCause::Tables => write!(f, "its tables kept requests waiting for {delay_ms} ms"),
-            SlowCause::Network => write!(f, "its network round trips took {delay_ms} ms"),
-        }?;
-        write!(f, ", against {peers_ms} ms on its peers")
+        let Self { cause, delay_ms, peers_ms } = *self;
+        write!(f, "{}, against {peers_ms} ms on its peers", Overload { cause, delay_ms })
+    }
+}
+
+impl fmt::Display for Overload {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let what = match self.cause {
+            SlowCause::Process => "its process stalled for",
+            SlowCause::Disk => "its disk kept a sync waiting for",
+            SlowCause::Tables => "its tables kept requests waiting for",
+            SlowCause::Network => "its network round trips took",
+        };
+        write!(f, "{what} {} ms", self.delay_ms)
     }
 }

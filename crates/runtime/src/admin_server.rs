@@ -108,6 +108,7 @@ impl Admin {
         let clock = self.control.clock_status();
         (status.clock_skew_ms, status.clock_problem) = (clock.skew_ms, clock.problem);
         status.credentials = self.credentials.status();
+        status.overload = self.control.overload();
         status.take_marks_from(&self.control.maps().borrow());
         status.loaded_bytes = self.storage.progress.bytes_done();
         status.bytes_to_load = self.storage.progress.bytes_total();

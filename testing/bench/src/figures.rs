@@ -89,6 +89,10 @@ pub struct Figures {
     pub p999_ms: f64,
     /// The longest wait that ended in an answer.
     pub max_ms: f64,
+    /// The longest that a slot went without a write while it was being sent some. Each load
+    /// thread counts only its own writes, so no partition went longer.
+    #[serde(default)]
+    pub longest_gap_ms: f64,
     pub histogram: Waits,
 }
 
@@ -121,6 +125,7 @@ impl Figures {
         self.reads += other.reads;
         self.redirects += other.redirects;
         self.unanswered += other.unanswered;
+        self.longest_gap_ms = self.longest_gap_ms.max(other.longest_gap_ms);
         for (&fault, &count) in &other.errors {
             self.count_fault(fault, count);
         }

@@ -5,6 +5,7 @@ use braidstream_seats::resp::Value;
 use crate::calendar::Calendar;
 use crate::client::{NodeIndex, SlotMap};
 use crate::figures::{Fault, Figures, GIVE_UP_AFTER};
+use crate::gaps::Gaps;
 use crate::report::Checks;
 use crate::workload::{Effect, Loss, Times, Workload};
 
@@ -48,6 +49,7 @@ pub(crate) struct Ledger<'a, W: Workload> {
     pub to_route: Vec<Request<W::Op>>,
     /// While set, nothing is given up: a read that times out starts again.
     pub reading_back: bool,
+    gaps: Gaps,
     to_retry: Calendar<Request<W::Op>>,
     map: &'a SlotMap,
 }
@@ -62,6 +64,7 @@ impl<'a, W: Workload> Ledger<'a, W> {
             open: 0,
             to_route: Vec::new(),
             reading_back: false,
+            gaps: Gaps::new(),
             to_retry: Calendar::new(),
             map,
         }
@@ -71,6 +74,9 @@ impl<'a, W: Workload> Ledger<'a, W> {
         let slot = self.workload.slot(&op);
         let home = self.map.owner(slot);
         self.open += 1;
+        if !W::is_read(&op) {
+            self.gaps.begin(slot, due_us);
+        }
         self.to_route.push(Request { op, due_us, sent_us: due_us, slot, home, redirects: 0 });
     }
 
@@ -92,7 +98,7 @@ impl<'a, W: Workload> Ledger<'a, W> {
         reply: &Value<B>,
         now_us: u64,
     ) {
-        self.end(&request, now_us);
+        self.end(&request, true, now_us);
         self.figures.histogram.record(now_us.saturating_sub(request.due_us));
         let times = Times { sent_ms: millis(request.sent_us), answered_ms: millis(now_us) };
         match self.workload.check(request.op, reply, times) {
@@ -163,14 +169,18 @@ impl<'a, W: Workload> Ledger<'a, W> {
     }
 
     fn give_up(&mut self, request: Request<W::Op>, fault: Fault, loss: Loss, now_us: u64) {
-        self.end(&request, now_us);
+        self.end(&request, false, now_us);
         self.figures.count_fault(fault, 1);
         self.figures.unanswered += 1;
         self.workload.lost(request.op, loss);
     }
 
-    fn end(&mut self, request: &Request<W::Op>, now_us: u64) {
+    fn end(&mut self, request: &Request<W::Op>, is_answered: bool, now_us: u64) {
         self.open -= 1;
+        if !W::is_read(&request.op) {
+            let gap_ms = self.gaps.end(request.slot, is_answered, now_us) as f64 / 1e3;
+            self.figures.longest_gap_ms = self.figures.longest_gap_ms.max(gap_ms);
+        }
         let home = usize::from(request.home);
         if self.longest_waits.len() <= home {
             self.longest_waits.resize(home + 1, LongestWait::default());

@@ -9,6 +9,7 @@ mod command;
 mod compare;
 mod connection;
 mod figures;
+mod gaps;
 mod lag;
 mod ledger;
 mod load;

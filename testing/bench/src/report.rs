@@ -179,6 +179,11 @@ impl fmt::Display for Report {
         if let Some((node, Outage { ms, from_s })) = self.longest_outage() {
             writeln!(f, "outage     at most {ms:.0} ms: the slots of {node}, at {from_s:.1} s")?;
         }
+        writeln!(
+            f,
+            "gap        no slot went over {:.0} ms without a write",
+            self.total.longest_gap_ms
+        )?;
         if let Some(lag_ms) = self.worst_lag_ms() {
             let nodes = self.max_lag_ms.len();
             writeln!(f, "lag        at most {lag_ms:.1} ms on {nodes} replica nodes")?;

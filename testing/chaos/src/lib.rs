@@ -9,6 +9,8 @@ pub mod history;
 pub mod lab;
 mod nemesis;
 mod record;
+mod sick;
 
 pub use check::{Findings, Promise, check};
 pub use command::{FaultArgs, RecordArgs, TrialArgs, check_file, record, run_faults, run_trials};
+pub use sick::{SickArgs, run_sick};

@@ -146,14 +146,8 @@ impl Score {
 /// One kind of delay, for each node that has it, longest first.
 fn delays(view: &View, cause: SlowCause) -> Vec<(NodeId, Millis)> {
     let delay = |&node: &NodeId| {
-        let own = &view.vitals(node).filter(|vitals| vitals.loaded)?.delays;
-        let delay = match cause {
-            SlowCause::Process => own.process_ms,
-            SlowCause::Disk => own.disk_ms,
-            SlowCause::Tables => own.tables_ms,
-            SlowCause::Network => round_trip_to(view, node)?,
-        };
-        Some((node, delay))
+        let reported = &view.vitals(node).filter(|vitals| vitals.loaded)?.delays;
+        Some((node, reported.own(cause).or_else(|| round_trip_to(view, node))?))
     };
     let mut delays: Vec<_> = view.nodes.keys().filter_map(delay).collect();
     delays.sort_unstable_by_key(|&(node, delay)| (std::cmp::Reverse(delay), node));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use crate::{Heartbeat, Reporter, Vitals};
+use crate::{Heartbeat, Overload, Reporter, Vitals};
 use braidstream_replication::{Incarnation, NodeId, PartitionId, Report};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -18,6 +18,8 @@ use crate::raft::wire::{Answer, Question, Reply};
 
 /// A data thread that has not set its vitals for this long is stuck.
 const STUCK_AFTER: Duration = Duration::from_millis(400);
+/// A long delay is an overload once it has been in all the vitals for this long.
+const OVERLOAD_AFTER: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(1);
 /// How many peers are asked to relay each heartbeat while there is no working path.
 const RELAYS_TRIED: usize = 2;
@@ -33,6 +35,7 @@ struct State {
     /// `None` until the node has registered.
     reporter: Option<Reporter>,
     vitals: Option<(Vitals, Instant)>,
+    overloaded_since: Option<Instant>,
 }
 
 impl Outbox {
@@ -51,8 +54,20 @@ impl Outbox {
     }
 
     pub fn set_vitals(&self, vitals: Vitals) {
-        self.state.lock().vitals = Some((vitals.clone(), Instant::now()));
+        {
+            let (mut state, now) = (self.state.lock(), Instant::now());
+            let since = state.overloaded_since.unwrap_or(now);
+            state.overloaded_since = vitals.delays.overload().map(|_| since);
+            state.vitals = Some((vitals.clone(), now));
+        }
         self.update(|reporter| reporter.set_vitals(vitals));
+    }
+
+    pub fn overload(&self) -> Option<Overload> {
+        let state = self.state.lock();
+        let (vitals, at) = state.vitals.as_ref()?;
+        let has_lasted = *at - state.overloaded_since? >= OVERLOAD_AFTER;
+        vitals.delays.overload().filter(|_| has_lasted)
     }
 
     fn update(&self, change: impl FnOnce(&mut Reporter)) {

@@ -33,7 +33,7 @@ mod wire;
 
 use std::sync::Arc;
 
-use crate::{Health, Map, NodeInfo, Plan, PossibleLoss, Rebalance, Vitals};
+use crate::{Health, Map, NodeInfo, Overload, Plan, PossibleLoss, Rebalance, Vitals};
 use braidstream_config::{Config, Member};
 use braidstream_net::Transport;
 use braidstream_replication::{Incarnation, NodeId, PartitionId, Report};
@@ -111,6 +111,11 @@ impl Control {
 
     pub fn clock_status(&self) -> ClockStatus {
         self.node.time.status()
+    }
+
+    /// The delay that has lasted in this node's vitals, if any.
+    pub fn overload(&self) -> Option<Overload> {
+        self.node.outbox.overload()
     }
 
     pub fn raft_status(&self) -> RaftStatus {

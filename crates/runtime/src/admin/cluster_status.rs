@@ -19,7 +19,7 @@ pub struct ClusterStatus {
     pub healthy: bool,
     /// Why it is not healthy, and anything else that is wrong.
     pub problems: Vec<String>,
-    /// The nodes that are slow, full, skewed or lagging. `problems` has the same in words.
+    /// The nodes that are slow, overloaded, full, skewed or lagging. `problems` has the same in words.
     pub conditions: Vec<Condition>,
     pub max_lag_ms: u64,
     pub partitions: usize,

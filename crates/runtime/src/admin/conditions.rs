@@ -19,15 +19,22 @@ pub struct Condition {
 #[serde(rename_all = "snake_case")]
 pub enum ConditionKind {
     Slow,
+    Overloaded,
     Full,
     Skewed,
     Lagging,
 }
 
 impl ConditionKind {
+    /// A skewed clock does clients no harm, and in an overload no other node would serve them better.
+    pub(crate) fn makes_unready(self) -> bool {
+        !matches!(self, Self::Skewed | Self::Overloaded)
+    }
+
     pub fn name(self) -> &'static str {
         match self {
             Self::Slow => "slow",
+            Self::Overloaded => "overloaded",
             Self::Full => "full",
             Self::Skewed => "skewed",
             Self::Lagging => "lagging",
@@ -39,6 +46,7 @@ impl NodeStatus {
     pub fn conditions(&self) -> Vec<Condition> {
         let (limit, lag) = (self.usage.memory_limit_bytes, self.caused_lag_ms);
         let slow = self.slow.map(|slowness| format!("is slow: {slowness}"));
+        let overload = self.overload.filter(|_| slow.is_none());
         let full = (limit > 0 && self.usage.memory_bytes >= limit).then(|| {
             format!("is full: it refuses writes at its memory_limit of {}", ByteSize::b(limit))
         });
@@ -46,6 +54,7 @@ impl NodeStatus {
             (lag >= LAGGING_MS).then(|| format!("is lagging: it holds copies back by {lag} ms"));
         let details = [
             (ConditionKind::Slow, slow),
+            (ConditionKind::Overloaded, overload.map(|why| format!("is overloaded: {why}"))),
             (ConditionKind::Full, full),
             (ConditionKind::Skewed, self.clock_problem.clone()),
             (ConditionKind::Lagging, lagging),

@@ -66,6 +66,7 @@ fn gauges(status: &NodeStatus) -> Vec<Row<u64>> {
     vec![
         ("ready", "Whether /ready succeeds", status.unready_reason().is_none().into()),
         ("loading", "Whether the node is loading", (status.state == NodeState::Loading).into()),
+        ("overloaded", "Whether the node's work waits long", status.overload.is_some().into()),
         ("drained", "Whether an operator keeps actives off the node", status.drained.into()),
         ("loaded_bytes", "Bytes loaded from disk at the start", status.loaded_bytes),
         ("to_load_bytes", "Bytes on disk at the start", status.bytes_to_load),

@@ -3,12 +3,10 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use braidstream_cluster::{Map, Slowness};
+use braidstream_cluster::{Map, Overload, Slowness};
 use braidstream_config::{Config, Member};
 use braidstream_replication::{Epoch, Incarnation, NodeId, PartitionId, Seqno};
 use serde::{Deserialize, Serialize};
-
-use crate::admin::ConditionKind;
 
 use crate::admin::CredentialStatus;
 
@@ -42,6 +40,8 @@ pub struct NodeStatus {
     pub clock_problem: Option<String>,
     /// Set from when the cluster judges the node slow until it has recovered.
     pub slow: Option<Slowness>,
+    /// Set while its work waits long, even if its peers' does too.
+    pub overload: Option<Overload>,
     pub drained: bool,
     /// The worst lag that is this node's fault. The asker works it out from all the nodes' links.
     pub caused_lag_ms: u64,
@@ -190,10 +190,10 @@ impl NodeStatus {
         self.loaded_bytes.saturating_mul(100) / self.bytes_to_load.max(1)
     }
 
-    /// Why the node is not fit for clients, if it is not. A skewed clock does them no harm.
+    /// Why the node is not fit for clients, if it is not.
     pub fn unready_reason(&self) -> Option<String> {
-        let harmful = self.conditions().into_iter().find(|it| it.kind != ConditionKind::Skewed);
-        self.absence().or(harmful.map(|condition| condition.detail))
+        let unfit = self.conditions().into_iter().find(|it| it.kind.makes_unready());
+        self.absence().or(unfit.map(|condition| condition.detail))
     }
 
     /// Why the node is not a full member of its cluster, if it is not.
