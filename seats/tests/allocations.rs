@@ -3,18 +3,19 @@
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 
+use braidstream_replication::{Seqno, State};
 use braidstream_seats::commands::{Executor, encode, lookup};
 use braidstream_seats::resp::{Protocol, RequestParser, write};
-use braidstream_seats::table::{Scratch, Table};
+use braidstream_seats::table::{Scratch, Table, Txn};
 
 struct Counting;
 
-thread_local!(static ALLOCATIONS: Cell<usize> = const { Cell::new(0) });
+thread_local!(static ALLOCATED_BYTES: Cell<usize> = const { Cell::new(0) });
 
 // SAFETY: every call is passed on to the system's allocator.
 unsafe impl GlobalAlloc for Counting {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        ALLOCATIONS.set(ALLOCATIONS.get() + 1);
+        ALLOCATED_BYTES.set(ALLOCATED_BYTES.get() + layout.size());
         // SAFETY: as above.
         unsafe { System.alloc(layout) }
     }
@@ -46,7 +47,7 @@ fn seat_hold_commands_allocate_nothing_once_the_buffers_have_grown() {
     let (mut program, mut reply) = (Vec::new(), Vec::new());
 
     let [first, second] = [(); 2].map(|()| {
-        let (before, mut rest) = (ALLOCATIONS.get(), &input[..]);
+        let (before, mut rest) = (ALLOCATED_BYTES.get(), &input[..]);
         while let Some(request) = parser.parse(rest).unwrap() {
             program.clear();
             reply.clear();
@@ -57,8 +58,46 @@ fn seat_hold_commands_allocate_nothing_once_the_buffers_have_grown() {
             txn.finish().unwrap();
             rest = &rest[request.consumed..];
         }
-        ALLOCATIONS.get() - before
+        ALLOCATED_BYTES.get() - before
     });
     assert!(first > 0);
     assert_eq!(second, 0);
+}
+
+#[test]
+fn a_small_change_does_not_copy_a_large_value() {
+    let (mut active, mut replica) = (Table::default(), Table::default());
+    let (mut scratch, mut seqno): (_, Seqno) = (Scratch::default(), 0);
+    let mut commit_together = |writes: &[&dyn Fn(&mut Txn)]| {
+        let changes = Vec::from_iter(writes.iter().map(|write| {
+            let mut txn = active.begin(0, &mut scratch);
+            write(&mut txn);
+            let change = txn.finish().unwrap().to_vec();
+            seqno += 1;
+            active.stage(seqno, &change);
+            (seqno, change)
+        }));
+        for (seqno, change) in changes {
+            active.apply(seqno, &change);
+            replica.apply(seqno, &change);
+        }
+    };
+    let names = Vec::from_iter((0..100_000u32).map(u32::to_be_bytes));
+    commit_together(&[&|txn| {
+        txn.hash_set(b"hash", names.iter().map(|name| (&name[..], &b"free"[..]))).unwrap();
+        txn.set(b"string", &vec![7; 1 << 20], None).unwrap();
+    }]);
+
+    let before = ALLOCATED_BYTES.get();
+    for (expiry, name) in (1..).zip(&names[..1_000]) {
+        commit_together(&[
+            &|txn| assert_eq!(txn.hash_set(b"hash", [(&name[..], &b"on hold"[..])]), Ok(0)),
+            &|txn| assert!(txn.set_expiry(b"hash", Some(expiry))),
+            &|txn| assert!(txn.set_expiry(b"string", Some(expiry))),
+            &|txn| assert_eq!(txn.hash_delete(b"hash", [&name[..]]), Ok(1)),
+        ]);
+    }
+    // Either value has 1 MB. The hash's log grows once in each table.
+    let bytes_per_round = (ALLOCATED_BYTES.get() - before) / 1_000;
+    assert!(bytes_per_round < 10_000, "{bytes_per_round}");
 }

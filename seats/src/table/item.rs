@@ -1,4 +1,5 @@
-//! A key's state at one seqno. It has the same bytes in memory and in a snapshot:
+//! A key's state at one seqno. Unless it is [`Large`], it has the same bytes in memory and in a
+//! snapshot:
 //!
 //! `tag, [key length], key, seqno, [expiry], value`
 //!
@@ -6,10 +7,12 @@
 //! key's length in the rest, where 31 means that the length follows.
 
 use arrayvec::ArrayVec;
-use braidstream_replication::codec::Reader;
+use braidstream_replication::codec::{Reader, put_varint};
 use braidstream_replication::{Malformed, Seqno};
+use triomphe::Arc;
 
-use crate::table::raw::SharedBytes;
+use crate::table::large::Large;
+use crate::table::raw::{BytesOr, SharedBytes};
 use crate::table::{Fields, MAX_KEY_BYTES, MAX_VALUE_BYTES, UnixMillis};
 
 const TOMBSTONE: u8 = 0;
@@ -28,10 +31,21 @@ pub enum Value<'a> {
 }
 
 impl<'a> Value<'a> {
+    /// For a value that was read from a change or a snapshot, or has been packed.
     #[inline]
     pub(crate) fn bytes(self) -> &'a [u8] {
         match self {
-            Self::String(bytes) | Self::Hash(Fields(bytes)) => bytes,
+            Self::String(bytes) => bytes,
+            Self::Hash(fields) => fields.as_packed().expect("a packed hash"),
+        }
+    }
+
+    /// A string has no fields.
+    #[inline]
+    pub(crate) fn fields(self) -> Fields<'a> {
+        match self {
+            Self::String(_) => Fields::default(),
+            Self::Hash(fields) => fields,
         }
     }
 }
@@ -62,19 +76,29 @@ impl<'a> Record<'a> {
         let expires_at = (tag & HAS_EXPIRY != 0).then(|| reader.varint()).transpose()?;
         let value = match tag & KIND_MASK {
             STRING => Some(Value::String(reader.rest())),
-            HASH => Some(Value::Hash(Fields(reader.rest()))),
+            HASH => Some(Value::Hash(Fields::from_packed(reader.rest()))),
             TOMBSTONE if expires_at.is_none() && reader.is_empty() => None,
             _ => return Err(Malformed),
         };
         Ok(Self { key, seqno, entry: value.map(|value| Entry { value, expires_at }) })
     }
 
+    #[inline]
+    pub(crate) fn of(bytes: &'a SharedBytes) -> Self {
+        Self::parse(bytes.bytes()).expect("written by Record::encode")
+    }
+
+    #[inline]
+    pub(crate) fn value(self) -> Option<Value<'a>> {
+        Some(self.entry?.value)
+    }
+
     /// Parses bytes from outside the process.
     pub(crate) fn checked(bytes: &'a [u8]) -> Result<Self, Malformed> {
         let record = Self::parse(bytes)?;
-        let value = record.entry.map(|entry| entry.value);
+        let value = record.value();
         if let Some(Value::Hash(fields)) = value {
-            Fields::checked(fields.0)?;
+            Fields::checked(Value::Hash(fields).bytes())?;
         }
         let value_len = value.map_or(0, |value| value.bytes().len());
         let fits = record.key.len() <= MAX_KEY_BYTES && value_len <= MAX_VALUE_BYTES;
@@ -104,17 +128,14 @@ fn push_varint(out: &mut Numbers, mut value: u64) {
     out.push(value as u8);
 }
 
-/// An immutable [`Record`], shared between a table and its snapshots and forks.
-#[derive(Clone)]
-pub struct Item(SharedBytes);
-
-impl Item {
+impl Record<'_> {
     #[inline]
-    pub fn new(Record { key, seqno, entry }: Record) -> Self {
+    pub(crate) fn encode(self) -> SharedBytes {
+        let Self { key, seqno, entry } = self;
         let (kind, value) = match entry.map(|entry| entry.value) {
             None => (TOMBSTONE, &[][..]),
             Some(Value::String(bytes)) => (STRING, bytes),
-            Some(Value::Hash(fields)) => (HASH, fields.0),
+            Some(value @ Value::Hash(_)) => (HASH, value.bytes()),
         };
         let (mut head, mut middle) = (Numbers::new(), Numbers::new());
         head.push(kind | (key.len().min(LONG_KEY) as u8) << KEY_LEN_SHIFT);
@@ -126,31 +147,77 @@ impl Item {
             head[0] |= HAS_EXPIRY;
             push_varint(&mut middle, expires_at);
         }
-        Self(SharedBytes::concat([&head, key, &middle, value]))
+        SharedBytes::concat([&head, key, &middle, value])
+    }
+}
+
+/// A [`Record`], shared between a table and its snapshots and forks.
+#[derive(Clone)]
+pub struct Item(BytesOr<Large>);
+
+impl Item {
+    #[inline]
+    pub fn small(bytes: SharedBytes) -> Self {
+        Self(BytesOr::from_bytes(bytes))
+    }
+
+    pub fn large(large: Arc<Large>) -> Self {
+        Self(BytesOr::from_arc(large))
     }
 
     #[inline]
-    pub fn bytes(&self) -> &[u8] {
-        self.0.bytes()
+    pub fn as_large(&self) -> Option<&Large> {
+        self.0.get().err()
+    }
+
+    pub fn into_large(self) -> Option<Arc<Large>> {
+        self.0.into_inner().err()
+    }
+
+    /// The record, without the value if that is large.
+    #[inline]
+    pub fn head(&self) -> &SharedBytes {
+        self.0.get().unwrap_or_else(Large::head)
     }
 
     #[inline]
     pub fn key(&self) -> &[u8] {
-        read_tag_and_key(&mut Reader(self.bytes())).expect("written by Item::new").1
+        read_tag_and_key(&mut Reader(self.head().bytes())).expect("written by Record::encode").1
     }
 
     #[inline]
     pub fn record(&self) -> Record<'_> {
-        Record::parse(self.bytes()).expect("written by Item::new")
+        self.0.get().map_or_else(Large::record, Record::of)
     }
 
     #[inline]
     pub fn is_tombstone(&self) -> bool {
-        self.bytes()[0] & KIND_MASK == TOMBSTONE
+        self.head().bytes()[0] & KIND_MASK == TOMBSTONE
+    }
+
+    #[inline]
+    pub fn allocated_bytes(&self) -> usize {
+        self.0.get().map_or_else(Large::allocated_bytes, |bytes| bytes.bytes().len())
+    }
+
+    /// Appends its bytes in a snapshot, after their length.
+    #[inline]
+    pub fn write_to(&self, out: &mut Vec<u8>) {
+        let head = self.head().bytes();
+        put_varint(out, (head.len() + self.as_large().map_or(0, Large::value_len)) as u64);
+        out.extend_from_slice(head);
+        if let Some(large) = self.as_large() {
+            large.write_value(out);
+        }
     }
 
     #[inline]
     pub fn prefetch(&self) {
         self.0.prefetch();
     }
+}
+
+/// The fields of the hash that an item holds, if it is there and holds one.
+pub fn fields_of(item: Option<&Item>) -> Fields<'_> {
+    item.and_then(|item| item.record().value()).map(Value::fields).unwrap_or_default()
 }

@@ -3,10 +3,12 @@
 //! The table grows by splitting one page at a time, in a fixed order, and shrinks by undoing that.
 
 use braidstream_replication::Seqno;
+use triomphe::Arc;
 
 use crate::table::UnixMillis;
 use crate::table::hasher::Key;
 use crate::table::item::Item;
+use crate::table::large::Large;
 use crate::table::page::Page;
 use crate::table::slot::{NEVER, Slot, Tick, tick};
 
@@ -115,6 +117,14 @@ impl Items {
         if is_tombstone {
             self.pay_for_tombstone();
         }
+    }
+
+    /// Takes a large item out, so that it can be changed in place unless a snapshot shares it.
+    /// The key has an empty value until its next [`Self::put`].
+    pub fn take_large(&mut self, key: Key) -> Option<Arc<Large>> {
+        let item = self.get(key).filter(|item| item.as_large().is_some())?.clone();
+        self.put(key, 0, Slot::new(key.hash, Item::small(item.head().clone())));
+        item.into_large()
     }
 
     #[inline]
@@ -266,5 +276,5 @@ impl Items {
 
 #[inline]
 fn weight(item: &Item) -> usize {
-    item.bytes().len() + ITEM_OVERHEAD_BYTES
+    item.allocated_bytes() + ITEM_OVERHEAD_BYTES
 }

@@ -21,10 +21,13 @@
 #![deny(unsafe_code)]
 
 mod change;
+mod edit_log;
 mod fields;
 mod hasher;
 mod item;
 mod items;
+mod large;
+mod outcome;
 mod page;
 mod pending;
 mod prefetch;

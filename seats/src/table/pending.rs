@@ -2,6 +2,7 @@
 //!
 //! A slot staged here is the one that the table keeps at commit, so staging allocates nothing
 //! that committing would not. A superseded slot is dropped, and made again from its change.
+//! A large hash is not copied: its slot here has only the edits to the committed one.
 
 use braidstream_replication::Seqno;
 use hashbrown::HashTable;
@@ -60,6 +61,12 @@ impl Pending {
             self.slots = HashTable::new();
         }
         Some(slot)
+    }
+
+    /// Removes the key's slot, with the seqno at which it was staged.
+    #[inline]
+    pub fn take(&mut self, key: Key) -> Option<(Seqno, Slot)> {
+        Some(self.slots.find_entry(spread(key.hash), |(_, slot)| slot.holds(key)).ok()?.remove().0)
     }
 
     pub fn keys(&self) -> impl Iterator<Item = Key<'_>> {

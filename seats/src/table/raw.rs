@@ -1,13 +1,17 @@
-//! The crate's only unsafe code: a shared byte string with a 4-byte header, and a prefetch.
+//! The crate's only unsafe code: a shared byte string with a 4-byte header, a pointer to either
+//! that or something else, and a prefetch.
 //!
 //! `Arc<[u8]>` would cost 20 more bytes an item, between its counts and its wide pointer.
 
 use std::alloc::{Layout, alloc, dealloc, handle_alloc_error};
 use std::cell::RefCell;
+use std::marker::PhantomData;
+use std::mem::ManuallyDrop;
 use std::ptr::NonNull;
 use std::sync::atomic::{AtomicU16, Ordering, fence};
 
 use arrayvec::ArrayVec;
+use triomphe::Arc;
 
 /// Starts to load the cache line of `target`.
 #[inline]
@@ -33,6 +37,7 @@ const LONG: u16 = u16::MAX;
 const MAX_OWNERS: u16 = u16::MAX / 2;
 
 /// Immutable bytes in one counted allocation, behind one thin pointer.
+#[repr(transparent)]
 pub struct SharedBytes(NonNull<Header>);
 
 // SAFETY: the bytes never change after `concat`, and the count is atomic.
@@ -145,13 +150,6 @@ impl SharedBytes {
             std::slice::from_raw_parts(self.0.cast::<u8>().add(bytes_offset(len)).as_ptr(), len)
         }
     }
-
-    #[inline]
-    pub fn prefetch(&self) {
-        // A key of typical length often reaches into the next line.
-        prefetch(self.0.as_ptr());
-        prefetch(self.0.as_ptr().wrapping_byte_add(40));
-    }
 }
 
 impl Clone for SharedBytes {
@@ -175,6 +173,83 @@ impl Drop for SharedBytes {
             // SAFETY: this was the last owner, and `concat` allocated with the same layout.
             unsafe { release(self.0.cast(), layout) }
         }
+    }
+}
+
+/// [`SharedBytes`] or an `Arc<T>`, in one word. The lowest bit is set for the second.
+#[repr(transparent)]
+pub struct BytesOr<T>(NonNull<Header>, PhantomData<Arc<T>>);
+
+// SAFETY: it owns one of two types that are both of these.
+unsafe impl<T: Send + Sync> Send for BytesOr<T> {}
+// SAFETY: as above.
+unsafe impl<T: Send + Sync> Sync for BytesOr<T> {}
+
+impl<T> BytesOr<T> {
+    #[inline]
+    pub fn from_bytes(bytes: SharedBytes) -> Self {
+        Self(ManuallyDrop::new(bytes).0, PhantomData)
+    }
+
+    pub fn from_arc(other: Arc<T>) -> Self {
+        const { assert!(align_of::<T>() > 1) };
+        let tagged = Arc::into_raw(other).cast_mut().map_addr(|address| address | 1);
+        Self(NonNull::new(tagged.cast()).expect("odd"), PhantomData)
+    }
+
+    #[inline]
+    fn other(&self) -> Option<*const T> {
+        let pointer = self.0.as_ptr().cast_const();
+        (pointer.addr() & 1 == 1).then(|| pointer.map_addr(|address| address & !1).cast())
+    }
+
+    #[inline]
+    pub fn get(&self) -> Result<&SharedBytes, &T> {
+        // SAFETY: `self` keeps the `Arc` alive, or else has the layout and the value of the bytes.
+        unsafe {
+            match self.other() {
+                Some(other) => Err(&*other),
+                None => Ok(&*std::ptr::from_ref(self).cast()),
+            }
+        }
+    }
+
+    #[inline]
+    pub fn into_inner(self) -> Result<SharedBytes, Arc<T>> {
+        // SAFETY: `self` is not dropped, so the result takes over its count.
+        unsafe { ManuallyDrop::new(self).read() }
+    }
+
+    /// # Safety
+    /// Only one of `self` and the result may be dropped.
+    #[inline]
+    unsafe fn read(&self) -> Result<SharedBytes, Arc<T>> {
+        // SAFETY: the pointer came from `Arc::into_raw`.
+        self.other().map_or_else(|| Ok(SharedBytes(self.0)), |it| Err(unsafe { Arc::from_raw(it) }))
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        // A key of typical length often reaches into the next line.
+        prefetch(self.0.as_ptr());
+        prefetch(self.0.as_ptr().wrapping_byte_add(40));
+    }
+}
+
+impl<T> Clone for BytesOr<T> {
+    #[inline]
+    fn clone(&self) -> Self {
+        // SAFETY: what is read is not dropped.
+        let inner = ManuallyDrop::new(unsafe { self.read() });
+        (*inner).clone().map_or_else(Self::from_arc, Self::from_bytes)
+    }
+}
+
+impl<T> Drop for BytesOr<T> {
+    #[inline]
+    fn drop(&mut self) {
+        // SAFETY: `self` is not used again.
+        drop(unsafe { self.read() });
     }
 }
 

@@ -37,12 +37,23 @@ impl Default for Slot {
 
 impl Slot {
     #[inline]
-    pub fn new(hash: u32, record: Record) -> Self {
+    pub fn new(hash: u32, item: Item) -> Self {
+        Self { word: Self::word(hash, Record::of(item.head())), item: Some(item) }
+    }
+
+    /// Keeps the record in one piece, whatever its size.
+    #[inline]
+    pub fn small(hash: u32, record: Record) -> Self {
+        Self { word: Self::word(hash, record), item: Some(Item::small(record.encode())) }
+    }
+
+    #[inline]
+    fn word(hash: u32, record: Record) -> u64 {
         let stamp = match record.entry {
             Some(entry) => entry.expires_at.map_or(NEVER, tick),
             None => TOMBSTONE | record.seqno & STAMP_MASK,
         };
-        Self { word: u64::from(hash) << (64 - HASH_BITS) | stamp, item: Some(Item::new(record)) }
+        u64::from(hash) << (64 - HASH_BITS) | stamp
     }
 
     #[inline]
@@ -53,6 +64,10 @@ impl Slot {
     #[inline]
     pub fn item(&self) -> Option<&Item> {
         self.item.as_ref()
+    }
+
+    pub fn into_item(self) -> Option<Item> {
+        self.item
     }
 
     #[inline]

@@ -3,7 +3,7 @@
 //! A chunk is `version, seqno, purge point`, then items, each after its length. It holds no hash,
 //! so any process can absorb it, and a snapshot's chunks can be absorbed in any order.
 
-use braidstream_replication::codec::{Reader, put_bytes, put_varint};
+use braidstream_replication::codec::{Reader, put_varint};
 use braidstream_replication::{Malformed, SNAPSHOT_CHUNK_BYTES, Seqno, Snapshot};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -54,11 +54,14 @@ impl TableSnapshot {
     /// A digest of the live items of a full snapshot, with their expiries and seqnos. It depends
     /// on neither the hash seed nor the tombstones. It reads everything: use another thread.
     pub fn digest(self) -> u64 {
-        let mut digest = 0u64;
+        let (mut digest, mut written) = (0u64, Vec::new());
         for page in self.pages {
             page.prefetch_items();
             for item in page.slots().filter_map(Slot::item).filter(|item| !item.is_tombstone()) {
-                digest = digest.wrapping_add(xxh3_64(item.bytes()));
+                written.clear();
+                item.write_to(&mut written);
+                let bytes = Reader(&written).bytes().expect("just written");
+                digest = digest.wrapping_add(xxh3_64(bytes));
             }
         }
         digest
@@ -87,7 +90,7 @@ impl Snapshot for TableSnapshot {
                     && (self.since == 0 || item.record().seqno > self.since)
                     && !slot.is_purged(self.header.purged)
                 {
-                    put_bytes(out, item.bytes());
+                    item.write_to(out);
                 }
             }
             self.pages.next();

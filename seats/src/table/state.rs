@@ -3,14 +3,12 @@
 use braidstream_replication::{Malformed, Seqno, State};
 
 use crate::table::change::Encoder;
-use crate::table::hasher::{Key, KeyHasher};
-use crate::table::item::Item;
+use crate::table::hasher::KeyHasher;
 use crate::table::items::Items;
+use crate::table::outcome::Outcome;
 use crate::table::pending::Pending;
-use crate::table::slot::Slot;
 use crate::table::{
-    Effect, Entry, Fields, MAX_VALUE_BYTES, Prefetcher, Record, Scratch, TableSnapshot, Txn,
-    UnixMillis, Value, decode_change, decode_chunk,
+    Effect, Prefetcher, Scratch, TableSnapshot, Txn, UnixMillis, decode_change, decode_chunk,
 };
 
 /// Pages that one call of [`Table::purge_tombstones`] sweeps.
@@ -67,8 +65,8 @@ impl Table {
         for_each_effect(change, |effect| {
             let Some(key) = effect.key() else { return };
             let key = self.hasher.key(key);
-            let previous = || self.pending.get(key).or_else(|| self.items.get(key));
-            let slot = outcome(key, seqno, effect, previous);
+            let outcome = Outcome { key, seqno, hasher: &self.hasher.0 };
+            let slot = outcome.staged(effect, &mut self.pending, &self.items);
             self.pending.put(key, seqno, slot);
         });
     }
@@ -150,9 +148,8 @@ impl State for Table {
             }
             let Some(key) = effect.key() else { return };
             let key = self.hasher.key(key);
-            let staged = self.pending.retire(key, seqno);
-            let slot =
-                staged.unwrap_or_else(|| outcome(key, seqno, effect, || self.items.get(key)));
+            let outcome = Outcome { key, seqno, hasher: &self.hasher.0 };
+            let slot = outcome.committed(effect, &mut self.pending, &mut self.items);
             self.items.put(key, seqno, slot);
         });
     }
@@ -183,7 +180,8 @@ impl State for Table {
             prefetcher.load();
             for &record in group {
                 let key = self.hasher.key(record.key);
-                self.items.put(key, record.seqno, Slot::new(key.hash, record));
+                let outcome = Outcome { key, seqno: record.seqno, hasher: &self.hasher.0 };
+                self.items.put(key, record.seqno, outcome.replaced(record.entry));
             }
         }
         Ok(())
@@ -195,35 +193,4 @@ impl State for Table {
 #[inline]
 pub(crate) fn for_each_effect(change: &[u8], visit: impl FnMut(Effect)) {
     let (Ok(()) | Err(Malformed)) = decode_change(change, visit);
-}
-
-/// The key after an effect. `previous` is looked up only if the result depends on it.
-#[inline]
-fn outcome<'a>(
-    key: Key,
-    seqno: Seqno,
-    effect: Effect,
-    previous: impl FnOnce() -> Option<&'a Item>,
-) -> Slot {
-    let previous_value = || Some(previous()?.record().entry?.value);
-    let mut packed = Vec::new();
-    let entry = match effect {
-        Effect::Put { entry, .. } => Some(entry),
-        Effect::Delete { .. } | Effect::DigestMark { .. } => None,
-        Effect::SetExpiry { expires_at, .. } => {
-            previous_value().map(|value| Entry { value, expires_at })
-        }
-        Effect::EditFields { edits, expires_at, .. } => {
-            let fields = match previous_value() {
-                Some(Value::Hash(fields)) => fields,
-                _ => Fields::default(),
-            };
-            packed.reserve(fields.0.len() + edits.0.len());
-            fields.patch(edits, &mut packed);
-            // No transaction makes an edit that leaves these bounds.
-            let is_storable = (1..=MAX_VALUE_BYTES).contains(&packed.len());
-            is_storable.then_some(Entry { value: Value::Hash(Fields(&packed)), expires_at })
-        }
-    };
-    Slot::new(key.hash, Record { key: key.bytes, seqno, entry })
 }

@@ -3,17 +3,19 @@
 use std::mem::take;
 
 use braidstream_replication::{MAX_CHANGE_BYTES, Seqno};
+use foldhash::quality::SeedableRandomState;
 
-use crate::table::change::{EFFECT_OVERHEAD_BYTES, Encoder};
+use crate::table::change::EFFECT_OVERHEAD_BYTES;
+use crate::table::edit_log::EditLog;
+use crate::table::fields::{Edit, Layer, edit_size};
 use crate::table::hasher::Key;
-use crate::table::item::Item;
+use crate::table::item::fields_of;
 use crate::table::items::PAGE_BITS;
 use crate::table::pending::Pending;
-use crate::table::scratch::{Content, Write};
+use crate::table::scratch::Content;
 use crate::table::slot::Slot;
 use crate::table::{
-    Effect, Entry, FieldEdits, Fields, MAX_KEY_BYTES, MAX_VALUE_BYTES, Record, Scratch, Table,
-    UnixMillis, Value,
+    Entry, Fields, MAX_KEY_BYTES, MAX_VALUE_BYTES, Record, Scratch, Table, UnixMillis, Value,
 };
 
 /// A cursor of [`Txn::scan`] fits in this many bits.
@@ -51,8 +53,12 @@ struct Base<'a> {
 impl<'a> Base<'a> {
     #[inline]
     fn record(self, key: Key) -> Option<Record<'a>> {
-        let pending = self.pending.and_then(|pending| pending.get(key));
-        pending.or_else(|| self.table.items.get(key)).map(Item::record)
+        let committed = || self.table.items.get(key);
+        let item = self.pending.and_then(|pending| pending.get(key)).or_else(committed)?;
+        Some(match item.as_large() {
+            Some(large) => large.record_over(|| fields_of(committed())),
+            None => item.record(),
+        })
     }
 
     #[inline]
@@ -99,7 +105,14 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         value: &[u8],
         expires_at: Option<UnixMillis>,
     ) -> Result<(), WriteError> {
-        self.put(self.key(key), Content::String, value, expires_at)
+        let key = self.key(key);
+        self.check_room(key, value.len(), value.len())?;
+        if self.is_overdue(expires_at) {
+            self.bury(key);
+        } else {
+            self.scratch.put(key, Content::String, value, expires_at);
+        }
+        Ok(())
     }
 
     /// Returns whether the key existed.
@@ -242,20 +255,7 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         if scratch.bytes > MAX_CHANGE_BYTES {
             return Err(WriteError::ChangeTooLarge);
         }
-        let (mut change, mut edits) = (take(&mut scratch.change), take(&mut scratch.fields));
-        let mut encoder = Encoder::default();
-        for write in scratch.writes() {
-            match field_edits(self.base, write, &mut edits) {
-                // The buffer is reused, so this effect shares nothing with its neighbours.
-                Some(effect) => {
-                    take(&mut encoder).push(&mut change, effect);
-                    encoder = Encoder::default();
-                }
-                None => encoder.push(&mut change, whole_effect(write)),
-            }
-        }
-        (scratch.change, scratch.fields) = (change, edits);
-        Ok(&scratch.change)
+        Ok(scratch.encode(|key| self.base.entry(key)))
     }
 
     #[inline]
@@ -291,81 +291,72 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
     }
 
     #[inline]
-    fn put(
-        &mut self,
-        key: Key,
-        content: Content,
-        value: &[u8],
-        expires_at: Option<UnixMillis>,
-    ) -> Result<(), WriteError> {
-        let added_bytes = key.bytes.len() + value.len() + EFFECT_OVERHEAD_BYTES;
+    fn check_room(&self, key: Key, value_len: usize, body_len: usize) -> Result<(), WriteError> {
+        let added_bytes = key.bytes.len() + body_len + EFFECT_OVERHEAD_BYTES;
         if key.bytes.len() > MAX_KEY_BYTES {
-            return Err(WriteError::KeyTooLong);
-        } else if value.len() > MAX_VALUE_BYTES {
-            return Err(WriteError::ValueTooLarge);
+            Err(WriteError::KeyTooLong)
+        } else if value_len > MAX_VALUE_BYTES {
+            Err(WriteError::ValueTooLarge)
         } else if self.scratch.bytes + added_bytes > MAX_CHANGE_BYTES
             && self.scratch.position(key).is_none_or(|_| self.scratch.bytes > MAX_CHANGE_BYTES)
         {
             // A rewrite may pass the limit once. `finish` has the last word.
-            return Err(WriteError::ChangeTooLarge);
-        }
-        if self.is_overdue(expires_at) {
-            self.bury(key);
+            Err(WriteError::ChangeTooLarge)
         } else {
-            self.scratch.put(key, content, value, expires_at);
+            Ok(())
         }
-        Ok(())
     }
 
     /// Sets or deletes fields. Returns how many that created or removed.
     fn edit_hash<'a>(
         &mut self,
         key: &[u8],
-        edits: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+        edits: impl Iterator<Item = Edit<'a>>,
     ) -> Result<usize, WriteError> {
-        let key = self.key(key);
-        let hasher = self.base.table.hasher.0.clone();
-        let mut packed = take(&mut self.scratch.fields);
-        let (fields, expires_at) = match self.touch(key) {
+        let (key, base, edits) = (self.key(key), self.base, Vec::from_iter(edits));
+        let hasher = &base.table.hasher.0;
+        let (old, expires_at) = match self.touch(key) {
             Some(Entry { value: Value::Hash(fields), expires_at }) => (fields, expires_at),
             Some(_) => return Err(WriteError::WrongType),
             None => (Fields::default(), None),
         };
-        let edits: Vec<_> = edits.collect();
-        packed.clear();
-        let count = fields.edit(&edits, hasher, &mut packed);
-        let is_write = count > 0 || edits.iter().any(|(_, value)| value.is_some());
-        if is_write && packed.is_empty() {
-            self.bury(key);
-        } else if is_write {
-            self.put(key, Content::Hash, &packed, expires_at)?;
+        if !edits.iter().any(|&(name, value)| value.is_some() || old.get(name).is_some()) {
+            return Ok(0);
         }
-        self.scratch.fields = packed;
+        let (is_absent, byte_len) = (old.is_empty(), byte_len_after(old, &edits, hasher));
+        let edit_bytes = edits.iter().map(|&edit| edit_size(edit)).sum();
+        self.check_room(key, byte_len, byte_len.min(edit_bytes))?;
+
+        let at = self.scratch.position(key);
+        let is_new = at.is_some_and(|at| self.scratch.writes()[at].content == Content::NewHash);
+        let (mut content, below) = match base.entry(key).filter(|_| !is_absent && !is_new) {
+            Some(entry) => (Content::EditedHash, entry.value.fields()),
+            None => (Content::NewHash, Fields::default()),
+        };
+        let log = at.and_then(|at| self.scratch.take_edits(at));
+        let mut log = log.unwrap_or_else(|| Box::new(EditLog::over(below, hasher)));
+        let old_len = log.len();
+        edits.into_iter().for_each(|edit| log.edit(edit, below));
+        if log.is_wasteful() {
+            *log = EditLog::of(below.with(Layer::Transaction, &log), hasher);
+            content = Content::NewHash;
+        }
+        let count = log.len().abs_diff(old_len);
+        match log.len() {
+            0 => self.bury(key),
+            _ => self.scratch.put_edits(key, content, log, expires_at),
+        }
         Ok(count)
     }
 }
 
-/// The effect of a write to a hash as edits, if those are smaller than the hash.
-#[inline]
-fn field_edits<'a>(base: Base, write: &'a Write, edits: &'a mut Vec<u8>) -> Option<Effect<'a>> {
-    let Value::Hash(new) = write.entry(|| None)?.value else { return None };
-    let Value::Hash(old) = base.entry(write.key())?.value else { return None };
-    edits.clear();
-    old.diff(new, edits);
-    let (key, expires_at) = (write.key().bytes, write.expires_at);
-    (edits.len() < new.0.len()).then_some(Effect::EditFields {
-        key,
-        edits: FieldEdits(edits),
-        expires_at,
-    })
-}
-
-#[inline]
-fn whole_effect(write: &Write) -> Effect<'_> {
-    let key = write.key().bytes;
-    match write.entry(|| None) {
-        Some(entry) => Effect::Put { key, entry },
-        None if write.content == Content::Deleted => Effect::Delete { key },
-        None => Effect::SetExpiry { key, expires_at: write.expires_at },
+/// An upper bound, which is exact if it is over the limit.
+fn byte_len_after(fields: Fields, edits: &[Edit], hasher: &SeedableRandomState) -> usize {
+    let most = fields.byte_len() + edits.iter().map(|&edit| edit_size(edit)).sum::<usize>();
+    if most <= MAX_VALUE_BYTES {
+        return most;
     }
+    let mut trial = EditLog::over(fields, hasher);
+    edits.iter().for_each(|&edit| trial.edit(edit, fields));
+    trial.byte_len()
 }

@@ -53,10 +53,11 @@ fn searching_is_bounded() {
     let mut session = Session::default();
     session.say(&format!("HSET h {} v", "a".repeat(4 << 20)));
     assert_error(&session.say(&format!("HSCAN h 0 MATCH *{}b", "a".repeat(1_000))), "may search");
-    assert_error(
-        &session.eval("for i = 1, 99 do redis.call('HLEN', 'h') end", "1 h"),
-        "may search",
-    );
+    for request in ["HSCAN h 0 MATCH b", &format!("HDEL h{}", " b".repeat(20_000))] {
+        session.say("MULTI");
+        (0..20).for_each(|_| assert_eq!(session.say(request), "QUEUED"));
+        assert_error(&session.say("EXEC"), "may search");
+    }
 }
 
 #[test]

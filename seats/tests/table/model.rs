@@ -23,6 +23,8 @@ fn own(entry: Entry) -> Stored {
     let held = match entry.value {
         Value::String(bytes) => Held::String(bytes.to_vec()),
         Value::Hash(fields) => {
+            assert_eq!(fields.len(), fields.iter().count());
+            assert!(fields.iter().take(6).all(|(name, value)| fields.get(name) == Some(value)));
             Held::Hash(fields.iter().map(|(f, v)| (f.into(), v.into())).collect())
         }
     };
@@ -55,6 +57,7 @@ enum Op {
     Get(u16),
     /// A run of keys, a value and a time to live.
     Set(u16, u16, u8, Option<u64>),
+    SetLong(u16),
     Delete(u16, u16),
     SetExpiry(u16, Option<u64>),
     HashSet(u16, Vec<(u8, u8)>),
@@ -93,10 +96,31 @@ fn op() -> impl Strategy<Value = Op> {
         2 => (key(), ttl()).prop_map(|(k, ttl)| Op::SetExpiry(k, ttl)),
         5 => (key(), vec((0..6u8, 0..3u8), 1..5)).prop_map(|(k, pairs)| Op::HashSet(k, pairs)),
         3 => (key(), vec(0..6u8, 1..3)).prop_map(|(k, fields)| Op::HashDelete(k, fields)),
+        1 => key().prop_map(Op::SetLong),
+        8 => large_hash_op(),
         1 => Just(Op::ScanAndCount),
         1 => key().prop_map(Op::Watch),
         1 => Just(Op::Rollback),
     ]
+}
+
+/// On keys that other operations seldom replace, with hashes that grow large and shrink again.
+fn large_hash_op() -> impl Strategy<Value = Op> {
+    let key = || 898..900u16;
+    let field = || prop_oneof![0..6u8, any::<u8>()];
+    let pairs = |count| vec((field(), 0..5u8), count);
+    prop_oneof![
+        8 => (key(), pairs(1..4)).prop_map(|(k, pairs)| Op::HashSet(k, pairs)),
+        2 => (key(), pairs(1..400)).prop_map(|(k, pairs)| Op::HashSet(k, pairs)),
+        6 => (key(), vec(field(), 1..4)).prop_map(|(k, fields)| Op::HashDelete(k, fields)),
+        1 => (key(), 0..60u8).prop_map(|(k, first)| Op::HashDelete(k, (first..=255).collect())),
+        2 => (key(), proptest::option::of(0..30_000u64)).prop_map(|(k, ttl)| Op::SetExpiry(k, ttl)),
+        3 => key().prop_map(Op::Get),
+    ]
+}
+
+fn field_value(number: u8) -> Vec<u8> {
+    vec![number; [16, 16, 16, 0, 127][usize::from(number)]]
 }
 
 fn step() -> impl Strategy<Value = Step> {
@@ -139,9 +163,11 @@ impl View {
         let len_before = fields.len();
         for &(field, value) in edits {
             match (fields.iter().position(|(name, _)| name == &[field]), value) {
-                (Some(at), Some(value)) => fields[at].1 = vec![value; 8],
+                (Some(at), Some(value)) => fields[at].1 = field_value(value),
                 (Some(at), None) => drop(fields.remove(at)),
-                (None, value) => fields.extend(value.map(|value| (vec![field], vec![value; 8]))),
+                (None, value) => {
+                    fields.extend(value.map(|value| (vec![field], field_value(value))))
+                }
             }
         }
         let count = fields.len().abs_diff(len_before);
@@ -164,6 +190,12 @@ impl View {
                 txn.set(&key, &value, expiry).unwrap();
                 self.model.insert(key, (Held::String(value), expiry));
             }),
+            Op::SetLong(k) => {
+                let value = vec![k as u8; 2_000];
+                assert_eq!(txn.get(&key(k)).is_some(), self.get(&key(k)).is_some());
+                txn.set(&key(k), &value, None).unwrap();
+                self.model.insert(key(k), (Held::String(value), None));
+            }
             Op::Delete(first, run) => (first..first + run).map(key).for_each(|key| {
                 assert_eq!(txn.delete(&key), self.get(&key).is_some());
                 self.model.remove(&key);
@@ -174,7 +206,7 @@ impl View {
                 assert_eq!(txn.set_expiry(&key(k), expiry), existed);
             }
             Op::HashSet(k, ref pairs) => {
-                let bytes: Vec<_> = pairs.iter().map(|&(f, v)| ([f], [v; 8])).collect();
+                let bytes: Vec<_> = pairs.iter().map(|&(f, v)| ([f], field_value(v))).collect();
                 let added = txn.hash_set(&key(k), bytes.iter().map(|(f, v)| (&f[..], &v[..])));
                 let edits: Vec<_> = pairs.iter().map(|&(f, v)| (f, Some(v))).collect();
                 assert_eq!(added, self.edit_hash(&key(k), &edits));
@@ -261,6 +293,7 @@ impl World {
         }
         assert_eq!(contents(&self.active), self.committed);
         assert_eq!(self.replica.len(), self.committed.len());
+        assert_eq!(scan_all(&mut self.active.begin(0, &mut self.scratch)), self.latest());
     }
 
     fn expire(&mut self, budget: usize) {

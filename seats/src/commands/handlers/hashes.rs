@@ -1,4 +1,4 @@
-//! Hashes. Each is stored packed, so every command goes through all its fields.
+//! Hashes.
 
 use crate::resp::{Args, parse_integer, write};
 use crate::table::{Fields, Txn, Value};
@@ -9,21 +9,33 @@ use crate::commands::call::{
     Call, Failure, Limits, Outcome, WRONG_TYPE, check_reply_size, integer,
 };
 
-/// Up to this many, `HMGET` searches for each field. For more, it builds an index.
-const MAX_SEARCHED_FIELDS: usize = 8;
+/// What looking up one field is charged at most. Only small hashes are searched field by field.
+const LOOKUP_BYTES: usize = 256;
 
-/// The key's fields, which are charged for. A missing key has none.
-fn fields<'a>(txn: &'a mut Txn, limits: &mut Limits, key: &[u8]) -> Outcome<Fields<'a>> {
+/// The key's fields. A missing key has none.
+fn fields<'a>(txn: &'a mut Txn, key: &[u8]) -> Outcome<Fields<'a>> {
     match txn.get(key).map(|entry| entry.value) {
         None => Ok(Fields::default()),
-        Some(Value::Hash(fields)) => limits.charge(fields.byte_len()).map(|()| fields),
+        Some(Value::Hash(fields)) => Ok(fields),
         Some(Value::String(_)) => Err(WRONG_TYPE),
     }
 }
 
+/// The key's fields, charged for going through them all.
+fn all_fields<'a>(txn: &'a mut Txn, limits: &mut Limits, key: &[u8]) -> Outcome<Fields<'a>> {
+    let fields = fields(txn, key)?;
+    limits.charge(fields.byte_len()).map(|()| fields)
+}
+
+/// The fields of the hash `args[0]`, charged for a lookup with each further word.
+fn searched_fields<'a>(txn: &'a mut Txn, limits: &mut Limits, args: Args) -> Outcome<Fields<'a>> {
+    let fields = fields(txn, &args[0])?;
+    limits.charge((args.len() - 1) * fields.byte_len().min(LOOKUP_BYTES)).map(|()| fields)
+}
+
 /// The value of the field `args[1]` of the hash `args[0]`.
 fn field<'a>(txn: &'a mut Txn, limits: &mut Limits, args: Args) -> Outcome<Option<&'a [u8]>> {
-    Ok(fields(txn, limits, &args[0])?.get(&args[1]))
+    Ok(searched_fields(txn, limits, args.take(2))?.get(&args[1]))
 }
 
 pub fn hset(call: &mut Call, args: Args) -> Outcome {
@@ -38,7 +50,7 @@ pub fn hmset(call: &mut Call, args: Args) -> Outcome {
 
 fn set_fields(call: &mut Call, args: Args, command: &'static str) -> Outcome<usize> {
     let pairs = pairs(args.skip(1), command)?;
-    fields(call.txn, call.limits, &args[0])?;
+    searched_fields(call.txn, call.limits, args)?;
     Ok(call.txn.hash_set(&args[0], pairs)?)
 }
 
@@ -60,7 +72,7 @@ pub fn hincrby(call: &mut Call, args: Args) -> Outcome {
 }
 
 pub fn hdel(call: &mut Call, args: Args) -> Outcome {
-    fields(call.txn, call.limits, &args[0])?;
+    searched_fields(call.txn, call.limits, args)?;
     let deleted = call.txn.hash_delete(&args[0], args.skip(1).iter())?;
     call.reply_count(deleted)
 }
@@ -71,16 +83,10 @@ pub fn hget(call: &mut Call, args: Args) -> Outcome {
 }
 
 pub fn hmget(call: &mut Call, args: Args) -> Outcome {
-    let (fields, wanted) = (fields(call.txn, call.limits, &args[0])?, args.skip(1));
-    let index: Option<foldhash::HashMap<_, _>> =
-        (wanted.len() > MAX_SEARCHED_FIELDS).then(|| fields.iter().collect());
+    let (fields, wanted) = (searched_fields(call.txn, call.limits, args)?, args.skip(1));
     write::array(call.out, wanted.len());
     for name in wanted.iter() {
-        let value = match &index {
-            Some(index) => index.get(name).copied(),
-            None => fields.get(name),
-        };
-        write::bulk_or_null(call.out, call.protocol, value);
+        write::bulk_or_null(call.out, call.protocol, fields.get(name));
         check_reply_size(call.out, call.reply_start)?;
     }
     Ok(())
@@ -97,26 +103,26 @@ pub fn hstrlen(call: &mut Call, args: Args) -> Outcome {
 }
 
 pub fn hlen(call: &mut Call, args: Args) -> Outcome {
-    let count = fields(call.txn, call.limits, &args[0])?.len();
+    let count = fields(call.txn, &args[0])?.len();
     call.reply_count(count)
 }
 
 pub fn hkeys(call: &mut Call, args: Args) -> Outcome {
-    let fields = fields(call.txn, call.limits, &args[0])?;
+    let fields = all_fields(call.txn, call.limits, &args[0])?;
     write::array(call.out, fields.len());
     fields.iter().for_each(|(name, _)| write::bulk(call.out, name));
     Ok(())
 }
 
 pub fn hvals(call: &mut Call, args: Args) -> Outcome {
-    let fields = fields(call.txn, call.limits, &args[0])?;
+    let fields = all_fields(call.txn, call.limits, &args[0])?;
     write::array(call.out, fields.len());
     fields.iter().for_each(|(_, value)| write::bulk(call.out, value));
     Ok(())
 }
 
 pub fn hgetall(call: &mut Call, args: Args) -> Outcome {
-    let fields = fields(call.txn, call.limits, &args[0])?;
+    let fields = all_fields(call.txn, call.limits, &args[0])?;
     write::map(call.out, call.protocol, fields.len());
     for (name, value) in fields.iter() {
         write::bulk(call.out, name);
@@ -129,7 +135,7 @@ pub fn hgetall(call: &mut Call, args: Args) -> Outcome {
 pub fn hscan(call: &mut Call, args: Args) -> Outcome {
     let cursor = str::from_utf8(&args[1]).ok().and_then(|text| text.parse::<u64>().ok());
     cursor.ok_or(Failure::text("ERR invalid cursor"))?;
-    let fields = fields(call.txn, call.limits, &args[0])?;
+    let fields = all_fields(call.txn, call.limits, &args[0])?;
     let mut items = Vec::new();
     if !fields.is_empty() {
         let options = ScanOptions::parse(args.skip(2), Scanned::Fields)?;
