@@ -34,6 +34,59 @@ some request always rightly waited, and hid the wrong answers behind it. Partiti
 written, or mostly read, closed that hole. The default rate rose from 200,000 to 240,000 requests/s
 at the same time.
 
+## When a hold ends
+
+The first model let a brief hold vanish at any step, so a node whose clock was an hour ahead passed.
+A second pass over each hold's requests cannot tell an expiry from a release that was in flight.
+So the time went into the one model: each seat carries the earliest and the latest end of its hold,
+and each step the span between its request and its reply. The old 40 ms holds could never show an
+end 100 ms early, so 3 holds in 7 of the long ones now last 0.1 to 10 s.
+
+The check is blind where the record is. A write of unknown outcome may end any timed hold, a stale
+read is never too late, and a slow reply widens the span.
+
+## Telling a brief death from a late node
+
+A power loss closes no connection, so a request to a dead process looked like a late answer
+([final-check.md](final-check.md#the-8-machine-run-failed)).
+
+| Option | Judgement |
+|---|---|
+| Any broken probe connection is a death | Tried before, and taken back: a running node passed in three cases. |
+| Read the fault script's log | It needs the script's clock to agree with the recorder's, and a format for every tool that cuts power. |
+| Ask each node which process it is | Chosen. `INFO server` has the process id and the uptime, in every release. |
+
+The three cases are closed. A death counts only once a new process has answered. It is dated by the
+end of the probe that proves it, which must be within the 2 s. And the request's connection must have
+been made before that probe was sent, so it cannot be to the new process. One assumption is left: a
+process that has closed both the probe's connection and its port, and never answers again, is dead
+from then on. The excuse for a silence of over 1 s is unchanged.
+
+To try it on one machine, a script kept copies of a node's client sockets, killed the node, restarted
+it after 0.3 s, and closed the copies 3 s later. 113 requests took over 2 s, and all were excused by
+the death. With the notes of deaths taken out, the same history failed as the 8-machine run had.
+
+## The new checks against release 0.1.0
+
+Each ran once against nodes of `d611409`, with seed 1, 5 nodes, 256 partitions and 15,000 requests/s.
+
+| Kind | Times | Result |
+|---|---|---|
+| `clock-forward` | 2 | 15 sections with a hold that did not last its time |
+| `clock-back` | 2 | 8 sections |
+| `clock-restart` | 1 | 6 sections |
+| `impostor-all` | 1 | Three live nodes each opened 37 or 38 more links |
+| `impostor-some` | 1 | A live node had to register again |
+| `blank-founders` | 1 | They founded a second cluster, which took a write |
+
+## One client and one proxy
+
+`bench` and `chaos` share the pipelined connection, the blocking client and the list of nodes. They
+keep their own routing on purpose: `bench` follows `MOVED` and resends as an application does, while
+`chaos` resends nothing and needs each partition's replicas. The scripted peer's relay is a filter on
+the proxy that `chaos` uses. The Raft tests' cut closes its connections when it heals, and `chaos`'s
+delivers what was held, so the proxy has both kinds.
+
 ## What it found
 
 No run has lost a write or given a wrong answer. The promise of an answer within 2 s failed twice.
