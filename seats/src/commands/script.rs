@@ -44,11 +44,13 @@ pub struct Script {
 impl Script {
     /// Checks the body. This is slow, so look for [`Sha::of`] the body in a cache first.
     pub fn new(body: &[u8]) -> Result<Self, Refusal> {
-        if body.len() > MAX_SCRIPT_BYTES {
-            return Err(Refusal::ScriptTooLong);
-        }
+        Self::check_length(body)?;
         lua::check(body)?;
         Ok(Self { sha: Sha::of(body), body: body.into() })
+    }
+
+    pub fn check_length(body: &[u8]) -> Result<(), Refusal> {
+        if body.len() <= MAX_SCRIPT_BYTES { Ok(()) } else { Err(Refusal::ScriptTooLong) }
     }
 
     pub fn sha(&self) -> Sha {

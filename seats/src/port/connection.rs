@@ -16,6 +16,8 @@ use crate::port::session::{Flow, Session};
 
 /// Each reply moves the estimate of a reply's size this fraction of the way to its own.
 const ESTIMATE_STEP: usize = 16;
+/// Reading the clock costs a fifth of what a plain request does.
+const REQUESTS_PER_CLOCK_READ: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -116,8 +118,14 @@ impl Connection {
         }
     }
 
-    /// Reads at most once, and starts at most [`TURN_REQUESTS`] requests.
-    pub fn take_turn(&mut self, index: usize, scratch: &mut [u8], dispatch: &mut Dispatch) {
+    /// Reads at most once, and starts requests up to [`TURN_REQUESTS`] or [`TURN_TIME`].
+    pub fn take_turn(
+        &mut self,
+        index: usize,
+        started: Instant,
+        scratch: &mut [u8],
+        dispatch: &mut Dispatch,
+    ) {
         let Some(socket) = &mut self.socket else { return };
         let is_serving = self.phase == Phase::Serving;
         if socket.readable && (self.needs_input || !is_serving) {
@@ -132,11 +140,14 @@ impl Connection {
         }
         let since = self.backlog.map(|backlog| backlog.since);
         dispatch.set_arrival(since.filter(|&since| dispatch.now - since >= NEGLIGIBLE_WAIT));
-        for _ in 0..TURN_REQUESTS {
+        for count in 1..=TURN_REQUESTS {
             if self.phase != Phase::Serving || self.needs_input || !self.may_start_request() {
                 break;
             }
             self.start_request(index, dispatch);
+            if count % REQUESTS_PER_CLOCK_READ == 0 && started.elapsed() > TURN_TIME {
+                break;
+            }
         }
     }
 

@@ -6,6 +6,8 @@ use std::time::Duration;
 pub const READ_BYTES: usize = 64 << 10;
 /// The most requests that a connection starts in one turn.
 pub const TURN_REQUESTS: usize = 256;
+/// A turn ends after this long. The connection then gets its next one behind those that were quick.
+pub const TURN_TIME: Duration = Duration::from_millis(1);
 /// A batch leaves at this size, so that the engine works while the port reads on.
 pub const BATCH_REQUESTS: usize = 1024;
 

@@ -1,6 +1,7 @@
 //! One port thread's event loop.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -27,12 +28,16 @@ const EVENTS_PER_POLL: usize = 256;
 
 struct Entry {
     connection: Connection,
-    /// It is in `ready` or in `starved`.
+    /// It is in `ready`, `starved` or `overspent`.
     is_queued: bool,
     /// It is in `touched`.
     is_touched: bool,
     /// Its part of `buffer_bytes`.
     buffer_bytes: usize,
+    /// Whether its last turn took more than [`TURN_TIME`].
+    has_overspent: bool,
+    /// The time of such turns, halved at each sweep.
+    debt: Duration,
 }
 
 pub(crate) struct Worker {
@@ -45,6 +50,9 @@ pub(crate) struct Worker {
     ready: VecDeque<usize>,
     /// Those that wanted one while the engine had no room, longest wait first.
     starved: VecDeque<usize>,
+    /// Those that want one after a long turn, least debt first. One of them goes in each round, so
+    /// that the others wait for one long turn, however many connections have them.
+    overspent: BinaryHeap<Reverse<(Duration, usize)>>,
     /// Connections to settle at the end of this round. That makes one write of all their replies.
     touched: Vec<usize>,
     buffer_bytes: usize,
@@ -62,6 +70,7 @@ impl Worker {
             entries: Slab::new(),
             ready: VecDeque::new(),
             starved: VecDeque::new(),
+            overspent: BinaryHeap::new(),
             touched: Vec::new(),
             buffer_bytes: 0,
             scratch: vec![0; READ_BYTES].into(),
@@ -87,8 +96,9 @@ impl Worker {
     }
 
     fn wait(&mut self, events: &mut Events) {
-        let has_work =
-            !self.ready.is_empty() || (!self.starved.is_empty() && self.dispatch.has_room());
+        let has_work = !self.ready.is_empty()
+            || !self.overspent.is_empty()
+            || (!self.starved.is_empty() && self.dispatch.has_room());
         let timeout = match !has_work && self.inbox.try_sleep() {
             true => self.next_sweep - self.dispatch.now,
             false => Duration::ZERO,
@@ -162,6 +172,8 @@ impl Worker {
             is_queued: false,
             is_touched: false,
             buffer_bytes: 0,
+            has_overspent: false,
+            debt: Duration::ZERO,
         });
         Ok(())
     }
@@ -172,6 +184,7 @@ impl Worker {
         {
             self.give_turn(index);
         }
+        self.ready.extend(self.overspent.pop().map(|Reverse((_, index))| index));
         while let Some(index) = self.ready.pop_front() {
             let is_idle = self.entries[index].connection.is_idle();
             if self.dispatch.has_room() || (is_idle && self.dispatch.has_reserve()) {
@@ -185,7 +198,13 @@ impl Worker {
     fn give_turn(&mut self, index: usize) {
         let entry = &mut self.entries[index];
         entry.is_queued = false;
-        entry.connection.take_turn(index, &mut self.scratch, &mut self.dispatch);
+        let started = Instant::now();
+        entry.connection.take_turn(index, started, &mut self.scratch, &mut self.dispatch);
+        let time = started.elapsed();
+        entry.has_overspent = time > TURN_TIME;
+        if entry.has_overspent {
+            entry.debt += time;
+        }
         self.touch(index);
     }
 
@@ -199,7 +218,10 @@ impl Worker {
         let entry = &mut self.entries[index];
         if !entry.is_queued && entry.connection.wants_turn() {
             entry.is_queued = true;
-            self.ready.push_back(index);
+            match entry.has_overspent {
+                true => self.overspent.push(Reverse((entry.debt, index))),
+                false => self.ready.push_back(index),
+            }
         }
     }
 
@@ -241,6 +263,7 @@ impl Worker {
         };
         self.next_sweep = self.dispatch.now + interval;
         for (index, entry) in &mut self.entries {
+            entry.debt /= 2;
             entry.connection.sweep(linger, &mut self.dispatch);
             if !std::mem::replace(&mut entry.is_touched, true) {
                 self.touched.push(index);

@@ -58,6 +58,7 @@ fn find(sha: &[u8], shared: &Shared) -> Option<Arc<Script>> {
 }
 
 fn load(body: &[u8], shared: &Shared) -> Result<Arc<Script>, Refusal> {
+    Script::check_length(body)?;
     let sha = Sha::of(body);
     if let Some(script) = shared.scripts().get(sha) {
         return Ok(script);
