@@ -1,0 +1,17 @@
+//! One client's or one partition's trouble, as the other partitions' clients see it.
+//!
+//! Each check has a short form, whose bounds are the generous ones that the documents promise, and
+//! an ignored one at full size:
+//!
+//! ```sh
+//! cargo test --release --test isolation -- --ignored --nocapture
+//! ```
+//!
+//! `NOISE` picks the noisy clients whose names contain it.
+
+mod bystanders;
+mod client;
+mod dead_nodes;
+mod noise;
+mod noisy_clients;
+mod rig;

@@ -1,0 +1,158 @@
+//! The noisy clients.
+
+use braidstream_seats::resp::{MAX_VALUE_BYTES, Value, write};
+
+use crate::client::{Habit, NoisyClient};
+use crate::rig::{Partition, Rig, connect};
+
+/// Stores what the noise needs in the given partition, and gives its connections.
+pub type Noise = fn(&Rig, &Partition) -> Vec<NoisyClient>;
+
+pub const NOISES: [(&str, Noise); 17] = [
+    ("none", |_, _| Vec::new()),
+    ("scripts that join strings", joined_strings),
+    ("script with similar arguments", similar_arguments),
+    ("script that repeats nothing", empty_repeats),
+    ("HSETs on 2,000 fields", hash_writes),
+    ("GETs of 8 MiB", large_reads),
+    ("100 connections of endless scripts", crowd),
+    ("endless scripts on all partitions", spray),
+    ("32 connections that never read", unread_replies),
+    ("SETs of 8 MiB", large_writes),
+    ("endless scripts on replicas", stale_reads),
+    ("SCAN and DBSIZE", walks),
+    ("searches of a long field", searches),
+    ("transactions of 50,000 SETs", large_transactions),
+    ("connection churn", churn),
+    ("scripts that compile slowly", slow_compiles),
+    ("long listings of the cluster", listings),
+];
+
+const ENDLESS: &str = "while true do end";
+
+fn store(partition: &Partition, words: &[impl AsRef<[u8]>]) {
+    let reply = connect(&partition.active).call(words).unwrap();
+    assert!(!matches!(reply, Value::Error(_)), "{reply:?}");
+}
+
+fn script(partition: &Partition, in_flight: usize, body: &str) -> NoisyClient {
+    NoisyClient::repeating(&partition.active, in_flight, &["EVAL", body, "1", &partition.tag])
+}
+
+fn joined_strings(_: &Rig, partition: &Partition) -> Vec<NoisyClient> {
+    vec![script(partition, 1_000, "local s = '' for i = 1, 14000 do s = s .. 'seat' end")]
+}
+
+fn similar_arguments(_: &Rig, partition: &Partition) -> Vec<NoisyClient> {
+    let head = ["EVAL", "return 1", "1", &partition.tag].map(String::from);
+    let similar = (0..60_000).map(|index| format!("{:x<200}{index:06}x", ""));
+    let words = Vec::from_iter(head.into_iter().chain(similar));
+    vec![NoisyClient::repeating(&partition.active, 1, &words)]
+}
+
+fn empty_repeats(_: &Rig, partition: &Partition) -> Vec<NoisyClient> {
+    vec![script(partition, 1, "while true do string.rep('', -2^31 - 1) end")]
+}
+
+fn hash_writes(_: &Rig, partition: &Partition) -> Vec<NoisyClient> {
+    let key = partition.tag.clone();
+    let fields = (0..2_000).flat_map(|index| [format!("seat:{index}"), "x".repeat(40)]);
+    store(partition, &Vec::from_iter(["HSET".into(), key.clone()].into_iter().chain(fields)));
+    vec![NoisyClient::new(&partition.active, 1_000, move |serial, out| {
+        let (field, value) = (format!("seat:{}", serial % 2_000), format!("{serial:40}"));
+        write::request(out, &["HSET", &key, &field, &value]);
+    })]
+}
+
+/// The connection has had small replies first, so their size says nothing of the next ones'.
+fn large_reads(_: &Rig, partition: &Partition) -> Vec<NoisyClient> {
+    let key = partition.tag.clone();
+    store(partition, &["SET", &key, &"x".repeat(MAX_VALUE_BYTES)]);
+    vec![NoisyClient::new(&partition.active, 200, move |serial, out| {
+        write::request(out, &[if serial % 1_000 < 800 { "STRLEN" } else { "GET" }, &key]);
+    })]
+}
+
+fn crowd(_: &Rig, partition: &Partition) -> Vec<NoisyClient> {
+    (0..100).map(|_| script(partition, 10, ENDLESS)).collect()
+}
+
+fn spray(rig: &Rig, _: &Partition) -> Vec<NoisyClient> {
+    let client = |address: &String| {
+        let here = rig.partitions.iter().filter(|partition| partition.active == *address);
+        let tags = Vec::from_iter(here.map(|partition| partition.tag.clone()));
+        NoisyClient::new(address, 1_000, move |serial, out| {
+            write::request(out, &["EVAL", ENDLESS, "1", &tags[serial % tags.len()]]);
+        })
+    };
+    rig.addresses().iter().map(client).collect()
+}
+
+fn unread_replies(_: &Rig, partition: &Partition) -> Vec<NoisyClient> {
+    store(partition, &["SET", &partition.tag, &"x".repeat(1 << 20)]);
+    let client = || NoisyClient::repeating(&partition.active, 1_000, &["GET", &partition.tag]);
+    (0..32).map(|_| NoisyClient { habit: Habit::NeverReads, ..client() }).collect()
+}
+
+fn large_writes(_: &Rig, partition: &Partition) -> Vec<NoisyClient> {
+    // Random, so that the log cannot compress it.
+    let value = Vec::from_iter((0..MAX_VALUE_BYTES).map(|_| rand::random::<u8>()));
+    vec![NoisyClient::repeating(&partition.active, 8, &[b"SET", partition.tag.as_bytes(), &value])]
+}
+
+fn stale_reads(_: &Rig, partition: &Partition) -> Vec<NoisyClient> {
+    let client = |address: &String| {
+        let key = partition.tag.clone();
+        let client = NoisyClient::new(address, 500, move |_, out| {
+            write::request(out, &["READONLY", "STALE"]);
+            write::request(out, &["EVAL_RO", ENDLESS, "1", &key]);
+        });
+        NoisyClient { replies_per_request: 2, ..client }
+    };
+    partition.replicas.iter().map(client).collect()
+}
+
+fn walks(_: &Rig, partition: &Partition) -> Vec<NoisyClient> {
+    let scan = ["SCAN", "0", "MATCH", "*?*?*?*?*nothing", "COUNT", "1000000"];
+    let repeating = |words| NoisyClient::repeating(&partition.active, 1_000, words);
+    vec![repeating(&scan[..]), repeating(&["DBSIZE"])]
+}
+
+fn searches(_: &Rig, partition: &Partition) -> Vec<NoisyClient> {
+    store(partition, &["HSET", &partition.tag, &"a".repeat(1 << 20), "v"]);
+    let words = ["HSCAN", &partition.tag, "0", "MATCH", &format!("*{}b", "a".repeat(1_000))];
+    vec![NoisyClient::repeating(&partition.active, 50, &words)]
+}
+
+fn large_transactions(_: &Rig, partition: &Partition) -> Vec<NoisyClient> {
+    const COMMANDS: usize = 50_000;
+    let mut request = Vec::new();
+    write::request(&mut request, &["MULTI"]);
+    for key in (0..COMMANDS).map(|index| format!("{}{index}", partition.tag)) {
+        write::request(&mut request, &["SET", &key, &format!("{key:100}")]);
+    }
+    write::request(&mut request, &["EXEC"]);
+    let client = NoisyClient::new(&partition.active, 2, move |_, out| out.extend(&request));
+    vec![NoisyClient { replies_per_request: COMMANDS + 2, ..client }]
+}
+
+fn churn(_: &Rig, partition: &Partition) -> Vec<NoisyClient> {
+    let client = || script(partition, 4, ENDLESS);
+    (0..2).map(|_| NoisyClient { habit: Habit::HangsUp, ..client() }).collect()
+}
+
+/// Every script is new to the node.
+fn slow_compiles(_: &Rig, partition: &Partition) -> Vec<NoisyClient> {
+    let client = |number: usize| {
+        NoisyClient::new(&partition.active, 20, move |serial, out| {
+            let body = format!("local a return {}'{number} {serial}'", "a or ".repeat(13_000));
+            write::request(out, &["SCRIPT", "LOAD", &body]);
+        })
+    };
+    (0..16).map(client).collect()
+}
+
+fn listings(_: &Rig, partition: &Partition) -> Vec<NoisyClient> {
+    let client = |name| NoisyClient::repeating(&partition.active, 1_000, &["CLUSTER", name]);
+    ["COPIES", "SLOTS", "SHARDS", "NODES"].map(client).into()
+}

@@ -1,0 +1,131 @@
+//! A costly client slows only itself and its partition.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+use std::{env, thread};
+
+use crate::bystanders::{complaints, probe};
+use crate::noise::{NOISES, Noise};
+use crate::rig::{Rig, Size};
+
+/// For the clients' buffers and replies, on top of the on-sale's own growth.
+const MAX_GROWTH_MIB: u64 = 1_536;
+
+struct Bounds {
+    gap: Duration,
+    lag: Duration,
+}
+
+#[test]
+fn noisy_clients_cost_other_partitions_no_error_and_no_failover() {
+    check(Size::SHORT, Bounds { gap: Duration::from_secs(2), lag: Duration::from_secs(2) });
+}
+
+#[test]
+#[ignore = "takes minutes, and needs 32 cores"]
+fn noisy_clients_barely_delay_a_full_on_sale() {
+    check(Size::FULL, Bounds { gap: Duration::from_millis(250), lag: Duration::from_millis(500) });
+}
+
+fn check(size: Size, bounds: Bounds) {
+    println!(
+        "| Noisy client | Its requests | Others' errors | p99 (ms) | Gap (ms) | Lag (ms) \
+              | Complaints | Growth (MiB) |\n|---|---|---|---|---|---|---|---|"
+    );
+    let (wanted, mut failures) = (env::var("NOISE").unwrap_or_default(), Vec::new());
+    for (name, noise) in NOISES.into_iter().filter(|(name, _)| name.contains(&wanted)) {
+        let seen = run(size, noise);
+        println!("| {name} | {seen} |");
+        failures.extend(seen.failures(&bounds).map(|failure| format!("{name}: {failure}")));
+    }
+    assert!(failures.is_empty(), "\n{}", failures.join("\n"));
+}
+
+/// What one noise did to everybody else.
+struct Seen {
+    /// `None` without a noisy client.
+    noisy_requests: Option<usize>,
+    errors: u64,
+    examples: String,
+    wrong_answers: Option<anyhow::Error>,
+    p99_ms: f64,
+    /// The longest that any write waited, which bounds the gap between a partition's writes.
+    gap: Duration,
+    lag: Duration,
+    complaints: BTreeSet<String>,
+    growth_mib: u64,
+}
+
+fn run(size: Size, noise: Noise) -> Seen {
+    let mut rig = Rig::start(size.nodes);
+    let noisy = rig.partition_outside_the_on_sale();
+    let clients = noise(&rig, noisy);
+    let on_sale = rig.start_on_sale(size.on_sale_rate, 5);
+    thread::sleep(Duration::from_secs(1));
+    let (resident_before, admin, stop) =
+        (rig.peak_resident_mib(), rig.cluster.admin(), &AtomicBool::new(false));
+    let (noisy_requests, probes, complaints) = thread::scope(|scope| {
+        let complaints = scope.spawn(|| complaints(&admin, stop));
+        let probes = Vec::from_iter(rig.addresses().iter().map(|address| {
+            let here = rig.partitions.iter().filter(|it| it.active == *address);
+            let others = Vec::from_iter(here.filter(|it| it.id != noisy.id));
+            scope.spawn(move || probe(&others, stop))
+        }));
+        let clients = Vec::from_iter(clients.into_iter().map(|it| scope.spawn(|| it.run(stop))));
+        thread::sleep(size.duration);
+        stop.store(true, Relaxed);
+        on_sale.stop();
+        (
+            clients.into_iter().map(|client| client.join().unwrap()).reduce(|a, b| a + b),
+            Vec::from_iter(probes.into_iter().map(|probe| probe.join().unwrap())),
+            complaints.join().unwrap(),
+        )
+    });
+    let report = on_sale.finish().unwrap();
+    rig.cluster.check_running().unwrap();
+    let growth = rig.peak_resident_mib().into_iter().zip(resident_before);
+    let probe_errors = Vec::from_iter(probes.iter().flat_map(|probe| &probe.errors));
+    let slowest_answer = Duration::from_secs_f64(report.total.max_ms / 1e3);
+    Seen {
+        noisy_requests,
+        errors: report.total.error_count() + probe_errors.len() as u64,
+        examples: format!("{}; {:?}", report.total.error_list(), probe_errors.first()),
+        wrong_answers: report.verdict().err(),
+        p99_ms: report.total.p99_ms,
+        gap: probes.iter().map(|probe| probe.longest_write).fold(slowest_answer, Duration::max),
+        lag: probes.iter().map(|probe| probe.longest_lag).max().unwrap(),
+        complaints,
+        growth_mib: growth.map(|(after, before)| after - before).max().unwrap(),
+    }
+}
+
+impl Seen {
+    fn failures(&self, bounds: &Bounds) -> impl Iterator<Item = String> {
+        let Self { errors, examples, gap, lag, complaints, growth_mib, .. } = self;
+        let complaints = Vec::from_iter(complaints.iter().take(3));
+        [
+            (self.noisy_requests == Some(0)).then(|| "it was never answered".into()),
+            self.wrong_answers.as_ref().map(ToString::to_string),
+            (*errors > 0).then(|| format!("{errors} errors: {examples}")),
+            (*gap > bounds.gap).then(|| format!("a write waited {gap:?}")),
+            (*lag > bounds.lag).then(|| format!("a replica lagged {lag:?}")),
+            (!complaints.is_empty()).then(|| format!("status said {complaints:?}")),
+            (*growth_mib > MAX_GROWTH_MIB).then(|| format!("a node grew by {growth_mib} MiB")),
+        ]
+        .into_iter()
+        .flatten()
+    }
+}
+
+impl std::fmt::Display for Seen {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let Self { errors, p99_ms, growth_mib, .. } = self;
+        let (requests, complaints) = (self.noisy_requests.unwrap_or(0), self.complaints.len());
+        let (gap, lag) = (self.gap.as_millis(), self.lag.as_millis());
+        write!(
+            f,
+            "{requests} | {errors} | {p99_ms:.0} | {gap} | {lag} | {complaints} | {growth_mib}"
+        )
+    }
+}

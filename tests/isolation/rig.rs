@@ -1,0 +1,118 @@
+//! A running cluster, and where its partitions are.
+
+use std::fs;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use braidstream_bench::client::hash_tags;
+use braidstream_bench::{Load, Options};
+use braidstream_config::DEFAULT_PARTITIONS;
+use braidstream_local::{Cluster, Plan};
+use braidstream_seats::resp::{Connection, SLOT_COUNT, key_slot};
+use tempfile::TempDir;
+
+pub const PATIENCE: Duration = Duration::from_secs(60);
+
+/// The tests take turns, so that each sees only the trouble that it makes.
+static TURN: Mutex<()> = Mutex::new(());
+
+#[derive(Clone, Copy)]
+pub struct Size {
+    pub nodes: u32,
+    pub on_sale_rate: u64,
+    /// How long the trouble is watched.
+    pub duration: Duration,
+}
+
+impl Size {
+    pub const FULL: Self =
+        Self { nodes: 8, on_sale_rate: 300_000, duration: Duration::from_secs(8) };
+    pub const SHORT: Self =
+        Self { nodes: 3, on_sale_rate: 2_000, duration: Duration::from_secs(2) };
+}
+
+/// A partition as it was placed at the start.
+#[derive(Clone)]
+pub struct Partition {
+    pub id: usize,
+    /// A hash tag that belongs to it, with its braces.
+    pub tag: String,
+    pub active: String,
+    pub replicas: Vec<String>,
+}
+
+impl Partition {
+    pub fn copies(&self) -> impl Iterator<Item = &String> {
+        self.replicas.iter().chain([&self.active])
+    }
+}
+
+pub struct Rig {
+    pub cluster: Cluster,
+    pub partitions: Vec<Partition>,
+    _folder: TempDir,
+    _turn: MutexGuard<'static, ()>,
+}
+
+impl Rig {
+    pub fn start(nodes: u32) -> Self {
+        let turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+        let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let binary = env!("CARGO_BIN_EXE_braidstream");
+        let plan = Plan { nodes: Some(nodes), ..Plan::new(binary, folder.path()) };
+        let mut cluster = Cluster::open(plan).unwrap();
+        cluster.start_all().unwrap();
+        let map = cluster.wait_until(PATIENCE, |status| status.is_settled()).unwrap().map;
+        let tags = hash_tags(map.partition_count());
+        let partitions = map.partitions().map(|(id, entry)| {
+            let active = entry.active().unwrap();
+            let replicas = entry.assignment.copies.iter().filter(|&&node| node != active);
+            Partition {
+                id: id as usize,
+                tag: format!("{{{}}}", tags[id as usize]),
+                active: cluster.client_address(active),
+                replicas: replicas.map(|&node| cluster.client_address(node)).collect(),
+            }
+        });
+        Self { partitions: partitions.collect(), cluster, _folder: folder, _turn: turn }
+    }
+
+    pub fn addresses(&self) -> Vec<String> {
+        self.cluster.ids().into_iter().map(|id| self.cluster.client_address(id)).collect()
+    }
+
+    /// The lowest partition that has none of the on-sale's sections.
+    pub fn partition_outside_the_on_sale(&self) -> &Partition {
+        let mut is_used = vec![false; self.partitions.len()];
+        for (event, section) in (0..100).flat_map(|event| (0..200).map(move |it| (event, it))) {
+            is_used[partition_of(&format!("{{e{event:02}:s{section:03}}}"))] = true;
+        }
+        self.partitions.iter().find(|partition| !is_used[partition.id]).unwrap()
+    }
+
+    /// Runs until it is stopped. Its first second is not measured.
+    pub fn start_on_sale(&self, rate: u64, read_back: u32) -> Load {
+        let (node, rate) = (self.cluster.client_address(0), Some(rate));
+        let options = Options { node, rate, read_back, warmup: 1, duration: 600, ..<_>::default() };
+        Load::start(options, |_| {}).unwrap()
+    }
+
+    /// For each node, the most memory that it has had resident.
+    pub fn peak_resident_mib(&self) -> Vec<u64> {
+        let peak = |id| {
+            let pid = self.cluster.pid(id).unwrap();
+            let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+            let mut words = status.split_whitespace().skip_while(|&word| word != "VmHWM:");
+            words.nth(1).map_or(0, |kib| kib.parse::<u64>().unwrap() >> 10)
+        };
+        self.cluster.ids().into_iter().map(peak).collect()
+    }
+}
+
+pub fn connect(address: &str) -> Connection {
+    Connection::connect(address, PATIENCE).unwrap()
+}
+
+fn partition_of(key: &str) -> usize {
+    usize::from(key_slot(key.as_bytes())) * DEFAULT_PARTITIONS as usize / SLOT_COUNT
+}
