@@ -20,10 +20,11 @@ tests:
       - {series: 'braidstream_replication_buffer_bytes{node="0"}', values: 1e6x20 3e8x20}
       - {series: 'braidstream_memory_bytes{node="0"}', values: 10x20 90x20}
       - {series: 'braidstream_memory_limit_bytes{node="0"}', values: 100x41}
+      - {series: 'braidstream_clock_skew_milliseconds{node="0"}', values: 3x20 -2000x20}
     promql_expr_test:
       - expr: count(ALERTS)
         eval_time: 20m
         exp_samples: []
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 40m
-        exp_samples: [{labels: "{}", value: 11}]
+        exp_samples: [{labels: "{}", value: 12}]

@@ -79,6 +79,13 @@ groups:
         annotations:
           summary: "Node {{ $labels.node }} will soon refuse writes for lack of memory"
 
+      - alert: BraidstreamClockSkewed
+        expr: abs(braidstream_clock_skew_milliseconds) > 500
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of node {{ $labels.node }} is {{ $value }} ms from cluster time; check its NTP"
+
       - alert: BraidstreamCertificateExpiring
         expr: braidstream_certificate_expiry_timestamp_seconds - time() < 90 * 86400
         labels: {severity: ticket}

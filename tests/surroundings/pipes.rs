@@ -10,6 +10,8 @@ use braidstream_local::{Process, Signal};
 use crate::rig::{Rig, command, eventually};
 
 const PANIC: i32 = 101;
+const COMPARE: &str = "compare --contenders braidstream --rates 100 --p99-ms 5000 --repeats 1 \
+    --duration 1 --warmup 0 --dir runs --out results";
 
 fn closed_pipe() -> Stdio {
     io::pipe().unwrap().1.into()
@@ -97,6 +99,7 @@ fn no_command_panics_when_its_reader_has_left() {
         (format!("chaos record history --seconds 1 --rate 200 --node {node}"), 0),
         ("chaos check history".into(), 0),
         ("init --dir new --hosts a.example,b.example,c.example".into(), 0),
+        (COMPARE.into(), 0),
         ("node --config missing".into(), 1),
         ("chaos check missing".into(), 1),
     ] {
