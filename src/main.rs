@@ -1,5 +1,8 @@
 //! The `braidstream` program: one module for each subcommand.
 
+// The macros panic if the reader has left. `terminal` has functions that do not.
+#![warn(clippy::print_stdout, clippy::print_stderr)]
+
 mod certs;
 mod chaos;
 mod demo;
