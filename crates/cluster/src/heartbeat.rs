@@ -93,10 +93,11 @@ impl Reporter {
         }
     }
 
-    /// Any change but that of the lag and the delays is news. So is a stall of the process, which
-    /// may not be running when its next heartbeat is due.
+    /// Any change but that of the lag and the delays is news. So are a stall of the process, which
+    /// may not be running when its next heartbeat is due, and the end of its stalls.
     pub fn set_vitals(&mut self, vitals: Vitals) {
-        self.vitals_are_news |= vitals.delays.process_ms >= NEWSWORTHY_STALL;
+        self.vitals_are_news |=
+            vitals.delays.process_ms.max(self.vitals.delays.process_ms) >= NEWSWORTHY_STALL;
         self.vitals.lag_ms = vitals.lag_ms;
         self.vitals.delays.clone_from(&vitals.delays);
         self.vitals_are_news |= self.vitals != vitals;

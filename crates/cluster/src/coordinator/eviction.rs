@@ -3,7 +3,7 @@
 use braidstream_replication::NodeId;
 
 use super::reconciler::{Decision, Reconciler};
-use crate::Step;
+use crate::{SlowCause, Step};
 
 impl Reconciler<'_> {
     /// Whether the active is slow, and the other copies could elect and commit without it.
@@ -17,12 +17,13 @@ impl Reconciler<'_> {
         view.is_slow(active) && partition.all_copies().iter().any(could_lead)
     }
 
-    /// A handover leaves no write in doubt, and needs no sync on the active, so it is tried first.
-    /// Clients are waiting, so all the node's partitions go at once.
-    pub(super) fn evict(&mut self, in_step: &[NodeId]) -> Decision {
+    /// A handover leaves no write in doubt, and needs no sync on the active, so it is tried first,
+    /// unless the active is unlikely to be running. Clients are waiting, so it is not throttled.
+    pub(super) fn evict(&mut self, active: NodeId, in_step: &[NodeId]) -> Decision {
         let Reconciler { view, partition, .. } = *self;
         let evicting_since = *self.timers.evicting_since.get_or_insert(view.now);
-        if view.now - evicting_since >= view.settings.handover_timeout {
+        let stalls = view.map.slowness(active).is_some_and(|it| it.cause == SlowCause::Process);
+        if stalls || view.now - evicting_since >= view.settings.handover_timeout {
             return self.replace_active();
         }
         let successor = self.successor_among(&partition.all_copies(), in_step);

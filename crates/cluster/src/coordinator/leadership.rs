@@ -15,7 +15,7 @@ impl Reconciler<'_> {
             return self.follow_handover(active, successor, &in_step);
         }
         if self.can_evict(active) {
-            return self.evict(&in_step);
+            return self.evict(active, &in_step);
         }
         self.timers.evicting_since = None;
         if let Some(&copy) = assignment.excluded.iter().find(|copy| in_step.contains(copy)) {

@@ -118,6 +118,10 @@ impl Score {
         for cause in SlowCause::ALL {
             let time = &mut self.over_ms[cause as usize];
             *time = match over[cause as usize] {
+                // A stall is reported when it is over, so it has already lasted. One is not enough.
+                Some(stall) if cause == SlowCause::Process && *time == 0 => {
+                    stall.delay_ms.min(limit(cause).duration_ms / 2)
+                }
                 Some(_) => (*time + elapsed).min(limit(cause).duration_ms),
                 None => time.saturating_sub(elapsed * FORGIVENESS),
             };

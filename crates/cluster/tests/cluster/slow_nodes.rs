@@ -54,7 +54,7 @@ fn a_slow_node_is_named_gives_up_its_actives_and_gets_them_back() {
 #[test]
 fn a_slow_active_that_takes_no_part_in_its_handover_is_replaced() {
     let mut world = World::running(3, 3);
-    sicken(&mut world, SICK, SlowCause::Process);
+    sicken(&mut world, SICK, SlowCause::Tables);
     world.run_until(1000, |world| world.map.slowness(SICK).is_some());
     world.frozen.insert(SICK);
     world.run_until(350, is_evicted);
@@ -194,12 +194,37 @@ fn a_node_with_the_hot_partition_may_be_slower_but_not_stuck() {
 fn hiccups_add_up_to_nothing() {
     let mut world = World::running(8, 8);
     for _ in 0..30 {
-        sicken(&mut world, SICK, SlowCause::Process);
+        sicken(&mut world, SICK, SlowCause::Network);
+        world.hang_disk(SICK);
         world.run(400);
         world.end_sickness();
         world.run(400);
     }
     assert_eq!(world.applied, []);
+}
+
+/// The process stops, and says so in the one vitals that it sets when it wakes.
+fn stall(world: &mut World, stop: Millis, run: Millis) {
+    world.frozen.insert(SICK);
+    world.run(stop);
+    world.frozen.clear();
+    world.delays.insert(SICK, Delays { process_ms: stop, disk_ms: stop, ..Delays::default() });
+    world.run(run.min(100));
+    world.delays.clear();
+    world.run(run.saturating_sub(100));
+}
+
+#[test]
+fn stalls_with_time_between_them_move_nothing_and_two_in_a_row_do() {
+    let mut world = World::running(8, 8);
+    for stop in [400, 1000].repeat(15) {
+        stall(&mut world, stop, 400);
+    }
+    assert_eq!(world.applied, []);
+    stall(&mut world, 300, 20);
+    stall(&mut world, 300, 20);
+    world.frozen.insert(SICK);
+    world.run_until(100, is_evicted);
 }
 
 #[test]

@@ -1,0 +1,5 @@
+//! Real nodes that are alive but unwell. These check placement and status; `chaos sick` checks speed.
+
+mod commands;
+mod faults;
+mod rig;
