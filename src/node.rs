@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use braidstream_config::{Config, DEFAULT_MAX_CONNECTIONS};
+use braidstream_seats::Seats;
+use braidstream_seats::port::Port;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::logging;
@@ -47,7 +49,7 @@ pub fn run(args: Args) -> Result<()> {
     config.max_connections = make_room_for_connections(config.max_connections)?;
     crate::interrupts::avoid_their_core();
     braidstream_runtime::memory::keep_headroom_ready(config.memory_limit())?;
-    braidstream_runtime::run(&args.config, config)
+    braidstream_runtime::run(&args.config, config, Seats, Port::open)
 }
 
 /// The lock keeps a second process, which will be refused anyway, from overwriting the first's id.

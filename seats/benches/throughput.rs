@@ -1,16 +1,18 @@
-//! What one port thread carries, in front of an engine that answers `OK` at once.
+//! What one port thread carries, in front of a node that answers `OK` at once.
 //!
 //! `cargo bench -p braidstream-seats`. The thread's CPU time comes from `/proc`, so it needs Linux.
 
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use braidstream_seats::port::{Config, EngineEnd, Port, Replies};
+use braidstream_net::Login;
+use braidstream_node::{Answer, Reply, RequestBatch};
+use braidstream_runtime::{AdminAnswer, ClientPort, Gateway};
+use braidstream_seats::port::{Config, Port};
 use braidstream_seats::resp::{Connection, write};
-use mio::{Events, Poll, Token, Waker};
 
 const CLIENT_THREADS: usize = 4;
 const RUN: Duration = Duration::from_secs(2);
@@ -21,20 +23,22 @@ const SHAPES: [(usize, usize); 3] = [(16, 256), (200, 16), (4000, 1)];
 fn main() -> io::Result<()> {
     rlimit::increase_nofile_limit(u64::MAX)?;
     let listener = braidstream_net::bind(([127, 0, 0, 1], 0).into())?;
-    let (address, poll) = (listener.local_addr()?, Poll::new()?);
-    let waker = Arc::new(Waker::new(poll.registry(), Token(0))?);
-    let (port, end) = Port::start(listener, Config::default(), waker, Box::new(|_, _, _| {}))?;
-    thread::spawn(move || answer(&end, poll));
+    let (address, (sender, batches)) = (listener.local_addr()?, mpsc::channel());
+    let access = Default::default();
+    let config = Config { threads: 1, max_connections: 20_000, access, node: 0, partitions: 1 };
+    let port = Arc::new(Port::start(listener, config, Arc::new(Queue(sender)))?);
+    let served = port.clone();
+    thread::spawn(move || batches.iter().for_each(|batch| answer(&served, &batch)));
     for (connections, depth) in SHAPES {
         let sockets = connect(address, connections)?;
         ping(&sockets[connections - 1])?;
-        let (requests, cpu) = (port.handle().counters().requests, port_cpu_nanos()?);
+        let (requests, cpu) = (port.counters().requests, port_cpu_nanos()?);
         thread::scope(|scope| {
             for share in sockets.chunks(connections / CLIENT_THREADS) {
                 scope.spawn(move || load(share, depth).expect("the port serves the load"));
             }
         });
-        let requests = port.handle().counters().requests - requests;
+        let requests = port.counters().requests - requests;
         let (rate, cost) = (requests / RUN.as_secs(), (port_cpu_nanos()? - cpu) / requests);
         println!(
             "{connections:>4} connections x {depth:>3}: {rate:>8} requests/s, {cost:>5} ns each"
@@ -71,20 +75,37 @@ fn load(sockets: &[TcpStream], depth: usize) -> io::Result<()> {
 }
 
 /// Answers each batch backwards, so that the port has to reorder every reply.
-fn answer(end: &EngineEnd, mut poll: Poll) -> io::Result<()> {
-    let (mut events, mut replies, mut tickets) =
-        (Events::with_capacity(1), Replies::default(), Vec::new());
-    loop {
-        if end.try_sleep() {
-            poll.poll(&mut events, None)?;
-        }
-        end.mark_awake();
-        while let Some(batch) = end.receive() {
-            tickets.extend(batch.iter().map(|(request, _)| request.ticket));
-            tickets.drain(..).rev().for_each(|ticket| replies.push(ticket, OK));
-            end.recycle(batch);
-            end.send(&mut replies);
-        }
+fn answer(port: &Port, batch: &RequestBatch) {
+    let ok = || Ok(Reply { bytes: OK.into(), reservation: None });
+    let mut answers: Vec<_> =
+        batch.iter().map(|(request, _)| Answer { request, outcome: ok() }).collect();
+    answers.reverse();
+    port.deliver(0, answers);
+}
+
+struct Queue(mpsc::Sender<RequestBatch>);
+
+impl Gateway for Queue {
+    fn shards(&self) -> usize {
+        1
+    }
+
+    fn submit(&self, _: usize, batch: RequestBatch) {
+        self.0.send(batch).expect("it is answered for ever");
+    }
+
+    fn ask_admin(&self, _: &[u8], _: &Login, _: AdminAnswer) {}
+
+    fn millis(&self, _: Instant) -> u64 {
+        0
+    }
+
+    fn unix_time(&self) -> u64 {
+        0
+    }
+
+    fn send_period(&self) -> Duration {
+        Duration::ZERO
     }
 }
 

@@ -1,6 +1,9 @@
 //! The seat-hold store: RESP, tables, commands, Lua and the client port.
 
+mod application;
 pub mod commands;
 pub mod port;
 pub mod resp;
 pub mod table;
+
+pub use application::{Seats, Tag};

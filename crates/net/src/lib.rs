@@ -8,10 +8,11 @@
 
 mod access;
 mod door;
+mod holdback;
 mod holder;
 pub mod links;
 pub mod mailbox;
-mod round_trip;
+mod poller;
 mod stream;
 mod tls;
 mod transport;
@@ -21,7 +22,9 @@ use std::net::SocketAddr;
 
 pub use crate::access::{ClientAccess, ClientCredentials, Login, NotAdmin};
 pub use crate::door::{Door, Place};
+pub use crate::holdback::{Holdback, LastSend};
 pub use crate::holder::{Holder, NODE_NAME, OBSERVER_NAME, name_of_node};
+pub use crate::poller::Poller;
 pub use crate::stream::Stream;
 pub use crate::tls::{CertificateSummary, PortTls, TlsError, certificates, private_key, trusting};
 pub use crate::transport::{AsyncStream, HANDSHAKE_TIMEOUT, Transport};

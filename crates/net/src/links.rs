@@ -2,15 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Read, Write};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use braidstream_replication::{LinkId, NodeId, Replicator, State};
 use mio::event::Event;
 use mio::{Interest, Registry, Token};
 use tokio::sync::oneshot;
 
-use crate::Stream;
-use crate::round_trip::least_round_trip;
+use crate::{Holdback, LastSend, Stream};
 
 /// The most that one link hands over in a turn, which keeps turns short.
 const READ_BYTES: usize = 256 << 10;
@@ -37,11 +36,15 @@ struct Socket {
     is_readable: bool,
     is_writable: bool,
     is_closing: bool,
+    last_send: LastSend,
 }
 
-/// A link's token is its id, so ids start above the tokens that the caller uses.
+/// A link's token is its id.
 #[derive(Default)]
-pub struct Sockets(BTreeMap<LinkId, Socket>);
+pub struct Sockets {
+    sockets: BTreeMap<LinkId, Socket>,
+    holdback: Holdback,
+}
 
 impl Sockets {
     pub fn add<S: State>(
@@ -55,7 +58,7 @@ impl Sockets {
         if registry.register(&mut connection.stream, Token(link.0 as usize), interest).is_err() {
             return replicator.handle_disconnected(link);
         }
-        let socket = Socket {
+        let mut socket = Socket {
             connection,
             input: Vec::new(),
             filled: 0,
@@ -64,18 +67,19 @@ impl Sockets {
             is_readable: true,
             is_writable: true,
             is_closing: false,
+            last_send: LastSend::default(),
         };
-        self.0.insert(link, socket);
         // The hello goes out before the peer's is read, so that a refused peer learns why.
-        self.transmit(replicator);
+        socket.transmit(link, replicator);
+        self.sockets.insert(link, socket);
     }
 
     pub fn remove(&mut self, link: LinkId) {
-        self.0.remove(&link);
+        self.sockets.remove(&link);
     }
 
     pub fn handle_event(&mut self, event: &Event) {
-        if let Some(socket) = self.0.get_mut(&LinkId(event.token().0 as u64)) {
+        if let Some(socket) = self.sockets.get_mut(&LinkId(event.token().0 as u64)) {
             socket.is_closing |= event.is_read_closed() || event.is_error();
             socket.is_readable |= event.is_readable() || socket.is_closing;
             socket.is_writable |= event.is_writable();
@@ -83,13 +87,20 @@ impl Sockets {
     }
 
     /// Whether the next turn has work that no event will announce.
-    pub fn has_work(&self) -> bool {
-        let is_unfinished = |socket: &Socket| socket.is_writable && !socket.output.is_empty();
-        self.0.values().any(|socket| socket.is_readable || is_unfinished(socket))
+    pub fn has_work<S: State>(&self, replicator: &Replicator<S>) -> bool {
+        self.sockets.iter().any(|(&link, socket)| {
+            (socket.is_readable && replicator.wants_bytes(link))
+                || (socket.is_writable && !socket.output.is_empty())
+        })
+    }
+
+    /// When the sends that are being held back may go.
+    pub fn release(&self) -> Option<Instant> {
+        self.holdback.release()
     }
 
     pub fn receive<S: State>(&mut self, replicator: &mut Replicator<S>) {
-        for (&link, socket) in self.0.iter_mut().filter(|(_, socket)| socket.is_readable) {
+        for (&link, socket) in self.sockets.iter_mut().filter(|(_, socket)| socket.is_readable) {
             if !replicator.wants_bytes(link) {
                 continue;
             }
@@ -104,27 +115,33 @@ impl Sockets {
         }
     }
 
-    pub fn transmit<S: State>(&mut self, replicator: &mut Replicator<S>) {
-        for (&link, socket) in self.0.iter_mut().filter(|(_, socket)| socket.is_writable) {
-            match socket.write(|output| replicator.poll_transmit(link, output)) {
-                Ok(()) => {}
-                Err(error) if error.kind() == ErrorKind::WouldBlock => socket.is_writable = false,
-                Err(_) => replicator.handle_disconnected(link),
+    /// A link sends once in a `period`, unless it has more than one write can take.
+    pub fn transmit<S: State>(&mut self, replicator: &mut Replicator<S>, period: Duration) {
+        self.holdback.advance(Instant::now(), period);
+        for (&link, socket) in self.sockets.iter_mut().filter(|(_, socket)| socket.is_writable) {
+            let is_unfinished = !socket.output.is_empty() || socket.connection.stream.wants_write();
+            if is_unfinished
+                || (replicator.wants_transmit(link) && self.holdback.admit(&mut socket.last_send))
+            {
+                socket.transmit(link, replicator);
             }
         }
     }
 
-    /// The least round trip of each link, where the system tells.
-    pub fn round_trips(&self) -> Vec<Duration> {
-        self.0.values().filter_map(|it| least_round_trip(it.connection.stream.socket())).collect()
-    }
-
     pub fn buffer_bytes(&self) -> usize {
-        self.0.values().map(|socket| socket.input.capacity() + socket.output.capacity()).sum()
+        self.sockets.values().map(|socket| socket.input.capacity() + socket.output.capacity()).sum()
     }
 }
 
 impl Socket {
+    fn transmit<S: State>(&mut self, link: LinkId, replicator: &mut Replicator<S>) {
+        match self.write(|output| replicator.poll_transmit(link, output)) {
+            Ok(()) => {}
+            Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_writable = false,
+            Err(_) => replicator.handle_disconnected(link),
+        }
+    }
+
     fn read(&mut self) -> io::Result<()> {
         let end = self.filled + READ_BYTES;
         if self.input.len() < end {

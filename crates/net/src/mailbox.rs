@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering, fence};
-use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
 use mio::Waker;
@@ -14,7 +13,7 @@ struct Doorbell {
 }
 
 /// The queue has no bound of its own: each sender bounds what it has outstanding.
-pub fn mailbox<T>(waker: Arc<Waker>) -> (Outbox<T>, Inbox<T>) {
+pub(crate) fn mailbox<T>(waker: Arc<Waker>) -> (Outbox<T>, Inbox<T>) {
     let (sender, receiver) = crossbeam_channel::unbounded();
     let doorbell = Arc::new(Doorbell { waker, asleep: AtomicBool::new(false) });
     (Outbox { sender, doorbell: doorbell.clone() }, Inbox { receiver, doorbell })
@@ -57,19 +56,14 @@ impl<T> Inbox<T> {
         self.receiver.try_recv().ok()
     }
 
-    /// For a thread that is not polling yet.
-    pub fn receive_within(&self, limit: Duration) -> Option<T> {
-        self.receiver.recv_timeout(limit).ok()
-    }
-
     /// Asks senders to wake the thread. False if a message is waiting already.
-    pub fn try_sleep(&self) -> bool {
+    pub(crate) fn try_sleep(&self) -> bool {
         self.doorbell.asleep.store(true, Ordering::Relaxed);
         fence(Ordering::SeqCst);
         self.receiver.is_empty()
     }
 
-    pub fn mark_awake(&self) {
+    pub(crate) fn mark_awake(&self) {
         self.doorbell.asleep.store(false, Ordering::Relaxed);
     }
 }

@@ -1,9 +1,9 @@
 //! Replies that are ready, and wait for a commit or a confirmation.
 
 use braidstream_replication::{Epoch, Millis, PartitionId, ReadTicket, Seqno};
-use braidstream_seats::port::Request;
 use slab::Slab;
-use smallvec::SmallVec;
+
+use crate::{Reply, Request};
 
 const NONE: u32 = u32::MAX;
 
@@ -16,8 +16,9 @@ pub(crate) enum Awaited {
 pub(crate) struct Waiter {
     pub request: Request,
     pub arrived_at: Millis,
+    pub evaluated_at: Millis,
     pub awaited: Awaited,
-    pub reply: SmallVec<[u8; 24]>,
+    pub reply: Reply,
 }
 
 /// A queue for each partition. They share one slab, whose few live entries stay in the cache
@@ -27,62 +28,36 @@ pub(crate) struct Waiters {
     queues: Vec<Queue>,
     /// Partitions whose first waiter may be released by something other than a commit here.
     watched: Vec<PartitionId>,
-    pub reply_bytes: usize,
-    /// Requests that are with the workers.
-    expected: usize,
 }
 
 #[derive(Clone, Copy)]
 struct Queue {
     first: u32,
     last: u32,
-    expected: u32,
     is_watched: bool,
+    /// No waiter in the queue arrived before this.
+    oldest: Millis,
 }
 
 impl Waiters {
     pub fn new(partitions: usize) -> Self {
-        let empty = Queue { first: NONE, last: NONE, expected: 0, is_watched: false };
-        Self {
-            slab: Slab::new(),
-            queues: vec![empty; partitions],
-            watched: Vec::new(),
-            reply_bytes: 0,
-            expected: 0,
-        }
+        let empty = Queue { first: NONE, last: NONE, is_watched: false, oldest: Millis::MAX };
+        Self { slab: Slab::new(), queues: vec![empty; partitions], watched: Vec::new() }
     }
 
     pub fn is_empty(&self) -> bool {
         self.slab.is_empty()
     }
 
-    pub fn is_expecting(&self, partition: PartitionId) -> bool {
-        self.queues[usize::from(partition)].expected > 0
-    }
-
-    pub fn expected(&self) -> usize {
-        self.expected
-    }
-
-    pub fn expect(&mut self, partition: PartitionId) {
-        self.queues[usize::from(partition)].expected += 1;
-        self.expected += 1;
-    }
-
-    pub fn stop_expecting(&mut self, partition: PartitionId) {
-        self.queues[usize::from(partition)].expected -= 1;
-        self.expected -= 1;
-    }
-
     pub fn push(&mut self, partition: PartitionId, waiter: Waiter) {
-        self.reply_bytes += waiter.reply.len();
+        let arrived_at = waiter.arrived_at;
         let index = self.slab.insert((waiter, NONE)) as u32;
         let queue = &mut self.queues[usize::from(partition)];
         match queue.first {
-            NONE => queue.first = index,
+            NONE => (queue.first, queue.oldest) = (index, arrived_at),
             _ => self.slab[queue.last as usize].1 = index,
         }
-        queue.last = index;
+        (queue.last, queue.oldest) = (index, queue.oldest.min(arrived_at));
     }
 
     pub fn first(&self, partition: PartitionId) -> Option<&Waiter> {
@@ -90,20 +65,32 @@ impl Waiters {
         self.slab.get(index as usize).map(|(waiter, _)| waiter)
     }
 
-    pub fn iter(&self, partition: PartitionId) -> impl Iterator<Item = &Waiter> {
-        let first = self.slab.get(self.queues[usize::from(partition)].first as usize);
-        std::iter::successors(first, |(_, next)| self.slab.get(*next as usize)).map(|(it, _)| it)
-    }
-
     pub fn pop(&mut self, partition: PartitionId) -> Option<Waiter> {
         let queue = &mut self.queues[usize::from(partition)];
         let (waiter, next) = self.slab.try_remove(queue.first as usize)?;
         queue.first = next;
-        self.reply_bytes -= waiter.reply.len();
         Some(waiter)
     }
 
-    /// Has the partition's waiters, if it has any, looked at in the next turn.
+    /// How many waiters there are up to the last that arrived by `time`. One that waited in the
+    /// port can be older than those before it.
+    pub fn count_through(&mut self, partition: PartitionId, time: Millis) -> usize {
+        let queue = &mut self.queues[usize::from(partition)];
+        if queue.first == NONE || queue.oldest > time {
+            return 0;
+        }
+        let first = self.slab.get(queue.first as usize);
+        let waiters = std::iter::successors(first, |(_, next)| self.slab.get(*next as usize));
+        let mut through = 0;
+        queue.oldest = Millis::MAX;
+        for (count, (waiter, _)) in (1..).zip(waiters) {
+            queue.oldest = queue.oldest.min(waiter.arrived_at);
+            through = if waiter.arrived_at <= time { count } else { through };
+        }
+        through
+    }
+
+    /// Has the partition's waiters, if it has any, looked at in the next step.
     pub fn watch(&mut self, partition: PartitionId) {
         let queue = &mut self.queues[usize::from(partition)];
         if queue.first != NONE && !std::mem::replace(&mut queue.is_watched, true) {

@@ -7,41 +7,43 @@ use crate::admin::{Digest, NodeStatus, Operation, Request, Response};
 use anyhow::Context;
 use braidstream_cluster::raft::{Control, RequestError};
 use braidstream_net::Login;
+use braidstream_net::mailbox::Outbox;
+use braidstream_node::Table;
 use braidstream_replication::PartitionId;
-use braidstream_seats::port::AdminReply;
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
-use crate::Credentials;
-use crate::inbox::Outbox;
+use crate::link_thread::{Message, call};
+use crate::status::fill_status;
 use crate::storage::Storage;
+use crate::{AdminAnswer, ClientPort, Credentials};
 
 /// Commands that wait to be started. Further ones get an error.
 pub const MAX_QUEUED_COMMANDS: usize = 256;
 
-pub struct Admin {
+/// A request's JSON, who sent it, and where its answer goes.
+pub type Command = (Vec<u8>, Login, AdminAnswer);
+
+pub struct Admin<T: Table> {
     /// What the config says about the node.
     pub blank_status: NodeStatus,
     pub credentials: Arc<Credentials>,
-    pub outbox: Outbox,
+    pub outbox: Outbox<Message<T>>,
     pub control: Control,
-    pub port: braidstream_seats::port::Handle,
+    pub port: Arc<dyn ClientPort>,
     pub storage: Arc<Storage>,
     /// Each partition's latest digest, with its mark's token.
     pub digests: Mutex<BTreeMap<PartitionId, (u64, Digest)>>,
+    pub digesting: Mutex<()>,
 }
 
-impl Admin {
-    pub async fn serve(
-        self: Arc<Self>,
-        mut commands: mpsc::Receiver<(Vec<u8>, Login, AdminReply)>,
-    ) {
+impl<T: Table> Admin<T> {
+    pub async fn serve(self: Arc<Self>, mut commands: mpsc::Receiver<Command>) {
         while let Some((json, login, reply)) = commands.recv().await {
             let this = Arc::clone(&self);
             tokio::spawn(async move {
-                match this.answer(&json, &login).await {
-                    Ok(response) => reply.ok(&response.to_json()),
-                    Err(error) => reply.error(&format!("{error:#}")),
-                }
+                let response = this.answer(&json, &login).await;
+                reply.send(response.map(|it| it.to_json()).map_err(|error| format!("{error:#}")));
             });
         }
     }
@@ -60,8 +62,8 @@ impl Admin {
             Request::Operate(operation) => self.operate(operation).await?,
             Request::Mark { token, partitions } => {
                 let mut partitions = self.checked(partitions)?;
-                let marked = self.outbox.call(move |data| {
-                    partitions.retain(|&partition| data.engine.mark_for_digest(partition, token));
+                let marked = call(&self.outbox, move |node, _| {
+                    partitions.retain(|&partition| node.mark_for_digest(partition, token));
                     partitions
                 });
                 Response::Marked(marked.await.unwrap_or_default())
@@ -97,8 +99,8 @@ impl Admin {
 
     pub async fn status(&self, with_partitions: bool) -> NodeStatus {
         let mut status = self.blank_status.clone();
-        let filled = self.outbox.call(move |data| {
-            data.fill_status(&mut status, with_partitions);
+        let filled = call(&self.outbox, move |node, wiring| {
+            fill_status(node, wiring, &mut status, with_partitions);
             status
         });
         let mut status = filled.await.unwrap_or_else(|| self.blank_status.clone());
@@ -112,7 +114,7 @@ impl Admin {
         status.take_marks_from(&self.control.maps().borrow());
         status.loaded_bytes = self.storage.progress.bytes_done();
         status.bytes_to_load = self.storage.progress.bytes_total();
-        status.usage.client_connections = self.port.counters().connections;
+        status.usage.client_connections = self.port.connections();
         if let Some(stats) = self.storage.monitor.get().map(|monitor| monitor.stats()) {
             status.usage.log_bytes = stats.log_bytes;
             status.usage.checkpoint_bytes = stats.checkpoint_bytes;
@@ -122,25 +124,26 @@ impl Admin {
         status
     }
 
+    /// One at a time, so as to leave the other cores to clients.
+    fn compute_digest(&self, partition: PartitionId, mark: braidstream_node::Digest) {
+        let _turn = self.digesting.lock().expect("a panic aborts");
+        let digest = Digest { partition, seqno: mark.seqno, digest: (mark.compute)() };
+        self.digests.lock().expect("a panic aborts").insert(partition, (mark.token, digest));
+    }
+
     /// Starts to digest the marks that have been applied, and returns the digests that are done.
     async fn digests(self: Arc<Self>, token: u64, partitions: Vec<PartitionId>) -> Vec<Digest> {
-        let asked = partitions.clone();
-        let marks = self.outbox.call(move |data| {
-            let replicator = &mut data.engine.replicator;
-            let take = |partition| Some((partition, replicator.state_mut(partition).take_mark()?));
-            asked.into_iter().filter_map(take).collect::<Vec<_>>()
-        });
-        let (marks, this) = (marks.await.unwrap_or_default(), Arc::clone(&self));
-        tokio::task::spawn_blocking(move || {
-            for (partition, mark) in marks {
-                let digest = mark.snapshot.digest();
-                let digest = Digest { partition, seqno: mark.seqno, digest };
-                this.digests
-                    .lock()
-                    .expect("a panic aborts")
-                    .insert(partition, (mark.token, digest));
+        let (asked, this, runtime) = (partitions.clone(), Arc::clone(&self), Handle::current());
+        let visit_all = call(&self.outbox, move |node, _| {
+            for partition in asked {
+                let (this, runtime) = (Arc::clone(&this), runtime.clone());
+                node.visit(partition, move |table| {
+                    let Some(digest) = table.take_digest() else { return };
+                    runtime.spawn_blocking(move || this.compute_digest(partition, digest));
+                });
             }
         });
+        visit_all.await;
         let done = self.digests.lock().expect("a panic aborts");
         let latest = partitions.iter().filter_map(|partition| done.get(partition));
         latest.filter(|(marked_with, _)| *marked_with == token).map(|&(_, digest)| digest).collect()

@@ -12,8 +12,6 @@ use braidstream_replication::{NodeId, dials};
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, oneshot, watch};
 
-use crate::inbox::{Message, Outbox};
-
 const REDIAL_DELAY: Duration = Duration::from_millis(100);
 /// Accepted connections, from members and observers together. Further ones wait.
 const MAX_ACCEPTED: usize = 512;
@@ -22,7 +20,8 @@ const MAX_ACCEPTED: usize = 512;
 pub struct Dialer {
     pub config: Arc<Config>,
     pub transport: Transport,
-    pub outbox: Outbox,
+    /// Passes a connection to the link thread.
+    pub hand_over: Arc<dyn Fn(Connection) + Send + Sync>,
 }
 
 impl Dialer {
@@ -78,11 +77,11 @@ impl Dialer {
         }
     }
 
-    /// Hands the connection to the data thread, and waits until that is done with it.
+    /// Hands the connection to the link thread, and waits until that is done with it.
     async fn serve(&self, stream: AsyncStream, dialed: Option<NodeId>) {
         let Ok(stream) = stream.into_mio() else { return };
         let (_on_close, closed) = oneshot::channel();
-        self.outbox.send(Message::Connected(Connection { stream, dialed, _on_close }));
+        (self.hand_over)(Connection { stream, dialed, _on_close });
         closed.await.ok();
     }
 }

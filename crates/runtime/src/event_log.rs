@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use braidstream_cluster::Map;
 use braidstream_replication::wire::EndReason;
 use braidstream_replication::{Event, LinkError, Millis, NodeId, PartitionId, Seqno, Side};
 use tracing::{error, info, warn};
@@ -100,6 +101,21 @@ impl EventLog {
                     "copies here have committed writes, after these seqnos, that their actives lack"
                 ),
             }
+        }
+    }
+}
+
+pub fn log_member_changes(map: &Map, older: &Map) {
+    for member in map.members().filter(|member| older.member(member.info.id) != Some(member)) {
+        let (node, state, incarnation) = (member.info.id, member.state.name(), member.incarnation);
+        let (removing, drained) = (member.removing, member.drained);
+        tracing::info!(node, state, incarnation, removing, drained, "a member changed");
+        match (older.slowness(node), member.slow) {
+            (before, Some(why)) if before != Some(why) => {
+                tracing::warn!(node, %why, "a node is slow")
+            }
+            (Some(_), None) => tracing::info!(node, "a node is no longer slow"),
+            _ => {}
         }
     }
 }

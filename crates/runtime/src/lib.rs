@@ -1,55 +1,58 @@
 //! The threads, sockets and files that drive one node.
 //!
-//! The data thread runs the engine and the links. The client port, the tables and the store have
+//! The link thread steps the node. The shards, the store and the application's client port have
 //! threads of their own. Everything that is not on a request's path runs on a small tokio runtime.
 
 pub mod admin;
 mod admin_server;
 mod credentials;
-mod data_thread;
 mod dialer;
 mod event_log;
-mod inbox;
+mod gateway;
+mod link_thread;
 pub mod memory;
-mod pacer;
+mod port;
 mod status;
 mod stopping;
 mod storage;
-mod topology;
+mod table_threads;
+mod timing;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Instant;
 
 use crate::admin::{NodeStatus, serve_http};
 use anyhow::Context;
 use braidstream_cluster::raft::Control;
-use braidstream_cluster::time::ClusterClock;
 use braidstream_config::Config;
-use braidstream_net::{ClientAccess, Login};
+use braidstream_net::Poller;
+use braidstream_node::{Application, Input, ReplyMemory, Settings, Shard, Table};
 use braidstream_replication::Identity;
-use braidstream_seats::port::{EngineEnd, Port};
-use mio::{Poll, Waker};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use crate::admin_server::{Admin, MAX_QUEUED_COMMANDS};
 pub use crate::credentials::Credentials;
-use crate::data_thread::{WAKER, Wiring};
 use crate::dialer::Dialer;
-use crate::inbox::{Inbox, Message, Outbox};
+use crate::gateway::NodeGateway;
+use crate::link_thread::{Message, Wiring};
+pub use crate::port::{AdminAnswer, ClientPort, Gateway, PortContext};
 use crate::stopping::Signals;
 use crate::storage::Storage;
-
-/// Retired tables and snapshots that wait to be dropped off the data thread.
-const MAX_QUEUED_GARBAGE: usize = 4096;
+use crate::table_threads::{ShardQueue, Surroundings, TableThreads};
+use crate::timing::Timing;
 
 /// Runs a node until SIGTERM or SIGINT has stopped it cleanly, or it fails. The process must then
 /// exit: threads that may be stuck on the disk are left behind. `path` is the config's file.
-pub fn run(path: &Path, config: Config) -> anyhow::Result<()> {
+pub fn run<A: Application, P: ClientPort>(
+    path: &Path,
+    config: Config,
+    application: A,
+    open_port: impl FnOnce(PortContext) -> std::io::Result<P>,
+) -> anyhow::Result<()> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(2).thread_name("control").enable_all().build()?;
-    let result = runtime.block_on(serve(path, Arc::new(config)));
+    let result = runtime.block_on(serve(path, Arc::new(config), application, open_port));
     runtime.shutdown_background();
     result
 }
@@ -57,45 +60,78 @@ pub fn run(path: &Path, config: Config) -> anyhow::Result<()> {
 /// Each task ends only by failing.
 type Tasks = JoinSet<anyhow::Result<()>>;
 
-async fn serve(path: &Path, config: Arc<Config>) -> anyhow::Result<()> {
+async fn serve<A: Application, P: ClientPort>(
+    path: &Path,
+    config: Arc<Config>,
+    application: A,
+    open_port: impl FnOnce(PortContext) -> std::io::Result<P>,
+) -> anyhow::Result<()> {
     let signals = Signals::watch()?;
     let credentials = Arc::new(Credentials::load(&config)?);
     credentials.follow_files(path, &config)?;
     let (transport, access) = (credentials.transport.clone(), credentials.access.clone());
     let folder = storage::open(&config)?;
     let link_listener = braidstream_net::listen(config.link_listen())?;
-    let poll = Poll::new()?;
-    let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
-    let (outbox, inbox) = inbox::channel(Arc::clone(&waker));
+    let (outbox, poller) = Poller::new()?;
     let (command_sender, commands) = mpsc::channel(MAX_QUEUED_COMMANDS);
     // This waits for the disk, and a client that was let in meanwhile would get no answer.
     let control = Control::start(&config, transport.clone()).await?;
-    let (port, clients) = start_port(&config, control.clock(), access, waker, command_sender)?;
+    let (settings, timing) = (settings(&config), Arc::new(Timing::new()));
+    let shards: Vec<_> = (0..settings.shards).map(|_| ShardQueue::new(timing.clone())).collect();
+    let gateway = Arc::new(NodeGateway {
+        shards: shards.clone(),
+        commands: command_sender,
+        timing: timing.clone(),
+        clock: control.clock(),
+    });
+    let listener = braidstream_net::bind(config.client_listen())?;
+    let port: Arc<dyn ClientPort> =
+        Arc::new(open_port(PortContext { config: &config, listener, access, gateway })?);
+    let memory = ReplyMemory::new(&settings);
+    for (index, queue) in shards.iter().cloned().enumerate() {
+        let shard = Shard::new(index, config.partitions as usize, settings, memory.clone());
+        let surroundings = Surroundings {
+            queue,
+            node: outbox.clone(),
+            port: port.clone(),
+            clock: control.clock(),
+        };
+        TableThreads::start(shard, surroundings, memory.clone(), settings)?;
+    }
     let admin = Arc::new(Admin {
         blank_status: NodeStatus::new(&config),
         credentials,
         outbox: outbox.clone(),
         control: control.clone(),
-        port: port.handle(),
+        port: Arc::clone(&port),
         storage: Arc::new(Storage::default()),
         digests: Default::default(),
+        digesting: Default::default(),
     });
 
     let mut tasks = Tasks::new();
-    start_data_thread(
-        &mut tasks,
-        &config,
-        poll,
-        (outbox.clone(), inbox),
-        clients,
-        control.clone(),
-    )?;
-    tasks.spawn(Arc::clone(&admin.storage).run(folder, Arc::clone(&config), outbox.clone()));
+    let wiring = Wiring::new(poller, shards, port.clone(), control.clone(), timing);
+    let (sender, result) = tokio::sync::oneshot::channel();
+    std::thread::Builder::new()
+        .name("link".into())
+        .spawn(move || sender.send(wiring.run(settings)))?;
+    tasks.spawn(async { result.await?.context("the node must stop") });
+    tasks.spawn(Arc::clone(&admin.storage).run(
+        folder,
+        Arc::clone(&config),
+        application,
+        outbox.clone(),
+    ));
     tokio::spawn(Arc::clone(&admin).serve(commands));
     if let Some(address) = config.listen.http {
         tasks.spawn(serve_status(braidstream_net::listen(address)?, Arc::clone(&admin)));
     }
-    let dialer = Dialer { config: Arc::clone(&config), transport, outbox: outbox.clone() };
+    let links = outbox.clone();
+    let dialer = Dialer {
+        config: Arc::clone(&config),
+        transport,
+        hand_over: Arc::new(move |connection| links.send(Message::Connected(connection))),
+    };
     tokio::spawn(follow_maps(admin, dialer, link_listener));
 
     tokio::select! {
@@ -106,62 +142,22 @@ async fn serve(path: &Path, config: Arc<Config>) -> anyhow::Result<()> {
         },
         Some(failed) = tasks.join_next() => return failed?,
     }
-    tokio::task::spawn_blocking(|| port.stop()).await?;
+    tokio::task::spawn_blocking(move || port.stop()).await?;
     control.stop().await;
     outbox.send(Message::Exit);
     tracing::info!("stopped");
     Ok(())
 }
 
-fn start_port(
-    config: &Config,
-    clock: ClusterClock,
-    access: ClientAccess,
-    waker: Arc<Waker>,
-    commands: mpsc::Sender<(Vec<u8>, Login, braidstream_seats::port::AdminReply)>,
-) -> anyhow::Result<(Port, EngineEnd)> {
-    let port_config = braidstream_seats::port::Config {
-        threads: config.client_threads(),
-        max_connections: config.max_connections,
-        clock: Arc::new(move || clock.now()),
-        access,
-    };
-    let listener = braidstream_net::bind(config.client_listen())?;
-    let on_command = move |json: &[u8], login: &Login, reply| {
-        drop(commands.try_send((json.to_vec(), login.clone(), reply)))
-    };
-    Ok(Port::start(listener, port_config, waker, Box::new(on_command))?)
+fn settings(config: &Config) -> Settings {
+    let (shards, memory_limit_bytes) = (config.table_threads().max(1), config.memory_limit());
+    Settings { shards, memory_limit_bytes, ..Settings::default() }
 }
 
-fn start_data_thread(
-    tasks: &mut Tasks,
-    config: &Config,
-    poll: Poll,
-    (outbox, inbox): (Outbox, Inbox),
-    clients: EngineEnd,
-    control: Control,
+async fn serve_status<T: Table>(
+    listener: tokio::net::TcpListener,
+    admin: Arc<Admin<T>>,
 ) -> anyhow::Result<()> {
-    let (garbage, retired) = crossbeam_channel::bounded(MAX_QUEUED_GARBAGE);
-    std::thread::Builder::new().name("garbage".into()).spawn(move || retired.iter().count())?;
-    let (table_threads, started) = (config.table_threads(), Instant::now());
-    let wiring = Wiring { poll, inbox, outbox, clients, control, garbage, table_threads, started };
-    let identity = Identity {
-        cluster: config.cluster_id.0,
-        node: config.node_id,
-        incarnation: 0,
-        partitions: config.partitions as usize,
-        random: rand::random(),
-    };
-    let memory_limit_bytes = config.memory_limit();
-    let settings = braidstream_node::Settings { memory_limit_bytes, ..Default::default() };
-    let (sender, result) = tokio::sync::oneshot::channel();
-    let body = move || sender.send(data_thread::run(wiring, identity, settings));
-    std::thread::Builder::new().name("data".into()).spawn(body)?;
-    tasks.spawn(async { result.await?.context("the data thread failed") });
-    Ok(())
-}
-
-async fn serve_status(listener: tokio::net::TcpListener, admin: Arc<Admin>) -> anyhow::Result<()> {
     let status = move || {
         let admin = Arc::clone(&admin);
         async move { Some(admin.status(false).await) }
@@ -170,17 +166,35 @@ async fn serve_status(listener: tokio::net::TcpListener, admin: Arc<Admin>) -> a
 }
 
 /// Once this incarnation is registered, makes links, and passes every map on.
-async fn follow_maps(admin: Arc<Admin>, dialer: Dialer, listener: tokio::net::TcpListener) {
+async fn follow_maps<T: Table>(
+    admin: Arc<Admin<T>>,
+    dialer: Dialer,
+    listener: tokio::net::TcpListener,
+) {
     let Ok(incarnation) = admin.control.registered().await else { return };
     tracing::info!(incarnation, "registered");
-    let (node, mut maps) = (dialer.config.node_id, admin.control.maps());
+    let (config, mut maps) = (dialer.config.clone(), admin.control.maps());
+    let identity = Identity {
+        cluster: config.cluster_id.0,
+        node: config.node_id,
+        incarnation,
+        partitions: config.partitions as usize,
+        random: rand::random(),
+    };
     tokio::spawn(dialer.clone().accept(listener));
     tokio::spawn(dialer.dial_members(maps.clone()));
+    let mut last_map = None;
     loop {
         let map = maps.borrow_and_update().clone();
         // Clients must find the new map when a redirection sends them to look.
-        admin.port.publish(topology::topology(&map, node));
-        admin.outbox.send(Message::Map(map, incarnation));
+        admin.port.publish(&map);
+        admin.outbox.send(match last_map.replace(map.clone()) {
+            None => Message::Start(identity, map),
+            Some(older) => {
+                event_log::log_member_changes(&map, &older);
+                Message::Input(Input::Map(map))
+            }
+        });
         if maps.changed().await.is_err() {
             return;
         }

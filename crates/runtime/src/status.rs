@@ -2,108 +2,113 @@
 
 use crate::admin::{LinkStatus, NodeState, NodeStatus, PartitionStatus, Role};
 use braidstream_replication::wire::EndReason;
-use braidstream_replication::{FIRST_OBSERVER_ID, NodeId, PartitionId};
+use braidstream_replication::{FIRST_OBSERVER_ID, PartitionId};
 
-use crate::data_thread::DataThread;
+use braidstream_node::{Node, Table};
 
-impl DataThread {
-    pub fn fill_status(&self, status: &mut NodeStatus, with_partitions: bool) {
-        let replicator = &self.engine.replicator;
-        status.state = match (self.is_stopping, replicator.is_loaded()) {
-            (true, _) => NodeState::Stopping,
-            (false, true) => NodeState::Up,
-            (false, false) => NodeState::Loading,
-        };
-        status.incarnation = self.engine.identity().incarnation;
-        status.map_version = self.engine.map().version();
-        self.fill_links(status);
-        self.fill_counters(status);
-        for (partition, _) in self.engine.map().partitions() {
-            let Some(copy) = self.partition_status(status.id, partition) else { continue };
-            match copy.role {
-                Role::Active => {
-                    status.actives += 1;
-                    status.not_in_step += u32::from(!copy.in_step);
-                }
-                Role::Replica => {
-                    status.replicas += 1;
-                    status.unproven += u32::from(!copy.in_step);
-                }
-                Role::Learner => status.learners += 1,
+use crate::link_thread::Wiring;
+
+pub fn fill_status<T: Table>(
+    node: &Node<T>,
+    wiring: &Wiring<T>,
+    status: &mut NodeStatus,
+    with_partitions: bool,
+) {
+    let replicator = node.replicator();
+    status.state = match (node.is_stopping(), replicator.is_loaded()) {
+        (true, _) => NodeState::Stopping,
+        (false, true) => NodeState::Up,
+        (false, false) => NodeState::Loading,
+    };
+    status.incarnation = node.identity().incarnation;
+    status.map_version = node.map().version();
+    fill_links(node, status);
+    fill_counters(node, wiring, status);
+    for (partition, _) in node.map().partitions() {
+        let Some(copy) = partition_status(node, partition) else { continue };
+        match copy.role {
+            Role::Active => {
+                status.actives += 1;
+                status.not_in_step += u32::from(!copy.in_step);
             }
-            status.partitions.extend(with_partitions.then_some(copy));
+            Role::Replica => {
+                status.replicas += 1;
+                status.unproven += u32::from(!copy.in_step);
+            }
+            Role::Learner => status.learners += 1,
         }
+        status.partitions.extend(with_partitions.then_some(copy));
     }
+}
 
-    fn partition_status(&self, node: NodeId, partition: PartitionId) -> Option<PartitionStatus> {
-        let assignment = self.engine.replicator.assignment(partition);
-        if !assignment.is_held_by(node) {
-            return None;
+fn partition_status<T: Table>(node: &Node<T>, partition: PartitionId) -> Option<PartitionStatus> {
+    let assignment = node.replicator().assignment(partition);
+    if !assignment.is_held_by(node.identity().node) {
+        return None;
+    }
+    let copy = node.replicator().copy_status(partition);
+    // A copy is proven before it hears that what it has synced is committed.
+    let has_caught_up = copy.position.proven && node.replicator().is_readable(partition);
+    let (role, in_step) = match copy.progress {
+        Some(progress) => {
+            let is_in_step = |node| progress.in_step.contains(node) && assignment.counts(*node);
+            (Role::Active, progress.established && assignment.copies.iter().all(is_in_step))
         }
-        let copy = self.engine.replicator.copy_status(partition);
-        // A copy is proven before it hears that what it has synced is committed.
-        let has_caught_up = copy.position.proven && self.engine.replicator.is_readable(partition);
-        let (role, in_step) = match copy.progress {
-            Some(progress) => {
-                let is_in_step = |node| progress.in_step.contains(node) && assignment.counts(*node);
-                (Role::Active, progress.established && assignment.copies.iter().all(is_in_step))
-            }
-            None if assignment.copies.contains(&node) => (Role::Replica, has_caught_up),
-            None => (Role::Learner, has_caught_up),
-        };
-        Some(PartitionStatus {
-            partition,
-            role,
-            epoch: assignment.epoch,
-            seqno: copy.commit,
-            lag_ms: copy.lag,
-            in_step,
-            catch_up_bytes_received: copy.catch_up_bytes_received,
+        None if assignment.copies.contains(&node.identity().node) => (Role::Replica, has_caught_up),
+        None => (Role::Learner, has_caught_up),
+    };
+    Some(PartitionStatus {
+        partition,
+        role,
+        epoch: assignment.epoch,
+        seqno: copy.commit,
+        lag_ms: copy.lag,
+        in_step,
+        catch_up_bytes_received: copy.catch_up_bytes_received,
+    })
+}
+
+fn fill_links<T: Table>(node: &Node<T>, status: &mut NodeStatus) {
+    let mut links = node.replicator().link_statuses();
+    links.retain(|link| link.peer < FIRST_OBSERVER_ID);
+    let peers = node.map().members().map(|member| member.info.id);
+    let statuses = peers.filter(|&peer| peer != status.id).map(|peer| {
+        let down = LinkStatus { peer, ..LinkStatus::default() };
+        links.iter().find(|link| link.peer == peer).map_or(down, |link| LinkStatus {
+            peer,
+            up: true,
+            streams_in: link.inbound_streams as u32,
+            streams_out: link.outbound_streams as u32,
+            bytes_received: link.bytes_received,
+            bytes_sent: link.bytes_sent,
+            credit_available: link.credit_limit.saturating_sub(link.credit_spent),
+            lag_ms: link.lag,
         })
-    }
+    });
+    status.links = statuses.collect();
+}
 
-    fn fill_links(&self, status: &mut NodeStatus) {
-        let mut links = self.engine.replicator.link_statuses();
-        links.retain(|link| link.peer < FIRST_OBSERVER_ID);
-        let peers = self.engine.map().members().map(|member| member.info.id);
-        let statuses = peers.filter(|&peer| peer != status.id).map(|peer| {
-            let down = LinkStatus { peer, ..LinkStatus::default() };
-            links.iter().find(|link| link.peer == peer).map_or(down, |link| LinkStatus {
-                peer,
-                up: true,
-                streams_in: link.inbound_streams as u32,
-                streams_out: link.outbound_streams as u32,
-                bytes_received: link.bytes_received,
-                bytes_sent: link.bytes_sent,
-                credit_available: link.credit_limit.saturating_sub(link.credit_spent),
-                lag_ms: link.lag,
-            })
-        });
-        status.links = statuses.collect();
-    }
-
-    fn fill_counters(&self, status: &mut NodeStatus) {
-        let (requests, streams) = (self.engine.counters(), self.engine.replicator.counters());
-        let ends = |reason| self.event_log.stream_ends.get(reason).copied().unwrap_or(0);
-        status.counters = crate::admin::Counters {
-            links_opened: streams.links_opened,
-            catch_up_bytes_received: streams.catch_up_bytes_received,
-            catch_up_bytes_sent: streams.catch_up_bytes_sent,
-            wire_bytes_received: streams.wire_bytes_received,
-            wire_bytes_sent: streams.wire_bytes_sent,
-            record_bytes_logged: streams.record_bytes_logged,
-            writes: requests.writes,
-            reads: requests.reads,
-            expiries: requests.expiries,
-            aborts: streams.aborts,
-            rollbacks: self.event_log.rollbacks,
-            snapshots: self.event_log.snapshots,
-            stream_ends: EndReason::ALL.iter().map(|it| (it.to_string(), ends(it))).collect(),
-            ..Default::default()
-        };
-        let buffer_bytes = self.engine.replicator.buffer_bytes() + self.sockets.buffer_bytes();
-        status.usage.replication_buffer_bytes = buffer_bytes as u64;
-        status.usage.keys = self.engine.active_keys();
-        status.usage.memory_bytes = self.engine.memory_bytes();
-    }
+fn fill_counters<T: Table>(node: &Node<T>, wiring: &Wiring<T>, status: &mut NodeStatus) {
+    let (requests, streams) = (node.counters(), node.replicator().counters());
+    let ends = |reason| wiring.event_log.stream_ends.get(reason).copied().unwrap_or(0);
+    status.counters = crate::admin::Counters {
+        links_opened: streams.links_opened,
+        catch_up_bytes_received: streams.catch_up_bytes_received,
+        catch_up_bytes_sent: streams.catch_up_bytes_sent,
+        wire_bytes_received: streams.wire_bytes_received,
+        wire_bytes_sent: streams.wire_bytes_sent,
+        record_bytes_logged: streams.record_bytes_logged,
+        writes: requests.writes,
+        reads: requests.reads,
+        expiries: requests.expiries,
+        aborts: streams.aborts,
+        rollbacks: wiring.event_log.rollbacks,
+        snapshots: wiring.event_log.snapshots,
+        stream_ends: EndReason::ALL.iter().map(|it| (it.to_string(), ends(it))).collect(),
+        ..Default::default()
+    };
+    let buffer_bytes = node.replicator().buffer_bytes() + wiring.sockets.buffer_bytes();
+    status.usage.replication_buffer_bytes = buffer_bytes as u64;
+    status.usage.keys = node.usage().keys;
+    status.usage.memory_bytes = node.usage().memory_bytes;
 }

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use braidstream_cluster::raft::Control;
 use braidstream_config::Config;
+use braidstream_net::mailbox::Outbox;
+use braidstream_node::{Input, Table};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
-use crate::inbox::Outbox;
+use crate::link_thread::{Message, call};
 
 /// A stopping node waits this long for its actives to be handed over, which needs a Raft leader.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(20);
@@ -26,7 +28,12 @@ impl Signals {
     }
 
     /// Returns when the node may exit. A second signal cuts the handover short.
-    pub async fn stop_cleanly(mut self, config: &Config, control: &Control, outbox: &Outbox) {
+    pub async fn stop_cleanly<T: Table>(
+        mut self,
+        config: &Config,
+        control: &Control,
+        outbox: &Outbox<Message<T>>,
+    ) {
         self.next().await;
         tokio::select! {
             () = hand_over(config, control, outbox) => {}
@@ -42,11 +49,12 @@ impl Signals {
     }
 }
 
-async fn hand_over(config: &Config, control: &Control, outbox: &Outbox) {
+async fn hand_over<T: Table>(config: &Config, control: &Control, outbox: &Outbox<Message<T>>) {
     tracing::info!("handing over the actives before stopping");
-    if outbox.call(|data| data.is_stopping = true).await.is_none() {
+    if call(outbox, |_, _| ()).await.is_none() {
         return;
     }
+    outbox.send(Message::Input(Input::Stop));
     let mut maps = control.maps();
     let handed_over = async { maps.wait_for(|map| map.may_exit(config.node_id)).await.is_ok() };
     match tokio::time::timeout(HANDOVER_LIMIT, handed_over).await {

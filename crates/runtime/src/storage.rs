@@ -6,11 +6,13 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use braidstream_config::{Config, cores};
 use braidstream_log::{
-    Event, Folder, Identity, LoadProgress, Monitor, Options, Threads, Watch, load,
+    Event, Folder, Identity, LoadProgress, Monitor, Options, Threads, Watch, load_with,
 };
+use braidstream_net::mailbox::Outbox;
+use braidstream_node::{Application, Input, Restored};
 use tokio::sync::mpsc;
 
-use crate::inbox::{Message, Outbox};
+use crate::link_thread::Message;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 /// Nodes that share a machine have fewer table threads, and so leave their neighbours some cores.
@@ -35,30 +37,36 @@ pub fn open(config: &Config) -> anyhow::Result<Folder> {
 
 impl Storage {
     /// Returns only if the store fails or loses its files, which must stop the node (rule W1).
-    pub async fn run(
+    pub async fn run<A: Application>(
         self: Arc<Self>,
         folder: Folder,
         config: Arc<Config>,
-        outbox: Outbox,
+        application: A,
+        outbox: Outbox<Message<A::Table>>,
     ) -> anyhow::Result<()> {
         tokio::select! {
             lost = watch_files(folder.watch()) => lost,
-            failed = self.load_and_write(folder, config, outbox) => failed,
+            failed = self.load_and_write(folder, config, application, outbox) => failed,
         }
     }
 
-    async fn load_and_write(
+    async fn load_and_write<A: Application>(
         self: Arc<Self>,
         folder: Folder,
         config: Arc<Config>,
-        outbox: Outbox,
+        application: A,
+        outbox: Outbox<Message<A::Table>>,
     ) -> anyhow::Result<()> {
         let (started, this) = (Instant::now(), Arc::clone(&self));
         let options = Options::new(config.partitions as usize, rand::random());
         let threads = (LOADERS_PER_TABLE_THREAD * config.table_threads()).clamp(1, cores());
-        let mut loading =
-            tokio::task::spawn_blocking(move || load(folder, options, threads, &this.progress));
-        let loaded = loop {
+        let mut loading = tokio::task::spawn_blocking(move || {
+            let open = |partition| Restored::open(&application, partition);
+            let mut loaded = load_with(folder, options, threads, &this.progress, &open)?;
+            let copies = loaded.copies.drain(..).map(Restored::finish).collect::<Result<_, _>>()?;
+            anyhow::Ok((copies, loaded))
+        });
+        let (copies, loaded) = loop {
             match tokio::time::timeout(PROGRESS_INTERVAL, &mut loading).await {
                 Ok(loaded) => break loaded?.context("cannot load the data folder")?,
                 Err(_) => {
@@ -73,11 +81,11 @@ impl Storage {
         let (bytes, millis) = (self.progress.bytes_total(), started.elapsed().as_millis() as u64);
         tracing::info!(bytes, millis, "loaded");
         self.monitor.get_or_init(|| loaded.store.monitor());
-        outbox.send(Message::Loaded(loaded.copies, loaded.store));
+        outbox.send(Message::Input(Input::Loaded(copies, loaded.store)));
 
         let (fail, mut failure) = mpsc::channel(1);
         let threads = Threads::spawn(loaded.log, loaded.checkpointer, move |event| match event {
-            Event::Synced(batch) => outbox.send(Message::Synced(batch)),
+            Event::Synced(batch) => outbox.send(Message::Input(Input::Synced(batch))),
             Event::ImageWanted => outbox.send(Message::Wake),
             Event::Failed(error) => drop(fail.try_send(error)),
         })?;

@@ -1,22 +1,19 @@
 //! The thread that runs an observer's replicator. Its journal is thrown away, and counts as synced
 //! once the application has dealt with the changes in it.
 
-use std::io::ErrorKind;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use braidstream_cluster::Map;
 use braidstream_config::ClusterId;
-use braidstream_net::Transport;
 use braidstream_net::links::{Connection, Sockets};
+use braidstream_net::{Poller, Transport};
 use braidstream_replication::{
     Assignment, Event, FIRST_OBSERVER_ID, Identity, Millis, NodeId, PartitionId, Replicator, Seqno,
     Settings, StoredCopy,
 };
 use braidstream_runtime::admin::Admin;
 use crossbeam_channel::{Receiver, Sender};
-use mio::{Events, Poll, Token, Waker};
 
 use crate::Batch;
 use crate::feed::{Feed, Queue};
@@ -39,16 +36,7 @@ pub enum Message {
     Stop,
 }
 
-#[derive(Clone)]
-pub struct Outbox(Sender<Message>, Arc<Waker>);
-
-impl Outbox {
-    pub fn send(&self, message: Message) {
-        if self.0.send(message).is_ok() {
-            self.1.wake().expect("an event counter can be written");
-        }
-    }
-}
+pub type Outbox = braidstream_net::mailbox::Outbox<Message>;
 
 pub struct Delivery {
     pub batch: Batch,
@@ -61,11 +49,10 @@ pub struct Follower {
     replicator: Replicator<Feed>,
     /// One for each partition. They outlive the feeds, which the replicator replaces.
     queues: Vec<Queue>,
-    poll: Poll,
+    poller: Poller<Message>,
     sockets: Sockets,
     reach: Reach,
     map: Map,
-    inbox: Receiver<Message>,
     deliveries: Sender<Result<Delivery>>,
     started: Instant,
     now: Millis,
@@ -101,19 +88,17 @@ impl Follower {
         };
         let mut replicator = Replicator::new(identity, Settings::default(), 0);
         replicator.handle_loaded(copies);
-        let (poll, (sender, inbox)) = (Poll::new()?, crossbeam_channel::unbounded());
-        let outbox = Outbox(sender, Arc::new(Waker::new(poll.registry(), Token(0))?));
+        let (outbox, poller) = Poller::new()?;
         // One batch, and an error after it.
         let (deliveries, delivered) = crossbeam_channel::bounded(2);
         let mut follower = Self {
             identity,
             replicator,
             queues: (0..identity.partitions).map(|_| Queue::default()).collect(),
-            poll,
+            poller,
             sockets: Sockets::default(),
             reach: Reach::new(admin, transport, outbox.clone())?,
             map: Map::default(),
-            inbox,
             deliveries,
             started: Instant::now(),
             now: 0,
@@ -136,16 +121,16 @@ impl Follower {
     }
 
     fn run(&mut self) -> Result<()> {
-        let (mut events, mut spare) = (Events::with_capacity(256), Vec::new());
+        let mut spare = Vec::new();
         (0..self.identity.partitions).for_each(|index| self.attach_feed(index as PartitionId));
         loop {
-            self.wait(&mut events)?;
+            self.wait()?;
             self.replicator.handle_time(self.now);
-            while let Ok(message) = self.inbox.try_recv() {
+            while let Some(message) = self.poller.inbox().receive() {
                 match message {
                     Message::Map(map) => self.follow_map(map),
                     Message::Connected(connection) => {
-                        self.sockets.add(connection, self.poll.registry(), &mut self.replicator);
+                        self.sockets.add(connection, self.poller.registry(), &mut self.replicator);
                     }
                     Message::Trouble(trouble) => self.last_trouble = trouble,
                     Message::Consumed => {
@@ -162,22 +147,20 @@ impl Follower {
                 (self.journaled, spare) = batch;
             }
             self.deliver();
-            self.sockets.transmit(&mut self.replicator);
+            self.sockets.transmit(&mut self.replicator, Duration::ZERO);
             self.handle_events()?;
             self.check_streams()?;
         }
     }
 
-    fn wait(&mut self, events: &mut Events) -> Result<()> {
+    fn wait(&mut self) -> Result<()> {
         let mut deadline = self.replicator.next_deadline().min(self.check_due);
         if self.has_undelivered() {
             deadline = deadline.min(self.delivery_due);
         }
-        let wait = if self.sockets.has_work() { 0 } else { deadline.saturating_sub(self.now) };
-        match self.poll.poll(events, Some(Duration::from_millis(wait))) {
-            Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error.into()),
-            _ => events.iter().for_each(|event| self.sockets.handle_event(event)),
-        }
+        let deadline = if self.sockets.has_work(&self.replicator) { 0 } else { deadline };
+        self.poller.wait(self.started + Duration::from_millis(deadline), None)?;
+        self.poller.events().for_each(|event| self.sockets.handle_event(event));
         self.now = self.started.elapsed().as_millis() as Millis;
         Ok(())
     }

@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use braidstream_net::{Door, Place};
 
-use crate::port::exchange::Message;
 use crate::port::shared::Shared;
+use crate::port::worker::Message;
 
 /// A connection's place, and its share of its thread's count. Dropping it gives both back.
 pub(crate) struct Admission {

@@ -5,7 +5,8 @@ use std::net::Shutdown;
 use std::time::{Duration, Instant};
 
 use crate::resp::{RequestParser, write};
-use braidstream_net::Stream;
+use braidstream_net::{Holdback, LastSend, Stream};
+use braidstream_node::Reply;
 use mio::event::Event;
 
 use crate::port::acceptor::Admission;
@@ -42,7 +43,7 @@ struct Socket {
 }
 
 pub(crate) struct Connection {
-    /// `None` once closed. The rest stays until the engine has answered, to receive the answers.
+    /// `None` once closed. The rest stays until the node has answered, to receive the answers.
     socket: Option<Socket>,
     phase: Phase,
     input: Vec<u8>,
@@ -55,11 +56,12 @@ pub(crate) struct Connection {
     output: Output,
     reply_estimate: usize,
     backlog: Option<Backlog>,
+    last_send: LastSend,
     last_request: Instant,
 }
 
 /// Input that has had to wait. Its requests count as having arrived when the wait began, or each
-/// window of a pipeline would be given the engine's whole time limit afresh.
+/// window of a pipeline would be given the node's whole time limit afresh.
 #[derive(Clone, Copy)]
 struct Backlog {
     since: Instant,
@@ -81,6 +83,7 @@ impl Connection {
             output: Output::default(),
             reply_estimate: FIRST_REPLY_ESTIMATE,
             backlog: None,
+            last_send: LastSend::default(),
             last_request: now,
         }
     }
@@ -94,13 +97,17 @@ impl Connection {
         }
     }
 
-    pub fn handle_reply(&mut self, sequence: u32, reply: &[u8], dispatch: &mut Dispatch) {
+    pub fn handle_reply(&mut self, sequence: u32, reply: Reply, dispatch: &mut Dispatch) {
+        let (reservation, reply) = (reply.reservation, &reply.bytes[..]);
         let is_open = self.socket.is_some();
         let is_part = self.session.is_gathering(sequence);
         let passed_on = if is_open && !is_part { reply } else { &[] };
         let Some(request_bytes) = self.output.fill(sequence, passed_on) else {
-            return tracing::error!("the engine answered a request twice");
+            return tracing::error!("the node answered a request twice");
         };
+        if let Some(reservation) = reservation.filter(|_| !passed_on.is_empty()) {
+            self.output.keep(sequence, *reservation);
+        }
         dispatch.mark_answered(request_bytes);
         self.reply_estimate -= self.reply_estimate / ESTIMATE_STEP;
         self.reply_estimate += reply.len() / ESTIMATE_STEP;
@@ -151,6 +158,13 @@ impl Connection {
         }
     }
 
+    /// Whether its replies should wait for more, which are on their way, to leave in one write.
+    pub fn hold_back(&mut self, holdback: &mut Holdback) -> bool {
+        (1..HELD_BYTES).contains(&self.output.sendable().len())
+            && !self.is_idle()
+            && !holdback.admit(&mut self.last_send)
+    }
+
     /// Writes what it can, and moves on towards closing if the time has come.
     pub fn settle(&mut self, is_stopping: bool, dispatch: &mut Dispatch) {
         let Some(socket) = &mut self.socket else { return };
@@ -182,7 +196,11 @@ impl Connection {
         let is_unused = self.is_idle() && dispatch.now - self.last_request > IDLE_WHEN_FULL;
         match self.phase {
             Phase::Lingering(since) if dispatch.now - since >= linger => self.close(),
-            _ if is_stalled && (self.phase == Phase::Closing || self.is_output_full()) => {
+            _ if is_stalled
+                && (self.phase == Phase::Closing
+                    || self.is_output_full()
+                    || self.output.has_reservations()) =>
+            {
                 self.evict("it does not read its replies", dispatch);
             }
             _ if is_unused && socket.admission.place.is_wanted() => {

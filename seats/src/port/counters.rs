@@ -13,7 +13,7 @@ pub struct Counters {
     /// Closed because they held too much memory, or did not read their replies.
     pub connections_evicted: u64,
     pub requests: u64,
-    /// With the engine now.
+    /// With the node now.
     pub requests_in_flight: u64,
     pub protocol_errors: u64,
     pub auth_failures: u64,

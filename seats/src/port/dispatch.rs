@@ -1,20 +1,24 @@
-//! One thread's requests on their way to the engine, and the count of those not yet answered.
+//! One thread's requests on their way to the node, and the count of those not yet answered.
 
 use std::mem;
 use std::sync::Arc;
 use std::time::Instant;
 
 use crate::resp::write;
-use braidstream_net::Login;
+use braidstream_net::{Holdback, LastSend, Login};
+use braidstream_node::{Request, RequestBatch, Ticket, shard_of};
 
-use crate::port::batch::{Request, RequestBatch, Ticket, ticket};
+use braidstream_runtime::AdminAnswer;
+
+use crate::Tag;
 use crate::port::counters::Counters;
-use crate::port::exchange::AdminReply;
 use crate::port::limits::{
     BATCH_REQUESTS, KEPT_BUFFER_BYTES, THREAD_ADMIN_REQUESTS, THREAD_REQUEST_BYTES, THREAD_REQUESTS,
 };
 use crate::port::output::Output;
+use crate::port::partition_of;
 use crate::port::shared::Shared;
+use crate::port::worker::Message;
 
 pub(crate) struct Dispatch {
     pub shared: Arc<Shared>,
@@ -24,8 +28,12 @@ pub(crate) struct Dispatch {
     /// Where the next program is built.
     pub program: Vec<u8>,
     thread: usize,
-    batch: RequestBatch,
-    /// When the requests in `batch` arrived, if it was before this turn.
+    pub holdback: Holdback,
+    /// One for each shard. Waking one costs about as much as a send, so they are held back too.
+    batches: Vec<RequestBatch>,
+    batched: usize,
+    last_send: LastSend,
+    /// When the requests that are being started arrived, if it was before this turn.
     arrival: Option<Instant>,
     requests: usize,
     request_bytes: usize,
@@ -35,12 +43,15 @@ pub(crate) struct Dispatch {
 impl Dispatch {
     pub fn new(thread: usize, shared: Arc<Shared>) -> Self {
         Self {
+            batches: (0..shared.gateway.shards()).map(|_| RequestBatch::default()).collect(),
             shared,
             counters: Counters::default(),
             now: Instant::now(),
             program: Vec::new(),
             thread,
-            batch: RequestBatch::default(),
+            holdback: Holdback::default(),
+            batched: 0,
+            last_send: LastSend::default(),
             arrival: None,
             requests: 0,
             request_bytes: 0,
@@ -70,18 +81,24 @@ impl Dispatch {
     /// Dates the requests that follow. `None` means now.
     pub fn set_arrival(&mut self, arrival: Option<Instant>) {
         if arrival != self.arrival {
-            self.send_batch();
+            self.send_batches();
             self.arrival = arrival;
         }
     }
 
-    pub fn send_batch(&mut self) {
-        if !self.batch.is_empty() {
-            let mut batch = mem::replace(&mut self.batch, self.shared.spare_requests.take());
-            batch.read_at = Some(self.arrival.unwrap_or(self.now));
-            self.shared.engine.send(batch);
-            self.program.shrink_to(KEPT_BUFFER_BYTES);
+    pub fn send_batches_if_due(&mut self) {
+        if self.batched > 0 && self.holdback.admit(&mut self.last_send) {
+            self.send_batches();
         }
+    }
+
+    fn send_batches(&mut self) {
+        for (shard, batch) in self.batches.iter_mut().enumerate().filter(|(_, it)| !it.is_empty()) {
+            let next = batch.of_like_size();
+            self.shared.gateway.submit(shard, mem::replace(batch, next));
+        }
+        self.batched = 0;
+        self.program.shrink_to(KEPT_BUFFER_BYTES);
     }
 
     pub fn report(&self) {
@@ -98,14 +115,25 @@ pub(crate) struct Sink<'a> {
 }
 
 impl Sink<'_> {
-    /// Sends [`Dispatch::program`] to the engine, and empties it.
-    pub fn submit(&mut self, describe: impl FnOnce(Ticket) -> Request) {
-        let request = describe(self.reserve(self.dispatch.program.len()));
+    /// Sends [`Dispatch::program`] to the node, and empties it.
+    pub fn submit(&mut self, tag: Tag, may_write: bool, allows_stale: bool) {
+        let ticket = self.reserve(self.dispatch.program.len());
         let dispatch = &mut *self.dispatch;
-        dispatch.batch.push(request, &dispatch.program);
+        let partition = partition_of(tag.slot, dispatch.shared.config.partitions);
+        let shard = shard_of(partition, dispatch.batches.len());
+        let batch = &mut dispatch.batches[shard];
+        if batch.is_empty() {
+            batch.arrived_at =
+                dispatch.shared.gateway.millis(dispatch.arrival.unwrap_or(dispatch.now));
+        }
+        batch.push(
+            Request { ticket, partition, may_write, allows_stale, tag: tag.into() },
+            &dispatch.program,
+        );
         dispatch.program.clear();
-        if dispatch.batch.len() >= BATCH_REQUESTS {
-            dispatch.send_batch();
+        dispatch.batched += 1;
+        if dispatch.batched >= BATCH_REQUESTS {
+            dispatch.send_batches();
         }
     }
 
@@ -117,16 +145,16 @@ impl Sink<'_> {
         self.dispatch.admin_requests += 1;
         let ticket = self.reserve(json.len());
         let Dispatch { shared, thread, .. } = &*self.dispatch;
-        (shared.admin)(
-            json,
-            login,
-            AdminReply::new(ticket, shared.threads[*thread].outbox.clone()),
-        );
+        let outbox = shared.threads[*thread].outbox.clone();
+        let answer =
+            AdminAnswer::new(move |response| outbox.send(Message::AdminAnswer(ticket, response)));
+        shared.gateway.ask_admin(json, login, answer);
     }
 
     fn reserve(&mut self, request_bytes: usize) -> Ticket {
         self.dispatch.requests += 1;
         self.dispatch.request_bytes += request_bytes;
-        ticket(self.dispatch.thread, self.connection, self.output.reserve(request_bytes))
+        let (thread, connection) = (self.dispatch.thread as u8, self.connection as u32);
+        Ticket { thread, connection, sequence: self.output.reserve(request_bytes) }
     }
 }

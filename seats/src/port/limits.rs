@@ -8,8 +8,11 @@ pub const READ_BYTES: usize = 64 << 10;
 pub const TURN_REQUESTS: usize = 256;
 /// A turn ends after this long. The connection then gets its next one behind those that were quick.
 pub const TURN_TIME: Duration = Duration::from_millis(1);
-/// A batch leaves at this size, so that the engine works while the port reads on.
+/// A batch leaves at this size, so that the node works while the port reads on.
 pub const BATCH_REQUESTS: usize = 1024;
+
+/// Replies are not held back once there are this many bytes of them.
+pub const HELD_BYTES: usize = 64 << 10;
 
 /// A connection is not read while it has this many requests open...
 pub const CONNECTION_REQUESTS: usize = 4096;
@@ -27,7 +30,7 @@ pub const BACKLOG_BYTES: usize = 2 << 20;
 /// A shorter wait is not worth a batch of its own.
 pub const NEGLIGIBLE_WAIT: Duration = Duration::from_millis(25);
 
-/// With this many of a thread's requests at the engine, its connections queue for their turn.
+/// With this many of a thread's requests at the node, its connections queue for their turn.
 /// Those with nothing open may go on to twice as many, so that pipelines cannot shut them out.
 pub const THREAD_REQUESTS: usize = 32 << 10;
 pub const THREAD_REQUEST_BYTES: usize = 64 << 20;
@@ -56,5 +59,5 @@ pub const LINGER: Duration = Duration::from_secs(2);
 pub const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// Both of those, while the port is stopping.
 pub const STOP_INTERVAL: Duration = Duration::from_millis(50);
-/// Longer than the engine takes to answer.
+/// Longer than the node takes to answer.
 pub const STOP_TIMEOUT: Duration = Duration::from_secs(3);

@@ -1,13 +1,15 @@
 //! One connection's replies, put back in the order of its requests.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+
+use braidstream_node::Reservation;
 
 use crate::port::limits::KEPT_BUFFER_BYTES;
 
 /// What is known of a reply that cannot be sent yet.
 enum Place {
-    /// The engine has a request of this many bytes.
+    /// The node has a request of this many bytes.
     Awaited(usize),
     /// The reply waits in this part of `parked` for earlier ones.
     Parked(Range<usize>),
@@ -26,6 +28,11 @@ pub(crate) struct Output {
     /// Replies in order, of which the socket has taken the first `sent` bytes.
     ordered: Vec<u8>,
     sent: usize,
+    /// The reservations of large replies: of parked ones by sequence number, and of those in
+    /// `ordered` by the count of sent bytes at which they have left.
+    parked_reservations: BTreeMap<u32, Reservation>,
+    ordered_reservations: VecDeque<(u64, Reservation)>,
+    total_sent: u64,
 }
 
 impl Output {
@@ -70,6 +77,20 @@ impl Output {
         Some(request_bytes)
     }
 
+    /// Keeps the reservation of the reply that was just filled in, until that has been sent.
+    pub fn keep(&mut self, sequence: u32, reservation: Reservation) {
+        if (sequence.wrapping_sub(self.first) as usize) < self.places.len() {
+            self.parked_reservations.insert(sequence, reservation);
+        } else {
+            let end = self.total_sent + self.sendable().len() as u64;
+            self.ordered_reservations.push_back((end, reservation));
+        }
+    }
+
+    pub fn has_reservations(&self) -> bool {
+        !self.ordered_reservations.is_empty()
+    }
+
     /// Requests whose replies are awaited, or wait behind one that is.
     pub fn open_requests(&self) -> usize {
         self.places.len()
@@ -90,6 +111,8 @@ impl Output {
 
     pub fn mark_sent(&mut self, count: usize) {
         self.sent += count;
+        self.total_sent += count as u64;
+        while self.ordered_reservations.pop_front_if(|it| it.0 <= self.total_sent).is_some() {}
         // Moving the rest down only when it is the smaller half keeps the cost linear.
         if self.sent >= self.ordered.len() - self.sent {
             self.ordered.drain(..self.sent);
@@ -106,6 +129,7 @@ impl Output {
         }
         (self.parked, self.parked_bytes) = (Vec::new(), 0);
         (self.ordered, self.sent) = (Vec::new(), 0);
+        (self.parked_reservations, self.ordered_reservations) = Default::default();
     }
 
     pub fn allocated_bytes(&self) -> usize {
@@ -126,7 +150,11 @@ impl Output {
         while let Some(Place::Parked(range)) = self.places.front() {
             self.ordered.extend_from_slice(&self.parked[range.clone()]);
             self.parked_bytes -= range.len();
+            let sequence = self.first;
             self.advance();
+            if let Some(reservation) = self.parked_reservations.remove(&sequence) {
+                self.keep(sequence, reservation);
+            }
         }
         if self.places.is_empty() {
             self.parked.clear();

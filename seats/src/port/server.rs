@@ -2,102 +2,106 @@
 
 use std::io::{self, ErrorKind};
 use std::net::TcpListener;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 
-use braidstream_net::mailbox::mailbox;
-use braidstream_net::{ClientAccess, Door, Login};
-use mio::{Poll, Waker};
+use braidstream_cluster::Map;
+use braidstream_net::{ClientAccess, Door, Poller};
+use braidstream_node::Answer;
+use braidstream_runtime::{ClientPort, Gateway, PortContext};
 
-use crate::port::acceptor;
-use crate::port::batch::{MAX_CONNECTIONS, MAX_THREADS};
-use crate::port::exchange::Message;
 use crate::port::shared::{Shared, ThreadShare};
-use crate::port::worker::{WAKER, Worker};
-use crate::port::{AdminReply, Counters, EngineEnd, Topology};
+use crate::port::worker::{Message, Worker};
+use crate::port::{Counters, Topology, acceptor};
 
-/// Called on a port thread with the JSON of each `BRAID` command, and who sent it. It must not block.
-pub type AdminHandler = Box<dyn Fn(&[u8], &Login, AdminReply) + Send + Sync>;
+/// The most that tickets can tell apart.
+const MAX_THREADS: usize = 1 << u8::BITS;
 
 #[derive(Clone)]
 pub struct Config {
-    /// From 1 to [`MAX_THREADS`].
+    /// From 1 to 256.
     pub threads: usize,
     /// Clients past this many are refused with an error. Keep it below the limit on open files.
     pub max_connections: usize,
     /// With a password, a connection must send `AUTH` or `HELLO ... AUTH` first.
     pub access: ClientAccess,
-    /// The time by which keys expire, in Unix milliseconds, or 0 while it is not known.
-    pub clock: Arc<dyn Fn() -> u64 + Send + Sync>,
+    pub node: u32,
+    pub partitions: usize,
 }
 
-impl Default for Config {
-    fn default() -> Self {
-        Self {
-            threads: 1,
-            max_connections: 20_000,
-            access: ClientAccess::default(),
-            clock: Arc::new(|| 0),
-        }
-    }
-}
-
-/// The port's threads. Dropping it stops them, as [`Port::stop`] does.
+/// The port's threads. Dropping it stops them.
 pub struct Port {
     shared: Arc<Shared>,
-    door: Option<Door>,
-    threads: Vec<JoinHandle<()>>,
+    running: Mutex<(Option<Door>, Vec<JoinHandle<()>>)>,
 }
 
 impl Port {
-    /// Serves `listener`. `engine_waker` interrupts the data thread's poll when requests wait.
+    /// Starts the port of a node, as its config says.
+    pub fn open(
+        PortContext { config, listener, access, gateway }: PortContext,
+    ) -> io::Result<Self> {
+        let config = Config {
+            threads: config.client_threads(),
+            max_connections: config.max_connections,
+            access,
+            node: config.node_id,
+            partitions: config.partitions as usize,
+        };
+        Self::start(listener, config, gateway)
+    }
+
     pub fn start(
         listener: TcpListener,
-        mut config: Config,
-        engine_waker: Arc<Waker>,
-        admin: AdminHandler,
-    ) -> io::Result<(Self, EngineEnd)> {
+        config: Config,
+        gateway: Arc<dyn Gateway>,
+    ) -> io::Result<Self> {
         if !(1..=MAX_THREADS).contains(&config.threads) {
             let problem = format!("the client port needs from 1 to {MAX_THREADS} threads");
             return Err(io::Error::new(ErrorKind::InvalidInput, problem));
         }
-        // The other half is for closed connections whose replies are still to come.
-        config.max_connections = config.max_connections.min(MAX_CONNECTIONS / 2);
-        let (mut loops, mut shares) = (Vec::new(), Vec::new());
-        for _ in 0..config.threads {
-            let poll = Poll::new()?;
-            let (outbox, inbox) = mailbox(Arc::new(Waker::new(poll.registry(), WAKER)?));
-            shares.push(ThreadShare::new(outbox));
-            loops.push((poll, inbox));
-        }
-        let (engine, requests) = mailbox(engine_waker);
-        let shared = Arc::new(Shared::new(config, admin, shares, engine));
-        let mut port = Self { shared: shared.clone(), door: None, threads: Vec::new() };
-        for (index, (poll, inbox)) in loops.into_iter().enumerate() {
-            let worker = Worker::new(index, shared.clone(), poll, inbox);
+        let loops = (0..config.threads).map(|_| Poller::new()).collect::<io::Result<Vec<_>>>()?;
+        let shares = loops.iter().map(|(outbox, _)| ThreadShare::new(outbox.clone())).collect();
+        let shared = Arc::new(Shared::new(config, gateway, shares));
+        let mut port = Self { shared: shared.clone(), running: Mutex::default() };
+        let (door, threads) = port.running.get_mut().expect("it is new");
+        for (index, (_, poller)) in loops.into_iter().enumerate() {
+            let worker = Worker::new(index, shared.clone(), poller);
             let thread = thread::Builder::new().name(format!("port-{index}"));
-            port.threads.push(thread.spawn(move || worker.run())?);
+            threads.push(thread.spawn(move || worker.run())?);
         }
-        port.door = Some(acceptor::accept(listener, shared.clone())?);
-        Ok((port, EngineEnd { requests, shared }))
+        *door = Some(acceptor::accept(listener, shared)?);
+        Ok(port)
     }
 
-    pub fn handle(&self) -> Handle {
-        Handle(self.shared.clone())
+    /// Replaces what clients are told. It is cheap: replies are encoded on first use.
+    pub fn set_topology(&self, topology: Topology) {
+        self.shared.publish(topology);
     }
 
-    /// Stops accepting and reading, sends the replies that are owed, and joins the threads. It
-    /// waits at most 3 s, during which the engine must go on answering.
-    pub fn stop(self) {
-        drop(self);
+    pub fn counters(&self) -> Counters {
+        self.shared.counters()
     }
 }
 
-impl Drop for Port {
-    fn drop(&mut self) {
-        self.door = None;
+impl ClientPort for Port {
+    fn deliver(&self, thread: usize, answers: Vec<Answer>) {
+        self.shared.threads[thread].outbox.send(Message::Answers(answers));
+    }
+
+    fn publish(&self, map: &Map) {
+        self.set_topology(Topology::of(map, self.shared.config.node));
+    }
+
+    fn connections(&self) -> u64 {
+        self.shared.connections() as u64
+    }
+
+    /// Waits at most 3 s.
+    fn stop(&self) {
+        let (door, threads) = std::mem::take(&mut *self.running.lock().expect("a panic aborts"));
+        drop(door);
         self.shared.threads.iter().for_each(|thread| thread.outbox.send(Message::Stop));
-        for thread in self.threads.drain(..) {
+        for thread in threads {
             if thread.join().is_err() {
                 tracing::error!("a client port thread panicked");
             }
@@ -105,18 +109,8 @@ impl Drop for Port {
     }
 }
 
-/// Steers the port from any thread.
-#[derive(Clone)]
-pub struct Handle(Arc<Shared>);
-
-impl Handle {
-    /// Replaces what clients are told. Call it before sending a `MOVED` that relies on the change.
-    /// It is cheap: replies are encoded on first use, by a port thread.
-    pub fn publish(&self, topology: Topology) {
-        self.0.publish(topology);
-    }
-
-    pub fn counters(&self) -> Counters {
-        self.0.counters()
+impl Drop for Port {
+    fn drop(&mut self) {
+        self.stop();
     }
 }

@@ -5,22 +5,19 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
 use braidstream_net::mailbox::Outbox;
+use braidstream_runtime::Gateway;
 
-use crate::port::batch::{ReplyBatch, RequestBatch};
 use crate::port::counters::Counters;
-use crate::port::exchange::{Message, Pool};
 use crate::port::scripts::ScriptCache;
-use crate::port::server::{AdminHandler, Config};
+use crate::port::server::Config;
 use crate::port::topology::Topology;
 use crate::port::view::View;
+use crate::port::worker::Message;
 
 pub(crate) struct Shared {
     pub config: Config,
-    pub admin: AdminHandler,
+    pub gateway: Arc<dyn Gateway>,
     pub threads: Vec<ThreadShare>,
-    pub engine: Outbox<RequestBatch>,
-    pub spare_requests: Pool<RequestBatch>,
-    pub spare_replies: Pool<ReplyBatch>,
     pub started: Instant,
     scripts: Mutex<ScriptCache>,
     view: Mutex<Arc<View>>,
@@ -51,19 +48,11 @@ impl ThreadShare {
 }
 
 impl Shared {
-    pub fn new(
-        config: Config,
-        admin: AdminHandler,
-        threads: Vec<ThreadShare>,
-        engine: Outbox<RequestBatch>,
-    ) -> Self {
+    pub fn new(config: Config, gateway: Arc<dyn Gateway>, threads: Vec<ThreadShare>) -> Self {
         Self {
             config,
-            admin,
+            gateway,
             threads,
-            engine,
-            spare_requests: Pool::new(),
-            spare_replies: Pool::new(),
             started: Instant::now(),
             scripts: Mutex::default(),
             view: Mutex::default(),

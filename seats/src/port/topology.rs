@@ -2,6 +2,8 @@
 
 use std::ops::RangeInclusive;
 
+use braidstream_cluster::Map;
+
 use crate::resp::SLOT_COUNT;
 
 /// The partition that holds `slot`, in a cluster of 1 to 16,384 partitions.
@@ -44,4 +46,25 @@ pub struct Placement {
     pub active: Option<u32>,
     /// The other copies, learners left out. During an election, all the copies.
     pub replicas: Vec<u32>,
+}
+
+impl Topology {
+    pub fn of(map: &Map, myself: u32) -> Self {
+        let members = map.members().filter_map(|member| {
+            let (host, port) = member.info.client_address.rsplit_once(':')?;
+            Some(Member {
+                id: member.info.id,
+                host: host.trim_matches(['[', ']']).to_owned(),
+                port: port.parse().ok()?,
+                alive: member.state.is_alive(),
+            })
+        });
+        let placements = map.partitions().map(|(_, partition)| {
+            let active = partition.active();
+            let replicas = partition.assignment.copies.iter().copied();
+            Placement { active, replicas: replicas.filter(|&node| Some(node) != active).collect() }
+        });
+        let (members, placements) = (members.collect(), placements.collect());
+        Self { myself, version: map.version(), members, placements }
+    }
 }

@@ -2,29 +2,35 @@
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
-use std::io::{self, ErrorKind};
+use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use braidstream_net::Stream;
-use braidstream_net::mailbox::Inbox;
+use braidstream_net::{Poller, Stream};
+use braidstream_node::{Answer, Reply, Ticket};
 use mio::net::TcpStream;
-use mio::{Events, Interest, Poll, Token};
+use mio::{Interest, Token};
 use slab::Slab;
 
+use crate::Tag;
 use crate::port::acceptor::Admission;
-use crate::port::batch::{Ticket, connection_of, sequence_of};
 use crate::port::connection::Connection;
 use crate::port::dispatch::Dispatch;
-use crate::port::exchange::Message;
 use crate::port::limits::*;
+use crate::port::refusal;
 use crate::port::session::Session;
 use crate::port::shared::Shared;
+use crate::resp::write;
 
-pub(crate) const WAKER: Token = Token(usize::MAX);
+/// What a port thread can be sent.
+pub(crate) enum Message {
+    Accepted(Arc<TcpStream>, Admission),
+    Answers(Vec<Answer>),
+    AdminAnswer(Ticket, Result<Vec<u8>, String>),
+    Stop,
+}
 
-/// Few enough that replies are not kept waiting behind a long run of reads.
-const EVENTS_PER_POLL: usize = 256;
+type Debtors = BinaryHeap<Reverse<(Duration, usize)>>;
 
 struct Entry {
     connection: Connection,
@@ -32,6 +38,8 @@ struct Entry {
     is_queued: bool,
     /// It is in `touched`.
     is_touched: bool,
+    /// It is in `held`.
+    is_held: bool,
     /// Its part of `buffer_bytes`.
     buffer_bytes: usize,
     /// Whether its last turn took more than [`TURN_TIME`].
@@ -40,21 +48,45 @@ struct Entry {
     debt: Duration,
 }
 
+impl Entry {
+    fn touch(&mut self, index: usize, touched: &mut Vec<usize>) {
+        if !std::mem::replace(&mut self.is_touched, true) {
+            touched.push(index);
+        }
+    }
+
+    fn queue_if_ready(
+        &mut self,
+        index: usize,
+        ready: &mut VecDeque<usize>,
+        overspent: &mut Debtors,
+    ) {
+        if !self.is_queued && self.connection.wants_turn() {
+            self.is_queued = true;
+            match self.has_overspent {
+                true => overspent.push(Reverse((self.debt, index))),
+                false => ready.push_back(index),
+            }
+        }
+    }
+}
+
 pub(crate) struct Worker {
-    poll: Poll,
-    inbox: Inbox<Message>,
+    poller: Poller<Message>,
     dispatch: Dispatch,
     /// An index is a connection's token and part of its tickets, so it is kept until all are back.
     entries: Slab<Entry>,
     /// Connections that want a turn.
     ready: VecDeque<usize>,
-    /// Those that wanted one while the engine had no room, longest wait first.
+    /// Those that wanted one while the node had no room, longest wait first.
     starved: VecDeque<usize>,
     /// Those that want one after a long turn, least debt first. One of them goes in each round, so
     /// that the others wait for one long turn, however many connections have them.
-    overspent: BinaryHeap<Reverse<(Duration, usize)>>,
+    overspent: Debtors,
     /// Connections to settle at the end of this round. That makes one write of all their replies.
     touched: Vec<usize>,
+    /// Those whose replies are being held back.
+    held: Vec<usize>,
     buffer_bytes: usize,
     scratch: Box<[u8]>,
     next_sweep: Instant,
@@ -62,10 +94,10 @@ pub(crate) struct Worker {
 }
 
 impl Worker {
-    pub fn new(thread: usize, shared: Arc<Shared>, poll: Poll, inbox: Inbox<Message>) -> Self {
+    pub fn new(thread: usize, shared: Arc<Shared>, poller: Poller<Message>) -> Self {
         Self {
-            poll,
-            inbox,
+            poller,
+            held: Vec::new(),
             dispatch: Dispatch::new(thread, shared),
             entries: Slab::new(),
             ready: VecDeque::new(),
@@ -80,13 +112,13 @@ impl Worker {
     }
 
     pub fn run(mut self) {
-        let mut events = Events::with_capacity(EVENTS_PER_POLL);
         while self.stop_by.is_none_or(|by| self.dispatch.now < by && !self.entries.is_empty()) {
-            self.wait(&mut events);
-            self.handle_events(&events);
+            self.wait();
+            self.handle_events();
             self.handle_messages();
             self.give_turns();
-            self.dispatch.send_batch();
+            self.release_held();
+            self.dispatch.send_batches_if_due();
             if self.dispatch.now >= self.next_sweep {
                 self.sweep();
             }
@@ -95,43 +127,48 @@ impl Worker {
         }
     }
 
-    fn wait(&mut self, events: &mut Events) {
+    fn wait(&mut self) {
         let has_work = !self.ready.is_empty()
             || !self.overspent.is_empty()
             || (!self.starved.is_empty() && self.dispatch.has_room());
-        let timeout = match !has_work && self.inbox.try_sleep() {
-            true => self.next_sweep - self.dispatch.now,
-            false => Duration::ZERO,
-        };
-        if let Err(error) = self.poll.poll(events, Some(timeout)) {
-            assert_eq!(error.kind(), ErrorKind::Interrupted, "cannot poll the clients: {error}");
-        }
-        self.inbox.mark_awake();
+        let deadline = if has_work { self.dispatch.now } else { self.next_sweep };
+        self.poller
+            .wait(deadline, self.dispatch.holdback.release())
+            .expect("cannot poll the clients");
         self.dispatch.now = Instant::now();
     }
 
-    fn handle_events(&mut self, events: &Events) {
-        for event in events {
+    fn handle_events(&mut self) {
+        for event in self.poller.events() {
             let Token(index) = event.token();
             if let Some(entry) = self.entries.get_mut(index) {
                 entry.connection.handle_event(event);
-                self.touch(index);
-                self.queue_if_ready(index);
+                entry.touch(index, &mut self.touched);
+                entry.queue_if_ready(index, &mut self.ready, &mut self.overspent);
             }
         }
     }
 
     fn handle_messages(&mut self) {
-        while let Some(message) = self.inbox.receive() {
+        while let Some(message) = self.poller.inbox().receive() {
             match message {
-                Message::Replies(mut batch) => {
-                    batch.iter().for_each(|(ticket, reply)| self.handle_reply(ticket, reply));
-                    batch.clear();
-                    self.dispatch.shared.spare_replies.give(batch);
+                Message::Answers(answers) => {
+                    for Answer { request, outcome } in answers {
+                        let reply = outcome.unwrap_or_else(|refusal| {
+                            let slot = Tag::from(request.tag).slot;
+                            refusal::encode(refusal, slot, &self.dispatch.shared).into()
+                        });
+                        self.handle_reply(request.ticket, reply);
+                    }
                 }
-                Message::AdminReply(ticket, reply) => {
+                Message::AdminAnswer(ticket, response) => {
+                    let mut reply = Vec::new();
+                    match response {
+                        Ok(json) => write::bulk(&mut reply, json),
+                        Err(message) => write::error(&mut reply, format!("ERR {message}")),
+                    }
                     self.dispatch.mark_admin_answered();
-                    self.handle_reply(ticket, &reply);
+                    self.handle_reply(ticket, reply.into());
                 }
                 Message::Accepted(socket, admission) => {
                     if let Err(error) = self.adopt(socket, admission) {
@@ -146,12 +183,12 @@ impl Worker {
         }
     }
 
-    fn handle_reply(&mut self, ticket: Ticket, reply: &[u8]) {
-        let index = connection_of(ticket);
+    fn handle_reply(&mut self, ticket: Ticket, reply: Reply) {
+        let index = ticket.connection as usize;
         let Some(entry) = self.entries.get_mut(index) else {
-            return tracing::error!(ticket, "the engine answered a request that nobody sent");
+            return tracing::error!(?ticket, "the node answered a request that nobody sent");
         };
-        entry.connection.handle_reply(sequence_of(ticket), reply, &mut self.dispatch);
+        entry.connection.handle_reply(ticket.sequence, reply, &mut self.dispatch);
         self.touch(index);
     }
 
@@ -160,7 +197,7 @@ impl Worker {
         let session = Session::new(shared, socket.peer_addr()?, socket.local_addr()?, *now);
         let mut stream = Stream::accept(socket, shared.config.access.tls().as_ref())?;
         let token = Token(self.entries.vacant_key());
-        self.poll.registry().register(
+        self.poller.registry().register(
             &mut stream,
             token,
             Interest::READABLE | Interest::WRITABLE,
@@ -171,6 +208,7 @@ impl Worker {
             connection,
             is_queued: false,
             is_touched: false,
+            is_held: false,
             buffer_bytes: 0,
             has_overspent: false,
             debt: Duration::ZERO,
@@ -209,18 +247,15 @@ impl Worker {
     }
 
     fn touch(&mut self, index: usize) {
-        if !std::mem::replace(&mut self.entries[index].is_touched, true) {
-            self.touched.push(index);
-        }
+        self.entries[index].touch(index, &mut self.touched);
     }
 
-    fn queue_if_ready(&mut self, index: usize) {
-        let entry = &mut self.entries[index];
-        if !entry.is_queued && entry.connection.wants_turn() {
-            entry.is_queued = true;
-            match entry.has_overspent {
-                true => self.overspent.push(Reverse((entry.debt, index))),
-                false => self.ready.push_back(index),
+    fn release_held(&mut self) {
+        let period = self.dispatch.shared.gateway.send_period();
+        if self.dispatch.holdback.advance(self.dispatch.now, period) {
+            while let Some(index) = self.held.pop() {
+                self.entries[index].is_held = false;
+                self.touch(index);
             }
         }
     }
@@ -230,7 +265,11 @@ impl Worker {
         for index in touched.drain(..) {
             let entry = &mut self.entries[index];
             entry.is_touched = false;
-            entry.connection.settle(self.stop_by.is_some(), &mut self.dispatch);
+            if entry.connection.hold_back(&mut self.dispatch.holdback) {
+                self.held.extend((!std::mem::replace(&mut entry.is_held, true)).then_some(index));
+            } else {
+                entry.connection.settle(self.stop_by.is_some(), &mut self.dispatch);
+            }
             self.review(index);
         }
         self.touched = touched;
@@ -247,13 +286,13 @@ impl Worker {
     fn review(&mut self, index: usize) {
         let entry = &mut self.entries[index];
         self.buffer_bytes -= entry.buffer_bytes;
-        if entry.connection.is_finished() && !entry.is_queued {
+        if entry.connection.is_finished() && !entry.is_queued && !entry.is_held {
             self.entries.remove(index);
             return;
         }
         entry.buffer_bytes = entry.connection.allocated_bytes();
         self.buffer_bytes += entry.buffer_bytes;
-        self.queue_if_ready(index);
+        entry.queue_if_ready(index, &mut self.ready, &mut self.overspent);
     }
 
     fn sweep(&mut self) {
@@ -265,9 +304,7 @@ impl Worker {
         for (index, entry) in &mut self.entries {
             entry.debt /= 2;
             entry.connection.sweep(linger, &mut self.dispatch);
-            if !std::mem::replace(&mut entry.is_touched, true) {
-                self.touched.push(index);
-            }
+            entry.touch(index, &mut self.touched);
         }
     }
 }

@@ -11,11 +11,13 @@ use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::PrivateKeyDer;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, StreamOwned};
 
+use braidstream_runtime::ClientPort;
+
 use crate::node::{Client, Node};
 
 fn with_password() -> Node {
     let credentials = ClientCredentials { password: Some("sesame".into()), ..Default::default() };
-    Node::with(Config { access: ClientAccess::new(credentials), ..Config::default() })
+    Node::with(Config { access: ClientAccess::new(credentials), ..crate::node::config() })
 }
 
 #[test]
@@ -120,7 +122,7 @@ fn a_late_reply_never_reaches_the_next_connection() {
 
 #[test]
 fn the_connection_limit_is_explained_and_a_freed_place_is_reused() {
-    let node = Node::with(Config { max_connections: 2, threads: 2, ..Config::default() });
+    let node = Node::with(Config { max_connections: 2, threads: 2, ..crate::node::config() });
     let mut admitted = vec![node.connect(), node.connect()];
     admitted.iter_mut().for_each(|client| assert_eq!(client.call("ping"), "PONG"));
     assert_eq!(node.connect().call("ping"), "-ERR max number of clients reached");
@@ -131,7 +133,7 @@ fn the_connection_limit_is_explained_and_a_freed_place_is_reused() {
 
 #[test]
 fn silent_connections_make_way_for_clients_and_a_full_port_still_hears_operators() {
-    let node = Node::with(Config { max_connections: 1, ..Config::default() });
+    let node = Node::with(Config { max_connections: 1, ..crate::node::config() });
     let mut silent: Vec<_> = (0..200).map(|_| node.connect()).collect();
     let mut client = node.connect();
     assert_eq!(client.call("ping"), "PONG");
@@ -141,7 +143,7 @@ fn silent_connections_make_way_for_clients_and_a_full_port_still_hears_operators
     silent.extend((0..200).map(|_| node.connect()));
     let mut operator = node.connect();
     operator.send("braid status");
-    node.admin_requests.recv().unwrap().1.ok(b"{}");
+    node.admin_requests.recv().unwrap().1.send(Ok(b"{}".to_vec()));
     assert_eq!(operator.receive(), "{}");
     assert_eq!(operator.call("get k"), "-ERR max number of clients reached");
     assert_eq!(client.call("ping"), "PONG");
@@ -149,13 +151,13 @@ fn silent_connections_make_way_for_clients_and_a_full_port_still_hears_operators
 
 #[test]
 fn stopping_delivers_the_replies_that_are_owed() {
-    let mut node = Node::start();
+    let node = Node::start();
     let (mut client, mut idle) = (node.connect(), node.connect());
     node.set_paused(true);
     client.send("incr n\nincr n");
     node.wait_for(|counters| counters.requests_in_flight == 2 && counters.connections == 2);
-    let port = node.port.take().unwrap();
-    let stopping = thread::spawn(|| port.stop());
+    let port = node.port.clone();
+    let stopping = thread::spawn(move || port.stop());
     assert!(idle.is_at_end());
     node.set_paused(false);
     assert_eq!([client.receive(), client.receive()], ["1", "2"]);
@@ -171,8 +173,8 @@ fn admin_requests_are_answered_later_and_in_order() {
     let [first, second, third] = [(); 3].map(|()| node.admin_requests.recv().unwrap());
     assert_eq!(first.0, b"first");
     drop(third);
-    second.1.error("two\r\nlines");
-    first.1.ok(b"{}");
+    second.1.send(Err("two\r\nlines".into()));
+    first.1.send(Ok(b"{}".to_vec()));
     let replies = [(); 4].map(|()| client.receive());
     assert_eq!(
         replies,
@@ -190,7 +192,7 @@ fn tls_carries_large_values_and_the_refusal_at_the_limit() {
     let server = server.with_single_cert(vec![cert.clone()], PrivateKeyDer::Pkcs8(key.into()));
     let tls = Some(PortTls { server: Arc::new(server.unwrap()), expires_at: i64::MAX });
     let access = ClientAccess::new(ClientCredentials { tls, ..Default::default() });
-    let node = Node::with(Config { access, max_connections: 1, ..Config::default() });
+    let node = Node::with(Config { access, max_connections: 1, ..crate::node::config() });
     let mut roots = RootCertStore::empty();
     roots.add(cert.clone()).unwrap();
     let trust = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();

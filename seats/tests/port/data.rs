@@ -10,7 +10,7 @@ use crate::node::{Client, Node, PARTITIONS, topology};
 
 #[test]
 fn pipelines_on_several_threads_get_their_replies_in_order() {
-    let node = Node::with(Config { threads: 3, ..Config::default() });
+    let node = Node::with(Config { threads: 3, ..crate::node::config() });
     thread::scope(|scope| {
         for (id, mut client) in (0..6).map(|id| (id, node.connect())) {
             scope.spawn(move || {
@@ -104,7 +104,7 @@ fn a_watched_key_that_changes_cancels_the_transaction() {
 
 #[test]
 fn a_script_is_known_to_every_thread_until_it_is_flushed() {
-    let node = Node::with(Config { threads: 2, ..Config::default() });
+    let node = Node::with(Config { threads: 2, ..crate::node::config() });
     let (mut loader, mut runner) = (node.connect(), node.connect());
     let sha = loader.call("script load 'return KEYS[1]'");
     let run = format!("evalsha {} 1 k\nscript exists {sha} other", sha.to_uppercase());
@@ -134,7 +134,7 @@ fn only_reads_after_readonly_stale_may_go_to_a_replica() {
     let mut client = node.connect();
     let mut is_stale = |lines| {
         client.call(lines);
-        node.engine.last_request.lock().unwrap().take().unwrap().stale_read
+        node.engine.last_request.lock().unwrap().take().unwrap().allows_stale
     };
     assert!(!is_stale("readonly\nget k"));
     assert!(is_stale("readonly stale\nget k"));
@@ -170,8 +170,8 @@ fn scan_and_dbsize_cover_exactly_this_nodes_partitions() {
     assert_eq!(client.call("dbsize\nping"), "1000 | PONG");
 
     let odd_ones_leave: Vec<_> = (0..PARTITIONS as u32).map(|partition| partition % 2).collect();
-    node.handle.publish(topology(&odd_ones_leave));
-    node.engine.refusing.lock().unwrap().push((0, "MOVED 0 127.0.0.1:7001"));
+    node.port.set_topology(topology(&odd_ones_leave));
+    node.engine.refusing.lock().unwrap().push((0, braidstream_node::Refusal::Moved(1)));
     keys.retain(|key| {
         let partition = partition_of(key_slot(key.as_bytes()), PARTITIONS);
         partition != 0 && partition.is_multiple_of(2)
@@ -179,9 +179,12 @@ fn scan_and_dbsize_cover_exactly_this_nodes_partitions() {
     assert_eq!(scan_all(&mut client, "count 3"), keys);
     assert_eq!(client.call("dbsize"), keys.len().to_string());
 
-    node.engine.refusing.lock().unwrap().push((2, "TRYAGAIN later"));
-    assert_eq!(client.call("dbsize\nscan 0"), "-TRYAGAIN later | -TRYAGAIN later");
-    node.handle.publish(topology(&[1; PARTITIONS]));
+    node.engine.refusing.lock().unwrap().push((2, braidstream_node::Refusal::Loading));
+    assert_eq!(
+        client.call("dbsize\nscan 0"),
+        ["-LOADING this copy has not caught up yet"; 2].join(" | ")
+    );
+    node.port.set_topology(topology(&[1; PARTITIONS]));
     assert_eq!(client.call("dbsize\nscan 0"), "0 | [0 []]");
 }
 

@@ -2,17 +2,16 @@
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, mpsc};
+use std::sync::{Arc, Condvar, Mutex, Weak, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use braidstream_replication::State;
-use braidstream_seats::commands::Executor;
+use braidstream_net::Login;
+use braidstream_node::{Answer, Call, Refusal, Request, RequestBatch, Table as _};
+use braidstream_runtime::{AdminAnswer, ClientPort, Gateway};
 use braidstream_seats::port::*;
-use braidstream_seats::resp::{Connection, OwnedReply, Value, write};
-use braidstream_seats::table::{Scratch, Table};
-use mio::{Events, Poll, Token, Waker};
+use braidstream_seats::resp::{Connection, OwnedReply, Value};
+use braidstream_seats::table::Table;
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
@@ -24,41 +23,73 @@ const PATIENCE: Duration = Duration::from_secs(20);
 pub struct Engine {
     /// Requests are left in the queue.
     paused: Mutex<bool>,
-    stopped: AtomicBool,
+    resumed: Condvar,
     pub last_request: Mutex<Option<Request>>,
     pub last_arrival: Mutex<Option<Instant>>,
-    /// Partitions that answer with an error.
-    pub refusing: Mutex<Vec<(u16, &'static str)>>,
+    pub refusing: Mutex<Vec<(u16, Refusal)>>,
+}
+
+struct Queues {
+    requests: mpsc::Sender<RequestBatch>,
+    admin: mpsc::Sender<(Vec<u8>, AdminAnswer)>,
+    started: Instant,
+}
+
+impl Gateway for Queues {
+    fn shards(&self) -> usize {
+        3
+    }
+
+    fn submit(&self, _: usize, batch: RequestBatch) {
+        self.requests.send(batch).unwrap();
+    }
+
+    fn ask_admin(&self, json: &[u8], _: &Login, answer: AdminAnswer) {
+        self.admin.send((json.to_vec(), answer)).unwrap();
+    }
+
+    /// Finer than a node's, so that a test can tell what came first.
+    fn millis(&self, instant: Instant) -> u64 {
+        (instant - self.started).as_nanos() as u64
+    }
+
+    fn unix_time(&self) -> u64 {
+        0
+    }
+
+    fn send_period(&self) -> Duration {
+        Duration::from_micros(100)
+    }
+}
+
+pub fn config() -> Config {
+    let access = Default::default();
+    Config { threads: 1, max_connections: 20_000, access, node: 0, partitions: PARTITIONS }
 }
 
 pub struct Node {
     pub address: SocketAddr,
-    pub port: Option<Port>,
-    pub handle: Handle,
+    pub port: Arc<Port>,
     pub engine: Arc<Engine>,
-    pub admin_requests: mpsc::Receiver<(Vec<u8>, AdminReply)>,
-    waker: Arc<Waker>,
+    pub admin_requests: mpsc::Receiver<(Vec<u8>, AdminAnswer)>,
 }
 
 impl Node {
     pub fn start() -> Self {
-        Self::with(Config::default())
+        Self::with(config())
     }
 
     pub fn with(config: Config) -> Self {
         let listener = braidstream_net::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let address = TcpListener::local_addr(&listener).unwrap();
-        let poll = Poll::new().unwrap();
-        let waker = Arc::new(Waker::new(poll.registry(), Token(0)).unwrap());
-        let (sender, admin_requests) = mpsc::channel();
-        let admin =
-            Box::new(move |json: &[u8], _: &_, reply| drop(sender.send((json.to_vec(), reply))));
-        let (port, end) = Port::start(listener, config, waker.clone(), admin).unwrap();
-        let (handle, engine) = (port.handle(), Arc::new(Engine::default()));
-        handle.publish(topology(&[0; PARTITIONS]));
-        let running = engine.clone();
-        thread::spawn(move || running.run(&end, poll));
-        Self { address, port: Some(port), handle, engine, admin_requests, waker }
+        let ((requests, batches), (admin, admin_requests)) = (mpsc::channel(), mpsc::channel());
+        let (started, engine) = (Instant::now(), Arc::new(Engine::default()));
+        let queues = Arc::new(Queues { requests, admin, started });
+        let port = Arc::new(Port::start(listener, config, queues).unwrap());
+        port.set_topology(topology(&[0; PARTITIONS]));
+        let (running, served) = (engine.clone(), Arc::downgrade(&port));
+        thread::spawn(move || running.run(&batches, &served, started));
+        Self { address, port, engine, admin_requests }
     }
 
     pub fn connect(&self) -> Client {
@@ -67,13 +98,13 @@ impl Node {
 
     pub fn set_paused(&self, paused: bool) {
         *self.engine.paused.lock().unwrap() = paused;
-        self.waker.wake().unwrap();
+        self.engine.resumed.notify_one();
     }
 
     pub fn wait_for(&self, condition: impl Fn(Counters) -> bool) {
         let deadline = Instant::now() + PATIENCE;
-        while !condition(self.handle.counters()) {
-            assert!(Instant::now() < deadline, "stuck at {:?}", self.handle.counters());
+        while !condition(self.port.counters()) {
+            assert!(Instant::now() < deadline, "stuck at {:?}", self.port.counters());
             thread::sleep(Duration::from_millis(5));
         }
     }
@@ -81,9 +112,9 @@ impl Node {
     /// The counters, once the port has stopped taking requests.
     pub fn settled(&self) -> Counters {
         loop {
-            let before = self.handle.counters();
+            let before = self.port.counters();
             thread::sleep(Duration::from_millis(200));
-            if before.requests > 0 && self.handle.counters() == before {
+            if before.requests > 0 && self.port.counters() == before {
                 return before;
             }
         }
@@ -93,55 +124,40 @@ impl Node {
 impl Drop for Node {
     fn drop(&mut self) {
         self.set_paused(false);
-        self.port = None;
-        self.engine.stopped.store(true, Ordering::SeqCst);
-        self.waker.wake().unwrap();
+        self.port.stop();
     }
 }
 
 impl Engine {
-    fn receive_unless_paused(&self, end: &EngineEnd) -> Option<RequestBatch> {
-        let paused = self.paused.lock().unwrap();
-        if *paused { None } else { end.receive() }
-    }
-
-    /// It polls with no timeout, so that a lost wake-up fails the test.
-    fn run(&self, end: &EngineEnd, mut poll: Poll) {
+    fn run(&self, batches: &mpsc::Receiver<RequestBatch>, port: &Weak<Port>, started: Instant) {
         let mut tables: Vec<_> = (0..PARTITIONS).map(|_| (Table::default(), 0)).collect();
-        let (mut executor, mut scratch) = (Executor::default(), Scratch::default());
-        let (mut events, mut random) = (Events::with_capacity(1), ChaCha8Rng::seed_from_u64(0));
-        while !self.stopped.load(Ordering::SeqCst) {
-            if end.try_sleep() || *self.paused.lock().unwrap() {
-                let _ = poll.poll(&mut events, None);
-            }
-            end.mark_awake();
-            let Some(batch) = self.receive_unless_paused(end) else { continue };
-            *self.last_arrival.lock().unwrap() = batch.read_at;
+        let (mut workspace, mut random) = (Default::default(), ChaCha8Rng::seed_from_u64(0));
+        for batch in batches {
+            drop(self.resumed.wait_while(self.paused.lock().unwrap(), |paused| *paused));
+            *self.last_arrival.lock().unwrap() =
+                Some(started + Duration::from_nanos(batch.arrived_at));
             let mut answers = Vec::new();
-            for (request, program) in batch.iter() {
-                let (partition, mut reply) = (partition_of(request.slot, PARTITIONS), Vec::new());
+            for (request, body) in batch.iter() {
                 *self.last_request.lock().unwrap() = Some(request);
-                if let Some((_, error)) =
-                    self.refusing.lock().unwrap().iter().find(|it| it.0 == partition)
-                {
-                    write::error(&mut reply, error);
-                } else {
-                    let (table, seqno) = &mut tables[usize::from(partition)];
-                    let mut txn = table.begin(1, &mut scratch);
-                    executor.execute(program, &mut txn, request.protocol, &mut reply);
-                    let change = txn.finish().unwrap();
-                    if !change.is_empty() {
-                        *seqno += 1;
-                        table.apply(*seqno, change);
-                    }
+                let refusing = self.refusing.lock().unwrap();
+                if let Some(&(_, refusal)) = refusing.iter().find(|it| it.0 == request.partition) {
+                    answers.push(Answer { request, outcome: Err(refusal) });
+                    continue;
                 }
-                answers.push((request.ticket, reply));
+                let ((table, seqno), mut reply) =
+                    (&mut tables[usize::from(request.partition)], Vec::new());
+                let call =
+                    Call { request, body, now: 1, is_stale_read: false, is_memory_full: false };
+                let change = table.evaluate(call, &mut workspace, &mut reply).unwrap();
+                if !change.is_empty() {
+                    *seqno += 1;
+                    table.apply(*seqno, change).unwrap();
+                }
+                answers.push(Answer { request, outcome: Ok(reply.into()) });
             }
             answers.shuffle(&mut random);
-            let mut replies = Replies::default();
-            answers.iter().for_each(|(ticket, reply)| replies.push(*ticket, reply));
-            end.recycle(batch);
-            end.send(&mut replies);
+            let Some(port) = port.upgrade() else { return };
+            port.deliver(answers[0].request.ticket.thread.into(), answers);
         }
     }
 }

@@ -33,7 +33,7 @@ fn only_cluster_copies_lists_replicas_and_adjacent_ranges_merge() {
     let node = Node::start();
     let mut map = topology(&[0, 0, 1, 0]);
     map.placements[1].replicas = vec![2];
-    node.handle.publish(map);
+    node.port.set_topology(map);
     assert_eq!(listing(&node, "cluster slots"), "[[0 8191 n0] [8192 12287 n1] [12288 16383 n0]]");
     assert_eq!(
         listing(&node, "cluster copies"),
@@ -53,24 +53,24 @@ fn only_cluster_copies_lists_replicas_and_adjacent_ranges_merge() {
 fn an_election_leaves_no_slot_uncovered() {
     let node = Node::start();
     let mut map = topology(&[0, 1]);
-    node.handle.publish(map.clone());
+    node.port.set_topology(map.clone());
     map.members[1].alive = false;
     (map.placements[1].active, map.placements[1].replicas) = (None, vec![2, 0, 1]);
     for _ in 0..2 {
-        node.handle.publish(map.clone());
+        node.port.set_topology(map.clone());
         assert_eq!(listing(&node, "cluster slots"), "[[0 8191 n0] [8192 16383 n1]]");
     }
     let info = listing(&node, "cluster info");
     assert!(info.contains("cluster_state:ok") && info.contains("cluster_slots_fail:8192"));
     map.placements[1].active = Some(2);
-    node.handle.publish(map);
+    node.port.set_topology(map);
     assert_eq!(listing(&node, "cluster slots"), "[[0 8191 n0] [8192 16383 n2]]");
 }
 
 #[test]
 fn a_node_without_a_map_says_so() {
     let node = Node::start();
-    node.handle.publish(Topology::default());
+    node.port.set_topology(Topology::default());
     assert_eq!(listing(&node, "cluster slots\nwait 1 0"), "[] | 0");
     assert!(listing(&node, "cluster info").contains("cluster_state:fail"));
 }
@@ -81,7 +81,7 @@ fn wait_counts_only_the_copies_that_any_majority_must_include() {
     for (replicas, expected) in [(0, "0 | [1 0]"), (1, "1 | [1 1]"), (2, "1 | [0 1]")] {
         let mut map = topology(&[0]);
         map.placements[0].replicas.truncate(replicas);
-        node.handle.publish(map);
+        node.port.set_topology(map);
         assert_eq!(node.connect().call("wait 2 0\nwaitaof 1 2 0"), expected);
     }
 }
@@ -89,16 +89,16 @@ fn wait_counts_only_the_copies_that_any_majority_must_include() {
 #[test]
 fn libraries_that_miss_a_dead_node_get_a_redirection_outside_a_pipeline() {
     let node = Node::start();
-    node.handle.publish(topology(&[0, 0, 0, 2]));
+    node.port.set_topology(topology(&[0, 0, 0, 2]));
     let (mut blind, mut watchful) = (node.connect(), node.connect());
     blind.call("client setinfo lib-name go-redis(,go1.25)");
     watchful.call("client setinfo lib-name ioredis");
-    node.handle.publish(topology(&[0, 0, 0, 1]));
+    node.port.set_topology(topology(&[0, 0, 0, 1]));
     assert_eq!(blind.call("incr k"), "1", "a planned move needs no reminder");
 
     let mut map = topology(&[0, 0, 0, 2]);
     map.members[1].alive = false;
-    node.handle.publish(map);
+    node.port.set_topology(map);
     assert_eq!(watchful.call("incr k"), "2");
     assert_eq!(blind.call("incr k\nincr k"), "3 | 4");
     assert_eq!(blind.call("incr k"), format!("-MOVED {} 127.0.0.1:7000", key_slot(b"k")));

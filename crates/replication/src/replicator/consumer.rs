@@ -205,7 +205,10 @@ impl<S: State> Replicator<S> {
             self.journal.mark_repaired(partition, &mut copy.stored);
         }
         let log = &copy.stored.log;
-        copy.is_readable |= inbound.log_end.is_some_and(|log_end| log.commit() >= log_end);
+        if !copy.is_readable && inbound.log_end.is_some_and(|log_end| log.commit() >= log_end) {
+            copy.is_readable = true;
+            self.became_readable.insert(partition);
+        }
         let received = inbound.window.received - inbound.deferred_bytes;
         if has_news || inbound.window.is_worth_returning(received - inbound.returned) {
             inbound.returned = received;

@@ -71,6 +71,7 @@ pub struct Replicator<S: State> {
     /// Copies with commits to apply. It is empty between calls.
     unapplied: VecDeque<PartitionId>,
     advanced: VecDeque<PartitionId>,
+    became_readable: BTreeSet<PartitionId>,
     /// Actives whose progress may have changed since they last reported it.
     unreported: BTreeSet<PartitionId>,
     events: VecDeque<Event>,
@@ -112,6 +113,7 @@ impl<S: State> Replicator<S> {
             proposed: Vec::new(),
             unapplied: VecDeque::new(),
             advanced: VecDeque::new(),
+            became_readable: BTreeSet::new(),
             unreported: BTreeSet::new(),
             events: VecDeque::new(),
             snapshot_steps_left: timers::SNAPSHOT_STEPS_PER_TURN,
@@ -139,6 +141,11 @@ impl<S: State> Replicator<S> {
     /// The next active whose commit point has moved. One may be named more than once.
     pub fn poll_advanced(&mut self) -> Option<PartitionId> {
         self.advanced.pop_front()
+    }
+
+    /// The next replica or learner that has become [readable](Self::is_readable).
+    pub fn poll_readable(&mut self) -> Option<PartitionId> {
+        self.became_readable.pop_first()
     }
 
     fn copy(&self, partition: PartitionId) -> &Copy<S> {

@@ -2,6 +2,7 @@
 
 use super::Replicator;
 use crate::copy::Role;
+use crate::link::Link;
 use crate::log::Log;
 use crate::wire::{FRAME_HEADER_BYTES, LinkMessage, begin_frame, finish_frame};
 use crate::{Event, LinkId, Millis, Settings, State};
@@ -42,10 +43,27 @@ impl<S: State> Replicator<S> {
         true
     }
 
-    fn put_ping(&mut self, id: LinkId, out: &mut Vec<u8>) {
-        let link = self.links.get_mut(&id).expect("it is being served");
+    /// Whether [`poll_transmit`](Self::poll_transmit) may have a frame for the link. Call it after
+    /// `poll_journal`. A host that holds sends back needs a timer only while this is so.
+    pub fn wants_transmit(&self, id: LinkId) -> bool {
+        self.links.get(&id).is_some_and(|link| {
+            !link.is_hello_sent
+                || !link.control.is_empty()
+                || (!link.live.is_empty() && link.has_credit_for_live())
+                || !link.catching_up.is_empty()
+                || self.is_ping_due(link)
+                || link.receive.is_worth_returning(link.receive.limit() - link.announced_limit)
+        })
+    }
+
+    fn is_ping_due(&self, link: &Link) -> bool {
         let has_reads_to_confirm = link.pinged_round < self.round && link.outbound_streams > 0;
-        if has_reads_to_confirm || self.now >= link.pinged_at + self.settings.heartbeat_interval {
+        has_reads_to_confirm || self.now >= link.pinged_at + self.settings.heartbeat_interval
+    }
+
+    fn put_ping(&mut self, id: LinkId, out: &mut Vec<u8>) {
+        if self.is_ping_due(&self.links[&id]) {
+            let link = self.links.get_mut(&id).expect("it is being served");
             LinkMessage::Ping(self.round).put(out);
             link.note_ping(self.round, self.now);
             self.is_round_sent = true;

@@ -1,6 +1,7 @@
 //! The asking side: one short blocking connection for each request.
 
-use std::io::{self, Read, Write};
+use std::io::{self, BufReader, Read, Write};
+use std::net::{TcpStream, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -9,11 +10,11 @@ use anyhow::{Context, Result, anyhow, bail};
 use braidstream_cluster::{Map, Plan, PossibleLoss, Rebalance};
 use braidstream_config::{Address, Secret, read_password};
 use braidstream_replication::NodeId;
-use braidstream_seats::resp::{Connection, OwnedReply, Value};
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use serde::de::DeserializeOwned;
 
+use crate::admin::framing::{read_reply, write_request};
 use crate::admin::{NodeState, NodeStatus, Operation, Request};
 
 /// Short, so that a paused node does not hold up a status.
@@ -109,32 +110,30 @@ impl Admin {
     ) -> Result<T> {
         let reply = self.exchange(address, request, timeout);
         let reply = reply.with_context(|| format!("no answer from {address}"))?;
-        if let Value::Error(text) = &reply {
-            let text = String::from_utf8_lossy(text);
+        if let Err(text) = &reply {
             if text.starts_with("NOAUTH") {
                 bail!("{address} needs a password; set BRAIDSTREAM_PASSWORD or --password-file");
             }
             bail!("{address} refused: {}", text.trim_start_matches("ERR "));
         }
-        serde_json::from_slice(reply.as_bytes().unwrap_or_default())
+        serde_json::from_slice(&reply.unwrap_or_default())
             .with_context(|| format!("cannot understand {address}; is it another version?"))
     }
 
-    fn exchange(&self, address: &str, request: &Request, timeout: Duration) -> Result<OwnedReply> {
+    fn exchange(&self, address: &str, request: &Request, timeout: Duration) -> Result<Reply> {
         let in_file = self.password_file.as_deref().map(read_password).transpose()?.map(Secret);
         let password = in_file.as_ref().or(self.password.as_ref());
         let tls = self.ca.as_deref().map(braidstream_net::trusting).transpose()?;
-        let plain = Connection::connect(address, timeout)?;
+        let plain = connect(address, timeout)?;
         let Some(tls) = tls.or_else(|| self.tls.clone()) else {
             return converse(plain, password, request).map_err(|error| match error.kind() {
-                io::ErrorKind::TimedOut => error.into(),
+                io::ErrorKind::TimedOut | io::ErrorKind::WouldBlock => anyhow!("timed out"),
                 _ => anyhow!("{error} (if its client port has TLS, give --ca)"),
             });
         };
         let host = address.parse::<Address>().map_err(anyhow::Error::msg)?.host;
         let session = ClientConnection::new(tls, ServerName::try_from(host)?)?;
-        let stream = StreamOwned::new(session, plain.stream().try_clone()?);
-        Ok(converse(Connection::new(stream), password, request)?)
+        Ok(converse(StreamOwned::new(session, plain), password, request)?)
     }
 }
 
@@ -143,18 +142,35 @@ fn rereadable(path: Option<&Path>) -> Option<PathBuf> {
     path.filter(|path| path.is_file()).map(Path::to_owned)
 }
 
+/// A response's JSON, or the node's error.
+type Reply = Result<Vec<u8>, String>;
+
+fn connect(address: &str, timeout: Duration) -> io::Result<TcpStream> {
+    let mut connected = Err(io::ErrorKind::AddrNotAvailable.into());
+    for address in address.to_socket_addrs()? {
+        connected = connected.or_else(|_| TcpStream::connect_timeout(&address, timeout));
+    }
+    let socket = connected?;
+    socket.set_nodelay(true)?;
+    socket.set_read_timeout(Some(timeout))?;
+    socket.set_write_timeout(Some(timeout))?;
+    Ok(socket)
+}
+
 fn converse(
-    mut connection: Connection<impl Read + Write>,
+    stream: impl Read + Write,
     password: Option<&Secret>,
     request: &Request,
-) -> io::Result<OwnedReply> {
-    if let Some(password) = password {
-        let reply = connection.call(&["AUTH", &password.0])?;
-        if matches!(reply, Value::Error(_)) {
-            return Ok(reply);
-        }
+) -> io::Result<Reply> {
+    let mut stream = BufReader::new(stream);
+    let mut call = |words: &[&[u8]]| {
+        write_request(stream.get_mut(), words)?;
+        read_reply(&mut stream)
+    };
+    match password.map(|password| call(&[b"AUTH", password.0.as_bytes()])).transpose()? {
+        Some(refused @ Err(_)) => Ok(refused),
+        _ => call(&[b"BRAID", &request.to_json()]),
     }
-    connection.call(&[b"BRAID".as_slice(), &request.to_json()])
 }
 
 /// Runs `ask` on all the items at once, so that silent nodes cost one timeout between them.

@@ -4,7 +4,7 @@ use crate::commands::{Route, Spec, encode};
 use crate::resp::{Args, write};
 
 use super::{Failure, Session, script};
-use crate::port::batch::Request;
+use crate::Tag;
 use crate::port::dispatch::{Dispatch, Sink};
 use crate::port::topology::slots_of;
 
@@ -40,8 +40,7 @@ impl Session {
         });
         // A replica's versions of watched keys mean nothing to the active that runs `EXEC`.
         let stale_read = self.reads_stale && !route.writes && !self.is_watching;
-        let (protocol, may_write) = (self.protocol, route.writes);
-        sink.submit(|ticket| Request { ticket, slot, protocol, stale_read, may_write });
+        sink.submit(Tag { slot, protocol: self.protocol }, route.writes, stale_read);
     }
 
     pub(super) fn queue_reply(&mut self, reply: &[u8], sink: &mut Sink) -> Result<(), Failure> {

@@ -26,7 +26,7 @@ pub(super) fn time(
     dispatch: &mut Dispatch,
     out: &mut Vec<u8>,
 ) -> Result<(), Failure> {
-    let now = Duration::from_millis((dispatch.shared.config.clock)());
+    let now = Duration::from_millis(dispatch.shared.gateway.unix_time());
     if now.is_zero() {
         return Err("LOADING the node has not learnt the cluster's time yet".into());
     }

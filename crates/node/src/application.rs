@@ -1,0 +1,144 @@
+//! What an application supplies: how a request becomes a reply and a change, and a table that
+//! applies changes and gives and takes snapshots.
+
+use std::io;
+
+use braidstream_replication::{PartitionId, Seqno, Snapshot};
+
+use crate::{Request, UnixMillis};
+
+pub trait Application: Send + Sync + 'static {
+    type Table: Table;
+
+    /// Opens a partition's table while the node loads, whether or not the node holds a copy. It is
+    /// empty, unless it [is durable](Table::IS_DURABLE).
+    fn open(&self, partition: PartitionId) -> io::Result<Self::Table>;
+}
+
+/// One partition's state. It is used by one thread at a time, and may block that thread: only its
+/// own partition waits. An error stops the node.
+pub trait Table: Sized + Send + 'static {
+    type Snapshot: Snapshot;
+    /// What a thread keeps from one request to the next, such as buffers and caches.
+    type Workspace: Default;
+
+    /// Whether the table keeps itself on disk. The log is then trimmed where [`sync`](Self::sync)
+    /// was last called, and no image of the table is written.
+    const IS_DURABLE: bool = false;
+
+    /// Whether `apply` can take this change. A peer that sends another loses its stream. This alone
+    /// runs on the link thread, so it must be no more than one pass over the bytes.
+    fn is_valid_change(change: &[u8]) -> bool;
+
+    /// Appends the request's reply, and returns its change, which is empty if it makes none. It sees
+    /// the staged changes unless it is a stale read. The result may be dropped, and the call repeated.
+    fn evaluate<'w>(
+        &self,
+        call: Call,
+        workspace: &'w mut Self::Workspace,
+        reply: &mut Vec<u8>,
+    ) -> io::Result<&'w [u8]>;
+
+    /// Shows an uncommitted change to later requests, until it is applied or discarded.
+    fn stage(&mut self, seqno: Seqno, change: &[u8]) -> io::Result<()>;
+
+    fn discard_staged(&mut self);
+
+    /// Applies a committed change, staged or not. Seqnos rise. Every copy must get the same result.
+    fn apply(&mut self, seqno: Seqno, change: &[u8]) -> io::Result<()>;
+
+    /// Freezes what was applied after `since`. Freezing everything is always right.
+    fn snapshot(&self, since: Seqno) -> io::Result<Self::Snapshot>;
+
+    /// A table beside this one, to absorb a snapshot: empty, or if the snapshot is partial, a copy
+    /// of what is applied. It is then either installed or dropped.
+    fn successor(&self, is_partial: bool) -> io::Result<Self>;
+
+    /// Takes a snapshot's next chunk. [`io::ErrorKind::InvalidData`] ends only the stream.
+    fn absorb(&mut self, chunk: &[u8]) -> io::Result<()>;
+
+    /// This successor is now the partition's table, at `seqno`, and the old one is about to be
+    /// dropped. A durable table makes the switch on disk, in one step, before it returns.
+    fn install(&mut self, _seqno: Seqno) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// The seqno that a durable table had reached when it was opened: the last that it kept of
+    /// those given to `apply`, `install` and `sync`.
+    fn opened_at(&self) -> Seqno {
+        0
+    }
+
+    /// Puts a durable table on disk, as standing at `seqno`.
+    fn sync(&mut self, _seqno: Seqno) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// A hint that this work comes next, so that its cache misses can overlap.
+    fn prefetch<'a>(_work: impl Iterator<Item = (&'a Self, Upcoming<'a>)>) {}
+
+    /// Builds a change that deletes some of what is overdue and not staged (rule W7).
+    fn expire<'w>(&mut self, _now: UnixMillis, _workspace: &'w mut Self::Workspace) -> Expired<'w> {
+        Expired::default()
+    }
+
+    /// No copy needs a partial snapshot from before `seqno`, so older tombstones may go. If a copy
+    /// `is_awaited`, newer ones are worth more memory than usual (rule S10).
+    fn forget_before(&mut self, _seqno: Seqno, _is_awaited: bool) {}
+
+    /// A change that makes every copy freeze itself for [`take_digest`](Self::take_digest), if the
+    /// application supports `verify`.
+    fn digest_mark(_token: u64) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// The state as of the last mark that was applied, once.
+    fn take_digest(&mut self) -> Option<Digest> {
+        None
+    }
+
+    /// What counts against the memory limit. It is asked after every change, so it must be quick.
+    fn memory_bytes(&self) -> u64 {
+        0
+    }
+
+    /// For monitoring, and as quick.
+    fn key_count(&self) -> u64 {
+        0
+    }
+}
+
+/// A request at the moment of its evaluation.
+#[derive(Clone, Copy)]
+pub struct Call<'a> {
+    pub request: Request,
+    pub body: &'a [u8],
+    /// Read after the request arrived.
+    pub now: UnixMillis,
+    /// It must see only what is applied, and make no change.
+    pub is_stale_read: bool,
+    /// It should be refused if it would take memory.
+    pub is_memory_full: bool,
+}
+
+#[derive(Clone, Copy)]
+pub enum Upcoming<'a> {
+    Request(&'a [u8]),
+    Change(&'a [u8]),
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Expired<'a> {
+    pub change: &'a [u8],
+    pub keys: u64,
+    /// Another call should follow soon.
+    pub more: bool,
+}
+
+/// A copy's contents at a mark.
+pub struct Digest {
+    pub token: u64,
+    pub seqno: Seqno,
+    /// May take long, and runs on a thread of its own.
+    pub compute: Box<dyn FnOnce() -> u64 + Send>,
+}

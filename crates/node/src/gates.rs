@@ -1,0 +1,137 @@
+//! Decides what the shards do with each partition's requests, and tells them when that changes.
+//!
+//! A shard evaluates requests without asking the node, so the two agree on terms:
+//!
+//! 1. The node opens a term once the whole log is committed, so the table needs nothing staged.
+//! 2. When the partition stops taking prepares, the node closes the term at once. Results that name
+//!    it are sent back to be redone, and the shard discards what it has staged.
+//! 3. The shard confirms the close. Only then can a new term open, so no request passes one that
+//!    is still to be redone.
+
+use std::collections::BTreeMap;
+
+use braidstream_cluster::Map;
+use braidstream_replication::{self as replication, Millis, NodeId, PartitionId, Replicator};
+
+use crate::messages::{Admission, Gate, Order, StaleReads, Task, Term};
+use crate::remote::{RemoteTable, SharedOutbox};
+use crate::{Settings, Table};
+
+pub(crate) struct Gates {
+    node: NodeId,
+    settings: Settings,
+    entries: Vec<Entry>,
+    /// The members with no working link, each with since when, and whether it is given up on.
+    unreachable: BTreeMap<NodeId, (Millis, bool)>,
+}
+
+#[derive(Clone, Copy)]
+struct Entry {
+    /// What the shard was last told.
+    gate: Gate,
+    last_term: Term,
+    awaits_close: bool,
+    /// Until when requests are held, if the partition has been waiting for something.
+    hold_until: Option<Millis>,
+}
+
+/// What a review of one gate looks at.
+pub(crate) struct Review<'a, T: Table> {
+    pub replicator: &'a Replicator<RemoteTable<T>>,
+    pub outbox: &'a SharedOutbox<T>,
+    pub has_waiters: bool,
+    pub now: Millis,
+}
+
+impl Gates {
+    pub fn new(node: NodeId, partitions: usize, settings: Settings) -> Self {
+        let gate = Gate::closed(settings.hold_limit);
+        let entry = Entry { gate, last_term: 0, awaits_close: false, hold_until: None };
+        Self { node, settings, entries: vec![entry; partitions], unreachable: BTreeMap::new() }
+    }
+
+    #[inline]
+    pub fn term(&self, partition: PartitionId) -> Option<Term> {
+        self.entries[usize::from(partition)].gate.term()
+    }
+
+    pub fn note_closed(&mut self, partition: PartitionId) {
+        self.entries[usize::from(partition)].awaits_close = false;
+    }
+
+    /// A request has been given up. Unless the partition recovers in a moment, it is stuck.
+    pub fn note_abort(&mut self, partition: PartitionId, now: Millis) {
+        self.entries[usize::from(partition)].hold_until = Some(now + self.settings.stuck_after);
+    }
+
+    /// Takes the peers that have a working link. Returns whether every gate needs a review.
+    pub fn note_links(&mut self, linked: &[NodeId], map: &Map, now: Millis) -> bool {
+        let before = std::mem::take(&mut self.unreachable);
+        for member in map.members() {
+            let id = member.info.id;
+            if id != self.node && !linked.contains(&id) {
+                let since = before.get(&id).map_or(now, |(since, _)| *since);
+                // One that has only just registered is not up yet, and is about to be.
+                let is_dead = !member.state.is_alive() && since < now;
+                self.unreachable
+                    .insert(id, (since, is_dead || now >= since + self.settings.gone_after));
+            }
+        }
+        let gone = |(id, (_, is_gone)): (&NodeId, &(Millis, bool))| is_gone.then_some(*id);
+        !before.iter().filter_map(gone).eq(self.unreachable.iter().filter_map(gone))
+    }
+
+    /// Whether so many copies are gone that no commit or election is on its way (rule H3).
+    fn lacks_majority(&self, copies: &[NodeId]) -> bool {
+        let is_gone = |id: &&NodeId| self.unreachable.get(id).is_some_and(|(_, is_gone)| *is_gone);
+        !copies.is_empty() && 2 * copies.iter().filter(is_gone).count() >= copies.len()
+    }
+
+    /// Call it whenever the partition may have stopped taking prepares, before any further result
+    /// is taken, and soon after anything else about it has changed.
+    pub fn review<T: Table>(&mut self, partition: PartitionId, review: Review<T>) {
+        let Review { replicator, outbox, has_waiters, now } = review;
+        let assignment = replicator.assignment(partition);
+        let is_stuck =
+            self.lacks_majority(&assignment.copies) || self.lacks_majority(&assignment.next_copies);
+        let entry = &mut self.entries[usize::from(partition)];
+        let is_open = !is_stuck && replicator.takes_prepares(partition);
+        let (was_open, last) = (entry.gate.term().is_some(), replicator.last_seqno(partition));
+        if was_open && is_open {
+            return;
+        }
+        entry.awaits_close |= was_open;
+        let admission = match replicator.admission(partition) {
+            replication::Admission::Elsewhere(node) => Admission::Moved(node),
+            _ if is_open && !entry.awaits_close && replicator.commit(partition) == last => {
+                entry.last_term = entry.last_term.wrapping_add(1);
+                Admission::Open { term: entry.last_term, after: last }
+            }
+            _ if is_stuck => Admission::HoldUntil(0),
+            _ => Admission::HoldUntil(
+                *entry.hold_until.get_or_insert(now + self.settings.hold_limit),
+            ),
+        };
+        let is_opening = matches!(admission, Admission::Open { .. });
+        if is_stuck || !matches!(admission, Admission::HoldUntil(_)) {
+            entry.hold_until = None;
+        }
+        let stale_reads = if !assignment.is_held_by(self.node)
+            || (!is_opening && (has_waiters || entry.awaits_close))
+        {
+            StaleReads::LikeOthers
+        } else if replicator.is_readable(partition) {
+            StaleReads::Serve
+        } else {
+            StaleReads::Loading
+        };
+        let gate = Gate { admission, stale_reads };
+        if std::mem::replace(&mut entry.gate, gate) != gate {
+            let mut outbox = outbox.lock();
+            outbox.queue(partition, Order::Gate(gate), &[]);
+            if was_open {
+                outbox.queue_task(partition, Task::DiscardStaged);
+            }
+        }
+    }
+}

@@ -1,0 +1,211 @@
+//! The batches that a node and its shards send each other (rule I2).
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use braidstream_replication::{Millis, NodeId, PartitionId, Seqno};
+
+use crate::remote::Frozen;
+use crate::{Reply, Request, RequestBatch, Table};
+
+/// What applying a change is taken to cost beside its bytes, so that a backlog of small ones counts.
+const TASK_WEIGHT: u64 = 256;
+
+/// Counts the times that a partition has been opened to requests. A result names the one that it
+/// assumed, and that stands for an epoch and an unbroken run of seqnos.
+pub(crate) type Term = u32;
+/// Counts the snapshots that have begun to arrive for a partition.
+pub(crate) type Generation = u32;
+
+/// What a shard does with a partition's requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Gate {
+    pub admission: Admission,
+    pub stale_reads: StaleReads,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Admission {
+    /// Evaluate them. When the term began, the log ended at `after`, and all of it was committed.
+    Open {
+        term: Term,
+        after: Seqno,
+    },
+    /// Hold them until this time, and from then on refuse them at once (rule H3).
+    HoldUntil(Millis),
+    Moved(NodeId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum StaleReads {
+    Serve,
+    /// The copy may be older than what this node has shown before (rule F3).
+    Loading,
+    /// There is no copy here, or writes are unanswered that their sender must then see.
+    LikeOthers,
+}
+
+impl Gate {
+    pub const fn closed(until: Millis) -> Self {
+        Self { admission: Admission::HoldUntil(until), stale_reads: StaleReads::LikeOthers }
+    }
+
+    pub fn term(self) -> Option<Term> {
+        match self.admission {
+            Admission::Open { term, .. } => Some(term),
+            Admission::HoldUntil(_) | Admission::Moved(_) => None,
+        }
+    }
+}
+
+/// A request, by its place in the batch that brought it.
+#[derive(Clone)]
+pub(crate) struct Queued {
+    pub batch: Arc<RequestBatch>,
+    pub index: usize,
+}
+
+impl Queued {
+    #[inline]
+    pub fn request(&self) -> Request {
+        self.batch.get(self.index).0
+    }
+}
+
+/// What a node asks of a shard. Those for one partition take effect in order.
+pub(crate) enum Order<T: Table> {
+    Load(T),
+    Gate(Gate),
+    /// Its result named a term that has ended.
+    Redo(Queued),
+    Work(Task<T>),
+}
+
+/// Work on a table. `Apply` and `Absorb` come with bytes.
+pub(crate) enum Task<T: Table> {
+    Apply(Seqno),
+    DiscardStaged,
+    Forget {
+        before: Seqno,
+        is_awaited: bool,
+    },
+    Mark {
+        token: u64,
+        term: Term,
+    },
+    Visit(Box<dyn FnOnce(&mut T) + Send>),
+
+    Freeze {
+        since: Seqno,
+        into: Frozen<T>,
+    },
+    Sync {
+        seqno: Seqno,
+        then: Frozen<T>,
+    },
+    ReadChunk(Frozen<T>),
+    /// Dropping a snapshot can take long.
+    Release(Frozen<T>),
+
+    BeginSuccessor {
+        is_partial: bool,
+    },
+    Absorb(Generation),
+    Install(Seqno),
+    DropSuccessor,
+}
+
+/// What a task with this many bytes adds to a backlog.
+#[inline]
+pub(crate) fn weight(bytes: usize) -> u64 {
+    TASK_WEIGHT + bytes as u64
+}
+
+/// A node's message to one shard.
+pub struct Tasks<T: Table> {
+    pub(crate) orders: Vec<(PartitionId, Order<T>, Range<usize>)>,
+    pub(crate) bytes: Vec<u8>,
+    /// Something waits for it. Changes to apply are not urgent.
+    pub(crate) is_urgent: bool,
+    /// Asks for [`Results`] at once, which shows that the shard is running.
+    pub(crate) is_ping: bool,
+    pub(crate) pressure: Pressure,
+}
+
+/// What holds for all of a node's partitions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Pressure {
+    pub is_memory_full: bool,
+    /// The disk is too far behind. Requests are held until this time, and then refused.
+    pub hold_until: Option<Millis>,
+}
+
+impl<T: Table> Default for Tasks<T> {
+    fn default() -> Self {
+        let (orders, bytes, pressure) = Default::default();
+        Self { orders, bytes, is_urgent: false, is_ping: false, pressure }
+    }
+}
+
+/// A shard's message to its node.
+#[derive(Default)]
+pub struct Results {
+    pub(crate) shard: usize,
+    pub(crate) reports: Vec<(PartitionId, Report)>,
+    /// What the reports' ranges and indexes refer to.
+    pub(crate) changes: Vec<u8>,
+    pub(crate) batches: Vec<Arc<RequestBatch>>,
+    pub(crate) answers_ping: bool,
+    /// The weight of all the tasks that the shard has done.
+    pub(crate) weight_done: u64,
+    pub(crate) usage: Usage,
+}
+
+impl Results {
+    /// Empty results with room for as much as these hold.
+    pub(crate) fn of_like_size(&self) -> Self {
+        const MAX_GUESSED_BYTES: usize = 64 << 10;
+        let changes = Vec::with_capacity(self.changes.len().min(MAX_GUESSED_BYTES));
+        Self { reports: Vec::with_capacity(self.reports.len()), changes, ..Self::default() }
+    }
+}
+
+pub(crate) enum Report {
+    /// If there is a change, it is staged at `seqno`, and must be proposed there.
+    Evaluated {
+        term: Term,
+        seqno: Seqno,
+        change: Range<usize>,
+        request: Option<Evaluation>,
+    },
+    /// No further result will name the term that has just ended.
+    Closed,
+    /// The weight of all the partition's tasks that are done.
+    Done(u64),
+    Absorbed {
+        generation: Generation,
+        is_good: bool,
+    },
+    /// A snapshot has a chunk ready.
+    ChunkRead,
+    Failed(io::Error),
+}
+
+pub(crate) struct Evaluation {
+    /// The request's place in [`Results::batches`].
+    pub batch: u32,
+    pub index: u32,
+    pub request: Request,
+    pub reply: Reply,
+}
+
+/// What a shard holds, and its totals since it was made.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    pub memory_bytes: u64,
+    /// In the partitions that are open to requests.
+    pub keys: u64,
+    pub stale_reads: u64,
+    pub expiries: u64,
+}

@@ -1,0 +1,173 @@
+//! A result's way through the node: its change is proposed, and its reply released or given up.
+
+use std::io;
+use std::sync::Arc;
+
+use braidstream_replication::{Admission, Millis, Outcome, PartitionId};
+
+use super::Node;
+use crate::messages::{Evaluation, Order, Queued, Report};
+use crate::waiters::{Awaited, Waiter};
+use crate::{Refusal, Results, Table};
+
+const TIMEOUT_CHECK_INTERVAL: Millis = 50;
+
+impl<T: Table> Node<T> {
+    pub(super) fn handle_results(&mut self, results: Results) -> io::Result<()> {
+        let Results { shard, reports, changes, batches, answers_ping, weight_done, usage } =
+            results;
+        self.usage[shard] = usage;
+        self.outbox.lock().note_shard_done(shard, weight_done);
+        if answers_ping {
+            self.meter.note_pong(shard, self.now);
+        }
+        for (partition, report) in reports {
+            match report {
+                // Rule I2. An expiry or a mark needs no redoing: it is found, or asked for, again.
+                Report::Evaluated { term, request, .. }
+                    if self.gates.term(partition) != Some(term) =>
+                {
+                    if let Some(Evaluation { batch, index, .. }) = request {
+                        let batch = Arc::clone(&batches[batch as usize]);
+                        let queued = Queued { batch, index: index as usize };
+                        self.outbox.lock().queue(partition, Order::Redo(queued), &[]);
+                    }
+                }
+                Report::Evaluated { seqno, change, request, .. } => {
+                    let is_change = !change.is_empty();
+                    if is_change {
+                        let proposed = self.replicator.propose(partition, &changes[change]);
+                        assert_eq!(proposed, seqno, "a change was staged out of place");
+                    }
+                    let Some(Evaluation { batch, request, reply, .. }) = request else { continue };
+                    // A reply waits for its own change, or else for all that it may have seen (W5).
+                    let awaited = match is_change {
+                        true => Awaited::Commit { epoch: self.replicator.epoch(partition), seqno },
+                        false => Awaited::Confirmation(self.replicator.begin_read(partition)),
+                    };
+                    let arrived_at = batches[batch as usize].arrived_at;
+                    self.waiters.push(
+                        partition,
+                        Waiter { request, arrived_at, evaluated_at: self.now, awaited, reply },
+                    );
+                    if !is_change {
+                        self.waiters.watch(partition);
+                    }
+                }
+                Report::Closed => {
+                    self.gates.note_closed(partition);
+                    self.review_gate(partition);
+                }
+                Report::Done(weight) => {
+                    self.outbox.lock().note_table_done(partition, weight);
+                    self.replicator.handle_state_ready(partition);
+                }
+                Report::Absorbed { generation, is_good } => {
+                    let is_current = self.outbox.lock().note_absorbed(partition, generation);
+                    match is_current && !is_good {
+                        true => self.replicator.handle_chunk_refused(partition),
+                        false => self.replicator.handle_state_ready(partition),
+                    }
+                }
+                // The step that this brings about sends the chunk.
+                Report::ChunkRead => {}
+                Report::Failed(error) => {
+                    let problem = format!("the table of partition {partition} failed: {error}");
+                    return Err(io::Error::new(error.kind(), problem));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Releases the replies that have become safe to send, and gives up those that are overdue.
+    pub(super) fn answer(&mut self) {
+        while let Some(partition) = self.replicator.poll_advanced() {
+            self.release(partition);
+        }
+        for partition in self.waiters.take_watched() {
+            self.release(partition);
+        }
+        if self.now >= self.timeouts_due && !self.waiters.is_empty() {
+            self.timeouts_due = self.now + TIMEOUT_CHECK_INTERVAL;
+            (0..self.identity.partitions).for_each(|index| self.time_out(index as PartitionId));
+        }
+    }
+
+    fn outcome(&self, partition: PartitionId, waiter: &Waiter) -> Outcome {
+        match waiter.awaited {
+            Awaited::Commit { epoch, seqno } => self.replicator.outcome(partition, epoch, seqno),
+            Awaited::Confirmation(ticket) => self.replicator.read_outcome(partition, ticket),
+        }
+    }
+
+    fn release(&mut self, partition: PartitionId) {
+        while let Some(waiter) = self.waiters.first(partition) {
+            let outcome = self.outcome(partition, waiter);
+            if outcome == Outcome::Pending {
+                // A deposed active learns its writes' fate as a consumer, which nothing announces.
+                let is_read = matches!(waiter.awaited, Awaited::Confirmation(_));
+                if is_read || !self.replicator.is_active(partition) {
+                    self.waiters.watch(partition);
+                }
+                break;
+            }
+            self.reply_to_first(partition, outcome);
+        }
+        if self.gates.term(partition).is_none() {
+            self.review_gate(partition);
+        }
+    }
+
+    fn reply_to_first(&mut self, partition: PartitionId, outcome: Outcome) {
+        let Some(Waiter { request, evaluated_at, awaited, reply, .. }) =
+            self.waiters.pop(partition)
+        else {
+            return;
+        };
+        // A read can log too, but only the expiry of a key that it touched.
+        let is_write = request.may_write && matches!(awaited, Awaited::Commit { .. });
+        let outcome = match (outcome, is_write) {
+            (Outcome::Committed, _) => {
+                self.counters.writes += u64::from(is_write);
+                self.counters.reads += u64::from(!is_write);
+                self.meter.note_confirmed(self.now - evaluated_at);
+                Ok(reply)
+            }
+            (_, true) => Err(Refusal::Ambiguous),
+            (_, false) => match self.replicator.admission(partition) {
+                Admission::Elsewhere(active) => Err(Refusal::Moved(active)),
+                Admission::Open(_) | Admission::Wait => Err(Refusal::Unavailable),
+            },
+        };
+        self.replies.push(request, outcome);
+    }
+
+    /// An overdue request aborts the partition's pending prepares, so that a buyer who is told
+    /// "outcome unknown" leaves no ghost hold. Every reply that rested on them is dropped (W4).
+    fn time_out(&mut self, partition: PartitionId) {
+        let limit = self.settings.answer_limit;
+        let has_waited =
+            |first: &Waiter| self.now >= first.arrived_at + limit.min(TIMEOUT_CHECK_INTERVAL);
+        let overdue = match self.now.checked_sub(limit) {
+            Some(time) if self.waiters.first(partition).is_some_and(has_waited) => {
+                self.waiters.count_through(partition, time)
+            }
+            _ => 0,
+        };
+        if overdue == 0 {
+            return;
+        }
+        let is_aborted = self.replicator.abort_pending(partition);
+        let given_up = if is_aborted { usize::MAX } else { overdue };
+        for _ in 0..given_up {
+            let Some(waiter) = self.waiters.first(partition) else { break };
+            self.reply_to_first(partition, self.outcome(partition, waiter));
+        }
+        if is_aborted {
+            self.gates.note_abort(partition, self.now);
+        }
+        self.review_gate(partition);
+        self.waiters.watch(partition);
+    }
+}

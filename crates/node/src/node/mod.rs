@@ -1,0 +1,334 @@
+//! The link thread's step: maps, frames, syncs and results in; frames, tasks and replies out.
+
+mod answers;
+
+use std::collections::VecDeque;
+use std::io;
+
+use braidstream_cluster::{Map, Vitals};
+use braidstream_log::{Offer, Store};
+use braidstream_replication::{
+    Checkpoint, Event, FIRST_OBSERVER_ID, Identity, Millis, PartitionId, Replicator, StoredCopy,
+};
+
+use crate::gates::{Gates, Review};
+use crate::messages::{Order, Pressure, Task};
+use crate::meter::Meter;
+use crate::remote::{Outbox, SharedOutbox};
+use crate::tombstones::Tombstones;
+use crate::waiters::Waiters;
+use crate::{RemoteTable, Replies, Results, Settings, Table, Tasks, Usage};
+
+/// Whatever drives a [`Node`]. None of these may wait (rule I1).
+pub trait Host<T: Table> {
+    fn poll_input(&mut self) -> Option<Input<T>>;
+    /// Passes on new connections, and the bytes that have arrived.
+    fn receive(&mut self, replicator: &mut Replicator<RemoteTable<T>>);
+    /// Sends frames on the links whose turn it is.
+    fn transmit(&mut self, replicator: &mut Replicator<RemoteTable<T>>);
+    fn send_tasks(&mut self, shard: usize, tasks: Tasks<T>);
+    /// Takes the answers out of `replies`.
+    fn send_replies(&mut self, replies: &mut Replies);
+    /// It must pass reports to the controller, and close the links that are down.
+    fn handle_event(&mut self, replicator: &Replicator<RemoteTable<T>>, event: Event);
+    fn set_vitals(&mut self, vitals: Vitals);
+}
+
+pub enum Input<T: Table> {
+    /// Versions may be skipped, but never go backwards.
+    Map(Map),
+    /// What [`Restored::finish`](crate::Restored::finish) gave for each partition, in order.
+    Loaded(Vec<(StoredCopy<()>, T)>, Store),
+    /// Every journal batch up to this one is on the disk.
+    Synced(u64),
+    Results(Results),
+    /// The node wants to hand over its actives and exit.
+    Stop,
+}
+
+/// Totals since the node was made.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters {
+    pub writes: u64,
+    pub reads: u64,
+    pub expiries: u64,
+}
+
+/// Owns the logs and the links. It touches no table, and each step is short (rule I1).
+pub struct Node<T: Table> {
+    replicator: Replicator<RemoteTable<T>>,
+    identity: Identity,
+    settings: Settings,
+    now: Millis,
+    map: Map,
+    is_stopping: bool,
+
+    /// `None` while the node is loading.
+    store: Option<Store>,
+    spare_batch: Vec<u8>,
+    last_issued: u64,
+    last_synced: u64,
+    /// Until when requests wait for the disk, if it is too far behind.
+    disk_hold: Option<Millis>,
+
+    outbox: SharedOutbox<T>,
+    /// A durable table's tasks, each with the journal batch that it must not get ahead of.
+    unsynced_tasks: VecDeque<(u64, usize, Tasks<T>)>,
+    usage: Vec<Usage>,
+    gates: Gates,
+    tombstones: Tombstones,
+
+    waiters: Waiters,
+    replies: Replies,
+    counters: Counters,
+    timeouts_due: Millis,
+
+    meter: Meter,
+    vitals_due: Millis,
+    /// When the last step said that the next was due.
+    deadline: Millis,
+}
+
+impl<T: Table> Node<T> {
+    /// `map` must name this incarnation (rule F2). `now` is on the clock that dates requests.
+    pub fn new(identity: Identity, settings: Settings, map: &Map, now: Millis) -> Self {
+        let mut node = Self {
+            replicator: Replicator::new(identity, settings.replication, now),
+            identity,
+            settings,
+            now,
+            map: Map::default(),
+            is_stopping: false,
+            store: None,
+            spare_batch: Vec::new(),
+            last_issued: 0,
+            last_synced: 0,
+            disk_hold: None,
+            outbox: Outbox::new(identity.partitions, settings),
+            unsynced_tasks: VecDeque::new(),
+            usage: vec![Usage::default(); settings.shards],
+            gates: Gates::new(identity.node, identity.partitions, settings),
+            tombstones: Tombstones::new(identity.partitions, now),
+            waiters: Waiters::new(identity.partitions),
+            replies: Replies::default(),
+            counters: Counters::default(),
+            timeouts_due: now,
+            meter: Meter::new(settings.shards),
+            vitals_due: now,
+            deadline: now,
+        };
+        node.handle_map(map);
+        node
+    }
+
+    /// Deals with all that has happened. Call it whenever the host has something new, and at
+    /// [`next_deadline`](Self::next_deadline). An error is a table's, and must stop the process.
+    pub fn step(&mut self, now: Millis, host: &mut impl Host<T>) -> io::Result<()> {
+        // No deadline is further off than the vitals, so a stall inside a step shows here too.
+        self.meter.note_step(self.deadline, now);
+        self.now = now;
+        self.replicator.handle_time(now);
+        while let Some(input) = host.poll_input() {
+            self.handle_input(input)?;
+        }
+        // Syncs return credit and admit requests, so holding them back lets the tables catch up.
+        if self.outbox.lock().backlog() < self.settings.backlog_bytes {
+            self.replicator.handle_synced(self.last_synced);
+        }
+        host.receive(&mut self.replicator);
+        self.answer();
+        host.send_replies(&mut self.replies);
+
+        self.write_journal();
+        host.transmit(&mut self.replicator);
+        self.answer();
+        host.send_replies(&mut self.replies);
+
+        self.handle_events(host);
+        if now >= self.vitals_due {
+            self.do_upkeep(host);
+        }
+        self.send_tasks(host);
+        self.deadline = self.next_deadline().max(now);
+        Ok(())
+    }
+
+    /// When the next step is due, if nothing else happens first.
+    pub fn next_deadline(&self) -> Millis {
+        let timeouts = if self.waiters.is_empty() { Millis::MAX } else { self.timeouts_due };
+        let tasks = self.outbox.lock().next_deadline();
+        self.replicator.next_deadline().min(timeouts).min(tasks).min(self.vitals_due)
+    }
+
+    fn handle_input(&mut self, input: Input<T>) -> io::Result<()> {
+        match input {
+            Input::Map(map) => self.handle_map(&map),
+            Input::Loaded(copies, store) => self.handle_loaded(copies, store),
+            Input::Synced(batch) => {
+                self.last_synced = batch;
+                self.meter.note_synced(batch, self.now);
+            }
+            Input::Results(results) => self.handle_results(results)?,
+            Input::Stop => (self.is_stopping, self.vitals_due) = (true, self.now),
+        }
+        Ok(())
+    }
+
+    fn handle_map(&mut self, map: &Map) {
+        let older = std::mem::replace(&mut self.map, map.clone());
+        for (partition, entry) in map.changed_since(&older) {
+            self.replicator.assign(partition, &entry.assignment);
+            self.review_gate(partition);
+            self.waiters.watch(partition);
+        }
+    }
+
+    fn handle_loaded(&mut self, loaded: Vec<(StoredCopy<()>, T)>, store: Store) {
+        let copies = (0..=PartitionId::MAX).zip(loaded).map(|(partition, (copy, table))| {
+            self.outbox.lock().queue(partition, Order::Load(table), &[]);
+            copy.map_state(|()| RemoteTable::new(&self.outbox, partition))
+        });
+        self.replicator.handle_loaded(copies.collect());
+        (self.store, self.vitals_due) = (Some(store), self.now);
+    }
+
+    fn review_gate(&mut self, partition: PartitionId) {
+        let (replicator, outbox, now) = (&self.replicator, &self.outbox, self.now);
+        let has_waiters = self.waiters.first(partition).is_some();
+        self.gates.review(partition, Review { replicator, outbox, has_waiters, now });
+    }
+
+    /// Hands the step's journal entries to the store, and the images that it wants.
+    fn write_journal(&mut self) {
+        let data_bytes = self.usage().memory_bytes;
+        let Some(store) = &mut self.store else { return };
+        store.set_data_bytes(data_bytes);
+        let spare = || std::mem::take(&mut self.spare_batch);
+        if let Some((number, batch)) = self.replicator.poll_journal(spare) {
+            self.last_issued = number;
+            self.meter.note_issued(number, self.now);
+            self.spare_batch = store.append(batch, number);
+        }
+        while let Some(partition) = store.wanted_image() {
+            let offer = match self.replicator.checkpoint(partition) {
+                Checkpoint::Ready(image) => Offer::Image(Box::new(image)),
+                Checkpoint::NoCopy => Offer::NoCopy,
+                Checkpoint::Busy => Offer::Busy,
+            };
+            store.supply_image(partition, offer);
+        }
+    }
+
+    fn handle_events(&mut self, host: &mut impl Host<T>) {
+        while let Some(event) = self.replicator.poll_event() {
+            match event {
+                Event::Report(partition, _) | Event::Diverged { partition, .. } => {
+                    self.review_gate(partition)
+                }
+                Event::LinkUp { .. } | Event::LinkDown { .. } => self.vitals_due = self.now,
+                // It only stands for a table or a snapshot. Dropping it tells the shard.
+                Event::Retired(_) => continue,
+                _ => {}
+            }
+            host.handle_event(&self.replicator, event);
+        }
+        while let Some(partition) = self.replicator.poll_readable() {
+            self.review_gate(partition);
+        }
+    }
+
+    /// Reports the vitals, which also proves to the control plane that this thread is running.
+    fn do_upkeep(&mut self, host: &mut impl Host<T>) {
+        let (now, settings) = (self.now, self.settings);
+        self.vitals_due = now + settings.vitals_interval;
+        let mut links = self.replicator.link_statuses();
+        links.retain(|it| {
+            it.peer < FIRST_OBSERVER_ID && it.silent_for < settings.unresponsive_after
+        });
+        links.sort_by_key(|link| link.peer);
+        let links_up: Vec<_> = links.iter().map(|link| link.peer).collect();
+        if self.gates.note_links(&links_up, &self.map, now) {
+            (0..self.identity.partitions).for_each(|index| self.review_gate(index as PartitionId));
+        }
+        for shard in (0..settings.shards).filter(|&shard| self.meter.begin_ping(shard, now)) {
+            self.outbox.lock().ping(shard);
+        }
+        let has_spare_memory = self.usage().memory_bytes < settings.memory_limit_bytes / 2;
+        self.tombstones.visit_due(&self.replicator, &self.outbox, &settings, has_spare_memory, now);
+        host.set_vitals(Vitals {
+            loaded: self.replicator.is_loaded(),
+            stopping: self.is_stopping,
+            links_up,
+            lag_ms: links.iter().map(|link| link.live_lag).max().unwrap_or(0),
+            delays: self.meter.take(&links, self.counters.writes + self.counters.reads, now),
+        });
+    }
+
+    fn send_tasks(&mut self, host: &mut impl Host<T>) {
+        let hold_until = self.disk_hold.unwrap_or(self.now + self.settings.hold_limit);
+        self.disk_hold = (!self.replicator.has_journal_room()).then_some(hold_until);
+        let is_memory_full = self.usage().memory_bytes >= self.settings.memory_limit_bytes;
+        self.outbox.lock().set_pressure(Pressure { is_memory_full, hold_until: self.disk_hold });
+        for shard in 0..self.settings.shards {
+            let tasks = self.outbox.lock().take_due(shard, self.now);
+            // A table that a crash left ahead of the journal could not be told from a wrong one.
+            let batch = if T::IS_DURABLE { self.last_issued } else { 0 };
+            self.unsynced_tasks.extend(tasks.map(|tasks| (batch, shard, tasks)));
+        }
+        let synced = self.last_synced;
+        while let Some((_, shard, tasks)) = self.unsynced_tasks.pop_front_if(|it| it.0 <= synced) {
+            host.send_tasks(shard, tasks);
+        }
+    }
+
+    /// Has a digest mark logged, if this is the active and takes requests.
+    pub fn mark_for_digest(&mut self, partition: PartitionId, token: u64) -> bool {
+        let Some(term) = self.gates.term(partition) else { return false };
+        self.outbox.lock().queue_task(partition, Task::Mark { token, term });
+        true
+    }
+
+    /// Runs `visit` on the table's thread, once all that is committed here now has been applied.
+    /// It is dropped if the node is loading.
+    pub fn visit(&mut self, partition: PartitionId, visit: impl FnOnce(&mut T) + Send + 'static) {
+        if self.replicator.is_loaded() {
+            self.outbox.lock().queue_task(partition, Task::Visit(Box::new(visit)));
+        }
+    }
+
+    /// How long replies have lately waited for the other copies. Zero if there were none.
+    pub fn confirmation_time(&self) -> std::time::Duration {
+        self.meter.confirmation_time
+    }
+
+    pub fn replicator(&self) -> &Replicator<RemoteTable<T>> {
+        &self.replicator
+    }
+
+    pub fn identity(&self) -> Identity {
+        self.identity
+    }
+
+    pub fn map(&self) -> &Map {
+        &self.map
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.is_stopping
+    }
+
+    pub fn counters(&self) -> Counters {
+        let Usage { stale_reads, expiries, .. } = self.usage();
+        Counters { reads: self.counters.reads + stale_reads, expiries, ..self.counters }
+    }
+
+    /// What the shards last said, added up.
+    pub fn usage(&self) -> Usage {
+        self.usage.iter().fold(Usage::default(), |sum, shard| Usage {
+            memory_bytes: sum.memory_bytes + shard.memory_bytes,
+            keys: sum.keys + shard.keys,
+            stale_reads: sum.stale_reads + shard.stale_reads,
+            expiries: sum.expiries + shard.expiries,
+        })
+    }
+}

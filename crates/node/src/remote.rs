@@ -1,0 +1,357 @@
+//! The replicator's view of a table that a shard owns. Every call only queues a task (rule I1).
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use braidstream_replication::{Malformed, Millis, PartitionId, Seqno, Snapshot, State};
+use parking_lot::Mutex;
+
+use crate::messages::{Generation, Order, Pressure, Task, Tasks, weight};
+use crate::{Settings, Table, shard_of};
+
+/// The chunks that a shard reads ahead of a stream.
+const CHUNKS_AHEAD: usize = 8;
+/// Changes to apply leave early once there are this many bytes of them.
+const FULL_BATCH_BYTES: usize = 256 << 10;
+
+/// The tasks that have yet to leave for the shards, and how far behind those are. Only the node's
+/// thread takes the lock. It is there because a [`State`] is given no context.
+pub(crate) struct Outbox<T: Table> {
+    settings: Settings,
+    shards: Vec<ShardQueue<T>>,
+    tables: Vec<Backlog>,
+    pressure: Pressure,
+}
+
+pub(crate) type SharedOutbox<T> = Arc<Mutex<Outbox<T>>>;
+
+struct ShardQueue<T: Table> {
+    open: Tasks<T>,
+    /// When `open` must leave, once a step has found it waiting.
+    due: Option<Millis>,
+    weight_queued: u64,
+    weight_done: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Backlog {
+    weight_queued: u64,
+    weight_done: u64,
+    generation: Generation,
+    /// Of that generation.
+    unconfirmed_chunks: u32,
+    has_successor: bool,
+}
+
+impl<T: Table> Outbox<T> {
+    pub fn new(partitions: usize, settings: Settings) -> SharedOutbox<T> {
+        let queue =
+            |_| ShardQueue { open: Tasks::default(), due: None, weight_queued: 0, weight_done: 0 };
+        let shards = (0..settings.shards).map(queue).collect();
+        let tables = vec![Backlog::default(); partitions];
+        Arc::new(Mutex::new(Self { settings, shards, tables, pressure: Pressure::default() }))
+    }
+
+    #[inline]
+    pub fn queue(&mut self, partition: PartitionId, order: Order<T>, bytes: &[u8]) {
+        let shard = &mut self.shards[shard_of(partition, self.settings.shards)];
+        if let Order::Work(_) = order {
+            shard.weight_queued += weight(bytes.len());
+            self.tables[usize::from(partition)].weight_queued += weight(bytes.len());
+        }
+        let (start, tasks) = (shard.open.bytes.len(), &mut shard.open);
+        tasks.is_urgent |= !matches!(order, Order::Work(Task::Apply(_) | Task::Forget { .. }));
+        tasks.bytes.extend_from_slice(bytes);
+        tasks.orders.push((partition, order, start..tasks.bytes.len()));
+    }
+
+    pub fn queue_task(&mut self, partition: PartitionId, task: Task<T>) {
+        self.queue(partition, Order::Work(task), &[]);
+    }
+
+    pub fn ping(&mut self, shard: usize) {
+        let tasks = &mut self.shards[shard].open;
+        (tasks.is_ping, tasks.is_urgent) = (true, true);
+    }
+
+    pub fn set_pressure(&mut self, pressure: Pressure) {
+        if std::mem::replace(&mut self.pressure, pressure) != pressure {
+            self.shards.iter_mut().for_each(|shard| shard.open.is_urgent = true);
+        }
+    }
+
+    /// Takes the shard's tasks, if it is time for them to leave.
+    pub fn take_due(&mut self, shard: usize, now: Millis) -> Option<Tasks<T>> {
+        let ShardQueue { open, due, .. } = &mut self.shards[shard];
+        let is_due = open.is_urgent
+            || open.bytes.len() >= FULL_BATCH_BYTES
+            || (!open.orders.is_empty()
+                && now >= *due.get_or_insert(now + self.settings.apply_delay));
+        is_due.then(|| {
+            let orders = Vec::with_capacity(open.orders.len());
+            let bytes = Vec::with_capacity(open.bytes.len().min(FULL_BATCH_BYTES));
+            (*due, open.pressure) = (None, self.pressure);
+            std::mem::replace(open, Tasks { orders, bytes, ..Tasks::default() })
+        })
+    }
+
+    pub fn next_deadline(&self) -> Millis {
+        let due = |shard: &ShardQueue<T>| if shard.open.is_urgent { Some(0) } else { shard.due };
+        self.shards.iter().filter_map(due).min().unwrap_or(Millis::MAX)
+    }
+
+    /// The weight of the tasks that are not done.
+    pub fn backlog(&self) -> u64 {
+        self.shards.iter().map(|shard| shard.weight_queued - shard.weight_done).sum()
+    }
+
+    pub fn note_shard_done(&mut self, shard: usize, weight: u64) {
+        self.shards[shard].weight_done = weight;
+    }
+
+    pub fn note_table_done(&mut self, partition: PartitionId, weight: u64) {
+        self.tables[usize::from(partition)].weight_done = weight;
+    }
+
+    /// Returns whether the chunk belongs to the snapshot that is arriving now.
+    pub fn note_absorbed(&mut self, partition: PartitionId, generation: Generation) -> bool {
+        let table = &mut self.tables[usize::from(partition)];
+        let is_current = table.has_successor && table.generation == generation;
+        table.unconfirmed_chunks -= u32::from(is_current);
+        is_current
+    }
+}
+
+/// Stands for a table in the replicator. `Default` stands for one that is not loaded yet.
+pub struct RemoteTable<T: Table> {
+    outbox: Option<SharedOutbox<T>>,
+    partition: PartitionId,
+    /// `Some` if this stands for the table's successor.
+    generation: Option<Generation>,
+}
+
+impl<T: Table> Default for RemoteTable<T> {
+    fn default() -> Self {
+        Self { outbox: None, partition: 0, generation: None }
+    }
+}
+
+impl<T: Table> RemoteTable<T> {
+    pub(crate) fn new(outbox: &SharedOutbox<T>, partition: PartitionId) -> Self {
+        Self { outbox: Some(Arc::clone(outbox)), partition, generation: None }
+    }
+
+    #[inline]
+    fn outbox(&self) -> &SharedOutbox<T> {
+        self.outbox.as_ref().expect("a loading replicator uses no state")
+    }
+
+    fn backlog(&self) -> Backlog {
+        self.outbox().lock().tables[usize::from(self.partition)]
+    }
+
+    fn begin_successor(&self, is_partial: bool) -> Self {
+        let mut outbox = self.outbox().lock();
+        outbox.queue_task(self.partition, Task::BeginSuccessor { is_partial });
+        let table = &mut outbox.tables[usize::from(self.partition)];
+        table.generation = table.generation.wrapping_add(1);
+        (table.unconfirmed_chunks, table.has_successor) = (0, true);
+        Self {
+            outbox: self.outbox.clone(),
+            partition: self.partition,
+            generation: Some(table.generation),
+        }
+    }
+
+    /// Tells the shard what becomes of the successor that this stands for, if it is the latest.
+    fn end_successor(&mut self, task: Task<T>) {
+        let Some(generation) = self.generation.take() else { return };
+        let mut outbox = self.outbox().lock();
+        let table = &mut outbox.tables[usize::from(self.partition)];
+        if table.generation == generation {
+            table.has_successor = false;
+            outbox.queue_task(self.partition, task);
+        }
+    }
+
+    fn freeze(&self, task: impl FnOnce(Frozen<T>) -> Task<T>) -> Frozen<T> {
+        let frozen = Frozen::default();
+        self.outbox().lock().queue_task(self.partition, task(frozen.clone()));
+        frozen
+    }
+}
+
+impl<T: Table> Drop for RemoteTable<T> {
+    fn drop(&mut self) {
+        self.end_successor(Task::DropSuccessor);
+    }
+}
+
+impl<T: Table> State for RemoteTable<T> {
+    type Snapshot = RemoteSnapshot<T>;
+    const IS_DURABLE: bool = T::IS_DURABLE;
+
+    #[inline]
+    fn is_valid_change(change: &[u8]) -> bool {
+        T::is_valid_change(change)
+    }
+
+    #[inline]
+    fn apply(&mut self, seqno: Seqno, change: &[u8]) {
+        self.outbox().lock().queue(self.partition, Order::Work(Task::Apply(seqno)), change);
+    }
+
+    /// Walking the changes fetches their own bytes.
+    fn prefetch<'a>(changes: impl Iterator<Item = (&'a Self, &'a [u8])>) {
+        std::hint::black_box(changes.filter_map(|(_, change)| change.last()).max());
+    }
+
+    fn snapshot(&self, since: Seqno) -> RemoteSnapshot<T> {
+        let frozen = self.freeze(|into| Task::Freeze { since, into });
+        let reader =
+            ChunkReader { outbox: self.outbox().clone(), partition: self.partition, ahead: 0 };
+        RemoteSnapshot { frozen, reader: Some(reader) }
+    }
+
+    fn image(&self, seqno: Seqno) -> RemoteSnapshot<T> {
+        let frozen = self.freeze(|into| match T::IS_DURABLE {
+            true => Task::Sync { seqno, then: into },
+            false => Task::Freeze { since: 0, into },
+        });
+        RemoteSnapshot { frozen, reader: None }
+    }
+
+    fn fork(&self) -> Self {
+        self.begin_successor(true)
+    }
+
+    fn empty(&self) -> Self {
+        self.begin_successor(false)
+    }
+
+    fn absorb(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
+        let generation = self.generation.expect("snapshots arrive in successors");
+        let mut outbox = self.outbox().lock();
+        outbox.tables[usize::from(self.partition)].unconfirmed_chunks += 1;
+        outbox.queue(self.partition, Order::Work(Task::Absorb(generation)), chunk);
+        Ok(())
+    }
+
+    fn replace(&mut self, mut new: Self, seqno: Seqno) -> Self {
+        new.end_successor(Task::Install(seqno));
+        new
+    }
+
+    #[inline]
+    fn has_room(&self) -> bool {
+        let outbox = self.outbox().lock();
+        let table = &outbox.tables[usize::from(self.partition)];
+        table.weight_queued - table.weight_done < outbox.settings.table_backlog_bytes
+    }
+
+    fn has_absorbed(&self) -> bool {
+        self.backlog().unconfirmed_chunks == 0
+    }
+}
+
+/// Where a shard puts a snapshot, and the chunks that it reads from it.
+pub(crate) struct Frozen<T: Table>(Arc<Mutex<FrozenState<T::Snapshot>>>);
+
+struct FrozenState<S> {
+    /// `None` until it is frozen.
+    since: Option<Seqno>,
+    /// `None` while a chunk is being read, and once the last has been.
+    snapshot: Option<S>,
+    /// Each with whether more follow.
+    chunks: VecDeque<(Vec<u8>, bool)>,
+}
+
+impl<T: Table> Default for Frozen<T> {
+    fn default() -> Self {
+        let state = FrozenState { since: None, snapshot: None, chunks: VecDeque::new() };
+        Self(Arc::new(Mutex::new(state)))
+    }
+}
+
+impl<T: Table> Clone for Frozen<T> {
+    fn clone(&self) -> Self {
+        Self(Arc::clone(&self.0))
+    }
+}
+
+impl<T: Table> Frozen<T> {
+    /// `None` is the image of a durable table.
+    pub fn fill(&self, snapshot: Option<T::Snapshot>) {
+        let since = snapshot.as_ref().map_or(0, Snapshot::since);
+        let mut state = self.0.lock();
+        (state.since, state.snapshot) = (Some(since), snapshot);
+    }
+
+    pub fn take_snapshot(&self) -> Option<T::Snapshot> {
+        self.0.lock().snapshot.take()
+    }
+
+    /// Returns whether more follow. The lock is not held meanwhile, so nobody waits for the table.
+    fn encode_chunk(&self, out: &mut Vec<u8>) -> Option<bool> {
+        let mut snapshot = self.take_snapshot()?;
+        let has_more = snapshot.next_chunk(out);
+        if has_more {
+            self.0.lock().snapshot = Some(snapshot);
+        }
+        Some(has_more)
+    }
+
+    /// Returns whether there was a chunk left to read.
+    pub fn read_chunk(&self) -> bool {
+        let mut chunk = Vec::new();
+        let Some(has_more) = self.encode_chunk(&mut chunk) else { return false };
+        self.0.lock().chunks.push_back((chunk, has_more));
+        true
+    }
+}
+
+/// A stream's snapshot is encoded by the shard. A checkpoint's is encoded by whoever writes it.
+pub struct RemoteSnapshot<T: Table> {
+    frozen: Frozen<T>,
+    reader: Option<ChunkReader<T>>,
+}
+
+struct ChunkReader<T: Table> {
+    outbox: SharedOutbox<T>,
+    partition: PartitionId,
+    /// Chunks that were asked for and have not been taken.
+    ahead: usize,
+}
+
+impl<T: Table> Snapshot for RemoteSnapshot<T> {
+    fn is_ready(&mut self) -> bool {
+        let Some(reader) = &mut self.reader else { return self.frozen.0.lock().since.is_some() };
+        while reader.ahead < CHUNKS_AHEAD {
+            reader.ahead += 1;
+            reader.outbox.lock().queue_task(reader.partition, Task::ReadChunk(self.frozen.clone()));
+        }
+        !self.frozen.0.lock().chunks.is_empty()
+    }
+
+    fn since(&self) -> Seqno {
+        self.frozen.0.lock().since.expect("it is ready")
+    }
+
+    fn next_chunk(&mut self, out: &mut Vec<u8>) -> bool {
+        let Some(reader) = &mut self.reader else {
+            return self.frozen.encode_chunk(out).expect("it is ready");
+        };
+        let (chunk, has_more) = self.frozen.0.lock().chunks.pop_front().expect("it is ready");
+        reader.ahead -= 1;
+        out.extend_from_slice(&chunk);
+        has_more
+    }
+}
+
+impl<T: Table> Drop for RemoteSnapshot<T> {
+    fn drop(&mut self) {
+        if let Some(reader) = &self.reader {
+            reader.outbox.lock().queue_task(reader.partition, Task::Release(self.frozen.clone()));
+        }
+    }
+}

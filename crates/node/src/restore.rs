@@ -1,0 +1,149 @@
+//! Replays a partition's journal into its table, skipping what a durable table has kept.
+
+use std::io::{self, ErrorKind};
+
+use braidstream_replication::journal::Replay;
+use braidstream_replication::{Malformed, PartitionId, Seqno, Snapshot, State, StoredCopy};
+
+use crate::{Application, Table};
+
+/// One copy, for [`braidstream_log::load_with`].
+pub struct Restored<T: Table>(StoredCopy<Restoring<T>>);
+
+impl<T: Table> Default for Restored<T> {
+    fn default() -> Self {
+        Self(StoredCopy::default())
+    }
+}
+
+impl<T: Table> Restored<T> {
+    pub fn open(application: &impl Application<Table = T>, partition: PartitionId) -> Self {
+        let table = application.open(partition);
+        let kept = table.as_ref().map_or(0, T::opened_at);
+        let restoring = Restoring { table, kept, has_gap: false };
+        Self(StoredCopy::<Restoring<T>>::default().map_state(|_| restoring))
+    }
+
+    /// Settles what the table holds beyond the journal. Call it on the thread that loads.
+    pub fn finish(mut self) -> io::Result<(StoredCopy<()>, T)> {
+        match self.0.state().kept {
+            0 => {}
+            kept if kept <= self.0.last_seqno() => self.0.commit_to(kept),
+            // The journal has lost the copy, and has been told so.
+            _ => {
+                drop(self.0.clear());
+                self.0.mark_damaged();
+            }
+        }
+        let mut state = Restoring::default();
+        let copy = self.0.map_state(|restoring| state = restoring);
+        Ok((copy, state.table?))
+    }
+}
+
+impl<T: Table> Replay for Restored<T> {
+    fn replay(&mut self, entry: &[u8]) -> Result<(), Malformed> {
+        self.0.replay(entry)
+    }
+
+    fn mark_damaged(&mut self) {
+        self.0.mark_damaged();
+    }
+
+    /// A durable table is never ahead of the synced journal, or behind its checkpoint, unless one
+    /// of the two has been damaged or replaced.
+    fn is_consistent(&self) -> bool {
+        let state = self.0.state();
+        !state.has_gap && state.kept <= self.0.last_seqno()
+    }
+}
+
+struct Restoring<T> {
+    /// The first failure is kept, and ends the load.
+    table: io::Result<T>,
+    /// The table already has every change up to here.
+    kept: Seqno,
+    /// The table lacks changes that the journal no longer has.
+    has_gap: bool,
+}
+
+impl<T> Default for Restoring<T> {
+    fn default() -> Self {
+        Self { table: Err(ErrorKind::NotFound.into()), kept: 0, has_gap: false }
+    }
+}
+
+impl<T: Table> Restoring<T> {
+    fn change(&mut self, change: impl FnOnce(&mut T) -> io::Result<()>) {
+        if let Ok(Err(error)) = self.table.as_mut().map(change) {
+            self.table = Err(error);
+        }
+    }
+
+    fn successor(&self, is_partial: bool) -> Self {
+        let table = self.table.as_ref().or(Err(ErrorKind::NotFound.into()));
+        let table = table.and_then(|table| table.successor(is_partial));
+        Self { table, kept: 0, has_gap: self.has_gap && is_partial }
+    }
+}
+
+/// Nothing is frozen while loading.
+enum NoSnapshot {}
+
+impl Snapshot for NoSnapshot {
+    fn since(&self) -> Seqno {
+        match *self {}
+    }
+
+    fn next_chunk(&mut self, _: &mut Vec<u8>) -> bool {
+        match *self {}
+    }
+}
+
+impl<T: Table> State for Restoring<T> {
+    type Snapshot = NoSnapshot;
+    const IS_DURABLE: bool = T::IS_DURABLE;
+
+    fn is_valid_change(change: &[u8]) -> bool {
+        T::is_valid_change(change)
+    }
+
+    fn apply(&mut self, seqno: Seqno, change: &[u8]) {
+        if seqno > self.kept && !self.has_gap {
+            self.change(|table| table.apply(seqno, change));
+        }
+    }
+
+    fn snapshot(&self, _: Seqno) -> NoSnapshot {
+        unreachable!("replaying freezes nothing")
+    }
+
+    fn fork(&self) -> Self {
+        self.successor(true)
+    }
+
+    fn empty(&self) -> Self {
+        self.successor(false)
+    }
+
+    fn absorb(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
+        self.change(|table| table.absorb(chunk));
+        match &self.table {
+            Err(error) if error.kind() == ErrorKind::InvalidData => Err(Malformed),
+            _ => Ok(()),
+        }
+    }
+
+    /// A deletion, at seqno 0, is always repeated: all that followed it is in the journal.
+    fn replace(&mut self, mut new: Self, seqno: Seqno) -> Self {
+        if self.table.is_err() || new.has_gap || (1..=self.kept).contains(&seqno) {
+            return new;
+        }
+        new.change(|table| table.install(seqno));
+        std::mem::replace(self, new)
+    }
+
+    fn resume(&mut self, seqno: Seqno) {
+        self.has_gap = self.kept < seqno;
+    }
+}

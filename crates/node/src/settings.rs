@@ -1,0 +1,64 @@
+//! The limits that a node works within.
+
+use braidstream_replication::Millis;
+
+/// The defaults suit a real node. The simulator shrinks them to reach the limits with little data.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    pub replication: braidstream_replication::Settings,
+    /// How many [`Shard`](crate::Shard)s the tables are divided among. At least 1.
+    pub shards: usize,
+    /// A request that its partition does not take within this is refused.
+    pub hold_limit: Millis,
+    /// A request that no majority has confirmed within this is given up. Clients resend after 2 s.
+    pub answer_limit: Millis,
+    /// A partition whose table has been busy, or whose abort has been pending, for this long is
+    /// stuck, and refuses requests at once (rule H3).
+    pub stuck_after: Millis,
+    /// A link that has been silent for this long counts as down, before it is ended.
+    pub unresponsive_after: Millis,
+    /// A peer whose link has been down for this long is not waited for, whatever the map says.
+    pub gone_after: Millis,
+    /// How often the node reports its vitals.
+    pub vitals_interval: Millis,
+    /// How long committed changes are gathered before they go to their tables. No reply waits for it.
+    pub apply_delay: Millis,
+    /// Every table is searched for overdue keys once in this time.
+    pub expiry_interval: Millis,
+    /// Tombstones are kept for one to two times this, and for as long as a copy is away.
+    pub tombstone_age: Millis,
+    /// Once the tables take this much, commands that would grow them are refused.
+    pub memory_limit_bytes: u64,
+    /// The changes that one table may have uncommitted, or may be behind by. Past that its
+    /// requests, or its stream, wait.
+    pub table_backlog_bytes: u64,
+    /// What all the tables together may be behind by. Past that the node acknowledges nothing.
+    pub backlog_bytes: u64,
+    /// Replies longer than this need a [`Reservation`](crate::Reservation)...
+    pub large_reply_bytes: usize,
+    /// ...of which one client may hold this much, and all of them four times as much.
+    pub client_reply_bytes: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            replication: braidstream_replication::Settings::default(),
+            shards: 1,
+            hold_limit: 1_500,
+            answer_limit: 1_750,
+            stuck_after: 100,
+            unresponsive_after: 800,
+            gone_after: 500,
+            vitals_interval: 100,
+            apply_delay: 2,
+            expiry_interval: 1_000,
+            tombstone_age: 30_000,
+            memory_limit_bytes: u64::MAX,
+            table_backlog_bytes: 4 << 20,
+            backlog_bytes: 128 << 20,
+            large_reply_bytes: 4 << 10,
+            client_reply_bytes: 64 << 20,
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! What a shard does with a finished job.
+
+use braidstream_replication::{PartitionId, Seqno};
+
+use super::job::{Effect, Finished, Outcome};
+use super::{Nanos, Running, Shard};
+use crate::Table;
+use crate::messages::{Evaluation, Report, Term, weight};
+
+impl<T: Table> Shard<T> {
+    /// Takes the table back. Ask for the next job afterwards, which also sends the result.
+    #[inline]
+    pub fn finish(&mut self, finished: Finished<T>, now: Nanos) {
+        let Finished { partition, tables, position, change, outcome } = finished;
+        let index = self.slot_of(partition);
+        self.now = self.now.max(now);
+        self.charge(partition);
+        self.slots[index].tables = Some(tables);
+        self.count_usage(index);
+        // The term may have ended while the job ran. What it staged is then discarded by a task.
+        let position = position.filter(|_| position == self.slots[index].position());
+        match outcome {
+            Ok(Outcome::Evaluated { queued, reply, is_stale_read: true }) => {
+                self.usage.stale_reads += 1;
+                self.replies.push(queued.request(), Ok(reply));
+            }
+            Ok(Outcome::Evaluated { queued, reply, .. }) => match position {
+                Some(position) => {
+                    let (request, index) = (queued.request(), queued.index as u32);
+                    let batch = self.keep_batch(queued.batch);
+                    self.expiry.note_written(change.len());
+                    self.propose(
+                        partition,
+                        position,
+                        change,
+                        Some(Evaluation { batch, index, request, reply }),
+                    );
+                }
+                None => drop(self.backlog.park(queued)),
+            },
+            Ok(Outcome::NoRoomForReply { queued, bytes }) => {
+                self.backlog.park(queued).reply_bytes = bytes
+            }
+            Ok(Outcome::Expired { keys, more }) => {
+                self.expiry.note_expired(index, keys, more);
+                if let Some(position) = position.filter(|_| !change.is_empty()) {
+                    self.usage.expiries += keys;
+                    self.propose(partition, position, change, None);
+                }
+            }
+            Ok(Outcome::TaskDone { weight, effect }) => {
+                self.finish_task(partition, weight, effect);
+                if let Some(position) = position.filter(|_| !change.is_empty()) {
+                    self.propose(partition, position, change, None);
+                }
+            }
+            Err(error) => self.report(partition, Report::Failed(error)),
+        }
+        if self.slots[index].tasks.is_empty() {
+            self.backlog.unblock(partition);
+        } else {
+            self.backlog.schedule((partition, None), (0, 0));
+        }
+    }
+
+    /// A heavy connection pays alone, so that others' requests to its partitions do not wait.
+    #[inline]
+    fn charge(&mut self, partition: PartitionId) {
+        let place = self.running.iter().rposition(|job| job.partition == partition);
+        let Running { client, started, was_overtaken, .. } =
+            place.and_then(|it| self.running.remove(it)).expect("it began");
+        let (time, pass, now) = (self.now - started, self.pass.number, self.now);
+        let is_heavy = client.is_some_and(|client| {
+            let account = self.clients.account(client);
+            account.charge(time, pass, now);
+            account.is_heavy(now)
+        });
+        if !is_heavy {
+            let index = self.slot_of(partition);
+            self.slots[index].account.charge(time, pass, now);
+        }
+        // Another thread has gone on meanwhile, and may have set work aside for this job's sake.
+        if was_overtaken {
+            self.sweep_due = 0;
+        }
+    }
+
+    #[inline]
+    fn propose(
+        &mut self,
+        partition: PartitionId,
+        (term, seqno): (Term, Seqno),
+        change: &[u8],
+        request: Option<Evaluation>,
+    ) {
+        if !change.is_empty() {
+            let index = self.slot_of(partition);
+            self.slots[index].staged = seqno;
+            self.slots[index].staged_weight += weight(change.len());
+        }
+        let start = self.results.changes.len();
+        self.results.changes.extend_from_slice(change);
+        let change = start..start + change.len();
+        self.report(partition, Report::Evaluated { term, seqno, change, request });
+    }
+
+    #[inline]
+    fn finish_task(&mut self, partition: PartitionId, weight: u64, effect: Effect) {
+        let index = self.slot_of(partition);
+        let slot = &mut self.slots[index];
+        self.weight_done += weight;
+        slot.weight_done += weight;
+        if let Effect::Applied(seqno) = effect
+            && seqno > slot.applied
+        {
+            (slot.applied, slot.staged_weight) = (seqno, slot.staged_weight.saturating_sub(weight));
+        }
+        if slot.weight_done - slot.weight_reported > self.settings.table_backlog_bytes / 4 {
+            slot.weight_reported = slot.weight_done;
+            let done = Report::Done(slot.weight_done);
+            self.report(partition, done);
+        }
+        match effect {
+            Effect::Absorbed { generation, is_good } => {
+                self.report(partition, Report::Absorbed { generation, is_good });
+            }
+            Effect::ChunkRead => self.report(partition, Report::ChunkRead),
+            Effect::Applied(_) | Effect::None => {}
+        }
+    }
+
+    #[inline]
+    pub(super) fn report(&mut self, partition: PartitionId, report: Report) {
+        if self.results.reports.is_empty() {
+            self.results_since = self.now;
+        }
+        self.results.reports.push((partition, report));
+    }
+
+    /// Brings the shard's usage up to date with one table, if that is at hand.
+    #[inline]
+    pub(super) fn count_usage(&mut self, index: usize) {
+        let slot = &mut self.slots[index];
+        let Some(tables) = &slot.tables else { return };
+        let memory_bytes = tables.current.memory_bytes();
+        let keys = if slot.gate.term().is_some() { tables.current.key_count() } else { 0 };
+        self.usage.memory_bytes = self.usage.memory_bytes + memory_bytes - slot.memory_bytes;
+        self.usage.keys = self.usage.keys + keys - slot.keys;
+        (slot.memory_bytes, slot.keys) = (memory_bytes, keys);
+    }
+}

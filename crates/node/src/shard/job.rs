@@ -1,0 +1,209 @@
+//! One piece of work on one table. It takes the table along, so the shard goes on without it.
+
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
+
+use braidstream_replication::{PartitionId, Seqno};
+use smallvec::SmallVec;
+
+use crate::messages::{Generation, Queued, Task, Term, weight};
+use crate::{Call, Reply, ReplyMemory, Settings, Table, UnixMillis};
+
+/// A reply buffer that a large reply grew past this is given back.
+const KEPT_BYTES: usize = 64 << 10;
+
+pub(super) struct Tables<T> {
+    pub current: T,
+    /// Absorbing a snapshot.
+    pub successor: Option<T>,
+}
+
+/// What a thread needs to run jobs.
+pub struct Workspace<T: Table> {
+    application: T::Workspace,
+    reply: Vec<u8>,
+    mark: Vec<u8>,
+    memory: ReplyMemory,
+    large_reply_bytes: usize,
+}
+
+impl<T: Table> Workspace<T> {
+    pub fn new(memory: ReplyMemory, settings: &Settings) -> Self {
+        let (application, reply, mark) = Default::default();
+        Self { application, reply, mark, memory, large_reply_bytes: settings.large_reply_bytes }
+    }
+}
+
+/// From [`Shard::next_job`](crate::Shard::next_job). It may take any time.
+#[must_use]
+pub struct Job<T: Table> {
+    pub(super) partition: PartitionId,
+    pub(super) tables: Box<Tables<T>>,
+    pub(super) work: Work<T>,
+    /// The term and the seqno for a change, if the partition is open.
+    pub(super) position: Option<(Term, Seqno)>,
+    pub(super) now: UnixMillis,
+    pub(super) is_memory_full: bool,
+}
+
+pub(super) enum Work<T: Table> {
+    Request { queued: Queued, is_stale_read: bool },
+    Expire,
+    Task(TaskWithBytes<T>),
+}
+
+pub(super) struct TaskWithBytes<T: Table> {
+    pub task: Task<T>,
+    pub buffer: Arc<Vec<u8>>,
+    pub bytes: Range<usize>,
+}
+
+/// For [`Shard::finish`](crate::Shard::finish).
+#[must_use]
+pub struct Finished<'w, T: Table> {
+    pub(super) partition: PartitionId,
+    pub(super) tables: Box<Tables<T>>,
+    pub(super) position: Option<(Term, Seqno)>,
+    /// Staged at `position`, unless it is empty.
+    pub(super) change: &'w [u8],
+    pub(super) outcome: io::Result<Outcome>,
+}
+
+pub(super) enum Outcome {
+    Evaluated {
+        queued: Queued,
+        reply: Reply,
+        is_stale_read: bool,
+    },
+    /// Nothing was staged.
+    NoRoomForReply {
+        queued: Queued,
+        bytes: usize,
+    },
+    Expired {
+        keys: u64,
+        more: bool,
+    },
+    TaskDone {
+        weight: u64,
+        effect: Effect,
+    },
+}
+
+/// What the shard must know of a task.
+pub(super) enum Effect {
+    None,
+    Applied(Seqno),
+    Absorbed { generation: Generation, is_good: bool },
+    ChunkRead,
+}
+
+impl<T: Table> Job<T> {
+    pub fn partition(&self) -> PartitionId {
+        self.partition
+    }
+
+    #[inline]
+    pub fn run(self, workspace: &mut Workspace<T>) -> Finished<'_, T> {
+        let Self { partition, mut tables, work, position, now, is_memory_full } = self;
+        let done = match work {
+            Work::Request { queued, is_stale_read } => {
+                evaluate(&tables.current, queued, (now, is_stale_read, is_memory_full), workspace)
+            }
+            Work::Expire => {
+                let expired = tables.current.expire(now, &mut workspace.application);
+                Ok((Outcome::Expired { keys: expired.keys, more: expired.more }, expired.change))
+            }
+            Work::Task(TaskWithBytes { task, buffer, bytes }) => {
+                let (weight, mark) = (weight(bytes.len()), &mut workspace.mark);
+                mark.clear();
+                let effect = tables.run(task, &buffer[bytes], mark);
+                let change = if position.is_some() { &mark[..] } else { &[] };
+                effect.map(|effect| (Outcome::TaskDone { weight, effect }, change))
+            }
+        };
+        let (outcome, change) = match (done, position) {
+            (Ok((outcome, change @ [_, ..])), Some((_, seqno))) => {
+                (tables.current.stage(seqno, change).map(|()| outcome), change)
+            }
+            (done, _) => (done.map(|(outcome, _)| outcome), &[][..]),
+        };
+        Finished { partition, tables, position, change, outcome }
+    }
+}
+
+#[inline]
+fn evaluate<'w, T: Table>(
+    table: &T,
+    queued: Queued,
+    (now, is_stale_read, is_memory_full): (UnixMillis, bool, bool),
+    workspace: &'w mut Workspace<T>,
+) -> io::Result<(Outcome, &'w [u8])> {
+    let Workspace { application, reply, memory, large_reply_bytes, .. } = workspace;
+    let (request, body) = queued.batch.get(queued.index);
+    reply.clear();
+    reply.shrink_to(KEPT_BYTES);
+    let call = Call { request, body, now, is_stale_read, is_memory_full };
+    let change = table.evaluate(call, application, reply)?;
+    assert!(change.is_empty() || !is_stale_read, "a stale read made a change");
+    let reply = if reply.len() <= *large_reply_bytes {
+        Reply { bytes: SmallVec::from_slice(reply), reservation: None }
+    } else if let Some(reservation) = memory.reserve(request.ticket, reply.len()) {
+        reply.shrink_to_fit();
+        let bytes = SmallVec::from_vec(std::mem::take(reply));
+        Reply { bytes, reservation: Some(Box::new(reservation)) }
+    } else {
+        return Ok((Outcome::NoRoomForReply { queued, bytes: std::mem::take(reply).len() }, &[]));
+    };
+    Ok((Outcome::Evaluated { queued, reply, is_stale_read }, change))
+}
+
+impl<T: Table> Tables<T> {
+    #[inline]
+    fn run(&mut self, task: Task<T>, bytes: &[u8], mark: &mut Vec<u8>) -> io::Result<Effect> {
+        let table = &mut self.current;
+        match task {
+            Task::Apply(seqno) => {
+                return table.apply(seqno, bytes).map(|()| Effect::Applied(seqno));
+            }
+            Task::DiscardStaged => table.discard_staged(),
+            Task::Forget { before, is_awaited } => table.forget_before(before, is_awaited),
+            Task::Mark { token, .. } => *mark = T::digest_mark(token).unwrap_or_default(),
+            Task::Visit(visit) => visit(table),
+
+            Task::Freeze { since, into } => into.fill(Some(table.snapshot(since)?)),
+            Task::Sync { seqno, then } => {
+                table.sync(seqno)?;
+                then.fill(None);
+            }
+            Task::ReadChunk(frozen) if frozen.read_chunk() => return Ok(Effect::ChunkRead),
+            Task::ReadChunk(frozen) | Task::Release(frozen) => drop(frozen.take_snapshot()),
+
+            Task::BeginSuccessor { is_partial } => {
+                self.successor = None;
+                self.successor = Some(table.successor(is_partial)?);
+            }
+            Task::Absorb(generation) => {
+                let is_good = self.absorb(bytes)?;
+                return Ok(Effect::Absorbed { generation, is_good });
+            }
+            Task::Install(seqno) => {
+                let mut successor = self.successor.take().expect("it absorbed every chunk");
+                successor.install(seqno)?;
+                *table = successor;
+            }
+            Task::DropSuccessor => self.successor = None,
+        }
+        Ok(Effect::None)
+    }
+
+    /// A successor that refuses a chunk is dropped, and the chunks that follow are refused too.
+    fn absorb(&mut self, chunk: &[u8]) -> io::Result<bool> {
+        match self.successor.as_mut().map(|successor| successor.absorb(chunk)) {
+            Some(Err(error)) if error.kind() == ErrorKind::InvalidData => self.successor = None,
+            result => result.transpose().map(drop)?,
+        }
+        Ok(self.successor.is_some())
+    }
+}

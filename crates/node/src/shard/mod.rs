@@ -1,0 +1,166 @@
+//! A shard: the one owner of some partitions' tables (rule I2), and the order of the work on them.
+//!
+//! It hands out one [`Job`] at a time, which takes its table along. If a job turns out to be slow,
+//! the host has another thread ask for the next ones, and only that partition waits.
+//!
+//! It works in passes. A pass takes what has arrived, and does it in order, except that a partition
+//! or a connection that has had its slice of the pass goes to the backlog. The backlog then gets a
+//! part of the time, least used first (rule I3).
+
+mod account;
+mod backlog;
+mod expiry;
+mod finish;
+mod job;
+mod schedule;
+mod slot;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use braidstream_replication::{Millis, PartitionId};
+
+pub use self::job::{Finished, Job, Workspace};
+use self::{account::Clients, backlog::Backlog, expiry::Expiry, schedule::Pass, slot::Slot};
+use crate::messages::Pressure;
+use crate::request::ClientId;
+use crate::{
+    Replies, ReplyMemory, RequestBatch, Results, Settings, Table, Tasks, UnixMillis, Usage,
+};
+
+/// A reading of the node's monotonic clock, which [`Millis`] are read from too.
+pub type Nanos = u64;
+const NANOS_PER_MILLI: u64 = 1_000_000;
+
+/// The shard that owns a partition's table.
+#[inline]
+pub fn shard_of(partition: PartitionId, shards: usize) -> usize {
+    usize::from(partition) % shards
+}
+
+/// Whatever drives a [`Shard`]. None of these may wait.
+pub trait ShardHost<T: Table> {
+    fn poll_input(&mut self) -> Option<ShardInput<T>>;
+    /// Cluster time. It never goes backwards.
+    fn unix_time(&mut self) -> UnixMillis;
+    fn send_results(&mut self, results: Results);
+    /// Takes the answers out of `replies`. These are stale reads and refusals, which need no commit.
+    fn send_replies(&mut self, replies: &mut Replies);
+}
+
+pub enum ShardInput<T: Table> {
+    /// From a client port. Each gets exactly one answer, from the shard or from the node.
+    Requests(RequestBatch),
+    Tasks(Tasks<T>),
+}
+
+pub struct Shard<T: Table> {
+    index: usize,
+    settings: Settings,
+    slots: Vec<Slot<T>>,
+    pressure: Pressure,
+    memory: ReplyMemory,
+    now: Nanos,
+    unix_time: UnixMillis,
+
+    pass: Pass<T>,
+    backlog: Backlog,
+    sweep_due: Millis,
+    expiry: Expiry,
+    clients: Clients,
+    running: VecDeque<Running>,
+
+    results: Results,
+    /// When the oldest report in `results` was made.
+    results_since: Nanos,
+    replies: Replies,
+    usage: Usage,
+    weight_done: u64,
+    weight_reported: u64,
+}
+
+/// A job that is under way.
+#[derive(Clone, Copy)]
+struct Running {
+    partition: PartitionId,
+    client: Option<ClientId>,
+    started: Nanos,
+    /// Another thread has asked for a job since.
+    was_overtaken: bool,
+}
+
+impl<T: Table> Shard<T> {
+    /// It holds requests, and then refuses them, until its node has sent it the tables.
+    pub fn new(index: usize, partitions: usize, settings: Settings, memory: ReplyMemory) -> Self {
+        let slots = (index..partitions).step_by(settings.shards).map(|_| Slot::new(&settings));
+        let slots: Vec<_> = slots.collect();
+        Self {
+            index,
+            settings,
+            expiry: Expiry::new(slots.len(), &settings),
+            slots,
+            pressure: Pressure::default(),
+            memory,
+            now: 0,
+            unix_time: 0,
+            pass: Pass::default(),
+            backlog: Backlog::default(),
+            sweep_due: 0,
+            clients: Clients::default(),
+            running: VecDeque::new(),
+            results: Results::default(),
+            results_since: 0,
+            replies: Replies::default(),
+            usage: Usage::default(),
+            weight_done: 0,
+            weight_reported: 0,
+        }
+    }
+
+    /// When to ask for a job again after there was none, if no input comes and no job finishes.
+    pub fn next_deadline(&self) -> Millis {
+        let sweep = if self.backlog.is_empty() { Millis::MAX } else { self.sweep_due };
+        sweep.min(self.expiry.next_deadline())
+    }
+
+    /// The table, unless it is loading or a job has it.
+    pub fn table(&self, partition: PartitionId) -> Option<&T> {
+        self.slots[self.slot_of(partition)].tables.as_ref().map(|tables| &tables.current)
+    }
+
+    #[inline]
+    fn slot_of(&self, partition: PartitionId) -> usize {
+        (u32::from(partition) / self.settings.shards as u32) as usize
+    }
+
+    #[inline]
+    fn millis(&self) -> Millis {
+        self.now / NANOS_PER_MILLI
+    }
+
+    /// Sends what others are waiting for.
+    fn flush(&mut self, host: &mut impl ShardHost<T>) {
+        host.send_replies(&mut self.replies);
+        let unreported = self.weight_done - self.weight_reported;
+        let is_worth_reporting =
+            unreported > self.settings.backlog_bytes / 16 / self.settings.shards as u64;
+        if self.results.reports.is_empty() && !self.results.answers_ping && !is_worth_reporting {
+            return;
+        }
+        let next = self.results.of_like_size();
+        let results = std::mem::replace(&mut self.results, next);
+        self.weight_reported = self.weight_done;
+        let (shard, weight_done, usage) = (self.index, self.weight_done, self.usage);
+        host.send_results(Results { shard, weight_done, usage, ..results });
+    }
+
+    /// The place of `batch` in the results, which keep it in case a request has to be redone.
+    #[inline]
+    fn keep_batch(&mut self, batch: Arc<RequestBatch>) -> u32 {
+        let batches = &mut self.results.batches;
+        if !batches.last().is_some_and(|last| Arc::ptr_eq(last, &batch)) {
+            batches.push(batch);
+        }
+        batches.len() as u32 - 1
+    }
+}

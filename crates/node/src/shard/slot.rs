@@ -1,0 +1,110 @@
+//! What a shard keeps for one partition.
+
+use std::collections::VecDeque;
+
+use braidstream_replication::{Millis, Seqno};
+
+use super::account::Account;
+use super::job::{Tables, TaskWithBytes};
+use crate::messages::{Admission, Gate, Pressure, StaleReads, Term};
+use crate::{Refusal, Request, Settings, Table};
+
+pub(super) struct Slot<T: Table> {
+    /// `None` until it is loaded, and while a job has it.
+    pub tables: Option<Box<Tables<T>>>,
+    pub is_loaded: bool,
+    /// When the latest job took the table.
+    pub taken_at: Millis,
+    pub gate: Gate,
+    /// The last change that was staged in this term, and the last that was applied.
+    pub staged: Seqno,
+    pub applied: Seqno,
+    /// The weight of the changes between those.
+    pub staged_weight: u64,
+    /// Tasks that wait for the table, or for their turn. Requests wait for them.
+    pub tasks: VecDeque<TaskWithBytes<T>>,
+    /// The weight of the tasks that are done, and how much of that the node knows of.
+    pub weight_done: u64,
+    pub weight_reported: u64,
+    pub account: Account,
+    /// Its part of the shard's usage.
+    pub memory_bytes: u64,
+    pub keys: u64,
+}
+
+/// What becomes of a request now.
+pub(super) enum Verdict {
+    Run { is_stale_read: bool },
+    Wait,
+    Refuse(Refusal),
+}
+
+impl<T: Table> Slot<T> {
+    pub fn new(settings: &Settings) -> Self {
+        Self {
+            tables: None,
+            is_loaded: false,
+            taken_at: 0,
+            gate: Gate::closed(settings.hold_limit),
+            staged: 0,
+            applied: 0,
+            staged_weight: 0,
+            tasks: VecDeque::new(),
+            weight_done: 0,
+            weight_reported: 0,
+            account: Account::default(),
+            memory_bytes: 0,
+            keys: 0,
+        }
+    }
+
+    /// Whether the table is at hand, and has had all that the node has sent for it.
+    #[inline]
+    pub fn is_current(&self) -> bool {
+        self.tables.is_some() && self.tasks.is_empty()
+    }
+
+    /// Where the next change would go, if the partition is open.
+    #[inline]
+    pub fn position(&self) -> Option<(Term, Seqno)> {
+        self.gate.term().map(|term| (term, self.staged + 1))
+    }
+
+    /// A request is held only while its answer is on the way (rule H3).
+    #[inline]
+    pub fn judge(
+        &self,
+        request: Request,
+        arrived_at: Millis,
+        pressure: Pressure,
+        settings: &Settings,
+        now: Millis,
+    ) -> Verdict {
+        // The connection that sent a stale read may have sent what is staged, and must then see it.
+        let has_staged = self.gate.term().is_some() && self.staged > self.applied;
+        let is_stale_read = match self.gate.stale_reads {
+            StaleReads::Loading if request.allows_stale => {
+                return Verdict::Refuse(Refusal::Loading);
+            }
+            StaleReads::Serve => request.allows_stale && !has_staged,
+            StaleReads::Loading | StaleReads::LikeOthers => false,
+        };
+        let hold_until = match self.gate.admission {
+            _ if is_stale_read => None,
+            Admission::Moved(active) => return Verdict::Refuse(Refusal::Moved(active)),
+            Admission::HoldUntil(until) => Some(until),
+            Admission::Open { .. } => pressure.hold_until,
+        };
+        let is_overdue = now >= arrived_at + settings.hold_limit;
+        let is_full = !is_stale_read && self.staged_weight >= settings.table_backlog_bytes;
+        let is_stuck = self.tables.is_none() && now >= self.taken_at + settings.stuck_after;
+        match hold_until {
+            Some(until) if !is_overdue && now < until => Verdict::Wait,
+            Some(_) if self.is_loaded => Verdict::Refuse(Refusal::Unavailable),
+            Some(_) => Verdict::Refuse(Refusal::Loading),
+            None if is_overdue || is_stuck => Verdict::Refuse(Refusal::Overloaded),
+            None if is_full || !self.is_current() => Verdict::Wait,
+            None => Verdict::Run { is_stale_read },
+        }
+    }
+}

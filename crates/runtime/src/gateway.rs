@@ -1,0 +1,51 @@
+//! Passes a client port's requests to the table threads, and its admin requests to their server.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use braidstream_cluster::time::ClusterClock;
+use braidstream_net::Login;
+use braidstream_node::{RequestBatch, ShardInput, Table, UnixMillis};
+use braidstream_replication::Millis;
+use tokio::sync::mpsc;
+
+use crate::admin_server::Command;
+use crate::table_threads::ShardQueue;
+use crate::timing::Timing;
+use crate::{AdminAnswer, Gateway};
+
+pub struct NodeGateway<T: Table> {
+    pub shards: Vec<Arc<ShardQueue<T>>>,
+    pub commands: mpsc::Sender<Command>,
+    pub timing: Arc<Timing>,
+    pub clock: ClusterClock,
+}
+
+impl<T: Table> Gateway for NodeGateway<T> {
+    fn shards(&self) -> usize {
+        self.shards.len()
+    }
+
+    fn submit(&self, shard: usize, batch: RequestBatch) {
+        self.shards[shard].send(ShardInput::Requests(batch));
+    }
+
+    fn ask_admin(&self, json: &[u8], login: &Login, answer: AdminAnswer) {
+        match self.commands.try_reserve() {
+            Ok(place) => place.send((json.to_vec(), login.clone(), answer)),
+            Err(_) => answer.send(Err("too many admin requests are in progress".into())),
+        }
+    }
+
+    fn millis(&self, instant: Instant) -> Millis {
+        self.timing.millis(instant)
+    }
+
+    fn unix_time(&self) -> UnixMillis {
+        self.clock.now()
+    }
+
+    fn send_period(&self) -> Duration {
+        self.timing.send_period()
+    }
+}

@@ -1,0 +1,168 @@
+//! The thread that carries the links: it waits for something to happen, and steps the node.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::time::Instant;
+
+use braidstream_cluster::Vitals;
+use braidstream_cluster::raft::Control;
+use braidstream_net::Poller;
+use braidstream_net::links::{Connection, Sockets};
+use braidstream_net::mailbox::Outbox;
+use braidstream_node::{
+    Host, Input, Node, RemoteTable, Replies, Settings, ShardInput, Table, Tasks,
+};
+use braidstream_replication::{Event, Identity, PartitionId, Replicator, Report};
+
+use crate::event_log::EventLog;
+use crate::port::{ClientPort, deliver};
+use crate::table_threads::ShardQueue;
+use crate::timing::Timing;
+
+type Work<T> = Box<dyn FnOnce(&mut Node<T>, &Wiring<T>) + Send>;
+
+/// The queue needs no bound of its own: each sender bounds what it has outstanding.
+pub enum Message<T: Table> {
+    /// The node is registered, as this, in that map.
+    Start(Identity, braidstream_cluster::Map),
+    Input(Input<T>),
+    Connected(Connection),
+    Call(Work<T>),
+    /// The store wants an image. Every step looks for that.
+    Wake,
+    Exit,
+}
+
+/// Runs `work` on the link thread, between two steps. `None` if there is no node, yet or any more.
+pub async fn call<T: Table, R: Send + 'static>(
+    outbox: &Outbox<Message<T>>,
+    work: impl FnOnce(&mut Node<T>, &Wiring<T>) -> R + Send + 'static,
+) -> Option<R> {
+    let (sender, receiver) = tokio::sync::oneshot::channel();
+    outbox.send(Message::Call(Box::new(|node, wiring| drop(sender.send(work(node, wiring))))));
+    receiver.await.ok()
+}
+
+/// What the node is connected to.
+pub struct Wiring<T: Table> {
+    pub sockets: Sockets,
+    pub event_log: EventLog,
+    poller: Poller<Message<T>>,
+    shards: Vec<Arc<ShardQueue<T>>>,
+    port: Arc<dyn ClientPort>,
+    control: Control,
+    timing: Arc<Timing>,
+    inputs: VecDeque<Input<T>>,
+    connections: Vec<Connection>,
+    reports: Vec<(PartitionId, Report)>,
+}
+
+impl<T: Table> Wiring<T> {
+    pub fn new(
+        poller: Poller<Message<T>>,
+        shards: Vec<Arc<ShardQueue<T>>>,
+        port: Arc<dyn ClientPort>,
+        control: Control,
+        timing: Arc<Timing>,
+    ) -> Self {
+        let (sockets, event_log, inputs, connections, reports) = Default::default();
+        Self {
+            sockets,
+            event_log,
+            poller,
+            shards,
+            port,
+            control,
+            timing,
+            inputs,
+            connections,
+            reports,
+        }
+    }
+
+    /// Runs until [`Message::Exit`].
+    pub fn run(mut self, settings: Settings) -> io::Result<()> {
+        let mut node: Option<Node<T>> = None;
+        loop {
+            let now = self.timing.millis(Instant::now());
+            let deadline = match &node {
+                Some(node) if self.sockets.has_work(node.replicator()) => now,
+                Some(node) => node.next_deadline(),
+                None => now + settings.vitals_interval,
+            };
+            self.poller.wait(self.timing.instant(deadline), self.sockets.release())?;
+            self.poller.events().for_each(|event| self.sockets.handle_event(event));
+            while let Some(message) = self.poller.inbox().receive() {
+                match message {
+                    Message::Start(identity, map) => {
+                        node = Some(Node::new(
+                            identity,
+                            settings,
+                            &map,
+                            self.timing.millis(Instant::now()),
+                        ));
+                    }
+                    Message::Input(input) => self.inputs.push_back(input),
+                    Message::Connected(connection) => self.connections.push(connection),
+                    Message::Call(work) => drop(node.as_mut().map(|node| work(node, &self))),
+                    Message::Wake => {}
+                    Message::Exit => return Ok(()),
+                }
+            }
+            if let Some(node) = &mut node {
+                self.step(node)?;
+            }
+        }
+    }
+
+    fn step(&mut self, node: &mut Node<T>) -> io::Result<()> {
+        let now = self.timing.millis(Instant::now());
+        node.step(now, self)?;
+        self.timing.set_confirmation_time(node.confirmation_time());
+        self.shards.iter().for_each(|shard| shard.replace_stuck_leader());
+        self.event_log.summarise(now);
+        if !self.reports.is_empty() {
+            self.control.report(self.reports.drain(..));
+        }
+        Ok(())
+    }
+}
+
+impl<T: Table> Host<T> for Wiring<T> {
+    fn poll_input(&mut self) -> Option<Input<T>> {
+        self.inputs.pop_front()
+    }
+
+    fn receive(&mut self, replicator: &mut Replicator<RemoteTable<T>>) {
+        for connection in self.connections.drain(..) {
+            self.sockets.add(connection, self.poller.registry(), replicator);
+        }
+        self.sockets.receive(replicator);
+    }
+
+    fn transmit(&mut self, replicator: &mut Replicator<RemoteTable<T>>) {
+        self.sockets.transmit(replicator, self.timing.send_period());
+    }
+
+    fn send_tasks(&mut self, shard: usize, tasks: Tasks<T>) {
+        self.shards[shard].send(ShardInput::Tasks(tasks));
+    }
+
+    fn send_replies(&mut self, replies: &mut Replies) {
+        deliver(&*self.port, replies);
+    }
+
+    fn handle_event(&mut self, _: &Replicator<RemoteTable<T>>, event: Event) {
+        self.event_log.record(&event);
+        match event {
+            Event::Report(partition, report) => self.reports.push((partition, report)),
+            Event::LinkDown { link, .. } => self.sockets.remove(link),
+            _ => {}
+        }
+    }
+
+    fn set_vitals(&mut self, vitals: Vitals) {
+        self.control.set_vitals(vitals);
+    }
+}

@@ -1,0 +1,74 @@
+//! Where an application's client port and the runtime meet.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use braidstream_cluster::Map;
+use braidstream_config::Config;
+use braidstream_net::{ClientAccess, Login};
+use braidstream_node::{Answer, Replies, RequestBatch, UnixMillis};
+use braidstream_replication::Millis;
+
+/// The threads that serve clients, as the runtime sees them. None of the calls but `stop` may wait.
+pub trait ClientPort: Send + Sync + 'static {
+    /// Takes answers for the thread that their tickets name.
+    fn deliver(&self, thread: usize, answers: Vec<Answer>);
+    /// Takes each map, before any [`Moved`](braidstream_node::Refusal::Moved) that relies on it.
+    fn publish(&self, map: &Map);
+    fn connections(&self) -> u64;
+    /// Stops reading, and sends the replies that are owed. The node goes on answering meanwhile.
+    fn stop(&self);
+}
+
+/// The node, as its client port sees it. None of the calls waits.
+pub trait Gateway: Send + Sync + 'static {
+    /// A request belongs to the shard that [`braidstream_node::shard_of`] names.
+    fn shards(&self) -> usize;
+    /// The port bounds the requests that it has outstanding.
+    fn submit(&self, shard: usize, batch: RequestBatch);
+    /// Takes the JSON of an admin request.
+    fn ask_admin(&self, json: &[u8], login: &Login, answer: AdminAnswer);
+    /// The reading to date a batch with.
+    fn millis(&self, instant: Instant) -> Millis;
+    /// Cluster time, or 0 while it is not known.
+    fn unix_time(&self) -> UnixMillis;
+    /// The period for a [`Holdback`](braidstream_net::Holdback).
+    fn send_period(&self) -> Duration;
+}
+
+type Respond = Box<dyn FnOnce(Result<Vec<u8>, String>) + Send>;
+
+/// Answers one admin request, from any thread. Dropping it answers with an error.
+pub struct AdminAnswer(Option<Respond>);
+
+impl AdminAnswer {
+    /// `respond` gets the response's JSON, or an error message.
+    pub fn new(respond: impl FnOnce(Result<Vec<u8>, String>) + Send + 'static) -> Self {
+        Self(Some(Box::new(respond)))
+    }
+
+    pub fn send(mut self, response: Result<Vec<u8>, String>) {
+        self.0.take().expect("it is sent once")(response);
+    }
+}
+
+impl Drop for AdminAnswer {
+    fn drop(&mut self) {
+        if let Some(respond) = self.0.take() {
+            respond(Err("the node dropped the admin request".into()));
+        }
+    }
+}
+
+/// What an application opens its port with.
+pub struct PortContext<'a> {
+    pub config: &'a Config,
+    /// Non-blocking, and bound to the node's client address.
+    pub listener: std::net::TcpListener,
+    pub access: ClientAccess,
+    pub gateway: Arc<dyn Gateway>,
+}
+
+pub(crate) fn deliver(port: &dyn ClientPort, replies: &mut Replies) {
+    replies.drain().for_each(|(thread, answers)| port.deliver(thread, answers));
+}

@@ -1,0 +1,200 @@
+//! The threads that run a shard's jobs.
+//!
+//! One thread leads: it takes job after job. A spare one sleeps. Whoever sends the shard something,
+//! and finds that the leader has been in one job for too long, wakes the spare to lead in its place.
+//! So a slow job keeps only its own thread and table, whatever makes it slow (rule I3).
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use braidstream_cluster::time::ClusterClock;
+use braidstream_net::mailbox::Outbox;
+use braidstream_node::{
+    Input, Nanos, Replies, ReplyMemory, Results, Settings, Shard, ShardHost, ShardInput, Table,
+    UnixMillis, Workspace,
+};
+use parking_lot::{Condvar, Mutex};
+
+use crate::link_thread::Message;
+use crate::port::{ClientPort, deliver};
+use crate::timing::Timing;
+
+const TAKEOVER_AFTER: Nanos = 3_000_000;
+/// With this many of a shard's jobs stuck, its other partitions wait too.
+const MAX_THREADS: usize = 32;
+/// Further ones exit when their slow job ends.
+const MAX_SPARES: usize = 2;
+const NO_JOB: Nanos = Nanos::MAX;
+
+/// What waits for a shard. It needs no bound: the port and the node bound what they send.
+pub struct ShardQueue<T: Table> {
+    inputs: Mutex<Inputs<T>>,
+    has_input: Condvar,
+    /// When the leader's job began.
+    job_began: AtomicU64,
+    crew: Mutex<Crew>,
+    needs_leader: Condvar,
+    timing: Arc<Timing>,
+}
+
+struct Inputs<T: Table> {
+    queue: VecDeque<ShardInput<T>>,
+    /// A job has finished on another thread than the leader's.
+    is_rung: bool,
+}
+
+struct Crew {
+    needs_leader: bool,
+    threads: usize,
+    spares: usize,
+}
+
+impl<T: Table> ShardQueue<T> {
+    pub fn new(timing: Arc<Timing>) -> Arc<Self> {
+        Arc::new(Self {
+            inputs: Mutex::new(Inputs { queue: VecDeque::new(), is_rung: false }),
+            has_input: Condvar::new(),
+            job_began: AtomicU64::new(NO_JOB),
+            crew: Mutex::new(Crew { needs_leader: true, threads: 1, spares: 1 }),
+            needs_leader: Condvar::new(),
+            timing,
+        })
+    }
+
+    pub fn send(&self, input: ShardInput<T>) {
+        self.inputs.lock().queue.push_back(input);
+        if !self.has_input.notify_one() {
+            self.replace_stuck_leader();
+        }
+    }
+
+    pub fn replace_stuck_leader(&self) {
+        let began = self.job_began.load(Relaxed);
+        if began != NO_JOB
+            && self.timing.nanos() > began + TAKEOVER_AFTER
+            && self.job_began.compare_exchange(began, NO_JOB, Relaxed, Relaxed).is_ok()
+        {
+            self.crew.lock().needs_leader = true;
+            self.needs_leader.notify_one();
+        }
+    }
+}
+
+/// What a shard talks to.
+pub struct Surroundings<T: Table> {
+    pub queue: Arc<ShardQueue<T>>,
+    pub node: Outbox<Message<T>>,
+    pub port: Arc<dyn ClientPort>,
+    pub clock: ClusterClock,
+}
+
+impl<T: Table> ShardHost<T> for &Surroundings<T> {
+    fn poll_input(&mut self) -> Option<ShardInput<T>> {
+        self.queue.inputs.lock().queue.pop_front()
+    }
+
+    fn unix_time(&mut self) -> UnixMillis {
+        self.clock.now()
+    }
+
+    fn send_results(&mut self, results: Results) {
+        self.node.send(Message::Input(Input::Results(results)));
+    }
+
+    fn send_replies(&mut self, replies: &mut Replies) {
+        deliver(&*self.port, replies);
+    }
+}
+
+pub struct TableThreads<T: Table> {
+    /// Locked between jobs, and so hardly ever by two threads. With it goes the count of leaders.
+    shard: Mutex<(Shard<T>, u64)>,
+    surroundings: Surroundings<T>,
+    memory: ReplyMemory,
+    settings: Settings,
+}
+
+impl<T: Table> TableThreads<T> {
+    pub fn start(
+        shard: Shard<T>,
+        surroundings: Surroundings<T>,
+        memory: ReplyMemory,
+        settings: Settings,
+    ) -> io::Result<()> {
+        Arc::new(Self { shard: Mutex::new((shard, 0)), surroundings, memory, settings }).spawn()
+    }
+
+    fn spawn(self: Arc<Self>) -> io::Result<()> {
+        let run = move || {
+            let mut workspace = Workspace::new(self.memory.clone(), &self.settings);
+            loop {
+                self.await_turn();
+                self.lead(&mut workspace);
+                let mut crew = self.surroundings.queue.crew.lock();
+                if crew.spares >= MAX_SPARES {
+                    return crew.threads -= 1;
+                }
+                crew.spares += 1;
+            }
+        };
+        std::thread::Builder::new().name("table".into()).spawn(run).map(drop)
+    }
+
+    /// Waits as a spare, and leaves another behind.
+    fn await_turn(self: &Arc<Self>) {
+        let queue = &self.surroundings.queue;
+        let mut crew = queue.crew.lock();
+        queue.needs_leader.wait_while(&mut crew, |crew| !std::mem::take(&mut crew.needs_leader));
+        crew.spares -= 1;
+        if crew.spares > 0 || crew.threads >= MAX_THREADS {
+            return;
+        }
+        (crew.threads, crew.spares) = (crew.threads + 1, 1);
+        drop(crew);
+        if let Err(error) = Arc::clone(self).spawn() {
+            tracing::warn!(%error, "cannot start a spare table thread");
+            let mut crew = queue.crew.lock();
+            (crew.threads, crew.spares) = (crew.threads - 1, crew.spares - 1);
+        }
+    }
+
+    /// Returns when another thread has taken over.
+    fn lead(&self, workspace: &mut Workspace<T>) {
+        let (mut host, queue) = (&self.surroundings, &*self.surroundings.queue);
+        let mut state = self.shard.lock();
+        state.1 += 1;
+        let (leader, mut now) = (state.1, queue.timing.nanos());
+        while state.1 == leader {
+            let job = state.0.next_job(now, &mut host);
+            queue.job_began.store(if job.is_some() { now } else { NO_JOB }, Relaxed);
+            if let Some(job) = job {
+                drop(state);
+                let finished = job.run(workspace);
+                (state, now) = (self.shard.lock(), queue.timing.nanos());
+                state.0.finish(finished, now);
+            } else {
+                let deadline = state.0.next_deadline();
+                drop(state);
+                self.sleep(deadline);
+                (state, now) = (self.shard.lock(), queue.timing.nanos());
+            }
+        }
+        drop(state);
+        queue.inputs.lock().is_rung = true;
+        queue.has_input.notify_all();
+    }
+
+    fn sleep(&self, deadline: u64) {
+        let queue = &self.surroundings.queue;
+        let mut inputs = queue.inputs.lock();
+        if inputs.queue.is_empty() && !inputs.is_rung {
+            match deadline {
+                u64::MAX => queue.has_input.wait(&mut inputs),
+                _ => drop(queue.has_input.wait_until(&mut inputs, queue.timing.instant(deadline))),
+            }
+        }
+        inputs.is_rung = false;
+    }
+}

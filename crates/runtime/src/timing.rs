@@ -1,0 +1,44 @@
+//! The node's monotonic clock, and how long its sockets hold sends back.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use braidstream_replication::Millis;
+
+pub struct Timing {
+    started: Instant,
+    send_period_nanos: AtomicU64,
+}
+
+const SENDS_PER_CONFIRMATION: u32 = 4;
+/// Past this, a longer period saves little more.
+const MAX_SEND_PERIOD: Duration = Duration::from_millis(2);
+
+impl Timing {
+    pub fn new() -> Self {
+        Self { started: Instant::now(), send_period_nanos: AtomicU64::new(0) }
+    }
+
+    pub fn nanos(&self) -> u64 {
+        self.started.elapsed().as_nanos() as u64
+    }
+
+    pub fn millis(&self, instant: Instant) -> Millis {
+        instant.saturating_duration_since(self.started).as_millis() as Millis
+    }
+
+    pub fn instant(&self, millis: Millis) -> Instant {
+        self.started + Duration::from_millis(millis)
+    }
+
+    pub fn send_period(&self) -> Duration {
+        Duration::from_nanos(self.send_period_nanos.load(Relaxed))
+    }
+
+    /// A fraction of the time that replies wait for the other copies. So it follows the network and
+    /// the load, and never delays a client that waits for each reply.
+    pub fn set_confirmation_time(&self, time: Duration) {
+        let period = (time / SENDS_PER_CONFIRMATION).min(MAX_SEND_PERIOD);
+        self.send_period_nanos.store(period.as_nanos() as u64, Relaxed);
+    }
+}

@@ -1,0 +1,151 @@
+//! The seat store as an application of the replication layer.
+
+use std::io::{self, ErrorKind};
+
+use braidstream_node::{Application, Call, Digest, Expired, UnixMillis, Upcoming};
+use braidstream_replication::{PartitionId, Seqno, State};
+
+use crate::commands::{Executor, program_keys};
+use crate::resp::Protocol;
+use crate::table::{Prefetcher, Scratch, Table, TableSnapshot, decode_change, digest_mark};
+
+/// Keys that one job may expire.
+const EXPIRY_BUDGET: usize = 256;
+
+/// Its requests are programs, which the client port makes from commands.
+pub struct Seats;
+
+/// What a request's `tag` holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Tag {
+    pub slot: u16,
+    pub protocol: Protocol,
+}
+
+impl From<Tag> for u32 {
+    fn from(tag: Tag) -> Self {
+        Self::from(tag.slot) << 1 | Self::from(tag.protocol == Protocol::Resp3)
+    }
+}
+
+impl From<u32> for Tag {
+    fn from(bits: u32) -> Self {
+        let protocol = if bits & 1 == 1 { Protocol::Resp3 } else { Protocol::Resp2 };
+        Self { slot: (bits >> 1) as u16, protocol }
+    }
+}
+
+impl Application for Seats {
+    type Table = Table;
+
+    fn open(&self, _: PartitionId) -> io::Result<Table> {
+        Ok(Table::default())
+    }
+}
+
+impl braidstream_node::Table for Table {
+    type Snapshot = TableSnapshot;
+    type Workspace = (Executor, Scratch);
+
+    #[inline]
+    fn is_valid_change(change: &[u8]) -> bool {
+        <Self as State>::is_valid_change(change)
+    }
+
+    #[inline]
+    fn evaluate<'w>(
+        &self,
+        call: Call,
+        (executor, scratch): &'w mut Self::Workspace,
+        reply: &mut Vec<u8>,
+    ) -> io::Result<&'w [u8]> {
+        let mut txn = match call.is_stale_read {
+            true => self.begin_stale(call.now, scratch),
+            false => self.begin(call.now, scratch),
+        };
+        executor.set_memory_full(call.is_memory_full);
+        executor.execute(call.body, &mut txn, Tag::from(call.request.tag).protocol, reply);
+        Ok(txn.finish().expect("the executor undoes a change that is too large"))
+    }
+
+    #[inline]
+    fn stage(&mut self, seqno: Seqno, change: &[u8]) -> io::Result<()> {
+        Table::stage(self, seqno, change);
+        Ok(())
+    }
+
+    fn discard_staged(&mut self) {
+        self.discard_pending();
+    }
+
+    #[inline]
+    fn apply(&mut self, seqno: Seqno, change: &[u8]) -> io::Result<()> {
+        State::apply(self, seqno, change);
+        Ok(())
+    }
+
+    fn snapshot(&self, since: Seqno) -> io::Result<TableSnapshot> {
+        Ok(State::snapshot(self, since))
+    }
+
+    fn successor(&self, is_partial: bool) -> io::Result<Self> {
+        Ok(if is_partial { self.fork() } else { Self::default() })
+    }
+
+    fn absorb(&mut self, chunk: &[u8]) -> io::Result<()> {
+        State::absorb(self, chunk).map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
+    }
+
+    fn prefetch<'a>(work: impl Iterator<Item = (&'a Self, Upcoming<'a>)>) {
+        let mut prefetcher = Prefetcher::default();
+        for (table, upcoming) in work {
+            match upcoming {
+                Upcoming::Request(program) => {
+                    program_keys(program).for_each(|key| prefetcher.add(table, key))
+                }
+                Upcoming::Change(change) => prefetcher.add_change(table, change),
+            }
+        }
+        prefetcher.load();
+    }
+
+    fn expire<'w>(
+        &mut self,
+        now: UnixMillis,
+        (_, scratch): &'w mut Self::Workspace,
+    ) -> Expired<'w> {
+        let (expired, mut keys) = (self.expire_due(now, EXPIRY_BUDGET, scratch), 0);
+        if !expired.change.is_empty() {
+            decode_change(expired.change, |_| keys += 1).expect("it was just encoded");
+        }
+        Expired { change: expired.change, keys, more: expired.more }
+    }
+
+    fn forget_before(&mut self, seqno: Seqno, is_awaited: bool) {
+        self.spare_tombstones(is_awaited);
+        self.purge_tombstones(seqno);
+    }
+
+    fn digest_mark(token: u64) -> Option<Vec<u8>> {
+        Some(digest_mark(token))
+    }
+
+    fn take_digest(&mut self) -> Option<Digest> {
+        let mark = self.take_mark()?;
+        Some(Digest {
+            token: mark.token,
+            seqno: mark.seqno,
+            compute: Box::new(|| mark.snapshot.digest()),
+        })
+    }
+
+    #[inline]
+    fn memory_bytes(&self) -> u64 {
+        Table::memory_bytes(self) as u64
+    }
+
+    #[inline]
+    fn key_count(&self) -> u64 {
+        self.len() as u64
+    }
+}
