@@ -16,6 +16,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [tail](tail.md) | A consumer is a replicator that counts for nothing |
 | Control | [elections](elections.md) | When an election may be decided |
 | | [failure-detection](failure-detection.md) | Telling a dead node from a slow one |
+| | [sick-nodes](sick-nodes.md) | Compare delays with the second slowest peer, and hand over without the disk |
 | | [placement](placement.md) | Few peers, contiguous actives, few moves |
 | | [control-plane](control-plane.md) | Raft elections, and the map's way to the nodes |
 | | [forgetful-voters](forgetful-voters.md) | Raft voters with old or empty disks |
