@@ -5,7 +5,9 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
-use crate::site::{Site, eventually};
+use braidstream_runtime::admin::ClusterStatus;
+
+use crate::site::{PATIENCE, Site, eventually};
 
 const HINT: &str = "braidstream found";
 /// Several times what blank nodes need to elect a leader and serve.
@@ -29,11 +31,11 @@ fn wipe_founders(site: &mut Site, founders: u32) {
     site.settle();
     for founder in 0..founders {
         site.wipe(founder);
-        let is_replaced = |status: &braidstream_runtime::admin::ClusterStatus| {
+        let is_replaced = |status: &ClusterStatus| {
             let votes = status.nodes.iter().any(|node| node.raft_voters.contains(&founder));
             status.is_settled() && !status.map.uses(founder) && !votes
         };
-        site.wait_until(crate::site::PATIENCE, is_replaced).unwrap();
+        site.wait_until(PATIENCE, is_replaced).unwrap();
     }
 }
 
@@ -81,7 +83,7 @@ fn wiped_founders_wait_for_the_cluster_that_went_on_without_them() {
         site.run(0, "found")
     });
     assert!(command.contains("already exists"), "{command}");
-    site.wait_until(crate::site::PATIENCE, |it| it.healthy && it.problems.is_empty()).unwrap();
+    site.wait_until(PATIENCE, |it| it.healthy && it.problems.is_empty()).unwrap();
     site.assert_seats_are_held(0);
 }
 
@@ -114,4 +116,21 @@ fn a_raft_file_with_good_checksums_that_cannot_be_decoded_stops_the_start() {
     eventually("the node exits", || !site.is_running(0));
     assert!(site.log_tail(0).contains("cannot decode it"), "{}", site.log_tail(0));
     assert_eq!(fs::read(&path).unwrap(), file);
+}
+
+#[test]
+fn a_cluster_founded_by_mistake_does_no_harm_to_the_real_one() {
+    let mut site = Site::running(3, 3);
+    wipe_founders(&mut site, 3);
+    (3..6).for_each(|id| site.pause(id).unwrap());
+    (0..3).for_each(|id| site.start(id).unwrap());
+    site.found().unwrap();
+    (3..6).for_each(|id| site.resume(id).unwrap());
+    (3..6).for_each(|id| site.wait_for_log(id, "founded separately"));
+    site.assert_seats_are_held(3);
+
+    (0..3).for_each(|id| site.wipe(id));
+    site.start_all().unwrap();
+    site.wait_until(PATIENCE, |it| it.healthy && it.problems.is_empty()).unwrap();
+    site.assert_seats_are_held(0);
 }

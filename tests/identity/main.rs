@@ -1,4 +1,6 @@
 //! Rules N1 and N2 on real nodes: who may found a cluster, and who may speak for a node.
 
+mod copies;
 mod founding;
 mod site;
+mod surroundings;

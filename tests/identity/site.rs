@@ -11,7 +11,7 @@ use braidstream_seats::resp::{Connection, OwnedReply};
 use tempfile::TempDir;
 
 pub const PATIENCE: Duration = Duration::from_secs(60);
-const BINARY: &str = env!("CARGO_BIN_EXE_braidstream");
+pub const BINARY: &str = env!("CARGO_BIN_EXE_braidstream");
 const SEATS: usize = 64;
 
 pub struct Site {

@@ -6,11 +6,14 @@
 //! from the sockets that its [`Door`] accepts, and asks [`ClientAccess`] who they are. Other threads
 //! reach an event loop through its [`mailbox`].
 
+mod acceptor;
 mod access;
+mod complaints;
 mod door;
 mod holdback;
 mod holder;
 pub mod links;
+mod lookup;
 pub mod mailbox;
 mod poller;
 mod stream;
@@ -20,10 +23,13 @@ mod transport;
 use std::io;
 use std::net::SocketAddr;
 
+pub use crate::acceptor::{Acceptor, Incoming};
 pub use crate::access::{ClientAccess, ClientCredentials, Login, NotAdmin};
+pub use crate::complaints::Complaints;
 pub use crate::door::{Door, Place};
 pub use crate::holdback::{Holdback, LastSend};
 pub use crate::holder::{Holder, NODE_NAME, OBSERVER_NAME, name_of_node};
+pub use crate::lookup::connect;
 pub use crate::poller::Poller;
 pub use crate::stream::Stream;
 pub use crate::tls::{CertificateSummary, PortTls, TlsError, certificates, private_key, trusting};

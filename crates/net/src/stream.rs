@@ -34,6 +34,7 @@ pub struct Stream {
     /// Only TLS uses the buffer.
     socket: BufReader<Socket>,
     session: Option<Box<Connection>>,
+    unread: Vec<u8>,
 }
 
 /// Shared, so that a [`Door`](crate::Door) can shut it down from its own thread.
@@ -66,7 +67,13 @@ impl Stream {
         Ok(Self {
             socket: BufReader::with_capacity(capacity, Socket(socket)),
             session: session.map(Box::new),
+            unread: Vec::new(),
         })
+    }
+
+    /// Puts back bytes that were read before the connection became a `Stream`.
+    pub fn with_unread(self, unread: Vec<u8>) -> Self {
+        Self { unread, ..self }
     }
 
     /// For addresses and socket options. Reading or writing it directly would corrupt TLS.
@@ -82,6 +89,14 @@ impl Stream {
 
 impl Read for Stream {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if !self.unread.is_empty() {
+            let count = self.unread.as_slice().read(buffer)?;
+            self.unread.drain(..count);
+            let has_room = count < buffer.len();
+            return Ok(
+                count + if has_room { self.read(&mut buffer[count..]).unwrap_or(0) } else { 0 }
+            );
+        }
         let Some(session) = &mut self.session else { return self.socket.get_mut().read(buffer) };
         let mut filled = 0;
         while filled < buffer.len() {

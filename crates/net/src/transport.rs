@@ -15,7 +15,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use crate::tls::{CertificateSummary, MutualTls, node_name};
 use crate::{Holder, Stream, TlsError};
 
-/// How long a name lookup, connect and TLS handshake may take together.
+/// How long a connect may take, and again a handshake.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Dials and accepts connections between nodes. The default is plain TCP.
@@ -68,16 +68,16 @@ impl Transport {
         self.tls.as_ref().map(|current| current.read().expect("a panic aborts").clone())
     }
 
-    /// Connects to `host:port`, within [`HANDSHAKE_TIMEOUT`].
+    /// [Connects](crate::connect) to `host:port`, and shakes hands.
     pub async fn dial(&self, address: &str) -> io::Result<AsyncStream> {
-        in_time(async {
-            let socket = TcpStream::connect(address).await?;
-            socket.set_nodelay(true)?;
-            let Some(tls) = self.tls() else { return Ok(AsyncStream::Plain(socket)) };
-            let connector = TlsConnector::from(tls.client.clone());
-            AsyncStream::named(connector.connect(node_name(), socket).await?.into())
-        })
-        .await
+        self.secure(crate::connect(address).await?).await
+    }
+
+    /// Shakes hands on a dialed socket, within [`HANDSHAKE_TIMEOUT`].
+    pub async fn secure(&self, socket: TcpStream) -> io::Result<AsyncStream> {
+        let Some(tls) = self.tls() else { return Ok(AsyncStream::Plain(socket)) };
+        let connector = TlsConnector::from(tls.client.clone());
+        AsyncStream::named(in_time(connector.connect(node_name(), socket)).await?.into())
     }
 
     /// Shakes hands on an accepted socket, within [`HANDSHAKE_TIMEOUT`]. Give each call a task of

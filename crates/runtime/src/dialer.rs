@@ -1,46 +1,69 @@
 //! Makes the links' connections: accepts them, and dials the members with higher ids.
 
 use std::collections::BTreeSet;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use braidstream_cluster::Map;
+use braidstream_cluster::raft::Control;
+use braidstream_cluster::{Map, Member};
 use braidstream_config::Config;
 use braidstream_net::links::Connection;
-use braidstream_net::{AsyncStream, Transport};
+use braidstream_net::{Acceptor, Complaints, Incoming, Stream, Transport};
 use braidstream_replication::{NodeId, dials};
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, oneshot, watch};
 
+use crate::link_admission;
+
 const REDIAL_DELAY: Duration = Duration::from_millis(100);
-/// Accepted connections, from members and observers together. Further ones wait.
-const MAX_ACCEPTED: usize = 512;
+const MAX_OBSERVERS: usize = 256;
 
 #[derive(Clone)]
 pub struct Dialer {
     pub config: Arc<Config>,
     pub transport: Transport,
+    pub control: Control,
     /// Passes a connection to the link thread.
     pub hand_over: Arc<dyn Fn(Connection) + Send + Sync>,
 }
 
 impl Dialer {
     pub async fn accept(self, listener: TcpListener) {
-        let slots = Arc::new(Semaphore::new(MAX_ACCEPTED));
-        while let Ok(slot) = Arc::clone(&slots).acquire_owned().await {
-            let Ok((socket, address)) = listener.accept().await else {
-                tokio::time::sleep(REDIAL_DELAY).await;
-                continue;
-            };
-            let this = self.clone();
+        let (mut acceptor, observers) =
+            (Acceptor::new(listener), Arc::new(Semaphore::new(MAX_OBSERVERS)));
+        let complaints = Arc::new(Complaints::new("link"));
+        loop {
+            let incoming = acceptor.accept().await;
+            let (this, observers, complaints) =
+                (self.clone(), observers.clone(), complaints.clone());
             tokio::spawn(async move {
-                match this.transport.accept(socket).await {
-                    Ok(stream) => this.serve(stream, None).await,
-                    Err(error) => tracing::warn!(%address, %error, "refused a link"),
+                let address = incoming.address;
+                if let Err(error) = this.serve_caller(incoming, &observers).await {
+                    complaints.note(&address.to_string(), &error);
                 }
-                drop(slot);
             });
         }
+    }
+
+    async fn serve_caller(&self, incoming: Incoming, observers: &Semaphore) -> io::Result<()> {
+        let admit = async |socket| {
+            let mut stream = self.transport.accept(socket).await?;
+            let mut maps = self.control.maps();
+            let admitted = link_admission::admit(&mut stream, &self.config, &mut maps).await?;
+            Ok((stream, admitted))
+        };
+        let (stream, admitted) = incoming.handshake(admit).await?;
+        // Members need no bound, since each one's new link ends its old one.
+        let _slot =
+            (!admitted.is_member).then(|| observers.try_acquire()).transpose().map_err(|_| {
+                io::Error::new(
+                    ErrorKind::InvalidData,
+                    format!("there are {MAX_OBSERVERS} observers already"),
+                )
+            })?;
+        self.serve(stream.into_mio()?.with_unread(admitted.bytes), None).await;
+        Ok(())
     }
 
     pub async fn dial_members(self, mut maps: watch::Receiver<Map>) {
@@ -63,9 +86,9 @@ impl Dialer {
         loop {
             let has_run = |map: &Map| map.member(peer).is_some_and(|it| it.incarnation > 0);
             let Ok(map) = maps.wait_for(has_run).await.map(|map| map.clone()) else { return };
-            let advertised = &map.member(peer).expect("it has run").info.link_address;
-            let address = self.config.link_route(peer, advertised);
-            match self.transport.dial(&address).await {
+            let member = map.member(peer).expect("it has run");
+            let address = self.config.link_route(peer, &member.info.link_address);
+            match self.dial(member, &address).await {
                 Ok(stream) => self.serve(stream, Some(peer)).await,
                 Err(error) if error.to_string() != last_error => {
                     last_error = error.to_string();
@@ -77,9 +100,16 @@ impl Dialer {
         }
     }
 
+    /// In a copy of a cluster, the map names the original's processes until the copies register.
+    async fn dial(&self, member: &Member, address: &str) -> io::Result<Stream> {
+        if !self.control.confirm(member).await {
+            return Err(io::Error::other("its process does not answer on its control port"));
+        }
+        self.transport.dial(address).await?.into_mio()
+    }
+
     /// Hands the connection to the link thread, and waits until that is done with it.
-    async fn serve(&self, stream: AsyncStream, dialed: Option<NodeId>) {
-        let Ok(stream) = stream.into_mio() else { return };
+    async fn serve(&self, stream: Stream, dialed: Option<NodeId>) {
         let (_on_close, closed) = oneshot::channel();
         (self.hand_over)(Connection { stream, dialed, _on_close });
         closed.await.ok();

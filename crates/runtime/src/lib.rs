@@ -9,6 +9,7 @@ mod credentials;
 mod dialer;
 mod event_log;
 mod gateway;
+mod link_admission;
 mod link_thread;
 pub mod memory;
 mod port;
@@ -130,6 +131,7 @@ async fn serve<A: Application, P: ClientPort>(
     let dialer = Dialer {
         config: Arc::clone(&config),
         transport,
+        control: control.clone(),
         hand_over: Arc::new(move |connection| links.send(Message::Connected(connection))),
     };
     tokio::spawn(follow_maps(admin, dialer, link_listener));

@@ -26,4 +26,6 @@ pub enum Knob {
     /// Reads that touch the first block of the file with this inode fail, with `ReadErrno`.
     UnreadableInode,
     ReadErrno,
+    /// Name lookups take this much longer.
+    LookupMillis,
 }

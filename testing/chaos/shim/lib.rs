@@ -37,6 +37,8 @@ type Pwrite = unsafe extern "C" fn(c_int, *const u8, usize, i64) -> isize;
 type Pread = unsafe extern "C" fn(c_int, *mut u8, usize, i64) -> isize;
 type Read = unsafe extern "C" fn(c_int, *mut u8, usize) -> isize;
 type SyncFile = extern "C" fn(c_int) -> c_int;
+type Lookup =
+    unsafe extern "C" fn(*const c_char, *const c_char, *const c_void, *mut c_void) -> c_int;
 type GetTime = unsafe extern "C" fn(c_int, *mut [i64; 2]) -> c_int;
 
 // SAFETY: each type is that of the C library's function of that name, on a 64-bit Linux.
@@ -51,6 +53,8 @@ static FDATASYNC: LazyLock<SyncFile> = LazyLock::new(|| unsafe { original(c"fdat
 static FSYNC: LazyLock<SyncFile> = LazyLock::new(|| unsafe { original(c"fsync") });
 // SAFETY: as above.
 static GET_TIME: LazyLock<GetTime> = LazyLock::new(|| unsafe { original(c"clock_gettime") });
+// SAFETY: as above.
+static LOOKUP: LazyLock<Lookup> = LazyLock::new(|| unsafe { original(c"getaddrinfo") });
 
 static KNOBS: LazyLock<&[AtomicI64]> = LazyLock::new(|| {
     let file = File::open(std::env::var_os(KNOBS_VARIABLE).expect("the harness sets it"));
@@ -225,4 +229,16 @@ unsafe extern "C" fn clock_gettime(clock: c_int, time: *mut [i64; 2]) -> c_int {
         }
         result
     }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn getaddrinfo(
+    host: *const c_char,
+    service: *const c_char,
+    hints: *const c_void,
+    found: *mut c_void,
+) -> c_int {
+    sleep(Duration::from_millis(knob(Knob::LookupMillis) as u64));
+    // SAFETY: the caller's own arguments.
+    unsafe { LOOKUP(host, service, hints, found) }
 }

@@ -2,7 +2,8 @@
 //!
 //! Blank founders cannot tell a new cluster from one that goes on without them. So a blank log
 //! neither ends a recovery nor wins a vote, until [`found`] has asked all the founders and none
-//! knows of a cluster.
+//! knows of a cluster. If one exists all the same, the two differ in their founding id, and their
+//! nodes refuse each other.
 
 use std::time::Duration;
 
@@ -10,7 +11,9 @@ use futures_util::future::join_all;
 use tokio::time::timeout;
 
 use crate::raft::RequestError;
+use crate::raft::guard::RunId;
 use crate::raft::node::Node;
+use crate::raft::types::FoundingId;
 use crate::raft::wire::{Reply, Request};
 
 const CALL_PATIENCE: Duration = Duration::from_secs(2);
@@ -18,12 +21,12 @@ const ELECTION_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Returns false, having changed nothing, if a founder knows that the cluster exists.
 pub async fn found(node: &Node, dry_run: bool) -> Result<bool, RequestError> {
-    if !ask_founders(node, false).await? {
-        return Ok(false);
-    }
+    let Some(runs) = ask_founders(node, None).await? else { return Ok(false) };
     if !dry_run {
+        // Random, and yet the same for two operators who found at once.
+        let founding = runs.into_iter().fold(0, |id, run| id ^ run);
         // The first ones may elect a leader before the last is asked, so the answers mean nothing.
-        ask_founders(node, true).await?;
+        ask_founders(node, Some(founding)).await.ok();
         let mut feed = node.feed.subscribe();
         let has_map = feed.wait_for(|latest| latest.applied.map.is_bootstrapped());
         timeout(ELECTION_PATIENCE, has_map).await.map_err(|_| RequestError::NoAnswer)?.ok();
@@ -31,44 +34,38 @@ pub async fn found(node: &Node, dry_run: bool) -> Result<bool, RequestError> {
     Ok(true)
 }
 
-/// Returns whether all of them are blank.
-async fn ask_founders(node: &Node, go_ahead: bool) -> Result<bool, RequestError> {
-    if knows_cluster(node) {
-        return Ok(false);
+/// Returns their runs, or `None` if one of them knows of the cluster.
+async fn ask_founders(
+    node: &Node,
+    founding: Option<FoundingId>,
+) -> Result<Option<Vec<RunId>>, RequestError> {
+    if node.admission.knows_cluster() {
+        return Ok(None);
     }
     let asks = node.config.members.iter().map(|founder| async move {
         let reply = if founder.id == node.id {
-            Ok(answer(node, go_ahead))
+            Ok(answer(node, founding).await)
         } else {
-            node.peers.call(founder.id, Request::Found { go_ahead }, CALL_PATIENCE).await
+            node.peers.call(founder.id, Request::Found(founding), CALL_PATIENCE).await
         };
         (founder.id, reply)
     });
-    let mut silent = Vec::new();
+    let (mut runs, mut silent) = (Vec::new(), Vec::new());
     for (founder, reply) in join_all(asks).await {
         match reply {
-            Ok(Reply::Founder { knows_cluster: true }) => return Ok(false),
-            Ok(Reply::Founder { .. }) => {}
-            _ => silent.push(founder),
+            Ok(Reply::Blank(run)) => runs.push(run),
+            Ok(_) => return Ok(None),
+            Err(_) => silent.push(founder),
         }
     }
-    match silent.is_empty() {
-        true => Ok(true),
-        false if go_ahead => Err(RequestError::NoAnswer),
-        false => Err(RequestError::FoundersMissing(silent)),
-    }
+    if silent.is_empty() { Ok(Some(runs)) } else { Err(RequestError::FoundersMissing(silent)) }
 }
 
-pub fn answer(node: &Node, go_ahead: bool) -> Reply {
-    let knows_cluster = knows_cluster(node);
-    if go_ahead && !knows_cluster {
+pub async fn answer(node: &Node, founding: Option<FoundingId>) -> Reply {
+    if let Some(founding) = founding
+        && node.admission.join_founding(founding).await
+    {
         node.voter.allow_founding();
     }
-    Reply::Founder { knows_cluster }
-}
-
-/// Whether this node has been part of the cluster, or has heard from a node that has.
-pub fn knows_cluster(node: &Node) -> bool {
-    let has_history = node.store.state().has_history();
-    has_history || node.route.last_heard().is_some() || node.voter.has_heard_of_a_log()
+    if node.admission.knows_cluster() { Reply::Nothing } else { Reply::Blank(node.run) }
 }

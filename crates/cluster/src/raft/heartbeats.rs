@@ -41,6 +41,9 @@ struct State {
 impl Outbox {
     pub fn open(&self, node: NodeId, incarnation: Incarnation) {
         let mut state = self.state.lock();
+        if state.reporter.is_some() {
+            return;
+        }
         let mut reporter = Reporter::new(node, incarnation);
         reporter.set_vitals(state.vitals.clone().map(|(vitals, _)| vitals).unwrap_or_default());
         state.reporter = Some(reporter);

@@ -10,11 +10,14 @@
 //! openraft logs every failed call to a dead peer. Filter its target out (`openraft=off`): this
 //! crate logs what an operator needs.
 
+mod admission;
+mod directory;
 mod error;
 mod feed;
 mod founding;
 mod framing;
 mod guard;
+mod handshake;
 mod heartbeats;
 mod leader;
 mod node;
@@ -91,6 +94,12 @@ impl Control {
     /// backwards. Versions may be skipped. Clone it out of the borrow, which is cheap.
     pub fn maps(&self) -> watch::Receiver<Map> {
         self.node.map.subscribe()
+    }
+
+    /// Whether the process that the map names as `member` is the one that speaks for it in this
+    /// deployment (N2). Dial its other ports only then.
+    pub async fn confirm(&self, member: &crate::Member) -> bool {
+        self.node.peers.confirm(member.info.id, member.token).await
     }
 
     /// Passes on what this node's copies have to say. Never waits for the network.

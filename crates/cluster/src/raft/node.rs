@@ -13,6 +13,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::raft::admission::Admission;
 use crate::raft::feed::{self, Feed};
 use crate::raft::guard::RunId;
 use crate::raft::heartbeats::{self, Outbox};
@@ -37,7 +38,8 @@ pub struct Node {
     pub settings: Settings,
     pub store: Store,
     pub peers: Arc<Peers>,
-    pub route: Route,
+    pub admission: Arc<Admission>,
+    pub route: Arc<Route>,
     pub feed: Feed,
     pub outbox: Outbox,
     pub voter: Voter,
@@ -66,6 +68,7 @@ impl Node {
         node.spawn_vital(writer.run());
         node.spawn_vital(registration::track_members(node.clone()));
         node.spawn_vital(registration::register_and_publish(node.clone()));
+        node.spawn_vital(registration::until_superseded(node.clone()));
         node.spawn_vital(timekeeping::run(node.clone()));
         node.spawn_vital(voter::run(node.clone()));
         node.spawn(server::serve(node.clone(), listener, transport));
@@ -78,15 +81,18 @@ impl Node {
     fn new(config: &Config, store: Store, transport: Transport) -> Self {
         let (config, stopped) = (Arc::new(config.clone()), CancellationToken::new());
         let rebuild_delay = config.rebuild_delay.as_millis().try_into().unwrap_or(u64::MAX);
-        let run = rand::random();
+        let (run, feed, route) = (rand::random(), Feed::default(), Arc::<Route>::default());
+        let view = (store.clone(), feed.clone(), route.clone());
+        let admission = Arc::new(Admission::new(config.clone(), transport, run, view));
         Self {
             id: config.node_id,
             run,
             settings: Settings { rebuild_delay, ..Settings::default() },
             store,
-            peers: Arc::new(Peers::new(config.clone(), transport, stopped.clone())),
-            route: Route::default(),
-            feed: Feed::default(),
+            peers: Arc::new(Peers::new(admission.clone(), stopped.clone())),
+            admission,
+            route,
+            feed,
             outbox: Outbox::default(),
             voter: Voter::new(run),
             time: Timekeeper::new(),

@@ -6,22 +6,26 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use braidstream_config::Config;
-use braidstream_net::{AsyncStream, Transport};
+use braidstream_net::{AsyncStream, Complaints};
 use braidstream_replication::NodeId;
 use parking_lot::Mutex;
 use tokio::io::{BufReader, ReadHalf, WriteHalf};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::raft::framing::{self, Complaints};
+use crate::raft::admission::Admission;
+use crate::raft::framing;
+use crate::raft::guard::RunId;
+use crate::raft::handshake::Introduction;
 use crate::raft::wire::{Reply, Request};
 
 const MAX_QUEUED_CALLS: usize = 256;
 const MAX_UNANSWERED_CALLS: usize = 1024;
 /// After a cut, a new connection recovers sooner than TCP's backoff on the old one.
 const MAX_SILENCE: Duration = Duration::from_millis(1500);
+/// Before dialing again where one side refused the other, which costs both some work.
+const REFUSAL_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CallError {
@@ -42,9 +46,7 @@ pub struct Peers {
 }
 
 struct Dialer {
-    config: Arc<Config>,
-    transport: Transport,
-    addresses: Mutex<HashMap<NodeId, String>>,
+    admission: Arc<Admission>,
     complaints: Complaints,
 }
 
@@ -56,28 +58,28 @@ struct Unanswered {
 }
 
 impl Peers {
-    pub fn new(config: Arc<Config>, transport: Transport, stopped: CancellationToken) -> Self {
-        let founders = config.members.iter().map(|member| (member.id, member.control.to_string()));
-        let addresses = Mutex::new(founders.collect());
-        let dialer = Dialer { config, transport, addresses, complaints: Complaints::default() };
+    pub fn new(admission: Arc<Admission>, stopped: CancellationToken) -> Self {
+        let dialer = Dialer { admission, complaints: Complaints::new("control") };
         Self { dialer: Arc::new(dialer), queues: Mutex::default(), stopped }
     }
 
     /// Every node whose address is known.
     pub fn known(&self) -> Vec<NodeId> {
-        let mut nodes: Vec<_> = self.dialer.addresses.lock().keys().copied().collect();
-        nodes.sort_unstable();
-        nodes
+        self.dialer.admission.directory.known()
     }
 
-    /// Records an address from the current map, or from the node itself.
-    pub fn set_address(&self, node: NodeId, address: &str) {
-        self.dialer.addresses.lock().insert(node, address.into());
-    }
-
-    /// Records an address that may be out of date, unless one is known.
+    /// Records an address that may be out of date, unless one is recorded.
     pub fn suggest_address(&self, node: NodeId, address: &str) {
-        self.dialer.addresses.lock().entry(node).or_insert_with(|| address.into());
+        self.dialer.admission.directory.suggest(node, address);
+    }
+
+    /// Whether `run` is the process that speaks for `node` here. Calls it, if they have not met.
+    pub async fn confirm(&self, node: NodeId, run: RunId) -> bool {
+        let is_admitted = || self.dialer.admission.directory.admitted(node) == Some(run);
+        if !is_admitted() {
+            self.call(node, Request::Ping, MAX_SILENCE).await.ok();
+        }
+        is_admitted()
     }
 
     pub async fn call(
@@ -106,12 +108,12 @@ impl Dialer {
     async fn serve(self: Arc<Self>, node: NodeId, mut calls: mpsc::Receiver<Call>) {
         while let Some(first) = calls.recv().await {
             let unanswered = Mutex::default();
-            let (cause, undialed) = match self.dial(node).await {
-                Ok(stream) => {
+            let (cause, undialed) = match self.admission.dial(node).await {
+                Ok((stream, peer)) => {
                     let (reader, writer) = tokio::io::split(stream);
                     let Err(cause) = tokio::select! {
-                        ended = send_calls(writer, first, &mut calls, &unanswered) => ended,
-                        ended = receive_replies(reader, &unanswered) => ended,
+                        ended = self.send_calls(writer, first, &mut calls, &unanswered) => ended,
+                        ended = self.receive_replies(reader, &peer, &unanswered) => ended,
                     };
                     (cause, None)
                 }
@@ -124,50 +126,46 @@ impl Dialer {
             for answer in unanswered.into_inner().calls.into_values().chain(unsent) {
                 answer.send(Err(error)).ok();
             }
+            if cause.kind() == ErrorKind::InvalidData {
+                sleep(REFUSAL_DELAY).await;
+            }
         }
     }
 
-    async fn dial(&self, node: NodeId) -> io::Result<AsyncStream> {
-        let advertised = self.addresses.lock().get(&node).cloned().ok_or(ErrorKind::NotFound)?;
-        let mut stream = self.transport.dial(&self.config.control_route(node, &advertised)).await?;
-        match framing::greet(&mut stream, &self.config).await? {
-            greeted if greeted == node => {}
-            other => return Err(framing::invalid(format!("{advertised} belongs to node {other}"))),
+    async fn send_calls(
+        &self,
+        mut writer: WriteHalf<AsyncStream>,
+        first: Call,
+        calls: &mut mpsc::Receiver<Call>,
+        unanswered: &Mutex<Unanswered>,
+    ) -> io::Result<Infallible> {
+        let (mut id, mut call) = (0, first);
+        loop {
+            let (request, answer) = call;
+            if !answer.is_closed() {
+                id += 1;
+                unanswered.lock().add(id, answer, request.is_answered_promptly())?;
+                let request = self.admission.seal(id, request);
+                timeout(MAX_SILENCE, framing::write(&mut writer, &request)).await??;
+            }
+            call = calls.recv().await.ok_or(ErrorKind::Interrupted)?;
         }
-        framing::write(&mut stream, &self.config.me().control.to_string()).await?;
-        Ok(stream)
     }
-}
 
-async fn send_calls(
-    mut writer: WriteHalf<AsyncStream>,
-    first: Call,
-    calls: &mut mpsc::Receiver<Call>,
-    unanswered: &Mutex<Unanswered>,
-) -> io::Result<Infallible> {
-    let (mut id, mut call) = (0, first);
-    loop {
-        let (request, answer) = call;
-        if !answer.is_closed() {
-            id += 1;
-            unanswered.lock().add(id, answer, request.is_answered_promptly())?;
-            timeout(MAX_SILENCE, framing::write(&mut writer, &(id, request))).await??;
-        }
-        call = calls.recv().await.ok_or(ErrorKind::Interrupted)?;
-    }
-}
-
-async fn receive_replies(
-    reader: ReadHalf<AsyncStream>,
-    unanswered: &Mutex<Unanswered>,
-) -> io::Result<Infallible> {
-    let mut reader = BufReader::new(reader);
-    loop {
-        let (id, reply): (u64, Reply) = framing::read(&mut reader).await?;
-        let mut unanswered = unanswered.lock();
-        unanswered.silent_since = None;
-        if let Some(answer) = unanswered.calls.remove(&id) {
-            answer.send(Ok(reply)).ok();
+    async fn receive_replies(
+        &self,
+        reader: ReadHalf<AsyncStream>,
+        peer: &Introduction,
+        unanswered: &Mutex<Unanswered>,
+    ) -> io::Result<Infallible> {
+        let mut reader = BufReader::new(reader);
+        loop {
+            let (id, reply) = self.admission.open(peer, framing::read(&mut reader).await?).await?;
+            let mut unanswered = unanswered.lock();
+            unanswered.silent_since = None;
+            if let Some(answer) = unanswered.calls.remove(&id) {
+                answer.send(Ok(reply)).ok();
+            }
         }
     }
 }

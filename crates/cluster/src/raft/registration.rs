@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use crate::raft::node_info;
 use crate::{CommandError, Map};
+use futures_util::future::join_all;
 use tokio::time::sleep;
 
 use crate::raft::node::Node;
@@ -18,7 +19,7 @@ const VOTER_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Registers, and then publishes each map for as long as this process is the node's latest.
 pub async fn register_and_publish(node: Arc<Node>) -> Result<Infallible, Error> {
-    register(&node).await?;
+    let has_moved = register(&node).await?;
     let mut feed = node.feed.subscribe();
     let mut checked_revision = None;
     loop {
@@ -33,6 +34,10 @@ pub async fn register_and_publish(node: Arc<Node>) -> Result<Infallible, Error> 
         if is_first {
             node.outbox.open(node.id, incarnation);
         }
+        if is_first && has_moved && !confirm_live_members(&node, &map).await {
+            sleep(RETRY_DELAY).await;
+            continue;
+        }
         if map.version() > node.map.borrow().version() {
             node.map.send_replace(map);
         }
@@ -44,7 +49,22 @@ pub async fn register_and_publish(node: Arc<Node>) -> Result<Infallible, Error> 
     }
 }
 
-async fn register(node: &Node) -> Result<(), Error> {
+/// A process that peers no longer admit gets no feed, so they tell it when it dials.
+pub async fn until_superseded(node: Arc<Node>) -> Result<Infallible, Error> {
+    node.admission.superseded.cancelled().await;
+    Err(Error::Superseded)
+}
+
+/// The map of a copied cluster shows the original's processes as alive at first, and would send
+/// the copy's clients to them.
+async fn confirm_live_members(node: &Node, map: &Map) -> bool {
+    let peers = map.members().filter(|it| it.state.is_alive() && it.info.id != node.id);
+    let confirmations = peers.map(|peer| node.peers.confirm(peer.info.id, peer.token));
+    join_all(confirmations).await.into_iter().all(|is_confirmed| is_confirmed)
+}
+
+/// Returns whether the node had another address before.
+async fn register(node: &Node) -> Result<bool, Error> {
     let mut feed = node.feed.subscribe();
     loop {
         let map = feed.borrow_and_update().applied.map.clone();
@@ -57,8 +77,9 @@ async fn register(node: &Node) -> Result<(), Error> {
             continue;
         }
         let (info, replaces) = (node_info(node.config.me()), member.incarnation);
+        let has_moved = info.control_address != member.info.control_address;
         match node.ask(Question::Register { info, token: node.run, replaces }).await {
-            Ok(_) => return Ok(()),
+            Ok(_) => return Ok(has_moved),
             Err(RequestError::Refused(refusal @ CommandError::AddressTaken { .. })) => {
                 return Err(Error::Refused(refusal));
             }
@@ -77,7 +98,7 @@ pub async fn track_members(node: Arc<Node>) -> Result<Infallible, Error> {
         let applied = feed.borrow_and_update().applied.clone();
         for member in applied.map.members() {
             if previous.member(member.info.id).is_none_or(|old| old.info != member.info) {
-                node.peers.set_address(member.info.id, &member.info.control_address);
+                node.admission.directory.record(member.info.id, &member.info.control_address);
             }
         }
         previous = applied.map;

@@ -5,69 +5,81 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use braidstream_net::{AsyncStream, HANDSHAKE_TIMEOUT, Transport};
+use braidstream_net::{Acceptor, AsyncStream, Complaints, Incoming, Transport};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::io::{BufReader, ReadHalf, WriteHalf};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
 
-use crate::raft::framing::{self, Complaints};
+use crate::raft::framing::{self, invalid};
+use crate::raft::handshake::Introduction;
 use crate::raft::node::Node;
 use crate::raft::route::Path;
 use crate::raft::wire::{HOLD, Reply, Request};
 use crate::raft::{founding, voter};
 
+/// From processes that have shown themselves to be of this cluster.
 const MAX_CONNECTIONS: usize = 4096;
 const MAX_CALLS_IN_PROGRESS: usize = 1024;
 const MAX_QUEUED_REQUESTS: usize = 16;
 /// Longer than any call is held, so only an unused or dead connection reaches it.
 const MAX_IDLE: Duration = Duration::from_secs(60);
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 pub async fn serve(node: Arc<Node>, listener: TcpListener, transport: Transport) {
-    let complaints = Arc::new(Complaints::default());
-    let slots = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    while let Ok(slot) = slots.clone().acquire_owned().await {
-        let Ok((socket, address)) = listener.accept().await else {
-            // Out of descriptors, most likely, which passes.
-            sleep(ACCEPT_RETRY_DELAY).await;
-            continue;
-        };
-        let (served, transport, complaints) = (node.clone(), transport.clone(), complaints.clone());
+    let (mut acceptor, slots) =
+        (Acceptor::new(listener), Arc::new(Semaphore::new(MAX_CONNECTIONS)));
+    let complaints = Arc::new(Complaints::new("control"));
+    loop {
+        let incoming = acceptor.accept().await;
+        let (served, transport) = (node.clone(), transport.clone());
+        let (slots, complaints) = (slots.clone(), complaints.clone());
         node.spawn(async move {
-            let Err(cause) = serve_connection(&served, socket, &transport).await;
-            complaints.note(&address.to_string(), &cause);
-            drop(slot);
+            let address = incoming.address;
+            if let Err(cause) = serve_connection(&served, incoming, &transport, &slots).await {
+                complaints.note(&address.to_string(), &cause);
+            }
         });
     }
 }
 
 async fn serve_connection(
     node: &Node,
-    socket: TcpStream,
+    incoming: Incoming,
     transport: &Transport,
-) -> io::Result<Infallible> {
-    let mut stream = transport.accept(socket).await?;
-    let caller = framing::greet(&mut stream, &node.config).await?;
-    let address: String = timeout(HANDSHAKE_TIMEOUT, framing::read(&mut stream)).await??;
-    node.peers.set_address(caller, &address);
+    slots: &Semaphore,
+) -> io::Result<()> {
+    let introduce = async |socket| {
+        let mut stream = transport.accept(socket).await?;
+        let caller = node.admission.introduce(&mut stream, false).await?;
+        Ok((stream, caller))
+    };
+    let (mut stream, caller) = incoming.handshake(introduce).await?;
+    if caller.is_probe {
+        return Ok(());
+    }
+    let _slot = slots.try_acquire().map_err(|_| invalid("there are too many".into()))?;
+    node.admission.answer(&mut stream, &caller).await?;
     let (reader, writer) = tokio::io::split(stream);
     let (sender, requests) = mpsc::channel(MAX_QUEUED_REQUESTS);
-    tokio::select! {
-        ended = read_requests(reader, sender) => ended,
+    let Err(cause) = tokio::select! {
+        ended = read_requests(node, &caller, reader, sender) => ended,
         ended = write_replies(node, writer, requests) => ended,
-    }
+    };
+    Err(cause)
 }
 
 async fn read_requests(
+    node: &Node,
+    caller: &Introduction,
     reader: ReadHalf<AsyncStream>,
     requests: mpsc::Sender<(u64, Request)>,
 ) -> io::Result<Infallible> {
     let mut reader = BufReader::new(reader);
     loop {
         let request = timeout(MAX_IDLE, framing::read(&mut reader)).await??;
+        let request = node.admission.open(caller, request).await?;
         requests.send(request).await.map_err(|_| io::ErrorKind::Interrupted)?;
     }
 }
@@ -81,7 +93,7 @@ async fn write_replies(
     loop {
         tokio::select! {
             Some((id, request)) = requests.recv(), if calls.len() < MAX_CALLS_IN_PROGRESS => {
-                calls.push(async move { (id, handle(node, request).await) });
+                calls.push(async move { node.admission.seal(id, handle(node, request).await) });
             }
             Some(reply) = calls.next() => {
                 timeout(MAX_IDLE, framing::write(&mut writer, &reply)).await??;
@@ -103,7 +115,8 @@ async fn handle(node: &Node, request: Request) -> Reply {
             Reply::Nothing
         }
         Request::Time => Reply::Time(node.time.read()),
-        Request::Found { go_ahead } => founding::answer(node, go_ahead),
+        Request::Found(founding) => founding::answer(node, founding).await,
+        Request::Ping => Reply::Nothing,
         Request::Feed(from) => node.feed.serve(from).await,
         Request::Leader { question, may_relay } => node.answer(question, may_relay).await,
     }

@@ -14,6 +14,8 @@ pub type Raft = openraft::Raft<Types, crate::raft::storage::Machine>;
 /// A term and its candidate. Ballots are totally ordered, so votes never split: of two candidates
 /// in one term, the higher id wins. Each ballot has at most one leader.
 pub type Ballot = alias::LeaderIdOf<Types>;
+/// Tells apart two clusters that were founded from the same configs (N1).
+pub type FoundingId = u64;
 pub type Vote = alias::VoteOf<Types>;
 pub type LogId = alias::LogIdOf<Types>;
 pub type Entry = alias::EntryOf<Types>;

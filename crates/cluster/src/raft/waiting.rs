@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 
 use crate::raft::node::Node;
-use crate::raft::{founding, voter};
+use crate::raft::voter;
 
 /// An ordinary start is over before its first check.
 const LOG_INTERVAL: Duration = Duration::from_millis(500);
@@ -18,10 +18,12 @@ pub fn reason(node: &Node) -> Option<String> {
     }
     let map = node.feed.latest().map;
     let missing = voter::missing_voters(node);
-    Some(if map.is_bootstrapped() && map.member(node.id).is_none() {
+    Some(if let Some((peer, denial)) = node.admission.denial() {
+        format!("is not admitted by node {peer}: {denial}")
+    } else if map.is_bootstrapped() && map.member(node.id).is_none() {
         let address = &node.config.me().client;
         format!("is not a member, and waits for `braidstream rebalance --add {address}`")
-    } else if !founding::knows_cluster(node) {
+    } else if !node.admission.knows_cluster() {
         "is blank, and waits to hear from its cluster; \
          if the cluster is new, start all its founders and run `braidstream found`"
             .into()

@@ -12,12 +12,20 @@ use serde::{Deserialize, Serialize};
 
 use crate::raft::RequestError;
 use crate::raft::guard::{RunId, Stamp};
-use crate::raft::types::{Applied, Ballot, DurableState, Entry, LogId, Types, Vote};
+use crate::raft::types::{Applied, Ballot, DurableState, Entry, FoundingId, LogId, Types, Vote};
 use crate::time::Reading;
 
 /// How long a node holds a call that waits for something to happen.
 pub const HOLD: Duration = Duration::from_secs(5);
 pub const HELD_CALL_PATIENCE: Duration = Duration::from_secs(7);
+
+/// A request or its reply.
+#[derive(Serialize, Deserialize)]
+pub struct Envelope<T> {
+    pub call: u64,
+    pub founding: Option<FoundingId>,
+    pub body: T,
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Request {
@@ -35,17 +43,19 @@ pub enum Request {
     },
     /// Asks what the node's clocks read (T1).
     Time,
-    /// Asks a founder whether the cluster exists. With `go_ahead`, a blank one may then found it.
-    Found {
-        go_ahead: bool,
-    },
+    /// Asks a founder whether it is blank. Given an id, a blank one may then found the cluster.
+    Found(Option<FoundingId>),
+    Ping,
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum Reply {
     Recovery {
         durable_state: DurableState,
+        /// From the Raft membership.
         addresses: Vec<(NodeId, String)>,
+        /// Where the node has reached its peers since it started.
+        found: Vec<(NodeId, String)>,
         stamp: Stamp,
     },
     Raft(RaftReply, Stamp),
@@ -63,9 +73,8 @@ pub enum Reply {
     /// The node passed the question on, and got no answer.
     RelayFailed,
     Time(Reading),
-    Founder {
-        knows_cluster: bool,
-    },
+    /// From a founder that knows of no cluster.
+    Blank(RunId),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use crate::wire::{Direction, EndReason, Hello, LinkMessage, MAX_FRAME_BYTES, Par
 use crate::{Event, FIRST_OBSERVER_ID, LinkError, LinkId, NodeId, State};
 
 /// A stranger cannot make the host buffer more than this.
-const MAX_HELLO_FRAME_BYTES: usize = 1 << 10;
+pub const MAX_HELLO_FRAME_BYTES: usize = 1 << 10;
 
 /// Whether `node` is the one that dials the link to `peer`.
 pub fn dials(node: NodeId, peer: NodeId) -> bool {
@@ -162,7 +162,7 @@ impl<S: State> Replicator<S> {
 }
 
 /// A hello is alone in the first frame.
-fn read_hello(payload: &[u8]) -> Result<Hello, LinkError> {
+pub fn read_hello(payload: &[u8]) -> Result<Hello, LinkError> {
     let mut reader = Reader(payload);
     match Part::read(&mut reader).and_then(LinkMessage::read) {
         Ok(Some(LinkMessage::Hello(hello))) if reader.is_empty() => Ok(hello),

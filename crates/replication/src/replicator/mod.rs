@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 pub use commit::{Admission, Outcome, ReadTicket};
 pub use inspect::{CopyStatus, Counters, LinkStatus};
 pub use journaling::Checkpoint;
-pub use links::dials;
+pub use links::{MAX_HELLO_FRAME_BYTES, dials, read_hello};
 
 use crate::copy::Copy;
 use crate::link::{Link, LinkName};

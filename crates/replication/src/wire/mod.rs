@@ -15,6 +15,7 @@ pub use message::{
 };
 
 pub use crate::record::Record;
+pub use crate::replicator::{MAX_HELLO_FRAME_BYTES, read_hello};
 
 /// Names a stream on its link. The consumer picks it, higher than any that it picked before.
 pub type StreamId = u64;

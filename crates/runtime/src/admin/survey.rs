@@ -84,12 +84,17 @@ fn addresses(map: &Map, answers: &Answers) -> BTreeMap<NodeId, String> {
     answers.values().flatten().flat_map(|status| status.founders.clone()).collect()
 }
 
-/// A member's old address may have passed to a node of another cluster.
+/// A member's old address may have passed to a node of another cluster. And in a copy of a
+/// cluster, the map has the original's addresses until the copies register.
 fn refuse_strangers(seeds: &[String], answers: &mut Answers) {
     let mut seeds = seeds.iter().filter_map(|seed| answers.get(seed)?.as_ref().ok());
-    let Some(ours) = seeds.next().map(|status| status.cluster_id.clone()) else { return };
+    let Some(ours) = seeds.next().cloned() else { return };
+    let is_stranger = |status: &NodeStatus| {
+        let is_shared = |(id, address)| ours.founders.get(id) == Some(address);
+        status.cluster_id != ours.cluster_id || !status.founders.iter().any(is_shared)
+    };
     for (address, answer) in answers {
-        if answer.as_ref().is_ok_and(|status| status.cluster_id != ours) {
+        if answer.as_ref().is_ok_and(is_stranger) {
             *answer = Err(anyhow!("{address} belongs to another cluster"));
         }
     }

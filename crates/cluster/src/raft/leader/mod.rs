@@ -3,13 +3,14 @@
 mod voters;
 mod watch;
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use crate::raft::node_info;
-use crate::{Command, Coordinator, plan_rebalance};
-use braidstream_replication::Millis;
+use crate::{Command, CommandError, Coordinator, NodeInfo, plan_rebalance};
+use braidstream_replication::{Millis, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
@@ -26,6 +27,8 @@ pub struct Leader {
     raft: Raft,
     since: Instant,
     coordinator: Mutex<Coordinator>,
+    /// When each node's last heartbeat came.
+    heard_at: Mutex<BTreeMap<NodeId, Millis>>,
     has_input: Notify,
 }
 
@@ -57,6 +60,7 @@ async fn act(node: &Arc<Node>, raft: &Raft, ballot: Ballot) -> Result<Infallible
         raft: raft.clone(),
         since: Instant::now(),
         coordinator: Mutex::new(coordinator),
+        heard_at: Mutex::default(),
         has_input: Notify::new(),
     });
     tracing::info!(term = ballot.term, "now the Raft leader");
@@ -91,6 +95,17 @@ fn evicts_voter(node: &Node, command: &Command) -> bool {
 }
 
 impl Leader {
+    /// Rule N2: a node takes a new address only once its process at the old one has gone silent.
+    /// The map's word is not enough, since it declares nobody dead while nobody is heard.
+    fn displaces_live_process(&self, node: &Node, info: &NodeInfo, token: u64) -> bool {
+        let heard_at = self.heard_at.lock().get(&info.id).copied().unwrap_or(0);
+        let is_heard = self.now() - heard_at < node.settings.silence_timeout;
+        node.feed.latest().map.member(info.id).is_some_and(|holder| {
+            let is_elsewhere = holder.info.control_address != info.control_address;
+            is_heard && holder.state.is_alive() && holder.token != token && is_elsewhere
+        })
+    }
+
     fn now(&self) -> Millis {
         self.since.elapsed().as_millis() as Millis
     }
@@ -137,10 +152,14 @@ impl Leader {
         let (command, answer) = match question {
             Question::Heartbeat(None) => (None, Answer::Done),
             Question::Heartbeat(Some(heartbeat)) => {
+                self.heard_at.lock().insert(heartbeat.node, self.now());
                 let reply = self.tell(|to| to.handle_heartbeat(heartbeat, self.now()));
                 (None, Answer::Heartbeat(reply))
             }
             Question::Register { info, token, replaces } => {
+                if self.displaces_live_process(node, &info, token) {
+                    return Err(CommandError::Stale.into());
+                }
                 (Some(Command::Register { info, token, replaces }), Answer::Done)
             }
             Question::Health => (None, Answer::Health(self.coordinator.lock().health())),

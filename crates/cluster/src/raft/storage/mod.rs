@@ -68,7 +68,7 @@ impl Store {
             Some(found) => found,
             None => blank,
         };
-        let file = encode(&stored).and_then(|body| FrameFile::create(&path, &body));
+        let file = encode_whole(&stored).and_then(|body| FrameFile::create(&path, &body));
         let file = Mutex::new(file.map_err(failed)?);
         let disk = Arc::new(Disk { path, file, busy_since: Mutex::new(None) });
         let (sender, jobs) = mpsc::channel(MAX_QUEUED_WRITES);
@@ -87,7 +87,9 @@ impl Store {
         let mut state = self.state();
         state.apply(change.clone());
         let write = match change {
-            Change::Purge(_) | Change::Snapshot(_) => Write::Replace(Box::new(state.clone())),
+            Change::Purge(_) | Change::Snapshot(_) | Change::Founding(_) => {
+                Write::Replace(Box::new(state.clone()))
+            }
             change => Write::Append(change),
         };
         permit.send((write, synced));
@@ -150,7 +152,7 @@ impl Disk {
         let mut file = self.file.lock();
         file.check(&self.path)?;
         if let Some(stored) = replacement {
-            *file = FrameFile::create(&self.path, &encode(&stored)?)?;
+            *file = FrameFile::create(&self.path, &encode_whole(&stored)?)?;
         }
         if changes.is_empty() { Ok(()) } else { file.append(&encode(&changes)?) }
     }
@@ -180,12 +182,19 @@ fn load(path: &Path) -> Result<Option<Stored>, Error> {
 
 fn replay(frames: &[&[u8]]) -> Option<Stored> {
     let (first, rest) = frames.split_first()?;
-    let mut stored: Stored = postcard::from_bytes(first).ok()?;
+    let (mut stored, founding): (Stored, _) = postcard::take_from_bytes(first).ok()?;
     for frame in rest {
         let changes: Vec<Change> = postcard::from_bytes(frame).ok()?;
         changes.into_iter().for_each(|change| stored.apply(change));
     }
+    let founding = if founding.is_empty() { None } else { postcard::from_bytes(founding).ok()? };
+    // A founding that left nothing here may have failed. Clusters of the first release have id 0.
+    stored.founding = stored.has_history().then(|| founding.unwrap_or(0));
     Some(stored)
+}
+
+fn encode_whole(stored: &Stored) -> io::Result<Vec<u8>> {
+    encode(&(stored, stored.founding))
 }
 
 fn encode(value: &impl serde::Serialize) -> io::Result<Vec<u8>> {

@@ -8,7 +8,9 @@ use braidstream_replication::NodeId;
 use openraft::{BasicNode, EntryPayload, Membership};
 use serde::{Deserialize, Serialize};
 
-use crate::raft::types::{Applied, Ballot, DurableState, Entry, LogId, StoredMembership, Vote};
+use crate::raft::types::{
+    Applied, Ballot, DurableState, Entry, FoundingId, LogId, StoredMembership, Vote,
+};
 
 /// The first entry of every log. All nodes derive it from their config, so that a first start is
 /// a restart of the whole group, and goes through the same guard. A log that ends here is blank.
@@ -24,6 +26,9 @@ pub struct Stored {
     /// The newest committed voters heard of. A non-voter gets no log, and would otherwise
     /// vouch for voters that were replaced long ago.
     pub heard_membership: StoredMembership,
+    /// Follows the rest in the file, since the first release wrote none.
+    #[serde(skip)]
+    pub founding: Option<FoundingId>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -36,6 +41,7 @@ pub enum Change {
     Purge(LogId),
     Snapshot(Applied),
     Membership(StoredMembership),
+    Founding(FoundingId),
 }
 
 impl Stored {
@@ -53,6 +59,7 @@ impl Stored {
             entries: [Entry { log_id: FOUNDING, payload: EntryPayload::Membership(membership) }]
                 .into(),
             heard_membership: StoredMembership::default(),
+            founding: None,
         }
     }
 
@@ -67,6 +74,7 @@ impl Stored {
             }
             Change::Snapshot(snapshot) => self.keep_snapshot(snapshot),
             Change::Membership(membership) => self.heard_membership = membership,
+            Change::Founding(founding) => self.founding = Some(founding),
         }
     }
 
@@ -82,7 +90,8 @@ impl Stored {
 
     /// Whether a leader's entries have ever reached this disk.
     pub fn has_history(&self) -> bool {
-        !self.durable_state().is_blank || self.heard_membership.log_id().is_some()
+        self.last_log().max(self.snapshot.log_id) > Some(FOUNDING)
+            || self.heard_membership.log_id().is_some()
     }
 
     /// The newest membership that this node knows.

@@ -91,9 +91,8 @@ impl Cluster {
     }
 
     pub fn add_proxies(&mut self) {
-        let targets: Vec<_> =
-            self.configs.iter().map(|c| (c.node_id, c.control_listen())).collect();
-        for config in &mut self.configs {
+        let targets: Vec<_> = (0..).zip(self.configs.iter().map(Config::control_listen)).collect();
+        for (index, config) in (0..).zip(&mut self.configs) {
             for &(node, target) in &targets {
                 let proxy = Proxy::start(target.to_string()).unwrap();
                 config.routes.push(Route {
@@ -101,7 +100,7 @@ impl Cluster {
                     link: None,
                     control: Some(proxy.address().into()),
                 });
-                self.proxies.insert((config.node_id, node), proxy);
+                self.proxies.insert((index, node), proxy);
             }
         }
     }

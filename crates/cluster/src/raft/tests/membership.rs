@@ -32,15 +32,43 @@ fn every_node_registers_and_follows_the_map() {
     }
 }
 
-#[test]
-fn a_process_stops_when_another_starts_as_its_node() {
+/// Node 6's config becomes that of a second node 5, at another address.
+fn cluster_with_twin() -> Cluster {
     let mut cluster = Cluster::new(6, 1);
-    cluster.start_all(0..6);
     let twin = &mut cluster.configs[6];
     twin.listen.control = Some(twin.control_listen());
     twin.members[5].control = twin.join.take().unwrap().control;
     twin.node_id = 5;
-    cluster.start_all([6]);
+    cluster
+}
+
+#[test]
+fn a_second_process_takes_a_name_only_when_its_holder_is_gone() {
+    let mut cluster = cluster_with_twin();
+    let holder = cluster.start_all(0..6)[5];
+    cluster.start(6);
+    let is_in_use = |reason: &String| reason.contains("still runs as node 5");
+    eventually("it is refused", || cluster.control(6).waiting_reason().filter(is_in_use));
+    sleep(A_WHILE);
+    assert_eq!(cluster.incarnation_seen(0, 5), holder);
+    cluster.kill(5);
+    assert!(cluster.registered(6) > holder);
+}
+
+#[test]
+fn a_process_that_was_replaced_while_it_was_cut_off_stops() {
+    let mut cluster = cluster_with_twin();
+    cluster.add_proxies();
+    let holder = cluster.start_all(0..6)[5];
+    cluster.cut(&[5], &[0, 1, 2, 3, 4]);
+    // The others now find the twin where they used to find node 5.
+    let twin = cluster.configs[6].control_listen();
+    for id in 0..5 {
+        cluster.configs[id as usize].routes[5].control = Some(twin.into());
+        cluster.kill(id);
+    }
+    assert!(cluster.start_all([0, 1, 2, 3, 4, 6])[5] > holder);
+    cluster.heal();
     assert_eq!(cluster.on(5, Control::failed), Error::Superseded);
 }
 

@@ -65,10 +65,6 @@ impl Voter {
         self.recovery.send_modify(|_| {});
     }
 
-    pub fn has_heard_of_a_log(&self) -> bool {
-        self.recovery.borrow().as_ref().is_some_and(|it| it.newest_log() > Some(FOUNDING))
-    }
-
     /// A group may go on from a blank log only when it is being founded (N1).
     fn may_build_on(&self, last_log: Option<LogId>) -> bool {
         last_log > Some(FOUNDING) || self.may_found.load(Ordering::Relaxed)

@@ -32,7 +32,8 @@ pub fn answer(node: &Node, run: RunId) -> Reply {
     let state = node.store.state();
     let addresses =
         state.membership().nodes().map(|(id, voter)| (*id, voter.addr.clone())).collect();
-    Reply::Recovery { durable_state: state.durable_state(), addresses, stamp }
+    let found = node.admission.directory.found();
+    Reply::Recovery { durable_state: state.durable_state(), addresses, found, stamp }
 }
 
 /// Asks until enough voters have answered, and returns the ballot to promise.
@@ -104,10 +105,15 @@ pub fn missing(node: &Node) -> Vec<NodeId> {
 /// Returns whether `peer` answered.
 async fn ask(node: &Node, peer: NodeId) -> bool {
     let reply = node.peers.call(peer, Request::Recovery(node.run), PATIENCE).await;
-    let Ok(Reply::Recovery { durable_state, addresses, stamp }) = reply else { return false };
+    let Ok(Reply::Recovery { durable_state, addresses, found, stamp }) = reply else {
+        return false;
+    };
     node.voter.filter.meet(&stamp);
     for (voter, address) in addresses {
         node.peers.suggest_address(voter, &address);
+    }
+    for (other, address) in found {
+        node.admission.directory.report(other, address);
     }
     node.voter.recovery.send_modify(|recovery| {
         if let Some(recovery) = recovery {

@@ -1,0 +1,181 @@
+//! Rule N2: a copy of a node does not displace the original, but a node may move.
+
+use std::process::Command;
+use std::time::Duration;
+
+use braidstream_bench::{Load, Options, WorkloadName};
+use braidstream_config::Member;
+use braidstream_peer::Peer;
+use braidstream_replication::wire::Hello;
+
+use crate::site::{PATIENCE, Site, eventually};
+
+const IN_USE: &str = "still runs as node";
+
+/// The same nodes on other ports, with a copy of their data as it is now. Nothing is started.
+fn copy_of(original: &Site) -> Site {
+    let founders = original.config(0).members.len();
+    let mut copy = Site::new(founders as u32);
+    for id in original.ids() {
+        if id as usize >= founders {
+            copy.add_node().unwrap();
+        }
+        copy.edit_config(id, |config| config.cluster_id = original.config(id).cluster_id).unwrap();
+        let mut cp = Command::new("cp");
+        assert!(
+            cp.arg("-r")
+                .args([original.data_dir(id), copy.data_dir(id)])
+                .status()
+                .unwrap()
+                .success()
+        );
+    }
+    copy
+}
+
+/// Makes the copy's configs name the original's addresses for all the founders but `moved`.
+fn keep_addresses(copy: &mut Site, original: &Site, moved: &[u32]) {
+    for &id in moved {
+        let restore = |members: &mut Vec<Member>| {
+            for member in members.iter_mut().filter(|member| !moved.contains(&member.id)) {
+                *member = original.config(member.id).me().clone();
+            }
+        };
+        copy.edit_config(id, |config| restore(&mut config.members)).unwrap();
+    }
+}
+
+/// Runs `drill` beside a load, after which the map and every link must be what they were.
+fn assert_unnoticed(live: &mut Site, drill: impl FnOnce(&mut Site)) {
+    let state = |live: &Site| {
+        let status = live.admin().status().unwrap();
+        let links = status.nodes.iter().map(|node| (node.counters.links_opened, node.links_up()));
+        (status.map_version, status.raft_leader, Vec::from_iter(links))
+    };
+    let (before, node) = (state(live), live.client_address(1));
+    let (workload, rate) = (WorkloadName::OnSale, Some(2_000));
+    let options = Options { node, workload, rate, duration: 3_600, ..Options::default() };
+    let load = Load::start(options, |_| {}).unwrap();
+    drill(live);
+    load.stop();
+    let report = load.finish().unwrap();
+    assert_eq!(state(live), before);
+    report.verdict().unwrap();
+    assert_eq!(report.total.unanswered, 0, "{}", report.total.error_list());
+    live.assert_seats_are_held(1);
+}
+
+#[test]
+fn a_restore_drill_runs_beside_the_live_cluster() {
+    let mut live = Site::running(3, 2);
+    let mut copy = copy_of(&live);
+    assert_unnoticed(&mut live, |live| {
+        // The first copy has nobody but the live nodes to talk to.
+        copy.start(4).unwrap();
+        std::thread::sleep(Duration::from_secs(1));
+        copy.start_all().unwrap();
+        copy.settle();
+        copy.assert_seats_are_held(0);
+        assert_eq!(copy.call(0, &["SET", "drill", "1"]).as_str(), Some("OK"));
+        assert_eq!(live.call(0, &["SET", "drill", "2", "NX"]).as_str(), Some("OK"));
+        copy.kill_all().unwrap();
+    });
+    live.settle();
+    live.run(0, "verify");
+}
+
+#[test]
+fn a_drill_does_not_take_the_name_of_a_live_node_that_is_down() {
+    let mut live = Site::running(3, 2);
+    let mut copy = copy_of(&live);
+    live.kill(0).unwrap();
+    copy.start(0).unwrap();
+    copy.wait_for_log(0, "one is a copy of the other's cluster");
+    // The live node 4 must stay out of the copy's links, status and redirections.
+    (1..4).for_each(|id| copy.start(id).unwrap());
+    let status = copy.wait_until(PATIENCE, |it| it.links == 6).unwrap();
+    assert_eq!(status.node(4).unwrap().incarnation, 0);
+    assert!(!status.map.is_alive(4));
+    copy.start(4).unwrap();
+    copy.settle();
+    copy.assert_seats_are_held(0);
+
+    live.start(0).unwrap();
+    let status = live.settle();
+    assert!(live.ids().iter().all(|&id| status.address_of(id) == Some(live.client_address(id))));
+    live.run(0, "verify");
+}
+
+#[test]
+fn copies_of_one_node_or_of_a_majority_wait_while_the_originals_run() {
+    let mut live = Site::running(3, 0);
+    for moved in [&[0][..], &[0, 2]] {
+        let mut copy = copy_of(&live);
+        keep_addresses(&mut copy, &live, moved);
+        assert_unnoticed(&mut live, |_| {
+            moved.iter().for_each(|&id| copy.start(id).unwrap());
+            moved.iter().for_each(|&id| copy.wait_for_log(id, IN_USE));
+            assert_eq!(copy.hold_seats(0, "second"), 0);
+        });
+    }
+}
+
+#[test]
+fn a_paused_node_keeps_its_name_and_a_dead_one_may_move() {
+    let mut live = Site::running(3, 0);
+    let mut copy = copy_of(&live);
+    keep_addresses(&mut copy, &live, &[2]);
+    let holder = |live: &Site| live.admin().status().unwrap().map.member(2).unwrap().clone();
+    let before = holder(&live);
+
+    live.pause(2).unwrap();
+    eventually("node 2 is declared dead", || !holder(&live).state.is_alive());
+    copy.start(2).unwrap();
+    copy.wait_for_log(2, IN_USE);
+    live.resume(2).unwrap();
+    live.settle();
+    assert_eq!((holder(&live).info, holder(&live).incarnation), (before.info, before.incarnation));
+
+    live.kill(2).unwrap();
+    eventually("node 2 has moved", || holder(&live).info.client_address == copy.client_address(2));
+    live.settle();
+    live.run(0, "verify");
+
+    // Now the old address is the one that must wait, also after the others have restarted.
+    live.kill_all().unwrap();
+    (0..2).for_each(|id| live.start(id).unwrap());
+    live.settle();
+    live.start(2).unwrap();
+    live.wait_for_log(2, IN_USE);
+}
+
+#[test]
+fn a_stopped_cluster_restarts_on_all_new_addresses() {
+    let mut old = Site::running(3, 3);
+    old.kill_all().unwrap();
+    let mut new = copy_of(&old);
+    new.start_all().unwrap();
+    new.settle();
+    new.assert_seats_are_held(5);
+    new.run(0, "verify");
+}
+
+#[test]
+fn a_link_from_a_process_that_the_map_does_not_name_displaces_nothing() {
+    let mut live = Site::running(3, 0);
+    assert_unnoticed(&mut live, |live| {
+        let config = live.config(2);
+        let current = live.admin().status().unwrap().nodes[0].incarnation;
+        let hello = Hello {
+            cluster: config.cluster_id.0,
+            partitions: config.partitions.into(),
+            node: 0,
+            incarnation: current + 10,
+            dialed: 2,
+            attempt: 1,
+            credit: 1 << 20,
+        };
+        let impostor = Peer::connect(&config.me().link.to_string(), hello);
+        assert!(impostor.and_then(|mut peer| peer.round_trip()).is_err());
+    });
+}
