@@ -16,7 +16,7 @@ fn the_applications_password_looks_and_only_the_admin_password_changes() {
         site.admin("password", look).unwrap();
     }
     let before = site.cluster.admin().status().unwrap().map;
-    for change in ["rebalance --remove 3", "rebalance --cancel"] {
+    for change in ["rebalance --remove 3", "rebalance --cancel", "drain 3"] {
         assert_refused(site.admin("password", change), "needs the admin password");
     }
     let mut application = site.log_in(1, &site.read("password")).unwrap();

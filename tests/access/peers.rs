@@ -1,25 +1,33 @@
 //! What each kind of certificate may do on the link and control ports.
 
-use std::io;
+use std::io::{self, Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
 
-use braidstream_net::{NODE_NAME, Transport};
+use braidstream_cluster::raft::Control;
+use braidstream_config::Config;
+use braidstream_net::{NODE_NAME, Transport, certificates, private_key};
 use braidstream_peer::{frame, parts};
 use braidstream_replication::FIRST_OBSERVER_ID;
 use braidstream_replication::wire::{Hello, LinkMessage, MAX_FRAME_BYTES, split_frame};
+use rustls::crypto::aws_lc_rs;
+use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::Runtime;
 
 use crate::certificates::sign;
-use crate::site::{PATIENCE, Site};
+use crate::site::{PATIENCE, Site, within};
 
 pub const OBSERVER: u32 = FIRST_OBSERVER_ID + 7;
 /// Lower ids dial higher ones.
 const DIALED: u32 = 2;
+/// A welcome node needs a small part of this.
+const REFUSAL_TIME: Duration = Duration::from_secs(2);
 
-/// Whether a node serves a link that claims to be from `node`, as the map now shows it.
-pub fn opens_link(site: &Site, transport: &Transport, node: u32) -> bool {
+/// From `node`, as the map now shows it.
+fn hello(site: &Site, node: u32) -> Hello {
     let (config, map) = (site.config(DIALED), site.cluster.admin().status().unwrap().map);
-    let hello = Hello {
+    Hello {
         cluster: config.cluster_id.0,
         partitions: config.partitions.into(),
         node,
@@ -27,7 +35,12 @@ pub fn opens_link(site: &Site, transport: &Transport, node: u32) -> bool {
         dialed: DIALED,
         attempt: 1 << 40,
         credit: 0,
-    };
+    }
+}
+
+/// Whether a node serves a link that claims to be from `node`.
+pub fn opens_link(site: &Site, transport: &Transport, node: u32) -> bool {
+    let (config, hello) = (site.config(DIALED), hello(site, node));
     let ping = async {
         let mut stream = transport.dial(&config.me().link.to_string()).await?;
         for message in [LinkMessage::Hello(hello), LinkMessage::Ping(1)] {
@@ -43,11 +56,94 @@ pub fn opens_link(site: &Site, transport: &Transport, node: u32) -> bool {
     outcome.expect("the node answers or hangs up").unwrap_or(false)
 }
 
+/// `Transport` would not load a certificate that has no name of the cluster's. A node greets whoever
+/// it takes, and hangs up on the others.
+fn serves_a_stranger(site: &Site, folder: &str) -> bool {
+    let (files, mut roots) = (site.files(folder), RootCertStore::empty());
+    roots.add_parsable_certificates(certificates(&files.ca).unwrap());
+    let (chain, key) = (certificates(&files.cert).unwrap(), private_key(&files.key).unwrap());
+    let tls = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots)
+        .with_client_auth_cert(chain, key);
+    let session = ClientConnection::new(tls.unwrap().into(), NODE_NAME.try_into().unwrap());
+    let socket = TcpStream::connect(site.config(DIALED).link_listen()).unwrap();
+    let mut stream = StreamOwned::new(session.unwrap(), socket);
+    let hello = frame(|out| LinkMessage::Hello(hello(site, OBSERVER)).put(out));
+    stream.write_all(&hello).and_then(|()| stream.read_exact(&mut [0])).is_ok()
+}
+
 fn has_pong(mut bytes: &[u8]) -> bool {
     let payloads = std::iter::from_fn(|| split_frame(&mut bytes, MAX_FRAME_BYTES).unwrap());
     payloads
         .flat_map(parts)
         .any(|(part, _)| LinkMessage::read(part) == Ok(Some(LinkMessage::Pong(1))))
+}
+
+/// Whether a control plane that runs as `node` with this certificate gets an answer from the leader.
+fn reaches_leader(site: &Site, transport: &Transport, node: u32, patience: Duration) -> bool {
+    let data = tempfile::tempdir().unwrap();
+    let config = Config { data_dir: data.path().into(), ..site.config(node) };
+    Runtime::new().unwrap().block_on(async {
+        let control = Control::start(&config, transport.clone()).await.unwrap();
+        let ask = async {
+            while control.cancel_moves().await.is_err() {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        };
+        let is_answered = tokio::time::timeout(patience, ask).await.is_ok();
+        control.stop().await;
+        is_answered
+    })
+}
+
+fn holding(site: &Site, folder: &str) -> Transport {
+    Transport::mutual_tls(&site.files(folder)).unwrap()
+}
+
+#[test]
+fn a_certificate_from_the_ca_does_only_what_its_names_allow() {
+    let mut site = Site::running(3);
+    site.cluster.kill(0).unwrap();
+    sign(&site, "web", &["shop.test"], 100);
+    assert!(!serves_a_stranger(&site, "web") && serves_a_stranger(&site, "observer"));
+    for folder in ["observer", "node1"] {
+        let transport = holding(&site, folder);
+        assert!(opens_link(&site, &transport, OBSERVER), "{folder}");
+        assert!(!opens_link(&site, &transport, 0), "{folder}");
+        assert!(!reaches_leader(&site, &transport, 0, REFUSAL_TIME), "{folder}");
+    }
+    let rightful = holding(&site, "node0");
+    assert!(opens_link(&site, &rightful, 0) && reaches_leader(&site, &rightful, 0, PATIENCE));
+}
+
+#[test]
+fn a_removed_nodes_key_stops_working_until_the_node_is_added_again() {
+    let mut site = Site::running(4);
+    let (key, _tail) = (holding(&site, "node3"), site.tail("node3"));
+    site.set("before");
+    site.wait_for_change("before");
+    site.admin("admin-password", "rebalance --remove 3").unwrap();
+    within(PATIENCE, "the node exits", || !site.cluster.is_running(3));
+    assert!(site.cluster.take_exits().unwrap().iter().all(|(_, status)| status.success()));
+    within(PATIENCE, "its key is refused", || !opens_link(&site, &key, OBSERVER));
+    assert!(!reaches_leader(&site, &key, 3, REFUSAL_TIME));
+    site.set("after");
+    std::thread::sleep(REFUSAL_TIME);
+    assert!(!site.read("changes").contains("after"), "the open links of `tail` were ended");
+
+    site.cluster.kill_all().unwrap();
+    (0..3).for_each(|id| site.cluster.start(id).unwrap());
+    site.settle();
+    assert!(!opens_link(&site, &key, OBSERVER));
+
+    site.cluster.start(3).unwrap();
+    within(PATIENCE, "it says why it waits", || site.cluster.log_tail(3).contains("was removed"));
+    let line = format!("rebalance --add {}", site.cluster.client_address(3));
+    site.admin("admin-password", &line).unwrap();
+    site.settle();
+    assert!(opens_link(&site, &key, OBSERVER));
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Accepts connections from nodes, and bounds those that have not yet said who they are.
+//! Accepts connections from nodes and monitors, and bounds those that have not yet said who they are.
 //!
 //! When the bound is reached one of them is closed, so idle connections neither use up the
 //! descriptors nor keep a peer waiting.
@@ -10,13 +10,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::HANDSHAKE_TIMEOUT;
 
-const MAX_HANDSHAKES: usize = 64;
+const MAX_HANDSHAKES: u64 = 64;
+/// Under a low limit on open files, a port's handshakes get only one in this many.
+const FILES_PER_HANDSHAKE: u64 = 32;
 /// Lets a new connection show its first bytes, and still drains a full backlog within a second.
 const GRACE: Duration = Duration::from_millis(10);
 /// After an error such as running out of descriptors, which passes.
@@ -48,7 +51,9 @@ pub struct Incoming {
 
 impl Acceptor {
     pub fn new(listener: TcpListener) -> Self {
-        Self { listener, slots: Arc::new(Semaphore::new(MAX_HANDSHAKES)), pending: Vec::new() }
+        let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let slots = (files / FILES_PER_HANDSHAKE).clamp(1, MAX_HANDSHAKES) as usize;
+        Self { listener, slots: Arc::new(Semaphore::new(slots)), pending: Vec::new() }
     }
 
     pub async fn accept(&mut self) -> Incoming {

@@ -2,7 +2,7 @@
 
 use std::{fmt, io};
 
-use braidstream_replication::{FIRST_OBSERVER_ID, NodeId};
+use braidstream_replication::NodeId;
 use rustls::client::verify_server_name;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::ParsedCertificate;
@@ -43,12 +43,19 @@ impl Holder {
         }
     }
 
-    /// Whether it may speak as `claimed`. A node may also be an observer.
+    /// Whether it may speak as the node `claimed`. Any holder may be an observer.
     pub fn check_claim(self, claimed: NodeId) -> io::Result<()> {
-        if claimed >= FIRST_OBSERVER_ID || [Self::AnyNode, Self::Node(claimed)].contains(&self) {
+        if [Self::AnyNode, Self::Node(claimed)].contains(&self) {
             return Ok(());
         }
         Err(invalid(format!("the certificate has the name of {self}, not of node {claimed}")))
+    }
+
+    pub fn node(self) -> Option<NodeId> {
+        match self {
+            Self::Node(id) => Some(id),
+            Self::AnyNode | Self::Observer => None,
+        }
     }
 }
 

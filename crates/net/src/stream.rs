@@ -1,6 +1,7 @@
 //! A non-blocking connection for a mio event loop.
 
 use std::io::{self, BufReader, ErrorKind, Read, Write};
+use std::net::Shutdown;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 
@@ -79,6 +80,12 @@ impl Stream {
     /// For addresses and socket options. Reading or writing it directly would corrupt TLS.
     pub fn socket(&self) -> &TcpStream {
         &self.socket.get_ref().0
+    }
+
+    /// Ends the connection from another thread, unless it has been dropped.
+    pub fn closer(&self) -> impl FnOnce() + Send + use<> {
+        let socket = Arc::downgrade(&self.socket.get_ref().0);
+        move || drop(socket.upgrade().map(|socket| socket.shutdown(Shutdown::Both)))
     }
 
     /// Whether bytes are still waiting for `flush`.

@@ -62,7 +62,13 @@ impl Dialer {
                     format!("there are {MAX_OBSERVERS} observers already"),
                 )
             })?;
-        self.serve(stream.into_mio()?.with_unread(admitted.bytes), None).await;
+        let (holder, mut maps) = (stream.holder().node(), self.control.maps());
+        let stream = stream.into_mio()?.with_unread(admitted.bytes);
+        let close = stream.closer();
+        tokio::select! {
+            () = self.serve(stream, None) => {}
+            true = async { maps.wait_for(|map| holder.is_some_and(|node| map.was_removed(node))).await.is_ok() } => close(),
+        }
         Ok(())
     }
 
@@ -105,7 +111,9 @@ impl Dialer {
         if !self.control.confirm(member).await {
             return Err(io::Error::other("its process does not answer on its control port"));
         }
-        self.transport.dial(address).await?.into_mio()
+        let stream = self.transport.dial(address).await?;
+        stream.holder().check_claim(member.info.id)?;
+        stream.into_mio()
     }
 
     /// Hands the connection to the link thread, and waits until that is done with it.

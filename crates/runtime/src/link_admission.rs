@@ -26,12 +26,18 @@ pub async fn admit(
     config: &Config,
     maps: &mut watch::Receiver<Map>,
 ) -> io::Result<Admitted> {
+    let holder = stream.holder();
+    if let Some(node) = holder.node().filter(|&node| maps.borrow().was_removed(node)) {
+        let why = format!("its certificate is that of node {node}, which was removed");
+        return Err(io::Error::new(ErrorKind::InvalidData, why));
+    }
     let bytes = read_first_frame(stream).await?;
     let is_from_node =
         |hello: &Hello| hello.cluster == config.cluster_id.0 && hello.node < FIRST_OBSERVER_ID;
     let Some(hello) = decode(&bytes).filter(is_from_node) else {
         return Ok(Admitted { bytes, is_member: false });
     };
+    holder.check_claim(hello.node)?;
     let latest = |map: &Map, node| map.member(node).map(|member| member.incarnation);
     let map = maps.wait_for(|map| latest(map, hello.node) >= Some(hello.incarnation)).await;
     let map = map.map_err(io::Error::other)?.clone();

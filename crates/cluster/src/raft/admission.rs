@@ -30,6 +30,8 @@ pub struct Admission {
     pub directory: Directory,
     /// Cancelled when a peer says that a newer process has registered as this node.
     pub superseded: CancellationToken,
+    /// Cancelled when a peer says that this process's node has been removed.
+    pub removed: CancellationToken,
     config: Arc<Config>,
     transport: Transport,
     run: RunId,
@@ -62,6 +64,7 @@ impl Admission {
         Self {
             directory: Directory::new(&config),
             superseded: CancellationToken::new(),
+            removed: CancellationToken::new(),
             config,
             transport,
             run,
@@ -104,6 +107,9 @@ impl Admission {
         match &verdict {
             Ok(()) => drop(self.denial.lock().take_if(|(by, _)| *by == node)),
             Err(Denial::Superseded) => self.superseded.cancel(),
+            Err(Denial::Removed { map_version }) if self.registered_before(*map_version) => {
+                self.removed.cancel()
+            }
             Err(denial) => *self.denial.lock() = Some((node, denial.clone())),
         }
         Ok(verdict.map(|()| (stream, peer))?)
@@ -137,6 +143,7 @@ impl Admission {
     /// `dialed` is where this node found the peer, unless the peer called.
     async fn admit(&self, peer: &Introduction, dialed: Option<&str>) -> Result<(), Denial> {
         self.check_deployment(peer)?;
+        self.check_not_removed(peer.node)?;
         if self.directory.admitted(peer.node) == Some(peer.run) {
             return Ok(());
         }
@@ -145,6 +152,21 @@ impl Admission {
         }
         self.directory.admit(peer.node, peer.run, &peer.address);
         Ok(())
+    }
+
+    fn check_not_removed(&self, node: NodeId) -> Result<(), Denial> {
+        let map = self.feed.latest().map;
+        if map.was_removed(node) {
+            Err(Denial::Removed { map_version: map.version() })
+        } else {
+            Ok(())
+        }
+    }
+
+    /// A node that was added again may meet a peer whose map still shows the removal.
+    fn registered_before(&self, map_version: u64) -> bool {
+        let map = self.feed.latest().map;
+        map.incarnation_of(self.config.node_id, self.run).is_some() && map.version() < map_version
     }
 
     /// A cluster's configs list the same founders, give or take a few that have moved.
@@ -243,6 +265,7 @@ impl Admission {
         if self.directory.admitted(peer.node) != Some(peer.run) {
             return Err(io::Error::other("another process now speaks for its node"));
         }
+        self.check_not_removed(peer.node)?;
         if let Some(founding) = founding.filter(|_| !self.has_heard_of_cluster()) {
             let _guard = self.founding_lock.lock().await;
             if self.store.state().founding.is_none() {

@@ -51,6 +51,8 @@ pub enum Denial {
     Unreachable(String),
     #[error("a newer process has registered as the same node")]
     Superseded,
+    #[error("it was removed from the cluster; `braidstream rebalance --add` takes it back")]
+    Removed { map_version: u64 },
 }
 
 impl From<Denial> for io::Error {
@@ -69,7 +71,9 @@ pub async fn exchange(
     stream.write_all(&header).await?;
     framing::write(stream, own).await?;
     read_header(stream, cluster).await?;
-    framing::read_within(stream, MAX_INTRODUCTION_BYTES).await
+    let peer: Introduction = framing::read_within(stream, MAX_INTRODUCTION_BYTES).await?;
+    stream.holder().check_claim(peer.node)?;
+    Ok(peer)
 }
 
 async fn read_header(

@@ -68,7 +68,7 @@ impl Node {
         node.spawn_vital(writer.run());
         node.spawn_vital(registration::track_members(node.clone()));
         node.spawn_vital(registration::register_and_publish(node.clone()));
-        node.spawn_vital(registration::until_superseded(node.clone()));
+        node.spawn_vital(registration::until_turned_away(node.clone()));
         node.spawn_vital(timekeeping::run(node.clone()));
         node.spawn_vital(voter::run(node.clone()));
         node.spawn(server::serve(node.clone(), listener, transport));

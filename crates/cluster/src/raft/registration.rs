@@ -50,9 +50,11 @@ pub async fn register_and_publish(node: Arc<Node>) -> Result<Infallible, Error> 
 }
 
 /// A process that peers no longer admit gets no feed, so they tell it when it dials.
-pub async fn until_superseded(node: Arc<Node>) -> Result<Infallible, Error> {
-    node.admission.superseded.cancelled().await;
-    Err(Error::Superseded)
+pub async fn until_turned_away(node: Arc<Node>) -> Result<Infallible, Error> {
+    tokio::select! {
+        () = node.admission.superseded.cancelled() => Err(Error::Superseded),
+        () = node.admission.removed.cancelled() => Err(Error::Removed),
+    }
 }
 
 /// The map of a copied cluster shows the original's processes as alive at first, and would send

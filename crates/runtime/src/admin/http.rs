@@ -1,6 +1,5 @@
 //! A node's HTTP port: `/metrics`, `/health` and `/ready`.
 
-use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
@@ -9,19 +8,16 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use axum::serve::Listener;
+use braidstream_net::Acceptor;
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpListener;
-use tokio::task::JoinHandle;
 
 use crate::admin::{NodeStatus, metrics};
 
 /// A node that takes longer to describe itself is stuck.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
-/// One more closes the oldest, so idle connections neither use up descriptors nor lock anyone out.
-const MAX_CONNECTIONS: usize = 64;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const OPENMETRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -44,26 +40,20 @@ where
         .route("/metrics", page(|s| ([(CONTENT_TYPE, OPENMETRICS)], metrics(s)).into_response()))
         .route("/health", page(|_| "ok\n".into_response()))
         .route("/ready", page(readiness));
-    serve(listener, router).await
+    serve(Acceptor::new(listener), router).await
 }
 
-async fn serve(mut listener: TcpListener, router: Router) -> ! {
-    let mut open: VecDeque<JoinHandle<_>> = VecDeque::new();
+/// A connection gets one request, and the time and room of a handshake. So idle ones neither use up
+/// the descriptors nor lock anyone out.
+async fn serve(mut acceptor: Acceptor, router: Router) -> ! {
     loop {
-        let (socket, _) = Listener::accept(&mut listener).await;
-        open.retain(|connection| !connection.is_finished());
-        if open.len() >= MAX_CONNECTIONS
-            && let Some(oldest) = open.pop_front()
-        {
-            oldest.abort();
-            oldest.await.ok();
-        }
-        // With one request to a connection, the oldest is the one that has waited longest to ask.
-        let connection = http1::Builder::new()
-            .keep_alive(false)
-            .max_buf_size(MAX_REQUEST_BYTES)
-            .serve_connection(TokioIo::new(socket), TowerToHyperService::new(router.clone()));
-        open.push_back(tokio::spawn(connection));
+        let (incoming, service) =
+            (acceptor.accept().await, TowerToHyperService::new(router.clone()));
+        tokio::spawn(incoming.handshake(async move |socket| {
+            let mut server = http1::Builder::new();
+            server.keep_alive(false).max_buf_size(MAX_REQUEST_BYTES);
+            server.serve_connection(TokioIo::new(socket), service).await.map_err(io::Error::other)
+        }));
     }
 }
 
