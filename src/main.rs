@@ -12,7 +12,6 @@ mod force;
 mod found;
 mod init;
 mod interrupts;
-mod logging;
 mod node;
 mod rebalance;
 mod status;
@@ -39,7 +38,7 @@ enum Command {
     /// Run a local cluster in the foreground
     Dev(dev::Args),
     /// Run one node
-    Node(node::Args),
+    Node(braidstream_runtime::NodeArgs),
     /// Write the configs, certificates and passwords of a cluster, or add a node to them
     Init(init::Args),
     /// Reissue certificates, or replace the CA
@@ -88,10 +87,7 @@ fn main() -> ExitCode {
         Command::Chaos(args) => chaos::run(args),
         Command::Compare(args) => time_load(|| braidstream_bench::compare(args)),
     };
-    logging::finish(
-        result.as_ref().err().map(|error| format!("error: {error:#}\n")).unwrap_or_default(),
-    );
-    if result.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    braidstream_runtime::exit_code(result)
 }
 
 /// A load thread's stalls would count as the cluster's latency.

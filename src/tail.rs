@@ -9,10 +9,10 @@ use std::time::Duration;
 use anyhow::Result;
 use braidstream_config::LogFormat;
 use braidstream_net::Transport;
+use braidstream_runtime::logging;
 use braidstream_tail::{Consumer, Output};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
-use crate::logging;
 use crate::target::Target;
 
 const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(100);

@@ -121,6 +121,22 @@ pub enum Refusal {
     Ambiguous,
 }
 
+impl Refusal {
+    /// A code and a reason, for a client. `Moved` gets this only if the active's address is unknown.
+    pub fn message(self) -> &'static str {
+        match self {
+            Self::Moved(_) | Self::Unavailable => {
+                "TRYAGAIN the partition has no majority now; nothing was applied"
+            }
+            Self::Overloaded => {
+                "TRYAGAIN slow requests or large replies are in the way; nothing was applied"
+            }
+            Self::Loading => "LOADING this copy has not caught up yet",
+            Self::Ambiguous => "AMBIGUOUS no majority confirmed the write; it may still apply",
+        }
+    }
+}
+
 /// Every request gets exactly one, in any order.
 #[derive(Debug)]
 pub struct Answer {

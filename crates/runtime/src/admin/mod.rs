@@ -8,7 +8,7 @@ mod cluster_status;
 mod conditions;
 mod credential_status;
 mod found;
-mod framing;
+pub mod framing;
 mod http;
 mod lag;
 mod metrics;

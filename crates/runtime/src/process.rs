@@ -1,0 +1,102 @@
+//! A node's process: its flags, its log, its pid file and its open-file limit.
+
+use std::fs::{File, TryLockError};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, bail};
+use braidstream_config::{Config, DEFAULT_MAX_CONNECTIONS};
+use braidstream_node::Application;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::{ClientPort, Credentials, PortContext, logging};
+
+/// Files and sockets other than clients' connections.
+const OWN_FILES: u64 = 1024;
+
+/// The flags of a program that runs a node.
+#[derive(clap::Args)]
+pub struct NodeArgs {
+    /// The node's config file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+
+    /// Only check the config and the files that it names
+    #[arg(long)]
+    check: bool,
+
+    /// What to log, as in "debug" or "info,openraft=warn"
+    #[arg(long, value_name = "FILTER", env = "BRAIDSTREAM_LOG")]
+    #[arg(default_value = "info,openraft=off")]
+    log: String,
+}
+
+impl NodeArgs {
+    /// Prepares the process and [runs](crate::run) the node. Pass the result to [`exit_code`].
+    pub fn run<A: Application, P: ClientPort>(
+        self,
+        open_application: impl FnOnce(&Config) -> Result<A>,
+        open_port: impl FnOnce(PortContext) -> io::Result<P>,
+    ) -> Result<()> {
+        logging::start_writer()?;
+        let mut config = Config::load(&self.config)?;
+        if self.check {
+            return check(&config);
+        }
+        logging::subscribe(&self.log, config.log_format)?;
+        let _pid_file = config.pid_file.as_deref().map(claim_pid_file).transpose()?;
+        config.max_connections = make_room_for_connections(config.max_connections)?;
+        let application = open_application(&config)?;
+        crate::run(&self.config, config, application, open_port)
+    }
+}
+
+/// Writes the log's last lines and any error to standard error. Return the result from `main`.
+pub fn exit_code(result: Result<()>) -> ExitCode {
+    logging::finish(
+        result.as_ref().err().map(|error| format!("error: {error:#}\n")).unwrap_or_default(),
+    );
+    if result.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn check(config: &Config) -> Result<()> {
+    for warning in Credentials::load(config)?.status().warnings() {
+        logging::finish(format!("warning: this node {warning}\n"));
+    }
+    let (id, cluster, data) = (config.node_id, config.cluster_id, config.data_dir.display());
+    let address = &config.me().client;
+    let summary = format!("node {id} of cluster {cluster} at {address}, with data in {data}");
+    match writeln!(io::stdout(), "{summary}") {
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
+/// The lock keeps a second process, which will be refused anyway, from overwriting the first's id.
+fn claim_pid_file(path: &Path) -> Result<File> {
+    let unwritable = || format!("cannot write the pid file {}", path.display());
+    let mut file = File::options().create(true).append(true).open(path).with_context(unwritable)?;
+    match file.try_lock() {
+        Err(TryLockError::WouldBlock) => {
+            bail!("this node is already running; its process id is in {}", path.display())
+        }
+        locked => locked.with_context(unwritable)?,
+    }
+    file.set_len(0).with_context(unwritable)?;
+    file.write_all(format!("{}\n", std::process::id()).as_bytes()).with_context(unwritable)?;
+    Ok(file)
+}
+
+/// Raises the open-file limit, and returns how many clients fit under it. Clients must never take
+/// the descriptors that the log needs.
+fn make_room_for_connections(wanted: usize) -> Result<usize> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
+        .context("cannot raise the open-file limit")?;
+    let room = maximum.map_or(u64::MAX, |files| files - OWN_FILES.min(files / 2));
+    if room < wanted as u64 && wanted != DEFAULT_MAX_CONNECTIONS {
+        tracing::warn!(wanted, room, "the open-file limit lowers max_connections");
+    }
+    Ok(room.min(wanted as u64) as usize)
+}
