@@ -20,6 +20,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [placement](placement.md) | Few peers, contiguous actives, few moves |
 | | [control-plane](control-plane.md) | Raft elections, and the map's way to the nodes |
 | | [forgetful-voters](forgetful-voters.md) | Raft voters with old or empty disks |
+| | [identity](identity.md) | Founding by command, and telling a node from its copy |
 | | [cluster-time](cluster-time.md) | Nodes take the time from each other, and only slew toward their wall clocks |
 | Speed | [threads](threads.md) | One event loop with helpers, not shards |
 | | [pacing](pacing.md) | Pause between turns: briefly among near peers, longer among distant ones |

@@ -25,7 +25,7 @@ its earlier requests. If it has already counted one toward an open majority, it 
 because openraft cannot take a reply back. That costs one election.
 
 A first start is the same case. Every node derives the first log entry from its config, so there is
-no bootstrap step that an emptied founder could run again.
+no bootstrap step, though a blank group [waits for an operator](identity.md).
 
 ## Options (reasoned, not built)
 
@@ -67,6 +67,6 @@ process. Those are reasoned; the first is also covered by unit and socket tests.
   vote and has caught up.
 - Keeping each voter's first answer looked safest. But that answer can name an unsynced entry, which
   a crash then drops, and two voters would wait for each other for ever. The lowest answer is kept.
-- A sole voter has nobody to ask. If a cluster has grown from one node and that founder is emptied, it
-  listens for 500 ms for the others. If it is also cut off from all of them, it founds a second
-  group. So the node now refuses to grow a cluster that has one founder ([audit](audit.md)).
+- A sole voter has nobody to ask. If a cluster has grown from one node and that founder is restored, it
+  listens for 500 ms for the others. If it is also cut off from all of them, it leads a second
+  group. So the node now refuses to grow a cluster that has one founder ([identity](identity.md)).

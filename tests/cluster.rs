@@ -97,6 +97,18 @@ fn a_node_is_added_and_another_removed() {
 }
 
 #[test]
+fn a_cluster_founded_with_one_node_refuses_to_grow() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut cluster = start(folder.path(), 1);
+    let added = cluster.add_node().unwrap();
+    cluster.start(added).unwrap();
+    let (node, added) = (cluster.client_address(0), cluster.client_address(added));
+    let (succeeded, output) = attempt(&format!("rebalance --node {node} --add {added}"));
+    assert!(!succeeded && output.contains("cannot grow"), "{output}");
+    assert_eq!(cluster.admin().status().unwrap().nodes.len(), 1);
+}
+
+#[test]
 fn partitions_that_lost_two_copies_wait_until_an_operator_accepts_the_loss() {
     let folder = tempfile::tempdir().unwrap();
     let mut cluster = start(folder.path(), 5);

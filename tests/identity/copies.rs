@@ -15,7 +15,8 @@ const IN_USE: &str = "still runs as node";
 /// The same nodes on other ports, with a copy of their data as it is now. Nothing is started.
 fn copy_of(original: &Site) -> Site {
     let founders = original.config(0).members.len();
-    let mut copy = Site::new(founders as u32);
+    // In the gaps of the original's block of ports, since a machine has only so many blocks.
+    let mut copy = Site::at(Some(original.base_port() + 100), founders as u32);
     for id in original.ids() {
         if id as usize >= founders {
             copy.add_node().unwrap();

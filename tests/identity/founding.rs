@@ -43,7 +43,7 @@ fn wipe_founders(site: &mut Site, founders: u32) {
 fn blank_nodes_say_what_they_wait_for_until_they_are_founded_once() {
     let mut site = Site::new(3);
     (0..2).for_each(|id| site.start(id).unwrap());
-    site.wait_for_log(0, HINT);
+    (0..2).for_each(|id| site.wait_for_log(id, HINT));
     let refusal = site.admin().found(false).unwrap_err().to_string();
     assert!(refusal.contains("founders [2] do not answer"), "{refusal}");
 
@@ -88,16 +88,12 @@ fn wiped_founders_wait_for_the_cluster_that_went_on_without_them() {
 }
 
 #[test]
-fn a_cluster_of_one_grows_and_then_outlives_its_founders_disk() {
-    let mut site = Site::running(1, 2);
-    site.kill_all().unwrap();
+fn the_wiped_node_of_a_cluster_of_one_does_not_serve_as_an_empty_one() {
+    let mut site = Site::running(1, 0);
     site.wipe(0);
     site.start(0).unwrap();
     site.wait_for_log(0, HINT);
     assert_eq!(site.hold_seats(0, "second"), 0);
-    site.start_all().unwrap();
-    site.settle();
-    site.assert_seats_are_held(0);
 }
 
 #[test]
@@ -126,7 +122,7 @@ fn a_cluster_founded_by_mistake_does_no_harm_to_the_real_one() {
     (0..3).for_each(|id| site.start(id).unwrap());
     site.found().unwrap();
     (3..6).for_each(|id| site.resume(id).unwrap());
-    (3..6).for_each(|id| site.wait_for_log(id, "founded separately"));
+    (0..3).for_each(|id| site.wait_for_log(id, "founded separately"));
     site.assert_seats_are_held(3);
 
     (0..3).for_each(|id| site.wipe(id));

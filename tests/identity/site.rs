@@ -22,9 +22,13 @@ pub struct Site {
 impl Site {
     /// The configs of `founders` nodes, none of them running.
     pub fn new(founders: u32) -> Self {
+        Self::at(None, founders)
+    }
+
+    pub fn at(base_port: Option<u16>, founders: u32) -> Self {
         let _folder = tempfile::tempdir().unwrap();
         let plan = Plan::new(BINARY, _folder.path());
-        let plan = Plan { nodes: Some(founders), partitions: Some(32), ..plan };
+        let plan = Plan { nodes: Some(founders), partitions: Some(32), base_port, ..plan };
         Self { cluster: Cluster::open(plan).unwrap(), _folder }
     }
 

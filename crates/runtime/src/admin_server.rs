@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use crate::admin::{Digest, NodeStatus, Operation, Request, Response};
 use anyhow::Context;
+use braidstream_cluster::Rebalance;
 use braidstream_cluster::raft::{Control, RequestError};
 use braidstream_net::Login;
 use braidstream_net::mailbox::Outbox;
@@ -20,6 +21,9 @@ use crate::{AdminAnswer, ClientPort, Credentials};
 
 /// Commands that wait to be started. Further ones get an error.
 pub const MAX_QUEUED_COMMANDS: usize = 256;
+
+const SOLE_FOUNDER: &str = "a cluster of one node cannot grow: with its disk restored to before then, \
+    that node would know of no others, and would serve old data; found one with at least 3 nodes";
 
 /// A request's JSON, who sent it, and where its answer goes.
 pub type Command = (Vec<u8>, Login, AdminAnswer);
@@ -59,6 +63,12 @@ impl<T: Table> Admin<T> {
             }
             Request::Map => Response::Map(self.control.maps().borrow().clone()),
             Request::Found { dry_run } => Response::Founded(self.control.found(dry_run).await?),
+            Request::Operate(Operation::Rebalance {
+                request: Rebalance::EvenOut { add, .. },
+                ..
+            }) if !add.is_empty() && self.control.maps().borrow().members().count() == 1 => {
+                anyhow::bail!(SOLE_FOUNDER)
+            }
             Request::Operate(operation) => self.operate(operation).await?,
             Request::Mark { token, partitions } => {
                 let mut partitions = self.checked(partitions)?;

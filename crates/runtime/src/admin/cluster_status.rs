@@ -125,8 +125,7 @@ impl ClusterStatus {
     fn judge_partitions(&mut self) {
         let mut problems = Vec::new();
         if !self.map.is_bootstrapped() {
-            problems
-                .push("no node has a cluster map yet; a new cluster waits for its founders".into());
+            problems.push("no node has a cluster map yet".into());
         }
         if self.without_active > 0 {
             let electing = self.map.partitions().filter(|(_, entry)| entry.active().is_none());
