@@ -32,3 +32,9 @@ fn wrong_clocks_and_changes_of_members_break_no_promise() {
         assert!(text.contains(kind), "{text}");
     }
 }
+
+#[test]
+fn impostors_go_unnoticed() {
+    let text = pass(2, "impostor-some,blank-founders");
+    assert!(text.contains("impostor-some") && text.contains("blank-founders"), "{text}");
+}

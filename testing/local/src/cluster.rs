@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fmt::Display;
-use std::fs::{self, File};
+use std::fs;
 use std::path::PathBuf;
-use std::process::{Command, ExitStatus, Stdio};
+use std::process::ExitStatus;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -147,10 +147,7 @@ impl Cluster {
 
     /// Starts a node, appending its output to its `log`. Returns without waiting for it.
     pub fn start(&mut self, id: u32) -> Result<()> {
-        let log = File::options().create(true).append(true).open(self.folder.log_path(id))?;
-        let mut command = Command::new(&self.binary);
-        command.arg("node").arg("--config").arg(self.folder.config_path(id));
-        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        let mut command = self.folder.node_command(&self.binary, id)?;
         let cannot_run = format!("cannot run {}", self.binary.display());
         ensure!(!self.is_running(id), "node {id} is already running");
         let node = self.node(id)?;

@@ -1,10 +1,11 @@
 //! A cluster's folder: `node<id>/config.toml`, with the node's other files beside it.
 
 use std::collections::BTreeMap;
-use std::fs::{self, DirBuilder};
+use std::fs::{self, DirBuilder, File};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use braidstream_config::{
@@ -28,6 +29,15 @@ impl Folder {
 
     pub fn log_path(&self, id: u32) -> PathBuf {
         self.node_dir(id).join("log")
+    }
+
+    /// Runs a node, appending its output to its log.
+    pub fn node_command(&self, binary: &Path, id: u32) -> Result<Command> {
+        let log = File::options().create(true).append(true).open(self.log_path(id))?;
+        let mut command = Command::new(binary);
+        command.arg("node").arg("--config").arg(self.config_path(id));
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        Ok(command)
     }
 
     /// The configs that are there, by node id, with their paths as written.

@@ -52,6 +52,9 @@ fn check_blocks(path: &Path) -> Result<Findings> {
     if findings.sections < notes.final_reads.len() as u64 || findings.writes() == 0 {
         findings.violate(Promise::Complete, || "sections are missing, or wrote nothing".into());
     }
+    if notes.final_reads.is_empty() {
+        findings.violate(Promise::Complete, || "no section was read at the end".into());
+    }
     findings.conclude();
     Ok(findings)
 }
@@ -101,6 +104,8 @@ fn broken_promise(section: &Section, notes: &Notes) -> Option<Promise> {
         took: 0,
     });
     match judge(&operations) {
+        // A run that stopped before its final reads is reported once, not for each section.
+        Verdict::Legal if notes.final_reads.is_empty() => None,
         Verdict::Legal => final_read.is_none().then_some(Promise::Complete),
         Verdict::Unfinished => Some(Promise::Complete),
         Verdict::Illegal => Some(diagnose(&operations)),

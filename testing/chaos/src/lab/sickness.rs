@@ -1,7 +1,5 @@
 //! Faults that leave a node alive but unwell, until [`Lab::repair`].
 
-use std::fs::File;
-use std::process::{Command, Stdio};
 use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::thread::{JoinHandle, sleep};
 use std::time::Duration;
@@ -69,12 +67,10 @@ impl Lab {
         self.cluster.kill(node)?;
         self.turn(node, Knob::ReadsStalled, 1)?;
         let (binary, env) = (self.binary.clone(), self.cluster.env(node)?.clone());
-        let config = self.cluster.folder().config_path(node);
-        let log = File::options().append(true).open(self.cluster.folder().log_path(node))?;
+        let folder = self.cluster.folder().clone();
         self.routines.push(Routine::start(CRASH_LOOP_REST, move || {
-            let mut command = Command::new(&binary);
-            command.args(["node", "--config"]).arg(&config).envs(&env);
-            command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log.try_clone()?);
+            let mut command = folder.node_command(&binary, node)?;
+            command.envs(&env);
             let _killed_when_dropped = Process::spawn(command)?;
             sleep(CRASH_LOOP_RUN);
             Ok(())

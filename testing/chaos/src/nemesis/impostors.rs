@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use braidstream_bench::client::Client;
-use braidstream_config::{Address, Config, Listen, Member};
-use braidstream_local::{Cluster, Folder, MAX_NODES, Plan, PortBlock};
+use braidstream_config::{Address, Config, Listen};
+use braidstream_local::{Folder, Process};
 use braidstream_runtime::admin::ClusterStatus;
 use braidstream_seats::resp::Value;
 use rand::RngExt;
@@ -13,6 +13,9 @@ use rand::seq::IndexedRandom;
 
 use super::trials::SILENCE_LIMIT;
 use super::{Kind, Nemesis, disks};
+
+/// Where the ports start that a cluster's block leaves free.
+const SPARE_PORTS_OFFSET: u16 = 800;
 
 impl Nemesis {
     /// The live cluster must not notice them: no client error, no new run of a node, no new link.
@@ -22,11 +25,12 @@ impl Nemesis {
             let (before, nodes) = (this.lab.cluster.admin().status()?, this.choose_originals(kind));
             this.note_fault(this.history.now(), &kind.name(), "alone", &nodes)?;
             let folder = Folder(this.lab.cluster.folder().0.join("impostors"));
-            let mut impostors = this.copy_nodes(&folder, &nodes, kind != Kind::BlankFounders)?;
-            impostors.start_stopped()?;
+            this.copy_nodes(&folder, &nodes, kind != Kind::BlankFounders)?;
+            let start = |&node| Ok(Process::spawn(folder.node_command(this.lab.binary(), node)?)?);
+            let impostors: Vec<_> = nodes.iter().map(start).collect::<Result<_>>()?;
             this.sleep_between(3000, 6000)?;
             if kind == Kind::BlankFounders {
-                refuse_writes(&impostors)?;
+                refuse_writes(&folder)?;
             }
             let (before, after) = (runs(&before), runs(&this.lab.cluster.admin().status()?));
             ensure!(before == after, "impostors changed the nodes' (id, incarnation, links opened) from {before:?} to {after:?}");
@@ -47,8 +51,9 @@ impl Nemesis {
     }
 
     /// The copies have new ports, and know all other nodes by their live addresses.
-    fn copy_nodes(&self, folder: &Folder, nodes: &[u32], with_data: bool) -> Result<Cluster> {
-        let (ports, live) = (PortBlock::find(MAX_NODES)?, self.lab.cluster.folder());
+    fn copy_nodes(&self, folder: &Folder, nodes: &[u32], with_data: bool) -> Result<()> {
+        let (live, spare) =
+            (self.lab.cluster.folder(), self.lab.cluster.base_port() + SPARE_PORTS_OFFSET);
         // These include the founders that have since been removed.
         let originals = live.configs()?;
         for &node in nodes {
@@ -57,10 +62,10 @@ impl Nemesis {
                 routes: Vec::new(),
                 ..originals[&node].clone()
             };
-            let members = config.members.iter_mut().chain(&mut config.join);
-            for member in members.filter(|member| nodes.contains(&member.id)) {
-                let client = Address::loopback(ports.base() + member.id as u16);
-                *member = Member::at(member.id, client).expect("the block has room");
+            for member in config.members.iter_mut().chain(&mut config.join) {
+                let Some(place) = nodes.iter().position(|&it| it == member.id) else { continue };
+                [member.client, member.link, member.control] =
+                    [0, 1, 2].map(|port| Address::loopback(spare + 3 * place as u16 + port));
             }
             folder.save(&config)?;
             if with_data {
@@ -68,8 +73,7 @@ impl Nemesis {
                 disks::copy_folder(&data(live), &data(folder))?;
             }
         }
-        drop(ports);
-        Cluster::open(Plan::new(self.lab.binary(), &folder.0))
+        Ok(())
     }
 }
 
@@ -78,11 +82,11 @@ fn runs(status: &ClusterStatus) -> Vec<(u32, u64, u64)> {
 }
 
 /// Blank founders that took a write would have founded a second cluster, with every seat free.
-fn refuse_writes(impostors: &Cluster) -> Result<()> {
+fn refuse_writes(impostors: &Folder) -> Result<()> {
     let mut client = Client::new(None, Duration::from_secs(5));
-    for node in impostors.ids() {
+    for config in impostors.configs()?.values() {
         let reply =
-            client.call_via(&impostors.client_address(node), &["SET", "seat", "1", "NX"])?;
+            client.call_via(&config.me().client.to_string(), &["SET", "seat", "1", "NX"])?;
         ensure!(matches!(reply, Value::Error(_)), "blank founders founded a second cluster");
     }
     Ok(())
