@@ -32,23 +32,56 @@ was no help (three seats: 2,611, 2,697, 2,572 ns against 2,326, 2,349, 2,314), a
 
 ## Bounding the time
 
-- A count of instructions is deterministic, which the simulator needs. Once it runs out, the hook
-  fails every further instruction, so `pcall` gains nothing. `xpcall` is rewritten, because Lua runs
-  its handler inside the hook, where hooks are off.
-- C functions are not counted. Lua's pattern matcher backtracks and cannot be interrupted. Refusing
-  patterns by their worst case would refuse ordinary ones such as `(%w+):(%w+):(%w+):(%d+)`, so the
-  matcher is rewritten with a budget, and compared with Valkey's on 20,000 random patterns.
-  `table.insert`, `remove` and `sort` loop in Lua for the same reason.
-- One instruction can still copy or compare megabytes, so there is a limit on CPU time behind the
-  count. Wall time would fail harmless scripts on a paused process.
+The first release counted steps: one for each instruction, and a charge by size for each library
+function. A look at the CPU clock every 50 instructions stood behind that. It missed whatever was
+slow inside one step, or charged wrongly. CPU milliseconds of one request, from the cases in
+`seats/tests/commands/time_limit.rs` (release builds, one run each on a busy machine):
 
-I expected that limit, checked every 100 instructions, to be enough. Timing the scripts in
-`tests/behaviour/sandbox.rs` showed otherwise: `upper` on an 8 MiB string in a loop ran for 1,235 ms.
-With such functions charged by size and a check every 50 instructions, it stops after 38 ms. The worst
-left is arithmetic on a string of 8 Mi digits, at 195 ms; an empty endless loop took 12 ms. Compiling is
-not interrupted either: a 64 KiB chain of `or` took 204 ms in Valkey's Lua 5.1, which is why scripts
-may be no longer.
+| Case | Counting steps | Now |
+|---|---|---|
+| `string.rep('', -2^31-1)`, whose charge was negative | 19,990 | 68 |
+| 60,000 arguments that differ only in bytes which Lua's hash skips | 8,795 | 59 |
+| Comparing 16 MiB of zero bytes, in a loop | 3,701 | 74 |
+| `HKEYS` of 30,000 such fields | 2,136 | 53 |
+| Arithmetic on 8 MiB of digits, in a loop | 587 | 69 |
+| `table.concat` of 300,000 numbers, in a loop | 332 | 66 |
+| 16,385 numeric keys that collide once their table grows | 324 | 4 |
+| Compiling a 64 KiB chain of `or` | 246 | 59 |
+| The worst of the 38 cases | 19,990 | 85 |
 
+Now only time counts. A ticker thread sets Lua's hook every 2 ms while scripts run, and the hook
+reads the thread's CPU clock and removes itself. Wall time would fail harmless scripts on a paused
+process. Once the time is up, the hook fails every further instruction, so `pcall` gains nothing.
+`xpcall` is rewritten, because Lua runs its handler inside the hook, where hooks are off.
+
+Code that runs no instruction polls for the tick:
+
+- Our loops: arguments, replies, JSON, digests, `MATCH`, and the pattern matcher. Lua's own matcher
+  backtracks and cannot be interrupted, and refusing patterns by their worst case would refuse
+  `(%w+):(%w+):(%w+):(%d+)`. So it is rewritten, and compared with Valkey's on 20,000 random patterns.
+- The compiler, which is given its text 128 bytes at a time. A client thread looks for syntax errors
+  for 5 ms at most.
+- Lua's string buffers, through `patches.h`. `table.insert`, `remove` and `sort` loop in Lua.
+
+Two operations cannot be left halfway, so `patches.h` makes them quick: comparing strings, and
+growing a table of numeric keys, which are now hashed with a secret in tables of over 1,024.
+
+Options that we weighed and did not build:
+
+| Option | Why not |
+|---|---|
+| The hook after every instruction, or after fewer as the heap grows | Scripts that fit the limit today would no longer fit. |
+| A timer signal that jumps out of Lua, whose heap is then thrown away | It alone is exact, but it may land inside the C library or the bindings. |
+| Refusing allocations once the time is up | The bindings keep their limit on memory only with their own allocator. |
+| Hashing whole strings, as Valkey does | It needs a copy of Lua's sources in the tree. Such scripts are stopped instead. |
+
+What remains above 50 ms is the first operation before the first tick, the last one, and freeing the
+heap. Each is one pass over at most 64 MiB.
+
+Wrong guess: the hold script first measured 5% slower, which we put down to the ticker's atomic
+swap. The profile showed the C library's `malloc`, which takes locks once a process has a second
+thread. The benchmark now uses the node's allocator. In seven alternating runs, the medians for
+one seat were 1,239 ns before and 1,203 ns now, and for three seats 2,614 and 2,371 ns.
 ## Read-only globals
 
 Valkey patches Lua to get read-only tables. Stock Lua has none, and `rawset` and `table.insert` go

@@ -78,10 +78,59 @@ and 6 more with an expiry. The rest is the allocator's rounding, up to 31 bytes 
 above. jemalloc's was much the same. Slabs with finer classes would fix it, but would strand memory
 when sizes shift; we have not built them.
 
+## Large values
+
+A hash was one packed value, and an expiry was part of its item. So one `HSET` copied the hash three
+times on the active, once on each replica, and again in replay.
+
+A hash of over 2 KiB is now a log of edits with an index by field. The same type, laid on top, holds
+the pending edits and a transaction's, so only a commit changes the stored hash, and in place. If a
+snapshot shares it, the first commit copies it once, which is less than reading it out costs. A log
+is rewritten when it has outgrown its fields by half. A long string whose expiry changes gets a new
+head that points to its old item. Changes and snapshots keep their bytes.
+
+Nanoseconds, from `cargo bench -p braidstream-seats --bench large_values` (one run each, busy machine):
+
+| | Evaluate | Stage | Apply | Replay |
+|---|---|---|---|---|
+| `HSET`, 10 fields, before | 530 | 244 | 50 | 239 |
+| Now | 330 | 138 | 55 | 147 |
+| `HSET`, 100,000 fields, before | 2,350,406 | 1,170,537 | 1,094 | 1,161,564 |
+| Now | 759 | 153 | 165 | 560 |
+| `HGET`, 10 fields, before and now | 107, 124 | | | |
+| `HGET`, 100,000 fields, before and now | 213,987, 556 | | | |
+| `PEXPIRE`, 100 bytes, before | 126 | 61 | 44 | 69 |
+| Now | 152 | 68 | 58 | 81 |
+| `PEXPIRE`, 8 MiB, before | 1,488 | 479,511 | 2,330 | 407,978 |
+| Now | 221 | 153 | 93 | 200 |
+
+The benchmark goes round 16 large hashes, so a lookup has three cache misses. That leaves `HGET` at
+4.5 times and replay at 3.8 times their cost on 10 fields. With one hash and its replica they were
+2.7 and 2.3 times, and 3.3 for replaying values of changing length, which includes the rewrites.
+Those runs count 30 ns for reading the clock on both sides.
+
+We did not build a persistent tree. It needs no layers, but every change would copy a path twice, and
+we estimated that at over 1 µs. At first a hash of over 128 fields was also indexed. Counting them
+made `PEXPIRE` on 100 fields five times slower, so only bytes decide. Of four faults planted in the
+layers, the model test missed two. One only keeps memory for longer, and the other has a test now.
+
+### Not built: sending only the changed fields
+
+A catch-up or a checkpoint still copies a changed hash whole, because a snapshot's item is a whole
+value. Sending less needs a second version of the chunk:
+
+- A stored log notes the seqno at a few of its offsets, and overwrites in place only after the last
+  note. It also keeps the seqno of its last rewrite.
+- A snapshot since that rewrite or later sends a new kind of item: key, seqno, expiry, and the edits
+  from the note before its start. A hash that was rewritten since goes whole, which its edits have
+  paid for. A string whose only changes were to its expiry is such an item with no edits.
+- The receiver may already have some of those edits, and making them twice could reorder fields. So
+  the item gives each edit's seqno, and the receiver skips those up to its own item's.
+- Chunks can then no longer be absorbed without their base, which delta checkpoints must respect.
+
 ## Smaller choices
 
-- A transaction emits one net effect per key, and a hash's effect is a diff against its old value.
-  A hash is one packed value, so changing a field takes time in proportion to the hash's size.
+- A transaction emits one effect per key.
 - The overlay keeps only a key's newest pending state, in the very allocation that commit installs.
 - `WATCH` asks whether a key changed after a seqno. With a version per key, every purge of
   tombstones would have failed all watches on absent keys.

@@ -9,6 +9,9 @@ use braidstream_seats::commands::{Executor, Script, encode, lookup};
 use braidstream_seats::resp::{Protocol, RequestParser, write};
 use braidstream_seats::table::{Scratch, Table};
 
+#[global_allocator]
+static ALLOCATOR: braidstream_runtime::memory::Allocator = braidstream_runtime::memory::Allocator;
+
 const REQUESTS: usize = 10_000;
 const ROUNDS: usize = 50;
 
