@@ -15,8 +15,6 @@ use crate::commands::{Refusal, Spec};
 pub const MAX_REPLY_BYTES: usize = 16 << 20;
 /// How many bytes of hashes and `MATCH` patterns one program may go through.
 const MAX_WORK_BYTES: usize = 64 << 20;
-/// Going through this much of a hash takes about as long as one step of a script.
-const WORK_BYTES_PER_STEP: usize = 8;
 
 /// Takes the words after the command's name, whose number has been checked against its arity.
 pub(crate) type Handler = fn(&mut Call<'_, '_, '_>, Args<'_>) -> Outcome;
@@ -78,10 +76,6 @@ pub(crate) struct Limits {
 impl Limits {
     pub fn new(memory_full: bool) -> Self {
         Self { work_left: MAX_WORK_BYTES, memory_full, script_budget: None }
-    }
-
-    pub fn steps_spent(&self) -> usize {
-        (MAX_WORK_BYTES - self.work_left) / WORK_BYTES_PER_STEP
     }
 
     #[inline]

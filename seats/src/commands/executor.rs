@@ -32,8 +32,6 @@ impl Executor {
     ///
     /// Afterwards [`Txn::finish`] succeeds. Call it whatever the reply and the route said: a read
     /// or a failure still deletes the overdue keys that it touched.
-    ///
-    /// Returns the work that scripts and hashes took, in script steps.
     #[inline]
     pub fn execute(
         &mut self,
@@ -41,7 +39,7 @@ impl Executor {
         txn: &mut Txn<'_, '_>,
         protocol: Protocol,
         reply: &mut Vec<u8>,
-    ) -> usize {
+    ) {
         let (reply_start, mut limits) = (reply.len(), Limits::new(self.memory_full));
         let mut call = Call { txn, out: reply, reply_start, protocol, limits: &mut limits };
         if let Err(failure) = self.program(&mut call, Reader(program)) {
@@ -49,9 +47,6 @@ impl Executor {
             reply.truncate(reply_start);
             write::error(reply, failure.as_bytes());
         }
-        // Enough to end the caller's batch after a slow script.
-        limits.steps_spent()
-            + limits.script_budget.map_or(0, |budget| budget.has_been_read() as usize * 100_000)
     }
 
     fn program(&mut self, call: &mut Call, mut reader: Reader) -> Outcome {

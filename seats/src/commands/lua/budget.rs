@@ -62,10 +62,6 @@ impl Budget {
         if self.is_exhausted() { Err(Exhausted) } else { Ok(()) }
     }
 
-    pub fn has_been_read(&self) -> bool {
-        self.timer.get().is_some()
-    }
-
     pub(super) fn is_exhausted(&self) -> bool {
         self.is_exhausted.get()
     }
