@@ -1,54 +1,62 @@
 //! Clients that contend for a few keys, and send to the wrong nodes as well as the right ones.
 
-use anyhow::Result;
-use braidstream_node::Engine;
+use anyhow::{Result, ensure};
+use braidstream_node::{Answer, Refusal, Request, RequestBatch, ShardInput, shard_of};
 use braidstream_replication::{Millis, NodeId, PartitionId};
+use braidstream_seats::Tag;
 use braidstream_seats::commands::{Transaction, encode, lookup};
-use braidstream_seats::port::{Request, RequestBatch, Ticket, slots_of};
+use braidstream_seats::port::slots_of;
 use braidstream_seats::resp::{ArgsBuf, Protocol};
 
-use crate::check::{COUNTER, Command, KEYS, Operation, Value};
+use crate::check::{COUNTER, Client, Command, KEYS, Operation, Value};
 use crate::coverage::Reached;
-use crate::node::Input;
+use crate::machine::{Process, ProcessEvent};
 use crate::world::{Event, World};
 
 /// One of these fills a snapshot's chunk.
 const LARGE_VALUE_BYTES: usize = braidstream_replication::SNAPSHOT_CHUNK_BYTES;
-/// How long after the engine's `answer_limit` a reply may come. In production that makes 2 s.
+/// How long after the node's `answer_limit` a reply may come. In production that makes 2 s.
 const REPLY_SLACK: Millis = 250;
 
-impl World {
-    pub fn send_random_requests(&mut self) {
+impl<const DURABLE: bool> World<DURABLE> {
+    pub fn send_random_requests(&mut self) -> Result<()> {
         let partition = self.dice.index(self.shape.partitions) as PartitionId;
         let assignment = self.control.map.assignment(partition).expect("it is in range");
         let thinks_it_is_active = |&node: &NodeId| {
-            let engine = self.nodes[node as usize].engine();
-            engine.is_some_and(|engine| engine.replicator.is_active(partition))
+            self.machines[node as usize]
+                .node()
+                .is_some_and(|it| it.replicator().is_active(partition))
         };
         let actives: Vec<NodeId> = self.node_ids().filter(thinks_it_is_active).collect();
         let (node, stale_percent) = match self.dice.up_to(9) {
             0..7 if !actives.is_empty() => (self.dice.pick(&actives), 5),
             0..9 => (self.dice.pick(&assignment.holders()), 60),
-            _ => (self.dice.index(self.nodes.len()) as NodeId, 30),
+            _ => (self.dice.index(self.machines.len()) as NodeId, 30),
         };
         let is_deposed = assignment.active.is_some_and(|active| active.node != node);
         let kind = Reached::RequestsToDeposedActives;
         self.coverage.count_if(is_deposed && actives.contains(&node), kind);
-        let is_cut_off = self.now < self.nodes[node as usize].control_is_cut_until;
+        let is_cut_off = self.now < self.machines[node as usize].control_is_cut_until;
         let only_reads = is_cut_off && self.shape.only_reads_when_cut_off;
+        let mut pipeline = Vec::new();
         for _ in 0..self.dice.pick(&[1, 1, 1, 2, 4]) {
+            let other = self.dice.index(self.shape.partitions) as PartitionId;
+            let partition = if self.dice.percent(10) { other } else { partition };
             let is_stale = self.dice.percent(stale_percent);
             let commands = match self.dice.up_to(9) {
                 _ if is_stale || only_reads => (0..KEYS.len()).map(Command::Get).collect(),
                 0 => (0..3).map(|_| self.draw_command(partition)).collect(),
                 _ => vec![self.draw_command(partition)],
             };
-            self.send_request(node, partition, commands, is_stale);
+            pipeline.push((partition, commands, is_stale));
         }
+        let connection = self.dice.index(self.shape.connections);
+        self.send_requests(node, ((connection % 2) as u8, (connection / 2) as u32), pipeline)?;
         if actives.contains(&node) && self.dice.percent(self.shape.ambush_percent / 5) {
             let delay = self.dice.up_to(2 * self.shape.network_delay);
             self.schedule(delay, Event::Ambush(partition));
         }
+        Ok(())
     }
 
     fn draw_command(&mut self, partition: PartitionId) -> Command {
@@ -69,58 +77,93 @@ impl World {
         }
     }
 
-    /// `None` if nothing is listening on the node.
-    pub fn send_request(
+    /// Sends a pipeline, unless nothing is listening on the node. Each request has its partition,
+    /// and whether it may be a stale read.
+    pub fn send_requests(
         &mut self,
         node: NodeId,
-        partition: PartitionId,
-        commands: Vec<Command>,
-        stale_read: bool,
-    ) -> Option<Ticket> {
-        let machine = &mut self.nodes[node as usize];
-        let process = machine.process.as_mut().filter(|process| process.running.is_some())?;
-        let (ticket, mut program) = (self.history.next_serial(), Vec::new());
-        trace!(
-            self,
-            "request {ticket} to node {node} p{partition} stale={stale_read} {commands:?}"
-        );
-        let may_write = encode_program(&commands, &mut program);
-        let slot = *slots_of(partition, self.shape.partitions).start();
-        let mut batch = RequestBatch::default();
-        let protocol = Protocol::Resp2;
-        batch.push(Request { ticket, slot, protocol, stale_read, may_write }, &program);
-        process.inbox.push(Input::Requests(batch, self.now));
-        let ledger = &self.ledgers[usize::from(partition)];
-        let limit = self.now + self.shape.engine.answer_limit + REPLY_SLACK;
-        let operation = Operation {
-            node,
-            partition,
-            commands,
-            is_stale: stale_read,
-            floor: if stale_read { ledger.shown[node as usize] } else { ledger.commit() },
-            sent_at: self.now,
-            deadline: limit.max(machine.paused_until + REPLY_SLACK),
-            clock_offsets: (machine.clock_offset, machine.clock_offset),
-        };
-        self.history.begin(ticket, operation);
-        let delay = self.dice.up_to(1);
-        self.wake(node, self.now + delay);
-        Some(ticket)
+        client: Client,
+        pipeline: Vec<(PartitionId, Vec<Command>, bool)>,
+    ) -> Result<()> {
+        self.with_process(node, |world, process| {
+            let mut batches: Vec<_> =
+                process.shards.iter().map(|_| RequestBatch::default()).collect();
+            for (partition, commands, is_stale) in pipeline {
+                let mut program = Vec::new();
+                let may_write = encode_program(&commands, &mut program);
+                let operation = world.operation((node, client), partition, commands, is_stale);
+                let ticket = world.history.begin(operation);
+                let slot = *slots_of(partition, world.shape.partitions).start();
+                let tag = Tag { slot, protocol: Protocol::Resp2 }.into();
+                let request = Request { ticket, partition, may_write, allows_stale: is_stale, tag };
+                batches[shard_of(partition, process.shards.len())].push(request, &program);
+                trace!(world, "request {}: {:?}", ticket.sequence, world.history.operation(ticket));
+            }
+            for (shard, mut batch) in batches.into_iter().enumerate().filter(|it| !it.1.is_empty())
+            {
+                batch.arrived_at = world.now - process.started_at;
+                world.send_to_shard(process, shard, ShardInput::Requests(batch));
+            }
+            Ok(())
+        })
     }
 
-    pub fn take_replies(&mut self, engine: &mut Engine) -> Result<()> {
-        for (ticket, reply) in engine.replies.iter() {
-            trace!(self, "reply {ticket}: {}", reply[..reply.len().min(120)].escape_ascii());
-            self.add_to_fingerprint(reply);
-            let is_failure = reply.starts_with(b"-AMBIGUOUS") || reply.starts_with(b"-TRYAGAIN");
-            anyhow::ensure!(
+    fn operation(
+        &self,
+        (node, client): (NodeId, Client),
+        partition: PartitionId,
+        commands: Vec<Command>,
+        is_stale: bool,
+    ) -> Operation {
+        let (machine, ledger) =
+            (&self.machines[node as usize], &self.ledgers[usize::from(partition)]);
+        let limit = self.now + self.shape.node.answer_limit;
+        Operation {
+            node,
+            client,
+            partition,
+            commands,
+            is_stale,
+            floor: if is_stale { ledger.shown[node as usize] } else { ledger.commit() },
+            ceiling: u64::MAX,
+            sent_at: self.now,
+            deadline: limit.max(machine.paused_until) + REPLY_SLACK,
+            clock_offsets: (machine.clock_offset, machine.clock_offset),
+            was_evaluated: false,
+        }
+    }
+
+    pub fn take_answers(
+        &mut self,
+        process: &mut Process<DURABLE>,
+        answers: Vec<Answer>,
+    ) -> Result<()> {
+        for Answer { request: Request { ticket, .. }, outcome } in answers {
+            let reply = outcome.as_ref().map(|reply| &reply.bytes[..]).map_err(|&refusal| refusal);
+            let shown = reply.map(|bytes| bytes[..bytes.len().min(120)].escape_ascii());
+            trace!(self, "reply {}: {:?}", ticket.sequence, shown.map(|it| it.to_string()));
+            self.add_to_fingerprint(reply.unwrap_or_default());
+            let is_failure = matches!(
+                reply,
+                Err(Refusal::Ambiguous | Refusal::Unavailable | Refusal::Overloaded)
+            );
+            ensure!(
                 !(is_failure && self.shape.is_gentle),
-                "request {ticket} failed under {:?}, which clients must not notice",
+                "request {} failed under {:?}, which clients must not notice",
+                ticket.sequence,
                 self.shape.faults
             );
             self.history.end(ticket, reply, self.now, &mut self.ledgers, &mut self.coverage)?;
+            let Ok(reply) = outcome else { continue };
+            let is_large = reply.bytes.len() > self.shape.node.large_reply_bytes;
+            ensure!(reply.reservation.is_some() == is_large, "a large reply has no memory (I4)");
+            if let Some(reservation) = reply.reservation {
+                self.coverage.count(Reached::ReservedReplies);
+                process.unread.push_back(reservation);
+                let delay = self.dice.spread(&[0, self.shape.read_delay]);
+                self.schedule(delay, Event::Process(process.id, ProcessEvent::ReadReply));
+            }
         }
-        engine.replies.clear();
         Ok(())
     }
 }

@@ -6,7 +6,7 @@ use braidstream_cluster::{Command, Coordinator, Heartbeat, Map, NodeInfo, Partit
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
 use crate::coverage::Reached;
-use crate::node::{Process, ProcessEvent, ProcessId};
+use crate::machine::{Process, ProcessEvent, ProcessId};
 use crate::shape::Shape;
 use crate::world::{Event, NEVER, World};
 
@@ -42,9 +42,9 @@ impl Control {
     }
 }
 
-impl World {
+impl<const DURABLE: bool> World<DURABLE> {
     /// The delay of each time that a message arrives.
-    fn draw_deliveries(&mut self) -> impl Iterator<Item = Millis> + use<> {
+    fn draw_deliveries(&mut self) -> impl Iterator<Item = Millis> + use<DURABLE> {
         let usual = self.dice.up_to(self.shape.control_delay);
         let mut deliveries = [Some(usual), None];
         if self.is_storming && self.dice.percent(self.shape.control_trouble_percent) {
@@ -65,7 +65,8 @@ impl World {
     }
 
     fn reaches_leader(&self, node: NodeId) -> bool {
-        self.control.leader.is_some() && self.now >= self.nodes[node as usize].control_is_cut_until
+        self.control.leader.is_some()
+            && self.now >= self.machines[node as usize].control_is_cut_until
     }
 
     fn offer_map(&mut self, id: ProcessId) {
@@ -74,7 +75,7 @@ impl World {
         }
     }
 
-    pub fn register(&mut self, process: &Process) {
+    pub fn register(&mut self, process: &Process<DURABLE>) {
         let ProcessId { node, token } = process.id;
         if !self.reaches_leader(node) {
             return;
@@ -88,7 +89,7 @@ impl World {
         }
     }
 
-    pub fn send_heartbeat(&mut self, process: &Process, heartbeat: Heartbeat) {
+    pub fn send_heartbeat(&mut self, process: &Process<DURABLE>, heartbeat: Heartbeat) {
         if self.reaches_leader(process.id.node) {
             self.send_to_leader(&ControlEvent::Heartbeat(process.id, heartbeat));
             if process.map.version() < self.control.map.version() {
@@ -138,8 +139,8 @@ impl World {
     }
 
     fn elect_leader(&mut self) {
-        let node = self.dice.index(self.nodes.len()) as NodeId;
-        let machine = &self.nodes[node as usize];
+        let node = self.dice.index(self.machines.len()) as NodeId;
+        let machine = &self.machines[node as usize];
         if machine.process.is_none() || machine.paused_until > self.now {
             return self.depose_leader(2);
         }
@@ -175,7 +176,7 @@ impl World {
             self.ledgers[usize::from(id)].check_decision(&before.assignment, &after.assignment)?;
         }
         for node in self.node_ids() {
-            if let Some(process) = &self.nodes[node as usize].process
+            if let Some(process) = &self.machines[node as usize].process
                 && self.reaches_leader(node)
             {
                 self.offer_map(process.id);

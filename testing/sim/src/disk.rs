@@ -6,15 +6,17 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 
 use anyhow::Result;
 use braidstream_log::{
-    Checkpointer, Disk, Error, FakeDisk, File, FileName, LoadProgress, Log, Monitor, Options, load,
+    Checkpointer, Disk, Error, FakeDisk, File, FileName, LoadProgress, Log, Monitor, Options,
+    load_with,
 };
-use braidstream_node::CopyTable;
+use braidstream_node::{Input, Restored};
+use braidstream_replication::Malformed;
 use braidstream_replication::journal::Replay;
-use braidstream_replication::{Malformed, StoredCopy};
 
 use crate::check::Outline;
 use crate::coverage::Reached;
-use crate::node::{Death, Input, Process, ProcessEvent, ProcessId};
+use crate::machine::{Death, Process, ProcessEvent, ProcessId};
+use crate::table::WatchedTable;
 use crate::world::{Event, World};
 
 pub struct Storage {
@@ -28,9 +30,9 @@ pub struct Storage {
 
 /// A copy as the node loads it, and as the checks read the same entries.
 #[derive(Default)]
-struct WatchedCopy(StoredCopy<CopyTable>, Outline);
+struct WatchedCopy<const DURABLE: bool>(Restored<WatchedTable<DURABLE>>, Outline);
 
-impl Replay for WatchedCopy {
+impl<const DURABLE: bool> Replay for WatchedCopy<DURABLE> {
     fn replay(&mut self, entry: &[u8]) -> Result<(), Malformed> {
         self.0.replay(entry)?;
         self.1.take_entry(entry, |_, _, _| Ok(())).or(Err(Malformed))
@@ -39,26 +41,37 @@ impl Replay for WatchedCopy {
     fn mark_damaged(&mut self) {
         self.0.mark_damaged();
     }
+
+    fn is_consistent(&self) -> bool {
+        self.0.is_consistent()
+    }
 }
 
-impl World {
+impl<const DURABLE: bool> World<DURABLE> {
     fn storage(&mut self, id: ProcessId) -> &mut Storage {
-        let process = self.node(id.node).process.as_mut().expect("its events end with it");
+        let process = self.machine(id.node).process.as_mut().expect("its events end with it");
         process.storage.as_mut().expect("only loading starts the threads")
     }
 
     pub fn load(&mut self, id: ProcessId) -> Result<()> {
         let (tap, taps) = channel();
-        let disk = TappedDisk { disk: self.node(id.node).disk.clone(), tap };
+        let disk = TappedDisk { disk: self.machine(id.node).disk.clone(), tap };
         let options = Options::tiny(self.shape.partitions, self.dice.bits());
-        let loaded = match load::<WatchedCopy, _>(disk, options, 1, &LoadProgress::default()) {
+        let tables = &self.machine(id.node).tables;
+        let open = |partition| WatchedCopy(Restored::open(tables, partition), Outline::default());
+        let loaded = match load_with(disk, options, 1, &LoadProgress::default(), &open) {
             Ok(loaded) => loaded,
             Err(error) => return self.stop_for(id, &error),
         };
-        let (copies, outlines): (_, Vec<_>) =
+        let (copies, outlines): (Vec<_>, Vec<_>) =
             loaded.copies.into_iter().map(|copy| (copy.0, copy.1)).unzip();
+        let copies = copies.into_iter().map(Restored::finish).collect::<io::Result<Vec<_>>>()?;
+        for ((_, table), ledger) in copies.iter().zip(&self.ledgers) {
+            ledger.check_keys(&table.seats, table.applied)?;
+            self.coverage.count_if(DURABLE && table.applied > 0, Reached::DurableTablesLoaded);
+        }
         trace!(self, "node {} loaded {outlines:?} with damage {:?}", id.node, loaded.damage);
-        let node = &mut self.nodes[id.node as usize];
+        let node = &mut self.machines[id.node as usize];
         let is_damaged = !loaded.damage.is_empty();
         self.coverage.count_if(is_damaged, Reached::DamagedLoads);
         node.disk_watch.check_load(outlines, is_damaged, &mut self.coverage)?;
@@ -72,13 +85,13 @@ impl World {
             is_log_busy: false,
             is_checkpointer_busy: false,
         });
-        process.inbox.push(Input::Loaded(copies, loaded.store));
+        process.inputs.push_back(Input::Loaded(copies, loaded.store));
         self.wake(id.node, self.now);
         Ok(())
     }
 
     /// Gives the log thread what a turn has appended.
-    pub fn wake_storage(&mut self, process: &mut Process) {
+    pub fn wake_storage(&mut self, process: &mut Process<DURABLE>) {
         let Some(storage) = &mut process.storage else { return };
         let stats = storage.monitor.stats();
         if stats.queued_bytes > 0 && !std::mem::replace(&mut storage.is_log_busy, true) {
@@ -92,7 +105,7 @@ impl World {
         self.read_taps(id)?;
         match written {
             Ok(true) => {
-                let is_slow = self.now < self.node(id.node).disk_is_slow_until;
+                let is_slow = self.now < self.machine(id.node).disk_is_slow_until;
                 let most = if is_slow { 2_500 / self.shape.pace } else { self.shape.sync_delay };
                 let delay = self.dice.up_to(most);
                 self.schedule(delay, Event::Process(id, ProcessEvent::SyncLog));
@@ -109,7 +122,7 @@ impl World {
         match synced {
             Ok(Some(batch)) => {
                 trace!(self, "node {} synced batch {batch}", id.node);
-                self.handle_process_event(id, ProcessEvent::Input(Input::Synced(batch)))?;
+                self.handle_process_event(id, ProcessEvent::Synced(batch))?;
             }
             Ok(None) => {}
             Err(error) => self.stop_for(id, &error)?,
@@ -142,7 +155,7 @@ impl World {
         Ok(())
     }
 
-    pub fn count_checkpoints(&mut self, process: &Process) {
+    pub fn count_checkpoints(&mut self, process: &Process<DURABLE>) {
         if let Some(storage) = &process.storage {
             self.coverage.add(Reached::Checkpoints, storage.monitor.stats().checkpoints_done);
         }
@@ -160,7 +173,7 @@ impl World {
 
     fn read_taps(&mut self, id: ProcessId) -> Result<()> {
         while let Ok(tap) = self.storage(id).taps.try_recv() {
-            let watch = &mut self.nodes[id.node as usize].disk_watch;
+            let watch = &mut self.machines[id.node as usize].disk_watch;
             match tap {
                 Tap::Written(batch) => watch.take_written(batch, &mut self.ledgers)?,
                 Tap::Synced => watch.take_sync(id.node, &mut self.ledgers)?,

@@ -2,13 +2,15 @@
 
 use braidstream_cluster::{Command, MemberState, Rebalance, plan_rebalance};
 use braidstream_log::FakeDisk;
+use braidstream_node::Input;
 use braidstream_replication::{NodeId, PartitionId};
 use strum::{Display, VariantArray};
 
 use crate::control::{ControlEvent, node_info};
+use crate::machine::{ConnectionEvent, Death, ProcessEvent};
 use crate::network::End;
-use crate::node::{Death, Input, ProcessEvent};
 use crate::shape::GENTLE_VICTIM;
+use crate::table::TableDisk;
 use crate::world::{Event, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Display, VariantArray)]
@@ -48,7 +50,7 @@ pub enum Fault {
     CancelMoves,
 }
 
-impl World {
+impl<const DURABLE: bool> World<DURABLE> {
     /// Draws a fault, which most likely strikes a node that holds `partition`.
     pub fn inject_fault(&mut self, partition: PartitionId) {
         let fault = self.dice.pick(&self.shape.faults);
@@ -59,7 +61,8 @@ impl World {
         }
         let node = self.draw_victim(partition);
         if self.shape.faults.contains(&Fault::OldDisk) && self.dice.percent(30) {
-            self.node(node).backup = self.node(node).disk.fork();
+            let machine = &mut self.machines[node as usize];
+            machine.backup = (machine.disk.fork(), machine.tables.crashed(&mut self.dice));
         }
     }
 
@@ -68,7 +71,7 @@ impl World {
         match (self.dice.up_to(9), entry.last_active) {
             (0..3, Some(active)) => active,
             (0..9, _) => self.dice.pick(&entry.assignment.holders()),
-            _ => self.dice.index(self.nodes.len()) as NodeId,
+            _ => self.dice.index(self.machines.len()) as NodeId,
         }
     }
 
@@ -91,11 +94,16 @@ impl World {
             Fault::PowerLossOfAll => self.cut_power(self.node_ids()),
             Fault::PowerLossInAStep => {
                 let changes_left = self.dice.up_to(15);
-                self.node(node).disk.fail_after(Some(changes_left));
+                self.machine(node).disk.fail_after(Some(changes_left));
             }
-            Fault::CleanStop => self.node(node).process.as_mut()?.is_stopping = true,
+            Fault::CleanStop => {
+                let process = self.machine(node).process.as_mut()?;
+                process.is_stopping = true;
+                process.inputs.push_back(Input::Stop);
+                self.wake(node, self.now);
+            }
             Fault::SlowLoad => {
-                self.node(node).next_load_is_slow = true;
+                self.machine(node).next_load_is_slow = true;
                 self.kill(node, Death::Exit, duration / 10);
             }
             Fault::Pause => self.pause(node, until)?,
@@ -103,13 +111,13 @@ impl World {
             Fault::OneWayCut => (node != other).then(|| self.cut(node, other, until))?,
             Fault::Isolation => self.isolate(node, until),
             Fault::PeerCut => self.cut_from_peers(node, until),
-            Fault::ControlCut => self.node(node).control_is_cut_until = until,
+            Fault::ControlCut => self.machine(node).control_is_cut_until = until,
             Fault::FalseSuspicion => self.suspect_the_active(partition)?,
             Fault::Reset => self.reset_a_connection()?,
             Fault::LateReconnects => self.dial_twice(node.min(other), node.max(other), until)?,
             Fault::StreamViolation => self.network.violations_wanted = 1,
-            Fault::SlowDisk => self.node(node).disk_is_slow_until = until,
-            Fault::FailedSync => self.node(node).disk.fail_next_sync(),
+            Fault::SlowDisk => self.machine(node).disk_is_slow_until = until,
+            Fault::FailedSync => self.machine(node).disk.fail_next_sync(),
             Fault::OldDisk | Fault::EmptyDisk | Fault::CorruptDisk => self.forget(node, fault)?,
             Fault::LeaderChange => self.depose_leader(0),
             Fault::LeaderlessSpell => self.depose_leader(duration),
@@ -142,7 +150,7 @@ impl World {
     }
 
     fn pause(&mut self, node: NodeId, until: u64) -> Option<()> {
-        let machine = self.node(node);
+        let machine = self.machine(node);
         machine.process.as_ref()?;
         (machine.paused_until, machine.turn_at) = (until, until);
         self.history.extend_deadlines(node, until);
@@ -152,7 +160,7 @@ impl World {
 
     fn jump_clock(&mut self, node: NodeId) {
         let (distance, is_forward) = (self.dice.spread(&[100, 3_000]), self.dice.percent(50));
-        let offset = &mut self.node(node).clock_offset;
+        let offset = &mut self.machine(node).clock_offset;
         *offset = if is_forward { *offset + distance } else { offset.saturating_sub(distance) };
         let offset = *offset;
         self.history.note_clock_jump(node, offset);
@@ -178,7 +186,7 @@ impl World {
             self.cut(node, other, until);
             self.cut(other, node, until);
         }
-        self.node(node).control_is_cut_until = until;
+        self.machine(node).control_is_cut_until = until;
         self.depose_leader_on(node);
     }
 
@@ -186,7 +194,7 @@ impl World {
         let node = self.control.map.partition(partition)?.active()?;
         let revision = self.control.map.member(node)?.revision;
         let until = self.now + 50 + self.dice.spread(&[100, 600]);
-        self.node(node).control_is_cut_until = until;
+        self.machine(node).control_is_cut_until = until;
         if self.dice.percent(70) {
             self.cut_from_peers(node, until);
         }
@@ -208,10 +216,13 @@ impl World {
     }
 
     fn dial_twice(&mut self, dialer: NodeId, peer: NodeId, until: u64) -> Option<()> {
-        let id = self.node(dialer).process.as_ref().filter(|_| dialer != peer)?.id;
+        let id = self.machine(dialer).process.as_ref().filter(|_| dialer != peer)?.id;
         self.network.dials_are_late_until = until;
         for delay in [0, self.dice.up_to(20)] {
-            self.schedule(delay, Event::Process(id, ProcessEvent::Input(Input::DialAgain(peer))));
+            self.schedule(
+                delay,
+                Event::Process(id, ProcessEvent::Connection(ConnectionEvent::DialAgain(peer))),
+            );
         }
         Some(())
     }
@@ -226,14 +237,27 @@ impl World {
         held.iter().for_each(|&id| self.ledgers[usize::from(id)].forgetful = Some(node));
         let (downtime, seed) = (self.draw_downtime() / 4, self.dice.bits());
         self.kill(node, Death::PowerLoss, downtime);
-        let machine = self.node(node);
+        let machine = &mut self.machines[node as usize];
         machine.disk_watch.may_have_forgotten = true;
         match fault {
             Fault::OldDisk => {
-                machine.disk = machine.backup.fork();
+                machine.disk = machine.backup.0.fork();
+                machine.tables = machine.backup.1.crashed(&mut self.dice);
                 machine.disk.power_loss(seed);
             }
-            Fault::EmptyDisk => machine.disk = FakeDisk::new(),
+            Fault::EmptyDisk => {
+                // Durable tables are in a folder of their own, so either may be lost alone.
+                let (is_journal_lost, are_tables_lost) = match DURABLE {
+                    true => self.dice.pick(&[(true, true), (true, false), (false, true)]),
+                    false => (true, true),
+                };
+                if is_journal_lost {
+                    machine.disk = FakeDisk::new();
+                }
+                if are_tables_lost {
+                    machine.tables = TableDisk::new(self.shape.partitions);
+                }
+            }
             _ => drop(machine.disk.corrupt(seed)?),
         }
         Some(())
@@ -246,8 +270,8 @@ impl World {
     /// The holder whose disk last forgot, unless its copy is proven again.
     pub fn forgetful_copy(&mut self, partition: PartitionId) -> Option<NodeId> {
         let node = self.ledgers[usize::from(partition)].forgetful?;
-        let is_proven = (self.nodes[node as usize].engine())
-            .is_some_and(|engine| engine.replicator.copy_status(partition).position.proven);
+        let is_proven = (self.machines[node as usize].node())
+            .is_some_and(|it| it.replicator().copy_status(partition).position.proven);
         let forgetful = (!is_proven && self.holds(node, partition)).then_some(node);
         self.ledgers[usize::from(partition)].forgetful = forgetful;
         forgetful

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use braidstream_cluster::{MemberState, WaitReason};
+use braidstream_node::{Table, shard_of};
 use braidstream_replication::{Millis, NodeId, PartitionId, State};
 
 use crate::check::Command;
@@ -13,13 +14,13 @@ const CHECK_INTERVAL: Millis = 40;
 /// A late command from before the healing can still move an active once or twice.
 const WRITE_ATTEMPTS: usize = 5;
 
-impl World {
+impl<const DURABLE: bool> World<DURABLE> {
     pub fn heal(&mut self) -> Result<()> {
         trace!(self, "HEALING");
         self.network.cut_until.iter_mut().for_each(|row| row.fill(0));
         (self.network.dials_are_late_until, self.network.violations_wanted) = (0, 0);
         for id in self.node_ids() {
-            let node = self.node(id);
+            let node = self.machine(id);
             (node.paused_until, node.control_is_cut_until, node.disk_is_slow_until) = (0, 0, 0);
             node.disk.fail_after(None);
             self.wake(id, self.now);
@@ -28,12 +29,12 @@ impl World {
         self.settle()?;
         // A shape's `answer_limit` can be shorter than its slowest round trip with no fault.
         let slowest_write = 4 * (self.shape.network_delay + self.shape.sync_delay);
-        if self.shape.engine.answer_limit < slowest_write {
+        if self.shape.node.answer_limit < slowest_write {
             (self.shape.network_delay, self.shape.sync_delay) = (1, 1);
         }
         self.partition_ids().try_for_each(|partition| self.write_to(partition))?;
         for id in self.node_ids() {
-            if let Some(process) = self.node(id).process.take() {
+            if let Some(process) = self.machine(id).process.take() {
                 self.count_checkpoints(&process);
             }
         }
@@ -45,7 +46,7 @@ impl World {
             let active = self.control.map.partition(partition).and_then(|entry| entry.active());
             let written = self.history.writes_answered();
             let active = active.context("a settled partition has an active")?;
-            self.send_request(active, partition, vec![Command::Increment], false);
+            self.send_requests(active, (0, 0), vec![(partition, vec![Command::Increment], false)])?;
             self.settle()?;
             if self.history.writes_answered() > written {
                 return Ok(());
@@ -84,7 +85,7 @@ impl World {
         for loss in &plan.losses {
             let ledger = &self.ledgers[usize::from(loss.partition)];
             let is_empty = |node: NodeId| {
-                self.nodes[node as usize].disk_watch.synced(loss.partition).last == 0
+                self.machines[node as usize].disk_watch.synced(loss.partition).last == 0
             };
             let is_explained = |&node: &NodeId| ledger.forgetful == Some(node) || is_empty(node);
             let is_needed = ledger.forgetful.is_some() && loss.missing.iter().all(is_explained);
@@ -101,11 +102,16 @@ impl World {
         ensure!(map.move_counts().remaining() == 0, "{:?}", map.move_counts());
         ensure!(self.history.is_idle(), "requests are unanswered");
         for member in map.members() {
-            let (id, node) = (member.info.id, &self.nodes[member.info.id as usize]);
+            let (id, node) = (member.info.id, &self.machines[member.info.id as usize]);
             let is_running = node.process.as_ref().is_some_and(|process| !process.is_stopping);
             ensure!(is_running && member.state == MemberState::Up, "node {id} is not up");
-            let engine = node.engine().filter(|engine| engine.map().version() == map.version());
-            ensure!(engine.is_some() && !member.removing, "node {id} is not settled");
+            let has_map = node.node().is_some_and(|it| it.map().version() == map.version());
+            ensure!(has_map && !member.removing, "node {id} is not settled");
+            let is_idle = node.process.as_ref().is_some_and(|process| {
+                process.reply_memory.reserved_bytes() == 0
+                    && process.shards.iter().all(|shard| shard.has_no_backlog())
+            });
+            ensure!(is_idle, "node {id} has reservations or a backlog left");
         }
         self.partition_ids().try_for_each(|partition| self.check_converged(partition))?;
         self.check_links_idle()
@@ -117,15 +123,23 @@ impl World {
         let (commit, mut digests) = (self.ledgers[usize::from(partition)].commit(), Vec::new());
         ensure!(assignment.holders().len() == 3, "partition {partition} is {assignment:?}");
         for node in map.members().map(|member| member.info.id) {
-            let machine = &self.nodes[node as usize];
-            let replicator = &machine.engine().context("every member runs")?.replicator;
+            let machine = &self.machines[node as usize];
+            let replicator = machine.node().context("every member runs")?.replicator();
             let status = replicator.copy_status(partition);
             let is_held = assignment.is_held_by(node);
             let expected = if is_held { commit } else { 0 };
             let found = [status.commit, machine.disk_watch.synced(partition).last];
             let is_level = found == [expected; 2] && status.position.proven == is_held;
             ensure!(is_level, "partition {partition} is at {commit}, and node {node} {status:?}");
-            digests.extend(is_held.then(|| replicator.state(partition).snapshot(0).digest()));
+            let has_room = replicator.is_loaded() && replicator.state(partition).has_room();
+            ensure!(has_room, "node {node} has a backlog left for partition {partition}");
+            let shards = &machine.process.as_ref().context("every member runs")?.shards;
+            let table = shards[shard_of(partition, shards.len())].shard.table(partition);
+            let seats = &table.context("a job is under way")?.seats;
+            self.ledgers[usize::from(partition)].check_keys(seats, expected)?;
+            if is_held {
+                digests.push(Table::snapshot(seats, 0)?.digest());
+            }
         }
         digests.dedup();
         ensure!(digests.len() == 1, "the digests of partition {partition} differ");
@@ -143,13 +157,13 @@ impl World {
         );
         let mut streams = 0;
         for member in map.members() {
-            let process = self.nodes[member.info.id as usize].process.as_ref();
+            let process = self.machines[member.info.id as usize].process.as_ref();
             let running =
                 process.and_then(|it| it.running.as_ref()).context("every member runs")?;
-            let links = running.engine.replicator.link_statuses();
+            let links = running.node.replicator().link_statuses();
             ensure!(links.len() == members - 1, "node {} lacks a link", member.info.id);
             for link in links {
-                let end = running.links[&link.link];
+                let end = running.wiring.links[&link.link];
                 connections[&end.connection].watch.check_idle(end.side, &link)?;
                 streams += link.outbound_streams;
             }

@@ -1,7 +1,7 @@
-//! Runs whole clusters of the production engine, store and controller on a fake network, disk and
+//! Runs whole clusters of the production node, store and controller on a fake network, disk and
 //! clock, and checks the promises after every step. See docs/simulator.md.
 //!
-//! A seed picks a `shape` and drives a `world`. `turn`, `disk`, `network` and `control` stand in
+//! A seed picks a `shape` and drives a `world`. `turn`, `shards`, `disk`, `network` and `control` stand in
 //! for a node's threads and for Raft. `faults` and `clients` act on them, `check` judges what
 //! happens, and `healing` ends the run.
 
@@ -22,10 +22,12 @@ mod dice;
 mod disk;
 mod faults;
 mod healing;
+mod machine;
 mod network;
-mod node;
 mod search;
 mod shape;
+mod shards;
+mod table;
 mod tamper;
 mod turn;
 mod world;
@@ -44,7 +46,15 @@ pub struct Run {
 /// Runs one seed, printing every step if `is_traced`. An error says which promise was broken.
 pub fn run(seed: u64, is_traced: bool) -> anyhow::Result<Run> {
     braidstream_seats::table::set_hash_seed(0);
-    let mut world = world::World::new(seed, is_traced);
+    let mut dice = dice::Dice::new(seed);
+    let shape = shape::Shape::draw(&mut dice);
+    match shape.has_durable_tables {
+        true => finish(world::World::<true>::new(dice, shape, is_traced), seed),
+        false => finish(world::World::<false>::new(dice, shape, is_traced), seed),
+    }
+}
+
+fn finish<const DURABLE: bool>(mut world: world::World<DURABLE>, seed: u64) -> anyhow::Result<Run> {
     match world.run() {
         Ok(()) => Ok(Run { coverage: world.coverage, fingerprint: world.fingerprint }),
         Err(error) => Err(error.context(format!("seed {seed} at {} ms", world.now))),

@@ -7,7 +7,7 @@ use braidstream_replication::{LinkError, LinkId, Millis, NodeId, dials};
 
 use crate::check::{Contents, LinkWatch};
 use crate::coverage::Reached;
-use crate::node::{Input, ProcessEvent, ProcessId, Running};
+use crate::machine::{ConnectionEvent, Process, ProcessEvent, ProcessId, Replicator, Wiring};
 use crate::tamper::tamper;
 use crate::world::{Event, NEVER, World};
 
@@ -85,78 +85,95 @@ impl Network {
     }
 }
 
-impl World {
-    pub fn next_network_work(&self, running: &Running) -> Millis {
-        let arrivals = running.links.values().map(|&end| self.network.next_arrival(end));
+impl<const DURABLE: bool> World<DURABLE> {
+    pub fn next_network_work(&self, wiring: &Wiring) -> Millis {
+        let arrivals = wiring.links.values().map(|&end| self.network.next_arrival(end));
         arrivals.min().unwrap_or(NEVER)
     }
 
-    pub fn dial(&mut self, id: ProcessId, running: &mut Running) {
+    pub fn dial(
+        &mut self,
+        process: &Process<DURABLE>,
+        wiring: &mut Wiring,
+        replicator: &mut Replicator<DURABLE>,
+    ) {
+        let (id, map) = (process.id, &process.map);
         for peer in self.node_ids().filter(|&peer| dials(id.node, peer)) {
-            let dial_at = &mut running.dial_at[peer as usize];
-            if *dial_at > self.now || running.engine.map().member(peer).is_none() {
+            let dial_at = &mut wiring.dial_at[peer as usize];
+            if *dial_at > self.now || map.member(peer).is_none() {
                 continue;
             }
             *dial_at = self.now + self.dice.up_to(REDIAL_DELAY / self.shape.pace);
             let is_cut = |from: NodeId, to: NodeId| {
                 self.network.cut_until[from as usize][to as usize] > self.now
             };
-            let Some(process) = &self.nodes[peer as usize].process else { continue };
+            let Some(process) = &self.machines[peer as usize].process else { continue };
             if process.running.is_some() && !is_cut(id.node, peer) && !is_cut(peer, id.node) {
                 *dial_at = NEVER;
-                self.connect([id, process.id], running);
+                self.connect([id, process.id], wiring, replicator);
             }
         }
     }
 
-    fn connect(&mut self, processes: [ProcessId; 2], dialer: &mut Running) {
+    fn connect(
+        &mut self,
+        processes: [ProcessId; 2],
+        wiring: &mut Wiring,
+        replicator: &mut Replicator<DURABLE>,
+    ) {
         self.network.last_connection += 1;
         let connection = self.network.last_connection;
         trace!(self, "connection {connection}: {} dials {}", processes[0].node, processes[1].node);
-        let watch = LinkWatch::new(processes.map(|id| id.node), self.shape.engine.replication);
+        let watch = LinkWatch::new(processes.map(|id| id.node), self.shape.node.replication);
         let pipes = Default::default();
         let made = Connection { processes, pipes, is_open: [true; 2], watch };
         self.network.connections.insert(connection, made);
-        let link = dialer.engine.replicator.handle_connected(Some(processes[1].node));
-        dialer.links.insert(link, End { connection, side: 0 });
+        let link = replicator.handle_connected(Some(processes[1].node));
+        wiring.links.insert(link, End { connection, side: 0 });
         let is_late = self.now < self.network.dials_are_late_until && self.dice.percent(60);
         let most = if is_late { 1_000 / self.shape.pace } else { self.shape.network_delay };
         let (delay, end) = (self.dice.up_to(most), End { connection, side: 1 });
         self.schedule(
             delay,
-            Event::Process(processes[1], ProcessEvent::Input(Input::Accepted(end))),
+            Event::Process(processes[1], ProcessEvent::Connection(ConnectionEvent::Accepted(end))),
         );
     }
 
-    pub fn accept(&mut self, running: &mut Running, end: End) {
-        running.links.insert(running.engine.replicator.handle_connected(None), end);
-    }
-
-    pub fn receive(&mut self, running: &mut Running) -> Result<()> {
+    pub fn receive(
+        &mut self,
+        wiring: &mut Wiring,
+        replicator: &mut Replicator<DURABLE>,
+    ) -> Result<()> {
         let mut next = LinkId(0);
-        while let Some((&link, &end)) = running.links.range(next..).next() {
+        while let Some((&link, &end)) = wiring.links.range(next..).next() {
             next = LinkId(link.0 + 1);
             while self.network.next_arrival(end) <= self.now {
-                if !self.deliver(running, link, end)? {
-                    running.engine.replicator.handle_disconnected(link);
+                if !self.deliver(wiring, replicator, link, end)? {
+                    replicator.handle_disconnected(link);
                     break;
                 }
-                self.check_copies(running)?;
+                self.check_copies(wiring, replicator)?;
             }
         }
         Ok(())
     }
 
     /// Returns false if what arrives is the connection's close.
-    fn deliver(&mut self, running: &mut Running, link: LinkId, end: End) -> Result<bool> {
-        let socket_bytes = self.shape.socket_bytes;
+    fn deliver(
+        &mut self,
+        wiring: &mut Wiring,
+        replicator: &mut Replicator<DURABLE>,
+        link: LinkId,
+        end: End,
+    ) -> Result<bool> {
+        let (socket_bytes, now) = (self.shape.socket_bytes, self.now);
         let connection = self.network.connection(end);
         let (pipe, peer) =
             (&mut connection.pipes[1 - end.side], connection.processes[1 - end.side]);
         let Some(frame) = pipe.frames.pop_front() else { return Ok(false) };
         let was_full = pipe.bytes >= socket_bytes;
         pipe.bytes -= frame.bytes.len();
-        let replicator = &mut running.engine.replicator;
+        wiring.heard_at[peer.node as usize] = now;
         connection.watch.note_delivery(end.side, &frame.contents, replicator);
         let is_alive = |link_status: &braidstream_replication::LinkStatus| link_status.link == link;
         let taken = replicator.handle_bytes(link, &frame.bytes);
@@ -164,7 +181,7 @@ impl World {
         if frame.contents.is_hello {
             let is_up = replicator.link_statuses().iter().any(is_alive);
             connection.watch.note_handshake(end.side, is_up);
-            let newest = &mut running.newest_greeting[peer.node as usize];
+            let newest = &mut wiring.newest_greeting[peer.node as usize];
             // A link that was ended before its hello arrived takes no part.
             if is_up {
                 ensure!(end.connection > *newest, "an older link has beaten a newer one (S8)");
@@ -177,11 +194,15 @@ impl World {
         Ok(true)
     }
 
-    pub fn transmit(&mut self, running: &mut Running) -> Result<()> {
-        for (&link, &end) in &running.links {
+    pub fn transmit(
+        &mut self,
+        wiring: &mut Wiring,
+        replicator: &mut Replicator<DURABLE>,
+    ) -> Result<()> {
+        for (&link, &end) in &wiring.links {
             let mut bytes = Vec::new();
             while self.network.connection(end).pipes[end.side].bytes < self.shape.socket_bytes
-                && running.engine.replicator.poll_transmit(link, &mut bytes)
+                && replicator.poll_transmit(link, &mut bytes)
             {
                 self.send(end, std::mem::take(&mut bytes))
                     .with_context(|| format!("connection {}", end.connection))?;
@@ -214,13 +235,8 @@ impl World {
         Ok(())
     }
 
-    pub fn end_link(
-        &mut self,
-        running: &mut Running,
-        link: LinkId,
-        cause: LinkError,
-    ) -> Result<()> {
-        let end = running.links.remove(&link).context("a link went down twice")?;
+    pub fn end_link(&mut self, wiring: &mut Wiring, link: LinkId, cause: LinkError) -> Result<()> {
+        let end = wiring.links.remove(&link).context("a link went down twice")?;
         trace!(self, "connection {} ends on side {}: {cause}", end.connection, end.side);
         let connection = self.network.connection(end);
         connection.watch.check_all_ended(end.side, cause)?;
@@ -229,15 +245,15 @@ impl World {
             LinkError::Disconnected => {}
             LinkError::Silence => self.coverage.count(Reached::SilentLinks),
             LinkError::Superseded => {
-                let has_lost_fairly = end.connection < running.newest_greeting[peer];
+                let has_lost_fairly = end.connection < wiring.newest_greeting[peer];
                 ensure!(has_lost_fairly, "the newest link to node {peer} was superseded (S8)");
                 self.coverage.count(Reached::SupersededLinks);
             }
             _ => bail!("a link ended for no fault of the link (S5): {cause}"),
         }
         let peer_of = |end: &End| self.network.connections[&end.connection].processes[1].node;
-        if end.side == 0 && !running.links.values().any(|other| peer_of(other) as usize == peer) {
-            running.dial_at[peer] = self.now + self.dice.up_to(REDIAL_DELAY / self.shape.pace);
+        if end.side == 0 && !wiring.links.values().any(|other| peer_of(other) as usize == peer) {
+            wiring.dial_at[peer] = self.now + self.dice.up_to(REDIAL_DELAY / self.shape.pace);
         }
         self.close(end, 0);
         Ok(())

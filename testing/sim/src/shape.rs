@@ -19,7 +19,7 @@ pub struct Shape {
     /// The nodes of the new cluster. One more stands by.
     pub members: usize,
     pub partitions: usize,
-    pub engine: braidstream_node::Settings,
+    pub node: braidstream_node::Settings,
     pub controller: braidstream_cluster::Settings,
     /// Timeouts and faults are this many times shorter than in production.
     pub pace: Millis,
@@ -27,6 +27,12 @@ pub struct Shape {
     pub socket_bytes: usize,
     pub network_delay: Millis,
     pub sync_delay: Millis,
+    /// Between a shard and its node or its clients.
+    pub queue_delay: Millis,
+    pub quick_job_nanos: u64,
+    pub slow_job_percent: u64,
+    pub slow_job_time: Millis,
+    pub has_durable_tables: bool,
     pub control_delay: Millis,
     /// The chance that a control message is late, lost or repeated.
     pub control_trouble_percent: u64,
@@ -38,12 +44,18 @@ pub struct Shape {
     /// The chance that a change of the map draws a fault at once. A request has a fifth of it.
     pub ambush_percent: u64,
     pub request_gap: Millis,
+    /// To each node.
+    pub connections: usize,
+    /// Some are about to wrap.
+    pub first_sequence: u32,
+    /// How long a client takes to read a large reply.
+    pub read_delay: Millis,
     /// A node that is cut off from Raft gets only reads, which no pending write then holds back.
     pub only_reads_when_cut_off: bool,
     /// Some values are so large that a snapshot takes several chunks.
     pub has_large_values: bool,
-    /// Reading a table's keys makes its worker catch up, so some runs seldom do it.
-    pub key_check_percent: u64,
+    /// A visit to a table sends its changes early, so some runs seldom make one.
+    pub visit_percent: u64,
     pub duration: Millis,
 }
 
@@ -61,12 +73,17 @@ impl Shape {
         Self {
             members: dice.pick(&[3, 3, 4, 4, 5, 6]),
             partitions: dice.pick(&[1, 1, 1, 2, 2, 3, 4, 5, 8]),
-            engine: draw_engine_settings(dice, pace, is_gentle),
+            node: draw_node_settings(dice, pace, is_gentle),
             controller: draw_controller_settings(dice, pace),
             pace,
             socket_bytes: dice.pick(&[64, 512, 64 << 10]),
             network_delay: dice.pick(&[1, 3, 8, if is_gentle { 8 } else { 30 }]),
             sync_delay: dice.pick(&[1, 4, 15, if is_gentle { 15 } else { 50 }]),
+            queue_delay: dice.pick(&[0, 1, 1, 5]),
+            quick_job_nanos: dice.pick(&[1_000, 600_000]),
+            slow_job_percent: dice.pick(&[0, 2, 10]),
+            slow_job_time: dice.pick(&[5, 20, if is_gentle { 20 } else { 150 / pace }]),
+            has_durable_tables: dice.percent(25),
             control_delay: dice.pick(&[1, 4, 15]),
             control_trouble_percent: if is_gentle { 0 } else { dice.pick(&[0, 2, 10, 25]) },
             is_gentle,
@@ -74,9 +91,12 @@ impl Shape {
             fault_gap: if is_gentle { 1_500 } else { dice.pick(&[150, 400, 1_000]) / pace },
             ambush_percent: if is_gentle { 0 } else { dice.pick(&[0, 10, 30]) },
             request_gap: dice.pick(&[20, 60, 150]) / pace,
+            connections: dice.pick(&[1, 2, 5]),
+            first_sequence: dice.pick(&[0, 0, u32::MAX - 100]),
+            read_delay: dice.pick(&[5, if is_gentle { 20 } else { 400 / pace }]),
             only_reads_when_cut_off: dice.percent(50),
             has_large_values: !is_gentle && dice.percent(3),
-            key_check_percent: dice.pick(&[100, 2]),
+            visit_percent: dice.pick(&[100, 2]),
             duration: if is_long { 50_000 } else { 8_000 } / pace,
         }
     }
@@ -98,7 +118,7 @@ fn draw_faults(dice: &mut Dice) -> Vec<Fault> {
     faults
 }
 
-fn draw_engine_settings(
+fn draw_node_settings(
     dice: &mut Dice,
     pace: Millis,
     is_gentle: bool,
@@ -120,8 +140,22 @@ fn draw_engine_settings(
     replication.stall_limit = dice.pick(&[1_500, 10_000]) / pace;
     replication.pause_limit /= pace;
     let haste = if is_gentle { 1 } else { pace * dice.pick(&[1, 3, 10]) };
+    let mut shrunk = |sizes: &[u64], usual| match !is_gentle && dice.percent(30) {
+        true => dice.pick(sizes),
+        false => usual,
+    };
     braidstream_node::Settings {
         replication,
+        table_backlog_bytes: shrunk(&[200, 2 << 10], usual.table_backlog_bytes),
+        backlog_bytes: shrunk(&[1 << 10, 8 << 10], usual.backlog_bytes),
+        large_reply_bytes: shrunk(&[0, 8], usual.large_reply_bytes as u64) as usize,
+        client_reply_bytes: dice.pick(&[16, 200, usual.client_reply_bytes]),
+        shards: dice.pick(&[1, 1, 2, 3]),
+        stuck_after: usual.stuck_after / pace,
+        unresponsive_after: usual.unresponsive_after / pace,
+        gone_after: usual.gone_after / pace,
+        vitals_interval: usual.vitals_interval / pace,
+        apply_delay: dice.pick(&[0, 2, 20]),
         hold_limit: usual.hold_limit / haste,
         answer_limit: usual.answer_limit / haste,
         tombstone_age: dice.pick(&[50, 500, 30_000]),
@@ -143,6 +177,7 @@ fn draw_controller_settings(dice: &mut Dice, pace: Millis) -> braidstream_cluste
         handover_damping: dice.pick(&[20, 100]) / pace,
         return_delay: dice.pick(&[20, 80]) / pace,
         catch_up_cooldown: 20 / pace,
+        recovery_time: 500 / pace,
         stop_timeout: 2_000 / pace,
         rebuild_delay: dice.pick(&[1_000 / pace, usual.rebuild_delay, usual.rebuild_delay]),
         proposal_timeout: usual.proposal_timeout / pace,

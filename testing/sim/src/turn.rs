@@ -1,32 +1,95 @@
-//! One turn of a node's data thread, in the order that the real one keeps.
+//! Stands in for a node's link thread: it steps the production node, and checks it on the way.
 
 use anyhow::{Context, Result, bail, ensure};
 use braidstream_cluster::{Reporter, Vitals};
-use braidstream_node::Engine;
+use braidstream_node::{Answer, Host, Input, Node, Replies, ShardInput, Tasks};
 use braidstream_replication::{
-    Admission, Event as Happening, Identity, Millis, NodeId, PartitionId, Report,
+    Admission, Event as Happening, Identity, Millis, NodeId, PartitionId, Report, State,
 };
 
 use crate::coverage::Reached;
-use crate::node::{Death, Input, Process, ProcessEvent, ProcessId, Running};
+use crate::machine::{
+    ConnectionEvent, Death, Process, ProcessEvent, ProcessId, Replicator, Running, Wiring,
+};
 use crate::shape::GENTLE_VICTIM;
+use crate::table::WatchedTable;
 use crate::world::{Event, NEVER, World};
 
 const REGISTRATION_RETRY: Millis = 20;
-const UNRESPONSIVE_AFTER: Millis = 800;
 /// What one node's or one stream's trouble may cost the others.
 const MAX_LAG: Millis = 2_000;
 
-impl World {
-    pub fn turn(&mut self, node: NodeId) -> Result<()> {
-        self.node(node).turn_at = NEVER;
-        let Some(mut process) = self.node(node).process.take() else { return Ok(()) };
-        let result = self.run_process(&mut process);
-        self.node(node).process = Some(process);
-        result.with_context(|| format!("node {node}"))
+/// What the node sees during one step.
+struct Turn<'a, const DURABLE: bool> {
+    world: &'a mut World<DURABLE>,
+    process: &'a mut Process<DURABLE>,
+    wiring: &'a mut Wiring,
+    /// They are judged after the step, when the true history has all that it committed.
+    answers: Vec<Answer>,
+    /// The first check that failed.
+    verdict: Result<()>,
+}
+
+impl<const DURABLE: bool> Turn<'_, DURABLE> {
+    fn check(&mut self, work: impl FnOnce(&mut Self) -> Result<()>) {
+        if self.verdict.is_ok() {
+            self.verdict = work(self);
+        }
+    }
+}
+
+impl<const DURABLE: bool> Host<WatchedTable<DURABLE>> for Turn<'_, DURABLE> {
+    fn poll_input(&mut self) -> Option<Input<WatchedTable<DURABLE>>> {
+        self.process.inputs.pop_front()
     }
 
-    fn run_process(&mut self, process: &mut Process) -> Result<()> {
+    fn receive(&mut self, replicator: &mut Replicator<DURABLE>) {
+        self.check(|Self { world, process, wiring, .. }| {
+            world.check_copies(wiring, replicator)?;
+            for event in process.connections.drain(..) {
+                match event {
+                    ConnectionEvent::Accepted(end) => {
+                        wiring.links.insert(replicator.handle_connected(None), end);
+                    }
+                    ConnectionEvent::DialAgain(peer) => wiring.dial_at[peer as usize] = 0,
+                }
+            }
+            world.dial(process, wiring, replicator);
+            world.receive(wiring, replicator)
+        });
+    }
+
+    fn transmit(&mut self, replicator: &mut Replicator<DURABLE>) {
+        self.check(|Self { world, wiring, .. }| {
+            world.check_copies(wiring, replicator)?;
+            world.transmit(wiring, replicator)
+        });
+    }
+
+    fn send_tasks(&mut self, shard: usize, tasks: Tasks<WatchedTable<DURABLE>>) {
+        self.world.send_to_shard(self.process, shard, ShardInput::Tasks(tasks));
+    }
+
+    fn send_replies(&mut self, replies: &mut Replies) {
+        self.answers.extend(replies.drain().flat_map(|(_, answers)| answers));
+    }
+
+    fn handle_event(&mut self, replicator: &Replicator<DURABLE>, event: Happening) {
+        self.check(|it| it.world.handle_happening(it.process, it.wiring, replicator, event));
+    }
+
+    fn set_vitals(&mut self, vitals: Vitals) {
+        self.wiring.reporter.set_vitals(vitals);
+    }
+}
+
+impl<const DURABLE: bool> World<DURABLE> {
+    pub fn turn(&mut self, node: NodeId) -> Result<()> {
+        self.machine(node).turn_at = NEVER;
+        self.with_process(node, Self::run_process)
+    }
+
+    fn run_process(&mut self, process: &mut Process<DURABLE>) -> Result<()> {
         let ProcessId { node, token } = process.id;
         let incarnation = process.map.incarnation_of(node, token);
         let mut running = match (process.running.take(), incarnation) {
@@ -43,10 +106,11 @@ impl World {
                 return Ok(());
             }
         };
-        self.run_engine(process, &mut running)?;
-        let deadline = process.started_at + running.engine.next_deadline();
-        let due = deadline.min(running.heartbeat_at).min(self.next_network_work(&running));
-        let due = if running.engine.awaits_workers() { self.now } else { due };
+        self.step(process, &mut running)?;
+        let Running { node: stepped, wiring } = &running;
+        let deadline = process.started_at + stepped.next_deadline();
+        let due = deadline.min(wiring.heartbeat_at).min(self.next_network_work(wiring));
+        let due = process.shards.iter().map(|it| it.next_results_at()).fold(due, Millis::min);
         self.wake(node, due.max(self.now + 1));
         process.running = Some(running);
         if process.is_stopping && process.map.may_exit(node) {
@@ -56,7 +120,7 @@ impl World {
         Ok(())
     }
 
-    fn begin_running(&mut self, process: &Process, incarnation: u64) -> Running {
+    fn begin_running(&mut self, process: &Process<DURABLE>, incarnation: u64) -> Running<DURABLE> {
         let (node, partitions) = (process.id.node, self.shape.partitions);
         trace!(self, "node {node} is incarnation {incarnation}");
         let identity = Identity {
@@ -66,131 +130,137 @@ impl World {
             partitions,
             random: self.dice.up_to(1 << 20),
         };
-        let mut engine =
-            Engine::new(identity, self.shape.engine, &process.map, self.clock(process));
-        let workers = (0..self.dice.up_to(2)).map(|_| engine.add_worker(|| {})).collect();
-        Running {
-            engine,
-            workers,
+        let wiring = Wiring {
+            identity,
             reporter: Reporter::new(node, incarnation),
             links: Default::default(),
-            dial_at: vec![0; self.nodes.len()],
-            newest_greeting: vec![0; self.nodes.len()],
+            dial_at: vec![0; self.machines.len()],
+            newest_greeting: vec![0; self.machines.len()],
+            heard_at: vec![self.now; self.machines.len()],
+            stuck_since: vec![None; partitions],
             heartbeat_at: 0,
             checked_commits: vec![0; partitions],
-        }
+        };
+        let now = self.now - process.started_at;
+        Running { node: Node::new(identity, self.shape.node, &process.map, now), wiring }
     }
 
-    fn run_engine(&mut self, process: &mut Process, running: &mut Running) -> Result<()> {
-        let id = process.id;
-        let clock = self.clock(process);
-        self.history.note_wall_clock(clock.unix);
-        running.engine.begin_turn(clock);
-        if process.map.version() > running.engine.map().version() {
-            trace!(self, "node {} takes map {}", id.node, process.map.version());
-            running.engine.handle_map(&process.map);
-            self.check_copies(running)?;
+    fn step(
+        &mut self,
+        process: &mut Process<DURABLE>,
+        running: &mut Running<DURABLE>,
+    ) -> Result<()> {
+        let (Running { node, wiring }, now) = (running, self.now);
+        for shard in &mut process.shards {
+            let results = std::iter::from_fn(|| shard.poll_results(now));
+            process.inputs.extend(results.map(Input::Results));
         }
-        let mut requests = Vec::new();
-        for input in std::mem::take(&mut process.inbox) {
-            match input {
-                Input::Loaded(copies, store) => running.engine.handle_loaded(copies, store),
-                Input::Synced(batch) => running.engine.replicator.handle_synced(batch),
-                Input::Accepted(end) => self.accept(running, end),
-                Input::DialAgain(peer) => running.dial_at[peer as usize] = 0,
-                Input::Requests(batch, sent_at) => requests.push((batch, sent_at)),
+        if process.map.version() > node.map().version() {
+            trace!(self, "node {} takes map {}", process.id.node, process.map.version());
+            let place = self.dice.index(process.inputs.len() + 1);
+            process.inputs.insert(place, Input::Map(process.map.clone()));
+        }
+        let commits_before = wiring.checked_commits.clone();
+        let mut turn = Turn { world: self, process, wiring, answers: Vec::new(), verdict: Ok(()) };
+        let stepped = node.step(now - turn.process.started_at, &mut turn);
+        let Turn { answers, verdict, .. } = turn;
+        verdict?;
+        stepped?;
+        self.check_copies(wiring, node.replicator())?;
+        self.wake_storage(process);
+        self.take_answers(process, answers)?;
+        self.history.check_deadlines(process.id.node, now)?;
+        self.check_refusals(wiring, node.replicator())?;
+        self.check_links(wiring, node.replicator())?;
+        for (partition, before) in (0..).zip(commits_before) {
+            let commit = node.replicator().commit(partition);
+            if commit != before && self.dice.percent(self.shape.visit_percent) {
+                node.visit(partition, move |table| table.visited_at.set(Some(commit)));
             }
         }
-        self.check_copies(running)?;
-        self.dial(id, running);
-        self.receive(running)?;
-        self.run_workers(running);
-        running.engine.answer();
-        self.take_replies(&mut running.engine)?;
-
-        for (batch, sent_at) in requests {
-            running.engine.handle_requests(&batch, sent_at - process.started_at, clock.unix);
+        if wiring.reporter.has_news() || now >= wiring.heartbeat_at {
+            wiring.heartbeat_at = now + self.shape.controller.heartbeat_interval;
+            self.send_heartbeat(process, wiring.reporter.heartbeat());
         }
-        self.run_workers(running);
-        running.engine.end_turn();
-        self.check_copies(running)?;
-        self.wake_storage(process);
-        self.transmit(running)?;
-        self.take_replies(&mut running.engine)?;
-        self.history.check_deadlines(id.node, self.now)?;
-        self.handle_happenings(process, running)?;
-        self.report(process, running)
-    }
-
-    /// A worker that is left behind still has requests when the map changes or an abort is due.
-    fn run_workers(&mut self, running: &Running) {
-        for worker in &running.workers {
-            while self.dice.up_to(1) == 1 && worker.step() {}
-        }
+        Ok(())
     }
 
     /// Checks the copies whose commit point has moved, and one at random.
-    pub fn check_copies(&mut self, running: &mut Running) -> Result<()> {
-        let engine = &running.engine;
-        let sampled = self.dice.index(4 * self.shape.partitions);
-        for (index, checked) in running.checked_commits.iter_mut().enumerate() {
+    pub fn check_copies(
+        &mut self,
+        wiring: &mut Wiring,
+        replicator: &Replicator<DURABLE>,
+    ) -> Result<()> {
+        let (node, sampled) = (wiring.identity.node, self.dice.index(4 * self.shape.partitions));
+        for (index, checked) in wiring.checked_commits.iter_mut().enumerate() {
             let partition = index as PartitionId;
-            let before = std::mem::replace(checked, engine.replicator.commit(partition));
+            let before = std::mem::replace(checked, replicator.commit(partition));
             if before != *checked || index == sampled {
                 let wall_clock = self.history.latest_wall_clock();
                 self.ledgers[index]
-                    .check_copy(engine, partition, before, wall_clock, &mut self.coverage)
+                    .check_copy(
+                        (node, replicator),
+                        partition,
+                        before,
+                        wall_clock,
+                        &mut self.coverage,
+                    )
                     .with_context(|| format!("partition {partition}"))?;
-                if self.dice.percent(self.shape.key_check_percent) {
-                    self.ledgers[index].check_keys(engine, partition)?;
-                }
+                let is_consumer = replicator.is_loaded() && !replicator.is_active(partition);
+                let is_full = is_consumer && !replicator.state(partition).has_room();
+                self.coverage.count_if(is_full, Reached::StreamsHeldByTheirTables);
             }
         }
         Ok(())
     }
 
-    fn handle_happenings(&mut self, process: &Process, running: &mut Running) -> Result<()> {
+    fn handle_happening(
+        &mut self,
+        process: &Process<DURABLE>,
+        wiring: &mut Wiring,
+        replicator: &Replicator<DURABLE>,
+        happening: Happening,
+    ) -> Result<()> {
         let node = process.id.node;
-        while let Some(happening) = running.engine.replicator.poll_event() {
-            match happening {
-                Happening::Report(partition, report) => {
-                    trace!(self, "node {node} p{partition} reports {report:?}");
-                    self.check_report(process, &running.engine, partition, &report)
-                        .with_context(|| format!("partition {partition}"))?;
-                    running.reporter.record(partition, report);
-                }
-                Happening::LinkDown { link, cause, .. } => self.end_link(running, link, cause)?,
-                Happening::StreamEnded { partition, link, stream, side, reason, .. } => {
-                    trace!(self, "node {node} p{partition} ends {side:?} {stream}: {reason}");
-                    let end = running.links[&link];
-                    self.network.watch(end).note_local_end(end.side, stream, side, reason)?;
-                    self.coverage.count_if(reason.is_violation(), Reached::StreamViolations);
-                }
-                Happening::RolledBack { .. } => self.coverage.count(Reached::Rollbacks),
-                Happening::Diverged { partition, commit, shared, .. } => {
-                    bail!("partition {partition} diverged: {commit} is committed, {shared} shared")
-                }
-                Happening::LinkUp { .. }
-                | Happening::SnapshotInstalled { .. }
-                | Happening::Retired(_) => {}
+        match happening {
+            Happening::Report(partition, report) => {
+                trace!(self, "node {node} p{partition} reports {report:?}");
+                self.check_report(process, wiring.identity, replicator, partition, &report)
+                    .with_context(|| format!("partition {partition}"))?;
+                wiring.reporter.record(partition, report);
             }
+            Happening::LinkDown { link, cause, .. } => self.end_link(wiring, link, cause)?,
+            Happening::StreamEnded { partition, link, stream, side, reason, .. } => {
+                trace!(self, "node {node} p{partition} ends {side:?} {stream}: {reason}");
+                let end = wiring.links[&link];
+                self.network.watch(end).note_local_end(end.side, stream, side, reason)?;
+                self.coverage.count_if(reason.is_violation(), Reached::StreamViolations);
+            }
+            Happening::RolledBack { .. } => self.coverage.count(Reached::Rollbacks),
+            Happening::Diverged { partition, commit, shared, .. } => {
+                bail!("partition {partition} diverged: {commit} is committed, {shared} shared")
+            }
+            Happening::LinkUp { .. }
+            | Happening::SnapshotInstalled { .. }
+            | Happening::Retired(_) => {}
         }
         Ok(())
     }
 
     fn check_report(
         &mut self,
-        process: &Process,
-        engine: &Engine,
+        process: &Process<DURABLE>,
+        Identity { node, incarnation, .. }: Identity,
+        replicator: &Replicator<DURABLE>,
         partition: PartitionId,
         report: &Report,
     ) -> Result<()> {
-        ensure!(engine.replicator.is_loaded(), "a loading node made a report (S9)");
-        let (node, index) = (process.id.node, usize::from(partition));
+        ensure!(replicator.is_loaded(), "a loading node made a report (S9)");
+        let index = usize::from(partition);
         let ledger = &mut self.ledgers[index];
         match *report {
             Report::Position(epoch, position) => {
-                let synced = self.nodes[node as usize].disk_watch.synced(partition);
+                let synced = self.machines[node as usize].disk_watch.synced(partition);
                 ledger.check_answer(
                     node,
                     epoch,
@@ -200,37 +270,46 @@ impl World {
                 )
             }
             Report::Progress(epoch, ref progress) => {
-                let is_paused = engine.replicator.admission(partition) == Admission::Wait;
+                let is_paused = replicator.admission(partition) == Admission::Wait;
                 let is_final = progress.drained_at.is_some();
                 ensure!(is_paused || !is_final, "requests are admitted after the final seqno (M2)");
-                ledger.check_active(engine, partition, epoch)
+                ledger.check_active((incarnation, replicator), partition, epoch)
             }
         }
     }
 
-    fn report(&mut self, process: &Process, running: &mut Running) -> Result<()> {
-        let replicator = &running.engine.replicator;
-        let mut links = replicator.link_statuses();
-        for link in &links {
-            let end = running.links[&link.link];
+    fn check_links(&mut self, wiring: &Wiring, replicator: &Replicator<DURABLE>) -> Result<()> {
+        for link in &replicator.link_statuses() {
+            let end = wiring.links[&link.link];
             self.network.watch(end).check_credit(end.side, link)?;
-            let is_newest = end.connection == running.newest_greeting[link.peer as usize];
+            let is_newest = end.connection == wiring.newest_greeting[link.peer as usize];
             ensure!(is_newest, "an older link to node {} has beaten a newer one (S8)", link.peer);
             let is_bystander = self.shape.is_gentle && link.peer != GENTLE_VICTIM;
             ensure!(!is_bystander || link.lag < MAX_LAG, "a healthy stream lags: {link:?}");
         }
-        links.retain(|link| link.silent_for < UNRESPONSIVE_AFTER / self.shape.pace);
-        links.sort_by_key(|link| link.peer);
-        running.reporter.set_vitals(Vitals {
-            loaded: replicator.is_loaded(),
-            stopping: process.is_stopping,
-            links_up: links.iter().map(|link| link.peer).collect(),
-            lag_ms: links.iter().map(|link| link.live_lag).max().unwrap_or(0),
-            ..Vitals::default()
-        });
-        if running.reporter.has_news() || self.now >= running.heartbeat_at {
-            running.heartbeat_at = self.now + self.shape.controller.heartbeat_interval;
-            self.send_heartbeat(process, running.reporter.heartbeat());
+        Ok(())
+    }
+
+    /// A partition with half of its copies long silent refuses requests at once (H3).
+    fn check_refusals(
+        &mut self,
+        wiring: &mut Wiring,
+        replicator: &Replicator<DURABLE>,
+    ) -> Result<()> {
+        let (node, now, settings) = (wiring.identity.node, self.now, self.shape.node);
+        let is_silent = |peer: &&NodeId| {
+            **peer != node && now >= wiring.heard_at[**peer as usize] + settings.unresponsive_after
+        };
+        let time_to_notice = settings.gone_after + 3 * settings.vitals_interval;
+        let paused_until = self.machine(node).paused_until;
+        for (partition, stuck_since) in (0..).zip(&mut wiring.stuck_since) {
+            let copies = &replicator.assignment(partition).copies;
+            let is_stuck = 2 * copies.iter().filter(is_silent).count() >= copies.len().max(1);
+            *stuck_since = is_stuck.then(|| stuck_since.unwrap_or(now).max(paused_until));
+            if let Some(since) = stuck_since.filter(|since| now >= since + time_to_notice) {
+                self.history.check_refused(node, partition, since + time_to_notice, now)?;
+                self.coverage.count(Reached::TurnsWithoutAMajority);
+            }
         }
         Ok(())
     }

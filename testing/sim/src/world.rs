@@ -9,18 +9,19 @@ use crate::check::{History, Ledger};
 use crate::control::{Control, ControlEvent};
 use crate::coverage::Coverage;
 use crate::dice::Dice;
+use crate::machine::{Machine, ProcessEvent, ProcessId};
 use crate::network::Network;
-use crate::node::{Node, ProcessEvent, ProcessId};
 use crate::shape::Shape;
 
 pub const NEVER: Millis = Millis::MAX;
 
-pub struct World {
+/// `DURABLE` says whether the tables keep themselves on disk.
+pub struct World<const DURABLE: bool> {
     pub now: Millis,
     pub dice: Dice,
     pub shape: Shape,
     /// Indexed by node id.
-    pub nodes: Vec<Node>,
+    pub machines: Vec<Machine<DURABLE>>,
     pub network: Network,
     pub control: Control,
     /// One for each partition.
@@ -31,7 +32,7 @@ pub struct World {
     pub is_traced: bool,
     pub coverage: Coverage,
     pub fingerprint: u64,
-    /// By time, and then in the order of scheduling. Nodes' turns are in `Node::turn_at`.
+    /// By time, and then in the order of scheduling. Nodes' turns are in `Machine::turn_at`.
     agenda: BTreeMap<(Millis, u64), Event>,
     scheduled: u64,
 }
@@ -47,19 +48,17 @@ pub enum Event {
     Ambush(PartitionId),
 }
 
-impl World {
-    pub fn new(seed: u64, is_traced: bool) -> Self {
-        let mut dice = Dice::new(seed);
-        let shape = Shape::draw(&mut dice);
+impl<const DURABLE: bool> World<DURABLE> {
+    pub fn new(dice: Dice, shape: Shape, is_traced: bool) -> Self {
         let node_count = shape.members + 1;
         Self {
             now: 0,
             dice,
-            nodes: (0..node_count).map(|_| Node::new(shape.partitions)).collect(),
+            machines: (0..node_count).map(|_| Machine::new(shape.partitions)).collect(),
             network: Network::new(node_count),
             control: Control::new(&shape),
             ledgers: (0..shape.partitions).map(|_| Ledger::new(node_count)).collect(),
-            history: History::default(),
+            history: History::new(shape.first_sequence),
             is_storming: false,
             is_traced,
             coverage: Coverage::default(),
@@ -94,7 +93,7 @@ impl World {
     pub fn run_for(&mut self, duration: Millis) -> Result<()> {
         let end = self.now + duration;
         loop {
-            let turns = (0..).zip(&self.nodes).map(|(id, node)| (node.turn_at, id));
+            let turns = (0..).zip(&self.machines).map(|(id, node)| (node.turn_at, id));
             let (turn_at, node) = turns.min().expect("there are nodes");
             let event_at = self.agenda.first_key_value().map_or(NEVER, |(&(at, _), _)| at);
             self.now = turn_at.min(event_at).min(end);
@@ -116,7 +115,7 @@ impl World {
             Event::Control(event) => return self.handle_control_event(event),
             Event::Requests | Event::Fault | Event::Ambush(_) if !self.is_storming => {}
             Event::Requests => {
-                self.send_random_requests();
+                self.send_random_requests()?;
                 let gap = self.dice.up_to(self.shape.request_gap);
                 self.schedule(gap, Event::Requests);
             }
@@ -132,15 +131,15 @@ impl World {
     }
 
     pub fn node_ids(&self) -> std::ops::Range<NodeId> {
-        0..self.nodes.len() as NodeId
+        0..self.machines.len() as NodeId
     }
 
     pub fn partition_ids(&self) -> std::ops::Range<PartitionId> {
         0..self.shape.partitions as PartitionId
     }
 
-    pub fn node(&mut self, node: NodeId) -> &mut Node {
-        &mut self.nodes[node as usize]
+    pub fn machine(&mut self, node: NodeId) -> &mut Machine<DURABLE> {
+        &mut self.machines[node as usize]
     }
 
     pub fn add_to_fingerprint(&mut self, bytes: &[u8]) {

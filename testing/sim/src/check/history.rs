@@ -8,8 +8,8 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
+use braidstream_node::{Refusal, Ticket};
 use braidstream_replication::{Millis, NodeId, PartitionId, Seqno};
-use braidstream_seats::port::Ticket;
 use braidstream_seats::table::UnixMillis;
 
 use super::Ledger;
@@ -20,18 +20,29 @@ use crate::coverage::{Coverage, Reached};
 /// How long a node that was paused has to answer what is overdue.
 const CATCH_UP_TIME: Millis = 250;
 
+/// What a refusal "at once" may take. That is a few queues, and a slow job's takeover.
+const REFUSAL_TIME: Millis = 50;
+
+/// A connection to a node: its port thread, and its number there.
+pub type Client = (u8, u32);
+/// Counts the requests of all connections.
+type Serial = u32;
+
 #[derive(Debug)]
 pub struct Operation {
     pub node: NodeId,
+    pub client: Client,
     pub partition: PartitionId,
     pub commands: Vec<Command>,
     pub is_stale: bool,
-    /// The oldest state that it may see.
+    /// The oldest state that it may see, and the newest that it may see or make.
     pub floor: Seqno,
+    pub ceiling: Seqno,
     pub sent_at: Millis,
     pub deadline: Millis,
     /// The least and the most by which the node's wall clock has been ahead since.
     pub clock_offsets: (UnixMillis, UnixMillis),
+    pub was_evaluated: bool,
 }
 
 impl Operation {
@@ -49,21 +60,66 @@ impl Operation {
             test(state, reply)
         })
     }
+
+    /// Finds its place in the ledger.
+    fn place(&self, reply: &[u8], now: Millis, ledger: &mut Ledger) -> Option<Place> {
+        let mut candidates = self.floor as usize..=self.ceiling.min(ledger.commit()) as usize;
+        let committed = &mut ledger.committed;
+        let mut read_at = candidates.clone().filter(|&seqno| {
+            let seen = &committed[seqno].state;
+            // A stale read hides an overdue key, where any other would have to delete it (W7).
+            self.can([seen, seen], now, |state, expected| {
+                expected == reply && (self.is_stale || state == *seen)
+            })
+        });
+        if let Some(first) = read_at.next() {
+            let kind = if self.is_stale { Reached::StaleReads } else { Reached::AnsweredReads };
+            let last = read_at.next_back().unwrap_or(first);
+            return Some(Place { kind, floor: first as Seqno, ceiling: last as Seqno });
+        }
+        candidates.next();
+        let seqno = candidates.find(|&seqno| {
+            let (before, after) = (&committed[seqno - 1].state, &committed[seqno].state);
+            !committed[seqno].is_claimed
+                && self.can([before, after], now, |state, expected| {
+                    expected == reply && state == *after
+                })
+        })?;
+        committed[seqno].is_claimed = true;
+        let seqno = seqno as Seqno;
+        Some(Place { kind: Reached::AnsweredWrites, floor: seqno, ceiling: seqno - 1 })
+    }
+}
+
+/// What an operation turned out to be, and the bounds that this sets on those after and before it.
+struct Place {
+    kind: Reached,
+    floor: Seqno,
+    ceiling: Seqno,
 }
 
 #[derive(Default)]
 pub struct History {
-    in_flight: BTreeMap<Ticket, Operation>,
+    in_flight: BTreeMap<Serial, Operation>,
     /// Requests whose outcome is unknown, each with when it ended.
-    unknown: BTreeMap<Ticket, (Operation, Millis)>,
-    last_serial: u64,
+    unknown: BTreeMap<Serial, (Operation, Millis)>,
+    first_sequence: u32,
+    last_serial: Serial,
     latest_wall_clock: UnixMillis,
     writes_answered: u64,
 }
 
 impl History {
-    /// A number for a ticket or a value.
-    pub fn next_serial(&mut self) -> u64 {
+    pub fn new(first_sequence: u32) -> Self {
+        Self { first_sequence, ..Self::default() }
+    }
+
+    fn serial_of(&self, ticket: Ticket) -> Serial {
+        ticket.sequence.wrapping_sub(self.first_sequence)
+    }
+
+    /// A number for a request or a value.
+    pub fn next_serial(&mut self) -> Serial {
         self.last_serial += 1;
         self.last_serial
     }
@@ -84,8 +140,21 @@ impl History {
         self.in_flight.is_empty()
     }
 
-    pub fn begin(&mut self, ticket: Ticket, operation: Operation) {
-        self.in_flight.insert(ticket, operation);
+    pub fn begin(&mut self, operation: Operation) -> Ticket {
+        let (serial, (thread, connection)) = (self.next_serial(), operation.client);
+        self.in_flight.insert(serial, operation);
+        Ticket { thread, connection, sequence: serial.wrapping_add(self.first_sequence) }
+    }
+
+    pub fn operation(&self, ticket: Ticket) -> &Operation {
+        &self.in_flight[&self.serial_of(ticket)]
+    }
+
+    /// Returns whether the request was evaluated before.
+    pub fn note_evaluation(&mut self, ticket: Ticket) -> Result<bool> {
+        let operation = self.in_flight.get_mut(&self.serial_of(ticket));
+        let operation = operation.context("a request was evaluated after its answer")?;
+        Ok(std::mem::replace(&mut operation.was_evaluated, true))
     }
 
     fn in_flight_at(&mut self, node: NodeId) -> impl Iterator<Item = &mut Operation> {
@@ -111,83 +180,81 @@ impl History {
         }
     }
 
+    /// No request that was sent to the partition after `since` may be kept waiting.
+    pub fn check_refused(
+        &mut self,
+        node: NodeId,
+        partition: PartitionId,
+        since: Millis,
+        now: Millis,
+    ) -> Result<()> {
+        let is_kept = |it: &&mut Operation| {
+            it.partition == partition
+                && !it.is_stale
+                && (since + REFUSAL_TIME..now.saturating_sub(REFUSAL_TIME)).contains(&it.sent_at)
+        };
+        match self.in_flight_at(node).find(is_kept) {
+            Some(operation) => bail!("with no majority, {operation:?} is held (H3)"),
+            None => Ok(()),
+        }
+    }
+
     pub fn abandon_requests_to(&mut self, node: NodeId, now: Millis) {
         let abandoned = self.in_flight.extract_if(.., |_, operation| operation.node == node);
-        self.unknown.extend(abandoned.map(|(ticket, operation)| (ticket, (operation, now))));
+        self.unknown.extend(abandoned.map(|(serial, operation)| (serial, (operation, now))));
     }
 
     pub fn end(
         &mut self,
         ticket: Ticket,
-        reply: &[u8],
+        reply: Result<&[u8], Refusal>,
         now: Millis,
         ledgers: &mut [Ledger],
         coverage: &mut Coverage,
     ) -> Result<()> {
-        let operation = self.in_flight.remove(&ticket).context("a request got two replies")?;
+        let serial = self.serial_of(ticket);
+        let operation = self.in_flight.remove(&serial).context("a request got two replies")?;
         ensure!(now <= operation.deadline, "the reply came too late to {operation:?}");
         let ledger = &mut ledgers[usize::from(operation.partition)];
-        match reply.split(|&byte| byte == b' ').next().unwrap_or_default() {
-            b"-MOVED" => coverage.count(Reached::Redirections),
-            b"-TRYAGAIN" => coverage.count(Reached::TryAgainReplies),
-            b"-LOADING" => coverage.count(Reached::LoadingReplies),
-            b"-AMBIGUOUS" => drop(self.unknown.insert(ticket, (operation, now))),
-            _ => {
-                let kind =
-                    self.place(ticket, &operation, reply, now, ledger).with_context(|| {
-                        let reply = reply[..reply.len().min(120)].escape_ascii();
-                        format!("no committed state explains {reply} for {ticket}: {operation:?}")
-                    })?;
-                coverage.count(kind);
+        match reply {
+            Err(Refusal::Moved(_)) => coverage.count(Reached::Redirections),
+            Err(Refusal::Unavailable) => coverage.count(Reached::UnavailableReplies),
+            Err(Refusal::Overloaded) => coverage.count(Reached::OverloadedReplies),
+            Err(Refusal::Loading) => coverage.count(Reached::LoadingReplies),
+            Err(Refusal::Ambiguous) => drop(self.unknown.insert(serial, (operation, now))),
+            Ok(reply) => {
+                let place = operation.place(reply, now, ledger).with_context(|| {
+                    let reply = reply[..reply.len().min(120)].escape_ascii();
+                    let sequence = ticket.sequence;
+                    format!("no committed state explains {reply} for {sequence}: {operation:?}")
+                })?;
+                let shown = &mut ledger.shown[operation.node as usize];
+                *shown = (*shown).max(place.floor);
+                self.writes_answered += u64::from(matches!(place.kind, Reached::AnsweredWrites));
+                coverage.count(place.kind);
+                self.keep_order(serial, &operation, &place, coverage);
             }
         }
         Ok(())
     }
 
-    /// Finds the operation its place in the ledger, and says what it turned out to be.
-    fn place(
+    /// One connection's requests to one partition take effect in order, however they are answered.
+    fn keep_order(
         &mut self,
-        ticket: Ticket,
-        operation: &Operation,
-        reply: &[u8],
-        now: Millis,
-        ledger: &mut Ledger,
-    ) -> Option<Reached> {
-        let committed = &mut ledger.committed;
-        let mut candidates = operation.floor as usize..committed.len();
-        let read_at = candidates.clone().find(|&seqno| {
-            let seen = &committed[seqno].state;
-            // A stale read hides an overdue key, where any other would have to delete it (W7).
-            operation.can([seen, seen], now, |state, expected| {
-                expected == reply && (operation.is_stale || state == *seen)
-            })
-        });
-        if let Some(seqno) = read_at {
-            let shown = &mut ledger.shown[operation.node as usize];
-            *shown = (*shown).max(seqno as Seqno);
-            return Some(if operation.is_stale {
-                Reached::StaleReads
-            } else {
-                Reached::AnsweredReads
-            });
-        }
-        candidates.next();
-        let seqno = candidates.find(|&seqno| {
-            let (before, after) = (&committed[seqno - 1].state, &committed[seqno].state);
-            !committed[seqno].is_claimed
-                && operation.can([before, after], now, |state, expected| {
-                    expected == reply && state == *after
-                })
-        })?;
-        committed[seqno].is_claimed = true;
-        self.writes_answered += 1;
-        // What was sent after it to the same node takes effect after it.
-        for (_, later) in self.in_flight.range_mut(ticket..) {
-            if (later.node, later.partition) == (operation.node, operation.partition) {
-                later.floor = later.floor.max(seqno as Seqno);
+        serial: Serial,
+        placed: &Operation,
+        place: &Place,
+        coverage: &mut Coverage,
+    ) {
+        let flow = |it: &Operation| (it.node, it.client, it.partition);
+        for (&other_serial, other) in &mut self.in_flight {
+            if flow(other) == flow(placed) && other_serial > serial {
+                other.floor = other.floor.max(place.floor);
+            } else if flow(other) == flow(placed) {
+                other.ceiling = other.ceiling.min(place.ceiling);
+                coverage.count(Reached::AnswersOutOfOrder);
             }
         }
-        Some(Reached::AnsweredWrites)
     }
 
     /// A change that nothing explains was refused and applied, or applied twice.

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
-use braidstream_node::Engine;
 use braidstream_replication::codec::Reader;
 use braidstream_replication::wire::Record;
-use braidstream_replication::{Assignment, Epoch, NodeId, PartitionId, Position, Seqno};
-use braidstream_seats::table::UnixMillis;
+use braidstream_replication::{
+    Assignment, Epoch, NodeId, PartitionId, Position, Replicator, Seqno, State as Replicated,
+};
+use braidstream_seats::table::{Table, UnixMillis};
 
 use super::Outline;
 use super::model::{self, State};
@@ -138,11 +139,15 @@ impl Ledger {
     }
 
     /// An epoch has one active, which holds whatever earlier epochs have committed.
-    pub fn check_active(&mut self, engine: &Engine, id: PartitionId, epoch: Epoch) -> Result<()> {
-        let incarnation = engine.identity().incarnation;
+    pub fn check_active(
+        &mut self,
+        (incarnation, replicator): (u64, &Replicator<impl Replicated>),
+        id: PartitionId,
+        epoch: Epoch,
+    ) -> Result<()> {
         let is_only = *self.actives.entry(epoch).or_insert(incarnation) == incarnation;
         ensure!(is_only, "epoch {epoch} has two actives");
-        let (log, commit) = (outline(engine, id), self.commit());
+        let (log, commit) = (outline(replicator, id), self.commit());
         let has_all = epoch < self.committing_epoch || self.is_held_by(&log, commit);
         ensure!(has_all, "the active of epoch {epoch} lacks the committed seqno {commit}");
         Ok(())
@@ -151,18 +156,18 @@ impl Ledger {
     /// Takes what an active has newly committed, and checks a copy's commit point.
     pub fn check_copy(
         &mut self,
-        engine: &Engine,
+        (node, replicator): (NodeId, &Replicator<impl Replicated>),
         id: PartitionId,
         earlier_commit: Seqno,
         wall_clock: UnixMillis,
         coverage: &mut Coverage,
     ) -> Result<()> {
-        let (replicator, commit) = (&engine.replicator, engine.replicator.commit(id));
+        let commit = replicator.commit(id);
         let assignment = replicator.assignment(id);
-        let is_deleted = commit == 0 && !assignment.is_held_by(engine.identity().node);
+        let is_deleted = commit == 0 && !assignment.is_held_by(node);
         ensure!(commit >= earlier_commit || is_deleted, "the commit point went back to {commit}");
         if commit != earlier_commit {
-            let log = outline(engine, id);
+            let log = outline(replicator, id);
             let shared = commit.min(self.commit());
             ensure!(self.is_held_by(&log, shared), "seqno {shared} was committed in two ways");
             if commit > shared {
@@ -177,12 +182,12 @@ impl Ledger {
         Ok(())
     }
 
-    /// Call it after [`Self::check_copy`].
-    pub fn check_keys(&self, engine: &Engine, id: PartitionId) -> Result<()> {
-        let commit = engine.replicator.commit(id);
-        let expected = &self.committed[commit as usize].state;
-        (engine.replicator.state(id).read(|table| model::check_table(table, expected)))
-            .with_context(|| format!("partition {id} at {commit} is not in its committed state"))
+    /// A table that stands at `seqno` must have the true state there.
+    pub fn check_keys(&self, table: &Table, seqno: Seqno) -> Result<()> {
+        let committed = self.committed.get(seqno as usize).filter(|it| !it.is_aborted);
+        let committed = committed.with_context(|| format!("a table is at {seqno}, uncommitted"))?;
+        model::check_table(table, &committed.state)
+            .with_context(|| format!("a table at {seqno} is not in its committed state"))
     }
 
     fn check_majority(&self, assignment: &Assignment, log: &Outline, commit: Seqno) -> Result<()> {
@@ -239,8 +244,8 @@ impl Ledger {
     }
 }
 
-fn outline(engine: &Engine, id: PartitionId) -> Outline {
-    Outline::of(engine.replicator.history(id), engine.replicator.copy_status(id).position.seqno)
+fn outline(replicator: &Replicator<impl Replicated>, id: PartitionId) -> Outline {
+    Outline::of(replicator.history(id), replicator.copy_status(id).position.seqno)
 }
 
 fn is_majority(nodes: &[NodeId], test: impl Fn(NodeId) -> bool) -> bool {

@@ -3,13 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use anyhow::{Context, Result, ensure};
-use braidstream_node::CopyTable;
 use braidstream_replication::codec::Reader;
 use braidstream_replication::wire::{
     Data, Direction, EndReason, FRAME_HEADER_BYTES, LinkMessage, Part, StreamId, ToConsumer,
     ToProducer,
 };
-use braidstream_replication::{LinkError, LinkStatus, NodeId, Replicator, Settings, Side};
+use braidstream_replication::{LinkError, LinkStatus, NodeId, Replicator, Settings, Side, State};
 
 use super::Ledger;
 use super::stream_watch::StreamWatch;
@@ -202,7 +201,7 @@ impl LinkWatch {
         &mut self,
         side: usize,
         frame: &Contents,
-        receiver: &Replicator<CopyTable>,
+        receiver: &Replicator<impl State>,
     ) {
         self.flows[1 - side].delivered += frame.data_bytes;
         for id in &frame.opens {

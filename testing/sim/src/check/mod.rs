@@ -9,7 +9,7 @@ mod outline;
 mod stream_watch;
 
 pub use disk_watch::DiskWatch;
-pub use history::{History, Operation};
+pub use history::{Client, History, Operation};
 pub use ledger::Ledger;
 pub use link_watch::{Contents, LinkWatch, describe};
 pub use model::{COUNTER, Command, KEYS, Value};

@@ -64,7 +64,9 @@ impl Outline {
                 self.branches.retain(|&(_, first)| first <= last);
             }
             Entry::Delete => *self = Self::default(),
-            Entry::Durable(..) => anyhow::bail!("the seat store is not durable by itself"),
+            Entry::Durable(last, history) => {
+                *self = Self { promised: self.promised, ..Self::of(&history, last) };
+            }
             Entry::Damaged | Entry::Repaired => {}
         }
         Ok(())

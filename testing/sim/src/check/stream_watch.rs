@@ -1,9 +1,8 @@
 //! One stream as the wire shows it.
 
 use anyhow::{Result, bail, ensure};
-use braidstream_node::CopyTable;
 use braidstream_replication::wire::{Data, EndReason, Open, ToConsumer, ToProducer};
-use braidstream_replication::{NodeId, PartitionId, Replicator, Seqno};
+use braidstream_replication::{NodeId, PartitionId, Replicator, Seqno, State};
 
 use super::{Ledger, Outline};
 use crate::coverage::{Coverage, Reached};
@@ -52,7 +51,7 @@ impl StreamWatch {
         }
     }
 
-    pub fn note_arrival(&mut self, producer: &Replicator<CopyTable>) {
+    pub fn note_arrival(&mut self, producer: &Replicator<impl State>) {
         let last = producer.copy_status(self.partition).position.seqno;
         let shared = self.log.shared_with(&Outline::of(producer.history(self.partition), last));
         self.producer = Some(ProducerAtOpen { is_loaded: producer.is_loaded(), last, shared });

@@ -1,32 +1,35 @@
 //! A machine, and the life of the process on it.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, VecDeque};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use braidstream_cluster::{HeartbeatReply, Map, Reporter};
-use braidstream_log::{FakeDisk, Store};
-use braidstream_node::{Clock, CopyTable, Engine, Worker};
-use braidstream_replication::{LinkId, Millis, NodeId, Seqno, StoredCopy};
-use braidstream_seats::port::RequestBatch;
-use braidstream_seats::table::UnixMillis;
+use braidstream_log::FakeDisk;
+use braidstream_node::{Input, Node, RemoteTable, ReplyMemory, Reservation, UnixMillis};
+use braidstream_replication::{Identity, LinkId, Millis, NodeId, Seqno};
 
 use crate::check::DiskWatch;
 use crate::control::ControlEvent;
 use crate::disk::Storage;
 use crate::network::{ConnectionId, End};
+use crate::shards::ShardThreads;
+use crate::table::{TableDisk, WatchedTable};
 use crate::world::{Event, NEVER, World};
 
 /// What wall clocks show when a run starts.
 const FIRST_UNIX_TIME: UnixMillis = 1_000_000;
 
-pub struct Node {
-    pub process: Option<Box<Process>>,
+pub type Replicator<const DURABLE: bool> =
+    braidstream_replication::Replicator<RemoteTable<WatchedTable<DURABLE>>>;
+
+pub struct Machine<const DURABLE: bool> {
+    pub process: Option<Box<Process<DURABLE>>>,
     pub turn_at: Millis,
     pub disk: FakeDisk,
+    pub tables: TableDisk<DURABLE>,
     pub disk_watch: DiskWatch,
     /// The disk as it was at some earlier time.
-    pub backup: FakeDisk,
+    pub backup: (FakeDisk, TableDisk<DURABLE>),
     pub disk_is_slow_until: Millis,
     pub next_load_is_slow: bool,
     /// It hears nothing from Raft, and Raft nothing from it.
@@ -36,14 +39,15 @@ pub struct Node {
     pub paused_until: Millis,
 }
 
-impl Node {
+impl<const DURABLE: bool> Machine<DURABLE> {
     pub fn new(partitions: usize) -> Self {
         Self {
             process: None,
             turn_at: NEVER,
             disk: FakeDisk::new(),
+            tables: TableDisk::new(partitions),
             disk_watch: DiskWatch::new(partitions),
-            backup: FakeDisk::new(),
+            backup: (FakeDisk::new(), TableDisk::new(partitions)),
             disk_is_slow_until: 0,
             next_load_is_slow: false,
             control_is_cut_until: 0,
@@ -52,8 +56,8 @@ impl Node {
         }
     }
 
-    pub fn engine(&self) -> Option<&Engine> {
-        self.process.as_ref()?.running.as_ref().map(|running| &running.engine)
+    pub fn node(&self) -> Option<&Node<WatchedTable<DURABLE>>> {
+        self.process.as_ref()?.running.as_ref().map(|running| &running.node)
     }
 }
 
@@ -64,47 +68,61 @@ pub struct ProcessId {
     pub token: u64,
 }
 
-pub struct Process {
+pub struct Process<const DURABLE: bool> {
     pub id: ProcessId,
     pub started_at: Millis,
-    /// The newest map that has reached it, which its engine may not have seen yet.
+    /// The newest map that has reached it, which its node may not have seen yet.
     pub map: Map,
     /// `None` until it has registered.
-    pub running: Option<Running>,
+    pub running: Option<Running<DURABLE>>,
     /// `None` until it has loaded.
     pub storage: Option<Storage>,
-    pub inbox: Vec<Input>,
+    pub shards: Vec<ShardThreads<DURABLE>>,
+    pub reply_memory: ReplyMemory,
+    /// The memory of the large replies that their clients have yet to read, oldest first.
+    pub unread: VecDeque<Box<Reservation>>,
+    /// What waits for the link thread's next turn.
+    pub inputs: VecDeque<Input<WatchedTable<DURABLE>>>,
+    pub connections: Vec<ConnectionEvent>,
     pub is_stopping: bool,
     /// For each partition, what was committed anywhere when the process started.
     pub committed_at_start: Vec<Seqno>,
 }
 
-pub struct Running {
-    pub engine: Engine,
-    pub workers: Vec<Arc<Worker>>,
+pub struct Running<const DURABLE: bool> {
+    pub node: Node<WatchedTable<DURABLE>>,
+    pub wiring: Wiring,
+}
+
+/// What the link thread keeps beside its node.
+pub struct Wiring {
+    pub identity: Identity,
     pub reporter: Reporter,
     pub links: BTreeMap<LinkId, End>,
     /// When to dial each peer again. A peer that has a dialed connection is at `NEVER`.
     pub dial_at: Vec<Millis>,
     /// For each peer, the newest connection whose hello has arrived.
     pub newest_greeting: Vec<ConnectionId>,
+    /// For each peer, when its latest frame arrived.
+    pub heard_at: Vec<Millis>,
+    /// For each partition, since when the node must have known that it lacks a majority.
+    pub stuck_since: Vec<Option<Millis>>,
     pub heartbeat_at: Millis,
     /// For each partition, the commit point that was last checked.
     pub checked_commits: Vec<Seqno>,
 }
 
-/// What waits for the data thread's next turn.
-pub enum Input {
-    Loaded(Vec<StoredCopy<CopyTable>>, Store),
-    Synced(u64),
+pub enum ConnectionEvent {
     Accepted(End),
     /// A second connection to a peer, while the first is still open.
     DialAgain(NodeId),
-    Requests(RequestBatch, Millis),
 }
 
 pub enum ProcessEvent {
-    Input(Input),
+    Connection(ConnectionEvent),
+    RunShard { shard: usize, due: Millis },
+    ReadReply,
+    Synced(u64),
     Map(Map),
     HeartbeatReply(HeartbeatReply),
     Load,
@@ -121,25 +139,32 @@ pub enum Death {
     PowerLoss,
 }
 
-impl World {
+impl<const DURABLE: bool> World<DURABLE> {
     pub fn start(&mut self, node: NodeId) {
-        if self.node(node).process.is_some() {
+        if self.machine(node).process.is_some() {
             return;
         }
         trace!(self, "node {node} starts");
         let id = ProcessId { node, token: self.dice.bits() };
-        self.node(node).process = Some(Box::new(Process {
+        let reply_memory = ReplyMemory::new(&self.shape.node);
+        let shard = |index| ShardThreads::new(index, &self.shape, &reply_memory);
+        let shards = (0..self.shape.node.shards).map(shard).collect();
+        self.machine(node).process = Some(Box::new(Process {
             id,
             started_at: self.now,
             map: Map::default(),
             running: None,
             storage: None,
-            inbox: Vec::new(),
+            shards,
+            reply_memory,
+            unread: VecDeque::new(),
+            inputs: VecDeque::new(),
+            connections: Vec::new(),
             is_stopping: false,
             committed_at_start: self.ledgers.iter().map(|ledger| ledger.commit()).collect(),
         }));
         self.wake(node, self.now);
-        let is_slow = std::mem::take(&mut self.node(node).next_load_is_slow);
+        let is_slow = std::mem::take(&mut self.machine(node).next_load_is_slow);
         let load_time = self.dice.up_to(if is_slow { 3_000 / self.shape.pace } else { 30 });
         self.schedule(load_time, Event::Process(id, ProcessEvent::Load));
     }
@@ -147,7 +172,7 @@ impl World {
     /// Ends the node's process, if it has one, and has another started after `downtime`.
     pub fn kill(&mut self, node: NodeId, death: Death, downtime: Millis) {
         self.schedule(downtime, Event::Start(node));
-        if let Some(process) = self.node(node).process.take() {
+        if let Some(process) = self.machine(node).process.take() {
             trace!(self, "node {node} ends: {death:?}");
             let notice_delay = if death == Death::Exit { 0 } else { downtime };
             self.close_connections_of(process.id, notice_delay);
@@ -157,7 +182,8 @@ impl World {
             self.count_checkpoints(&process);
         }
         let seed = self.dice.bits();
-        let node = self.node(node);
+        let node = &mut self.machines[node as usize];
+        node.tables = node.tables.crashed(&mut self.dice);
         (node.turn_at, node.paused_until) = (NEVER, 0);
         node.disk.fail_after(None);
         if death == Death::PowerLoss {
@@ -175,18 +201,25 @@ impl World {
 
     pub fn wake(&mut self, node: NodeId, at: Millis) {
         let now = self.now;
-        let node = self.node(node);
+        let node = self.machine(node);
         node.turn_at = node.turn_at.min(at.max(now)).max(node.paused_until);
     }
 
-    pub fn clock(&self, process: &Process) -> Clock {
-        let offset = self.nodes[process.id.node as usize].clock_offset;
-        Clock { monotonic: self.now - process.started_at, unix: self.now + offset }
+    /// Lends out the node's process, if it has one.
+    pub fn with_process(
+        &mut self,
+        node: NodeId,
+        work: impl FnOnce(&mut Self, &mut Process<DURABLE>) -> Result<()>,
+    ) -> Result<()> {
+        let Some(mut process) = self.machine(node).process.take() else { return Ok(()) };
+        let result = work(self, &mut process);
+        self.machine(node).process = Some(process);
+        result.with_context(|| format!("node {node}"))
     }
 
     pub fn handle_process_event(&mut self, id: ProcessId, event: ProcessEvent) -> Result<()> {
         let now = self.now;
-        let node = self.node(id.node);
+        let node = self.machine(id.node);
         let Some(process) = node.process.as_mut().filter(|process| process.id == id) else {
             return Ok(());
         };
@@ -197,11 +230,19 @@ impl World {
             return Ok(());
         }
         match event {
-            ProcessEvent::Input(input) => process.inbox.push(input),
+            ProcessEvent::Connection(event) => process.connections.push(event),
+            ProcessEvent::RunShard { shard, due } => {
+                return self.with_process(id.node, |world, it| world.run_shard(it, shard, due));
+            }
+            ProcessEvent::ReadReply => {
+                process.unread.pop_front();
+                return Ok(());
+            }
+            ProcessEvent::Synced(batch) => process.inputs.push_back(Input::Synced(batch)),
             ProcessEvent::Map(map) if map.version() > process.map.version() => process.map = map,
             ProcessEvent::Map(_) => {}
             ProcessEvent::HeartbeatReply(reply) => {
-                process.running.iter_mut().for_each(|running| running.reporter.handle_reply(reply));
+                process.running.iter_mut().for_each(|it| it.wiring.reporter.handle_reply(reply));
             }
             ProcessEvent::Load => return self.load(id),
             ProcessEvent::WriteLog => return self.write_log(id),

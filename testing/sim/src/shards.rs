@@ -1,0 +1,194 @@
+//! Stands in for a shard's threads and queues. Inputs and results are late, and jobs take time.
+
+use std::collections::VecDeque;
+
+use anyhow::{Context, Result};
+use braidstream_node::{
+    Answer, Job, Nanos, Replies, ReplyMemory, Results, Shard, ShardHost, ShardInput, UnixMillis,
+    Workspace,
+};
+use braidstream_replication::Millis;
+
+use crate::coverage::Reached;
+use crate::machine::{Process, ProcessEvent};
+use crate::shape::Shape;
+use crate::table::WatchedTable;
+use crate::world::{Event, NEVER, World};
+
+const NANOS_PER_MILLI: Nanos = 1_000_000;
+/// Another thread takes over from one that has been in a job for up to this long.
+const TAKEOVER_AFTER: Millis = 6;
+
+pub struct ShardThreads<const DURABLE: bool> {
+    pub shard: Shard<WatchedTable<DURABLE>>,
+    workspace: Workspace<WatchedTable<DURABLE>>,
+    queues: Queues<DURABLE>,
+    /// The jobs that outlast a millisecond, each with when it ends.
+    slow_jobs: Vec<(Millis, Job<WatchedTable<DURABLE>>)>,
+    /// Until then, the thread that leads is in one of them.
+    busy_until: Millis,
+    clock: Nanos,
+    wake_at: Millis,
+}
+
+/// Each message has the time when it arrives. Those of one sender stay in order.
+#[derive(Default)]
+struct Queues<const DURABLE: bool> {
+    /// From the client port, and from the node.
+    inputs: [VecDeque<(Millis, ShardInput<WatchedTable<DURABLE>>)>; 2],
+    results: VecDeque<(Millis, Results)>,
+}
+
+impl<const DURABLE: bool> ShardThreads<DURABLE> {
+    pub fn new(index: usize, shape: &Shape, memory: &ReplyMemory) -> Self {
+        Self {
+            shard: Shard::new(index, shape.partitions, shape.node, memory.clone()),
+            workspace: Workspace::new(memory.clone(), &shape.node),
+            queues: Queues::default(),
+            slow_jobs: Vec::new(),
+            busy_until: 0,
+            clock: 0,
+            wake_at: NEVER,
+        }
+    }
+
+    pub fn next_results_at(&self) -> Millis {
+        self.queues.results.front().map_or(NEVER, |&(at, _)| at)
+    }
+
+    pub fn poll_results(&mut self, now: Millis) -> Option<Results> {
+        self.queues.results.pop_front_if(|(at, _)| *at <= now).map(|(_, results)| results)
+    }
+
+    /// No request or task waits in its backlog.
+    pub fn has_no_backlog(&self) -> bool {
+        self.shard.next_deadline() == NEVER
+    }
+}
+
+struct Surroundings<'a, const DURABLE: bool> {
+    world: &'a mut World<DURABLE>,
+    queues: &'a mut Queues<DURABLE>,
+    unix_time: UnixMillis,
+    answers: &'a mut Vec<Answer>,
+}
+
+impl<const DURABLE: bool> ShardHost<WatchedTable<DURABLE>> for Surroundings<'_, DURABLE> {
+    fn poll_input(&mut self) -> Option<ShardInput<WatchedTable<DURABLE>>> {
+        let (now, first) = (self.world.now, self.world.dice.index(2));
+        let arrived = [first, 1 - first]
+            .into_iter()
+            .find_map(|sender| self.queues.inputs[sender].pop_front_if(|(at, _)| *at <= now));
+        arrived.map(|(_, input)| input)
+    }
+
+    fn unix_time(&mut self) -> UnixMillis {
+        self.world.history.note_wall_clock(self.unix_time);
+        self.unix_time
+    }
+
+    fn send_results(&mut self, results: Results) {
+        self.queues.results.push_back((self.world.draw_queue_arrival(), results));
+    }
+
+    fn send_replies(&mut self, replies: &mut Replies) {
+        self.answers.extend(replies.drain().flat_map(|(_, answers)| answers));
+    }
+}
+
+impl<const DURABLE: bool> World<DURABLE> {
+    fn draw_queue_arrival(&mut self) -> Millis {
+        self.now + self.dice.spread(&[0, self.shape.queue_delay])
+    }
+
+    pub fn send_to_shard(
+        &mut self,
+        process: &mut Process<DURABLE>,
+        shard: usize,
+        input: ShardInput<WatchedTable<DURABLE>>,
+    ) {
+        let (sender, at) = (matches!(input, ShardInput::Tasks(_)), self.draw_queue_arrival());
+        process.shards[shard].queues.inputs[usize::from(sender)].push_back((at, input));
+        self.wake_shard(process, shard, at);
+    }
+
+    fn wake_shard(&mut self, process: &mut Process<DURABLE>, shard: usize, at: Millis) {
+        let wake_at = &mut process.shards[shard].wake_at;
+        if at < *wake_at {
+            *wake_at = at;
+            let event = ProcessEvent::RunShard { shard, due: at };
+            self.schedule(at - self.now, Event::Process(process.id, event));
+        }
+    }
+
+    /// Does a millisecond's work, unless the shard was woken since it became `due`.
+    pub fn run_shard(
+        &mut self,
+        process: &mut Process<DURABLE>,
+        shard: usize,
+        due: Millis,
+    ) -> Result<()> {
+        let (node, now) = (process.id.node, self.now);
+        let threads = &mut process.shards[shard];
+        if threads.wake_at != due {
+            return Ok(());
+        }
+        threads.wake_at = NEVER;
+        threads.clock = threads.clock.max((now - process.started_at) * NANOS_PER_MILLI);
+        while let Some(index) = threads.slow_jobs.iter().position(|&(end, _)| end <= now) {
+            let (_, job) = threads.slow_jobs.remove(index);
+            self.coverage.count_if(threads.busy_until < now, Reached::OvertakenJobs);
+            self.finish_job(threads, job)?;
+        }
+        let (unix_time, mut answers) = (now + self.machine(node).clock_offset, Vec::new());
+        let last_nano = threads.clock - threads.clock % NANOS_PER_MILLI + NANOS_PER_MILLI - 1;
+        let mut deadline = NEVER;
+        while threads.busy_until <= now {
+            let (queues, answers) = (&mut threads.queues, &mut answers);
+            let mut host = Surroundings { world: self, queues, unix_time, answers };
+            let Some(job) = threads.shard.next_job(threads.clock, &mut host) else {
+                deadline = threads.shard.next_deadline().saturating_add(process.started_at);
+                break;
+            };
+            if self.is_storming && self.dice.percent(self.shape.slow_job_percent) {
+                let time = 1 + self.dice.spread(&[3, self.shape.slow_job_time]);
+                threads.busy_until = now + time.min(self.dice.up_to(TAKEOVER_AFTER));
+                threads.slow_jobs.push((now + time, job));
+                continue;
+            }
+            let time = self.dice.spread(&[1_000, 20_000, self.shape.quick_job_nanos]);
+            threads.clock = last_nano.min(threads.clock + time);
+            threads.busy_until = now + u64::from(threads.clock == last_nano);
+            self.finish_job(threads, job)?;
+        }
+        let inputs = threads.queues.inputs.iter().filter_map(|queue| Some(queue.front()?.0));
+        let ends = threads.slow_jobs.iter().map(|&(end, _)| end);
+        let next = match threads.busy_until > now {
+            true => threads.busy_until,
+            false => inputs.fold(deadline, Millis::min),
+        };
+        let next = ends.fold(next, Millis::min).max(now + 1);
+        self.wake(node, threads.next_results_at());
+        self.wake_shard(process, shard, next);
+        self.take_answers(process, answers)
+    }
+
+    /// Runs the job, and holds the table that it leaves against the true history.
+    fn finish_job(
+        &mut self,
+        threads: &mut ShardThreads<DURABLE>,
+        job: Job<WatchedTable<DURABLE>>,
+    ) -> Result<()> {
+        let partition = job.partition();
+        threads.shard.finish(job.run(&mut threads.workspace), threads.clock);
+        let table = threads.shard.table(partition).context("a job kept its table")?;
+        if let Some(ticket) = table.evaluated.take() {
+            let is_redone = self.history.note_evaluation(ticket)?;
+            self.coverage.count_if(is_redone, Reached::RedoneRequests);
+        }
+        let ledger = &self.ledgers[usize::from(partition)];
+        (table.visited_at.take().into_iter().chain([table.applied]))
+            .try_for_each(|seqno| ledger.check_keys(&table.seats, seqno))
+            .with_context(|| format!("partition {partition}"))
+    }
+}

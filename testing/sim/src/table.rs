@@ -1,0 +1,153 @@
+//! The seat table, wrapped so that the checks can watch it, and so that it can play a durable one.
+
+use std::cell::Cell;
+use std::io;
+use std::sync::Arc;
+
+use braidstream_node::{Application, Call, Expired, Table, Ticket, UnixMillis, Upcoming};
+use braidstream_replication::{PartitionId, Seqno};
+use braidstream_seats::table::Table as SeatTable;
+use parking_lot::Mutex;
+
+use crate::dice::Dice;
+
+pub struct WatchedTable<const DURABLE: bool> {
+    pub seats: SeatTable,
+    /// The seqno that its contents stand at.
+    pub applied: Seqno,
+    /// The commit point at which the latest job, if it was a visit, was asked for.
+    pub visited_at: Cell<Option<Seqno>>,
+    /// The request that the latest job evaluated.
+    pub evaluated: Cell<Option<Ticket>>,
+    file: TableFile,
+}
+
+/// The states that a durable table may be found in after a crash: the one that it last synced or
+/// installed, and each since.
+type TableFile = Arc<Mutex<Vec<(Seqno, SeatTable)>>>;
+
+/// One node's durable tables. Those of a run in memory stay empty.
+pub struct TableDisk<const DURABLE: bool>(Vec<TableFile>);
+
+fn copy_of(table: &SeatTable) -> SeatTable {
+    table.successor(true).expect("it is in memory")
+}
+
+impl<const DURABLE: bool> TableDisk<DURABLE> {
+    pub fn new(partitions: usize) -> Self {
+        Self((0..partitions).map(|_| Arc::new(vec![(0, SeatTable::default())].into())).collect())
+    }
+
+    /// A disk with what this one would hold after a crash now.
+    pub fn crashed(&self, dice: &mut Dice) -> Self {
+        let survivor = |file: &TableFile| {
+            let states = file.lock();
+            let any = dice.index(states.len());
+            let (seqno, state) = &states[dice.pick(&[0, any, states.len() - 1])];
+            Arc::new(vec![(*seqno, copy_of(state))].into())
+        };
+        Self(self.0.iter().map(survivor).collect())
+    }
+}
+
+impl<const DURABLE: bool> Application for TableDisk<DURABLE> {
+    type Table = WatchedTable<DURABLE>;
+
+    fn open(&self, partition: PartitionId) -> io::Result<Self::Table> {
+        let file = &self.0[usize::from(partition)];
+        let states = file.lock();
+        let (seqno, state) = states.last().expect("a file has a state");
+        Ok(WatchedTable::new(copy_of(state), *seqno, file))
+    }
+}
+
+impl<const DURABLE: bool> WatchedTable<DURABLE> {
+    fn new(seats: SeatTable, applied: Seqno, file: &TableFile) -> Self {
+        let (visited_at, evaluated) = Default::default();
+        Self { seats, applied, visited_at, evaluated, file: Arc::clone(file) }
+    }
+
+    fn write(&mut self, seqno: Seqno, is_synced: bool) {
+        self.applied = seqno;
+        if DURABLE {
+            let mut states = self.file.lock();
+            states.retain(|_| !is_synced);
+            states.push((seqno, copy_of(&self.seats)));
+        }
+    }
+}
+
+impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
+    type Snapshot = <SeatTable as Table>::Snapshot;
+    type Workspace = <SeatTable as Table>::Workspace;
+    const IS_DURABLE: bool = DURABLE;
+
+    fn is_valid_change(change: &[u8]) -> bool {
+        SeatTable::is_valid_change(change)
+    }
+
+    fn evaluate<'w>(
+        &self,
+        call: Call,
+        workspace: &'w mut Self::Workspace,
+        reply: &mut Vec<u8>,
+    ) -> io::Result<&'w [u8]> {
+        self.evaluated.set(Some(call.request.ticket));
+        self.seats.evaluate(call, workspace, reply)
+    }
+
+    fn stage(&mut self, seqno: Seqno, change: &[u8]) -> io::Result<()> {
+        Table::stage(&mut self.seats, seqno, change)
+    }
+
+    fn discard_staged(&mut self) {
+        self.seats.discard_staged();
+    }
+
+    fn apply(&mut self, seqno: Seqno, change: &[u8]) -> io::Result<()> {
+        if seqno <= self.applied {
+            return Err(io::Error::other(format!("{seqno} is applied after {}", self.applied)));
+        }
+        self.seats.apply(seqno, change)?;
+        self.write(seqno, false);
+        Ok(())
+    }
+
+    fn snapshot(&self, since: Seqno) -> io::Result<Self::Snapshot> {
+        self.seats.snapshot(since)
+    }
+
+    fn successor(&self, is_partial: bool) -> io::Result<Self> {
+        Ok(Self::new(self.seats.successor(is_partial)?, 0, &self.file))
+    }
+
+    fn absorb(&mut self, chunk: &[u8]) -> io::Result<()> {
+        self.seats.absorb(chunk)
+    }
+
+    fn install(&mut self, seqno: Seqno) -> io::Result<()> {
+        self.write(seqno, true);
+        Ok(())
+    }
+
+    fn opened_at(&self) -> Seqno {
+        self.applied
+    }
+
+    fn sync(&mut self, seqno: Seqno) -> io::Result<()> {
+        self.write(seqno, true);
+        Ok(())
+    }
+
+    fn prefetch<'a>(work: impl Iterator<Item = (&'a Self, Upcoming<'a>)>) {
+        SeatTable::prefetch(work.map(|(table, upcoming)| (&table.seats, upcoming)));
+    }
+
+    fn expire<'w>(&mut self, now: UnixMillis, workspace: &'w mut Self::Workspace) -> Expired<'w> {
+        self.seats.expire(now, workspace)
+    }
+
+    fn forget_before(&mut self, seqno: Seqno, is_awaited: bool) {
+        self.seats.forget_before(seqno, is_awaited);
+    }
+}
