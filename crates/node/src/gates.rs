@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use braidstream_cluster::Map;
 use braidstream_replication::{self as replication, Millis, NodeId, PartitionId, Replicator};
 
-use crate::messages::{Admission, Gate, Order, StaleReads, Task, Term};
+use crate::messages::{Admission, Gate, StaleReads, Task, Term};
 use crate::remote::{RemoteTable, SharedOutbox};
 use crate::{Settings, Table};
 
@@ -128,7 +128,7 @@ impl Gates {
         let gate = Gate { admission, stale_reads };
         if std::mem::replace(&mut entry.gate, gate) != gate {
             let mut outbox = outbox.lock();
-            outbox.queue(partition, Order::Gate(gate), &[]);
+            outbox.set_gate(partition, gate, was_open);
             if was_open {
                 outbox.queue_task(partition, Task::DiscardStaged);
             }

@@ -76,7 +76,11 @@ impl Queued {
 /// What a node asks of a shard. Those for one partition take effect in order.
 pub(crate) enum Order<T: Table> {
     Load(T),
-    Gate(Gate),
+    Gate {
+        gate: Gate,
+        /// The shard must then confirm the close.
+        ends_term: bool,
+    },
     /// Its result named a term that has ended.
     Redo(Queued),
     Work(Task<T>),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use braidstream_replication::{Malformed, Millis, PartitionId, Seqno, Snapshot, State};
 use parking_lot::Mutex;
 
-use crate::messages::{Generation, Order, Pressure, Task, Tasks, weight};
+use crate::messages::{Gate, Generation, Order, Pressure, StaleReads, Task, Tasks, weight};
 use crate::{Settings, Table, shard_of};
 
 /// The chunks that a shard reads ahead of a stream.
@@ -21,6 +21,19 @@ pub(crate) struct Outbox<T: Table> {
     shards: Vec<ShardQueue<T>>,
     tables: Vec<Backlog>,
     pressure: Pressure,
+    /// A durable table's work waits here for the journal. A table that a crash left ahead of the
+    /// journal could not be told from a wrong one.
+    unsynced: VecDeque<Unsynced<T>>,
+}
+
+struct Unsynced<T: Table> {
+    /// The journal batch that it waits for, from the end of its step.
+    batch: Option<u64>,
+    partition: PartitionId,
+    order: Order<T>,
+    bytes: Vec<u8>,
+    /// The partition's count of gates when it was queued.
+    gates: u32,
 }
 
 pub(crate) type SharedOutbox<T> = Arc<Mutex<Outbox<T>>>;
@@ -41,6 +54,7 @@ struct Backlog {
     /// Of that generation.
     unconfirmed_chunks: u32,
     has_successor: bool,
+    gates: u32,
 }
 
 impl<T: Table> Outbox<T> {
@@ -49,16 +63,68 @@ impl<T: Table> Outbox<T> {
             |_| ShardQueue { open: Tasks::default(), due: None, weight_queued: 0, weight_done: 0 };
         let shards = (0..settings.shards).map(queue).collect();
         let tables = vec![Backlog::default(); partitions];
-        Arc::new(Mutex::new(Self { settings, shards, tables, pressure: Pressure::default() }))
+        let (pressure, unsynced) = Default::default();
+        Arc::new(Mutex::new(Self { settings, shards, tables, pressure, unsynced }))
     }
 
     #[inline]
     pub fn queue(&mut self, partition: PartitionId, order: Order<T>, bytes: &[u8]) {
-        let shard = &mut self.shards[shard_of(partition, self.settings.shards)];
         if let Order::Work(_) = order {
+            let shard = &mut self.shards[shard_of(partition, self.settings.shards)];
             shard.weight_queued += weight(bytes.len());
             self.tables[usize::from(partition)].weight_queued += weight(bytes.len());
+            if T::IS_DURABLE {
+                return self.push_after_sync(partition, order, bytes);
+            }
         }
+        self.push(partition, order, bytes);
+    }
+
+    /// What a gate lets in must follow the work before it. What it keeps out need not, so that a
+    /// hung disk does not keep a durable table's clients from being answered (rules H2 and H3).
+    pub fn set_gate(&mut self, partition: PartitionId, gate: Gate, ends_term: bool) {
+        if !T::IS_DURABLE {
+            return self.push(partition, Order::Gate { gate, ends_term }, &[]);
+        }
+        let gates = &mut self.tables[usize::from(partition)].gates;
+        *gates = gates.wrapping_add(1);
+        if gate.term().is_none() {
+            let stale_reads = match gate.stale_reads {
+                StaleReads::Serve => StaleReads::LikeOthers,
+                other => other,
+            };
+            self.push(
+                partition,
+                Order::Gate { gate: Gate { stale_reads, ..gate }, ends_term },
+                &[],
+            );
+        }
+        self.push_after_sync(partition, Order::Gate { gate, ends_term: false }, &[]);
+    }
+
+    fn push_after_sync(&mut self, partition: PartitionId, order: Order<T>, bytes: &[u8]) {
+        let (bytes, gates) = (bytes.to_vec(), self.tables[usize::from(partition)].gates);
+        self.unsynced.push_back(Unsynced { batch: None, partition, order, bytes, gates });
+    }
+
+    /// Call it at the end of each step, with the journal's latest batches.
+    pub fn release_synced(&mut self, issued: u64, synced: u64) {
+        let new = self.unsynced.iter_mut().rev().take_while(|it| it.batch.is_none());
+        new.for_each(|it| it.batch = Some(issued));
+        while let Some(Unsynced { partition, order, bytes, gates, .. }) =
+            self.unsynced.pop_front_if(|it| it.batch <= Some(synced))
+        {
+            let is_superseded = matches!(order, Order::Gate { .. })
+                && gates != self.tables[usize::from(partition)].gates;
+            if !is_superseded {
+                self.push(partition, order, &bytes);
+            }
+        }
+    }
+
+    #[inline]
+    fn push(&mut self, partition: PartitionId, order: Order<T>, bytes: &[u8]) {
+        let shard = &mut self.shards[shard_of(partition, self.settings.shards)];
         let (start, tasks) = (shard.open.bytes.len(), &mut shard.open);
         tasks.is_urgent |= !matches!(order, Order::Work(Task::Apply(_) | Task::Forget { .. }));
         tasks.bytes.extend_from_slice(bytes);

@@ -20,8 +20,9 @@ impl<const DURABLE: bool> World<DURABLE> {
         self.network.cut_until.iter_mut().for_each(|row| row.fill(0));
         (self.network.dials_are_late_until, self.network.violations_wanted) = (0, 0);
         for id in self.node_ids() {
-            let node = self.machine(id);
-            (node.paused_until, node.control_is_cut_until, node.disk_is_slow_until) = (0, 0, 0);
+            let (now, node) = (self.now, self.machine(id));
+            node.paused_until = node.paused_until.min(now);
+            (node.control_is_cut_until, node.disk_is_slow_until) = (0, 0);
             node.disk.fail_after(None);
             self.wake(id, self.now);
         }

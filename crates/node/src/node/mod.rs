@@ -2,7 +2,6 @@
 
 mod answers;
 
-use std::collections::VecDeque;
 use std::io;
 
 use braidstream_cluster::{Map, Vitals};
@@ -72,8 +71,6 @@ pub struct Node<T: Table> {
     disk_hold: Option<Millis>,
 
     outbox: SharedOutbox<T>,
-    /// A durable table's tasks, each with the journal batch that it must not get ahead of.
-    unsynced_tasks: VecDeque<(u64, usize, Tasks<T>)>,
     usage: Vec<Usage>,
     gates: Gates,
     tombstones: Tombstones,
@@ -105,7 +102,6 @@ impl<T: Table> Node<T> {
             last_synced: 0,
             disk_hold: None,
             outbox: Outbox::new(identity.partitions, settings),
-            unsynced_tasks: VecDeque::new(),
             usage: vec![Usage::default(); settings.shards],
             gates: Gates::new(identity.node, identity.partitions, settings),
             tombstones: Tombstones::new(identity.partitions, now),
@@ -269,15 +265,10 @@ impl<T: Table> Node<T> {
         self.disk_hold = (!self.replicator.has_journal_room()).then_some(hold_until);
         let is_memory_full = self.usage().memory_bytes >= self.settings.memory_limit_bytes;
         self.outbox.lock().set_pressure(Pressure { is_memory_full, hold_until: self.disk_hold });
+        self.outbox.lock().release_synced(self.last_issued, self.last_synced);
         for shard in 0..self.settings.shards {
             let tasks = self.outbox.lock().take_due(shard, self.now);
-            // A table that a crash left ahead of the journal could not be told from a wrong one.
-            let batch = if T::IS_DURABLE { self.last_issued } else { 0 };
-            self.unsynced_tasks.extend(tasks.map(|tasks| (batch, shard, tasks)));
-        }
-        let synced = self.last_synced;
-        while let Some((_, shard, tasks)) = self.unsynced_tasks.pop_front_if(|it| it.0 <= synced) {
-            host.send_tasks(shard, tasks);
+            tasks.into_iter().for_each(|tasks| host.send_tasks(shard, tasks));
         }
     }
 

@@ -241,21 +241,21 @@ impl<T: Table> Shard<T> {
                 slot.is_loaded = true;
                 self.count_usage(index);
             }
-            Order::Gate(gate) => self.set_gate(partition, gate),
+            Order::Gate { gate, ends_term } => self.set_gate(partition, gate, ends_term),
             Order::Redo(queued) => drop(self.backlog.park(queued)),
         }
         None
     }
 
     /// It takes effect at once. No request is run until the tasks before it are done.
-    fn set_gate(&mut self, partition: PartitionId, gate: Gate) {
+    fn set_gate(&mut self, partition: PartitionId, gate: Gate, ends_term: bool) {
         let index = self.slot_of(partition);
         let slot = &mut self.slots[index];
-        let was_open = std::mem::replace(&mut slot.gate, gate).term().is_some();
+        slot.gate = gate;
         if let Admission::Open { after, .. } = gate.admission {
             (slot.staged, slot.applied, slot.staged_weight) = (after, after, 0);
         }
-        if was_open {
+        if ends_term {
             self.report(partition, Report::Closed);
         }
         self.count_usage(index);
