@@ -17,6 +17,8 @@ const PACING_WAIT: Duration = Duration::from_millis(2);
 pub enum Event {
     /// Every batch up to this token is durable.
     Synced(u64),
+    /// Follows each group commit, with the time to compress, write and sync it.
+    CommitTook(Duration),
     /// [`crate::Store::wanted_image`] has a request.
     ImageWanted,
     /// Sent once. The store has stopped for good, and so must the node.
@@ -83,6 +85,7 @@ fn run_log(mut log: Log, notify: &Notify) -> Result<(), Error> {
         log.write()?;
         if let Some(token) = log.sync()? {
             notify(Event::Synced(token));
+            notify(Event::CommitTook(started.elapsed()));
         }
         let micros = started.elapsed().as_micros() as u64;
         state = shared.state.lock();

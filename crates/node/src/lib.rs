@@ -33,7 +33,7 @@ pub use reply_memory::{ReplyMemory, Reservation};
 pub use request::{Answer, Refusal, Replies, Reply, Request, RequestBatch, Ticket};
 pub use restore::Restored;
 pub use settings::Settings;
-pub use shard::{Finished, Job, Nanos, Shard, ShardHost, ShardInput, Workspace, shard_of};
+pub use shard::{Finished, Job, Load, Nanos, Shard, ShardHost, ShardInput, Workspace, shard_of};
 
 /// Milliseconds since the Unix epoch, by cluster time.
 pub type UnixMillis = u64;

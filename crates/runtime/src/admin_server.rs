@@ -14,6 +14,7 @@ use braidstream_replication::PartitionId;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
+use crate::gauges::Gauges;
 use crate::link_thread::{Message, call};
 use crate::status::fill_status;
 use crate::storage::Storage;
@@ -36,6 +37,7 @@ pub struct Admin<T: Table> {
     pub control: Control,
     pub port: Arc<dyn ClientPort>,
     pub storage: Arc<Storage>,
+    pub gauges: Arc<Gauges>,
     /// Each partition's latest digest, with its mark's token.
     pub digests: Mutex<BTreeMap<PartitionId, (u64, Digest)>>,
     pub digesting: Mutex<()>,
@@ -125,6 +127,9 @@ impl<T: Table> Admin<T> {
         status.loaded_bytes = self.storage.progress.bytes_done();
         status.bytes_to_load = self.storage.progress.bytes_total();
         status.usage.client_connections = self.port.connections();
+        status.clients = self.port.activity();
+        status.log_sync_times = *self.storage.sync_times.lock();
+        self.gauges.fill(&mut status);
         if let Some(stats) = self.storage.monitor.get().map(|monitor| monitor.stats()) {
             status.usage.log_bytes = stats.log_bytes;
             status.usage.checkpoint_bytes = stats.checkpoint_bytes;

@@ -9,6 +9,7 @@ mod credentials;
 mod dialer;
 mod event_log;
 mod gateway;
+mod gauges;
 mod link_admission;
 mod link_thread;
 pub mod logging;
@@ -39,8 +40,9 @@ use crate::admin_server::{Admin, MAX_QUEUED_COMMANDS};
 pub use crate::credentials::Credentials;
 use crate::dialer::Dialer;
 use crate::gateway::NodeGateway;
+use crate::gauges::Gauges;
 use crate::link_thread::{Message, Wiring};
-pub use crate::port::{AdminAnswer, ClientPort, Gateway, PortContext};
+pub use crate::port::{AdminAnswer, ClientPort, Gateway, PortContext, SLOW_REQUEST};
 pub use crate::process::{NodeArgs, exit_code};
 pub use crate::simple_port::{Route, Router, SimplePort};
 use crate::stopping::Signals;
@@ -94,6 +96,7 @@ async fn serve<A: Application, P: ClientPort>(
     let port: Arc<dyn ClientPort> =
         Arc::new(open_port(PortContext { config: &config, listener, access, gateway })?);
     let memory = ReplyMemory::new(&settings);
+    let mut table_threads = Vec::new();
     for (index, queue) in shards.iter().cloned().enumerate() {
         let shard = Shard::new(index, config.partitions as usize, settings, memory.clone());
         let surroundings = Surroundings {
@@ -102,7 +105,7 @@ async fn serve<A: Application, P: ClientPort>(
             port: port.clone(),
             clock: control.clock(),
         };
-        TableThreads::start(shard, surroundings, memory.clone(), settings)?;
+        table_threads.push(TableThreads::start(shard, surroundings, memory.clone(), settings)?);
     }
     let admin = Arc::new(Admin {
         blank_status: NodeStatus::new(&config),
@@ -111,6 +114,7 @@ async fn serve<A: Application, P: ClientPort>(
         control: control.clone(),
         port: Arc::clone(&port),
         storage: Arc::new(Storage::default()),
+        gauges: Gauges::start(config.node_id, table_threads, memory)?,
         digests: Default::default(),
         digesting: Default::default(),
     });

@@ -16,6 +16,7 @@ use braidstream_node::{
 use braidstream_replication::{Event, Identity, PartitionId, Replicator, Report};
 
 use crate::event_log::EventLog;
+use crate::gauges::RecentDelays;
 use crate::port::{ClientPort, deliver};
 use crate::table_threads::ShardQueue;
 use crate::timing::Timing;
@@ -48,6 +49,7 @@ pub async fn call<T: Table, R: Send + 'static>(
 pub struct Wiring<T: Table> {
     pub sockets: Sockets,
     pub event_log: EventLog,
+    pub delays: RecentDelays,
     poller: Poller<Message<T>>,
     shards: Vec<Arc<ShardQueue<T>>>,
     port: Arc<dyn ClientPort>,
@@ -70,6 +72,7 @@ impl<T: Table> Wiring<T> {
         Self {
             sockets,
             event_log,
+            delays: RecentDelays::default(),
             poller,
             shards,
             port,
@@ -163,6 +166,7 @@ impl<T: Table> Host<T> for Wiring<T> {
     }
 
     fn set_vitals(&mut self, vitals: Vitals) {
+        self.delays.record(&vitals.delays, self.timing.millis(Instant::now()));
         self.control.set_vitals(vitals);
     }
 }

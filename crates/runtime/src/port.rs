@@ -6,8 +6,13 @@ use std::time::{Duration, Instant};
 use braidstream_cluster::Map;
 use braidstream_config::Config;
 use braidstream_net::{ClientAccess, Login};
-use braidstream_node::{Answer, Replies, RequestBatch, UnixMillis};
+use braidstream_node::{Answer, Replies, Request, RequestBatch, UnixMillis};
 use braidstream_replication::Millis;
+
+use crate::admin::ClientActivity;
+
+/// A request whose evaluation takes this long is slow. It is Valkey's default too.
+pub const SLOW_REQUEST: Duration = Duration::from_millis(10);
 
 /// The threads that serve clients, as the runtime sees them. None of the calls but `stop` may wait.
 pub trait ClientPort: Send + Sync + 'static {
@@ -16,6 +21,12 @@ pub trait ClientPort: Send + Sync + 'static {
     /// Takes each map, before any [`Moved`](braidstream_node::Refusal::Moved) that relies on it.
     fn publish(&self, map: &Map);
     fn connections(&self) -> u64;
+    /// For `status` and the metrics.
+    fn activity(&self) -> ClientActivity {
+        ClientActivity::default()
+    }
+    /// Hears of a [slow request](SLOW_REQUEST), on its table thread, before it is answered.
+    fn note_slow(&self, _request: Request, _body: &[u8], _time: Duration) {}
     /// Stops reading, and sends the replies that are owed. The node goes on answering meanwhile.
     fn stop(&self);
 }

@@ -22,6 +22,7 @@ pub fn fill_status<T: Table>(
     };
     status.incarnation = node.identity().incarnation;
     status.map_version = node.map().version();
+    status.delays = wiring.delays.worst();
     fill_links(node, status);
     fill_counters(node, wiring, status);
     for (partition, _) in node.map().partitions() {

@@ -10,8 +10,10 @@ use braidstream_log::{
 };
 use braidstream_net::mailbox::Outbox;
 use braidstream_node::{Application, Input, Restored};
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
+use crate::admin::Histogram;
 use crate::link_thread::Message;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
@@ -23,6 +25,7 @@ const LOADERS_PER_TABLE_THREAD: usize = 4;
 pub struct Storage {
     pub progress: LoadProgress,
     pub monitor: OnceLock<Monitor>,
+    pub sync_times: Mutex<Histogram>,
 }
 
 /// Takes the folder's lock, and checks whose it is.
@@ -86,6 +89,7 @@ impl Storage {
         let (fail, mut failure) = mpsc::channel(1);
         let threads = Threads::spawn(loaded.log, loaded.checkpointer, move |event| match event {
             Event::Synced(batch) => outbox.send(Message::Input(Input::Synced(batch))),
+            Event::CommitTook(time) => self.sync_times.lock().record(time, 1),
             Event::ImageWanted => outbox.send(Message::Wake),
             Event::Failed(error) => drop(fail.try_send(error)),
         })?;

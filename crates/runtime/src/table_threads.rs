@@ -8,17 +8,19 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use braidstream_cluster::time::ClusterClock;
 use braidstream_net::mailbox::Outbox;
 use braidstream_node::{
-    Input, Nanos, Replies, ReplyMemory, Results, Settings, Shard, ShardHost, ShardInput, Table,
-    UnixMillis, Workspace,
+    Input, Load, Nanos, Replies, ReplyMemory, Results, Settings, Shard, ShardHost, ShardInput,
+    Table, UnixMillis, Workspace,
 };
+use braidstream_replication::PartitionId;
 use parking_lot::{Condvar, Mutex};
 
 use crate::link_thread::Message;
-use crate::port::{ClientPort, deliver};
+use crate::port::{ClientPort, SLOW_REQUEST, deliver};
 use crate::timing::Timing;
 
 const TAKEOVER_AFTER: Nanos = 3_000_000;
@@ -122,8 +124,13 @@ impl<T: Table> TableThreads<T> {
         surroundings: Surroundings<T>,
         memory: ReplyMemory,
         settings: Settings,
-    ) -> io::Result<()> {
-        Arc::new(Self { shard: Mutex::new((shard, 0)), surroundings, memory, settings }).spawn()
+    ) -> io::Result<Arc<Self>> {
+        let this = Arc::new(Self { shard: Mutex::new((shard, 0)), surroundings, memory, settings });
+        Arc::clone(&this).spawn().map(|()| this)
+    }
+
+    pub fn take_loads(&self) -> Vec<(PartitionId, Load)> {
+        self.shard.lock().0.take_loads()
     }
 
     fn spawn(self: Arc<Self>) -> io::Result<()> {
@@ -171,8 +178,13 @@ impl<T: Table> TableThreads<T> {
             queue.job_began.store(if job.is_some() { now } else { NO_JOB }, Relaxed);
             if let Some(job) = job {
                 drop(state);
-                let finished = job.run(workspace);
+                let (began, finished) = (now, job.run(workspace));
                 (state, now) = (self.shard.lock(), queue.timing.nanos());
+                if now - began >= SLOW_REQUEST.as_nanos() as Nanos
+                    && let Some((request, body)) = finished.request()
+                {
+                    host.port.note_slow(request, body, Duration::from_nanos(now - began));
+                }
                 state.0.finish(finished, now);
             } else {
                 let deadline = state.0.next_deadline();

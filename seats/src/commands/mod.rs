@@ -16,6 +16,7 @@ mod refusal;
 mod script;
 mod script_host;
 mod spec;
+mod summary;
 mod transaction;
 
 pub use crate::table::MAX_KEY_BYTES;
@@ -27,4 +28,5 @@ pub use program::program_keys;
 pub use refusal::Refusal;
 pub use script::{MAX_SCRIPT_BYTES, Script, Sha};
 pub use spec::{COMMANDS, ScriptSource, Spec, lookup};
+pub use summary::summarise;
 pub use transaction::{MAX_TRANSACTION_BYTES, Transaction};

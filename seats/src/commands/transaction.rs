@@ -67,6 +67,10 @@ impl Transaction {
         self.check_size()
     }
 
+    pub fn step_count(&self) -> u64 {
+        self.step_count
+    }
+
     /// Makes `EXEC` fail with `EXECABORT`, as after an unknown command.
     pub fn abort(&mut self) {
         self.failure = Some(Refusal::ExecAbort);

@@ -4,16 +4,17 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::net::Shutdown;
 use std::time::{Duration, Instant};
 
-use crate::resp::{RequestParser, write};
+use crate::resp::RequestParser;
 use braidstream_net::{Holdback, LastSend, Stream};
-use braidstream_node::Reply;
+use braidstream_node::{Reply, Ticket};
 use mio::event::Event;
 
 use crate::port::acceptor::Admission;
 use crate::port::dispatch::{Dispatch, Sink};
 use crate::port::limits::*;
 use crate::port::output::Output;
-use crate::port::session::{Flow, Session};
+use crate::port::session::{Buffers, Flow, Session};
+use crate::port::stopwatch::Stopwatch;
 
 /// Each reply moves the estimate of a reply's size this fraction of the way to its own.
 const ESTIMATE_STEP: usize = 16;
@@ -52,12 +53,12 @@ pub(crate) struct Connection {
     /// The rest of `input` holds no whole request.
     needs_input: bool,
     parser: RequestParser,
-    session: Session,
+    pub session: Session,
     output: Output,
     reply_estimate: usize,
     backlog: Option<Backlog>,
     last_send: LastSend,
-    last_request: Instant,
+    stopwatch: Stopwatch,
 }
 
 /// Input that has had to wait. Its requests count as having arrived when the wait began, or each
@@ -70,7 +71,7 @@ struct Backlog {
 }
 
 impl Connection {
-    pub fn new(stream: Stream, admission: Admission, session: Session, now: Instant) -> Self {
+    pub fn new(stream: Stream, admission: Admission, session: Session) -> Self {
         let (readable, hung_up, ended, full_since) = (false, false, false, None);
         Self {
             socket: Some(Socket { stream, admission, readable, hung_up, ended, full_since }),
@@ -84,7 +85,7 @@ impl Connection {
             reply_estimate: FIRST_REPLY_ESTIMATE,
             backlog: None,
             last_send: LastSend::default(),
-            last_request: now,
+            stopwatch: Stopwatch::default(),
         }
     }
 
@@ -97,7 +98,8 @@ impl Connection {
         }
     }
 
-    pub fn handle_reply(&mut self, sequence: u32, reply: Reply, dispatch: &mut Dispatch) {
+    pub fn handle_reply(&mut self, ticket: Ticket, reply: Reply, dispatch: &mut Dispatch) {
+        let (connection, sequence) = (ticket.connection as usize, ticket.sequence);
         let (reservation, reply) = (reply.reservation, &reply.bytes[..]);
         let is_open = self.socket.is_some();
         let is_part = self.session.is_gathering(sequence);
@@ -109,10 +111,12 @@ impl Connection {
             self.output.keep(sequence, *reservation);
         }
         dispatch.mark_answered(request_bytes);
+        dispatch.counters.errors.count_reply(passed_on);
         self.reply_estimate -= self.reply_estimate / ESTIMATE_STEP;
         self.reply_estimate += reply.len() / ESTIMATE_STEP;
         if is_open && is_part {
-            self.session.gather(sequence, reply, &mut self.output);
+            let mut sink = Sink { dispatch, output: &mut self.output, connection };
+            self.session.gather(sequence, reply, &mut sink);
         }
     }
 
@@ -138,6 +142,7 @@ impl Connection {
         if socket.readable && (self.needs_input || !is_serving) {
             let Ok(count) = socket.read(scratch) else { return self.close() };
             dispatch.counters.bytes_read += count as u64;
+            self.session.usage.buffers.bytes_read += count as u64;
             Backlog::count(&mut self.backlog, count);
             if is_serving && count > 0 {
                 self.input.drain(..std::mem::take(&mut self.consumed));
@@ -156,6 +161,7 @@ impl Connection {
                 break;
             }
         }
+        self.stopwatch.start(std::mem::take(&mut self.session.untimed), &self.output, dispatch.now);
     }
 
     /// Whether its replies should wait for more, which are on their way, to leave in one write.
@@ -167,12 +173,14 @@ impl Connection {
 
     /// Writes what it can, and moves on towards closing if the time has come.
     pub fn settle(&mut self, is_stopping: bool, dispatch: &mut Dispatch) {
+        self.stopwatch.stop(&self.output, &mut dispatch.counters.request_times, dispatch.now);
         let Some(socket) = &mut self.socket else { return };
         let Ok(count) = socket.write(self.output.sendable(), dispatch.now) else {
             return self.close();
         };
         self.output.mark_sent(count);
         dispatch.counters.bytes_written += count as u64;
+        self.session.usage.buffers.bytes_written += count as u64;
         Backlog::count(&mut self.backlog, count);
         let backlog = self.backlog.unwrap_or(Backlog { since: dispatch.now, moved_bytes: 0 });
         self.backlog = (socket.readable || !self.needs_input).then_some(backlog);
@@ -191,9 +199,11 @@ impl Connection {
 
     /// Applies the timeouts, and frees memory that a large request or reply left behind.
     pub fn sweep(&mut self, linger: Duration, dispatch: &mut Dispatch) {
+        self.show();
         let Some(socket) = &self.socket else { return };
         let is_stalled = socket.full_since.is_some_and(|at| dispatch.now - at > STALL_TIMEOUT);
-        let is_unused = self.is_idle() && dispatch.now - self.last_request > IDLE_WHEN_FULL;
+        let is_unused =
+            self.is_idle() && dispatch.now - self.session.usage.last_request > IDLE_WHEN_FULL;
         match self.phase {
             Phase::Lingering(since) if dispatch.now - since >= linger => self.close(),
             _ if is_stalled
@@ -229,6 +239,18 @@ impl Connection {
         self.input.capacity() + self.output.allocated_bytes() + self.session.allocated_bytes()
     }
 
+    fn show(&mut self) {
+        self.session.usage.buffers = Buffers {
+            input_bytes: self.input.len() - self.consumed,
+            free_input_bytes: self.input.capacity() - self.input.len(),
+            open_requests: self.output.open_requests(),
+            unsent_bytes: self.output.unsent_bytes(),
+            allocated_bytes: self.allocated_bytes(),
+            ..self.session.usage.buffers
+        };
+        self.session.show();
+    }
+
     fn may_start_request(&self) -> bool {
         let open = self.output.open_requests();
         open < CONNECTION_REQUESTS
@@ -251,7 +273,8 @@ impl Connection {
             Ok(None) => return self.needs_input = true,
             Err(error) => {
                 dispatch.counters.protocol_errors += 1;
-                self.output.push_with(|out| write::error(out, error.to_string()));
+                Sink { dispatch, output: &mut self.output, connection: index }
+                    .fail(error.to_string());
                 return self.phase = Phase::Closing;
             }
         };
@@ -262,7 +285,8 @@ impl Connection {
             && let Some(socket) = &mut self.socket
         {
             dispatch.counters.requests += 1;
-            self.last_request = dispatch.now;
+            self.session.usage.requests += 1;
+            self.session.usage.last_request = dispatch.now;
             let mut sink = Sink { dispatch, output: &mut self.output, connection: index };
             let place = &mut socket.admission.place;
             if self.session.handle(request.args, is_alone, place, &mut sink) == Flow::Close {
@@ -286,7 +310,7 @@ impl Connection {
         self.socket = None;
         self.forget_input();
         self.output.discard();
-        self.session.end_transaction();
+        self.session.close();
     }
 }
 

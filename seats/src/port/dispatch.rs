@@ -12,6 +12,7 @@ use braidstream_runtime::AdminAnswer;
 
 use crate::Tag;
 use crate::port::counters::Counters;
+use crate::port::hot_keys::KeySampler;
 use crate::port::limits::{
     BATCH_REQUESTS, KEPT_BUFFER_BYTES, THREAD_ADMIN_REQUESTS, THREAD_REQUEST_BYTES, THREAD_REQUESTS,
 };
@@ -23,6 +24,7 @@ use crate::port::worker::Message;
 pub(crate) struct Dispatch {
     pub shared: Arc<Shared>,
     pub counters: Counters,
+    pub keys: KeySampler,
     /// When this turn of the event loop began.
     pub now: Instant,
     /// Where the next program is built.
@@ -46,6 +48,7 @@ impl Dispatch {
             batches: (0..shared.gateway.shards()).map(|_| RequestBatch::default()).collect(),
             shared,
             counters: Counters::default(),
+            keys: KeySampler::new(thread as u64, Instant::now()),
             now: Instant::now(),
             program: Vec::new(),
             thread,
@@ -101,6 +104,11 @@ impl Dispatch {
         self.program.shrink_to(KEPT_BUFFER_BYTES);
     }
 
+    pub fn report_hot_keys(&mut self) {
+        let keys = self.keys.take(&self.shared.config, self.now);
+        self.shared.threads[self.thread].report_hot_keys(keys);
+    }
+
     pub fn report(&self) {
         let counters = Counters { requests_in_flight: self.requests as u64, ..self.counters };
         self.shared.threads[self.thread].report(counters);
@@ -139,8 +147,7 @@ impl Sink<'_> {
 
     pub fn submit_admin(&mut self, json: &[u8], login: &Login) {
         if self.dispatch.admin_requests >= THREAD_ADMIN_REQUESTS {
-            let busy = "TRYAGAIN too many admin requests are in progress";
-            return self.output.push_with(|out| write::error(out, busy));
+            return self.fail("TRYAGAIN too many admin requests are in progress");
         }
         self.dispatch.admin_requests += 1;
         let ticket = self.reserve(json.len());
@@ -149,6 +156,19 @@ impl Sink<'_> {
         let answer =
             AdminAnswer::new(move |response| outbox.send(Message::AdminAnswer(ticket, response)));
         shared.gateway.ask_admin(json, login, answer);
+    }
+
+    /// Keeps the place of a reply that another thread will make, and give to the returned function.
+    pub fn defer(&mut self) -> impl FnOnce(Vec<u8>) + Send + use<> {
+        let ticket = self.reserve(0);
+        let outbox = self.dispatch.shared.threads[self.dispatch.thread].outbox.clone();
+        move |reply| outbox.send(Message::Reply(ticket, reply))
+    }
+
+    /// Replies with an error.
+    pub fn fail(&mut self, text: impl AsRef<[u8]>) {
+        self.dispatch.counters.errors.count(&text);
+        self.output.push_with(|out| write::error(out, text));
     }
 
     fn reserve(&mut self, request_bytes: usize) -> Ticket {

@@ -4,12 +4,15 @@ use std::io::{self, ErrorKind};
 use std::net::TcpListener;
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use braidstream_cluster::Map;
 use braidstream_net::{ClientAccess, Door, Poller};
-use braidstream_node::Answer;
+use braidstream_node::{Answer, Request};
+use braidstream_runtime::admin::ClientActivity;
 use braidstream_runtime::{ClientPort, Gateway, PortContext};
 
+use crate::commands::summarise;
 use crate::port::shared::{Shared, ThreadShare};
 use crate::port::worker::{Message, Worker};
 use crate::port::{Counters, Topology, acceptor};
@@ -61,7 +64,7 @@ impl Port {
         }
         let loops = (0..config.threads).map(|_| Poller::new()).collect::<io::Result<Vec<_>>>()?;
         let shares = loops.iter().map(|(outbox, _)| ThreadShare::new(outbox.clone())).collect();
-        let shared = Arc::new(Shared::new(config, gateway, shares));
+        let shared = Arc::new(Shared::new(config, gateway, shares)?);
         let mut port = Self { shared: shared.clone(), running: Mutex::default() };
         let (door, threads) = port.running.get_mut().expect("it is new");
         for (index, (_, poller)) in loops.into_iter().enumerate() {
@@ -94,6 +97,15 @@ impl ClientPort for Port {
 
     fn connections(&self) -> u64 {
         self.shared.connections() as u64
+    }
+
+    fn activity(&self) -> ClientActivity {
+        self.shared.activity()
+    }
+
+    fn note_slow(&self, Request { ticket, .. }: Request, program: &[u8], time: Duration) {
+        let outbox = &self.shared.threads[usize::from(ticket.thread)].outbox;
+        outbox.send(Message::SlowRequest(ticket, summarise(program), time));
     }
 
     /// Waits at most 3 s.

@@ -1,15 +1,19 @@
 //! What all the port's threads see.
 
+use std::io;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
 use braidstream_net::mailbox::Outbox;
 use braidstream_runtime::Gateway;
+use braidstream_runtime::admin::ClientActivity;
 
 use crate::port::counters::Counters;
+use crate::port::hot_keys::{self, HotKeys};
 use crate::port::scripts::ScriptCache;
 use crate::port::server::Config;
+use crate::port::session::{ClientList, SlowLog};
 use crate::port::topology::Topology;
 use crate::port::view::View;
 use crate::port::worker::Message;
@@ -19,6 +23,8 @@ pub(crate) struct Shared {
     pub gateway: Arc<dyn Gateway>,
     pub threads: Vec<ThreadShare>,
     pub started: Instant,
+    pub clients: ClientList,
+    slow_log: Mutex<SlowLog>,
     scripts: Mutex<ScriptCache>,
     view: Mutex<Arc<View>>,
     /// The view's count of failovers, where it can be read without the lock.
@@ -31,11 +37,13 @@ pub(crate) struct ThreadShare {
     pub outbox: Outbox<Message>,
     pub connections: Arc<AtomicUsize>,
     counters: Mutex<Counters>,
+    hot_keys: Mutex<HotKeys>,
 }
 
 impl ThreadShare {
     pub fn new(outbox: Outbox<Message>) -> Self {
-        Self { outbox, connections: Arc::default(), counters: Mutex::default() }
+        let (connections, counters, hot_keys) = Default::default();
+        Self { outbox, connections, counters, hot_keys }
     }
 
     pub fn connections(&self) -> usize {
@@ -45,20 +53,30 @@ impl ThreadShare {
     pub fn report(&self, counters: Counters) {
         *lock(&self.counters) = counters;
     }
+
+    pub fn report_hot_keys(&self, keys: HotKeys) {
+        *lock(&self.hot_keys) = keys;
+    }
 }
 
 impl Shared {
-    pub fn new(config: Config, gateway: Arc<dyn Gateway>, threads: Vec<ThreadShare>) -> Self {
-        Self {
+    pub fn new(
+        config: Config,
+        gateway: Arc<dyn Gateway>,
+        threads: Vec<ThreadShare>,
+    ) -> io::Result<Self> {
+        Ok(Self {
             config,
             gateway,
             threads,
             started: Instant::now(),
+            clients: ClientList::start()?,
+            slow_log: Mutex::default(),
             scripts: Mutex::default(),
             view: Mutex::default(),
             failovers: AtomicU64::new(0),
             last_client_id: AtomicU64::new(0),
-        }
+        })
     }
 
     pub fn view(&self) -> Arc<View> {
@@ -79,6 +97,22 @@ impl Shared {
         lock(&self.scripts)
     }
 
+    pub fn slow_log(&self) -> MutexGuard<'_, SlowLog> {
+        lock(&self.slow_log)
+    }
+
+    pub fn activity(&self) -> ClientActivity {
+        let (counters, slow_requests) = (self.counters(), self.slow_log().total);
+        ClientActivity {
+            request_times: counters.request_times,
+            error_replies: counters.errors.by_kind().map(|(kind, n)| (kind.into(), n)).collect(),
+            slow_requests,
+            hot_keys: hot_keys::merge(
+                self.threads.iter().flat_map(|it| lock(&it.hot_keys).clone()),
+            ),
+        }
+    }
+
     pub fn next_client_id(&self) -> u64 {
         self.last_client_id.fetch_add(1, Ordering::Relaxed) + 1
     }
@@ -93,6 +127,6 @@ impl Shared {
     }
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -27,6 +27,9 @@ pub(crate) enum Message {
     Accepted(Arc<TcpStream>, Admission),
     Answers(Vec<Answer>),
     AdminAnswer(Ticket, Result<Vec<u8>, String>),
+    Reply(Ticket, Vec<u8>),
+    /// It comes before the request's answer, with the words for the slow log.
+    SlowRequest(Ticket, Vec<Vec<u8>>, Duration),
     Stop,
 }
 
@@ -170,6 +173,16 @@ impl Worker {
                     self.dispatch.mark_admin_answered();
                     self.handle_reply(ticket, reply.into());
                 }
+                Message::Reply(ticket, reply) => self.handle_reply(ticket, reply.into()),
+                Message::SlowRequest(ticket, words, time) => {
+                    if let Some(entry) = self.entries.get(ticket.connection as usize) {
+                        entry.connection.session.log_slow_request(
+                            words,
+                            time,
+                            &self.dispatch.shared,
+                        );
+                    }
+                }
                 Message::Accepted(socket, admission) => {
                     if let Err(error) = self.adopt(socket, admission) {
                         tracing::debug!(%error, "a client left before it was served");
@@ -188,13 +201,13 @@ impl Worker {
         let Some(entry) = self.entries.get_mut(index) else {
             return tracing::error!(?ticket, "the node answered a request that nobody sent");
         };
-        entry.connection.handle_reply(ticket.sequence, reply, &mut self.dispatch);
+        entry.connection.handle_reply(ticket, reply, &mut self.dispatch);
         self.touch(index);
     }
 
     fn adopt(&mut self, socket: Arc<TcpStream>, admission: Admission) -> io::Result<()> {
         let Dispatch { shared, counters, now, .. } = &mut self.dispatch;
-        let session = Session::new(shared, socket.peer_addr()?, socket.local_addr()?, *now);
+        let session = Session::new(shared, &socket, *now)?;
         let mut stream = Stream::accept(socket, shared.config.access.tls().as_ref())?;
         let token = Token(self.entries.vacant_key());
         self.poller.registry().register(
@@ -203,7 +216,7 @@ impl Worker {
             Interest::READABLE | Interest::WRITABLE,
         )?;
         counters.connections_accepted += 1;
-        let connection = Connection::new(stream, admission, session, *now);
+        let connection = Connection::new(stream, admission, session);
         self.entries.insert(Entry {
             connection,
             is_queued: false,
@@ -301,6 +314,7 @@ impl Worker {
             None => (SWEEP_INTERVAL, LINGER),
         };
         self.next_sweep = self.dispatch.now + interval;
+        self.dispatch.report_hot_keys();
         for (index, entry) in &mut self.entries {
             entry.debt /= 2;
             entry.connection.sweep(linger, &mut self.dispatch);

@@ -51,7 +51,7 @@ fn threads_log_checkpoint_and_reload_on_real_files() {
                 match events.recv_timeout(PATIENCE).unwrap() {
                     Event::Synced(_) => break,
                     Event::Failed(error) => panic!("{error}"),
-                    Event::ImageWanted => {}
+                    Event::ImageWanted | Event::CommitTook(_) => {}
                 }
                 while let Some(wanted) = store.wanted_image() {
                     let image = Digest { parts_missing: 400, ..expected[usize::from(wanted)] };

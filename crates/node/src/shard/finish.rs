@@ -70,13 +70,14 @@ impl<T: Table> Shard<T> {
         let Running { client, started, was_overtaken, .. } =
             place.and_then(|it| self.running.remove(it)).expect("it began");
         let (time, pass, now) = (self.now - started, self.pass.number, self.now);
+        let index = self.slot_of(partition);
         let is_heavy = client.is_some_and(|client| {
+            self.slots[index].load.count(time);
             let account = self.clients.account(client);
             account.charge(time, pass, now);
             account.is_heavy(now)
         });
         if !is_heavy {
-            let index = self.slot_of(partition);
             self.slots[index].account.charge(time, pass, now);
         }
         // Another thread has gone on meanwhile, and may have set work aside for this job's sake.

@@ -12,6 +12,7 @@ mod backlog;
 mod expiry;
 mod finish;
 mod job;
+mod load;
 mod schedule;
 mod slot;
 
@@ -21,6 +22,7 @@ use std::sync::Arc;
 use braidstream_replication::{Millis, PartitionId};
 
 pub use self::job::{Finished, Job, Workspace};
+pub use self::load::Load;
 use self::{account::Clients, backlog::Backlog, expiry::Expiry, schedule::Pass, slot::Slot};
 use crate::messages::Pressure;
 use crate::request::ClientId;

@@ -6,6 +6,7 @@ use braidstream_replication::{Millis, Seqno};
 
 use super::account::Account;
 use super::job::{Tables, TaskWithBytes};
+use super::load::Load;
 use crate::messages::{Admission, Gate, Pressure, StaleReads, Term};
 use crate::{Refusal, Request, Settings, Table};
 
@@ -27,6 +28,7 @@ pub(super) struct Slot<T: Table> {
     pub weight_done: u64,
     pub weight_reported: u64,
     pub account: Account,
+    pub load: Load,
     /// Its part of the shard's usage.
     pub memory_bytes: u64,
     pub keys: u64,
@@ -53,6 +55,7 @@ impl<T: Table> Slot<T> {
             weight_done: 0,
             weight_reported: 0,
             account: Account::default(),
+            load: Load::default(),
             memory_bytes: 0,
             keys: 0,
         }

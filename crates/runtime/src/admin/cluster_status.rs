@@ -6,7 +6,7 @@ use braidstream_cluster::{Map, MoveCounts, Partition, Waiting, name_nodes};
 use braidstream_replication::NodeId;
 use serde::Serialize;
 
-use crate::admin::{Condition, NodeState, NodeStatus, lag};
+use crate::admin::{Condition, HotKey, HotPartition, NodeState, NodeStatus, lag};
 
 /// The version of the JSON form of [`ClusterStatus`].
 pub const STATUS_FORMAT: u32 = 1;
@@ -34,6 +34,9 @@ pub struct ClusterStatus {
     pub streams: u64,
     pub map_version: u64,
     pub raft_leader: Option<NodeId>,
+    /// The hottest of all the nodes', first to last.
+    pub hot_partitions: Vec<HotPartition>,
+    pub hot_keys: Vec<HotKey>,
     /// In id order. A node that did not answer has only its id, and the state `down`.
     pub nodes: Vec<NodeStatus>,
     /// The newest map that any node had.
@@ -72,6 +75,7 @@ impl ClusterStatus {
         status.judge_conditions();
         status.judge_partitions();
         status.sum_up_nodes();
+        status.find_hottest();
         status
     }
 

@@ -1,18 +1,24 @@
 //! A node's status as Prometheus metrics.
 
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::atomic::AtomicU64;
+
 use braidstream_cluster::SlowCause;
 use prometheus_client::encoding::text::encode;
+use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 
-use crate::admin::{Counters, LinkStatus, NodeState, NodeStatus};
+use crate::admin::{Histogram, LinkStatus, NodeState, NodeStatus};
 
 type Label = [(&'static str, String); 1];
 type Row<T> = (&'static str, &'static str, T);
 
-/// The text of `/metrics`.
+/// The text of `/metrics`. Anyone may read it, so it names no key and no client.
 pub fn metrics(status: &NodeStatus) -> String {
     let label = ("node".into(), status.id.to_string().into());
     let mut registry = Registry::with_prefix_and_labels("braidstream", [label].into_iter());
@@ -25,14 +31,14 @@ pub fn metrics(status: &NodeStatus) -> String {
         let help = "When the first of the node's certificates ends, or their CA";
         registry.register("certificate_expiry_timestamp_seconds", help, ConstGauge::new(end));
     }
-    for (name, help, value) in counters(&status.counters) {
+    for (name, help, value) in counters(status) {
         registry.register(name, help, ConstCounter::new(value));
     }
-    let ends = Family::<Label, Counter>::default();
-    for (reason, &count) in &status.counters.stream_ends {
-        ends.get_or_create(&[("reason", reason.clone())]).inc_by(count);
-    }
+    let ends = labelled("reason", &status.counters.stream_ends);
     registry.register("stream_ends", "Streams ended", ends);
+    let errors = labelled("kind", &status.clients.error_replies);
+    registry.register("error_replies", "Errors sent to clients", errors);
+    register_times(&mut registry, status);
     let slow = Family::<Label, Gauge>::default();
     for cause in SlowCause::ALL {
         let is_cause = status.slow.is_some_and(|slowness| slowness.cause == cause);
@@ -49,6 +55,52 @@ pub fn metrics(status: &NodeStatus) -> String {
     let mut text = String::new();
     encode(&mut text, &registry).expect("writing to a string cannot fail");
     text
+}
+
+fn labelled(label: &'static str, counts: &BTreeMap<String, u64>) -> Family<Label, Counter> {
+    let family = Family::<Label, Counter>::default();
+    for (value, &count) in counts {
+        family.get_or_create(&[(label, value.clone())]).inc_by(count);
+    }
+    family
+}
+
+fn register_times(registry: &mut Registry, status: &NodeStatus) {
+    let help = "From reading a request to having its reply";
+    registry.register("request_duration_seconds", help, status.clients.request_times);
+    registry.register("log_sync_duration_seconds", "Group commits", status.log_sync_times);
+    let busiest = Gauge::<f64, AtomicU64>::default();
+    busiest.set(status.hot_partitions.first().map_or(0.0, |it| it.busy_percent / 100.0));
+    let help = "The part of the last second that the hottest partition spent on requests";
+    registry.register("hottest_partition_busy_ratio", help, busiest);
+
+    let (worst, delays) = (&status.delays, Family::<Label, Gauge>::default());
+    for (of, time) in
+        [("disk", worst.disk_ms), ("tables", worst.tables_ms), ("process", worst.process_ms)]
+    {
+        delays.get_or_create(&[("of", of.into())]).set(time as i64);
+    }
+    registry.register("delay_milliseconds", "The longest delay in the last 15 s", delays);
+    let round_trips = Family::<Label, Gauge>::default();
+    for (peer, time) in &worst.round_trips_ms {
+        round_trips.get_or_create(&[("peer", peer.to_string())]).set(*time as i64);
+    }
+    let help = "The longest ping of the peer in the last 15 s";
+    registry.register("link_round_trip_milliseconds", help, round_trips);
+}
+
+impl EncodeMetric for Histogram {
+    fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
+        let seconds = |micros| micros as f64 / 1e6;
+        let bounds = Self::BOUNDS_MICROS.map(seconds).into_iter().chain([f64::INFINITY]);
+        let buckets = Vec::from_iter(bounds.zip(self.counts));
+        let sum = seconds(self.sum_micros);
+        encoder.encode_histogram::<NoLabelSet>(sum, self.count(), &buckets, None)
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
+    }
 }
 
 type LinkValue = fn(&LinkStatus) -> u64;
@@ -82,6 +134,8 @@ fn gauges(status: &NodeStatus) -> Vec<Row<u64>> {
         ("replication_buffer_bytes", "Replication buffers", usage.replication_buffer_bytes),
         ("memory_bytes", "Memory that counts against the limit", usage.memory_bytes),
         ("memory_limit_bytes", "Memory above which writes are refused", usage.memory_limit_bytes),
+        ("resident_memory_bytes", "Memory that the process holds", usage.resident_memory_bytes),
+        ("reserved_reply_bytes", "Large replies not yet sent", usage.reserved_reply_bytes),
         ("keys", "Keys in the partitions that are active here", usage.keys),
         ("log_bytes", "Size of the log on disk", usage.log_bytes),
         ("checkpoint_bytes", "Size of the checkpoints on disk", usage.checkpoint_bytes),
@@ -94,7 +148,8 @@ fn gauges(status: &NodeStatus) -> Vec<Row<u64>> {
     ]
 }
 
-fn counters(counters: &Counters) -> Vec<Row<u64>> {
+fn counters(status: &NodeStatus) -> Vec<Row<u64>> {
+    let counters = &status.counters;
     vec![
         ("links_opened", "Replication connections established", counters.links_opened),
         ("catch_up_received_bytes", "Catch-up data received", counters.catch_up_bytes_received),
@@ -104,6 +159,7 @@ fn counters(counters: &Counters) -> Vec<Row<u64>> {
         ("logged_record_bytes", "Records logged by actives here", counters.record_bytes_logged),
         ("writes", "Writes committed by actives here", counters.writes),
         ("reads", "Reads answered", counters.reads),
+        ("slow_requests", "Requests that took long to evaluate", status.clients.slow_requests),
         ("expiries", "Keys expired", counters.expiries),
         ("aborts", "Aborts for want of a majority", counters.aborts),
         ("rollbacks", "Rollbacks of uncommitted records", counters.rollbacks),

@@ -3,12 +3,14 @@
 //! A [`Request`] travels to a node's client port as `BRAID <json>`. The answer is a bulk string
 //! with the JSON of a [`Response`], or an error. [`Admin`] is the asking side.
 
+mod activity;
 mod client;
 mod cluster_status;
 mod conditions;
 mod credential_status;
 mod found;
 pub mod framing;
+mod histogram;
 mod http;
 mod lag;
 mod metrics;
@@ -17,10 +19,12 @@ mod request;
 mod survey;
 mod verify;
 
+pub use crate::admin::activity::{ClientActivity, HotKey, HotPartition, WorstDelays};
 pub use crate::admin::client::Admin;
 pub use crate::admin::cluster_status::{ClusterStatus, STATUS_FORMAT};
 pub use crate::admin::conditions::{Condition, ConditionKind};
 pub use crate::admin::credential_status::CredentialStatus;
+pub use crate::admin::histogram::Histogram;
 pub use crate::admin::http::serve_http;
 pub use crate::admin::metrics::metrics;
 pub use crate::admin::node_status::{

@@ -8,7 +8,7 @@ use braidstream_config::{Config, Member};
 use braidstream_replication::{Epoch, Incarnation, NodeId, PartitionId, Seqno};
 use serde::{Deserialize, Serialize};
 
-use crate::admin::CredentialStatus;
+use crate::admin::{ClientActivity, CredentialStatus, Histogram, HotPartition, WorstDelays};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -59,6 +59,12 @@ pub struct NodeStatus {
     pub usage: Usage,
     #[serde(flatten)]
     pub credentials: CredentialStatus,
+    #[serde(flatten)]
+    pub clients: ClientActivity,
+    /// Those whose requests took the most time in the last second.
+    pub hot_partitions: Vec<HotPartition>,
+    pub log_sync_times: Histogram,
+    pub delays: WorstDelays,
     /// Every copy here, if the request asked for them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub partitions: Vec<PartitionStatus>,
@@ -126,6 +132,10 @@ pub struct Usage {
     /// What counts against `memory_limit_bytes`.
     pub memory_bytes: u64,
     pub memory_limit_bytes: u64,
+    /// All that the process holds.
+    pub resident_memory_bytes: u64,
+    /// Large replies that their clients have not taken yet.
+    pub reserved_reply_bytes: u64,
     /// In the partitions that are active here.
     pub keys: u64,
     pub log_bytes: u64,

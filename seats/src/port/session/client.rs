@@ -1,21 +1,23 @@
 //! Commands about the connection itself.
 
+use std::sync::Arc;
+
 use crate::commands::Refusal;
 use crate::resp::{Args, Protocol, parse_integer, write};
 
 use super::server::{COMPATIBLE_VERSION, integer};
-use super::{Failure, Session, Subcommand, quoted};
+use super::{Failure, Session, Subcommand, client_list, quoted};
 use crate::port::dispatch::{Dispatch, Sink};
 use crate::port::limits::NAME_BYTES;
 
 const ONLY_USER: &[u8] = b"default";
 
 /// What a client has said about itself.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Identity {
-    name: String,
+    pub name: String,
     pub library: String,
-    library_version: String,
+    pub library_version: String,
 }
 
 pub(super) fn ping(
@@ -95,7 +97,7 @@ pub(super) fn read_write(
 
 pub(super) fn reset(session: &mut Session, _: Args, sink: &mut Sink) -> Result<(), Failure> {
     session.end_transaction();
-    session.identity.name.clear();
+    Arc::make_mut(&mut session.identity).name.clear();
     session.protocol = Protocol::default();
     session.reads_stale = false;
     session.login = sink.dispatch.shared.config.access.anonymous();
@@ -173,7 +175,7 @@ pub(super) fn hello(
         );
     }
     if let Some(name) = name {
-        session.identity.name = name;
+        Arc::make_mut(&mut session.identity).name = name;
     }
     session.protocol = protocol;
     greet(session, out);
@@ -185,7 +187,8 @@ fn greet(session: &Session, out: &mut Vec<u8>) {
     for text in ["server", "braidstream", "version", COMPATIBLE_VERSION] {
         write::bulk(out, text);
     }
-    for (field, number) in [("proto", protocol_number(session)), ("id", session.id as i64)] {
+    for (field, number) in [("proto", protocol_number(session.protocol)), ("id", session.id as i64)]
+    {
         write::bulk(out, field);
         write::integer(out, number);
     }
@@ -195,34 +198,34 @@ fn greet(session: &Session, out: &mut Vec<u8>) {
     write::array(out, 0);
 }
 
-pub(super) fn client(
-    session: &mut Session,
-    args: Args,
-    dispatch: &mut Dispatch,
-    out: &mut Vec<u8>,
-) -> Result<(), Failure> {
-    let (subcommand, identity) = (Subcommand::of(args), &mut session.identity);
+pub(super) fn client(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
+    let (subcommand, protocol, output) =
+        (Subcommand::of(args), session.protocol, &mut *sink.output);
     match (subcommand.name(), args.len()) {
-        ("id", 2) => write::integer(out, session.id as i64),
+        ("id", 2) => output.push_with(|out| write::integer(out, session.id as i64)),
         ("getname", 2) => {
-            let name = Some(identity.name.as_bytes()).filter(|name| !name.is_empty());
-            write::bulk_or_null(out, session.protocol, name);
+            let name = Some(session.identity.name.as_bytes()).filter(|name| !name.is_empty());
+            output.push_with(|out| write::bulk_or_null(out, protocol, name));
         }
         ("setname", 3) => {
-            identity.name = checked_name("Client names", &args[2])?;
-            write::ok(out);
+            Arc::make_mut(&mut session.identity).name = checked_name("Client names", &args[2])?;
+            output.push_with(write::ok);
         }
         ("setinfo", 4) => {
-            let attribute = quoted(&args[2]);
+            let (attribute, identity) = (quoted(&args[2]), Arc::make_mut(&mut session.identity));
             let field = match attribute.to_ascii_lowercase().as_str() {
                 "lib-name" => &mut identity.library,
                 "lib-ver" => &mut identity.library_version,
                 _ => return Err(Failure(format!("ERR Unrecognized option '{attribute}'"))),
             };
             *field = checked_name(&attribute, &args[3])?;
-            write::ok(out);
+            output.push_with(write::ok);
         }
-        ("info", 2) => write::verbatim(out, session.protocol, describe(session, dispatch)),
+        ("info", 2) => {
+            let line = session.describe(sink.dispatch.now);
+            output.push_with(|out| write::verbatim(out, protocol, line));
+        }
+        ("list", _) => return client_list::list(session, args, sink),
         ("id" | "getname" | "setname" | "setinfo" | "info", _) => {
             return Err(subcommand.wrong_arity());
         }
@@ -231,19 +234,8 @@ pub(super) fn client(
     Ok(())
 }
 
-fn describe(session: &Session, dispatch: &Dispatch) -> String {
-    let Session { id, address, local_address, .. } = session;
-    let Identity { name, library, library_version } = &session.identity;
-    let (age, resp) = ((dispatch.now - session.opened).as_secs(), protocol_number(session));
-    let flags = if session.reads_stale { "r" } else { "N" };
-    format!(
-        "id={id} addr={address} laddr={local_address} name={name} age={age} idle=0 flags={flags} \
-         db=0 user=default resp={resp} lib-name={library} lib-ver={library_version}\n"
-    )
-}
-
-fn protocol_number(session: &Session) -> i64 {
-    match session.protocol {
+pub(super) fn protocol_number(protocol: Protocol) -> i64 {
+    match protocol {
         Protocol::Resp2 => 2,
         Protocol::Resp3 => 3,
     }

@@ -17,6 +17,9 @@ impl Session {
         sink: &mut Sink,
     ) -> Result<(), Failure> {
         let script = script::named_by(spec, args, &sink.dispatch.shared)?;
+        if sink.dispatch.keys.is_due() {
+            sink.dispatch.keys.sample(spec.info.keys(args).into_iter().flatten());
+        }
         if self.is_queueing {
             self.transaction.queue(spec, args, script.as_deref())?;
             self.mark_queued(args.iter().map(<[u8]>::len).sum(), sink);
@@ -32,7 +35,7 @@ impl Session {
     }
 
     /// Sends the program that has been built to its partition.
-    pub(super) fn submit(&self, route: Route, sink: &mut Sink) {
+    pub(super) fn submit(&mut self, route: Route, sink: &mut Sink) {
         let slot = route.slot.unwrap_or_else(|| {
             let view = sink.dispatch.shared.view();
             let any = view.my_partitions().next();
@@ -40,6 +43,7 @@ impl Session {
         });
         // A replica's versions of watched keys mean nothing to the active that runs `EXEC`.
         let stale_read = self.reads_stale && !route.writes && !self.is_watching;
+        self.untimed += 1;
         sink.submit(Tag { slot, protocol: self.protocol }, route.writes, stale_read);
     }
 

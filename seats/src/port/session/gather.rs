@@ -5,7 +5,6 @@ use crate::resp::{Args, Reply, Value, parse_integer, parse_reply, write};
 
 use super::{Failure, Session};
 use crate::port::dispatch::Sink;
-use crate::port::output::Output;
 use crate::port::topology::slots_of;
 
 /// A `SCAN` cursor is a partition's own cursor, above this many bits that name the partition. So it
@@ -28,6 +27,8 @@ enum Purpose {
         slot: u16,
     },
     CountKeys,
+    /// The one part is the reply.
+    Relay,
     /// `partitions` are those asked and, unless they are this node's last, the next one.
     Scan {
         partitions: Vec<u16>,
@@ -47,32 +48,41 @@ impl Session {
         self.gather.as_deref().is_some_and(is_part)
     }
 
-    pub fn gather(&mut self, sequence: u32, reply: &[u8], output: &mut Output) {
+    pub fn gather(&mut self, sequence: u32, reply: &[u8], sink: &mut Sink) {
         let Some(gather) = &mut self.gather else { return };
         gather.parts[sequence.wrapping_sub(gather.first) as usize] = reply.to_vec();
         gather.missing -= 1;
-        self.finish_if_gathered(output);
+        self.finish_if_gathered(sink);
+    }
+
+    /// Waits for the reply that was just deferred.
+    pub(super) fn await_reply(&mut self, sink: &mut Sink) {
+        self.await_parts(Purpose::Relay, 1, sink);
     }
 
     /// Waits for the replies to the last `parts` programs.
-    fn await_parts(&mut self, purpose: Purpose, parts: usize, output: &mut Output) {
-        let first = output.next_sequence().wrapping_sub(parts as u32);
+    fn await_parts(&mut self, purpose: Purpose, parts: usize, sink: &mut Sink) {
+        let first = sink.output.next_sequence().wrapping_sub(parts as u32);
         let gather = Gather { purpose, first, parts: vec![Vec::new(); parts], missing: parts };
         self.gather = Some(Box::new(gather));
-        self.finish_if_gathered(output);
+        self.finish_if_gathered(sink);
     }
 
-    fn finish_if_gathered(&mut self, output: &mut Output) {
+    fn finish_if_gathered(&mut self, sink: &mut Sink) {
         let Some(gather) = self.gather.take_if(|gather| gather.missing == 0) else { return };
-        output.push_with(|out| {
+        sink.output.push_with(|out| {
             let outcome = match &gather.purpose {
                 Purpose::Watch { slot } => self.finish_watch(*slot, &gather.parts[0], out),
+                Purpose::Relay => return out.extend_from_slice(&gather.parts[0]),
                 Purpose::CountKeys => finish_count(&gather.parts, out),
                 Purpose::Scan { partitions, count } => {
                     finish_scan(partitions, *count, &gather.parts, out)
                 }
             };
-            outcome.unwrap_or_else(|Failure(text)| write::error(out, text));
+            if let Err(Failure(text)) = outcome {
+                sink.dispatch.counters.errors.count(&text);
+                write::error(out, text);
+            }
         });
     }
 
@@ -94,7 +104,7 @@ pub(super) fn watch(session: &mut Session, args: Args, sink: &mut Sink) -> Resul
     let was_watching = std::mem::replace(&mut session.is_watching, true);
     session.submit(route, sink);
     session.is_watching = was_watching;
-    session.await_parts(Purpose::Watch { slot: route.slot.unwrap_or(0) }, 1, sink.output);
+    session.await_parts(Purpose::Watch { slot: route.slot.unwrap_or(0) }, 1, sink);
     Ok(())
 }
 
@@ -104,7 +114,7 @@ pub(super) fn count_keys(session: &mut Session, _: Args, sink: &mut Sink) -> Res
         encode::key_count(&mut sink.dispatch.program);
         session.submit(read_of(partition, view.partitions()), sink);
     }
-    session.await_parts(Purpose::CountKeys, view.my_partitions().count(), sink.output);
+    session.await_parts(Purpose::CountKeys, view.my_partitions().count(), sink);
     Ok(())
 }
 
@@ -123,7 +133,7 @@ pub(super) fn scan(session: &mut Session, args: Args, sink: &mut Sink) -> Result
         encode::scan(inner, args, &mut sink.dispatch.program);
         session.submit(read_of(*partition, view.partitions()), sink);
     }
-    session.await_parts(Purpose::Scan { partitions, count: scan_count(args) }, asked, sink.output);
+    session.await_parts(Purpose::Scan { partitions, count: scan_count(args) }, asked, sink);
     Ok(())
 }
 

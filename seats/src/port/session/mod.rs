@@ -1,6 +1,7 @@
 //! What a connection's commands mean, and the state that they leave on it.
 
 mod client;
+mod client_list;
 mod cluster;
 mod data;
 mod gather;
@@ -8,19 +9,27 @@ mod own;
 mod reminder;
 mod script;
 mod server;
+mod slow_log;
 
+use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+use std::sync::Arc;
 use std::time::Instant;
 
 use braidstream_net::{Login, Place};
+use mio::net::TcpStream;
 
 use crate::commands::{Refusal, Transaction, lookup};
 use crate::resp::{Args, Protocol, write};
 
 use self::client::Identity;
+pub(crate) use self::client_list::{Buffers, ClientList};
+use self::client_list::{Client, Listing, Usage};
 use self::gather::Gather;
 use self::own::{Action, Own};
 use self::reminder::Reminders;
+pub(crate) use self::slow_log::SlowLog;
 use crate::port::dispatch::Sink;
 use crate::port::shared::Shared;
 
@@ -55,8 +64,12 @@ pub(crate) struct Session {
     pub address: SocketAddr,
     local_address: SocketAddr,
     id: u64,
-    opened: Instant,
-    identity: Identity,
+    /// `None` once the connection has closed.
+    listing: Option<Listing>,
+    pub usage: Usage,
+    /// Requests sent to partitions that the connection has yet to start timing.
+    pub untimed: u32,
+    identity: Arc<Identity>,
     protocol: Protocol,
     login: Option<Login>,
     reads_stale: bool,
@@ -72,18 +85,19 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub fn new(
-        shared: &Shared,
-        address: SocketAddr,
-        local_address: SocketAddr,
-        now: Instant,
-    ) -> Self {
-        Self {
+    pub fn new(shared: &Shared, socket: &TcpStream, now: Instant) -> io::Result<Self> {
+        let (address, local_address) = (socket.peer_addr()?, socket.local_addr()?);
+        let (id, descriptor, (shown, buffers)) =
+            (shared.next_client_id(), socket.as_raw_fd(), Default::default());
+        let client = Client { id, address, local_address, descriptor, opened: now, shown };
+        let session = Self {
             address,
             local_address,
-            id: shared.next_client_id(),
-            opened: now,
-            identity: Identity::default(),
+            id,
+            listing: Some(shared.clients.add(client)),
+            usage: Usage { last_command: "NULL", last_request: now, requests: 0, buffers },
+            untimed: 0,
+            identity: Arc::default(),
             protocol: Protocol::default(),
             login: shared.config.access.anonymous(),
             reads_stale: false,
@@ -93,7 +107,14 @@ impl Session {
             transaction_bytes: 0,
             gather: None,
             reminders: Reminders::new(shared.failovers(), now),
-        }
+        };
+        session.show();
+        Ok(session)
+    }
+
+    pub fn close(&mut self) {
+        self.listing = None;
+        self.end_transaction();
     }
 
     pub fn is_authenticated(&self) -> bool {
@@ -118,7 +139,7 @@ impl Session {
         let is_operator = OPERATOR_COMMANDS.iter().any(|name| args[0].eq_ignore_ascii_case(name));
         if self.is_authenticated() && !is_operator && !place.become_client() {
             sink.dispatch.counters.connections_refused += 1;
-            sink.output.push_with(|out| write::error(out, "ERR max number of clients reached"));
+            sink.fail("ERR max number of clients reached");
             return Flow::Close;
         }
         let flow = self.execute(args, is_alone, sink);
@@ -131,6 +152,7 @@ impl Session {
     fn execute(&mut self, args: Args, is_alone: bool, sink: &mut Sink) -> Flow {
         let outcome = match lookup(&args[0]) {
             Some(spec) if self.is_authenticated() => {
+                self.usage.last_command = spec.info.name;
                 self.data_command(spec, args, is_alone, sink).map(|()| Flow::Continue)
             }
             _ => self.own_command(args, sink),
@@ -139,7 +161,7 @@ impl Session {
             if self.is_queueing {
                 self.transaction.abort();
             }
-            sink.output.push_with(|out| write::error(out, text));
+            sink.fail(text);
             Flow::Continue
         })
     }
@@ -163,12 +185,17 @@ impl Session {
             return Err(NO_AUTH.into());
         }
         let own = own.ok_or_else(|| unknown_command(args))?;
+        self.usage.last_command = own.info.name;
         own.info.check_arity(args.len())?;
         if self.is_queueing && own.has_flag("no_multi") {
             let name = own.info.name;
             return Err(Failure(format!("ERR Command '{name}' not allowed inside a transaction")));
         }
-        self.run(own, args, sink)
+        let flow = self.run(own, args, sink);
+        if own.changes_connection() {
+            self.show();
+        }
+        flow
     }
 
     fn run(&mut self, own: &Own, args: Args, sink: &mut Sink) -> Result<Flow, Failure> {
@@ -182,6 +209,7 @@ impl Session {
                 let dispatch = &mut *sink.dispatch;
                 let mut encode = |session: &mut Self, out: &mut Vec<u8>| {
                     if let Err(Failure(text)) = reply(session, args, dispatch, out) {
+                        dispatch.counters.errors.count(&text);
                         write::error(out, text);
                     }
                 };

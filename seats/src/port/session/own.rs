@@ -3,7 +3,9 @@
 use crate::commands::{COMMANDS, CommandInfo, Keys};
 use crate::resp::{Args, write};
 
-use super::{Failure, Session, Subcommand, client, cluster, data, gather, script, server};
+use super::{
+    Failure, Session, Subcommand, client, cluster, data, gather, script, server, slow_log,
+};
 use crate::port::dispatch::{Dispatch, Sink};
 
 type Reply = fn(&mut Session, Args, &mut Dispatch, &mut Vec<u8>) -> Result<(), Failure>;
@@ -25,6 +27,10 @@ pub(super) struct Own {
 impl Own {
     pub fn has_flag(&self, flag: &str) -> bool {
         self.info.flags.contains(&flag)
+    }
+
+    pub fn changes_connection(&self) -> bool {
+        matches!(self.info.name, "client" | "hello" | "reset" | "readonly" | "readwrite")
     }
 }
 
@@ -61,7 +67,7 @@ static OWN: &[Own] = &[
     own("echo", 2, ANYWHERE, Action::Reply(client::echo)),
     own("hello", -1, LOGIN, Action::Reply(client::hello)),
     own("auth", -2, LOGIN, Action::Reply(client::auth)),
-    own("client", -2, NO_MULTI, Action::Reply(client::client)),
+    own("client", -2, NO_MULTI, Action::Control(client::client)),
     own("select", 2, ANYWHERE, Action::Reply(client::select)),
     own("asking", 1, ANYWHERE, Action::Reply(client::asking)),
     own("readonly", -1, NO_MULTI, Action::Reply(client::read_only)),
@@ -74,6 +80,7 @@ static OWN: &[Own] = &[
     own("config", -2, ANYWHERE, Action::Reply(server::config)),
     own("time", 1, ANYWHERE, Action::Reply(server::time)),
     own("script", -2, NO_MULTI, Action::Reply(script::script)),
+    own("slowlog", -2, NO_MULTI, Action::Reply(slow_log::slow_log)),
     own("scan", -2, KEYSPACE, Action::Control(gather::scan)),
     own("dbsize", 1, KEYSPACE, Action::Control(gather::count_keys)),
     own("braid", 2, &["admin", "no_multi"], Action::Control(server::admin)),

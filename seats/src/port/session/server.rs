@@ -3,8 +3,11 @@
 use std::fmt::Write;
 use std::time::Duration;
 
+use braidstream_runtime::SLOW_REQUEST;
+
 use crate::resp::{Args, MAX_VALUE_BYTES, parse_integer, write};
 
+use super::slow_log::SLOW_LOG_ENTRIES;
 use super::{Failure, Session, Subcommand};
 use crate::port::dispatch::{Dispatch, Sink};
 
@@ -89,6 +92,8 @@ pub(super) fn config(
     }
     let max_connections = dispatch.shared.config.max_connections.to_string();
     let max_value_bytes = MAX_VALUE_BYTES.to_string();
+    let (slow_entries, slow_micros) =
+        (SLOW_LOG_ENTRIES.to_string(), SLOW_REQUEST.as_micros().to_string());
     let mut settings = vec![
         ("appendfsync", "always"),
         ("appendonly", "yes"),
@@ -99,6 +104,8 @@ pub(super) fn config(
         ("maxmemory-policy", "noeviction"),
         ("proto-max-bulk-len", &max_value_bytes),
         ("save", ""),
+        ("slowlog-log-slower-than", &slow_micros),
+        ("slowlog-max-len", &slow_entries),
         ("timeout", "0"),
     ];
     settings.retain(|(name, _)| args.skip(2).iter().any(|pattern| names(pattern, name)));

@@ -1,0 +1,42 @@
+//! What requests have taken of a shard, for monitoring.
+
+use braidstream_replication::PartitionId;
+
+use super::job::{Finished, Outcome};
+use super::{Nanos, Shard};
+use crate::{Request, Table};
+
+/// One partition's requests. Unlike its account, it includes those of heavy connections.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Load {
+    pub requests: u64,
+    pub time: Nanos,
+}
+
+impl Load {
+    #[inline]
+    pub(super) fn count(&mut self, time: Nanos) {
+        (self.requests, self.time) = (self.requests + 1, self.time + time);
+    }
+}
+
+impl<T: Table> Shard<T> {
+    /// The partitions that have evaluated requests since the last call.
+    pub fn take_loads(&mut self) -> Vec<(PartitionId, Load)> {
+        let partitions = (self.index..).step_by(self.settings.shards).map(|it| it as PartitionId);
+        let loads = self.slots.iter_mut().map(|slot| std::mem::take(&mut slot.load));
+        partitions.zip(loads).filter(|(_, load)| load.requests > 0).collect()
+    }
+}
+
+impl<T: Table> Finished<'_, T> {
+    /// The request that the job evaluated, if it did, with its body.
+    pub fn request(&self) -> Option<(Request, &[u8])> {
+        match &self.outcome {
+            Ok(Outcome::Evaluated { queued, .. } | Outcome::NoRoomForReply { queued, .. }) => {
+                Some(queued.batch.get(queued.index))
+            }
+            _ => None,
+        }
+    }
+}
