@@ -56,6 +56,13 @@ What remains: a copy that keeps some of the original's addresses cannot be told 
 copy takes its name, and the original stops when it returns. Until the copy has registered, two processes can have voted under
 one id. The model of F5 does not cover that; it needs a cut, such a copy and a Raft election within that moment.
 
+## Checks
+
+`cargo test --test identity` has 13 tests on real nodes. Against the program of 0.1.0, 12 fail: the wiped founders grant all
+64 held seats again, a link from an unknown incarnation is accepted, 700 idle connections take 699 descriptors, and a node with
+5 s lookups has not rejoined after 25 s. Five of the 12 fail only for want of a new log line. The restart on all-new addresses
+passes on both.
+
 ## What went wrong
 
 - Check 3 first used the map's word on who is alive. A cluster on all-new addresses then never started: the coordinator

@@ -138,6 +138,7 @@ pub fn node_cells(status: &ClusterStatus, node: &NodeStatus) -> Vec<String> {
 
 fn state(status: &ClusterStatus, node: &NodeStatus) -> String {
     let state = match status.map.member(node.id) {
+        _ if node.waiting_reason.is_some() => "waiting".into(),
         _ if node.state == NodeState::Loading => format!("loading {}%", node.percent_loaded()),
         Some(member) if member.removing => format!("{}, leaving", node.state),
         Some(member) if member.state == MemberState::Lost => format!("{}, lost", node.state),

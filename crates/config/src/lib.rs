@@ -71,7 +71,7 @@ pub struct Config {
     pub client_tls: Option<ClientTls>,
     /// This node, if it is not one of `members`. It founds nothing, and waits to be added.
     pub join: Option<Member>,
-    /// The nodes that founded the cluster. The list is the same in every file and never changes.
+    /// The nodes that founded the cluster. The list is the same in every file.
     pub members: Vec<Member>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub routes: Vec<Route>,
