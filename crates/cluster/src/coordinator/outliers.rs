@@ -19,7 +19,7 @@ struct Limit {
 
 fn limit(cause: SlowCause) -> Limit {
     match cause {
-        SlowCause::Process => Limit { floor_ms: 80, ratio: 5, duration_ms: 600 },
+        SlowCause::Process => Limit { floor_ms: 80, ratio: 5, duration_ms: 500 },
         SlowCause::Disk => Limit { floor_ms: 100, ratio: 10, duration_ms: 900 },
         SlowCause::Tables => Limit { floor_ms: 250, ratio: 10, duration_ms: 900 },
         SlowCause::Network => Limit { floor_ms: 35, ratio: 3, duration_ms: 1000 },
@@ -61,11 +61,17 @@ impl OutlierDetector {
     /// Samples the nodes' latest delays, and returns the changes that the map needs.
     pub fn poll(&mut self, view: &View) -> Vec<Command> {
         let elapsed = view.now - self.sampled_at;
-        if elapsed < view.settings.heartbeat_interval / 2 {
+        // If this process is the one that stalls, the next regular sample may be a stall away.
+        let reports_stall = |&node: &NodeId| {
+            view.vitals(node)
+                .is_some_and(|it| it.delays.process_ms >= limit(SlowCause::Process).floor_ms)
+        };
+        let is_urgent = elapsed > 0 && view.nodes.keys().any(reports_stall);
+        if elapsed < view.settings.heartbeat_interval / 2 && !is_urgent {
             return Vec::new();
         }
         self.sampled_at = view.now;
-        // This process may be the one that stalls. Its gaps count, but no single one decides.
+        // Its gaps then count too, but no single one decides.
         self.sample(view, elapsed.min(limit(SlowCause::Process).duration_ms / 2));
 
         let live = || view.map.members().filter(|member| member.state.is_alive());
