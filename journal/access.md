@@ -58,3 +58,10 @@ Accepting has a thread of its own, so that it can wait for that close, and the c
 
 The first design gave a connection its place when it logged in, which would have refused `status` at the
 limit again. Places are now taken at the first command that is not `AUTH` or `BRAID`.
+
+## Measured
+
+Three nodes with the data and certificates of 0.1.0 took 60,000 on-sale writes/s for 22 s, while an admin
+password was added, new passwords were listed, the certificates were reissued and the CA was replaced. There
+was no error, and 951,279 keys read back right (one run, a dev build). `bench` keeps its connections, so
+`cargo test --test access rotation` covers the rest: its clients reconnect over TLS every 20 writes.
