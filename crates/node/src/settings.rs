@@ -47,7 +47,7 @@ impl Default for Settings {
             shards: 1,
             hold_limit: 1_500,
             answer_limit: 1_750,
-            stuck_after: 100,
+            stuck_after: 200,
             unresponsive_after: 800,
             gone_after: 500,
             vitals_interval: 100,

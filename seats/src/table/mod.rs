@@ -15,7 +15,7 @@
 //!
 //! let mut txn = table.begin_stale(2_000, &mut scratch);
 //! assert_eq!(txn.get(b"seat").map(|entry| entry.value), Some(Value::String(b"ada")));
-//! # Ok::<(), crate::table::WriteError>(())
+//! # Ok::<(), braidstream_seats::table::WriteError>(())
 //! ```
 
 #![deny(unsafe_code)]

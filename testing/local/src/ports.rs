@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use braidstream_config::{CONTROL_PORT_OFFSET, HTTP_PORT_OFFSET, LINK_PORT_OFFSET};
@@ -11,6 +12,8 @@ pub const MAX_NODES: u32 = LINK_PORT_OFFSET as u32;
 const BLOCK_PORTS: u16 = 1000;
 /// Below the ports that Linux hands to outgoing connections, which could take a killed node's.
 const SEARCHED: Range<u16> = 10_000..32_000;
+const SEARCHES: u32 = 600;
+const SEARCH_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Holds the last port of the block, so that other launchers keep out while nodes are down.
 /// Offsets 800 to 998 are free for the caller.
@@ -37,9 +40,13 @@ impl PortBlock {
         Ok(Self { base, _claim: claim })
     }
 
+    /// Waits for another cluster to end if need be, since tests start many at once.
     pub fn find(nodes: u32) -> Result<Self> {
-        let mut bases = SEARCHED.step_by(BLOCK_PORTS.into());
-        let free = bases.find_map(|base| Self::claim(base, nodes).ok());
+        let search = |attempt| {
+            std::thread::sleep(if attempt == 0 { Duration::ZERO } else { SEARCH_INTERVAL });
+            SEARCHED.step_by(BLOCK_PORTS.into()).find_map(|base| Self::claim(base, nodes).ok())
+        };
+        let free = (0..SEARCHES).find_map(search);
         free.with_context(|| format!("no block of {BLOCK_PORTS} ports is free in {SEARCHED:?}"))
     }
 
