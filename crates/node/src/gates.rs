@@ -116,9 +116,9 @@ impl Gates {
         if is_stuck || !matches!(admission, Admission::HoldUntil(_)) {
             entry.hold_until = None;
         }
-        let stale_reads = if !assignment.is_held_by(self.node)
-            || (!is_opening && (has_waiters || entry.awaits_close))
-        {
+        // A stale read must not pass a request of its connection that is unanswered, or to be redone.
+        let may_pass_requests = is_opening || has_waiters || entry.awaits_close;
+        let stale_reads = if may_pass_requests || !assignment.is_held_by(self.node) {
             StaleReads::LikeOthers
         } else if replicator.is_readable(partition) {
             StaleReads::Serve

@@ -83,13 +83,11 @@ impl<T: Table> Slot<T> {
         settings: &Settings,
         now: Millis,
     ) -> Verdict {
-        // The connection that sent a stale read may have sent what is staged, and must then see it.
-        let has_staged = self.gate.term().is_some() && self.staged > self.applied;
         let is_stale_read = match self.gate.stale_reads {
             StaleReads::Loading if request.allows_stale => {
                 return Verdict::Refuse(Refusal::Loading);
             }
-            StaleReads::Serve => request.allows_stale && !has_staged,
+            StaleReads::Serve => request.allows_stale,
             StaleReads::Loading | StaleReads::LikeOthers => false,
         };
         let hold_until = match self.gate.admission {
