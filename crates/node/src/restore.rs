@@ -26,14 +26,10 @@ impl<T: Table> Restored<T> {
 
     /// Settles what the table holds beyond the journal. Call it on the thread that loads.
     pub fn finish(mut self) -> io::Result<(StoredCopy<()>, T)> {
-        match self.0.state().kept {
-            0 => {}
-            kept if kept <= self.0.last_seqno() => self.0.commit_to(kept),
-            // The journal has lost the copy, and has been told so.
-            _ => {
-                drop(self.0.clear());
-                self.0.mark_damaged();
-            }
+        // The journal has lost the copy, and has been told so.
+        if !self.is_consistent() {
+            drop(self.0.clear());
+            self.0.mark_damaged();
         }
         let mut state = Restoring::default();
         let copy = self.0.map_state(|restoring| state = restoring);
@@ -50,11 +46,11 @@ impl<T: Table> Replay for Restored<T> {
         self.0.mark_damaged();
     }
 
-    /// A durable table is never ahead of the synced journal, or behind its checkpoint, unless one
-    /// of the two has been damaged or replaced.
+    /// A durable table is never ahead of the journal's commit point, or behind its checkpoint,
+    /// unless one of the two has been damaged or replaced.
     fn is_consistent(&self) -> bool {
         let state = self.0.state();
-        !state.has_gap && state.kept <= self.0.last_seqno()
+        !state.has_gap && state.kept <= self.0.commit()
     }
 }
 

@@ -38,15 +38,9 @@ impl<S: State> StoredCopy<S> {
         &self.log.state
     }
 
-    /// The seqno of the last record, committed or not.
-    pub fn last_seqno(&self) -> Seqno {
-        self.log.last()
-    }
-
-    /// Takes as committed what a durable state turns out to have applied.
-    pub fn commit_to(&mut self, seqno: Seqno) {
-        self.log.commit_to(seqno.min(self.log.last()));
-        self.log.apply_to(self.log.commit());
+    /// Its commit point.
+    pub fn commit(&self) -> Seqno {
+        self.log.commit()
     }
 
     /// Forgets everything. Returns the state, to be dropped.

@@ -21,12 +21,18 @@ impl<S: State> Replicator<S> {
                 log.unapplied(to).map(|change| (&log.state, change))
             }));
             for (partition, to) in group {
-                let copy = &mut self.copies[usize::from(partition)];
-                let log = &mut copy.stored.log;
+                let log = &mut self.copies[usize::from(partition)].stored.log;
                 log.apply_to(to);
                 if to < log.commit() {
                     self.unapplied.push_back(partition);
-                } else if let Role::Active(active) = &copy.role {
+                    continue;
+                }
+                if S::IS_DURABLE {
+                    self.journal_commit(partition);
+                }
+                let copy = &mut self.copies[usize::from(partition)];
+                let log = &mut copy.stored.log;
+                if let Role::Active(active) = &copy.role {
                     active.trim(log);
                     self.advanced.push_back(partition);
                 } else {

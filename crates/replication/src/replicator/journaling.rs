@@ -103,7 +103,11 @@ impl<S: State> Replicator<S> {
         if !self.is_loaded || !is_between_batches || copy.stored.log.is_receiving_snapshot() {
             return Checkpoint::Busy;
         }
-        if copy.is_stored() { Checkpoint::Ready(copy.stored.freeze()) } else { Checkpoint::NoCopy }
+        // A durable state may have yet to delete itself, so the deletion is kept until it has synced.
+        match copy.is_stored() || S::IS_DURABLE {
+            true => Checkpoint::Ready(copy.stored.freeze()),
+            false => Checkpoint::NoCopy,
+        }
     }
 
     /// Journals each active's new records as one run, and offers them to its streams.
@@ -139,9 +143,18 @@ impl<S: State> Replicator<S> {
             && !log.is_receiving_snapshot()
         {
             copy.idle_commit = commit;
-            let notice = Data::Changes { after: commit, commit, records: &[] };
-            self.journal.append(partition, &Entry::Data(notice));
+            self.journal_commit(partition);
         }
+    }
+
+    /// A durable state needs this for every commit that it applies. Without it, a journal that has
+    /// lost its end could take records that were later rolled back for the ones that the state has.
+    pub(super) fn journal_commit(&mut self, partition: PartitionId) {
+        let copy = self.copy(partition);
+        let log = &copy.stored.log;
+        let after = copy.active().map_or(log.last(), |active| active.journaled);
+        let notice = Data::Changes { after, commit: log.commit(), records: &[] };
+        self.journal.append(partition, &Entry::Data(notice));
     }
 
     fn finish_synced_work(&mut self) {
