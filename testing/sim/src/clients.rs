@@ -127,7 +127,8 @@ impl<const DURABLE: bool> World<DURABLE> {
             floor: if is_stale { ledger.shown[node as usize] } else { ledger.commit() },
             ceiling: u64::MAX,
             sent_at: self.now,
-            deadline: limit.max(machine.paused_until) + REPLY_SLACK,
+            deadline: limit.max(machine.stopped_until(shard_of(partition, self.shape.node.shards)))
+                + REPLY_SLACK,
             clock_offsets: (machine.clock_offset, machine.clock_offset),
             was_evaluated: false,
         }

@@ -170,6 +170,8 @@ impl<const DURABLE: bool> World<DURABLE> {
         let map = self.control.map.clone();
         trace!(self, "map {}: {command:?}", map.version());
         self.coverage.count_if(matches!(command, Command::Forget { .. }), Reached::NodesRemoved);
+        let is_slow = matches!(command, Command::SetSlow { slow: Some(_), .. });
+        self.coverage.count_if(is_slow, Reached::NodesCalledSlow);
         for (id, after) in map.changed_since(&older) {
             let before = older.partition(id).expect("partitions stay");
             self.note_change(id, before, after);

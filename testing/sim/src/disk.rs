@@ -105,7 +105,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         self.read_taps(id)?;
         match written {
             Ok(true) => {
-                let is_slow = self.now < self.machine(id.node).disk_is_slow_until;
+                let is_slow = self.now < self.machine(id.node).sickness.slow_disk;
                 let most = if is_slow { 2_500 / self.shape.pace } else { self.shape.sync_delay };
                 let delay = self.dice.up_to(most);
                 self.schedule(delay, Event::Process(id, ProcessEvent::SyncLog));

@@ -3,7 +3,7 @@
 use braidstream_cluster::{Command, MemberState, Rebalance, plan_rebalance};
 use braidstream_log::FakeDisk;
 use braidstream_node::Input;
-use braidstream_replication::{NodeId, PartitionId};
+use braidstream_replication::{Millis, NodeId, PartitionId};
 use strum::{Display, VariantArray};
 
 use crate::control::{ControlEvent, node_info};
@@ -38,6 +38,17 @@ pub enum Fault {
     LateReconnects,
     StreamViolation,
     SlowDisk,
+    HungSyncs,
+    LatePackets,
+    /// The process runs only for a moment now and then.
+    Stutter,
+    /// None of a shard's threads runs.
+    StuckShard,
+    /// One job takes seconds.
+    StuckJob,
+    /// Each new process exits while it loads.
+    CrashLoop,
+    TwoDead,
     FailedSync,
     OldDisk,
     EmptyDisk,
@@ -56,7 +67,8 @@ impl<const DURABLE: bool> World<DURABLE> {
         let fault = self.dice.pick(&self.shape.faults);
         let (node, other) = (self.draw_victim(partition), self.draw_victim(partition));
         trace!(self, "FAULT {fault} at node {node}, and maybe node {other}");
-        if self.strike(fault, partition, node, other).is_some() {
+        let duration = self.draw_downtime();
+        if self.strike(fault, partition, [node, other], duration).is_some() {
             self.coverage.count_fault(fault);
         }
         let node = self.draw_victim(partition);
@@ -76,16 +88,15 @@ impl<const DURABLE: bool> World<DURABLE> {
     }
 
     /// `None` if the fault cannot happen now.
-    fn strike(
+    pub fn strike(
         &mut self,
         fault: Fault,
         partition: PartitionId,
-        node: NodeId,
-        other: NodeId,
+        [node, other]: [NodeId; 2],
+        duration: Millis,
     ) -> Option<()> {
         let is_confined = self.shape.is_gentle && fault != Fault::RemoveNode;
         let node = if is_confined { GENTLE_VICTIM } else { node };
-        let duration = self.draw_downtime();
         let until = self.now + duration;
         match fault {
             Fault::Kill => self.kill(node, Death::Exit, duration),
@@ -116,7 +127,24 @@ impl<const DURABLE: bool> World<DURABLE> {
             Fault::Reset => self.reset_a_connection()?,
             Fault::LateReconnects => self.dial_twice(node.min(other), node.max(other), until)?,
             Fault::StreamViolation => self.network.violations_wanted = 1,
-            Fault::SlowDisk => self.machine(node).disk_is_slow_until = until,
+            Fault::SlowDisk => self.machine(node).sickness.slow_disk = until,
+            Fault::HungSyncs => self.machine(node).sickness.hung_syncs = until,
+            Fault::LatePackets => self.machine(node).sickness.late_packets = until,
+            Fault::Stutter => {
+                if std::mem::replace(&mut self.machine(node).sickness.stutter, until) <= self.now {
+                    self.stutter(node);
+                }
+            }
+            Fault::StuckShard => self.stick_shard(node, partition, until)?,
+            Fault::StuckJob => self.machine(node).sickness.stuck_job = (partition, until),
+            Fault::CrashLoop => {
+                self.machine(node).sickness.crash_loop = until;
+                self.kill(node, Death::Exit, 0);
+            }
+            Fault::TwoDead if node == other => return None,
+            Fault::TwoDead => {
+                [node, other].into_iter().for_each(|it| self.kill(it, Death::Exit, duration))
+            }
             Fault::FailedSync => self.machine(node).disk.fail_next_sync(),
             Fault::OldDisk | Fault::EmptyDisk | Fault::CorruptDisk => self.forget(node, fault)?,
             Fault::LeaderChange => self.depose_leader(0),
@@ -149,11 +177,11 @@ impl<const DURABLE: bool> World<DURABLE> {
         }
     }
 
-    fn pause(&mut self, node: NodeId, until: u64) -> Option<()> {
+    pub fn pause(&mut self, node: NodeId, until: u64) -> Option<()> {
         let machine = self.machine(node);
         machine.process.as_ref()?;
         (machine.paused_until, machine.turn_at) = (until, until);
-        self.history.extend_deadlines(node, until);
+        self.history.extend_deadlines(node, until, |_| true);
         self.depose_leader_on(node);
         Some(())
     }
@@ -242,7 +270,9 @@ impl<const DURABLE: bool> World<DURABLE> {
         match fault {
             Fault::OldDisk => {
                 machine.disk = machine.backup.0.fork();
-                machine.tables = machine.backup.1.crashed(&mut self.dice);
+                if self.dice.percent(70) {
+                    machine.tables = machine.backup.1.crashed(&mut self.dice);
+                }
                 machine.disk.power_loss(seed);
             }
             Fault::EmptyDisk => {

@@ -7,6 +7,7 @@ use braidstream_replication::{Millis, NodeId, PartitionId, State};
 
 use crate::check::Command;
 use crate::control::ControlEvent;
+use crate::sickness::Sickness;
 use crate::world::{Event, World};
 
 const SETTLE_LIMIT: Millis = 60_000;
@@ -17,12 +18,16 @@ const WRITE_ATTEMPTS: usize = 5;
 impl<const DURABLE: bool> World<DURABLE> {
     pub fn heal(&mut self) -> Result<()> {
         trace!(self, "HEALING");
+        self.is_storming = false;
         self.network.cut_until.iter_mut().for_each(|row| row.fill(0));
         (self.network.dials_are_late_until, self.network.violations_wanted) = (0, 0);
         for id in self.node_ids() {
             let (now, node) = (self.now, self.machine(id));
             node.paused_until = node.paused_until.min(now);
-            (node.control_is_cut_until, node.disk_is_slow_until) = (0, 0);
+            let (shard, until) = node.sickness.stuck_shard;
+            node.sickness =
+                Sickness { stuck_shard: (shard, until.min(now)), ..Sickness::default() };
+            node.control_is_cut_until = 0;
             node.disk.fail_after(None);
             self.wake(id, self.now);
         }
@@ -33,7 +38,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         if self.shape.node.answer_limit < slowest_write {
             (self.shape.network_delay, self.shape.sync_delay) = (1, 1);
         }
-        self.partition_ids().try_for_each(|partition| self.write_to(partition))?;
+        self.partition_ids().try_for_each(|partition| self.write_to(partition, Self::settle))?;
         for id in self.node_ids() {
             if let Some(process) = self.machine(id).process.take() {
                 self.count_checkpoints(&process);
@@ -42,18 +47,22 @@ impl<const DURABLE: bool> World<DURABLE> {
         Ok(())
     }
 
-    fn write_to(&mut self, partition: PartitionId) -> Result<()> {
+    pub fn write_to(
+        &mut self,
+        partition: PartitionId,
+        wait: fn(&mut Self) -> Result<()>,
+    ) -> Result<()> {
         for _ in 0..WRITE_ATTEMPTS {
             let active = self.control.map.partition(partition).and_then(|entry| entry.active());
-            let written = self.history.writes_answered();
+            let written = self.history.writes_answered(partition);
             let active = active.context("a settled partition has an active")?;
             self.send_requests(active, (0, 0), vec![(partition, vec![Command::Increment], false)])?;
-            self.settle()?;
-            if self.history.writes_answered() > written {
+            wait(self)?;
+            if self.history.writes_answered(partition) > written {
                 return Ok(());
             }
         }
-        anyhow::bail!("partition {partition} takes no write after healing")
+        anyhow::bail!("partition {partition} takes no write")
     }
 
     pub fn settle(&mut self) -> Result<()> {

@@ -2,7 +2,7 @@
 //! clock, and checks the promises after every step. See docs/simulator.md.
 //!
 //! A seed picks a `shape` and drives a `world`. `turn`, `shards`, `disk`, `network` and `control` stand in
-//! for a node's threads and for Raft. `faults` and `clients` act on them, `check` judges what
+//! for a node's threads and for Raft. `faults`, `sickness` and `clients` act on them, `check` judges what
 //! happens, and `healing` ends the run.
 
 /// Prints a line of the trace, if one was asked for.
@@ -27,6 +27,7 @@ mod network;
 mod search;
 mod shape;
 mod shards;
+mod sickness;
 mod table;
 mod tamper;
 mod turn;

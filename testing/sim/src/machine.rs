@@ -13,11 +13,15 @@ use crate::control::ControlEvent;
 use crate::disk::Storage;
 use crate::network::{ConnectionId, End};
 use crate::shards::ShardThreads;
+use crate::sickness::Sickness;
 use crate::table::{TableDisk, WatchedTable};
 use crate::world::{Event, NEVER, World};
 
 /// What wall clocks show when a run starts.
 const FIRST_UNIX_TIME: UnixMillis = 1_000_000;
+
+/// What a fault holds up is tried again this often, because healing can end the fault early.
+pub const RETRY_DELAY: Millis = 100;
 
 pub type Replicator<const DURABLE: bool> =
     braidstream_replication::Replicator<RemoteTable<WatchedTable<DURABLE>>>;
@@ -30,7 +34,7 @@ pub struct Machine<const DURABLE: bool> {
     pub disk_watch: DiskWatch,
     /// The disk as it was at some earlier time.
     pub backup: (FakeDisk, TableDisk<DURABLE>),
-    pub disk_is_slow_until: Millis,
+    pub sickness: Sickness,
     pub next_load_is_slow: bool,
     /// It hears nothing from Raft, and Raft nothing from it.
     pub control_is_cut_until: Millis,
@@ -48,7 +52,7 @@ impl<const DURABLE: bool> Machine<DURABLE> {
             tables: TableDisk::new(partitions),
             disk_watch: DiskWatch::new(partitions),
             backup: (FakeDisk::new(), TableDisk::new(partitions)),
-            disk_is_slow_until: 0,
+            sickness: Sickness::default(),
             next_load_is_slow: false,
             control_is_cut_until: 0,
             clock_offset: FIRST_UNIX_TIME,
@@ -126,6 +130,7 @@ pub enum ProcessEvent {
     Map(Map),
     HeartbeatReply(HeartbeatReply),
     Load,
+    CrashWhileLoading,
     WriteLog,
     SyncLog,
     StepCheckpointer,
@@ -164,6 +169,10 @@ impl<const DURABLE: bool> World<DURABLE> {
             committed_at_start: self.ledgers.iter().map(|ledger| ledger.commit()).collect(),
         }));
         self.wake(node, self.now);
+        if self.now < self.machine(node).sickness.crash_loop {
+            let life = self.dice.up_to(300 / self.shape.pace);
+            return self.schedule(life, Event::Process(id, ProcessEvent::CrashWhileLoading));
+        }
         let is_slow = std::mem::take(&mut self.machine(node).next_load_is_slow);
         let load_time = self.dice.up_to(if is_slow { 3_000 / self.shape.pace } else { 30 });
         self.schedule(load_time, Event::Process(id, ProcessEvent::Load));
@@ -224,8 +233,7 @@ impl<const DURABLE: bool> World<DURABLE> {
             return Ok(());
         };
         if node.paused_until > now {
-            // In short steps, because healing can end the pause early.
-            let delay = (node.paused_until - now).min(100);
+            let delay = (node.paused_until - now).min(RETRY_DELAY);
             self.schedule(delay, Event::Process(id, event));
             return Ok(());
         }
@@ -245,7 +253,16 @@ impl<const DURABLE: bool> World<DURABLE> {
                 process.running.iter_mut().for_each(|it| it.wiring.reporter.handle_reply(reply));
             }
             ProcessEvent::Load => return self.load(id),
+            ProcessEvent::CrashWhileLoading => {
+                let downtime = self.dice.up_to(300 / self.shape.pace);
+                self.kill(id.node, Death::Exit, downtime);
+                return Ok(());
+            }
             ProcessEvent::WriteLog => return self.write_log(id),
+            ProcessEvent::SyncLog if now < node.sickness.hung_syncs => {
+                self.schedule(RETRY_DELAY, Event::Process(id, event));
+                return Ok(());
+            }
             ProcessEvent::SyncLog => return self.sync_log(id),
             ProcessEvent::StepCheckpointer => return self.step_checkpointer(id),
             ProcessEvent::Exit(death) => {

@@ -8,6 +8,7 @@ use braidstream_replication::{LinkError, LinkId, Millis, NodeId, dials};
 use crate::check::{Contents, LinkWatch};
 use crate::coverage::Reached;
 use crate::machine::{ConnectionEvent, Process, ProcessEvent, ProcessId, Replicator, Wiring};
+use crate::sickness::PACKET_LATENESS;
 use crate::tamper::tamper;
 use crate::world::{Event, NEVER, World};
 
@@ -227,7 +228,9 @@ impl<const DURABLE: bool> World<DURABLE> {
         }
         let pipe = &mut connection.pipes[end.side];
         if pipe.closes_at.is_none() {
-            let arrives_at = self.now + self.dice.up_to(self.shape.network_delay);
+            let is_late = self.now < self.machines[from as usize].sickness.late_packets;
+            let sent_at = self.now + if is_late { PACKET_LATENESS } else { 0 };
+            let arrives_at = sent_at + self.dice.up_to(self.shape.network_delay);
             pipe.bytes += bytes.len();
             pipe.frames.push_back(Frame { arrives_at, bytes, contents });
             self.wake(to, arrives_at);

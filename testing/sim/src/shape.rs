@@ -5,6 +5,7 @@ use strum::VariantArray;
 
 use crate::dice::Dice;
 use crate::faults::Fault;
+use crate::sickness::SICKNESSES;
 
 const MOVES: &[Fault] = &[Fault::Shuffle, Fault::AddNode, Fault::RemoveNode, Fault::CancelMoves];
 /// Mixes of faults that clients must not notice, except by being redirected.
@@ -38,6 +39,8 @@ pub struct Shape {
     pub control_trouble_percent: u64,
 
     pub is_gentle: bool,
+    /// The only fault, if there is one.
+    pub sickness: Option<Fault>,
     /// A fault that is listed twice is drawn twice as often.
     pub faults: Vec<Fault>,
     pub fault_gap: Millis,
@@ -62,9 +65,12 @@ pub struct Shape {
 impl Shape {
     pub fn draw(dice: &mut Dice) -> Self {
         let is_gentle = dice.percent(8);
-        let pace = if is_gentle { 1 } else { dice.pick(&[1, 2, 4, 4]) };
+        let sickness = (!is_gentle && dice.percent(5)).then(|| dice.pick(&SICKNESSES));
+        // These have production's timeouts, and no trouble but their faults.
+        let is_mild = is_gentle || sickness.is_some();
+        let pace = if is_mild { 1 } else { dice.pick(&[1, 2, 4, 4]) };
         // Long runs go through more epochs than a copy remembers.
-        let is_long = !is_gentle && dice.percent(3);
+        let is_long = !is_mild && dice.percent(3);
         let mut faults =
             if is_gentle { dice.pick(&GENTLE_MIXES).to_vec() } else { draw_faults(dice) };
         if is_long {
@@ -73,29 +79,30 @@ impl Shape {
         Self {
             members: dice.pick(&[3, 3, 4, 4, 5, 6]),
             partitions: dice.pick(&[1, 1, 1, 2, 2, 3, 4, 5, 8]),
-            node: draw_node_settings(dice, pace, is_gentle),
-            controller: draw_controller_settings(dice, pace),
+            node: draw_node_settings(dice, pace, is_mild),
+            controller: draw_controller_settings(dice, pace, sickness),
             pace,
             socket_bytes: dice.pick(&[64, 512, 64 << 10]),
-            network_delay: dice.pick(&[1, 3, 8, if is_gentle { 8 } else { 30 }]),
-            sync_delay: dice.pick(&[1, 4, 15, if is_gentle { 15 } else { 50 }]),
+            network_delay: dice.pick(&[1, 3, 8, if is_mild { 8 } else { 30 }]),
+            sync_delay: dice.pick(&[1, 4, 15, if is_mild { 15 } else { 50 }]),
             queue_delay: dice.pick(&[0, 1, 1, 5]),
             quick_job_nanos: dice.pick(&[1_000, 600_000]),
             slow_job_percent: dice.pick(&[0, 2, 10]),
-            slow_job_time: dice.pick(&[5, 20, if is_gentle { 20 } else { 150 / pace }]),
+            slow_job_time: dice.pick(&[5, 20, if is_mild { 20 } else { 150 / pace }]),
             has_durable_tables: dice.percent(25),
             control_delay: dice.pick(&[1, 4, 15]),
-            control_trouble_percent: if is_gentle { 0 } else { dice.pick(&[0, 2, 10, 25]) },
+            control_trouble_percent: if is_mild { 0 } else { dice.pick(&[0, 2, 10, 25]) },
             is_gentle,
+            sickness,
             faults,
-            fault_gap: if is_gentle { 1_500 } else { dice.pick(&[150, 400, 1_000]) / pace },
-            ambush_percent: if is_gentle { 0 } else { dice.pick(&[0, 10, 30]) },
+            fault_gap: if is_mild { 1_500 } else { dice.pick(&[150, 400, 1_000]) / pace },
+            ambush_percent: if is_mild { 0 } else { dice.pick(&[0, 10, 30]) },
             request_gap: dice.pick(&[20, 60, 150]) / pace,
             connections: dice.pick(&[1, 2, 5]),
             first_sequence: dice.pick(&[0, 0, u32::MAX - 100]),
-            read_delay: dice.pick(&[5, if is_gentle { 20 } else { 400 / pace }]),
+            read_delay: dice.pick(&[5, if is_mild { 20 } else { 400 / pace }]),
             only_reads_when_cut_off: dice.percent(50),
-            has_large_values: !is_gentle && dice.percent(3),
+            has_large_values: !is_mild && dice.percent(3),
             visit_percent: dice.pick(&[100, 2]),
             duration: if is_long { 50_000 } else { 8_000 } / pace,
         }
@@ -118,11 +125,7 @@ fn draw_faults(dice: &mut Dice) -> Vec<Fault> {
     faults
 }
 
-fn draw_node_settings(
-    dice: &mut Dice,
-    pace: Millis,
-    is_gentle: bool,
-) -> braidstream_node::Settings {
+fn draw_node_settings(dice: &mut Dice, pace: Millis, is_mild: bool) -> braidstream_node::Settings {
     let usual = braidstream_node::Settings::default();
     let mut replication = usual.replication;
     replication.link_window_bytes = dice.pick(&[256, 2 << 10, 1 << 20]);
@@ -131,7 +134,7 @@ fn draw_node_settings(
     replication.batch_bytes = dice.pick(&[8, 64, 4 << 10]);
     replication.frame_bytes = dice.pick(&[64, 512, 64 << 10]);
     replication.retained_bytes = dice.pick(&[32, 256, 2 << 10, 1 << 20]);
-    if !is_gentle && dice.percent(20) {
+    if !is_mild && dice.percent(20) {
         replication.journal_backlog_bytes = 300;
     }
     replication.notice_delay = dice.pick(&[2, 25]);
@@ -139,8 +142,8 @@ fn draw_node_settings(
     replication.silence_limit /= pace;
     replication.stall_limit = dice.pick(&[1_500, 10_000]) / pace;
     replication.pause_limit /= pace;
-    let haste = if is_gentle { 1 } else { pace * dice.pick(&[1, 3, 10]) };
-    let mut shrunk = |sizes: &[u64], usual| match !is_gentle && dice.percent(30) {
+    let haste = if is_mild { 1 } else { pace * dice.pick(&[1, 3, 10]) };
+    let mut shrunk = |sizes: &[u64], usual| match !is_mild && dice.percent(30) {
         true => dice.pick(sizes),
         false => usual,
     };
@@ -163,7 +166,11 @@ fn draw_node_settings(
     }
 }
 
-fn draw_controller_settings(dice: &mut Dice, pace: Millis) -> braidstream_cluster::Settings {
+fn draw_controller_settings(
+    dice: &mut Dice,
+    pace: Millis,
+    sickness: Option<Fault>,
+) -> braidstream_cluster::Settings {
     let usual = braidstream_cluster::Settings::default();
     braidstream_cluster::Settings {
         heartbeat_interval: usual.heartbeat_interval / pace,
@@ -177,9 +184,13 @@ fn draw_controller_settings(dice: &mut Dice, pace: Millis) -> braidstream_cluste
         handover_damping: dice.pick(&[20, 100]) / pace,
         return_delay: dice.pick(&[20, 80]) / pace,
         catch_up_cooldown: 20 / pace,
-        recovery_time: 500 / pace,
+        recovery_time: if sickness.is_some() { usual.recovery_time } else { 500 / pace },
         stop_timeout: 2_000 / pace,
-        rebuild_delay: dice.pick(&[1_000 / pace, usual.rebuild_delay, usual.rebuild_delay]),
+        rebuild_delay: match sickness {
+            Some(Fault::CrashLoop) => 1_000,
+            Some(_) => usual.rebuild_delay,
+            None => dice.pick(&[1_000 / pace, usual.rebuild_delay, usual.rebuild_delay]),
+        },
         proposal_timeout: usual.proposal_timeout / pace,
         moves_per_node: dice.pick(&[1, 16]),
         ..usual

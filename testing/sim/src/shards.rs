@@ -4,13 +4,13 @@ use std::collections::VecDeque;
 
 use anyhow::{Context, Result};
 use braidstream_node::{
-    Answer, Job, Nanos, Replies, ReplyMemory, Results, Shard, ShardHost, ShardInput, UnixMillis,
-    Workspace,
+    Answer, Job, Nanos, Replies, ReplyMemory, Results, Shard, ShardHost, ShardInput, Ticket,
+    UnixMillis, Workspace,
 };
-use braidstream_replication::Millis;
+use braidstream_replication::{Millis, NodeId, PartitionId};
 
 use crate::coverage::Reached;
-use crate::machine::{Process, ProcessEvent};
+use crate::machine::{Process, ProcessEvent, RETRY_DELAY};
 use crate::shape::Shape;
 use crate::table::WatchedTable;
 use crate::world::{Event, NEVER, World};
@@ -23,12 +23,19 @@ pub struct ShardThreads<const DURABLE: bool> {
     pub shard: Shard<WatchedTable<DURABLE>>,
     workspace: Workspace<WatchedTable<DURABLE>>,
     queues: Queues<DURABLE>,
-    /// The jobs that outlast a millisecond, each with when it ends.
-    slow_jobs: Vec<(Millis, Job<WatchedTable<DURABLE>>)>,
+    /// The jobs that outlast a millisecond.
+    slow_jobs: Vec<SlowJob<DURABLE>>,
     /// Until then, the thread that leads is in one of them.
     busy_until: Millis,
     clock: Nanos,
     wake_at: Millis,
+}
+
+struct SlowJob<const DURABLE: bool> {
+    job: Job<WatchedTable<DURABLE>>,
+    ends_at: Millis,
+    /// It is a fault, which excuses the late answer to its own request, but no other.
+    is_stuck: bool,
 }
 
 /// Each message has the time when it arrives. Those of one sender stay in order.
@@ -58,6 +65,10 @@ impl<const DURABLE: bool> ShardThreads<DURABLE> {
 
     pub fn poll_results(&mut self, now: Millis) -> Option<Results> {
         self.queues.results.pop_front_if(|(at, _)| *at <= now).map(|(_, results)| results)
+    }
+
+    pub fn is_stuck_in(&self, partition: PartitionId) -> bool {
+        self.slow_jobs.iter().any(|it| it.is_stuck && it.job.partition() == partition)
     }
 
     /// No request or task waits in its backlog.
@@ -134,11 +145,18 @@ impl<const DURABLE: bool> World<DURABLE> {
             return Ok(());
         }
         threads.wake_at = NEVER;
+        let stopped_until = self.machine(node).stopped_until(shard);
+        if stopped_until > now {
+            self.wake_shard(process, shard, stopped_until.min(now + RETRY_DELAY));
+            return Ok(());
+        }
         threads.clock = threads.clock.max((now - process.started_at) * NANOS_PER_MILLI);
-        while let Some(index) = threads.slow_jobs.iter().position(|&(end, _)| end <= now) {
-            let (_, job) = threads.slow_jobs.remove(index);
+        while let Some(index) = threads.slow_jobs.iter().position(|it| it.ends_at <= now) {
+            let SlowJob { job, is_stuck, .. } = threads.slow_jobs.remove(index);
             self.coverage.count_if(threads.busy_until < now, Reached::OvertakenJobs);
-            self.finish_job(threads, job)?;
+            if let Some(ticket) = self.finish_job(threads, job)?.filter(|_| is_stuck) {
+                self.history.extend_deadline(ticket, now);
+            }
         }
         let (unix_time, mut answers) = (now + self.machine(node).clock_offset, Vec::new());
         let last_nano = threads.clock - threads.clock % NANOS_PER_MILLI + NANOS_PER_MILLI - 1;
@@ -150,10 +168,9 @@ impl<const DURABLE: bool> World<DURABLE> {
                 deadline = threads.shard.next_deadline().saturating_add(process.started_at);
                 break;
             };
-            if self.is_storming && self.dice.percent(self.shape.slow_job_percent) {
-                let time = 1 + self.dice.spread(&[3, self.shape.slow_job_time]);
+            if let Some((time, is_stuck)) = self.draw_slow_job(node, job.partition()) {
                 threads.busy_until = now + time.min(self.dice.up_to(TAKEOVER_AFTER));
-                threads.slow_jobs.push((now + time, job));
+                threads.slow_jobs.push(SlowJob { job, ends_at: now + time, is_stuck });
                 continue;
             }
             let time = self.dice.spread(&[1_000, 20_000, self.shape.quick_job_nanos]);
@@ -162,7 +179,7 @@ impl<const DURABLE: bool> World<DURABLE> {
             self.finish_job(threads, job)?;
         }
         let inputs = threads.queues.inputs.iter().filter_map(|queue| Some(queue.front()?.0));
-        let ends = threads.slow_jobs.iter().map(|&(end, _)| end);
+        let ends = threads.slow_jobs.iter().map(|it| it.ends_at);
         let next = match threads.busy_until > now {
             true => threads.busy_until,
             false => inputs.fold(deadline, Millis::min),
@@ -173,22 +190,35 @@ impl<const DURABLE: bool> World<DURABLE> {
         self.take_answers(process, answers)
     }
 
-    /// Runs the job, and holds the table that it leaves against the true history.
+    /// How long the next job takes, if that is a millisecond or more, and whether it is stuck.
+    fn draw_slow_job(&mut self, node: NodeId, partition: PartitionId) -> Option<(Millis, bool)> {
+        let (now, stuck) = (self.now, &mut self.machine(node).sickness.stuck_job);
+        if stuck.0 == partition && stuck.1 > now {
+            return Some((std::mem::take(&mut stuck.1) - now, true));
+        }
+        (self.is_storming && self.dice.percent(self.shape.slow_job_percent))
+            .then(|| (1 + self.dice.spread(&[3, self.shape.slow_job_time]), false))
+    }
+
+    /// Runs the job, holds the table that it leaves against the true history, and returns the
+    /// request that it evaluated.
     fn finish_job(
         &mut self,
         threads: &mut ShardThreads<DURABLE>,
         job: Job<WatchedTable<DURABLE>>,
-    ) -> Result<()> {
+    ) -> Result<Option<Ticket>> {
         let partition = job.partition();
         threads.shard.finish(job.run(&mut threads.workspace), threads.clock);
         let table = threads.shard.table(partition).context("a job kept its table")?;
-        if let Some(ticket) = table.evaluated.take() {
+        let evaluated = table.evaluated.take();
+        if let Some(ticket) = evaluated {
             let is_redone = self.history.note_evaluation(ticket)?;
             self.coverage.count_if(is_redone, Reached::RedoneRequests);
         }
         let ledger = &self.ledgers[usize::from(partition)];
         (table.visited_at.take().into_iter().chain([table.applied]))
             .try_for_each(|seqno| ledger.check_keys(&table.seats, seqno))
-            .with_context(|| format!("partition {partition}"))
+            .with_context(|| format!("partition {partition}"))?;
+        Ok(evaluated)
     }
 }

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use braidstream_cluster::{Reporter, Vitals};
-use braidstream_node::{Answer, Host, Input, Node, Replies, ShardInput, Tasks};
+use braidstream_node::{Answer, Host, Input, Node, Replies, ShardInput, Tasks, shard_of};
 use braidstream_replication::{
     Admission, Event as Happening, Identity, Millis, NodeId, PartitionId, Report, State,
 };
@@ -169,7 +169,8 @@ impl<const DURABLE: bool> World<DURABLE> {
         self.check_copies(wiring, node.replicator())?;
         self.wake_storage(process);
         self.take_answers(process, answers)?;
-        self.history.check_deadlines(process.id.node, now)?;
+        let is_in_a_job = |partition| process.shards.iter().any(|it| it.is_stuck_in(partition));
+        self.history.check_deadlines(process.id.node, now, is_in_a_job)?;
         self.check_refusals(wiring, node.replicator())?;
         self.check_links(wiring, node.replicator())?;
         for (partition, before) in (0..).zip(commits_before) {
@@ -297,17 +298,20 @@ impl<const DURABLE: bool> World<DURABLE> {
         replicator: &Replicator<DURABLE>,
     ) -> Result<()> {
         let (node, now, settings) = (wiring.identity.node, self.now, self.shape.node);
-        let is_silent = |peer: &&NodeId| {
-            **peer != node && now >= wiring.heard_at[**peer as usize] + settings.unresponsive_after
-        };
-        let time_to_notice = settings.gone_after + 3 * settings.vitals_interval;
+        let time_to_notice =
+            settings.unresponsive_after + settings.gone_after + 3 * settings.vitals_interval;
         let paused_until = self.machine(node).paused_until;
+        let is_silent = |&&peer: &&NodeId| {
+            peer != node && now >= wiring.heard_at[peer as usize].max(paused_until) + time_to_notice
+        };
         for (partition, stuck_since) in (0..).zip(&mut wiring.stuck_since) {
             let copies = &replicator.assignment(partition).copies;
             let is_stuck = 2 * copies.iter().filter(is_silent).count() >= copies.len().max(1);
-            *stuck_since = is_stuck.then(|| stuck_since.unwrap_or(now).max(paused_until));
-            if let Some(since) = stuck_since.filter(|since| now >= since + time_to_notice) {
-                self.history.check_refused(node, partition, since + time_to_notice, now)?;
+            let stopped_until =
+                self.machine(node).stopped_until(shard_of(partition, settings.shards));
+            *stuck_since = is_stuck.then(|| stuck_since.unwrap_or(now).max(stopped_until));
+            if let Some(since) = *stuck_since {
+                self.history.check_refused(node, partition, since, now)?;
                 self.coverage.count(Reached::TurnsWithoutAMajority);
             }
         }

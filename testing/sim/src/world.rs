@@ -44,6 +44,7 @@ pub enum Event {
     Control(ControlEvent),
     Requests,
     Fault,
+    Stutter(NodeId),
     /// A fault beside the regular ones, aimed at a partition that has just changed.
     Ambush(PartitionId),
 }
@@ -73,15 +74,20 @@ impl<const DURABLE: bool> World<DURABLE> {
         trace!(self, "{:#?}", self.shape);
         (0..self.shape.members as NodeId).for_each(|node| self.start(node));
         self.schedule(0, Event::Control(ControlEvent::ElectLeader));
-        if self.shape.is_gentle || self.dice.percent(80) {
+        if self.shape.is_gentle || self.shape.sickness.is_some() || self.dice.percent(80) {
             self.settle()?;
         }
         self.is_storming = true;
         self.schedule(0, Event::Requests);
-        self.schedule(0, Event::Fault);
-        self.run_for(self.shape.duration)?;
-        self.is_storming = false;
-        self.heal()?;
+        if let Some(fault) = self.shape.sickness {
+            let sick = self.run_sick(fault)?;
+            self.heal()?;
+            self.check_recovered(fault, sick)?;
+        } else {
+            self.schedule(0, Event::Fault);
+            self.run_for(self.shape.duration)?;
+            self.heal()?;
+        }
         self.history.finish(&self.ledgers, &mut self.coverage)
     }
 
@@ -111,6 +117,7 @@ impl<const DURABLE: bool> World<DURABLE> {
     fn handle(&mut self, event: Event) -> Result<()> {
         match event {
             Event::Start(node) => self.start(node),
+            Event::Stutter(node) => self.stutter(node),
             Event::Process(process, event) => return self.handle_process_event(process, event),
             Event::Control(event) => return self.handle_control_event(event),
             Event::Requests | Event::Fault | Event::Ambush(_) if !self.is_storming => {}

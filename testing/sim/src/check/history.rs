@@ -5,7 +5,7 @@
 //! have made the very next state, and no other request may claim that one. At the end, every change
 //! must be claimed, or be an expiry, or be due to one request whose outcome was unknown.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use braidstream_node::{Refusal, Ticket};
@@ -46,6 +46,10 @@ pub struct Operation {
 }
 
 impl Operation {
+    fn extend_deadline(&mut self, stopped_until: Millis) {
+        self.deadline = self.deadline.max(stopped_until + CATCH_UP_TIME);
+    }
+
     /// Whether, at some time before `ended_at`, running it on `before` passes `test`.
     fn can(
         &self,
@@ -106,7 +110,7 @@ pub struct History {
     first_sequence: u32,
     last_serial: Serial,
     latest_wall_clock: UnixMillis,
-    writes_answered: u64,
+    writes_answered: BTreeMap<PartitionId, u64>,
 }
 
 impl History {
@@ -132,8 +136,8 @@ impl History {
         self.latest_wall_clock
     }
 
-    pub fn writes_answered(&self) -> u64 {
-        self.writes_answered
+    pub fn writes_answered(&self, partition: PartitionId) -> u64 {
+        self.writes_answered.get(&partition).copied().unwrap_or(0)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -167,14 +171,30 @@ impl History {
         }
     }
 
-    pub fn extend_deadlines(&mut self, node: NodeId, paused_until: Millis) {
-        for operation in self.in_flight_at(node) {
-            operation.deadline = operation.deadline.max(paused_until + CATCH_UP_TIME);
+    pub fn extend_deadlines(
+        &mut self,
+        node: NodeId,
+        stopped_until: Millis,
+        is_stopped: impl Fn(PartitionId) -> bool,
+    ) {
+        for operation in self.in_flight_at(node).filter(|it| is_stopped(it.partition)) {
+            operation.extend_deadline(stopped_until);
         }
     }
 
-    pub fn check_deadlines(&mut self, node: NodeId, now: Millis) -> Result<()> {
-        match self.in_flight_at(node).find(|operation| operation.deadline < now) {
+    pub fn extend_deadline(&mut self, ticket: Ticket, stopped_until: Millis) {
+        let serial = self.serial_of(ticket);
+        self.in_flight.entry(serial).and_modify(|it| it.extend_deadline(stopped_until));
+    }
+
+    /// The requests of a partition that `is_in_a_job` are checked only when they are answered.
+    pub fn check_deadlines(
+        &mut self,
+        node: NodeId,
+        now: Millis,
+        is_in_a_job: impl Fn(PartitionId) -> bool,
+    ) -> Result<()> {
+        match self.in_flight_at(node).find(|it| it.deadline < now && !is_in_a_job(it.partition)) {
             Some(operation) => bail!("no reply came in time to {operation:?}"),
             None => Ok(()),
         }
@@ -230,35 +250,30 @@ impl History {
                 })?;
                 let shown = &mut ledger.shown[operation.node as usize];
                 *shown = (*shown).max(place.floor);
-                self.writes_answered += u64::from(matches!(place.kind, Reached::AnsweredWrites));
+                *self.writes_answered.entry(operation.partition).or_default() +=
+                    u64::from(matches!(place.kind, Reached::AnsweredWrites));
                 coverage.count(place.kind);
-                self.keep_order(serial, &operation, &place, coverage);
+                self.keep_order(serial, &operation, &place);
             }
         }
         Ok(())
     }
 
     /// One connection's requests to one partition take effect in order, however they are answered.
-    fn keep_order(
-        &mut self,
-        serial: Serial,
-        placed: &Operation,
-        place: &Place,
-        coverage: &mut Coverage,
-    ) {
+    fn keep_order(&mut self, serial: Serial, placed: &Operation, place: &Place) {
         let flow = |it: &Operation| (it.node, it.client, it.partition);
         for (&other_serial, other) in &mut self.in_flight {
             if flow(other) == flow(placed) && other_serial > serial {
                 other.floor = other.floor.max(place.floor);
             } else if flow(other) == flow(placed) {
                 other.ceiling = other.ceiling.min(place.ceiling);
-                coverage.count(Reached::AnswersOutOfOrder);
             }
         }
     }
 
     /// A change that nothing explains was refused and applied, or applied twice.
     pub fn finish(&mut self, ledgers: &[Ledger], coverage: &mut Coverage) -> Result<()> {
+        let mut causes = Matching::default();
         for (partition, ledger) in (0..).zip(ledgers) {
             for (seqno, [before, after]) in (1..).zip(ledger.committed.array_windows()) {
                 if after.is_claimed || before.state == after.state {
@@ -269,21 +284,47 @@ impl History {
                     continue;
                 }
                 let states = [&before.state, &after.state];
-                let mut causes = self.unknown.extract_if(.., |_, (operation, ended_at)| {
+                let candidates = self.unknown.iter().filter(|(_, (operation, ended_at))| {
                     operation.partition == partition
                         && operation.floor < seqno
                         && operation.can(states, *ended_at, |state, _| state == after.state)
                 });
-                causes.next().with_context(|| {
-                    format!(
-                        "no request explains seqno {seqno} of partition {partition}: {states:?}"
-                    )
-                })?;
-                coverage.count(Reached::AmbiguousApplied);
+                ensure!(
+                    causes.add(candidates.map(|(&serial, _)| serial).collect()),
+                    "no request explains seqno {seqno} of partition {partition}: {states:?}"
+                );
             }
         }
-        coverage.add(Reached::AmbiguousNotApplied, self.unknown.len() as u64);
+        coverage.add(Reached::AmbiguousApplied, causes.taken.len() as u64);
+        coverage
+            .add(Reached::AmbiguousNotApplied, (self.unknown.len() - causes.taken.len()) as u64);
         Ok(())
+    }
+}
+
+/// Gives each change a request of its own, out of those that could have made it.
+#[derive(Default)]
+struct Matching {
+    /// For each change.
+    candidates: Vec<Vec<Serial>>,
+    /// The change that each request is put down for.
+    taken: BTreeMap<Serial, usize>,
+}
+
+impl Matching {
+    fn add(&mut self, candidates: Vec<Serial>) -> bool {
+        self.candidates.push(candidates);
+        self.assign(self.candidates.len() - 1, &mut BTreeSet::new())
+    }
+
+    /// A request that is taken can be had if its change can do with another.
+    fn assign(&mut self, change: usize, tried: &mut BTreeSet<Serial>) -> bool {
+        let free = self.candidates[change].clone().into_iter().find(|&serial| {
+            tried.insert(serial)
+                && self.taken.get(&serial).copied().is_none_or(|other| self.assign(other, tried))
+        });
+        self.taken.extend(free.map(|serial| (serial, change)));
+        free.is_some()
     }
 }
 
