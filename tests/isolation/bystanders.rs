@@ -11,6 +11,8 @@ use braidstream_runtime::admin::Admin;
 
 use crate::rig::{PATIENCE, Partition};
 
+/// Long enough that a reply with it needs a share of the memory for large replies.
+const VALUE_BYTES: usize = 8 << 10;
 const PROBE_INTERVAL: Duration = Duration::from_millis(5);
 const REPLICA_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const STATUS_INTERVAL: Duration = Duration::from_millis(200);
@@ -45,7 +47,8 @@ struct Probe {
 
 impl Probe {
     fn write_and_follow(&mut self, partition: &Partition) -> Result<()> {
-        let (key, value) = (format!("{}probe", partition.tag), self.seen.writes.to_string());
+        let (key, value) =
+            (format!("{}probe", partition.tag), format!("{:VALUE_BYTES$}", self.seen.writes));
         let sent = Instant::now();
         let written = self.client.call(&partition.active, &["SET", &key, &value]);
         self.seen.longest_write = self.seen.longest_write.max(sent.elapsed());

@@ -17,7 +17,7 @@ pub const NOISES: [(&str, Noise); 17] = [
     ("GETs of 8 MiB", large_reads),
     ("100 connections of endless scripts", crowd),
     ("endless scripts on all partitions", spray),
-    ("32 connections that never read", unread_replies),
+    ("64 connections that never read", unread_replies),
     ("SETs of 8 MiB", large_writes),
     ("endless scripts on replicas", stale_reads),
     ("SCAN and DBSIZE", walks),
@@ -74,7 +74,7 @@ fn large_reads(_: &Rig, partition: &Partition) -> Vec<NoisyClient> {
 }
 
 fn crowd(_: &Rig, partition: &Partition) -> Vec<NoisyClient> {
-    (0..100).map(|_| script(partition, 10, ENDLESS)).collect()
+    (0..100).map(|_| script(partition, 2_000, ENDLESS)).collect()
 }
 
 fn spray(rig: &Rig, _: &Partition) -> Vec<NoisyClient> {
@@ -89,9 +89,9 @@ fn spray(rig: &Rig, _: &Partition) -> Vec<NoisyClient> {
 }
 
 fn unread_replies(_: &Rig, partition: &Partition) -> Vec<NoisyClient> {
-    store(partition, &["SET", &partition.tag, &"x".repeat(1 << 20)]);
+    store(partition, &["SET", &partition.tag, &"x".repeat(MAX_VALUE_BYTES)]);
     let client = || NoisyClient::repeating(&partition.active, 1_000, &["GET", &partition.tag]);
-    (0..32).map(|_| NoisyClient { habit: Habit::NeverReads, ..client() }).collect()
+    (0..64).map(|_| NoisyClient { habit: Habit::NeverReads, ..client() }).collect()
 }
 
 fn large_writes(_: &Rig, partition: &Partition) -> Vec<NoisyClient> {
