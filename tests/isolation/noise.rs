@@ -17,7 +17,7 @@ pub const NOISES: [(&str, Noise); 17] = [
     ("GETs of 8 MiB", large_reads),
     ("100 connections of endless scripts", crowd),
     ("endless scripts on all partitions", spray),
-    ("64 connections that never read", unread_replies),
+    ("96 connections that never read", unread_replies),
     ("SETs of 8 MiB", large_writes),
     ("endless scripts on replicas", stale_reads),
     ("SCAN and DBSIZE", walks),
@@ -88,10 +88,16 @@ fn spray(rig: &Rig, _: &Partition) -> Vec<NoisyClient> {
     rig.addresses().iter().map(client).collect()
 }
 
+/// The smaller replies fill what the large ones leave of any memory that they share.
 fn unread_replies(_: &Rig, partition: &Partition) -> Vec<NoisyClient> {
-    store(partition, &["SET", &partition.tag, &"x".repeat(MAX_VALUE_BYTES)]);
-    let client = || NoisyClient::repeating(&partition.active, 1_000, &["GET", &partition.tag]);
-    (0..64).map(|_| NoisyClient { habit: Habit::NeverReads, ..client() }).collect()
+    let keys = [0, 0, 3, 6, 9, 10].map(|halvings| {
+        let key = format!("{}{halvings}", partition.tag);
+        store(partition, &["SET", &key, &"x".repeat(MAX_VALUE_BYTES >> halvings)]);
+        key
+    });
+    let client = |key| NoisyClient::repeating(&partition.active, 1_000, &["GET", key]);
+    let clients = keys.iter().flat_map(|key| (0..16).map(move |_| client(key)));
+    clients.map(|client| NoisyClient { habit: Habit::NeverReads, ..client }).collect()
 }
 
 fn large_writes(_: &Rig, partition: &Partition) -> Vec<NoisyClient> {

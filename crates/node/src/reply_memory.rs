@@ -10,6 +10,9 @@ use crate::{Settings, Ticket};
 
 /// How many clients' full shares there are.
 const SHARES: usize = 4;
+/// A reply is kept only while this many of its size would fit. So clients that do not read leave
+/// room for replies that are smaller than theirs.
+const HEADROOM_FACTOR: usize = 4;
 
 /// Clones share one budget. A node's shards must all have the same.
 #[derive(Clone, Debug)]
@@ -67,7 +70,7 @@ impl Budget {
         let earlier = held - later.map(|(_, bytes)| bytes).sum::<usize>();
         let limit = SHARES * self.client_limit;
         match earlier {
-            0 => self.total == 0 || self.total + bytes <= limit,
+            0 => self.total == 0 || self.total + HEADROOM_FACTOR * bytes <= limit,
             _ => earlier + bytes <= self.client_limit && self.total + bytes <= limit / 2,
         }
     }
@@ -100,7 +103,8 @@ mod tests {
         held.extend([reserve(0, 4).unwrap(), reserve(1, 0).unwrap()]);
         assert!(reserve(1, 1).is_none(), "half of the budget is taken");
         held.extend((2..9).filter_map(|connection| reserve(connection, 0)));
-        assert_eq!(memory.reserved_bytes(), 400);
+        assert_eq!(memory.reserved_bytes(), 250);
+        assert!(memory.has_room(Ticket { thread: 0, connection: 9, sequence: 0 }, 30));
         drop(held);
         assert_eq!(memory.reserved_bytes(), 0);
     }
