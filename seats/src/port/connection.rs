@@ -129,6 +129,12 @@ impl Connection {
         }
     }
 
+    /// Whether its thread lets it have one more request open.
+    pub fn has_share(&self, dispatch: &Dispatch) -> bool {
+        dispatch.has_room()
+            || dispatch.has_reserve(self.output.open_requests(), self.output.awaited_bytes())
+    }
+
     /// Reads at most once, and starts requests up to [`TURN_REQUESTS`] or [`TURN_TIME`].
     pub fn take_turn(
         &mut self,
@@ -157,7 +163,9 @@ impl Connection {
                 break;
             }
             self.start_request(index, dispatch);
-            if count % REQUESTS_PER_CLOCK_READ == 0 && started.elapsed() > TURN_TIME {
+            if count % REQUESTS_PER_CLOCK_READ == 0
+                && (started.elapsed() > TURN_TIME || !self.has_share(dispatch))
+            {
                 break;
             }
         }

@@ -14,7 +14,8 @@ use crate::Tag;
 use crate::port::counters::Counters;
 use crate::port::hot_keys::KeySampler;
 use crate::port::limits::{
-    BATCH_REQUESTS, KEPT_BUFFER_BYTES, THREAD_ADMIN_REQUESTS, THREAD_REQUEST_BYTES, THREAD_REQUESTS,
+    BATCH_REQUESTS, KEPT_BUFFER_BYTES, RESERVE_SHARES, THREAD_ADMIN_REQUESTS, THREAD_REQUEST_BYTES,
+    THREAD_REQUESTS,
 };
 use crate::port::output::Output;
 use crate::port::partition_of;
@@ -67,9 +68,11 @@ impl Dispatch {
         self.requests < THREAD_REQUESTS && self.request_bytes < THREAD_REQUEST_BYTES
     }
 
-    /// Whether a connection with no open request may.
-    pub fn has_reserve(&self) -> bool {
-        self.requests < 2 * THREAD_REQUESTS && self.request_bytes < 2 * THREAD_REQUEST_BYTES
+    /// Whether a connection that has this much open may. Its share of the reserve is a part of
+    /// what is left, so connections that are kept waiting cannot take it all.
+    pub fn has_reserve(&self, requests: usize, request_bytes: usize) -> bool {
+        self.requests + RESERVE_SHARES * requests < 2 * THREAD_REQUESTS
+            && self.request_bytes + RESERVE_SHARES * request_bytes < 2 * THREAD_REQUEST_BYTES
     }
 
     pub fn mark_answered(&mut self, request_bytes: usize) {

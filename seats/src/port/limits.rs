@@ -31,9 +31,11 @@ pub const BACKLOG_BYTES: usize = 2 << 20;
 pub const NEGLIGIBLE_WAIT: Duration = Duration::from_millis(25);
 
 /// With this many of a thread's requests at the node, its connections queue for their turn.
-/// Those with nothing open may go on to twice as many, so that pipelines cannot shut them out.
+/// Those with little open may use a reserve of as many again, so that others cannot shut them out.
 pub const THREAD_REQUESTS: usize = 32 << 10;
 pub const THREAD_REQUEST_BYTES: usize = 64 << 20;
+/// One connection may have open this fraction of what is left of the reserve.
+pub const RESERVE_SHARES: usize = 16;
 /// When a thread's connections hold more memory than this, the one with the most is closed.
 pub const THREAD_BUFFER_BYTES: usize = 1 << 30;
 /// Buffers shrink back to this when they are no longer needed.

@@ -1,7 +1,7 @@
 //! One port thread's event loop.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -39,6 +39,8 @@ struct Entry {
     connection: Connection,
     /// It is in `ready`, `starved` or `overspent`.
     is_queued: bool,
+    /// Its key in `starved`, if it is there.
+    starvation: Option<u64>,
     /// It is in `touched`.
     is_touched: bool,
     /// It is in `held`.
@@ -82,7 +84,8 @@ pub(crate) struct Worker {
     /// Connections that want a turn.
     ready: VecDeque<usize>,
     /// Those that wanted one while the node had no room, longest wait first.
-    starved: VecDeque<usize>,
+    starved: BTreeMap<u64, usize>,
+    starvations: u64,
     /// Those that want one after a long turn, least debt first. One of them goes in each round, so
     /// that the others wait for one long turn, however many connections have them.
     overspent: Debtors,
@@ -104,7 +107,8 @@ impl Worker {
             dispatch: Dispatch::new(thread, shared),
             entries: Slab::new(),
             ready: VecDeque::new(),
-            starved: VecDeque::new(),
+            starved: BTreeMap::new(),
+            starvations: 0,
             overspent: BinaryHeap::new(),
             touched: Vec::new(),
             buffer_bytes: 0,
@@ -220,6 +224,7 @@ impl Worker {
         self.entries.insert(Entry {
             connection,
             is_queued: false,
+            starvation: None,
             is_touched: false,
             is_held: false,
             buffer_bytes: 0,
@@ -231,24 +236,25 @@ impl Worker {
 
     fn give_turns(&mut self) {
         while self.dispatch.has_room()
-            && let Some(index) = self.starved.pop_front()
+            && let Some((_, index)) = self.starved.pop_first()
         {
             self.give_turn(index);
         }
         self.ready.extend(self.overspent.pop().map(|Reverse((_, index))| index));
         while let Some(index) = self.ready.pop_front() {
-            let is_idle = self.entries[index].connection.is_idle();
-            if self.dispatch.has_room() || (is_idle && self.dispatch.has_reserve()) {
+            if self.entries[index].connection.has_share(&self.dispatch) {
                 self.give_turn(index);
             } else {
-                self.starved.push_back(index);
+                self.starvations += 1;
+                self.starved.insert(self.starvations, index);
+                self.entries[index].starvation = Some(self.starvations);
             }
         }
     }
 
     fn give_turn(&mut self, index: usize) {
         let entry = &mut self.entries[index];
-        entry.is_queued = false;
+        (entry.is_queued, entry.starvation) = (false, None);
         let started = Instant::now();
         entry.connection.take_turn(index, started, &mut self.scratch, &mut self.dispatch);
         let time = started.elapsed();
@@ -299,6 +305,13 @@ impl Worker {
     fn review(&mut self, index: usize) {
         let entry = &mut self.entries[index];
         self.buffer_bytes -= entry.buffer_bytes;
+        // While there is room, the starved keep their order.
+        let is_within_reserve =
+            !self.dispatch.has_room() && entry.connection.has_share(&self.dispatch);
+        if let Some(key) = entry.starvation.take_if(|_| is_within_reserve) {
+            self.starved.remove(&key);
+            entry.is_queued = false;
+        }
         if entry.connection.is_finished() && !entry.is_queued && !entry.is_held {
             self.entries.remove(index);
             return;
