@@ -104,3 +104,56 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Node {{ $labels.node }} cannot use its config or certificate files; `braidstream status` says why"
+
+      - alert: BraidstreamNodeOverloaded
+        expr: braidstream_overloaded == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Work waits long on node {{ $labels.node }}; `braidstream status` says for what"
+
+      - alert: BraidstreamRequestsSlow
+        expr: >
+          histogram_quantile(0.99, rate(braidstream_request_duration_seconds_bucket[2m])) > 0.05
+          and rate(braidstream_request_duration_seconds_count[2m]) > 10
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: "The p99 of requests to node {{ $labels.node }} is {{ $value | humanizeDuration }}"
+
+      - alert: BraidstreamRequestsRefused
+        expr: >
+          rate(braidstream_error_replies_total{kind=~"TRYAGAIN|LOADING|OOM"}[2m])
+          / ignoring (kind) group_left rate(braidstream_request_duration_seconds_count[2m]) > 0.01
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: "Node {{ $labels.node }} answers {{ $value | humanizePercentage }} of requests with {{ $labels.kind }}"
+
+      - alert: BraidstreamSyncsSlow
+        expr: histogram_quantile(0.99, rate(braidstream_log_sync_duration_seconds_bucket[5m])) > 0.02
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The p99 of syncs on node {{ $labels.node }} is {{ $value | humanizeDuration }}; check its disk"
+
+      - alert: BraidstreamPartitionHot
+        expr: braidstream_hottest_partition_busy_ratio > 0.5
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A partition on node {{ $labels.node }} is {{ $value | humanizePercentage }} busy; `braidstream status` names it"
+
+      - alert: BraidstreamSlowLogGrowing
+        expr: rate(braidstream_slow_requests_total[5m]) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Requests take long to evaluate on node {{ $labels.node }}; SLOWLOG GET shows whose"
+
+      - alert: BraidstreamWrongPasswords
+        expr: rate(braidstream_error_replies_total{kind="WRONGPASS"}[5m]) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Clients keep giving node {{ $labels.node }} a wrong password"

@@ -10,6 +10,7 @@ mod dev;
 mod drain;
 mod force;
 mod found;
+mod hottest;
 mod init;
 mod interrupts;
 mod node;

@@ -1,5 +1,6 @@
 //! `braidstream status`.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -7,6 +8,7 @@ use braidstream_cluster::{MemberState, WaitReason};
 use braidstream_runtime::admin::{ClusterStatus, ConditionKind, NodeState, NodeStatus};
 use comfy_table::{CellAlignment, Table, presets};
 
+use crate::hottest::{KEY_COLUMNS, PARTITION_COLUMNS, key_rows, partition_rows};
 use crate::target::Target;
 use crate::terminal::{bytes, print};
 
@@ -59,17 +61,30 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 fn describe(status: &ClusterStatus) -> String {
+    let nodes = status.nodes.iter().map(|node| node_cells(status, node));
+    let nodes = table(&NODE_COLUMNS, TEXT_COLUMNS..NODE_COLUMNS.len(), nodes.collect());
+    let mut parts = vec![headline(status), nodes, notes(status).join("\n")];
+    if !status.hot_partitions.is_empty() {
+        let partitions = table(&PARTITION_COLUMNS, 0..4, partition_rows(status));
+        parts.push(format!("hottest partitions\n{partitions}"));
+    }
+    if !status.hot_keys.is_empty() {
+        parts.push(format!("hottest keys\n{}", table(&KEY_COLUMNS, 0..3, key_rows(status))));
+    }
+    parts.retain(|part| !part.is_empty());
+    parts.join("\n\n")
+}
+
+fn table(columns: &[&str], numbers: Range<usize>, rows: Vec<Vec<String>>) -> String {
     let mut table = Table::new();
-    table.load_preset(presets::NOTHING).set_header(NODE_COLUMNS);
-    table.add_rows(status.nodes.iter().map(|node| node_cells(status, node)));
+    table.load_preset(presets::NOTHING).set_header(columns).add_rows(rows);
     for column in table.column_iter_mut() {
         column.set_padding((0, 2));
-        if column.index >= TEXT_COLUMNS {
+        if numbers.contains(&column.index) {
             column.set_cell_alignment(CellAlignment::Right);
         }
     }
-    let notes = notes(status).join("\n");
-    format!("{}\n\n{}\n\n{notes}", headline(status), table.trim_fmt()).trim_end().into()
+    table.trim_fmt()
 }
 
 pub fn headline(status: &ClusterStatus) -> String {

@@ -1,6 +1,7 @@
 //! `braidstream top`: asks on one thread and draws on another, so a paused node never freezes it.
 
 mod heat_map;
+mod table;
 mod view;
 
 use std::io::IsTerminal;

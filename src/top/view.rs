@@ -1,23 +1,28 @@
-//! The screen: a headline, the nodes, the chosen node's links, the partitions and the moves.
+//! The screen: a headline, the nodes, one node's links, the hot spots, the partitions and the moves.
 
 use anyhow::Result;
-use braidstream_runtime::admin::{LinkStatus, NodeState, NodeStatus};
+use braidstream_runtime::admin::{Histogram, LinkStatus, NodeState, NodeStatus};
 use ratatui::Frame;
 use ratatui::layout::{Constraint, Layout, Rect};
 use ratatui::style::{Color, Style, Stylize};
 use ratatui::text::Line;
-use ratatui::widgets::{Block, LineGauge, Paragraph, Row, Table, TableState};
+use ratatui::widgets::{Block, LineGauge, Paragraph, Table, TableState};
 
 use super::Sample;
 use super::heat_map::{HeatMap, LAGGING_MS};
+use super::table::table;
+use crate::hottest::{KEY_COLUMNS, PARTITION_COLUMNS, key_rows, partition_rows};
 use crate::status::{NODE_COLUMNS, TEXT_COLUMNS, headline, node_cells, notes};
 use crate::terminal::bytes;
 
 const LINK_COLUMNS: [&str; 8] =
     ["peer", "state", "streams in", "streams out", "received/s", "sent/s", "credit", "lag ms"];
-const COLUMN_GAP: u16 = 2;
-const BORDERS: u16 = 2;
-const NOTE_LINES: u16 = 3;
+const LIVE_COLUMNS: [&str; 4] = ["writes/s", "errors/s", "p99 ms", "sync ms"];
+/// These go last, so that a narrow screen loses them first. The links' table says the same.
+const MINOR_COLUMNS: [&str; 3] = ["replicas", "links", "streams"];
+const HOT_ROWS: usize = 5;
+const HOT_PARTITIONS_WIDTH: u16 = 38;
+const NOTE_LINES: usize = 3;
 /// The border and the header.
 const TABLE_TRIM: usize = 3;
 
@@ -53,26 +58,29 @@ impl View {
     pub fn draw(&self, frame: &mut Frame) {
         let nodes = &self.now.status.nodes;
         let most_links = nodes.iter().map(|node| node.links.len()).max().unwrap_or(0);
+        let notes = Vec::from_iter(notes(&self.now.status).into_iter().map(Line::from));
         let height = usize::from(frame.area().height);
-        let rows = |count: usize, limit| Constraint::Length((count + TABLE_TRIM).min(limit) as u16);
-        let [top, node_area, link_area, heat_area, move_area, note_area] = Layout::vertical([
+        let rows = |count: usize, limit| (count + TABLE_TRIM).min(limit) as u16;
+        let [top, body] =
+            Layout::vertical([Constraint::Length(1), Constraint::Fill(1)]).areas(frame.area());
+        let [note_area, node_area, link_area, hot_area, heat_area, move_area] = Layout::vertical([
+            Constraint::Length(notes.len().min(NOTE_LINES) as u16),
+            Constraint::Length(rows(nodes.len(), height * 2 / 5)),
+            Constraint::Max(rows(most_links, height / 4)),
+            Constraint::Length(rows(HOT_ROWS, height / 5 + 1)),
+            Constraint::Min(3),
             Constraint::Length(1),
-            rows(nodes.len(), height * 2 / 5),
-            rows(most_links, height / 4),
-            Constraint::Fill(1),
-            Constraint::Length(1),
-            Constraint::Length(NOTE_LINES),
         ])
-        .areas(frame.area());
+        .areas(body);
         frame.render_widget(self.headline(), top);
         self.draw_nodes(frame, node_area);
         if let Some(node) = nodes.get(self.selected) {
             frame.render_widget(self.links_of(node, link_area), link_area);
         }
+        self.draw_hottest(frame, hot_area);
         frame.render_widget(&self.heat_map, heat_area);
         frame.render_widget(self.moves(), move_area);
-        let notes = notes(&self.now.status).into_iter().map(Line::from);
-        frame.render_widget(Paragraph::new(Vec::from_iter(notes)).yellow(), note_area);
+        frame.render_widget(Paragraph::new(notes).yellow(), note_area);
     }
 
     fn headline(&self) -> Line<'static> {
@@ -91,22 +99,51 @@ impl View {
         let rows = status.nodes.iter().map(|node| {
             let mut cells = node_cells(status, node);
             if node.state != NodeState::Down {
-                cells.insert(TEXT_COLUMNS, self.writes_per_second(node).to_string());
+                cells = arrange(cells, self.live_cells(node));
             }
             let color = match node.state {
                 NodeState::Down => Color::Red,
-                _ if node.unready_reason().is_some() => Color::Yellow,
+                _ if node.unready_reason().is_some() || !node.conditions().is_empty() => {
+                    Color::Yellow
+                }
                 _ => Color::Reset,
             };
             (cells, color)
         });
-        let mut columns = NODE_COLUMNS.to_vec();
-        columns.insert(TEXT_COLUMNS, "writes/s");
-        let table = table(&columns, TEXT_COLUMNS, rows.collect(), area)
+        let columns = arrange(NODE_COLUMNS.to_vec(), LIVE_COLUMNS);
+        let table = table(&columns, TEXT_COLUMNS..columns.len(), rows.collect(), area)
             .block(Block::bordered().title(" nodes (arrows choose, q quits) "))
             .row_highlight_style(Style::new().reversed());
         let mut state = TableState::new().with_selected(self.selected);
         frame.render_stateful_widget(table, area, &mut state);
+    }
+
+    /// One for each of [`LIVE_COLUMNS`].
+    fn live_cells(&self, node: &NodeStatus) -> [String; 4] {
+        let p99 = |times: fn(&NodeStatus) -> Histogram| {
+            let p99 =
+                self.earlier(node).and_then(|(before, _)| times(node).since(times(before)).p99());
+            p99.map_or("-".into(), |time| (time.as_micros() as f64 / 1e3).to_string())
+        };
+        [
+            self.writes_per_second(node).to_string(),
+            self.rate(node, |node| node.clients.error_replies.values().sum()).to_string(),
+            p99(|node| node.clients.request_times),
+            p99(|node| node.log_sync_times),
+        ]
+    }
+
+    fn draw_hottest(&self, frame: &mut Frame, area: Rect) {
+        let widths = [Constraint::Length(HOT_PARTITIONS_WIDTH), Constraint::Fill(1)];
+        let ([left, right], status) = (Layout::horizontal(widths).areas(area), &self.now.status);
+        for (title, columns, numbers, rows, area) in [
+            (" hottest partitions ", PARTITION_COLUMNS, 0..4, partition_rows(status), left),
+            (" hottest keys ", KEY_COLUMNS, 0..3, key_rows(status), right),
+        ] {
+            let rows = rows.into_iter().map(|cells| (cells, Color::Reset));
+            let table = table(&columns, numbers, rows.collect(), area);
+            frame.render_widget(table.block(Block::bordered().title(title)), area);
+        }
     }
 
     fn links_of(&self, node: &NodeStatus, area: Rect) -> Table<'static> {
@@ -133,7 +170,8 @@ impl View {
             (cells, color)
         });
         let title = format!(" links of node {} ", node.id);
-        table(&LINK_COLUMNS, 2, rows.collect(), area).block(Block::bordered().title(title))
+        table(&LINK_COLUMNS, 2..LINK_COLUMNS.len(), rows.collect(), area)
+            .block(Block::bordered().title(title))
     }
 
     fn moves(&self) -> LineGauge<'static> {
@@ -150,42 +188,26 @@ impl View {
         self.rate(node, |node| node.counters.writes)
     }
 
-    /// 0 until the same run of the node has answered twice.
+    /// What the same run of the node said the last time, and how many seconds before.
+    fn earlier(&self, node: &NodeStatus) -> Option<(&NodeStatus, f64)> {
+        let earlier = self.earlier.as_ref()?;
+        let before =
+            earlier.status.node(node.id).filter(|it| it.incarnation == node.incarnation)?;
+        Some((before, self.now.at.duration_since(earlier.at).as_secs_f64()))
+    }
+
     fn rate(&self, node: &NodeStatus, counter: impl Fn(&NodeStatus) -> u64) -> u64 {
-        let Some(earlier) = &self.earlier else { return 0 };
-        let before = earlier.status.node(node.id).filter(|it| it.incarnation == node.incarnation);
-        let gain = before.map_or(0, |before| counter(node).saturating_sub(counter(before)));
-        (gain as f64 / self.now.at.duration_since(earlier.at).as_secs_f64()) as u64
+        let Some((before, seconds)) = self.earlier(node) else { return 0 };
+        (counter(node).saturating_sub(counter(before)) as f64 / seconds) as u64
     }
 }
 
-/// Columns as wide as their contents, with those after `text_columns` aligned right. Those that
-/// do not fit are left out, since a clipped number would mislead.
-fn table(
-    columns: &[&str],
-    text_columns: usize,
-    rows: Vec<(Vec<String>, Color)>,
-    area: Rect,
-) -> Table<'static> {
-    let mut room = area.width.saturating_sub(BORDERS) + COLUMN_GAP;
-    let widths: Vec<_> = (0..columns.len())
-        .map(|index| {
-            let cells = rows.iter().filter_map(|(cells, _)| cells.get(index)).map(String::len);
-            cells.fold(columns[index].len(), usize::max) as u16
-        })
-        .map_while(|width| {
-            room = room.checked_sub(width + COLUMN_GAP)?;
-            Some(width)
-        })
-        .collect();
-    let row = |cells: Vec<String>| {
-        Row::new(cells.into_iter().take(widths.len()).enumerate().map(|(index, text)| {
-            if index < text_columns { Line::from(text) } else { Line::from(text).right_aligned() }
-        }))
-    };
-    let header = row(columns.iter().map(ToString::to_string).collect()).bold();
-    let rows = rows.into_iter().map(|(cells, color)| row(cells).fg(color));
-    Table::new(rows, widths.iter().copied()).header(header).column_spacing(COLUMN_GAP)
+/// Takes something for each of [`NODE_COLUMNS`] and of [`LIVE_COLUMNS`], and puts them in order.
+fn arrange<T>(cells: Vec<T>, live: [T; 4]) -> Vec<T> {
+    let mut named = Vec::from_iter(NODE_COLUMNS.into_iter().zip(cells));
+    named.splice(TEXT_COLUMNS..TEXT_COLUMNS, LIVE_COLUMNS.into_iter().zip(live));
+    named.sort_by_key(|(name, _)| MINOR_COLUMNS.contains(name));
+    named.into_iter().map(|(_, cell)| cell).collect()
 }
 
 #[cfg(test)]
@@ -194,7 +216,7 @@ mod tests {
 
     use braidstream_cluster::{Command, Map, NodeInfo, PartitionStep, Step};
     use braidstream_replication::Appointment;
-    use braidstream_runtime::admin::{ClusterStatus, PartitionStatus, Role};
+    use braidstream_runtime::admin::{ClusterStatus, HotKey, HotPartition, PartitionStatus, Role};
     use ratatui::Terminal;
     use ratatui::backend::TestBackend;
 
@@ -221,6 +243,13 @@ mod tests {
         let mut node = NodeStatus { state: NodeState::Up, ..NodeStatus::default() };
         node.partitions = vec![copy(0, 0, true), copy(1, 900, true), copy(2, 0, false)];
         node.counters.writes = writes;
+        node.clients.request_times.record(Duration::from_micros(400), writes);
+        node.clients.error_replies.insert("TRYAGAIN".into(), writes / 10);
+        (node.usage.memory_bytes, node.usage.memory_limit_bytes) = (1, 1);
+        let (key, requests_per_second) = ("seat".repeat(25), 77);
+        node.clients.hot_keys = vec![HotKey { key, partition: 1, node: 0, requests_per_second }];
+        node.hot_partitions =
+            vec![HotPartition { partition: 1, node: 0, requests_per_second, busy_percent: 42.0 }];
         Sample { at, status: ClusterStatus::judge(map, [(0, Ok(node))].into()) }
     }
 
@@ -238,6 +267,18 @@ mod tests {
         let shown = screen(&view, 120, 30);
         for part in ["NOT HEALTHY", "200 writes/s", "│▓~!X ", "1 partitions have no active"] {
             assert!(shown.contains(part), "{part} is missing from\n{shown}");
+        }
+        let small = screen(&view, 80, 24);
+        for part in [
+            "node 0 is full",
+            "│▓~!X ",
+            "up, full",
+            " 20     0.5 ",
+            "77  42.0%",
+            "77  \"seatseat",
+            "…│",
+        ] {
+            assert!(small.contains(part), "{part} is missing from\n{small}");
         }
         let narrow = screen(&view, 50, 30);
         assert!(narrow.contains("  200 ") && !narrow.contains("disk"), "{narrow}");

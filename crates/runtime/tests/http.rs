@@ -1,4 +1,4 @@
-use braidstream_runtime::admin::{LinkStatus, NodeState, NodeStatus, metrics, serve_http};
+use braidstream_runtime::admin::{LinkStatus, NodeState, NodeStatus, serve_http};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -15,7 +15,6 @@ async fn get(status: Option<NodeStatus>, path: &str) -> String {
 fn ready_node() -> NodeStatus {
     let mut status = NodeStatus { id: 4, incarnation: 1, map_version: 1, ..NodeStatus::default() };
     status.state = NodeState::Up;
-    status.credentials.certificate_expires_at = Some(2_000_000_000);
     status.links.push(LinkStatus { peer: 2, lag_ms: 35, ..LinkStatus::default() });
     status.counters.stream_ends.insert("closed".into(), 6);
     status
@@ -39,16 +38,5 @@ async fn metrics_carry_the_node_the_peer_and_the_reason() {
         r#"braidstream_stream_ends_total{node="4",reason="closed"} 6"#,
     ] {
         assert!(response.contains(line), "{response}");
-    }
-}
-
-#[test]
-fn the_alert_rules_use_only_metrics_that_exist() {
-    let (rules, metrics) = (include_str!("../../../deploy/alerts.yml"), metrics(&ready_node()));
-    let words = rules.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
-    let names: Vec<_> = words.filter(|word| word.starts_with("braidstream_")).collect();
-    assert!(names.len() > 5);
-    for name in names {
-        assert!(metrics.contains(&format!("\n{name}{{")), "{name}");
     }
 }

@@ -73,8 +73,8 @@ impl HotKey {
 
 impl HotPartition {
     pub fn hottest(partitions: impl IntoIterator<Item = Self>) -> Vec<Self> {
-        // Floats that are not negative have the order of their bits.
-        greatest(partitions, |it| (it.busy_percent.to_bits(), it.requests_per_second))
+        // Less than a percent may be only a thread that lost its core for a moment.
+        greatest(partitions, |it| (it.busy_percent as u64, it.requests_per_second))
     }
 }
 

@@ -1,0 +1,101 @@
+//! The alert rules and the dashboard, against what real nodes export.
+
+use std::collections::BTreeSet;
+use std::process::Command;
+
+use serde_json::{Value, json};
+
+use crate::rig::{Rig, Series, eventually, output_of, repeat};
+
+const ALERTS: &str = include_str!("../../deploy/alerts.yml");
+const ALERT_TESTS: &str = include_str!("../../deploy/alerts.test.yml");
+const DASHBOARD: &str = include_str!("../../deploy/dashboard.json");
+const MANUAL: &str = include_str!("../../docs/monitoring.md");
+
+fn words_starting<'a>(start: &str, text: &'a str) -> BTreeSet<&'a str> {
+    let words = text.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
+    words.filter(|word| word.starts_with(start) && *word != start).collect()
+}
+
+/// Every node's series, after some writes.
+fn scrape_all(rig: &Rig) -> Series {
+    let mut client = rig.connect(rig.place_of("k").1);
+    repeat(&mut client, 100, &["INCR", "k"]);
+    (0..3).flat_map(|node| rig.scrape(node)).collect()
+}
+
+#[test]
+fn every_metric_that_is_named_exists_on_a_node() {
+    let text = Rig::start().metrics_text(0);
+    let samples = text.lines().filter_map(|line| Some(line.split_once('{')?.0));
+    let exported = BTreeSet::from_iter(samples);
+    for file in [ALERTS, DASHBOARD, MANUAL] {
+        let named = words_starting("braidstream_", file);
+        assert!(named.len() > 5);
+        assert_eq!(Vec::from_iter(named.difference(&exported)), [] as [&&str; 0]);
+    }
+}
+
+#[test]
+fn every_alert_is_seen_to_fire() {
+    assert_eq!(words_starting("Braidstream", ALERTS), words_starting("Braidstream", ALERT_TESTS));
+}
+
+/// A rule file and a test for `promtool`, which reads JSON as YAML. Each query is recorded, and
+/// must give a number with the labels that its legend uses.
+fn rules_and_checks(dashboard: &Value) -> (Vec<Value>, Vec<Value>) {
+    let known = [("Nodes down", 0), ("Partitions without an active", 0), ("Keys", 1)];
+    let (mut rules, mut checks) = (Vec::new(), Vec::new());
+    for panel in dashboard["panels"].as_array().unwrap() {
+        for target in panel["targets"].as_array().into_iter().flatten() {
+            let name = format!("panel{}_{}", panel["id"], target["refId"].as_str().unwrap());
+            let query = target["expr"].as_str().unwrap().replace("$__rate_interval", "2m");
+            let query = query.replace("$job", "braidstream").replace("$node", ".*");
+            rules.push(json!({"record": name, "expr": query}));
+            let legend = target["legendFormat"].as_str().unwrap_or_default();
+            let labels = legend.split("{{").filter_map(|part| part.split_once("}}"));
+            let labels = String::from_iter(labels.map(|(label, _)| format!("{label}!='',")));
+            let test = match known.iter().find(|(title, _)| panel["title"] == *title) {
+                Some((_, value)) => format!("== {value}"),
+                None => "> -Inf".into(),
+            };
+            checks.push(json!({
+                "expr": format!("group({name}{{{labels}}} {test})"),
+                "eval_time": "1m",
+                "exp_samples": [{"labels": "{}", "value": 1}],
+            }));
+        }
+    }
+    (rules, checks)
+}
+
+#[test]
+#[ignore = "needs promtool"]
+fn promtool_gets_data_for_every_panel_from_real_scrapes() {
+    let rig = Rig::start();
+    let first = scrape_all(&rig);
+    let mut second = Series::new();
+    eventually(|| {
+        second = scrape_all(&rig);
+        second.iter().any(|(name, keys)| name.starts_with("braidstream_keys{") && *keys == 1.0)
+    });
+    let scraped = second.iter().map(|(series, value)| {
+        let values = format!("{} {value}", first.get(series).unwrap_or(value));
+        json!({"series": series.replace('{', "{job='braidstream',"), "values": values})
+    });
+    let up = json!({"series": "up{job='braidstream'}", "values": "1 1"});
+    let series = Vec::from_iter(scraped.chain([up]));
+
+    let (rules, checks) = rules_and_checks(&serde_json::from_str(DASHBOARD).unwrap());
+    assert!(checks.len() > 20);
+    let test = json!({"interval": "1m", "input_series": series, "promql_expr_test": checks});
+    for (name, content) in [
+        ("rules.yml", json!({"groups": [{"name": "dashboard", "rules": rules}]})),
+        ("test.yml", json!({"rule_files": ["rules.yml"], "tests": [test]})),
+    ] {
+        std::fs::write(rig.folder.path().join(name), content.to_string()).unwrap();
+    }
+    output_of(
+        Command::new("promtool").current_dir(&rig.folder).args(["test", "rules", "test.yml"]),
+    );
+}

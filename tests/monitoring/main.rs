@@ -1,0 +1,8 @@
+//! What real nodes tell an operator who is looking for a cause.
+
+mod clients;
+mod deploy;
+mod hottest;
+mod metrics;
+mod rig;
+mod slow_log;
