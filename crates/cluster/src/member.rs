@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use braidstream_replication::{Incarnation, NodeId};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{Map, Slowness};
 
@@ -56,7 +56,7 @@ impl MemberState {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "StoredMember", into = "StoredMember")]
+#[serde(remote = "Self")]
 pub struct Member {
     pub info: NodeInfo,
     /// 0 until the node first registers.
@@ -70,9 +70,29 @@ pub struct Member {
     /// Its copies are moving away, and then it leaves the map.
     pub removing: bool,
     /// An operator keeps actives off it. That outlasts restarts.
+    #[serde(default)]
     pub drained: bool,
     /// It is much slower than its peers, or was a moment ago. A restart clears this.
     pub slow: Option<Slowness>,
+}
+
+// JSON has the fields by name. The Raft files have no names, so there they keep their old layout.
+impl Serialize for Member {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match serializer.is_human_readable() {
+            true => Self::serialize(self, serializer),
+            false => StoredMember::from(self.clone()).serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Member {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        match deserializer.is_human_readable() {
+            true => Self::deserialize(deserializer),
+            false => StoredMember::deserialize(deserializer).map(Self::from),
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -87,7 +107,6 @@ struct StoredMember {
 
 /// Version 0.1.0 stored `removing` here. Its `false` and `true` read as the first two variants.
 #[derive(Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
 enum StoredFlags {
     None,
     Removing,

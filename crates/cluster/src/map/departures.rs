@@ -4,10 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use braidstream_replication::NodeId;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Stored", into = "Stored")]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Departures {
     /// A lost node has returned, and has not been given its share yet.
     pub share_owed: bool,
@@ -15,9 +14,27 @@ pub struct Departures {
     pub removed: Arc<BTreeSet<NodeId>>,
 }
 
+// JSON has only `share_owed`, as in version 0.1.0. Only nodes need to know who was removed.
+impl Serialize for Departures {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match serializer.is_human_readable() {
+            true => self.share_owed.serialize(serializer),
+            false => Stored::from(self.clone()).serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Departures {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        match deserializer.is_human_readable() {
+            true => Ok(Self { share_owed: bool::deserialize(deserializer)?, ..Self::default() }),
+            false => Stored::deserialize(deserializer).map(Self::from),
+        }
+    }
+}
+
 /// Version 0.1.0 stored `share_owed` here. Its `false` and `true` read as the first two variants.
 #[derive(Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
 enum Stored {
     None,
     ShareOwed,

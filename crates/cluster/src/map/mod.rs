@@ -31,6 +31,7 @@ pub struct Map {
     plan_id: u64,
     /// How many moves have been queued since there were last none.
     planned_moves: usize,
+    #[serde(rename = "share_owed")]
     departures: Departures,
 }
 

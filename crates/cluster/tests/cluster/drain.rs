@@ -1,6 +1,6 @@
 //! An operator keeps actives off a node.
 
-use braidstream_cluster::{Command, CommandError, Member, MemberState, Rebalance};
+use braidstream_cluster::{Command, CommandError, Map, Member, MemberState, Rebalance};
 use braidstream_replication::NodeId;
 
 use crate::model::{World, info};
@@ -57,4 +57,18 @@ fn a_member_stored_by_version_0_1_0_still_reads() {
         let member: Member = postcard::from_bytes(&postcard::to_stdvec(&stored).unwrap()).unwrap();
         assert_eq!((member.revision, member.removing, member.drained), (12, removing, false));
     }
+}
+
+#[test]
+fn a_drain_is_stored_and_the_json_keeps_the_keys_of_version_0_1_0() {
+    let mut map = World::running(3, 1).map;
+    map.apply(&drain(1)).unwrap();
+    assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&map).unwrap()), Ok(map.clone()));
+    let json = serde_json::to_value(&map).unwrap();
+    let member = &json["members"]["1"];
+    assert_eq!(
+        [&json["share_owed"], &member["removing"], &member["drained"]],
+        [false, false, true]
+    );
+    assert_eq!(serde_json::from_value::<Map>(json).unwrap(), map);
 }
