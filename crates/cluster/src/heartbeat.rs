@@ -29,6 +29,9 @@ pub struct Delays {
     pub disk_ms: Millis,
     /// The longest that a table thread left its queue unread. One slow request does not count.
     pub tables_ms: Millis,
+    /// The mean time from a request's arrival to its evaluation. It follows the load, which moves
+    /// with the actives, so it shows overload and is never held against the node.
+    pub queue_ms: Millis,
     /// The most by which the link thread ran later than it meant to.
     pub process_ms: Millis,
     /// For each peer with a link, the longest wait for the answer to a ping.

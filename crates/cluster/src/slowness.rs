@@ -61,9 +61,10 @@ impl Delays {
     }
 
     pub(crate) fn overload(&self) -> Option<Overload> {
-        SlowCause::ALL.into_iter().find_map(|cause| {
-            Some(Overload { cause, delay_ms: self.own(cause).filter(|&ms| ms >= OVERLOAD_MS)? })
-        })
+        let own = SlowCause::ALL.into_iter().filter_map(|cause| Some((cause, self.own(cause)?)));
+        let mut delays = own.chain([(SlowCause::Tables, self.queue_ms)]);
+        let (cause, delay_ms) = delays.find(|&(_, delay_ms)| delay_ms >= OVERLOAD_MS)?;
+        Some(Overload { cause, delay_ms })
     }
 }
 

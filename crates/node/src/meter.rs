@@ -17,6 +17,8 @@ pub(crate) struct Meter {
     worst: Delays,
     /// The replies that were released since the last vitals, and their waits added up.
     confirmed: (u32, Millis),
+    /// The same for the requests that were evaluated, and their waits for that.
+    evaluated: (u64, Millis),
     pub confirmation_time: Duration,
     requests_reported: u64,
 }
@@ -29,6 +31,7 @@ impl Meter {
             pinged_at: vec![None; shards],
             worst,
             confirmed,
+            evaluated: (0, 0),
             confirmation_time,
             requests_reported: 0,
         }
@@ -61,6 +64,11 @@ impl Meter {
         while self.unsynced.pop_front_if(|(issued, _)| *issued <= batch).is_some() {}
     }
 
+    #[inline]
+    pub fn note_evaluated(&mut self, wait: Millis) {
+        self.evaluated = (self.evaluated.0 + 1, self.evaluated.1 + wait);
+    }
+
     /// Whole milliseconds average out to the true time.
     #[inline]
     pub fn note_confirmed(&mut self, wait: Millis) {
@@ -77,7 +85,9 @@ impl Meter {
         self.note_oldest_unsynced(now);
         let (count, waits) = std::mem::take(&mut self.confirmed);
         self.confirmation_time = Duration::from_millis(waits) / count.max(1);
+        let (evaluated, queued_for) = std::mem::take(&mut self.evaluated);
         Delays {
+            queue_ms: queued_for / evaluated.max(1),
             round_trips_ms: links.iter().map(|link| (link.peer, link.round_trip)).collect(),
             requests: requests - std::mem::replace(&mut self.requests_reported, requests),
             ..std::mem::take(&mut self.worst)
