@@ -17,6 +17,8 @@ use crate::world::{Event, World};
 const LARGE_VALUE_BYTES: usize = braidstream_replication::SNAPSHOT_CHUNK_BYTES;
 /// How long after the node's `answer_limit` a reply may come. In production that makes 2 s.
 const REPLY_SLACK: Millis = 250;
+/// All replies together may take this many times what one client's may.
+const CLIENT_SHARES: usize = 4;
 
 impl<const DURABLE: bool> World<DURABLE> {
     pub fn send_random_requests(&mut self) -> Result<()> {
@@ -161,6 +163,9 @@ impl<const DURABLE: bool> World<DURABLE> {
             if let Some(reservation) = reply.reservation {
                 self.coverage.count(Reached::ReservedReplies);
                 process.unread.push_back(reservation);
+                let limit = CLIENT_SHARES * self.shape.node.client_reply_bytes;
+                let fits = process.reply_memory.reserved_bytes() <= limit;
+                ensure!(fits || process.unread.len() == 1, "replies take too much memory (I4)");
                 let delay = self.dice.spread(&[0, self.shape.read_delay]);
                 self.schedule(delay, Event::Process(process.id, ProcessEvent::ReadReply));
             }

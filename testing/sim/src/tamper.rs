@@ -10,20 +10,25 @@ use crate::dice::Dice;
 /// A kind that is charged as data, and that no version has.
 const UNKNOWN_DATA_KIND: u8 = 0x3f;
 
-/// Spoils the first batch of records, and returns its stream. Sizes stay as they are, so that
+/// Spoils the first batch of records or snapshot's chunk, and returns its stream. Sizes stay as they are, so that
 /// credit must still add up.
 pub fn tamper(frame: &mut [u8], dice: &mut Dice) -> Option<StreamId> {
     let mut reader = Reader(&frame[FRAME_HEADER_BYTES..]);
     loop {
         let start = frame.len() - reader.0.len();
         let part = Part::read(&mut reader).ok()?;
-        let Ok(Data::Changes { after, commit, records: records @ [_, _, ..] }) =
-            Data::read(part.kind, part.body)
-        else {
-            continue;
+        let spoilt = match Data::read(part.kind, part.body) {
+            Ok(Data::Changes { after, commit, records: records @ [_, _, ..] }) => {
+                spoil(part, after, commit, records, dice)
+            }
+            Ok(Data::SnapshotChunk([version, rest @ ..])) => {
+                let (chunk, mut out) = ([&[!version], rest].concat(), Vec::new());
+                put_data(&mut out, part.partition, part.stream, &Data::SnapshotChunk(&chunk));
+                out
+            }
+            _ => continue,
         };
         let (range, stream) = (start..frame.len() - reader.0.len(), part.stream);
-        let spoilt = spoil(part, after, commit, records, dice);
         if spoilt.len() == range.len() {
             frame[range].copy_from_slice(&spoilt);
             finish_frame(frame, FRAME_HEADER_BYTES);
