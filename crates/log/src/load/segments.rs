@@ -45,6 +45,11 @@ impl<V: FnMut(Stretch)> LogReader<'_, V> {
         self.tail_is_unreadable = false;
         for (&segment, &length) in source.segments.range(self.reached.segment..end.segment) {
             let file = source.disk.open(FileName::Segment(segment))?;
+            // A killed process may have written its last frame without syncing it. A durable state
+            // keeps what is replayed, so that must not be lost afterwards.
+            if end.position == Position::MAX {
+                file.sync()?;
+            }
             scanner.scan(&*file, 0..length, run.tag(segment), |frame| {
                 let frame_end = frame.position + frame.payload.len() as u64;
                 if frame.position >= self.reached.position && frame_end <= end.position {
@@ -69,12 +74,8 @@ impl<V: FnMut(Stretch)> LogReader<'_, V> {
     }
 
     fn finish(mut self) -> io::Result<Position> {
-        let Source { disk, manifest, segments, .. } = self.source;
+        let Source { manifest, segments, .. } = self.source;
         let last = self.reached.segment;
-        if segments.contains_key(&last) {
-            // A killed process may have written its last frame without syncing it.
-            disk.open(FileName::Segment(last))?.sync()?;
-        }
         // Segments are consecutive, and the last one written always has a successor.
         let tail = || segments.range(last..).map(|(segment, _)| *segment);
         let tail_is_whole = tail().eq(last..last + (tail().count() as u64).max(2));
