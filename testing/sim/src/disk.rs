@@ -28,6 +28,12 @@ pub struct Storage {
     is_checkpointer_busy: bool,
 }
 
+impl Storage {
+    pub fn is_synced(&self) -> bool {
+        !self.is_log_busy
+    }
+}
+
 /// A copy as the node loads it, and as the checks read the same entries.
 #[derive(Default)]
 struct WatchedCopy<const DURABLE: bool>(Restored<WatchedTable<DURABLE>>, Outline);

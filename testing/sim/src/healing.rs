@@ -7,6 +7,7 @@ use braidstream_replication::{Millis, NodeId, PartitionId, State};
 
 use crate::check::Command;
 use crate::control::ControlEvent;
+use crate::disk::Storage;
 use crate::sickness::Sickness;
 use crate::world::{Event, World};
 
@@ -119,9 +120,10 @@ impl<const DURABLE: bool> World<DURABLE> {
             ensure!(has_map && !member.removing, "node {id} is not settled");
             let is_idle = node.process.as_ref().is_some_and(|process| {
                 process.reply_memory.reserved_bytes() == 0
+                    && process.storage.as_ref().is_some_and(Storage::is_synced)
                     && process.shards.iter().all(|shard| shard.has_no_backlog())
             });
-            ensure!(is_idle, "node {id} has reservations or a backlog left");
+            ensure!(is_idle, "node {id} has reservations, a sync or a backlog left");
         }
         self.partition_ids().try_for_each(|partition| self.check_converged(partition))?;
         self.check_links_idle()
