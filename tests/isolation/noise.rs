@@ -8,7 +8,7 @@ use crate::rig::{Partition, Rig, connect};
 /// Stores what the noise needs in the given partition, and gives its connections.
 pub type Noise = fn(&Rig, &Partition) -> Vec<NoisyClient>;
 
-pub const NOISES: [(&str, Noise); 17] = [
+pub const NOISES: [(&str, Noise); 18] = [
     ("none", |_, _| Vec::new()),
     ("scripts that join strings", joined_strings),
     ("script with similar arguments", similar_arguments),
@@ -16,7 +16,10 @@ pub const NOISES: [(&str, Noise); 17] = [
     ("HSETs on 2,000 fields", hash_writes),
     ("GETs of 8 MiB", large_reads),
     ("100 connections of endless scripts", crowd),
-    ("endless scripts on all partitions", spray),
+    ("endless scripts on dozens of partitions", |rig, _| {
+        spray(rig, &rig.partitions_outside_the_on_sale())
+    }),
+    (ON_ALL_PARTITIONS, |rig, _| spray(rig, &Vec::from_iter(&rig.partitions))),
     ("96 connections that never read", unread_replies),
     ("SETs of 8 MiB", large_writes),
     ("endless scripts on replicas", stale_reads),
@@ -27,6 +30,8 @@ pub const NOISES: [(&str, Noise); 17] = [
     ("scripts that compile slowly", slow_compiles),
     ("long listings of the cluster", listings),
 ];
+
+pub const ON_ALL_PARTITIONS: &str = "endless scripts on all partitions";
 
 const ENDLESS: &str = "while true do end";
 
@@ -77,15 +82,18 @@ fn crowd(_: &Rig, partition: &Partition) -> Vec<NoisyClient> {
     (0..100).map(|_| script(partition, 2_000, ENDLESS)).collect()
 }
 
-fn spray(rig: &Rig, _: &Partition) -> Vec<NoisyClient> {
+/// One connection to each node.
+fn spray(rig: &Rig, partitions: &[&Partition]) -> Vec<NoisyClient> {
     let client = |address: &String| {
-        let here = rig.partitions.iter().filter(|partition| partition.active == *address);
+        let here = partitions.iter().filter(|partition| partition.active == *address);
         let tags = Vec::from_iter(here.map(|partition| partition.tag.clone()));
-        NoisyClient::new(address, 1_000, move |serial, out| {
-            write::request(out, &["EVAL", ENDLESS, "1", &tags[serial % tags.len()]]);
+        (!tags.is_empty()).then(|| {
+            NoisyClient::new(address, 1_000, move |serial, out| {
+                write::request(out, &["EVAL", ENDLESS, "1", &tags[serial % tags.len()]]);
+            })
         })
     };
-    rig.addresses().iter().map(client).collect()
+    rig.addresses().iter().filter_map(client).collect()
 }
 
 /// The smaller replies fill what the large ones leave of any memory that they share.

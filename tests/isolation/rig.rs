@@ -81,13 +81,13 @@ impl Rig {
         self.cluster.ids().into_iter().map(|id| self.cluster.client_address(id)).collect()
     }
 
-    /// The lowest partition that has none of the on-sale's sections.
-    pub fn partition_outside_the_on_sale(&self) -> &Partition {
+    /// The few dozen partitions that have none of the on-sale's sections.
+    pub fn partitions_outside_the_on_sale(&self) -> Vec<&Partition> {
         let mut is_used = vec![false; self.partitions.len()];
         for (event, section) in (0..100).flat_map(|event| (0..200).map(move |it| (event, it))) {
             is_used[partition_of(&format!("{{e{event:02}:s{section:03}}}"))] = true;
         }
-        self.partitions.iter().find(|partition| !is_used[partition.id]).unwrap()
+        self.partitions.iter().filter(|partition| !is_used[partition.id]).collect()
     }
 
     /// Runs until it is stopped. Its first second is not measured.
