@@ -20,6 +20,7 @@ mod tail;
 mod target;
 mod terminal;
 mod top;
+mod tuning;
 mod verify;
 mod waiting;
 
@@ -93,7 +94,6 @@ fn main() -> ExitCode {
 
 /// A load thread's stalls would count as the cluster's latency.
 fn time_load(run: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<()> {
-    interrupts::avoid_their_core();
-    braidstream_runtime::memory::keep_headroom_ready(braidstream_config::default_memory_limit())?;
+    tuning::apply(braidstream_config::default_memory_limit())?;
     run()
 }

@@ -7,10 +7,6 @@ use braidstream_seats::Seats;
 use braidstream_seats::port::Port;
 
 pub fn run(args: NodeArgs) -> Result<()> {
-    let open = |config: &Config| {
-        crate::interrupts::avoid_their_core();
-        braidstream_runtime::memory::keep_headroom_ready(config.memory_limit())?;
-        Ok(Seats)
-    };
+    let open = |config: &Config| crate::tuning::apply(config.memory_limit()).map(|()| Seats);
     args.run(open, Port::open)
 }
