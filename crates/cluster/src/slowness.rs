@@ -7,8 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::Delays;
 
-/// A delay that is too long whatever the other nodes' are.
-const OVERLOAD_MS: Millis = 250;
+/// Delays that are too long whatever the other nodes' are: the longest of a kind, and the mean.
+const LONG_DELAY_MS: Millis = 250;
+const LONG_QUEUE_MS: Millis = 50;
+const OVERLOAD_AFTER: Millis = 1000;
 
 /// Why a node was judged slow, with the figures at that moment. `Display` says it in words.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,11 +62,35 @@ impl Delays {
         }
     }
 
-    pub(crate) fn overload(&self) -> Option<Overload> {
+    fn overload(&self) -> Option<Overload> {
         let own = SlowCause::ALL.into_iter().filter_map(|cause| Some((cause, self.own(cause)?)));
-        let mut delays = own.chain([(SlowCause::Tables, self.queue_ms)]);
-        let (cause, delay_ms) = delays.find(|&(_, delay_ms)| delay_ms >= OVERLOAD_MS)?;
+        let queue = (self.queue_ms >= LONG_QUEUE_MS).then_some((SlowCause::Tables, self.queue_ms));
+        let (cause, delay_ms) = own.filter(|&(_, ms)| ms >= LONG_DELAY_MS).chain(queue).next()?;
         Some(Overload { cause, delay_ms })
+    }
+}
+
+/// Says whether a node's delays have been long for most of the last while.
+#[derive(Default)]
+pub(crate) struct OverloadMeter {
+    /// Rises while they are long, and falls while they are not.
+    level_ms: Millis,
+    latest: Option<Overload>,
+}
+
+impl OverloadMeter {
+    pub fn add(&mut self, delays: &Delays, elapsed: Millis) {
+        // One long stall is not an overload.
+        let (elapsed, overload) = (elapsed.min(OVERLOAD_AFTER / 2), delays.overload());
+        self.level_ms = match overload {
+            Some(_) => (self.level_ms + elapsed).min(2 * OVERLOAD_AFTER),
+            None => self.level_ms.saturating_sub(elapsed),
+        };
+        self.latest = overload.or(self.latest);
+    }
+
+    pub fn overload(&self) -> Option<Overload> {
+        self.latest.filter(|_| self.level_ms >= OVERLOAD_AFTER)
     }
 }
 
@@ -84,5 +110,23 @@ impl fmt::Display for Overload {
             SlowCause::Network => "its network round trips took",
         };
         write!(f, "{what} {} ms", self.delay_ms)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_overload_must_last_and_outlasts_a_lull() {
+        let (calm, queued) = (Delays::default(), Delays { queue_ms: 150, ..Delays::default() });
+        let mut meter = OverloadMeter::default();
+        meter.add(&Delays { process_ms: 5000, ..Delays::default() }, 5000);
+        assert_eq!(meter.overload(), None);
+        (0..20).for_each(|_| meter.add(&queued, 100));
+        (0..5).for_each(|_| meter.add(&calm, 100));
+        assert_eq!(meter.overload(), Some(Overload { cause: SlowCause::Tables, delay_ms: 150 }));
+        (0..6).for_each(|_| meter.add(&calm, 100));
+        assert_eq!(meter.overload(), None);
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use crate::{Heartbeat, Overload, Reporter, Vitals};
-use braidstream_replication::{Incarnation, NodeId, PartitionId, Report};
+use braidstream_replication::{Incarnation, Millis, NodeId, PartitionId, Report};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -15,11 +15,10 @@ use crate::raft::node::Node;
 use crate::raft::peers::CallError;
 use crate::raft::route::Path;
 use crate::raft::wire::{Answer, Question, Reply};
+use crate::slowness::OverloadMeter;
 
 /// A data thread that has not set its vitals for this long is stuck.
 const STUCK_AFTER: Duration = Duration::from_millis(400);
-/// A long delay is an overload once it has been in all the vitals for this long.
-const OVERLOAD_AFTER: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(1);
 /// How many peers are asked to relay each heartbeat while there is no working path.
 const RELAYS_TRIED: usize = 2;
@@ -35,7 +34,7 @@ struct State {
     /// `None` until the node has registered.
     reporter: Option<Reporter>,
     vitals: Option<(Vitals, Instant)>,
-    overloaded_since: Option<Instant>,
+    meter: OverloadMeter,
 }
 
 impl Outbox {
@@ -59,18 +58,15 @@ impl Outbox {
     pub fn set_vitals(&self, vitals: Vitals) {
         {
             let (mut state, now) = (self.state.lock(), Instant::now());
-            let since = state.overloaded_since.unwrap_or(now);
-            state.overloaded_since = vitals.delays.overload().map(|_| since);
+            let elapsed = state.vitals.as_ref().map_or(Duration::ZERO, |(_, at)| now - *at);
+            state.meter.add(&vitals.delays, elapsed.as_millis() as Millis);
             state.vitals = Some((vitals.clone(), now));
         }
         self.update(|reporter| reporter.set_vitals(vitals));
     }
 
     pub fn overload(&self) -> Option<Overload> {
-        let state = self.state.lock();
-        let (vitals, at) = state.vitals.as_ref()?;
-        let has_lasted = *at - state.overloaded_since? >= OVERLOAD_AFTER;
-        vitals.delays.overload().filter(|_| has_lasted)
+        self.state.lock().meter.overload()
     }
 
     fn update(&self, change: impl FnOnce(&mut Reporter)) {

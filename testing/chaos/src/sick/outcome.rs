@@ -17,8 +17,6 @@ pub struct Outcome {
     /// `None` if the fault is on all nodes.
     pub victim: Option<u32>,
     pub is_leader: bool,
-    /// A cluster that merely works at full speed has nothing to report.
-    pub may_look_healthy: bool,
     pub before: Vec<Second>,
     pub during: Vec<Second>,
     pub after: Vec<Second>,
@@ -57,7 +55,7 @@ impl Outcome {
         let victim = Vec::from_iter(self.victim);
         let is_wrong = |sighting: &Sighting| !sighting.slow.is_empty() && sighting.slow != victim;
         let mut checks = vec![
-            (!self.may_look_healthy && noticed().any(|it| it.healthy), "status said healthy"),
+            (noticed().any(|it| it.healthy), "status said healthy"),
             (self.sightings.iter().any(is_wrong), "the wrong node was called slow"),
         ];
         if self.victim.is_none() {

@@ -57,7 +57,6 @@ pub fn run(args: &SickArgs, number: u32, plan: Plan, interrupted: &AtomicBool) -
     Ok(Outcome {
         victim,
         is_leader: victim == Some(leader),
-        may_look_healthy: args.fault == Fault::Overload,
         before: report.timeline,
         after: during.split_off(args.seconds as usize),
         during,
