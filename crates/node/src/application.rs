@@ -18,7 +18,7 @@ pub trait Application: Send + Sync + 'static {
 /// One partition's state. It is used by one thread at a time, and may block that thread: only its
 /// own partition waits. An error stops the node.
 pub trait Table: Sized + Send + 'static {
-    type Snapshot: Snapshot;
+    type Snapshot: TableSnapshot;
     /// What a thread keeps from one request to the next, such as buffers and caches.
     type Workspace: Default;
 
@@ -105,6 +105,25 @@ pub trait Table: Sized + Send + 'static {
     /// For monitoring, and as quick.
     fn key_count(&self) -> u64 {
         0
+    }
+}
+
+/// A table, frozen at one seqno, that is read out while changes go on. Every [`Snapshot`] is one.
+pub trait TableSnapshot: Send + 'static {
+    /// The seqno after which it holds every change: the one asked for, or 0 if it holds everything.
+    fn since(&self) -> Seqno;
+
+    /// Appends the next chunk, and returns whether more follow. Only a durable table's may fail.
+    fn read_chunk(&mut self, out: &mut Vec<u8>) -> io::Result<bool>;
+}
+
+impl<S: Snapshot> TableSnapshot for S {
+    fn since(&self) -> Seqno {
+        Snapshot::since(self)
+    }
+
+    fn read_chunk(&mut self, out: &mut Vec<u8>) -> io::Result<bool> {
+        Ok(self.next_chunk(out))
     }
 }
 

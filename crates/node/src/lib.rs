@@ -25,7 +25,7 @@ mod shard;
 mod tombstones;
 mod waiters;
 
-pub use application::{Application, Call, Digest, Expired, Table, Upcoming};
+pub use application::{Application, Call, Digest, Expired, Table, TableSnapshot, Upcoming};
 pub use messages::{Results, Tasks, Usage};
 pub use node::{Counters, Host, Input, Node};
 pub use remote::RemoteTable;

@@ -1,13 +1,14 @@
 //! The replicator's view of a table that a shard owns. Every call only queues a task (rule I1).
 
 use std::collections::VecDeque;
+use std::io;
 use std::sync::Arc;
 
 use braidstream_replication::{Malformed, Millis, PartitionId, Seqno, Snapshot, State};
 use parking_lot::Mutex;
 
 use crate::messages::{Gate, Generation, Order, Pressure, StaleReads, Task, Tasks, weight};
-use crate::{Settings, Table, shard_of};
+use crate::{Settings, Table, TableSnapshot, shard_of};
 
 /// The chunks that a shard reads ahead of a stream.
 const CHUNKS_AHEAD: usize = 8;
@@ -348,7 +349,7 @@ impl<T: Table> Clone for Frozen<T> {
 impl<T: Table> Frozen<T> {
     /// `None` is the image of a durable table.
     pub fn fill(&self, snapshot: Option<T::Snapshot>) {
-        let since = snapshot.as_ref().map_or(0, Snapshot::since);
+        let since = snapshot.as_ref().map_or(0, TableSnapshot::since);
         let mut state = self.0.lock();
         (state.since, state.snapshot) = (Some(since), snapshot);
     }
@@ -358,21 +359,21 @@ impl<T: Table> Frozen<T> {
     }
 
     /// Returns whether more follow. The lock is not held meanwhile, so nobody waits for the table.
-    fn encode_chunk(&self, out: &mut Vec<u8>) -> Option<bool> {
-        let mut snapshot = self.take_snapshot()?;
-        let has_more = snapshot.next_chunk(out);
+    fn encode_chunk(&self, out: &mut Vec<u8>) -> io::Result<Option<bool>> {
+        let Some(mut snapshot) = self.take_snapshot() else { return Ok(None) };
+        let has_more = snapshot.read_chunk(out)?;
         if has_more {
             self.0.lock().snapshot = Some(snapshot);
         }
-        Some(has_more)
+        Ok(Some(has_more))
     }
 
     /// Returns whether there was a chunk left to read.
-    pub fn read_chunk(&self) -> bool {
+    pub fn read_chunk(&self) -> io::Result<bool> {
         let mut chunk = Vec::new();
-        let Some(has_more) = self.encode_chunk(&mut chunk) else { return false };
+        let Some(has_more) = self.encode_chunk(&mut chunk)? else { return Ok(false) };
         self.0.lock().chunks.push_back((chunk, has_more));
-        true
+        Ok(true)
     }
 }
 
@@ -405,7 +406,8 @@ impl<T: Table> Snapshot for RemoteSnapshot<T> {
 
     fn next_chunk(&mut self, out: &mut Vec<u8>) -> bool {
         let Some(reader) = &mut self.reader else {
-            return self.frozen.encode_chunk(out).expect("it is ready");
+            let has_more = self.frozen.encode_chunk(out).expect("an image is read from memory");
+            return has_more.expect("it is ready");
         };
         let (chunk, has_more) = self.frozen.0.lock().chunks.pop_front().expect("it is ready");
         reader.ahead -= 1;

@@ -9,7 +9,7 @@
 //! - a controller, which gives every node each partition's [`Assignment`] and reads its
 //!   [`Report`]s.
 //!
-//! docs/embedding.md is the guide, and `examples/ledger` is a whole host.
+//! `braidstream-node` and `braidstream-runtime` supply all but the first. See docs/embedding.md.
 //! Rule names in comments, such as W1, refer to docs/architecture.md.
 
 #![warn(missing_docs)]

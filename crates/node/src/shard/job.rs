@@ -177,7 +177,7 @@ impl<T: Table> Tables<T> {
                 table.sync(seqno)?;
                 then.fill(None);
             }
-            Task::ReadChunk(frozen) if frozen.read_chunk() => return Ok(Effect::ChunkRead),
+            Task::ReadChunk(frozen) if frozen.read_chunk()? => return Ok(Effect::ChunkRead),
             Task::ReadChunk(frozen) | Task::Release(frozen) => drop(frozen.take_snapshot()),
 
             Task::BeginSuccessor { is_partial } => {

@@ -1,0 +1,145 @@
+//! Under load, with every answer and every copy checked, nodes die and their disks go wrong.
+
+use std::fs::{self, File};
+use std::io::Read;
+use std::path::Path;
+use std::process::Command;
+use std::time::Instant;
+
+use braidstream_local::Process;
+use braidstream_runtime::admin::Usage;
+use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
+use rustix::termios::{Winsize, tcsetwinsize};
+
+use crate::load::{Load, text};
+use crate::site::{PATIENCE, Site, succeed};
+
+const VICTIM: u32 = 1;
+
+#[test]
+fn it_survives_kills_and_old_or_lost_files() {
+    let site = &mut Site::start(3, 16);
+    let mut load = Load::new(site, 12);
+    let (data, state) = (site.cluster.data_dir(VICTIM), site.state_dir(VICTIM));
+    let [first, recent, aside] = ["first", "recent", "aside"].map(|it| site.folder.path().join(it));
+
+    load.during(site, "a kill", |site| assert!(!restart(site, || copy(&data, &first))));
+    load.during(site, "a kill of all nodes", |site| {
+        site.cluster.kill_all().unwrap();
+        site.cluster.start_stopped().unwrap();
+    });
+    load.during(site, "an older state that the log still covers", |site| {
+        assert!(!restart(site, || copy(&first.join("ledger"), &state)));
+    });
+    load.during(site, "a state from before the log was trimmed", |site| {
+        fill_until_trimmed(site);
+        assert!(restart(site, || {
+            copy(&data, &recent);
+            copy(&first.join("ledger"), &state);
+        }));
+    });
+    load.during(site, "a kill after a trim", |site| {
+        fill_until_trimmed(site);
+        assert!(!restart(site, || ()));
+        let received = site.node_status(VICTIM).counters.catch_up_bytes_received;
+        assert!(received < 8_000_000, "it fetched {received} bytes, and not just what it missed");
+    });
+    load.during(site, "a lost state", |site| {
+        assert!(restart(site, || fs::remove_dir_all(&state).unwrap()));
+    });
+    load.during(site, "an older log beside a good state", |site| {
+        assert!(restart(site, || {
+            copy(&state, &aside);
+            copy(&recent, &data);
+            copy(&aside, &state);
+        }));
+    });
+    load.during(site, "a lost log beside a good state", |site| {
+        assert!(restart(site, || {
+            copy(&state, &aside);
+            fs::remove_dir_all(&data).unwrap();
+            copy(&aside, &state);
+        }));
+    });
+    load.during(site, "a wiped disk", |site| {
+        restart(site, || fs::remove_dir_all(&data).unwrap());
+    });
+    load.during(site, "a kill after catching up", |site| assert!(!restart(site, || ())));
+}
+
+#[test]
+fn the_braidstream_program_manages_it() {
+    let mut site = Site::start(4, 16);
+    let mut load = Load::new(&site, 12);
+    load.during(&mut site, "status and top", |site| {
+        assert!(site.manage("status").contains("16 partitions"));
+        watch_top_until(site, "writes/s");
+    });
+    load.during(&mut site, "a drain", |site| {
+        site.manage("drain 2");
+        assert_eq!(site.node_status(2).actives, 0);
+        site.manage("drain 2 --undo");
+    });
+    load.during(&mut site, "moves, and then a kill", |site| {
+        site.manage("rebalance --shuffle 8");
+        site.manage("rebalance --shuffle 8");
+        assert!(!restart(site, || ()));
+    });
+    load.during(&mut site, "a node's removal", |site| {
+        let _leaving = site.cluster.release(3);
+        site.manage("rebalance --remove 3");
+        let kept = site.node_status(0);
+        assert_eq!(kept.actives + kept.replicas, 16);
+    });
+    assert!(site.cluster.stop(VICTIM, PATIENCE).unwrap().success());
+}
+
+/// Kills the victim, tampers, and starts it again. Returns whether it found its copies damaged.
+fn restart(site: &mut Site, tamper: impl FnOnce()) -> bool {
+    site.cluster.kill(VICTIM).unwrap();
+    let log = site.cluster.folder().log_path(VICTIM);
+    fs::remove_file(&log).unwrap();
+    tamper();
+    site.cluster.start(VICTIM).unwrap();
+    site.settle();
+    fs::read_to_string(log).unwrap().contains("damaged")
+}
+
+/// Replaces the folder `to`.
+fn copy(from: &Path, to: &Path) {
+    fs::create_dir_all(to).and_then(|()| fs::remove_dir_all(to)).unwrap();
+    let mut cp = Command::new("cp");
+    cp.arg("-a").args([from, to]);
+    succeed(cp);
+}
+
+/// Returns once the log has shrunk, and so holds nothing from before the call.
+fn fill_until_trimmed(site: &Site) {
+    let (mut client, deadline) = (site.client(), Instant::now() + 2 * PATIENCE);
+    let mut longest = 0;
+    for book in (0..16).cycle().map(|index| format!("bulk{index}")) {
+        client.insist(&[b"FILE", book.as_bytes(), b"filler", &text(0, 1_000_000)]).unwrap();
+        let Usage { log_bytes, checkpoint_bytes, .. } = site.node_status(VICTIM).usage;
+        if log_bytes < longest {
+            return assert!((1..2_000_000).contains(&checkpoint_bytes), "it wrote images");
+        }
+        longest = log_bytes;
+        assert!(Instant::now() < deadline, "the log is never trimmed");
+    }
+}
+
+fn watch_top_until(site: &Site, wanted: &str) {
+    let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
+    let mut screen = File::from(openpt(flags).unwrap());
+    unlockpt(&screen).unwrap();
+    tcsetwinsize(&screen, Winsize { ws_row: 40, ws_col: 160, ws_xpixel: 0, ws_ypixel: 0 }).unwrap();
+    let terminal = || ioctl_tiocgptpeer(&screen, flags).unwrap();
+    let mut top = site.command("top");
+    top.stdin(terminal()).stdout(terminal());
+    let (_top, mut shown) = (Process::spawn(top).unwrap(), String::new());
+    while !shown.contains(wanted) {
+        let mut buffer = [0; 1 << 16];
+        let count = screen.read(&mut buffer).expect("top has ended");
+        shown += &String::from_utf8_lossy(&buffer[..count]);
+    }
+}

@@ -1,0 +1,8 @@
+//! The ledger as real processes, managed by the `braidstream` program.
+
+mod client;
+mod faults;
+mod load;
+mod memory;
+mod port;
+mod site;

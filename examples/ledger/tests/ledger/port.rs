@@ -1,0 +1,61 @@
+//! What a client of the ready-made port meets.
+
+use std::process::Command;
+
+use braidstream_runtime::admin::framing::write_request;
+
+use crate::client::{Connection, is_error, number};
+use crate::site::{LEDGER, Site, succeed};
+
+#[test]
+fn passwords_bad_requests_and_limits() {
+    let mut site = Site::start(1, 4);
+    site.cluster.edit_config(0, |config| config.max_connections = 1).unwrap();
+    site.cluster.kill(0).unwrap();
+    site.cluster.start(0).unwrap();
+    site.settle();
+    let (address, password) = (site.cluster.client_address(0), site.password());
+    let connect = || Connection::open(&address, &site.tls()).unwrap();
+    let log_in = || {
+        let mut connection = connect();
+        connection.call(&[b"AUTH", password.as_bytes()]).unwrap().unwrap();
+        connection
+    };
+    let refuses = |connection: &mut Connection, words: &[&[u8]], code: &str| {
+        let reply = connection.call(words).unwrap();
+        assert!(is_error(&reply, code), "{reply:?} is not {code}");
+    };
+
+    let mut stranger = connect();
+    refuses(&mut stranger, &[b"BALANCE", b"b", b"a"], "NOAUTH");
+    refuses(&mut stranger, &[b"BRAID", br#"{"v1":"map"}"#], "NOAUTH");
+    refuses(&mut stranger, &[b"AUTH", b"guess"], "WRONGPASS");
+    refuses(&mut stranger, &[b"AUTH", &[b'x'; 20_000]], "ERR a request may have");
+
+    let mut client = log_in();
+    refuses(&mut client, &[b"BRAID", br#"{"v1":{"operate":"cancel_moves"}}"#], "ERR this changes");
+    refuses(&mut client, &[b"DEPOSIT", b"b", b"a", b"-1"], "ERR use");
+    refuses(&mut client, &[b"STALE"], "ERR use");
+    let mut pipeline = Vec::new();
+    (0..500).for_each(|_| write_request(&mut pipeline, &[b"deposit", b"b", b"a", b"1"]).unwrap());
+    client.send_bytes(&pipeline);
+    (1..=500).for_each(|sum| assert_eq!(number(client.receive().unwrap()), sum));
+    refuses(&mut client, &[b"TRANSFER", b"b", b"a", b"z", b"501"], "OVERDRAWN");
+    refuses(&mut client, &[b"DEPOSIT", b"b", b"a", b"18446744073709551615"], "ERR the balance");
+    let text = vec![7; 1_000_000];
+    client.call(&[b"FILE", b"b", b"s", &text]).unwrap().unwrap();
+    assert_eq!(client.call(&[b"STATEMENT", b"b", b"s"]).unwrap(), Ok(text));
+
+    refuses(&mut log_in(), &[b"BALANCE", b"b", b"a"], "ERR max number of clients");
+    site.manage("status");
+
+    refuses(&mut client, &[b"FILE", b"b", b"s", &vec![0; 8 << 20]], "ERR a request may have");
+    assert!(client.receive().is_err());
+    let mut garbler = log_in();
+    garbler.send_bytes(b"GET / HTTP/1.1\r\n");
+    assert!(is_error(&garbler.receive().unwrap(), "ERR a request must be"));
+
+    let mut check = Command::new(LEDGER);
+    check.args(["node", "--check", "--config"]).arg(site.cluster.folder().config_path(0));
+    assert!(succeed(check).starts_with("node 0 of cluster"));
+}
