@@ -51,7 +51,8 @@ pub trait Table: Sized + Send + 'static {
     fn snapshot(&self, since: Seqno) -> io::Result<Self::Snapshot>;
 
     /// A table beside this one, to absorb a snapshot: empty, or if the snapshot is partial, a copy
-    /// of what is applied. It is then either installed or dropped.
+    /// of what is applied. It is then either installed or dropped. If it is installed, this table
+    /// has not changed meanwhile, so a durable one may leave the copying to `install`.
     fn successor(&self, is_partial: bool) -> io::Result<Self>;
 
     /// Takes a snapshot's next chunk. [`io::ErrorKind::InvalidData`] ends only the stream.

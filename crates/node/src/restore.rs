@@ -24,9 +24,8 @@ impl<T: Table> Restored<T> {
         Self(StoredCopy::<Restoring<T>>::default().map_state(|_| restoring))
     }
 
-    /// Settles what the table holds beyond the journal. Call it on the thread that loads.
+    /// Empties a table whose copy the journal has lost. Call it on the thread that loads.
     pub fn finish(mut self) -> io::Result<(StoredCopy<()>, T)> {
-        // The journal has lost the copy, and has been told so.
         if !self.is_consistent() {
             drop(self.0.clear());
             self.0.mark_damaged();
@@ -46,11 +45,12 @@ impl<T: Table> Replay for Restored<T> {
         self.0.mark_damaged();
     }
 
-    /// A durable table is never ahead of the journal's commit point, or behind its checkpoint,
-    /// unless one of the two has been damaged or replaced.
+    /// A durable table is never ahead of the journal's commit point, or behind its checkpoint, unless
+    /// one of the two has been damaged or replaced. A table that has failed says nothing about the
+    /// journal, which must be kept for the next start.
     fn is_consistent(&self) -> bool {
         let state = self.0.state();
-        !state.has_gap && state.kept <= self.0.commit()
+        state.table.is_err() || (!state.has_gap && state.kept <= self.0.commit())
     }
 }
 

@@ -46,6 +46,8 @@ pub enum Cause {
     File(FileName),
     /// [`Replay::replay`] refused an entry of the log. The copy is reset.
     Refused,
+    /// The copy was not [consistent](Replay::is_consistent), and is reset.
+    Inconsistent,
 }
 
 impl fmt::Display for Damage {
@@ -57,6 +59,9 @@ impl fmt::Display for Damage {
             }
             Cause::File(name) => write!(f, "{name} is missing or corrupt"),
             Cause::Refused => write!(f, "the log holds entries that cannot be replayed"),
+            Cause::Inconsistent => {
+                write!(f, "the log and the application's own files are of different ages")
+            }
         }?;
         let count = self.partitions.len();
         let listed = &self.partitions[..count.min(MAX_LISTED)];

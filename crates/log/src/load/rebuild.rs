@@ -97,7 +97,7 @@ impl<R: Replay> Rebuild<R> {
 
     pub fn check_consistency(&mut self) {
         if !self.copy.is_consistent() {
-            let cause = self.cause().unwrap_or(Cause::Refused);
+            let cause = self.cause().unwrap_or(Cause::Inconsistent);
             (self.copy, self.health) = (R::default(), Health::Reset(cause));
         }
     }
