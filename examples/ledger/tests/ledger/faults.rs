@@ -14,30 +14,44 @@ use rustix::termios::{Winsize, tcsetwinsize};
 use crate::load::{Load, text};
 use crate::site::{PATIENCE, Site, succeed};
 
+/// Its actives come back later after each kill, so no test kills it often.
 const VICTIM: u32 = 1;
+const CLERKS: u64 = 12;
 
 #[test]
-fn it_survives_kills_and_old_or_lost_files() {
+fn it_survives_kills_and_a_wiped_disk() {
     let site = &mut Site::start(3, 16);
-    let mut load = Load::new(site, 12);
-    let (data, state) = (site.cluster.data_dir(VICTIM), site.state_dir(VICTIM));
-    let [first, recent, aside] = ["first", "recent", "aside"].map(|it| site.folder.path().join(it));
-
-    load.during(site, "a kill", |site| assert!(!restart(site, || copy(&data, &first))));
+    let (mut load, data) = (Load::new(site, CLERKS), site.cluster.data_dir(VICTIM));
+    load.during(site, "a kill", |site| assert!(!restart(site, || ())));
     load.during(site, "a kill of all nodes", |site| {
         site.cluster.kill_all().unwrap();
         site.cluster.start_stopped().unwrap();
     });
+    load.during(site, "a wiped disk", |site| {
+        restart(site, || fs::remove_dir_all(&data).unwrap());
+    });
+    load.during(site, "a kill after catching up", |site| assert!(!restart(site, || ())));
+}
+
+#[test]
+fn it_survives_an_older_or_lost_state_beside_a_good_log() {
+    let site = &mut Site::start(3, 16);
+    let (mut load, state) = (Load::new(site, CLERKS), site.state_dir(VICTIM));
+    let backup = site.folder.path().join("backup");
+    load.during(site, "a backup", |site| assert!(!restart(site, || copy(&state, &backup))));
     load.during(site, "an older state that the log still covers", |site| {
-        assert!(!restart(site, || copy(&first.join("ledger"), &state)));
+        assert!(!restart(site, || copy(&backup, &state)));
     });
     load.during(site, "a state from before the log was trimmed", |site| {
         fill_until_trimmed(site);
-        assert!(restart(site, || {
-            copy(&data, &recent);
-            copy(&first.join("ledger"), &state);
-        }));
+        assert!(restart(site, || copy(&backup, &state)));
     });
+}
+
+#[test]
+fn it_restarts_from_a_trimmed_log_with_its_state_or_without() {
+    let site = &mut Site::start(3, 16);
+    let (mut load, state) = (Load::new(site, CLERKS), site.state_dir(VICTIM));
     load.during(site, "a kill after a trim", |site| {
         fill_until_trimmed(site);
         assert!(!restart(site, || ()));
@@ -47,30 +61,32 @@ fn it_survives_kills_and_old_or_lost_files() {
     load.during(site, "a lost state", |site| {
         assert!(restart(site, || fs::remove_dir_all(&state).unwrap()));
     });
-    load.during(site, "an older log beside a good state", |site| {
-        assert!(restart(site, || {
-            copy(&state, &aside);
-            copy(&recent, &data);
-            copy(&aside, &state);
-        }));
+}
+
+#[test]
+fn it_survives_an_older_or_lost_log_beside_a_good_state() {
+    let site = &mut Site::start(3, 16);
+    let mut load = Load::new(site, CLERKS);
+    let (data, state) = (site.cluster.data_dir(VICTIM), site.state_dir(VICTIM));
+    let [backup, aside] = ["backup", "aside"].map(|name| site.folder.path().join(name));
+    let keeping_the_state = |tamper: &dyn Fn()| {
+        copy(&state, &aside);
+        tamper();
+        copy(&aside, &state);
+    };
+    load.during(site, "a backup", |site| assert!(!restart(site, || copy(&data, &backup))));
+    load.during(site, "an older log", |site| {
+        assert!(restart(site, || keeping_the_state(&|| copy(&backup, &data))));
     });
-    load.during(site, "a lost log beside a good state", |site| {
-        assert!(restart(site, || {
-            copy(&state, &aside);
-            fs::remove_dir_all(&data).unwrap();
-            copy(&aside, &state);
-        }));
+    load.during(site, "a lost log", |site| {
+        assert!(restart(site, || keeping_the_state(&|| fs::remove_dir_all(&data).unwrap())));
     });
-    load.during(site, "a wiped disk", |site| {
-        restart(site, || fs::remove_dir_all(&data).unwrap());
-    });
-    load.during(site, "a kill after catching up", |site| assert!(!restart(site, || ())));
 }
 
 #[test]
 fn the_braidstream_program_manages_it() {
     let mut site = Site::start(4, 16);
-    let mut load = Load::new(&site, 12);
+    let mut load = Load::new(&site, CLERKS);
     load.during(&mut site, "status and top", |site| {
         assert!(site.manage("status").contains("16 partitions"));
         watch_top_until(site, "writes/s");
