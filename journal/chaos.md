@@ -40,7 +40,7 @@ The first model let a brief hold vanish at any step, so a node whose clock was a
 A second pass over each hold's requests cannot tell an expiry from a release that was in flight.
 So the time went into the one model: each seat carries the earliest and the latest end of its hold,
 and each step the span between its request and its reply. The old 40 ms holds could never show an
-end 100 ms early, so 3 holds in 7 of the long ones now last 0.1 to 10 s.
+end 100 ms early, so 3 in 7 of the long holds now last 0.1 to 10 s.
 
 The check is blind where the record is. A write of unknown outcome may end any timed hold, a stale
 read is never too late, and a slow reply widens the span.
@@ -145,3 +145,36 @@ where none is allowed.
 | 20 silent failures, 6 of the leader | 1,035 ms | 1,001 ms |
 | A rolling restart | 673 ms | |
 | No Raft leader | 164 ms | |
+
+## The rebuilt node
+
+These ran on a 32-core machine whose load average other work kept between 55 and 90. Each had 8 nodes,
+4,096 partitions and 80,000 requests/s, a third of the full rate. In the four that passed, every kind
+struck at least 3 times.
+
+| Commit | Seed | Faults | Requests | Changes/s | Result |
+|---|---|---|---|---|---|
+| ed44c6c | 1 | 5 | 1.8 M | 48,087 | **Failed**: an impostor took a live node's name. The fix was the next commit. |
+| ed44c6c | 2 | 8 | 3.8 M | 46,300 | **Stopped**: the harness found no free block of ports for the impostors. They now use the cluster's own. |
+| d8dd357, with that change | 1 | 52 | 19.4 M | 47,017 | Passed |
+| The same | 2 | 52 | 19.8 M | 45,984 | Passed |
+| be86c14 | 3 | 51 | 21.2 M | 46,810 | Passed |
+| be86c14 | 4 | 51 | 21.5 M | 46,804 | Passed |
+
+`chaos trials --count 8` passed on be86c14, with 6 nodes, 512 partitions and 40,000 requests/s. The
+longest gap was 95 ms after a kill, 964 ms after a silent failure and 110 ms in a rolling restart.
+
+| Promise | What these runs show |
+|---|---|
+| An acknowledged write is never lost or rolled back | Checked |
+| Replicas apply changes in order, and show no half snapshot | Checked, through stale reads and `verify` |
+| Linearizable requests, order on a connection, and the meaning of each error | Checked |
+| A hold lasts its time, and never returns | Checked |
+| A running node answers within 2 s | Checked, on one machine |
+| An old, empty or damaged disk catches up before it counts; a failed one stops its node | Checked |
+| Impostors and blank founders change nothing; nodes are added and removed | Checked |
+| Failover within 1 s, or 2 s if the failure is silent | Checked by the trials |
+| A stream's error ends only it, with one end message, and the others lag under 2 s | Not visible to clients: the stream tests |
+| A loading node refuses streams; a diverged replica is told the exact seqno | Only the outcome is visible: the stream tests |
+| A sick node or a noisy client costs the others little | Only the answers and the 2 s limit: `chaos sick` and the isolation tests |
+| Passwords, certificates, `WAIT`, and Valkey's exact replies | Not exercised |
