@@ -37,6 +37,7 @@ impl From<u32> for Tag {
 
 impl Application for Seats {
     type Table = Table;
+    const NAME: &str = "seats";
 
     fn open(&self, _: PartitionId) -> io::Result<Table> {
         Ok(Table::default())

@@ -10,6 +10,9 @@ use crate::{Request, UnixMillis};
 pub trait Application: Send + Sync + 'static {
     type Table: Table;
 
+    /// Marks its data folders, which other applications then refuse. It must never change.
+    const NAME: &str;
+
     /// Opens a partition's table while the node loads, whether or not the node holds a copy. It is
     /// empty, unless it [is durable](Table::IS_DURABLE).
     fn open(&self, partition: PartitionId) -> io::Result<Self::Table>;

@@ -19,6 +19,7 @@ struct Seqnos {
 
 impl Application for Disk {
     type Table = Seqnos;
+    const NAME: &str = "seqnos";
 
     fn open(&self, _: PartitionId) -> io::Result<Seqnos> {
         Ok(Seqnos { opened_at: self.0.ok_or(ErrorKind::PermissionDenied)?, applied: Vec::new() })

@@ -14,6 +14,7 @@ mod link_admission;
 mod link_thread;
 pub mod logging;
 pub mod memory;
+mod owner;
 mod port;
 mod process;
 mod simple_port;
@@ -79,6 +80,7 @@ async fn serve<A: Application, P: ClientPort>(
     credentials.follow_files(path, &config)?;
     let (transport, access) = (credentials.transport.clone(), credentials.access.clone());
     let folder = storage::open(&config)?;
+    owner::claim(&folder, &config.data_dir, A::NAME)?;
     let link_listener = braidstream_net::listen(config.link_listen())?;
     let (outbox, poller) = Poller::new()?;
     let (command_sender, commands) = mpsc::channel(MAX_QUEUED_COMMANDS);

@@ -31,6 +31,7 @@ pub struct Books {
 
 impl Application for Ledger {
     type Table = Books;
+    const NAME: &str = "ledger";
 
     fn open(&self, partition: PartitionId) -> io::Result<Books> {
         let mut books = Books::new(&self.0, partition);

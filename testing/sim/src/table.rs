@@ -52,6 +52,7 @@ impl<const DURABLE: bool> TableDisk<DURABLE> {
 
 impl<const DURABLE: bool> Application for TableDisk<DURABLE> {
     type Table = WatchedTable<DURABLE>;
+    const NAME: &str = "simulated seats";
 
     fn open(&self, partition: PartitionId) -> io::Result<Self::Table> {
         let file = &self.0[usize::from(partition)];

@@ -22,7 +22,7 @@ pub struct Connection {
     /// unread would reset the connection, and could cost the client that error.
     pub is_broken: bool,
     /// When the state began, or the first bytes of a request came.
-    since: Instant,
+    pub since: Instant,
 }
 
 pub enum State {
@@ -39,6 +39,10 @@ impl Connection {
     pub fn new(stream: Stream, place: Place, login: Option<Login>) -> Self {
         let (input, state, since) = (Vec::new(), State::Reading, Instant::now());
         Self { stream, place, login, input, state, is_broken: false, since }
+    }
+
+    pub fn await_answer(&mut self, request_bytes: usize) {
+        (self.state, self.since) = (State::Awaiting(request_bytes), Instant::now());
     }
 
     pub fn respond(&mut self, reply: Reply) {

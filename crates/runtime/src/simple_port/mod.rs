@@ -1,21 +1,24 @@
 //! A ready-made client port, for an application that needs no protocol of its own.
 
 mod connection;
+mod counters;
 mod server;
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread::JoinHandle;
+use std::time::Duration;
 
 use braidstream_cluster::Map;
 use braidstream_net::mailbox::Outbox;
 use braidstream_net::{Door, Poller};
-use braidstream_node::Answer;
+use braidstream_node::{Answer, Request};
 use braidstream_replication::PartitionId;
 use parking_lot::Mutex;
 
+use self::counters::Counters;
 use self::server::{Message, Server};
+use crate::admin::ClientActivity;
 use crate::{ClientPort, PortContext};
 
 /// Where a request goes.
@@ -40,15 +43,15 @@ pub type Router = fn(&[&[u8]], usize) -> Result<Route, String>;
 /// and must append a string or an error as its reply.
 pub struct SimplePort {
     outbox: Outbox<Message>,
-    connections: Arc<AtomicU64>,
+    counters: Arc<Mutex<Counters>>,
     running: Mutex<Option<(Door, JoinHandle<()>)>>,
 }
 
 impl SimplePort {
     pub fn open(context: PortContext, router: Router) -> io::Result<Self> {
         let (outbox, poller) = Poller::new()?;
-        let connections = Arc::default();
-        let server = Server::new(&context, router, outbox.clone(), Arc::clone(&connections));
+        let counters = Arc::default();
+        let server = Server::new(&context, router, outbox.clone(), Arc::clone(&counters));
         let serve = move || {
             if let Err(error) = server.run(poller) {
                 crate::logging::finish(format!("error: the client port failed: {error}\n"));
@@ -61,7 +64,7 @@ impl SimplePort {
             Door::open(context.listener, context.config.max_connections, move |socket, place| {
                 arrivals.send(Message::Accepted(socket, place));
             })?;
-        Ok(Self { outbox, connections, running: Mutex::new(Some((door, thread))) })
+        Ok(Self { outbox, counters, running: Mutex::new(Some((door, thread))) })
     }
 }
 
@@ -75,7 +78,15 @@ impl ClientPort for SimplePort {
     }
 
     fn connections(&self) -> u64 {
-        self.connections.load(Relaxed)
+        self.counters.lock().connections
+    }
+
+    fn activity(&self) -> ClientActivity {
+        self.counters.lock().activity.clone()
+    }
+
+    fn note_slow(&self, _: Request, _: &[u8], _: Duration) {
+        self.counters.lock().activity.slow_requests += 1;
     }
 
     fn stop(&self) {

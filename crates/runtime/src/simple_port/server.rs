@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use braidstream_cluster::Map;
@@ -12,9 +11,11 @@ use braidstream_net::{ClientAccess, Place, Poller, Stream};
 use braidstream_node::{Answer, Refusal, Reply, Request, RequestBatch, Ticket, shard_of};
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
+use parking_lot::Mutex;
 use slab::Slab;
 
 use super::connection::{Connection, State};
+use super::counters::Counters;
 use super::{Route, Router};
 use crate::admin::framing::{MAX_WORDS, ParseError, parse_request, put_error, put_string};
 use crate::{AdminAnswer, Gateway, PortContext};
@@ -43,7 +44,7 @@ pub struct Server {
     outbox: Outbox<Message>,
     map: Map,
     connections: Slab<Connection>,
-    connection_count: Arc<AtomicU64>,
+    counters: Arc<Mutex<Counters>>,
     /// The connections that may have something to do.
     ready: BTreeSet<usize>,
     /// The sum of the connections' `request_bytes`.
@@ -56,7 +57,7 @@ impl Server {
         context: &PortContext,
         router: Router,
         outbox: Outbox<Message>,
-        connection_count: Arc<AtomicU64>,
+        counters: Arc<Mutex<Counters>>,
     ) -> Self {
         Self {
             router,
@@ -66,7 +67,7 @@ impl Server {
             outbox,
             map: Map::default(),
             connections: Slab::new(),
-            connection_count,
+            counters,
             ready: BTreeSet::new(),
             held_bytes: 0,
             stop_by: None,
@@ -87,7 +88,7 @@ impl Server {
                 self.held_bytes = self.connections.iter().map(|(_, it)| it.request_bytes()).sum();
             }
             std::mem::take(&mut self.ready).into_iter().for_each(|id| self.take_turn(id));
-            self.connection_count.store(self.connections.len() as u64, Relaxed);
+            self.counters.lock().connections = self.connections.len() as u64;
         }
         Ok(())
     }
@@ -102,7 +103,10 @@ impl Server {
             Message::Answers(answers) => {
                 for Answer { request, outcome } in answers {
                     let reply = outcome.unwrap_or_else(|refusal| self.explain(request, refusal));
-                    self.answer(request.ticket.connection as usize, reply);
+                    let id = request.ticket.connection as usize;
+                    let time = self.connections[id].since.elapsed();
+                    self.counters.lock().activity.request_times.record(time, 1);
+                    self.answer(id, reply);
                 }
             }
             Message::AdminReply(id, reply) => self.answer(id, reply),
@@ -123,11 +127,15 @@ impl Server {
     }
 
     fn answer(&mut self, id: usize, reply: Reply) {
-        let connection = &mut self.connections[id];
-        self.held_bytes -= connection.request_bytes();
-        connection.respond(reply);
-        self.held_bytes += connection.request_bytes();
+        self.held_bytes -= self.connections[id].request_bytes();
+        self.respond(id, reply);
+        self.held_bytes += self.connections[id].request_bytes();
         self.ready.insert(id);
+    }
+
+    fn respond(&mut self, id: usize, reply: Reply) {
+        self.counters.lock().note_reply(&reply.bytes);
+        self.connections[id].respond(reply);
     }
 
     /// A turn starts one request, or reads or writes once.
@@ -157,8 +165,8 @@ impl Server {
             Ok((words, length)) => {
                 connection.input = input[length..].to_vec();
                 match self.dispatch(id, &words, &input[..length]) {
-                    Some(reply) => self.connections[id].respond(reply),
-                    None => self.connections[id].state = State::Awaiting(length),
+                    Some(reply) => self.respond(id, reply),
+                    None => self.connections[id].await_answer(length),
                 }
                 return true;
             }
@@ -175,7 +183,7 @@ impl Server {
             Err(ParseError::Malformed) => "ERR a request must be an array of strings".into(),
         };
         connection.is_broken = true;
-        connection.respond(error(&problem));
+        self.respond(id, error(&problem));
         true
     }
 

@@ -11,8 +11,9 @@ use braidstream_runtime::admin::Usage;
 use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
 use rustix::termios::{Winsize, tcsetwinsize};
 
+use crate::client::number;
 use crate::load::{Load, text};
-use crate::site::{PATIENCE, Site, succeed};
+use crate::site::{PATIENCE, Site, braidstream, succeed};
 
 /// Its actives come back later after each kill, so no test kills it often.
 const VICTIM: u32 = 1;
@@ -108,6 +109,28 @@ fn the_braidstream_program_manages_it() {
         assert_eq!(kept.actives + kept.replicas, 16);
     });
     assert!(site.cluster.stop(VICTIM, PATIENCE).unwrap().success());
+}
+
+#[test]
+fn a_start_that_goes_wrong_loses_nothing() {
+    let site = &mut Site::start(1, 4);
+    assert_eq!(site.client().call(&[b"DEPOSIT", b"b", b"a", b"7"]).map(number), Some(7));
+    site.cluster.kill(0).unwrap();
+
+    let seats =
+        braidstream(site.folder.path(), "node --config node0/config.toml").output().unwrap();
+    assert!(String::from_utf8_lossy(&seats.stderr).contains(r#"the application "ledger""#));
+
+    let file = fs::read_dir(site.state_dir(0)).unwrap().next().unwrap().unwrap().path();
+    let good = fs::read(&file).unwrap();
+    fs::write(&file, "not a database").unwrap();
+    site.cluster.start(0).unwrap();
+    let ended = site.cluster.wait_healthy(PATIENCE).unwrap_err().to_string();
+    assert!(ended.contains("cannot open"), "{ended}");
+
+    fs::write(&file, good).unwrap();
+    site.cluster.start(0).unwrap();
+    assert_eq!(site.client().balance("b", "a"), 7);
 }
 
 /// Kills the victim, tampers, and starts it again. Returns whether it found its copies damaged.

@@ -47,7 +47,9 @@ fn passwords_bad_requests_and_limits() {
     assert_eq!(client.call(&[b"STATEMENT", b"b", b"s"]).unwrap(), Ok(text));
 
     refuses(&mut log_in(), &[b"BALANCE", b"b", b"a"], "ERR max number of clients");
-    site.manage("status");
+    let seen = site.node_status(0).clients;
+    assert_eq!([seen.error_replies["NOAUTH"], seen.error_replies["OTHER"]], [2, 1]);
+    assert_eq!(seen.request_times.count(), 504);
 
     refuses(&mut client, &[b"FILE", b"b", b"s", &vec![0; 8 << 20]], "ERR a request may have");
     assert!(client.receive().is_err());

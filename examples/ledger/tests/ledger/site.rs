@@ -81,7 +81,7 @@ impl Site {
 }
 
 /// Cargo tells a test only of its own package's programs, and puts the others beside them.
-fn braidstream(folder: &Path, line: &str) -> Command {
+pub fn braidstream(folder: &Path, line: &str) -> Command {
     let mut command = Command::new(Path::new(LEDGER).with_file_name("braidstream"));
     command.current_dir(folder).args(line.split(' '));
     command
