@@ -18,6 +18,8 @@ use crate::port::stopwatch::Stopwatch;
 
 /// Each reply moves the estimate of a reply's size this fraction of the way to its own.
 const ESTIMATE_STEP: usize = 16;
+/// A longer reply is sent from the buffer that it came in, by a write of its own.
+const MAX_COPIED_REPLY_BYTES: usize = 128 << 10;
 /// Reading the clock costs a fifth of what a plain request does.
 const REQUESTS_PER_CLOCK_READ: usize = 8;
 
@@ -100,23 +102,27 @@ impl Connection {
 
     pub fn handle_reply(&mut self, ticket: Ticket, reply: Reply, dispatch: &mut Dispatch) {
         let (connection, sequence) = (ticket.connection as usize, ticket.sequence);
-        let (reservation, reply) = (reply.reservation, &reply.bytes[..]);
-        let is_open = self.socket.is_some();
-        let is_part = self.session.is_gathering(sequence);
-        let passed_on = if is_open && !is_part { reply } else { &[] };
-        let Some(request_bytes) = self.output.fill(sequence, passed_on) else {
+        let (Reply { bytes: mut reply, reservation }, is_open) = (reply, self.socket.is_some());
+        let (is_part, length) = (self.session.is_gathering(sequence), reply.len());
+        let passed_on = if is_open && !is_part { &reply[..] } else { &[] };
+        dispatch.counters.errors.count_reply(passed_on);
+        let reservation = reservation.filter(|_| !passed_on.is_empty());
+        let filled = match passed_on.len() > MAX_COPIED_REPLY_BYTES {
+            true => self.output.fill_whole(sequence, std::mem::take(&mut reply).into_vec()),
+            false => self.output.fill(sequence, passed_on),
+        };
+        let Some(request_bytes) = filled else {
             return tracing::error!("the node answered a request twice");
         };
-        if let Some(reservation) = reservation.filter(|_| !passed_on.is_empty()) {
+        if let Some(reservation) = reservation {
             self.output.keep(sequence, *reservation);
         }
         dispatch.mark_answered(request_bytes);
-        dispatch.counters.errors.count_reply(passed_on);
         self.reply_estimate -= self.reply_estimate / ESTIMATE_STEP;
-        self.reply_estimate += reply.len() / ESTIMATE_STEP;
+        self.reply_estimate += length / ESTIMATE_STEP;
         if is_open && is_part {
             let mut sink = Sink { dispatch, output: &mut self.output, connection };
-            self.session.gather(sequence, reply, &mut sink);
+            self.session.gather(sequence, &reply, &mut sink);
         }
     }
 
@@ -183,10 +189,7 @@ impl Connection {
     pub fn settle(&mut self, is_stopping: bool, dispatch: &mut Dispatch) {
         self.stopwatch.stop(&self.output, &mut dispatch.counters.request_times, dispatch.now);
         let Some(socket) = &mut self.socket else { return };
-        let Ok(count) = socket.write(self.output.sendable(), dispatch.now) else {
-            return self.close();
-        };
-        self.output.mark_sent(count);
+        let Ok(count) = socket.send(&mut self.output, dispatch.now) else { return self.close() };
         dispatch.counters.bytes_written += count as u64;
         self.session.usage.buffers.bytes_written += count as u64;
         Backlog::count(&mut self.backlog, count);
@@ -347,6 +350,19 @@ impl Socket {
         // Trusting a short read saves the second system call that would only say `WouldBlock`.
         self.readable = count == buffer.len() || (self.hung_up && !self.ended);
         Ok(count)
+    }
+
+    /// Writes until the socket is full or nothing is left, and returns how much it took.
+    fn send(&mut self, output: &mut Output, now: Instant) -> io::Result<usize> {
+        let mut total = 0;
+        loop {
+            let count = self.write(output.sendable(), now)?;
+            output.mark_sent(count);
+            total += count;
+            if self.full_since.is_some() || output.sendable().is_empty() {
+                return Ok(total);
+            }
+        }
     }
 
     /// Returns how much the socket took. Unless that is all, `full_since` is set.

@@ -13,6 +13,8 @@ enum Place {
     Awaited(usize),
     /// The reply waits in this part of `parked` for earlier ones.
     Parked(Range<usize>),
+    /// It waits in the buffer that it came in.
+    Whole(Vec<u8>),
 }
 
 #[derive(Default)]
@@ -25,7 +27,12 @@ pub(crate) struct Output {
     parked: Vec<u8>,
     /// How much of `parked` is still referred to.
     parked_bytes: usize,
-    /// Replies in order, of which the socket has taken the first `sent` bytes.
+    /// The size of the replies that wait whole.
+    whole_bytes: usize,
+    /// Replies in order: the buffers in `ahead`, which end with a long reply, and then `ordered`.
+    /// The socket has taken `sent` bytes of the first.
+    ahead: VecDeque<Vec<u8>>,
+    ahead_bytes: usize,
     ordered: Vec<u8>,
     sent: usize,
     /// The reservations of large replies: of parked ones by sequence number, and of those in
@@ -77,12 +84,23 @@ impl Output {
         Some(request_bytes)
     }
 
+    /// Like [`Self::fill`], for a reply that is too long to copy on a shared thread.
+    pub fn fill_whole(&mut self, sequence: u32, reply: Vec<u8>) -> Option<usize> {
+        let place = self.places.get_mut(sequence.wrapping_sub(self.first) as usize)?;
+        let Place::Awaited(request_bytes) = *place else { return None };
+        self.awaited_bytes -= request_bytes;
+        self.whole_bytes += reply.len();
+        *place = Place::Whole(reply);
+        self.release_parked();
+        Some(request_bytes)
+    }
+
     /// Keeps the reservation of the reply that was just filled in, until that has been sent.
     pub fn keep(&mut self, sequence: u32, reservation: Reservation) {
         if (sequence.wrapping_sub(self.first) as usize) < self.places.len() {
             self.parked_reservations.insert(sequence, reservation);
         } else {
-            let end = self.total_sent + self.sendable().len() as u64;
+            let end = self.total_sent + self.ordered_bytes() as u64;
             self.ordered_reservations.push_back((end, reservation));
         }
     }
@@ -100,21 +118,29 @@ impl Output {
         self.awaited_bytes
     }
 
+    /// What to write next. There may be more once that has been sent.
     pub fn sendable(&self) -> &[u8] {
-        &self.ordered[self.sent..]
+        &self.ahead.front().unwrap_or(&self.ordered)[self.sent..]
     }
 
     /// Reply bytes that the socket has not taken, in order or not.
     pub fn unsent_bytes(&self) -> usize {
-        self.sendable().len() + self.parked_bytes
+        self.ordered_bytes() + self.parked_bytes + self.whole_bytes
+    }
+
+    fn ordered_bytes(&self) -> usize {
+        self.ahead_bytes + self.ordered.len() - self.sent
     }
 
     pub fn mark_sent(&mut self, count: usize) {
         self.sent += count;
         self.total_sent += count as u64;
         while self.ordered_reservations.pop_front_if(|it| it.0 <= self.total_sent).is_some() {}
+        if self.ahead.pop_front_if(|first| first.len() == self.sent).is_some() {
+            self.ahead_bytes -= std::mem::take(&mut self.sent);
+        }
         // Moving the rest down only when it is the smaller half keeps the cost linear.
-        if self.sent >= self.ordered.len() - self.sent {
+        if self.ahead.is_empty() && self.sent >= self.ordered.len() - self.sent {
             self.ordered.drain(..self.sent);
             self.sent = 0;
         }
@@ -123,17 +149,18 @@ impl Output {
     /// Frees every reply's bytes and keeps the places, for a connection that has closed.
     pub fn discard(&mut self) {
         for place in &mut self.places {
-            if let Place::Parked(range) = place {
-                *range = 0..0;
+            if !matches!(place, Place::Awaited(_)) {
+                *place = Place::Parked(0..0);
             }
         }
+        (self.ahead, self.ahead_bytes, self.whole_bytes) = Default::default();
         (self.parked, self.parked_bytes) = (Vec::new(), 0);
         (self.ordered, self.sent) = (Vec::new(), 0);
         (self.parked_reservations, self.ordered_reservations) = Default::default();
     }
 
     pub fn allocated_bytes(&self) -> usize {
-        self.ordered.capacity() + self.parked.capacity()
+        self.ordered.capacity() + self.parked.capacity() + self.ahead_bytes + self.whole_bytes
     }
 
     pub fn shrink(&mut self) {
@@ -147,9 +174,20 @@ impl Output {
     }
 
     fn release_parked(&mut self) {
-        while let Some(Place::Parked(range)) = self.places.front() {
-            self.ordered.extend_from_slice(&self.parked[range.clone()]);
-            self.parked_bytes -= range.len();
+        while let Some(place) = self.places.front_mut() {
+            match place {
+                Place::Awaited(_) => break,
+                Place::Parked(range) => {
+                    self.ordered.extend_from_slice(&self.parked[range.clone()]);
+                    self.parked_bytes -= range.len();
+                }
+                Place::Whole(reply) => {
+                    self.whole_bytes -= reply.len();
+                    self.ahead_bytes += self.ordered.len() + reply.len();
+                    let buffers = [&mut self.ordered, reply].map(std::mem::take);
+                    self.ahead.extend(buffers.into_iter().filter(|buffer| !buffer.is_empty()));
+                }
+            }
             let sequence = self.first;
             self.advance();
             if let Some(reservation) = self.parked_reservations.remove(&sequence) {
@@ -199,7 +237,11 @@ mod tests {
             }
             if awaited.len() > 20 {
                 let (sequence, size, reply) = awaited.swap_remove(random.random_range(0..20));
-                assert_eq!(output.fill(sequence, &reply), Some(size));
+                let filled = match size % 11 {
+                    0 => output.fill_whole(sequence, reply),
+                    _ => output.fill(sequence, &reply),
+                };
+                assert_eq!(filled, Some(size));
                 assert_eq!(output.fill(sequence, b"again"), None);
             }
             let taken = output.sendable().len().min(random.random_range(0..40));
@@ -210,7 +252,10 @@ mod tests {
         for (sequence, _, reply) in awaited {
             output.fill(sequence, &reply);
         }
-        received.extend_from_slice(output.sendable());
+        while output.unsent_bytes() > 0 {
+            received.extend_from_slice(output.sendable());
+            output.mark_sent(output.sendable().len());
+        }
         assert!(received == expected);
     }
 }
