@@ -2,6 +2,7 @@
 
 mod application;
 pub mod commands;
+mod cpu_timer;
 pub mod port;
 pub mod resp;
 pub mod table;

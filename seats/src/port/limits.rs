@@ -35,7 +35,7 @@ pub const NEGLIGIBLE_WAIT: Duration = Duration::from_millis(25);
 pub const THREAD_REQUESTS: usize = 32 << 10;
 pub const THREAD_REQUEST_BYTES: usize = 64 << 20;
 /// One connection may have open this fraction of what is left of the reserve.
-pub const RESERVE_SHARES: usize = 16;
+pub const RESERVE_SHARES: usize = 128;
 /// When a thread's connections hold more memory than this, the one with the most is closed.
 pub const THREAD_BUFFER_BYTES: usize = 1 << 30;
 /// Buffers shrink back to this when they are no longer needed.

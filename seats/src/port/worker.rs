@@ -13,6 +13,7 @@ use mio::{Interest, Token};
 use slab::Slab;
 
 use crate::Tag;
+use crate::cpu_timer::CpuTimer;
 use crate::port::acceptor::Admission;
 use crate::port::connection::Connection;
 use crate::port::dispatch::Dispatch;
@@ -86,9 +87,13 @@ pub(crate) struct Worker {
     /// Those that wanted one while the node had no room, longest wait first.
     starved: BTreeMap<u64, usize>,
     starvations: u64,
-    /// Those that want one after a long turn, least debt first. One of them goes in each round, so
-    /// that the others wait for one long turn, however many connections have them.
+    /// Those that want one after a long turn, least debt first. The others wait for one long turn,
+    /// however many connections have them.
     overspent: Debtors,
+    /// After a long turn, the other connections get as much time, until this.
+    next_long_turn: Instant,
+    /// Started before this round's turns, and again after each long one.
+    cpu: CpuTimer,
     /// Connections to settle at the end of this round. That makes one write of all their replies.
     touched: Vec<usize>,
     /// Those whose replies are being held back.
@@ -110,6 +115,8 @@ impl Worker {
             starved: BTreeMap::new(),
             starvations: 0,
             overspent: BinaryHeap::new(),
+            next_long_turn: Instant::now(),
+            cpu: CpuTimer::start(),
             touched: Vec::new(),
             buffer_bytes: 0,
             scratch: vec![0; READ_BYTES].into(),
@@ -135,10 +142,13 @@ impl Worker {
     }
 
     fn wait(&mut self) {
-        let has_work = !self.ready.is_empty()
-            || !self.overspent.is_empty()
-            || (!self.starved.is_empty() && self.dispatch.has_room());
-        let deadline = if has_work { self.dispatch.now } else { self.next_sweep };
+        let has_work =
+            !self.ready.is_empty() || (!self.starved.is_empty() && self.dispatch.has_room());
+        let deadline = match (has_work, self.overspent.is_empty()) {
+            (true, _) => self.dispatch.now,
+            (false, true) => self.next_sweep,
+            (false, false) => self.next_long_turn,
+        };
         self.poller
             .wait(deadline, self.dispatch.holdback.release())
             .expect("cannot poll the clients");
@@ -235,20 +245,34 @@ impl Worker {
     }
 
     fn give_turns(&mut self) {
+        if self.ready.is_empty() && self.starved.is_empty() && self.overspent.is_empty() {
+            return;
+        }
+        self.cpu = CpuTimer::start();
         while self.dispatch.has_room()
             && let Some((_, index)) = self.starved.pop_first()
         {
             self.give_turn(index);
         }
-        self.ready.extend(self.overspent.pop().map(|Reverse((_, index))| index));
         while let Some(index) = self.ready.pop_front() {
-            if self.entries[index].connection.has_share(&self.dispatch) {
-                self.give_turn(index);
-            } else {
-                self.starvations += 1;
-                self.starved.insert(self.starvations, index);
-                self.entries[index].starvation = Some(self.starvations);
-            }
+            self.offer_turn(index);
+        }
+        // Many of these turns are quick after all.
+        let until = Instant::now() + TURN_TIME;
+        while (self.next_long_turn..until).contains(&Instant::now())
+            && let Some(Reverse((_, index))) = self.overspent.pop()
+        {
+            self.offer_turn(index);
+        }
+    }
+
+    fn offer_turn(&mut self, index: usize) {
+        if self.entries[index].connection.has_share(&self.dispatch) {
+            self.give_turn(index);
+        } else {
+            self.starvations += 1;
+            self.starved.insert(self.starvations, index);
+            self.entries[index].starvation = Some(self.starvations);
         }
     }
 
@@ -257,10 +281,14 @@ impl Worker {
         (entry.is_queued, entry.starvation) = (false, None);
         let started = Instant::now();
         entry.connection.take_turn(index, started, &mut self.scratch, &mut self.dispatch);
-        let time = started.elapsed();
+        let mut time = started.elapsed();
+        if time > TURN_TIME {
+            time = time.min(std::mem::replace(&mut self.cpu, CpuTimer::start()).elapsed());
+        }
         entry.has_overspent = time > TURN_TIME;
         if entry.has_overspent {
             entry.debt += time;
+            self.next_long_turn = started + 2 * time;
         }
         self.touch(index);
     }

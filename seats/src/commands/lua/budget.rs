@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use rustix::time::{ClockId, clock_gettime};
+use crate::cpu_timer::CpuTimer;
 
 const MAX_CPU_TIME: Duration = Duration::from_millis(50);
 
@@ -64,19 +64,5 @@ impl Budget {
 
     pub(super) fn is_exhausted(&self) -> bool {
         self.is_exhausted.get()
-    }
-}
-
-/// Measures this thread's CPU time, so that a paused or starved process fails no harmless script.
-#[derive(Clone, Copy)]
-pub(super) struct CpuTimer(Duration);
-
-impl CpuTimer {
-    pub fn start() -> Self {
-        Self(Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default())
-    }
-
-    pub fn elapsed(self) -> Duration {
-        Self::start().0.saturating_sub(self.0)
     }
 }

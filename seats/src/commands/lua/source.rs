@@ -6,9 +6,9 @@ use std::time::Duration;
 use mlua::ffi::{self, lua_State};
 use mlua::{Function, Lua, LuaOptions, RegistryKey, StdLib, Table};
 
-use super::budget::CpuTimer;
 use super::sandbox::root_cause;
 use crate::commands::Refusal;
+use crate::cpu_timer::CpuTimer;
 
 const C_CHUNK_NAME: &CStr = c"@user_script";
 pub(super) const CHUNK_NAME: &str = "@user_script";
