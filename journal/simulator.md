@@ -65,6 +65,46 @@ Adding, removing and cancelling are now also drawn as a group.
 sync, so the write after healing timed out with no fault left. With so short a limit, that write now
 runs at 1 ms a hop and a sync. The faults, the load and the demand to converge did not change.
 
+## Driving the node's own steps
+
+The simulator first had its own copy of the data thread's turn, which could drift from the real one.
+It now calls `Node::step` and the shards' `next_job`, `run` and `finish`, and checks from inside the
+host's callbacks.
+
+Tables are no longer at hand when a commit point moves. Asking for them with `Node::visit` sends the
+waiting changes early, and so hides the very delay that is under test. So a wrapper notes each table's
+seqno, and its keys are checked after every job. Visits are kept, at every commit in half of the
+seeds, because only they show a table that is behind.
+
+A job that has run borrows its thread's workspace. A slow job therefore waits with its table, and runs
+at the moment when it ends. Nothing else can touch that table meanwhile, so this differs only in when
+a reply's memory is reserved.
+
+The first 40,000 seeds found five faults in the new node:
+
+| Fault | Seen in | Fix |
+|---|---|---|
+| With durable tables, closed gates and redos waited for the journal's sync. A slow disk left requests unanswered. | 10 seeds of 600 | Only work, and gates that let requests in, wait. |
+| On the active, a stale read passed its connection's failed `SET NX`. That was redone in the next term and succeeded, so the pipeline wrote and then read the old value. | 1 of 8,000 | An open gate serves no stale read. |
+| A corrupt journal ended in records that were later rolled back. The durable table was past them, so they were taken as committed. | 1 of 8,000 | Commits are journaled before a durable table applies them. |
+| A checkpoint dropped a deletion that the durable table had yet to carry out, so a sound disk loaded as damaged. | 4 of 40,000 | The checkpoint waits for that table's sync too. |
+| Loading replayed a killed process's unsynced frame into a durable table, and lost power before it synced the frame. | 1 of 5,000 | The last run is synced before it is replayed. |
+
+For the stale read, the shard could instead have waited until the node had taken its results. But a
+stale read that waits becomes such a result itself, so under load none would be served directly.
+For the corrupt journal, trusting a table less after damage was not enough: a lost last frame looks
+like a torn write, and an old journal looks sound.
+
+The checks had faults of their own:
+
+- Unknown outcomes were given to changes by first fit. A transaction could fit two increments and take
+  the wrong one. They are now matched exactly, and each change still needs a request of its own.
+- Order was demanded among all requests to one node, which was then one queue. It is now demanded of
+  each connection, of reads as well as writes, and in both directions.
+- The check of H3 started one clock for a partition. The node rightly starts one for each peer.
+- The sick seeds expected a lone survivor of three to depose the dead. It cannot, and nor could Raft.
+- A sync that was drawn slow could outlast the healing. The cluster is now not at rest until it ends.
+
 ## A second reading of the election rule
 
 [elections.md](elections.md) departs from F7 in three places. All three hold:

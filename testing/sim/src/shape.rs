@@ -85,7 +85,7 @@ impl Shape {
             socket_bytes: dice.pick(&[64, 512, 64 << 10]),
             network_delay: dice.pick(&[1, 3, 8, if is_mild { 8 } else { 30 }]),
             sync_delay: dice.pick(&[1, 4, 15, if is_mild { 15 } else { 50 }]),
-            queue_delay: dice.pick(&[0, 1, 1, 5]),
+            queue_delay: dice.pick(&[0, 1, 1, 5, if is_mild { 5 } else { 20 }]),
             quick_job_nanos: dice.pick(&[1_000, 600_000]),
             slow_job_percent: dice.pick(&[0, 2, 10]),
             slow_job_time: dice.pick(&[5, 20, if is_mild { 20 } else { 150 / pace }]),
