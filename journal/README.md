@@ -13,6 +13,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | Design | [prior-art](prior-art.md) | What we took from production systems, and where we depart |
 | | [stream-protocol](stream-protocol.md) | Refusals are ends, the map is the election query, snapshots hold only committed state |
 | | [catch-up](catch-up.md) | Send changed items and tombstones, not the log |
+| | [embedding](embedding.md) | An application is a table and a router, and a table on disk follows the log |
 | | [tail](tail.md) | A consumer is a replicator that counts for nothing |
 | Control | [elections](elections.md) | When an election may be decided |
 | | [failure-detection](failure-detection.md) | Telling a dead node from a slow one |

@@ -73,6 +73,7 @@ impl<T: Table> Admin<T> {
             }
             Request::Operate(operation) => self.operate(operation).await?,
             Request::Mark { token, partitions } => {
+                T::digest_mark(token).context("its application has no digests to compare")?;
                 let mut partitions = self.checked(partitions)?;
                 let marked = call(&self.outbox, move |node, _| {
                     partitions.retain(|&partition| node.mark_for_digest(partition, token));

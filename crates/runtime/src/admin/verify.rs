@@ -66,6 +66,7 @@ impl Admin {
     pub fn verify(&self, mut progress: impl FnMut(usize, usize)) -> Result<Verification> {
         let mut status = self.status()?;
         ensure!(status.map.is_bootstrapped(), "{}", status.problems.join("; "));
+        self.check_support(&status)?;
         let mut verification = Verification::default();
         let mut queue: VecDeque<_> = status.map.partitions().map(|(id, _)| (id, 1)).collect();
         while !queue.is_empty() {
@@ -90,6 +91,20 @@ impl Admin {
             }
         }
         Ok(verification)
+    }
+
+    /// Fails if no node takes a request for marks, as when the application has no digests.
+    fn check_support(&self, status: &ClusterStatus) -> Result<()> {
+        let request = Request::Mark { token: 0, partitions: Vec::new() };
+        let up = status.nodes.iter().filter(|node| answers(status, node.id));
+        let mut taken = Ok(Vec::<PartitionId>::new());
+        for address in up.filter_map(|node| status.address_of(node.id)) {
+            taken = self.call(&address, &request, SLOW_TIMEOUT);
+            if taken.is_ok() {
+                break;
+            }
+        }
+        taken.map(drop)
     }
 
     fn compare(

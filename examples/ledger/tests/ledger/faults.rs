@@ -91,6 +91,8 @@ fn the_braidstream_program_manages_it() {
     load.during(&mut site, "status and top", |site| {
         assert!(site.manage("status").contains("16 partitions"));
         watch_top_until(site, "writes/s");
+        let refusal = site.command("verify").output().unwrap().stderr;
+        assert!(String::from_utf8_lossy(&refusal).contains("no digests"));
     });
     load.during(&mut site, "a drain", |site| {
         site.manage("drain 2");

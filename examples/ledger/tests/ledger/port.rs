@@ -1,5 +1,6 @@
 //! What a client of the ready-made port meets.
 
+use std::io::ErrorKind;
 use std::process::Command;
 
 use braidstream_runtime::admin::framing::write_request;
@@ -60,4 +61,28 @@ fn passwords_bad_requests_and_limits() {
     let mut check = Command::new(LEDGER);
     check.args(["node", "--check", "--config"]).arg(site.cluster.folder().config_path(0));
     assert!(succeed(check).starts_with("node 0 of cluster"));
+}
+
+#[test]
+fn unfinished_requests_are_bounded_and_then_dropped() {
+    let site = Site::start(1, 4);
+    let (address, password) = (site.cluster.client_address(0), site.password());
+    let large: [&[u8]; 4] = [b"FILE", b"b", b"s", &vec![7; 1_000_000]];
+    let mut request = Vec::new();
+    write_request(&mut request, &large).unwrap();
+    let begin = |_| {
+        let mut connection = Connection::open(&address, &site.tls()).unwrap();
+        connection.call(&[b"AUTH", password.as_bytes()]).unwrap().unwrap();
+        connection.send_bytes(&request[..request.len() - 1]);
+        connection
+    };
+    let stalled: Vec<_> = (0..160).map(begin).collect();
+    assert_eq!(site.client().balance("b", "a"), 0);
+
+    let ends = stalled.into_iter().map(|mut connection| connection.receive());
+    let (refused, closed): (Vec<_>, Vec<_>) = ends.partition(Result::is_ok);
+    assert!(refused.iter().flatten().all(|reply| is_error(reply, "TRYAGAIN")));
+    assert!(closed.iter().all(|end| end.as_ref().unwrap_err().kind() != ErrorKind::WouldBlock));
+    assert!((1..=135).contains(&closed.len()), "it held {} requests of 1 MB", closed.len());
+    site.client().insist(&large).unwrap();
 }

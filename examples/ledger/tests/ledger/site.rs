@@ -88,7 +88,7 @@ pub fn braidstream(folder: &Path, line: &str) -> Command {
 }
 
 pub fn succeed(mut command: Command) -> String {
-    let output = command.output().expect("build the whole workspace first");
+    let output = command.output().expect("run `cargo build` first");
     assert!(output.status.success(), "{command:?}: {output:?}");
     String::from_utf8(output.stdout).unwrap()
 }
