@@ -34,6 +34,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [dead-node-reminders](dead-node-reminders.md) | Telling libraries about a dead node |
 | | [lua](lua.md) | Sandboxed, bounded scripts |
 | Operations | [status-and-verify](status-and-verify.md) | Status and verify run in the client |
+| | [monitoring](monitoring.md) | Time requests by the turn, and sample keys by the second |
 | | [access](access.md) | Two passwords, certificates that name a node, reloading, and full ports |
 | | [tls-provider](tls-provider.md) | aws-lc-rs |
 | Checking | [simulator](simulator.md) | How the simulator judges a run |
