@@ -54,3 +54,6 @@ checked their answers throughout. These are the kernel's peaks for each process,
 
 redb's cache is 8 MiB of that. With the default 4,096 partitions and 360 MB of statements, the nodes had 186 to 204 MiB resident,
 and a checkpoint took 4 KiB for each partition.
+
+With mimalloc's huge pages off (`MIMALLOC_ALLOW_THP=0`), the highest peak of one run was 151 MB. That did not earn the ledger an
+allocator setting of its own.
