@@ -142,7 +142,16 @@ impl braidstream_node::Table for Table {
 
     #[inline]
     fn memory_bytes(&self) -> u64 {
-        Table::memory_bytes(self) as u64
+        (Table::memory_bytes(self) - Table::tombstone_bytes(self)) as u64
+    }
+
+    #[inline]
+    fn tombstone_bytes(&self) -> u64 {
+        Table::tombstone_bytes(self) as u64
+    }
+
+    fn compact(&mut self) -> bool {
+        Table::compact(self)
     }
 
     #[inline]

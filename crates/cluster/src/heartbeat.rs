@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use braidstream_replication::{Incarnation, Millis, NodeId, PartitionId, Report};
 use serde::{Deserialize, Serialize};
 
+use crate::Space;
+
 const NEWSWORTHY_STALL: Millis = 100;
 
 /// The state of a node as a whole.
@@ -19,6 +21,7 @@ pub struct Vitals {
     /// The worst lag of its live streams. Streams that are catching up do not count.
     pub lag_ms: Millis,
     pub delays: Delays,
+    pub space: Space,
 }
 
 /// How long a node's work has taken since its last vitals (rule H1). Work that is still not done
@@ -96,13 +99,15 @@ impl Reporter {
         }
     }
 
-    /// Any change but that of the lag and the delays is news. So are a stall of the process, which
-    /// may not be running when its next heartbeat is due, and the end of its stalls.
+    /// Any change but that of the lag, the delays and the space is news. So are a stall of the
+    /// process, which may not be running when its next heartbeat is due, and the end of its
+    /// stalls.
     pub fn set_vitals(&mut self, vitals: Vitals) {
         self.vitals_are_news |=
             vitals.delays.process_ms.max(self.vitals.delays.process_ms) >= NEWSWORTHY_STALL;
         self.vitals.lag_ms = vitals.lag_ms;
         self.vitals.delays.clone_from(&vitals.delays);
+        self.vitals.space.clone_from(&vitals.space);
         self.vitals_are_news |= self.vitals != vitals;
         self.vitals = vitals;
     }

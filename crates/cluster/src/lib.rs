@@ -17,6 +17,7 @@ mod placement;
 pub mod raft;
 mod settings;
 mod slowness;
+mod space;
 pub mod time;
 
 pub use command::{Command, CommandError, PartitionStep};
@@ -30,3 +31,4 @@ pub use partition::{Move, Partition, Placement, Step};
 pub use placement::{Plan, PlanError, Rebalance, plan_rebalance};
 pub use settings::Settings;
 pub use slowness::{Overload, SlowCause, Slowness};
+pub use space::Space;

@@ -106,7 +106,18 @@ pub trait Table: Sized + Send + 'static {
         0
     }
 
-    /// For monitoring, and as quick.
+    /// What [`forget_before`](Self::forget_before) could free, beside that. It must be as quick.
+    fn tombstone_bytes(&self) -> u64 {
+        0
+    }
+
+    /// Moves a little of the table to new allocations, so that the allocator can reuse the pages
+    /// that a few survivors keep. Returns whether some of it is left (rule D2).
+    fn compact(&mut self) -> bool {
+        false
+    }
+
+    /// For monitoring and for the pace of expiry, and as quick.
     fn key_count(&self) -> u64 {
         0
     }

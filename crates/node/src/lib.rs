@@ -13,6 +13,7 @@
 
 mod application;
 mod gates;
+mod memory;
 mod messages;
 mod meter;
 mod node;

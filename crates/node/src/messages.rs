@@ -4,7 +4,8 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use braidstream_replication::{Millis, NodeId, PartitionId, Seqno};
+use braidstream_cluster::Space;
+use braidstream_replication::{Fullness, Millis, NodeId, PartitionId, Seqno};
 
 use crate::remote::Frozen;
 use crate::{Reply, Request, RequestBatch, Table};
@@ -83,6 +84,8 @@ pub(crate) enum Order<T: Table> {
     },
     /// Its result named a term that has ended.
     Redo(Queued),
+    /// Of the other nodes that hold a copy.
+    FullestPeer(Fullness),
     Work(Task<T>),
 }
 
@@ -140,7 +143,11 @@ pub struct Tasks<T: Table> {
 /// What holds for all of a node's partitions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Pressure {
-    pub is_memory_full: bool,
+    pub fullness: Fullness,
+    /// Here or on a peer.
+    pub is_memory_short: bool,
+    /// When this changes, every table is compacted.
+    pub compaction: u32,
     /// The disk is too far behind. Requests are held until this time, and then refused.
     pub hold_until: Option<Millis>,
 }
@@ -164,6 +171,8 @@ pub struct Results {
     /// The weight of all the tasks that the shard has done.
     pub(crate) weight_done: u64,
     pub(crate) usage: Usage,
+    /// Comes with the answer to a ping.
+    pub(crate) sizes: Space,
 }
 
 impl Results {
@@ -208,6 +217,9 @@ pub(crate) struct Evaluation {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
     pub memory_bytes: u64,
+    pub tombstone_bytes: u64,
+    /// The last compaction that is finished.
+    pub compacted: u32,
     /// In the partitions that are open to requests.
     pub keys: u64,
     pub stale_reads: u64,

@@ -2,6 +2,7 @@
 
 use braidstream_replication::{Millis, PartitionId, Replicator, Seqno};
 
+use crate::memory::Supply;
 use crate::messages::Task;
 use crate::remote::{RemoteTable, SharedOutbox};
 use crate::{Settings, Table};
@@ -19,6 +20,8 @@ struct Age {
     sampled_at: Millis,
     /// Tombstones up to this are old enough to purge.
     old: Seqno,
+    /// The commit point at the last visit.
+    visited: Seqno,
     is_awaited: bool,
 }
 
@@ -32,7 +35,7 @@ impl Tombstones {
         replicator: &Replicator<RemoteTable<T>>,
         outbox: &SharedOutbox<T>,
         settings: &Settings,
-        has_spare_memory: bool,
+        supply: Supply,
         now: Millis,
     ) {
         let partitions = self.ages.len() as u64;
@@ -56,10 +59,16 @@ impl Tombstones {
                 let drop_mark = Box::new(|table: &mut T| drop(table.take_digest()));
                 outbox.lock().queue_task(partition, Task::Visit(drop_mark));
             }
-            let is_awaited = has_spare_memory && !assignment.excluded.is_empty();
-            if std::mem::replace(&mut age.is_awaited, is_awaited) || is_awaited || age.old > 0 {
+            // The newest stay even then, since requests and live streams may be using them.
+            let visited = std::mem::replace(&mut age.visited, commit);
+            let shed = if supply == Supply::Short { visited } else { 0 };
+            let is_awaited = supply == Supply::Plentiful && !assignment.excluded.is_empty();
+            if std::mem::replace(&mut age.is_awaited, is_awaited)
+                || is_awaited
+                || age.old.max(shed) > 0
+            {
                 // A copy that was deleted or discarded starts again from 0.
-                let before = age.old.min(commit);
+                let before = age.old.max(shed).min(commit);
                 outbox.lock().queue_task(partition, Task::Forget { before, is_awaited });
             }
         }

@@ -43,7 +43,8 @@ pub use event::{Event, LinkError, LinkId, Side};
 pub use history::{Branch, History, HistoryId};
 pub use ids::{Epoch, FIRST_OBSERVER_ID, Incarnation, Millis, NodeId, PartitionId, Seqno};
 pub use replicator::{
-    Admission, Checkpoint, CopyStatus, Counters, LinkStatus, Outcome, ReadTicket, Replicator, dials,
+    Admission, Checkpoint, CopyStatus, Counters, Fullness, LinkStatus, Outcome, ReadTicket,
+    Replicator, dials,
 };
 pub use restore::{CopyImage, StoredCopy};
 pub use settings::{Identity, Settings};

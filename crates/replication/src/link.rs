@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use crate::credit::{ReceiveWindow, SendWindow};
 use crate::wire::{Hello, StreamId};
-use crate::{Incarnation, Millis, NodeId, PartitionId};
+use crate::{Fullness, Incarnation, Millis, NodeId, PartitionId};
 
 /// Control messages that may wait for a peer that asks but does not read.
 pub(crate) const MAX_CONTROL_BYTES: usize = 16 << 20;
@@ -43,6 +43,9 @@ pub(crate) struct Link {
     pub announced_limit: u64,
     /// Data has arrived with no credit left on the link.
     pub was_overspent: bool,
+    /// What the peer was last told of this node's memory, and what it last said of its own.
+    pub announced_fullness: Fullness,
+    pub peer_fullness: Fullness,
 
     pub last_opened: StreamId,
     pub outbound_streams: usize,
@@ -75,6 +78,8 @@ impl Link {
             receive: ReceiveWindow::new(own_hello.credit),
             announced_limit: own_hello.credit,
             was_overspent: false,
+            announced_fullness: Fullness::HasRoom,
+            peer_fullness: Fullness::HasRoom,
             last_opened: 0,
             outbound_streams: 0,
             inbound_streams: 0,

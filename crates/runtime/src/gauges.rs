@@ -8,7 +8,6 @@ use braidstream_cluster::Delays;
 use braidstream_node::{Load, ReplyMemory, Table};
 use braidstream_replication::{Millis, NodeId};
 use parking_lot::Mutex;
-use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
 use crate::admin::{HotPartition, NodeStatus, WorstDelays};
 use crate::table_threads::TableThreads;
@@ -36,7 +35,7 @@ impl Gauges {
         reply_memory: ReplyMemory,
     ) -> anyhow::Result<Arc<Self>> {
         let gauges = Arc::new(Self { reply_memory, latest: Mutex::default() });
-        let (this, mut system, mut since) = (Arc::clone(&gauges), System::new()?, Instant::now());
+        let (this, mut since) = (Arc::clone(&gauges), Instant::now());
         std::thread::Builder::new().name("gauges".into()).spawn(move || {
             loop {
                 let loads = shards.iter().flat_map(|shard| shard.take_loads());
@@ -45,7 +44,7 @@ impl Gauges {
                     let (requests_per_second, busy_percent) = rates(load, period);
                     HotPartition { partition, node, requests_per_second, busy_percent }
                 }));
-                let resident_bytes = resident_bytes(&mut system);
+                let resident_bytes = crate::memory::resident_bytes();
                 *this.latest.lock() = Reading { hot_partitions, resident_bytes };
                 std::thread::sleep(READING_INTERVAL);
             }
@@ -65,13 +64,6 @@ impl Gauges {
 fn rates(load: Load, period: Duration) -> (u64, f64) {
     let busy = Duration::from_nanos(load.time).div_duration_f64(period).min(1.0);
     ((load.requests as f64 / period.as_secs_f64()).round() as u64, (busy * 1e4).round() / 1e2)
-}
-
-fn resident_bytes(system: &mut System) -> u64 {
-    let own = Pid::from_u32(std::process::id());
-    let memory = ProcessRefreshKind::nothing().without_tasks().with_memory();
-    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[own]), false, memory);
-    system.process(own).map_or(0, sysinfo::Process::memory)
 }
 
 /// The worst delays of each of the last seconds.

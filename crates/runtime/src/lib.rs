@@ -134,6 +134,7 @@ async fn serve<A: Application, P: ClientPort>(
         application,
         outbox.clone(),
     ));
+    memory::watch_resident(outbox.clone())?;
     tokio::spawn(Arc::clone(&admin).serve(commands));
     if let Some(address) = config.listen.http {
         tasks.spawn(serve_status(braidstream_net::listen(address)?, Arc::clone(&admin)));

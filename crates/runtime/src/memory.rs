@@ -1,4 +1,5 @@
-//! The allocator, and a thread that takes its page faults in advance.
+//! The allocator, a thread that gives its free memory back, and one that takes its page faults in
+//! advance.
 //!
 //! mimalloc asks for huge pages, which make random access to large tables cheaper. But in a
 //! virtual machine the first touch of one can take 5 ms, too long for a node's data thread.
@@ -8,7 +9,12 @@ use std::io;
 use std::ops::Range;
 use std::time::Duration;
 
+use braidstream_net::mailbox::Outbox;
+use braidstream_node::Table;
 pub use mimalloc::MiMalloc as Allocator;
+use mimalloc::sys;
+
+use crate::link_thread::{Message, call};
 
 /// mimalloc hands out address space in 32 MiB chunks. A smaller probe would find only gaps in them.
 const PROBE_BYTES: usize = 64 << 20;
@@ -17,21 +23,67 @@ const PROBE_BYTES: usize = 64 << 20;
 const MAX_REACH_BYTES: u64 = 160 << 20;
 /// A process with little memory reaches only over this fraction of it.
 const REACH_DIVISOR: u64 = 32;
+/// mimalloc's smallest page.
+const SLICE_KIB: std::ffi::c_long = 64;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
+const READING_INTERVAL: Duration = Duration::from_millis(40);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Starts the thread. Call it once, in a program whose global allocator is [`Allocator`].
+/// Tells the node what the process holds, and gives free memory back when it says so (rule D2).
+pub(crate) fn watch_resident<T: Table>(node: Outbox<Message<T>>) -> io::Result<()> {
+    let runtime = tokio::runtime::Handle::current();
+    let watch = move || {
+        loop {
+            let resident = resident_bytes();
+            if runtime.block_on(call(&node, move |node, _| node.note_resident(resident)))
+                == Some(true)
+            {
+                release_free_memory();
+            }
+            std::thread::sleep(READING_INTERVAL);
+        }
+    };
+    std::thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
+}
+
+pub(crate) fn resident_bytes() -> u64 {
+    resident_and_peak_bytes().0
+}
+
+fn resident_and_peak_bytes() -> (u64, u64) {
+    let (mut resident, mut peak, none) = (0, 0, std::ptr::null_mut());
+    // SAFETY: it writes only through the pointers that are not null.
+    unsafe { sys::mi_process_info(none, none, none, &mut resident, &mut peak, none, none, none) };
+    (resident as u64, peak as u64)
+}
+
+/// Left to itself, mimalloc gives back only huge pages that are entirely free.
+fn release_free_memory() {
+    let usual = mimalloc::option_get(sys::mi_option_arena_purge_min_size);
+    mimalloc::option_set(sys::mi_option_arena_purge_min_size, SLICE_KIB);
+    // SAFETY: it has no precondition, and touches only memory that is free.
+    unsafe { sys::mi_arenas_purge() };
+    mimalloc::option_set(sys::mi_option_arena_purge_min_size, usual);
+}
+
+/// Starts the thread that takes page faults. Call it once, in a program whose global allocator is [`Allocator`].
 ///
-/// From then on freed memory is reused, but not returned to the system.
+/// From then on freed memory goes back to the system only when a node asks for that.
 pub fn keep_headroom_ready(memory_limit: u64) -> io::Result<()> {
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
+    // Otherwise the probe would take the mapped pages with it. With no delay at all, which is -1,
+    // mimalloc would not note what is free.
+    mimalloc::option_set(sys::mi_option_purge_delay, i32::MAX.into());
+    mimalloc::option_set(sys::mi_option_arena_purge_immediate_size, i32::MAX.into());
     let reach = (memory_limit / REACH_DIVISOR).min(MAX_REACH_BYTES) as usize;
     let reach = reach.next_multiple_of(HUGE_PAGE_BYTES);
     let mut last = 0;
     let follow_heap = move || {
         loop {
             let end = find_heap_end();
-            if std::mem::replace(&mut last, end) != end {
+            // A heap that has shrunk ends among the pages that it has just given back.
+            let (resident, peak) = resident_and_peak_bytes();
+            let is_growing = resident + reach as u64 >= peak && resident < memory_limit;
+            if is_growing && std::mem::replace(&mut last, end) != end {
                 populate(end.saturating_sub(reach)..end + reach);
             }
             std::thread::sleep(POLL_INTERVAL);

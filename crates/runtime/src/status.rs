@@ -112,4 +112,5 @@ fn fill_counters<T: Table>(node: &Node<T>, wiring: &Wiring<T>, status: &mut Node
     status.usage.replication_buffer_bytes = buffer_bytes as u64;
     status.usage.keys = node.usage().keys;
     status.usage.memory_bytes = node.usage().memory_bytes;
+    status.usage.is_full = node.is_full();
 }

@@ -26,10 +26,7 @@ fn any_doubt_about_one_node_makes_the_cluster_unhealthy() {
     type Spoil = fn(&mut NodeStatus);
     let cases: [(Spoil, &str); 8] = [
         (|node| node.state = NodeState::Loading, "node 2 is loading"),
-        (
-            |node| (node.usage.memory_bytes, node.usage.memory_limit_bytes) = (9, 9),
-            "node 2 is full",
-        ),
+        (|node| node.usage.is_full = true, "node 2 is full"),
         (|node| node.clock_problem = Some("has a bad clock".into()), "node 2 has a bad clock"),
         (|node| node.unproven = 1, "1 copies that have not caught up"),
         (|node| node.not_in_step = 1, "1 partitions have a copy that is not in step"),

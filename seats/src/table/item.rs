@@ -22,6 +22,8 @@ const KIND_MASK: u8 = 3;
 const HAS_EXPIRY: u8 = 4;
 const KEY_LEN_SHIFT: u8 = 3;
 const LONG_KEY: usize = 31;
+/// A larger block has the allocator's pages to itself.
+const MAX_RELOCATED_BYTES: usize = 512 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Value<'a> {
@@ -198,6 +200,16 @@ impl Item {
     #[inline]
     pub fn allocated_bytes(&self) -> usize {
         self.0.get().map_or_else(Large::allocated_bytes, |bytes| bytes.bytes().len())
+    }
+
+    /// A copy in other memory, if dropping this one would help to empty a page of the allocator.
+    pub fn relocated(&self) -> Option<Self> {
+        (self.0.is_unique() && self.allocated_bytes() <= MAX_RELOCATED_BYTES).then(|| {
+            match self.0.get() {
+                Ok(bytes) => Self::small(bytes.relocated()),
+                Err(large) => Self::large(Arc::new(large.relocated())),
+            }
+        })
     }
 
     /// Appends its bytes in a snapshot, after their length.

@@ -29,6 +29,8 @@ const TOMBSTONES_PER_SWEEP_STEP: u8 = 8;
 const SUMMARIES_PER_WORK_UNIT: usize = 64;
 /// Reading one page's slots costs about as much as expiring this many keys.
 const WORK_UNITS_PER_PAGE: usize = 2;
+/// A step of a compaction takes pages until they weigh this much.
+const COMPACTION_STEP_BYTES: usize = 128 << 10;
 
 #[derive(Clone, Copy, Default)]
 pub struct Tally {
@@ -56,6 +58,8 @@ pub struct Items {
     expiry_at: usize,
     /// No item is due earlier, apart from those that the search has yet to reach.
     first_due: Tick,
+    /// The next page to compact.
+    compaction_at: usize,
 }
 
 impl Default for Items {
@@ -72,6 +76,7 @@ impl Default for Items {
             tombstones_since_sweep_step: 0,
             expiry_at: 0,
             first_due: NEVER,
+            compaction_at: 0,
         }
     }
 }
@@ -216,16 +221,56 @@ impl Items {
     fn sweep_page(&mut self, index: usize) {
         let (page, purged) = (&mut self.pages[index], self.purged);
         let gone = page.select(|slot| slot.is_purged(purged)).count();
-        if gone == 0 {
-            return;
+        if gone > 0 {
+            self.rebuild_page(index, gone, |_, slot| slot);
         }
+    }
+
+    /// Leaves out the page's purged tombstones, of which there are `gone`.
+    fn rebuild_page(
+        &mut self,
+        index: usize,
+        gone: usize,
+        mut keep: impl FnMut(&mut Self, Slot) -> Slot,
+    ) {
+        let (page, purged) = (&mut self.pages[index], self.purged);
         let swept = Page::with_room(page.slots().count() - gone, page.newest);
         for slot in std::mem::replace(page, swept).drain() {
             match slot.item() {
                 Some(item) if slot.is_purged(purged) => self.forget(item),
-                _ => self.pages[index].adopt(slot),
+                _ => {
+                    let slot = keep(self, slot);
+                    self.pages[index].adopt(slot);
+                }
             }
         }
+    }
+
+    /// Returns whether pages are left. What a snapshot shares stays, since a copy would free nothing.
+    pub fn compact_step(&mut self) -> bool {
+        let mut done = 0;
+        while let Some(page) = self.pages.get(self.compaction_at) {
+            if done >= COMPACTION_STEP_BYTES {
+                return true;
+            }
+            done += ITEM_OVERHEAD_BYTES;
+            if !page.is_shared() {
+                page.prefetch_items();
+                let gone = page.select(|slot| slot.is_purged(self.purged)).count();
+                self.rebuild_page(self.compaction_at, gone, |items, slot| {
+                    let old = slot.item().expect("a full slot");
+                    done += weight(old);
+                    let Some(new) = old.relocated() else { return slot };
+                    // A large hash leaves its spare capacity behind.
+                    let tally = items.tally_of(old);
+                    tally.bytes = tally.bytes + weight(&new) - weight(old);
+                    Slot::new(slot.hash(), new)
+                });
+            }
+            self.compaction_at += 1;
+        }
+        self.compaction_at = 0;
+        false
     }
 
     /// Goes on with the search for overdue keys, and returns whether it is unfinished.

@@ -62,6 +62,14 @@ impl Large {
         }
     }
 
+    pub fn relocated(&self) -> Self {
+        let body = match &self.body {
+            Body::String(earlier) => Body::String(earlier.relocated()),
+            edit_log => edit_log.clone(),
+        };
+        Self { head: self.head.relocated(), body }
+    }
+
     pub fn allocated_bytes(&self) -> usize {
         let body = match &self.body {
             Body::String(earlier) => earlier.bytes().len(),

@@ -62,6 +62,11 @@ impl Page {
         self.deferred.as_ref().map_or(&[], |deferred| deferred)
     }
 
+    /// Whether a snapshot or a fork has its slots too.
+    pub fn is_shared(&self) -> bool {
+        !self.slots.is_unique()
+    }
+
     /// The full slots that are `wanted`.
     #[inline]
     pub fn select(&self, wanted: impl Fn(&Slot) -> bool + Copy) -> impl Iterator<Item = &Slot> {

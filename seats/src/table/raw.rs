@@ -93,10 +93,13 @@ fn with_recycled<T>(
 
 #[inline]
 fn allocate(layout: Layout) -> NonNull<u8> {
+    with_recycled(layout, ArrayVec::pop).unwrap_or_else(|| allocate_fresh(layout))
+}
+
+#[inline]
+fn allocate_fresh(layout: Layout) -> NonNull<u8> {
     // SAFETY: no layout here is empty.
-    let fresh = || NonNull::new(unsafe { alloc(layout) });
-    let block = with_recycled(layout, ArrayVec::pop).or_else(fresh);
-    block.unwrap_or_else(|| handle_alloc_error(layout))
+    NonNull::new(unsafe { alloc(layout) }).unwrap_or_else(|| handle_alloc_error(layout))
 }
 
 /// # Safety
@@ -112,6 +115,19 @@ unsafe fn release(block: NonNull<u8>, layout: Layout) {
 impl SharedBytes {
     #[inline]
     pub fn concat<const N: usize>(parts: [&[u8]; N]) -> Self {
+        Self::concat_in(parts, allocate)
+    }
+
+    /// A copy where the allocator chooses. A recycled block would be one that was just vacated.
+    pub fn relocated(&self) -> Self {
+        Self::concat_in([self.bytes()], allocate_fresh)
+    }
+
+    #[inline]
+    fn concat_in<const N: usize>(
+        parts: [&[u8]; N],
+        allocate: impl FnOnce(Layout) -> NonNull<u8>,
+    ) -> Self {
         let len = parts.iter().fold(0, |len: usize, part| len.saturating_add(part.len()));
         let long_len = u32::try_from(len).expect("under 4 GiB");
         let short_len = u16::try_from(len).unwrap_or(LONG);
@@ -211,6 +227,14 @@ impl<T> BytesOr<T> {
                 Some(other) => Err(&*other),
                 None => Ok(&*std::ptr::from_ref(self).cast()),
             }
+        }
+    }
+
+    pub fn is_unique(&self) -> bool {
+        // SAFETY: what is read is not dropped.
+        match &*ManuallyDrop::new(unsafe { self.read() }) {
+            Ok(bytes) => bytes.header().owners.load(Ordering::Relaxed) == 1,
+            Err(other) => other.is_unique(),
         }
     }
 

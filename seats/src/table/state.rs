@@ -131,6 +131,17 @@ impl Table {
     pub fn memory_bytes(&self) -> usize {
         self.items.live.bytes + self.items.tombstones.bytes
     }
+
+    /// The tombstones' part of that.
+    pub fn tombstone_bytes(&self) -> usize {
+        self.items.tombstones.bytes
+    }
+
+    /// Moves some items to new allocations, and returns whether others are left. The allocator fills
+    /// one of its pages after another, so the rest of them are empty once every table has done this.
+    pub fn compact(&mut self) -> bool {
+        self.items.compact_step()
+    }
 }
 
 impl State for Table {

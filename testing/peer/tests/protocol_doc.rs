@@ -5,7 +5,7 @@ use braidstream_replication::wire::{
     BadFrame, Data, Direction, EndReason, Hello, LinkMessage, MAX_FRAME_BYTES, Open, Record,
     ToConsumer, ToProducer, put_data, split_frame,
 };
-use braidstream_replication::{Branch, History, HistoryId, LinkError, Snapshot, State};
+use braidstream_replication::{Branch, Fullness, History, HistoryId, LinkError, Snapshot, State};
 use braidstream_seats::table::{Scratch, Table, Value, decode_chunk};
 
 const DOC: &str = include_str!("../../../docs/protocol.md");
@@ -99,6 +99,7 @@ fn the_example_frames_are_what_the_codec_writes() {
         }),
         frame(|out| ToProducer::Close(EndReason::EpochChanged).put(out, PARTITION, 2)),
         frame(|out| end(EndReason::Closed, 0).put(out, PARTITION, 2)),
+        frame(|out| LinkMessage::Memory(Fullness::Full).put(out)),
     ];
     assert_eq!(documented, written);
 }

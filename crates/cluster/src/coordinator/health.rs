@@ -25,6 +25,9 @@ pub struct Health {
     /// Nodes that are up but still loading.
     pub loading: Vec<NodeId>,
     pub max_lag_ms: Millis,
+    /// Nodes that have too little memory left for the copies that should move to them.
+    #[serde(default)]
+    pub lacking_room: Vec<NodeId>,
 }
 
 /// Partitions that wait for the same nodes. `Display` says why, and what to do.

@@ -9,6 +9,7 @@ mod liveness;
 mod moves;
 mod outliers;
 mod reconciler;
+mod reservations;
 mod view;
 mod votes;
 
@@ -21,11 +22,13 @@ pub use health::{Health, WaitReason, Waiting, name_nodes};
 use moves::Throttle;
 use outliers::OutlierDetector;
 use reconciler::{Decision, Reconciler, Timers};
+use reservations::Reservations;
 use view::View;
 
 use crate::placement::plan_repair;
 use crate::{
-    Command, Heartbeat, HeartbeatReply, Map, PartitionStep, Rebalance, Settings, plan_rebalance,
+    Command, Heartbeat, HeartbeatReply, Map, PartitionStep, Rebalance, Settings, Step,
+    plan_rebalance,
 };
 
 /// Turns heartbeats into commands. Make a new one whenever this node becomes the Raft leader.
@@ -36,6 +39,7 @@ pub struct Coordinator {
     view: View,
     outliers: OutlierDetector,
     timers: Vec<Timers>,
+    reservations: Reservations,
     /// Partitions to consider at the next poll.
     dirty: BTreeSet<PartitionId>,
     /// Partitions to consider in the next batch. All others cost nothing.
@@ -54,6 +58,7 @@ impl Coordinator {
             view: View { settings, map: Map::default(), now, nodes: BTreeMap::new() },
             outliers: OutlierDetector::new(now),
             timers: Vec::new(),
+            reservations: Reservations::default(),
             dirty: BTreeSet::new(),
             requeued: BTreeSet::new(),
             next_batch: now,
@@ -138,7 +143,9 @@ impl Coordinator {
     }
 
     pub fn health(&self) -> Health {
-        health::health(&self.view)
+        let lacking_room = self.reservations.lacking_room.iter().copied();
+        let lacking_room = lacking_room.filter(|_| !self.requeued.is_empty()).collect();
+        Health { lacking_room, ..health::health(&self.view) }
     }
 
     /// What forcing the elections of all waiting partitions would do.
@@ -172,6 +179,7 @@ impl Coordinator {
             self.next_batch = view.now + view.settings.batch_interval;
             limits = Some(throttle(view, &self.timers, self.requeued.union(&self.dirty)));
             self.dirty.append(&mut self.requeued);
+            self.reservations.renew(view, self.dirty.iter().copied());
         }
         let mut steps = Vec::new();
         for id in std::mem::take(&mut self.dirty) {
@@ -184,6 +192,11 @@ impl Coordinator {
             }
             let step = match decision {
                 Decision::Urgent(step) => step,
+                Decision::Batched(Step::StartMove)
+                    if !self.reservations.has_room(view, id, partition) =>
+                {
+                    continue;
+                }
                 Decision::Batched(step)
                     if limits.as_mut().is_some_and(|r| r.admit(partition, &step)) =>
                 {
@@ -191,6 +204,9 @@ impl Coordinator {
                 }
                 _ => continue,
             };
+            if step == Step::StartMove {
+                self.reservations.reserve(view, id, partition);
+            }
             timers.proposal = Some((view.now, step.clone()));
             steps.push(PartitionStep { partition: id, epoch: partition.assignment.epoch, step });
         }

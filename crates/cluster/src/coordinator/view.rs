@@ -80,7 +80,8 @@ impl NodeTracker {
 
     /// What bears on decisions about the node's partitions.
     pub fn condition(&self) -> Option<Vitals> {
-        self.vitals.clone().map(|vitals| Vitals { lag_ms: 0, delays: Default::default(), ..vitals })
+        let Vitals { loaded, stopping, ref links_up, .. } = *self.vitals.as_ref()?;
+        Some(Vitals { loaded, stopping, links_up: links_up.clone(), ..Vitals::default() })
     }
 }
 

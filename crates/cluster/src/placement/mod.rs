@@ -57,8 +57,14 @@ pub fn plan_rebalance(map: &Map, request: &Rebalance) -> Result<Plan, PlanError>
     if !map.is_bootstrapped() {
         return Err(CommandError::NotBootstrapped.into());
     }
+    let is_rebuilding =
+        map.members().any(|it| it.state == MemberState::Lost && map.uses(it.info.id));
     match (map.move_counts().remaining(), request) {
         (0, Rebalance::EvenOut { add, remove }) => plan_even_out(map, add, remove),
+        // A rebuild cannot be cancelled, and may be waiting for the memory that these nodes bring.
+        (_, Rebalance::EvenOut { add, remove }) if is_rebuilding && !add.is_empty() => {
+            plan_even_out(map, add, remove)
+        }
         (0, Rebalance::Shuffle(count)) => {
             check_all_are_up(map, |_| false)?;
             let mut draft = Draft::new(map, map.members(), Member::is_staying);

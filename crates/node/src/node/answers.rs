@@ -14,12 +14,13 @@ const TIMEOUT_CHECK_INTERVAL: Millis = 50;
 
 impl<T: Table> Node<T> {
     pub(super) fn handle_results(&mut self, results: Results) -> io::Result<()> {
-        let Results { shard, reports, changes, batches, answers_ping, weight_done, usage } =
+        let Results { shard, reports, changes, batches, answers_ping, weight_done, usage, sizes } =
             results;
         self.usage[shard] = usage;
         self.outbox.lock().note_shard_done(shard, weight_done);
         if answers_ping {
             self.meter.note_pong(shard, self.now);
+            self.sizes[shard] = sizes;
         }
         for (partition, report) in reports {
             match report {

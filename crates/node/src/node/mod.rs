@@ -1,16 +1,19 @@
 //! The link thread's step: maps, frames, syncs and results in; frames, tasks and replies out.
 
 mod answers;
+mod memory;
 
 use std::io;
 
-use braidstream_cluster::{Map, Vitals};
+use braidstream_cluster::{Map, Space, Vitals};
 use braidstream_log::{Offer, Store};
 use braidstream_replication::{
-    Checkpoint, Event, FIRST_OBSERVER_ID, Identity, Millis, PartitionId, Replicator, StoredCopy,
+    Checkpoint, Event, FIRST_OBSERVER_ID, Fullness, Identity, Millis, NodeId, PartitionId,
+    Replicator, StoredCopy,
 };
 
 use crate::gates::{Gates, Review};
+use crate::memory::{Memory, Supply};
 use crate::messages::{Order, Pressure, Task};
 use crate::meter::Meter;
 use crate::remote::{Outbox, SharedOutbox};
@@ -75,6 +78,13 @@ pub struct Node<T: Table> {
     gates: Gates,
     tombstones: Tombstones,
 
+    memory: Memory,
+    /// What each shard last said of its tables' sizes.
+    sizes: Vec<Space>,
+    full_peers: Vec<(NodeId, Fullness)>,
+    /// What the shards were last told of each partition.
+    fullest_peers: Vec<Fullness>,
+
     waiters: Waiters,
     replies: Replies,
     counters: Counters,
@@ -105,6 +115,10 @@ impl<T: Table> Node<T> {
             usage: vec![Usage::default(); settings.shards],
             gates: Gates::new(identity.node, identity.partitions, settings),
             tombstones: Tombstones::new(identity.partitions, now),
+            memory: Memory::new(settings.memory_limit_bytes),
+            sizes: vec![Space::default(); settings.shards],
+            full_peers: Vec::new(),
+            fullest_peers: vec![Fullness::HasRoom; identity.partitions],
             waiters: Waiters::new(identity.partitions),
             replies: Replies::default(),
             counters: Counters::default(),
@@ -132,6 +146,7 @@ impl<T: Table> Node<T> {
             self.replicator.handle_synced(self.last_synced);
         }
         host.receive(&mut self.replicator);
+        self.share_fullness();
         self.answer();
         host.send_replies(&mut self.replies);
 
@@ -174,6 +189,7 @@ impl<T: Table> Node<T> {
         let older = std::mem::replace(&mut self.map, map.clone());
         for (partition, entry) in map.changed_since(&older) {
             self.replicator.assign(partition, &entry.assignment);
+            self.review_fullness(partition);
             self.review_gate(partition);
             self.waiters.watch(partition);
         }
@@ -249,12 +265,13 @@ impl<T: Table> Node<T> {
         for shard in (0..settings.shards).filter(|&shard| self.meter.begin_ping(shard, now)) {
             self.outbox.lock().ping(shard);
         }
-        let has_spare_memory = self.usage().memory_bytes < settings.memory_limit_bytes / 2;
-        self.tombstones.visit_due(&self.replicator, &self.outbox, &settings, has_spare_memory, now);
+        let supply = self.memory.supply(self.usage());
+        self.tombstones.visit_due(&self.replicator, &self.outbox, &settings, supply, now);
         host.set_vitals(Vitals {
             loaded: self.replicator.is_loaded(),
             stopping: self.is_stopping,
             links_up,
+            space: self.space(),
             lag_ms: links.iter().map(|link| link.live_lag).max().unwrap_or(0),
             delays: self.meter.take(&links, self.counters.writes + self.counters.reads, now),
         });
@@ -263,8 +280,13 @@ impl<T: Table> Node<T> {
     fn send_tasks(&mut self, host: &mut impl Host<T>) {
         let hold_until = self.disk_hold.unwrap_or(self.now + self.settings.hold_limit);
         self.disk_hold = (!self.replicator.has_journal_room()).then_some(hold_until);
-        let is_memory_full = self.usage().memory_bytes >= self.settings.memory_limit_bytes;
-        self.outbox.lock().set_pressure(Pressure { is_memory_full, hold_until: self.disk_hold });
+        self.outbox.lock().set_pressure(Pressure {
+            fullness: self.memory.fullness,
+            is_memory_short: self.memory.supply(self.usage()) == Supply::Short
+                || !self.full_peers.is_empty(),
+            compaction: self.memory.compaction,
+            hold_until: self.disk_hold,
+        });
         self.outbox.lock().release_synced(self.last_issued, self.last_synced);
         for shard in 0..self.settings.shards {
             let tasks = self.outbox.lock().take_due(shard, self.now);
@@ -315,8 +337,10 @@ impl<T: Table> Node<T> {
 
     /// What the shards last said, added up.
     pub fn usage(&self) -> Usage {
-        self.usage.iter().fold(Usage::default(), |sum, shard| Usage {
+        self.usage[1..].iter().fold(self.usage[0], |sum, shard| Usage {
             memory_bytes: sum.memory_bytes + shard.memory_bytes,
+            tombstone_bytes: sum.tombstone_bytes + shard.tombstone_bytes,
+            compacted: sum.compacted.min(shard.compacted),
             keys: sum.keys + shard.keys,
             stale_reads: sum.stale_reads + shard.stale_reads,
             expiries: sum.expiries + shard.expiries,

@@ -7,23 +7,36 @@ use braidstream_replication::Millis;
 
 use crate::Settings;
 
-/// A node deletes keys at this pace, plus one for each [`BYTES_PER_EXPIRY`] that it writes. That is
-/// less than any key takes, so keys go as fast as they can come.
+/// A node deletes keys at this pace, plus [`EXPIRIES_PER_NEW_KEY`] for each that it has lately
+/// gained. So keys go faster than they can come.
 const EXPIRIES_PER_MILLI: u64 = 50;
-const BYTES_PER_EXPIRY: u64 = 16;
+const EXPIRIES_PER_NEW_KEY: u64 = 4;
+/// What new keys earn is spread over about this time, so that a burst of them wastes none.
+const SPREAD: Millis = 512;
 const MAX_BURST: u64 = 512;
+/// While memory is short, rounds are this much quicker, and there is no pace to keep (rule D2).
+const URGENT_SPEEDUP: u64 = 10;
 
 pub(super) struct Expiry {
     slots: u64,
     interval: Millis,
     per_milli: u64,
-    /// The visits so far, in a round that takes `interval`.
+    /// The time that rounds go by. Each takes `interval`.
+    clock: Millis,
     visits: u64,
-    /// Tables whose search ran out of budget.
+    /// Tables whose search ran out of budget, or could not begin.
     unfinished: VecDeque<usize>,
-    /// In bytes of writes. It goes below zero by one search's keys.
+    /// In keys. It goes below zero by one search's.
     credit: i64,
+    credit_to_come: u64,
     credited_at: Millis,
+}
+
+#[derive(PartialEq, Eq)]
+pub(super) enum Readiness {
+    Ready,
+    Busy,
+    NotActive,
 }
 
 impl Expiry {
@@ -32,42 +45,68 @@ impl Expiry {
             slots: slots as u64,
             interval: settings.expiry_interval,
             per_milli: EXPIRIES_PER_MILLI.div_ceil(settings.shards as u64),
+            clock: 0,
             visits: 0,
             unfinished: VecDeque::new(),
             credit: 0,
+            credit_to_come: 0,
             credited_at: 0,
         }
     }
 
     #[inline]
-    pub fn note_written(&mut self, bytes: usize) {
-        self.credit += bytes as i64;
+    pub fn note_new_keys(&mut self, keys: u64) {
+        self.credit_to_come += keys * EXPIRIES_PER_NEW_KEY;
     }
 
     pub fn note_expired(&mut self, slot: usize, keys: u64, more: bool) {
-        self.credit -= (keys * BYTES_PER_EXPIRY) as i64;
-        if more && !self.unfinished.contains(&slot) {
+        self.credit -= keys as i64;
+        if more {
+            self.come_back_to(slot);
+        }
+    }
+
+    fn come_back_to(&mut self, slot: usize) {
+        if !self.unfinished.contains(&slot) {
             self.unfinished.push_back(slot);
         }
     }
 
     /// The next table to search, if one is due.
-    pub fn next(&mut self, now: Millis) -> Option<usize> {
+    pub fn next(
+        &mut self,
+        now: Millis,
+        is_urgent: bool,
+        readiness: impl Fn(usize) -> Readiness,
+    ) -> Option<usize> {
         let elapsed = now - std::mem::replace(&mut self.credited_at, now);
-        let earned = (elapsed * self.per_milli * BYTES_PER_EXPIRY) as i64;
-        self.credit = (self.credit + earned).min((MAX_BURST * BYTES_PER_EXPIRY) as i64);
+        self.clock += elapsed * if is_urgent { URGENT_SPEEDUP } else { 1 };
+        let share = (self.credit_to_come * elapsed.min(SPREAD)).div_ceil(SPREAD);
+        self.credit_to_come -= share;
+        let earned = (elapsed * self.per_milli + share) as i64;
+        self.credit = if is_urgent { 1 } else { (self.credit + earned).min(MAX_BURST as i64) };
         if self.credit <= 0 {
             return None;
         }
-        let due = now * self.slots / self.interval;
+        let due = self.clock * self.slots / self.interval;
         // Whole rounds are skipped, so that no table loses its turn.
         self.visits += (due - self.visits) / self.slots.max(1) / 2 * self.slots;
-        self.unfinished.pop_front().or_else(|| {
-            (self.visits < due).then(|| {
-                self.visits += 1;
-                (self.visits % self.slots) as usize
-            })
-        })
+        loop {
+            let is_free = |&slot: &usize| readiness(slot) != Readiness::Busy;
+            let slot = match self.unfinished.iter().position(is_free) {
+                Some(place) => self.unfinished.remove(place)?,
+                None if self.visits < due => {
+                    self.visits += 1;
+                    (self.visits % self.slots) as usize
+                }
+                None => return None,
+            };
+            match readiness(slot) {
+                Readiness::Ready => return Some(slot),
+                Readiness::Busy => self.come_back_to(slot),
+                Readiness::NotActive => {}
+            }
+        }
     }
 
     /// When to come back. A round that is on time goes on whenever the shard is next awake.

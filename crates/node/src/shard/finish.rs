@@ -16,7 +16,9 @@ impl<T: Table> Shard<T> {
         self.now = self.now.max(now);
         self.charge(partition);
         self.slots[index].tables = Some(tables);
+        let keys_before = self.slots[index].keys;
         self.count_usage(index);
+        self.expiry.note_new_keys(self.slots[index].keys.saturating_sub(keys_before));
         // The term may have ended while the job ran. What it staged is then discarded by a task.
         let position = position.filter(|_| position == self.slots[index].position());
         match outcome {
@@ -28,7 +30,6 @@ impl<T: Table> Shard<T> {
                 Some(position) => {
                     let (request, index) = (queued.request(), queued.index as u32);
                     let batch = self.keep_batch(queued.batch);
-                    self.expiry.note_written(change.len());
                     self.propose(
                         partition,
                         position,
@@ -48,6 +49,8 @@ impl<T: Table> Shard<T> {
                     self.propose(partition, position, change, None);
                 }
             }
+            Ok(Outcome::Compacted { more: true }) => {}
+            Ok(Outcome::Compacted { more: false }) => self.compaction.note_done(index),
             Ok(Outcome::TaskDone { weight, effect }) => {
                 self.finish_task(partition, weight, effect);
                 if let Some(position) = position.filter(|_| !change.is_empty()) {
@@ -143,7 +146,12 @@ impl<T: Table> Shard<T> {
     pub(super) fn count_usage(&mut self, index: usize) {
         let slot = &mut self.slots[index];
         let Some(tables) = &slot.tables else { return };
-        let memory_bytes = tables.current.memory_bytes();
+        // A successor shares its data with the table, or is about to replace it.
+        let arriving = tables.successor.as_ref().map_or(0, T::memory_bytes);
+        let memory_bytes = tables.current.memory_bytes().max(arriving);
+        let tombstone_bytes = tables.current.tombstone_bytes();
+        self.usage.tombstone_bytes += tombstone_bytes;
+        self.usage.tombstone_bytes -= std::mem::replace(&mut slot.tombstone_bytes, tombstone_bytes);
         let keys = if slot.gate.term().is_some() { tables.current.key_count() } else { 0 };
         self.usage.memory_bytes = self.usage.memory_bytes + memory_bytes - slot.memory_bytes;
         self.usage.keys = self.usage.keys + keys - slot.keys;

@@ -50,6 +50,7 @@ pub struct Job<T: Table> {
 pub(super) enum Work<T: Table> {
     Request { queued: Queued, is_stale_read: bool },
     Expire,
+    Compact,
     Task(TaskWithBytes<T>),
 }
 
@@ -85,6 +86,9 @@ pub(super) enum Outcome {
         keys: u64,
         more: bool,
     },
+    Compacted {
+        more: bool,
+    },
     TaskDone {
         weight: u64,
         effect: Effect,
@@ -115,6 +119,7 @@ impl<T: Table> Job<T> {
                 let expired = tables.current.expire(now, &mut workspace.application);
                 Ok((Outcome::Expired { keys: expired.keys, more: expired.more }, expired.change))
             }
+            Work::Compact => Ok((Outcome::Compacted { more: tables.current.compact() }, &[][..])),
             Work::Task(TaskWithBytes { task, buffer, bytes }) => {
                 let (weight, mark) = (weight(bytes.len()), &mut workspace.mark);
                 mark.clear();

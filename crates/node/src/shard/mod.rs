@@ -9,6 +9,7 @@
 
 mod account;
 mod backlog;
+mod compaction;
 mod expiry;
 mod finish;
 mod job;
@@ -19,11 +20,15 @@ mod slot;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use braidstream_cluster::Space;
 use braidstream_replication::{Millis, PartitionId};
 
 pub use self::job::{Finished, Job, Workspace};
 pub use self::load::Load;
-use self::{account::Clients, backlog::Backlog, expiry::Expiry, schedule::Pass, slot::Slot};
+use self::{
+    account::Clients, backlog::Backlog, compaction::Compaction, expiry::Expiry, schedule::Pass,
+    slot::Slot,
+};
 use crate::messages::Pressure;
 use crate::request::ClientId;
 use crate::{
@@ -33,6 +38,8 @@ use crate::{
 /// A reading of the node's monotonic clock, which [`Millis`] are read from too.
 pub type Nanos = u64;
 const NANOS_PER_MILLI: u64 = 1_000_000;
+/// A table is large if fewer than this many like it would fill the node.
+const MAX_LARGE_TABLES: u64 = 128;
 
 /// The shard that owns a partition's table.
 #[inline]
@@ -69,6 +76,7 @@ pub struct Shard<T: Table> {
     backlog: Backlog,
     sweep_due: Millis,
     expiry: Expiry,
+    compaction: Compaction,
     clients: Clients,
     running: VecDeque<Running>,
 
@@ -100,6 +108,7 @@ impl<T: Table> Shard<T> {
             index,
             settings,
             expiry: Expiry::new(slots.len(), &settings),
+            compaction: Compaction::default(),
             slots,
             pressure: Pressure::default(),
             memory,
@@ -121,6 +130,9 @@ impl<T: Table> Shard<T> {
 
     /// When to ask for a job again after there was none, if no input comes and no job finishes.
     pub fn next_deadline(&self) -> Millis {
+        if self.compaction.is_under_way() {
+            return self.millis();
+        }
         let sweep = if self.backlog.is_empty() { Millis::MAX } else { self.sweep_due };
         sweep.min(self.expiry.next_deadline())
     }
@@ -133,6 +145,10 @@ impl<T: Table> Shard<T> {
     #[inline]
     fn slot_of(&self, partition: PartitionId) -> usize {
         (u32::from(partition) / self.settings.shards as u32) as usize
+    }
+
+    fn partition_in(&self, slot: usize) -> PartitionId {
+        (slot * self.settings.shards + self.index) as PartitionId
     }
 
     #[inline]
@@ -152,8 +168,22 @@ impl<T: Table> Shard<T> {
         let next = self.results.of_like_size();
         let results = std::mem::replace(&mut self.results, next);
         self.weight_reported = self.weight_done;
-        let (shard, weight_done, usage) = (self.index, self.weight_done, self.usage);
-        host.send_results(Results { shard, weight_done, usage, ..results });
+        let usage = Usage { compacted: self.compaction.finished(), ..self.usage };
+        let sizes = if results.answers_ping { self.sizes() } else { Space::default() };
+        let (shard, weight_done) = (self.index, self.weight_done);
+        host.send_results(Results { shard, weight_done, usage, sizes, ..results });
+    }
+
+    fn sizes(&self) -> Space {
+        let mut sizes = Space::default();
+        for (index, slot) in self.slots.iter().enumerate() {
+            if slot.memory_bytes > self.settings.memory_limit_bytes / MAX_LARGE_TABLES {
+                sizes.large.insert(self.partition_in(index), slot.memory_bytes);
+            } else {
+                sizes.largest_other = sizes.largest_other.max(slot.memory_bytes);
+            }
+        }
+        sizes
     }
 
     /// The place of `batch` in the results, which keep it in case a request has to be redone.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use braidstream_replication::{Millis, PartitionId};
+use braidstream_replication::{Fullness, Millis, PartitionId};
 
 use super::backlog::{FlowId, Rank};
 use super::job::{Job, Tables, TaskWithBytes, Work};
@@ -77,7 +77,7 @@ impl<T: Table> Shard<T> {
                 self.pass.backlog_until = Some(self.now + time);
             }
             if self.pass.backlog_until.is_some_and(|until| self.now < until)
-                && let Some(job) = self.next_expiry().or_else(|| self.next_in_backlog())
+                && let Some(job) = self.next_upkeep().or_else(|| self.next_in_backlog())
             {
                 return Some(job);
             }
@@ -116,6 +116,7 @@ impl<T: Table> Shard<T> {
                     if std::mem::replace(&mut self.pressure, tasks.pressure) != tasks.pressure {
                         self.sweep_due = 0;
                     }
+                    self.compaction.request(tasks.pressure.compaction, self.slots.len());
                     later.push(Arrival::Tasks(tasks.orders.into_iter(), Arc::new(tasks.bytes)));
                 }
             }
@@ -242,6 +243,7 @@ impl<T: Table> Shard<T> {
                 self.count_usage(index);
             }
             Order::Gate { gate, ends_term } => self.set_gate(partition, gate, ends_term),
+            Order::FullestPeer(fullness) => slot.fullest_peer = fullness,
             Order::Redo(queued) => drop(self.backlog.park(queued)),
         }
         None
@@ -262,16 +264,15 @@ impl<T: Table> Shard<T> {
         self.backlog.unblock(partition);
     }
 
-    fn next_expiry(&mut self) -> Option<Job<T>> {
-        while let Some(index) = self.expiry.next(self.millis()) {
-            let slot = &self.slots[index];
-            if slot.is_current() && slot.gate.term().is_some() && self.pressure.hold_until.is_none()
-            {
-                let partition = (index * self.settings.shards + self.index) as PartitionId;
-                return Some(self.begin(partition, None, Work::Expire));
-            }
+    fn next_upkeep(&mut self) -> Option<Job<T>> {
+        let is_at_hand = |index: usize| self.slots[index].tables.is_some();
+        if let Some(index) = self.compaction.next(self.pass.number, is_at_hand) {
+            return Some(self.begin(self.partition_in(index), None, Work::Compact));
         }
-        None
+        let readiness =
+            |index: usize| self.slots[index].readiness_for_expiry(self.pressure, &self.settings);
+        let index = self.expiry.next(self.millis(), self.pressure.is_memory_short, readiness)?;
+        Some(self.begin(self.partition_in(index), None, Work::Expire))
     }
 
     fn next_in_backlog(&mut self) -> Option<Job<T>> {
@@ -394,7 +395,8 @@ impl<T: Table> Shard<T> {
             }
             _ => slot.position(),
         };
-        let (now, is_memory_full) = (self.unix_time, self.pressure.is_memory_full);
+        let (now, is_memory_full) =
+            (self.unix_time, slot.fullness(self.pressure) == Fullness::Full);
         Job { partition, tables, work, position, now, is_memory_full }
     }
 }

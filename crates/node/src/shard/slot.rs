@@ -2,9 +2,10 @@
 
 use std::collections::VecDeque;
 
-use braidstream_replication::{Millis, Seqno};
+use braidstream_replication::{Fullness, Millis, Seqno};
 
 use super::account::Account;
+use super::expiry::Readiness;
 use super::job::{Tables, TaskWithBytes};
 use super::load::Load;
 use crate::messages::{Admission, Gate, Pressure, StaleReads, Term};
@@ -17,6 +18,7 @@ pub(super) struct Slot<T: Table> {
     /// When the latest job took the table.
     pub taken_at: Millis,
     pub gate: Gate,
+    pub fullest_peer: Fullness,
     /// The last change that was staged in this term, and the last that was applied.
     pub staged: Seqno,
     pub applied: Seqno,
@@ -31,6 +33,7 @@ pub(super) struct Slot<T: Table> {
     pub load: Load,
     /// Its part of the shard's usage.
     pub memory_bytes: u64,
+    pub tombstone_bytes: u64,
     pub keys: u64,
 }
 
@@ -48,6 +51,7 @@ impl<T: Table> Slot<T> {
             is_loaded: false,
             taken_at: 0,
             gate: Gate::closed(settings.hold_limit),
+            fullest_peer: Fullness::HasRoom,
             staged: 0,
             applied: 0,
             staged_weight: 0,
@@ -57,6 +61,7 @@ impl<T: Table> Slot<T> {
             account: Account::default(),
             load: Load::default(),
             memory_bytes: 0,
+            tombstone_bytes: 0,
             keys: 0,
         }
     }
@@ -71,6 +76,22 @@ impl<T: Table> Slot<T> {
     #[inline]
     pub fn position(&self) -> Option<(Term, Seqno)> {
         self.gate.term().map(|term| (term, self.staged + 1))
+    }
+
+    #[inline]
+    pub fn fullness(&self, pressure: Pressure) -> Fullness {
+        self.fullest_peer.max(pressure.fullness)
+    }
+
+    /// Deletions leave half of what may be staged to requests.
+    pub fn readiness_for_expiry(&self, pressure: Pressure, settings: &Settings) -> Readiness {
+        if self.gate.term().is_none() || pressure.hold_until.is_some() {
+            Readiness::NotActive
+        } else if self.is_current() && self.staged_weight <= settings.table_backlog_bytes / 2 {
+            Readiness::Ready
+        } else {
+            Readiness::Busy
+        }
     }
 
     /// A request is held only while its answer is on the way (rule H3).
@@ -98,13 +119,14 @@ impl<T: Table> Slot<T> {
         };
         let is_overdue = now >= arrived_at + settings.hold_limit;
         let is_full = !is_stale_read && self.staged_weight >= settings.table_backlog_bytes;
+        let awaits_memory = request.may_write && self.fullness(pressure) == Fullness::MakingRoom;
         let is_stuck = self.tables.is_none() && now >= self.taken_at + settings.stuck_after;
         match hold_until {
             Some(until) if !is_overdue && now < until => Verdict::Wait,
             Some(_) if self.is_loaded => Verdict::Refuse(Refusal::Unavailable),
             Some(_) => Verdict::Refuse(Refusal::Loading),
             None if is_overdue || is_stuck => Verdict::Refuse(Refusal::Overloaded),
-            None if is_full || !self.is_current() => Verdict::Wait,
+            None if is_full || awaits_memory || !self.is_current() => Verdict::Wait,
             None => Verdict::Run { is_stale_read },
         }
     }

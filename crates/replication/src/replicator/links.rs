@@ -131,6 +131,7 @@ impl<S: State> Replicator<S> {
                 link.confirmed_round = link.confirmed_round.max(round.min(link.pinged_round));
             }
             Some(LinkMessage::Credit(limit)) => link.raise_credit(limit),
+            Some(LinkMessage::Memory(fullness)) => link.peer_fullness = fullness,
             Some(LinkMessage::Hello(_) | LinkMessage::OtherVersion(_)) | None => {}
         }
         Ok(())

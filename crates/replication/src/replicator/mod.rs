@@ -3,6 +3,7 @@
 mod apply;
 mod commit;
 mod consumer;
+mod fullness;
 mod inspect;
 mod journaling;
 mod links;
@@ -15,6 +16,7 @@ mod transmit;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub use commit::{Admission, Outcome, ReadTicket};
+pub use fullness::Fullness;
 pub use inspect::{CopyStatus, Counters, LinkStatus};
 pub use journaling::Checkpoint;
 pub use links::{MAX_HELLO_FRAME_BYTES, dials, read_hello};

@@ -3,7 +3,7 @@
 use super::frame::put_part_header;
 use super::{EndReason, Part, StreamId};
 use crate::codec::{Body, Reader};
-use crate::{Epoch, History, Incarnation, Malformed, NodeId, PartitionId, Seqno};
+use crate::{Epoch, Fullness, History, Incarnation, Malformed, NodeId, PartitionId, Seqno};
 
 pub const WIRE_VERSION: u64 = 1;
 
@@ -11,6 +11,7 @@ const HELLO: u8 = 0x00;
 const PING: u8 = 0x01;
 const PONG: u8 = 0x02;
 const CREDIT: u8 = 0x03;
+const MEMORY: u8 = 0x04;
 const OPEN: u8 = 0x10;
 const ACK: u8 = 0x11;
 const CLOSE: u8 = 0x12;
@@ -73,6 +74,7 @@ pub enum LinkMessage {
     Pong(u64),
     /// Raises the link's credit limit.
     Credit(u64),
+    Memory(Fullness),
 }
 
 impl LinkMessage {
@@ -95,6 +97,7 @@ impl LinkMessage {
             Self::Ping(round) => put(PING, &[round], &[]),
             Self::Pong(round) => put(PONG, &[round], &[]),
             Self::Credit(limit) => put(CREDIT, &[limit], &[]),
+            Self::Memory(fullness) => put(MEMORY, &[fullness as u64], &[]),
         }
     }
 
@@ -117,6 +120,11 @@ impl LinkMessage {
             PING => Self::Ping(reader.varint()?),
             PONG => Self::Pong(reader.varint()?),
             CREDIT => Self::Credit(reader.varint()?),
+            MEMORY => Self::Memory(match reader.varint()? {
+                0 => Fullness::HasRoom,
+                1 => Fullness::MakingRoom,
+                _ => Fullness::Full,
+            }),
             _ => return Ok(None),
         };
         reader.finish().map(|()| Some(message))

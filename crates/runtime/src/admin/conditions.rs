@@ -47,8 +47,11 @@ impl NodeStatus {
         let (limit, lag) = (self.usage.memory_limit_bytes, self.caused_lag_ms);
         let slow = self.slow.map(|slowness| format!("is slow: {slowness}"));
         let overload = self.overload.filter(|_| slow.is_none());
-        let full = (limit > 0 && self.usage.memory_bytes >= limit).then(|| {
-            format!("is full: it refuses writes at its memory_limit of {}", ByteSize::b(limit))
+        let full = self.usage.is_full.then(|| {
+            format!(
+                "is full: its partitions refuse writes at its memory_limit of {}",
+                ByteSize::b(limit)
+            )
         });
         let lagging =
             (lag >= LAGGING_MS).then(|| format!("is lagging: it holds copies back by {lag} ms"));

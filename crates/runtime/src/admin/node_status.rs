@@ -132,6 +132,8 @@ pub struct Usage {
     /// What counts against `memory_limit_bytes`.
     pub memory_bytes: u64,
     pub memory_limit_bytes: u64,
+    /// The partitions that have a copy here refuse to grow.
+    pub is_full: bool,
     /// All that the process holds.
     pub resident_memory_bytes: u64,
     /// Large replies that their clients have not taken yet.

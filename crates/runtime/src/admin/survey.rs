@@ -49,6 +49,12 @@ impl Admin {
         let mut status = ClusterStatus::judge(map, nodes.collect());
         if let Some(health) = self.ask_leader_why(&status) {
             status.waiting = health.waiting;
+            if !health.lacking_room.is_empty() {
+                let nodes = braidstream_cluster::name_nodes(&health.lacking_room);
+                status
+                    .problems
+                    .push(format!("moves wait for memory on {nodes}; add a node, or delete keys"));
+            }
         }
         Ok(status)
     }
@@ -70,7 +76,8 @@ impl Admin {
 
     /// Only the leader hears the answers to an election.
     fn ask_leader_why(&self, status: &ClusterStatus) -> Option<Health> {
-        let leader = status.raft_leader.filter(|_| status.without_active > 0)?;
+        let leader =
+            status.raft_leader.filter(|_| status.without_active + status.moves.remaining() > 0)?;
         let request = Request::Operate(Operation::Health);
         self.call(&status.address_of(leader)?, &request, STATUS_TIMEOUT).ok()
     }

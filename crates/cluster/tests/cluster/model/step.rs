@@ -88,7 +88,14 @@ impl World {
         let Some(process) = &mut self.nodes[node as usize].process else { return };
         let Some(reporter) = &mut process.reporter else { return };
         let (stopping, lag_ms) = (process.stopping, self.lag_ms);
-        reporter.set_vitals(Vitals { loaded, stopping, links_up, lag_ms, delays });
+        reporter.set_vitals(Vitals {
+            loaded,
+            stopping,
+            links_up,
+            lag_ms,
+            delays,
+            ..<_>::default()
+        });
         if reporter.has_news() || process.next_heartbeat <= self.now {
             process.next_heartbeat = self.now + self.settings.heartbeat_interval;
             let heartbeat = reporter.heartbeat();

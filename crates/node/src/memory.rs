@@ -1,0 +1,173 @@
+//! Keeps what the process holds within its memory limit (rule D2).
+//!
+//! The limit is on the tables' live data. Whatever else takes memory is given up in time, so that
+//! the process stays under a ceiling a little above the limit. Growth is refused at either.
+
+use braidstream_replication::{Fullness, Millis};
+
+use crate::Usage;
+
+const MIB: u64 = 1 << 20;
+/// What a busy node holds whatever its data: buffers, retained records and the program.
+const BUFFER_BYTES: u64 = 448 * MIB;
+/// Far from the limit, a process may hold this much beyond twice its data.
+const SLACK_BYTES: u64 = 1024 * MIB;
+/// How long writes wait for expiry and compaction to make room, before they are refused.
+const TIME_TO_MAKE_ROOM: Millis = 750;
+
+pub(crate) struct Memory {
+    pub fullness: Fullness,
+    /// When it reached the limit or the ceiling, unless it has made room since.
+    filled_at: Option<Millis>,
+    limit: u64,
+    resident: u64,
+    /// The least that the process has held beyond its data, since it last did what it could.
+    unavoidable: u64,
+    /// Counts the compactions that the shards have been asked for.
+    pub compaction: u32,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Supply {
+    Plentiful,
+    Enough,
+    /// Tombstones and overdue keys must go now.
+    Short,
+}
+
+/// Each lasts at least until the next reading, which shows what it has gained.
+#[derive(Clone, Copy)]
+enum Stage {
+    Idle,
+    ReleasingFreed,
+    Compacting,
+    ReleasingCompacted,
+}
+
+impl Memory {
+    pub fn new(limit: u64) -> Self {
+        Self {
+            fullness: Fullness::HasRoom,
+            filled_at: None,
+            limit,
+            resident: 0,
+            unavoidable: 0,
+            compaction: 0,
+            stage: Stage::Idle,
+        }
+    }
+
+    /// A node that stays close to its limit makes writes wait only the first time (rule H3).
+    pub fn review(&mut self, usage: Usage, now: Millis) {
+        let is_full = usage.memory_bytes >= self.limit || self.is_at_ceiling();
+        if is_full {
+            self.filled_at.get_or_insert(now);
+        } else if usage.memory_bytes < self.nearly_full() {
+            self.filled_at = None;
+        }
+        self.fullness = match self.filled_at {
+            Some(since) if now < since + TIME_TO_MAKE_ROOM => Fullness::MakingRoom,
+            _ if is_full => Fullness::Full,
+            _ => Fullness::HasRoom,
+        };
+    }
+
+    fn nearly_full(&self) -> u64 {
+        self.limit / 16 * 15
+    }
+
+    pub fn supply(&self, usage: Usage) -> Supply {
+        match usage.memory_bytes + usage.tombstone_bytes {
+            held if held >= self.nearly_full() || self.is_at_ceiling() => Supply::Short,
+            held if held >= self.limit / 2 => Supply::Enough,
+            _ => Supply::Plentiful,
+        }
+    }
+
+    /// What new copies may take. They leave a tenth of the limit for writes.
+    pub fn room_for_copies(&self, usage: Usage) -> u64 {
+        let room = (self.limit / 10 * 9).saturating_sub(usage.memory_bytes);
+        if self.is_at_ceiling() { 0 } else { room }
+    }
+
+    /// An allocator rounds a size up by as much as a quarter.
+    fn is_at_ceiling(&self) -> bool {
+        self.resident >= self.limit.saturating_add(self.limit / 4 + BUFFER_BYTES)
+    }
+
+    /// Takes what the process holds now. Returns whether free memory should go back to the system.
+    pub fn note_resident(&mut self, resident: u64, usage: Usage) -> bool {
+        self.resident = resident;
+        let waste = resident.saturating_sub(usage.memory_bytes);
+        self.unavoidable = self.unavoidable.min(waste);
+        let tolerated = self.limit.saturating_add(BUFFER_BYTES / 2);
+        let tolerated = tolerated.min(2 * usage.memory_bytes + SLACK_BYTES);
+        let is_wasteful = self.is_at_ceiling()
+            || (resident > tolerated && waste > self.unavoidable + resident / 16);
+        self.stage = match self.stage {
+            Stage::Idle if is_wasteful => Stage::ReleasingFreed,
+            Stage::ReleasingFreed if is_wasteful => {
+                self.compaction += 1;
+                Stage::Compacting
+            }
+            Stage::Compacting if usage.compacted < self.compaction => Stage::Compacting,
+            Stage::Compacting => Stage::ReleasingCompacted,
+            Stage::ReleasingCompacted => {
+                self.unavoidable = waste;
+                Stage::Idle
+            }
+            Stage::Idle | Stage::ReleasingFreed => Stage::Idle,
+        };
+        matches!(self.stage, Stage::ReleasingFreed | Stage::ReleasingCompacted)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GIB: u64 = 1024 * MIB;
+
+    fn data(memory_bytes: u64) -> Usage {
+        Usage { memory_bytes, compacted: u32::MAX, ..Usage::default() }
+    }
+
+    #[test]
+    fn waste_that_a_compaction_cannot_remove_starts_no_other() {
+        let mut memory = Memory::new(10 * GIB);
+        for _ in 0..100 {
+            memory.note_resident(11 * GIB, data(9 * GIB));
+        }
+        assert_eq!(memory.compaction, 1);
+        for _ in 0..100 {
+            memory.note_resident(11 * GIB, data(5 * GIB));
+        }
+        assert_eq!(memory.compaction, 2);
+    }
+
+    #[test]
+    fn a_process_at_its_ceiling_is_full_whatever_its_data() {
+        let mut memory = Memory::new(10 * GIB);
+        memory.note_resident(13 * GIB, data(GIB));
+        assert_eq!(fullness_at(&mut memory, GIB, 0), Fullness::MakingRoom);
+        assert_eq!(fullness_at(&mut memory, GIB, 1_000), Fullness::Full);
+        assert_eq!(memory.room_for_copies(data(GIB)), 0);
+        memory.note_resident(12 * GIB, data(GIB));
+        assert_eq!(fullness_at(&mut memory, GIB, 1_001), Fullness::HasRoom);
+    }
+
+    #[test]
+    fn writes_wait_again_only_after_the_node_has_had_room() {
+        use Fullness::{Full, HasRoom, MakingRoom};
+        let mut memory = Memory::new(160);
+        let steps = [(160, 0), (159, 700), (159, 800), (160, 900), (149, 1_000), (160, 1_100)];
+        let seen = steps.map(|(bytes, now)| fullness_at(&mut memory, bytes, now));
+        assert_eq!(seen, [MakingRoom, MakingRoom, HasRoom, Full, HasRoom, MakingRoom]);
+    }
+
+    fn fullness_at(memory: &mut Memory, bytes: u64, now: Millis) -> Fullness {
+        memory.review(data(bytes), now);
+        memory.fullness
+    }
+}

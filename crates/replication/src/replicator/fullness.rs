@@ -1,0 +1,36 @@
+//! Nodes tell each other when their memory is full (rule D2).
+
+use super::Replicator;
+use crate::wire::LinkMessage;
+use crate::{FIRST_OBSERVER_ID, NodeId, State};
+
+/// What a node asks of the actives of the partitions that it holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fullness {
+    /// Nothing.
+    #[default]
+    HasRoom = 0,
+    /// Hold writes for a moment, and delete what has expired.
+    MakingRoom = 1,
+    /// Refuse what would take memory.
+    Full = 2,
+}
+
+impl<S: State> Replicator<S> {
+    /// Tells the peers that do not know it yet. Call it in every turn, since links come and go.
+    pub fn set_fullness(&mut self, fullness: Fullness) {
+        for link in self.links.values_mut().filter(|link| link.announced_fullness != fullness) {
+            if link.peer_node().is_some_and(|peer| peer < FIRST_OBSERVER_ID) {
+                link.announced_fullness = fullness;
+                LinkMessage::Memory(fullness).put(&mut link.control);
+            }
+        }
+    }
+
+    /// The nodes that have no room. What a node has said ends with its link.
+    pub fn full_peers(&self) -> impl Iterator<Item = (NodeId, Fullness)> {
+        let links = self.links.values().filter(|link| link.peer_fullness != Fullness::HasRoom);
+        let peers = links.filter_map(|link| Some((link.peer_node()?, link.peer_fullness)));
+        peers.filter(|(peer, _)| *peer < FIRST_OBSERVER_ID)
+    }
+}
