@@ -4,10 +4,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use braidstream_cluster::Delays;
-use braidstream_replication::{LinkStatus, Millis};
+use braidstream_replication::{LinkStatus, Millis, PartitionId};
 
 /// A longer wait is one partition's trouble, and says nothing of the network.
 const MAX_COUNTED_WAIT: Millis = 20;
+/// A longer wait for a table counts as this, so that a few partitions cannot raise the mean far.
+const MAX_COUNTED_QUEUEING: Millis = 500;
 
 pub(crate) struct Meter {
     /// Journal batches that are not synced, with when each was issued.
@@ -17,8 +19,10 @@ pub(crate) struct Meter {
     worst: Delays,
     /// The replies that were released since the last vitals, and their waits added up.
     confirmed: (u32, Millis),
-    /// The same for the requests that were evaluated, and their waits for that.
+    /// The same for each partition's first request that was evaluated, and its wait for that. So
+    /// the queue of one costly partition is not taken for the node's.
     evaluated: (u64, Millis),
+    is_counted: Vec<bool>,
     pub confirmation_time: Duration,
     requests_reported: u64,
 }
@@ -32,6 +36,7 @@ impl Meter {
             worst,
             confirmed,
             evaluated: (0, 0),
+            is_counted: Vec::new(),
             confirmation_time,
             requests_reported: 0,
         }
@@ -65,8 +70,15 @@ impl Meter {
     }
 
     #[inline]
-    pub fn note_evaluated(&mut self, wait: Millis) {
-        self.evaluated = (self.evaluated.0 + 1, self.evaluated.1 + wait);
+    pub fn note_evaluated(&mut self, partition: PartitionId, wait: Millis) {
+        let index = usize::from(partition);
+        if index >= self.is_counted.len() {
+            self.is_counted.resize(index + 1, false);
+        }
+        if !std::mem::replace(&mut self.is_counted[index], true) {
+            let (count, waits) = self.evaluated;
+            self.evaluated = (count + 1, waits + wait.min(MAX_COUNTED_QUEUEING));
+        }
     }
 
     /// Whole milliseconds average out to the true time.
@@ -86,6 +98,7 @@ impl Meter {
         let (count, waits) = std::mem::take(&mut self.confirmed);
         self.confirmation_time = Duration::from_millis(waits) / count.max(1);
         let (evaluated, queued_for) = std::mem::take(&mut self.evaluated);
+        self.is_counted.fill(false);
         Delays {
             queue_ms: queued_for / evaluated.max(1),
             round_trips_ms: links.iter().map(|link| (link.peer, link.round_trip)).collect(),
