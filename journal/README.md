@@ -33,6 +33,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | Clients | [client-port](client-port.md) | Batches, order and push-back |
 | | [dead-node-reminders](dead-node-reminders.md) | Telling libraries about a dead node |
 | | [lua](lua.md) | Sandboxed, bounded scripts |
+| | [noisy-clients](noisy-clients.md) | What costly clients do to the others, before and after the rebuilt node |
 | Operations | [status-and-verify](status-and-verify.md) | Status and verify run in the client |
 | | [monitoring](monitoring.md) | Time requests by the turn, and sample keys by the second |
 | | [access](access.md) | Two passwords, certificates that name a node, reloading, and full ports |
