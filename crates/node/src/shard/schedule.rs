@@ -253,6 +253,7 @@ impl<T: Table> Shard<T> {
     fn set_gate(&mut self, partition: PartitionId, gate: Gate, ends_term: bool) {
         let index = self.slot_of(partition);
         let slot = &mut self.slots[index];
+        assert!(ends_term || slot.gate.term().is_none(), "a term would end unconfirmed");
         slot.gate = gate;
         if let Admission::Open { after, .. } = gate.admission {
             (slot.staged, slot.applied, slot.staged_weight) = (after, after, 0);
