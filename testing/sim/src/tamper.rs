@@ -44,8 +44,10 @@ fn spoil(part: Part, after: u64, commit: u64, records: &[u8], dice: &mut Dice) -
         1 if after > 0 => Data::Changes { after: after - 1, commit, records },
         2 => Data::Changes { after, commit: after + records.len() as u64, records },
         3 => {
+            // Committed, or not logged yet.
+            let first = dice.pick(&[1, after + records.len() as u64]);
             while aborts.len() < records.len() {
-                Record::Abort { first: 1 }.put(&mut aborts);
+                Record::Abort { first }.put(&mut aborts);
             }
             Data::Changes { after, commit, records: &aborts }
         }
