@@ -136,6 +136,8 @@ impl<T: Table> Admin<T> {
             status.usage.checkpoint_bytes = stats.checkpoint_bytes;
             status.counters.log_syncs = stats.syncs;
             status.counters.log_sync_micros = stats.sync_micros;
+            status.counters.log_written_bytes = stats.log_written_bytes;
+            status.counters.checkpoint_written_bytes = stats.checkpoint_written_bytes;
         }
         status
     }

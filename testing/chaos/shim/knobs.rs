@@ -28,4 +28,6 @@ pub enum Knob {
     ReadErrno,
     /// Name lookups take this much longer.
     LookupMillis,
+    /// Syncs take this much longer.
+    SyncMillis,
 }

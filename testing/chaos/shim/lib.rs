@@ -164,6 +164,7 @@ fn write_out(descriptor: c_int) -> bool {
 fn sync(descriptor: c_int, original: SyncFile) -> c_int {
     wait_while(|| knob(Knob::Stalled) != 0);
     wait_for_throttle(0);
+    sleep(Duration::from_millis(knob(Knob::SyncMillis) as u64));
     if knob(Knob::SyncFails) != 0 || (knob(Knob::Volatile) != 0 && !write_out(descriptor)) {
         return fail(EIO);
     }

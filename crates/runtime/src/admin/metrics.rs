@@ -166,5 +166,7 @@ fn counters(status: &NodeStatus) -> Vec<Row<u64>> {
         ("snapshots", "Catch-up snapshots installed", counters.snapshots),
         ("log_syncs", "Group commits to the disk", counters.log_syncs),
         ("log_sync_microseconds", "Time spent in group commits", counters.log_sync_micros),
+        ("log_written_bytes", "Bytes written to the log", counters.log_written_bytes),
+        ("checkpoint_written_bytes", "Bytes of checkpoints", counters.checkpoint_written_bytes),
     ]
 }

@@ -120,6 +120,8 @@ pub struct Counters {
     pub log_syncs: u64,
     /// The time that those took, compressing and writing included.
     pub log_sync_micros: u64,
+    pub log_written_bytes: u64,
+    pub checkpoint_written_bytes: u64,
     /// By reason.
     pub stream_ends: BTreeMap<String, u64>,
 }

@@ -1,0 +1,152 @@
+//! One node with a cold base: what its checkpoints write, its folder's size, and its restart.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use braidstream_bench::client::hash_tags;
+use braidstream_bench::{Load, Options};
+use braidstream_runtime::admin::NodeState;
+
+use crate::rig::{Keys, MIB, Overwriter, PATIENCE, Rig};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
+
+struct Node {
+    rig: Rig,
+    keys: Keys,
+    /// The keys and values of the base. What an on-sale adds is not counted.
+    live_bytes: u64,
+}
+
+/// What a load did to the disk.
+struct Cost {
+    logged: u64,
+    checkpointed: u64,
+    longest_log: u64,
+}
+
+impl Node {
+    fn with_base(live_bytes: u64, partitions: u32, value_bytes: usize) -> Self {
+        // Two table threads make eight loading threads.
+        let rig = Rig::start(1, partitions, |config| config.table_threads = Some(2));
+        let tags = hash_tags(partitions as usize);
+        let mut keys = Keys { tags, groups: 0, keys_per_group: 100, value_bytes };
+        keys.groups = live_bytes / keys.group_bytes();
+        keys.fill(&rig.lab.cluster.client_address(0), 16);
+        let node = Self { rig, keys, live_bytes };
+        node.wait_for_idle_checkpoints();
+        node
+    }
+
+    fn address(&self) -> String {
+        self.rig.lab.cluster.client_address(0)
+    }
+
+    fn wait_for_idle_checkpoints(&self) {
+        let written = || self.rig.status(0).counters.checkpoint_written_bytes;
+        loop {
+            let before = written();
+            thread::sleep(Duration::from_secs(1));
+            if written() == before {
+                return;
+            }
+        }
+    }
+
+    /// Watches until so much is logged, and then until the log is about as long as it ever was.
+    fn watch(&self, log_bytes: u64) -> Cost {
+        let (before, began) = (self.rig.status(0).counters, Instant::now());
+        let (mut longest_log, mut largest_folder) = (0, 0);
+        loop {
+            thread::sleep(SAMPLE_INTERVAL);
+            let status = self.rig.status(0);
+            let logged = status.counters.log_written_bytes - before.log_written_bytes;
+            largest_folder = largest_folder.max(folder_bytes(&self.rig.lab.cluster.data_dir(0)));
+            longest_log = longest_log.max(status.usage.log_bytes);
+            let is_worst = status.usage.log_bytes >= longest_log - longest_log / 8;
+            assert!(began.elapsed() < 10 * PATIENCE, "the load has stopped");
+            if logged >= log_bytes && (is_worst || logged >= 2 * log_bytes) {
+                let checkpointed =
+                    status.counters.checkpoint_written_bytes - before.checkpoint_written_bytes;
+                let [base, folder, log, logged_mb, checkpointed_mb, memory] = [
+                    self.live_bytes,
+                    largest_folder,
+                    longest_log,
+                    logged,
+                    checkpointed,
+                    status.usage.memory_bytes,
+                ]
+                .map(|bytes| bytes / 1_000_000);
+                println!(
+                    "MB: base {base}, memory {memory}, largest folder {folder}, longest log {log}, \
+                     logged {logged_mb}, checkpointed {checkpointed_mb}; in {:.0?}",
+                    began.elapsed()
+                );
+                assert!(largest_folder <= self.live_bytes * 5 / 2 + 2048 * MIB);
+                return Cost { logged, checkpointed, longest_log };
+            }
+        }
+    }
+
+    /// Kills the node and starts it again. It must have the whole base.
+    fn restart(&mut self, load: Option<Overwriter>) {
+        self.rig.lab.cluster.kill(0).unwrap();
+        drop(load);
+        let began = Instant::now();
+        self.rig.lab.cluster.start(0).unwrap();
+        let (admin, address) = (self.rig.lab.cluster.admin(), self.address());
+        while !admin.node_status(&address, false).is_ok_and(|it| it.state == NodeState::Up) {
+            assert!(began.elapsed() < PATIENCE, "it never loaded");
+            thread::sleep(SAMPLE_INTERVAL);
+        }
+        let took = began.elapsed();
+        let rate = self.live_bytes as f64 / 1e9 / took.as_secs_f64();
+        println!("restarted in {took:.2?}: {rate:.2} GB of the base a second");
+        let count = self.keys.groups * self.keys.keys_per_group;
+        let cluster = &mut self.rig.lab.cluster;
+        cluster.wait_until(PATIENCE, |it| it.healthy && it.nodes[0].usage.keys >= count).unwrap();
+    }
+}
+
+fn folder_bytes(path: &Path) -> u64 {
+    // A file may be renamed between the listing and the look at it.
+    let files = fs::read_dir(path).unwrap().filter_map(|entry| entry.unwrap().metadata().ok());
+    files.map(|file| file.len()).sum()
+}
+
+/// A number from the environment.
+fn setting(name: &str, default: u64) -> u64 {
+    std::env::var(name).map_or(default, |text| text.parse().unwrap())
+}
+
+fn full_size_node() -> Node {
+    Node::with_base(setting("BASE_MB", 2000) * 1_000_000, 4096, 200)
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn random_overwrites() {
+    let mut node = full_size_node();
+    let load = Overwriter::start(&node.keys, &node.address(), setting("MIB_PER_S", 100) * MIB, 16);
+    node.watch(setting("LOG_MB", 2 * node.live_bytes / 1_000_000) * 1_000_000);
+    node.restart(Some(load));
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn an_on_sale_on_a_cold_base() {
+    let mut node = full_size_node();
+    let rate = Some(setting("WRITES_PER_S", 250_000));
+    let options = Options { node: node.address(), rate, duration: 1200, ..Options::default() };
+    let load = Load::start(Options { read_back: 5, ..options }, |_| {}).unwrap();
+    let cost = node.watch(setting("LOG_MB", 2000) * 1_000_000);
+    load.stop();
+    let report = load.finish().unwrap();
+    let (p50, p99) = (report.total.p50_ms, report.total.p99_ms);
+    println!("{:.0} writes/s, p50 {p50:.1} ms, p99 {p99:.1} ms", report.writes_per_s);
+    node.restart(None);
+    report.verdict().unwrap();
+    assert!(cost.checkpointed <= cost.logged, "checkpoints wrote more than the log");
+    assert!(cost.longest_log <= node.live_bytes / 4 + 1024 * MIB, "checkpoints fell behind");
+}

@@ -1,0 +1,105 @@
+//! A partition that is rewritten faster than a copy can take its snapshots.
+
+use std::time::{Duration, Instant};
+
+use braidstream_bench::client::hash_tags;
+use braidstream_chaos::lab::Knob;
+use braidstream_cluster::Rebalance;
+use braidstream_runtime::admin::ClusterStatus;
+
+use crate::rig::{Keys, MIB, Overwriter, PATIENCE, Rig};
+
+const PARTITIONS: u32 = 8;
+const RATE: u64 = 100 * MIB;
+const TARGET: Duration = Duration::from_secs(20);
+
+/// Partition 0 is hot. A bystander writes a little to all the others.
+struct Scene {
+    hot: Overwriter,
+    bystander: Overwriter,
+    rig: Rig,
+    /// The hot partition's active comes first.
+    holders: Vec<u32>,
+}
+
+impl Scene {
+    fn new(nodes: u32, bytes: u64) -> Self {
+        let rig = Rig::start(nodes, PARTITIONS, |_| {});
+        let map = rig.lab.cluster.admin().status().unwrap().map;
+        let assignment = map.assignment(0).unwrap();
+        let mut holders = assignment.copies.to_vec();
+        holders.sort_by_key(|&node| node != assignment.active.unwrap().node);
+        let seed = rig.lab.cluster.client_address(holders[0]);
+        let (mut tags, value_bytes) = (hash_tags(PARTITIONS as usize), 16 << 10);
+        let others = Keys { tags: tags.split_off(1), groups: 70, keys_per_group: 1, value_bytes };
+        let keys = Keys { tags, groups: bytes / (64 << 10), keys_per_group: 4, value_bytes };
+        keys.fill(&seed, 16);
+        let hot = Overwriter::start(&keys, &seed, RATE, 32);
+        Self { hot, bystander: Overwriter::start(&others, &seed, MIB, 1), rig, holders }
+    }
+
+    /// Returns how long that took. The writes never stop meanwhile.
+    fn wait_until(&mut self, is_done: impl Fn(&ClusterStatus) -> bool) -> Duration {
+        let (began, written) = (Instant::now(), self.hot.bytes());
+        self.bystander.longest_wait_ms();
+        self.hot.longest_wait_ms();
+        let status = self.rig.lab.cluster.wait_until(PATIENCE, is_done).unwrap();
+        let (took, nodes) = (began.elapsed(), status.nodes.iter());
+        println!(
+            "done in {took:.1?}, at {:.0} MiB/s of writes; longest wait {} ms there and {} ms \
+             elsewhere; {} MiB of catch-up; longest log {} MiB",
+            ((self.hot.bytes() - written) / MIB) as f64 / took.as_secs_f64(),
+            self.hot.longest_wait_ms(),
+            self.bystander.longest_wait_ms(),
+            nodes.clone().map(|node| node.counters.catch_up_bytes_received).sum::<u64>() / MIB,
+            nodes.map(|node| node.usage.log_bytes).max().unwrap() / MIB,
+        );
+        took
+    }
+}
+
+fn catch_up_a_slow_replica(bytes: u64, sync_millis: i64) -> Duration {
+    let mut scene = Scene::new(3, bytes);
+    let (active, replica) = (scene.holders[0], scene.holders[2]);
+    scene.rig.lab.cluster.kill(replica).unwrap();
+    scene.hot.wait_for_more(2 * bytes);
+    scene.rig.lab.turn(replica, Knob::SyncMillis, sync_millis).unwrap();
+    scene.rig.lab.cluster.start(replica).unwrap();
+    scene.wait_until(|status| {
+        let has_caught_up = status.node(replica).is_some_and(|it| it.counters.snapshots > 0);
+        has_caught_up && status.node(active).is_some_and(|it| it.not_in_step == 0)
+    })
+}
+
+fn move_a_copy(bytes: u64) -> Duration {
+    let mut scene = Scene::new(4, bytes);
+    let leaver = scene.holders[2];
+    scene.hot.wait_for_more(bytes / 4);
+    let request = Rebalance::EvenOut { add: vec![], remove: vec![leaver] };
+    scene.rig.lab.cluster.admin().rebalance(request, false).unwrap();
+    // It exits once it is removed.
+    let _process = scene.rig.lab.cluster.release(leaver);
+    scene.wait_until(|status| !status.map.assignment(0).unwrap().is_held_by(leaver))
+}
+
+#[test]
+fn a_slow_replica_of_a_hot_partition_catches_up() {
+    catch_up_a_slow_replica(64 * MIB, 50);
+}
+
+#[test]
+fn a_hot_partition_is_moved() {
+    move_a_copy(100 * MIB);
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn a_slow_replica_of_100_mib_is_in_step_within_20_s() {
+    assert!(catch_up_a_slow_replica(100 * MIB, 25) < TARGET);
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn a_hot_partition_of_500_mb_is_moved_within_20_s() {
+    assert!(move_a_copy(500_000_000) < TARGET);
+}
