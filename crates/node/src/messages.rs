@@ -82,6 +82,8 @@ pub(crate) enum Order<T: Table> {
         /// The shard must then confirm the close.
         ends_term: bool,
     },
+    /// Whether writes wait, so that a copy can catch up (rule D1).
+    Throttle(bool),
     /// Its result named a term that has ended.
     Redo(Queued),
     /// Of the other nodes that hold a copy.

@@ -34,6 +34,7 @@ mod restore;
 mod settings;
 mod state;
 mod tail;
+mod throttle;
 #[allow(missing_docs, reason = "docs/protocol.md describes it, and a host needs none of it")]
 pub mod wire;
 

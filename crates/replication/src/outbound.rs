@@ -5,8 +5,12 @@ use std::collections::VecDeque;
 use crate::credit::SendWindow;
 use crate::link::Link;
 use crate::log::Log;
+use crate::tail::Tail;
+use crate::throttle::{Throttle, Totals};
 use crate::wire::{Data, Open, StreamId, put_data};
-use crate::{History, LinkId, Millis, NodeId, PartitionId, Seqno, Snapshot, State};
+use crate::{
+    FIRST_OBSERVER_ID, History, LinkId, Millis, NodeId, PartitionId, Seqno, Snapshot, State,
+};
 
 /// Samples kept of a lagging stream. Past this they are thinned out.
 const MAX_LAG_SAMPLES: usize = 32;
@@ -28,6 +32,10 @@ pub(crate) struct Outbound<T> {
     /// Acknowledging this puts the stream in step.
     pub step_target: Seqno,
     pub sending: Option<Box<SendingSnapshot<T>>>,
+    /// A snapshot has begun since it was last in step.
+    has_had_snapshot: bool,
+    /// From when the partition's writes have outrun a snapshot, until it is in step.
+    throttle: Option<Box<Throttle>>,
     /// Commit points that the consumer has not reached, and when each was seen.
     lag_samples: VecDeque<(Seqno, Millis)>,
 }
@@ -56,6 +64,8 @@ impl<T: Snapshot> Outbound<T> {
             is_in_step: false,
             step_target: log_end,
             sending: None,
+            has_had_snapshot: false,
+            throttle: None,
             lag_samples: VecDeque::new(),
         }
     }
@@ -78,6 +88,32 @@ impl<T: Snapshot> Outbound<T> {
             Some(sending) => (sending.to >= base).then_some(sending.to),
             None => (!self.has_lost_its_place(base)).then_some(self.acked),
         }
+    }
+
+    /// Starts, judges or ends the slowing of its partition. An observer slows nobody.
+    pub fn review_throttle(&mut self, tail: &Tail, window_bytes: u64, now: Millis) {
+        let totals = self.totals(tail);
+        let is_outrun = self.has_had_snapshot && self.needs_after(tail.base()).is_none();
+        if self.is_in_step || self.peer >= FIRST_OBSERVER_ID {
+            (self.has_had_snapshot, self.throttle) = (false, None);
+        } else if let Some(throttle) = &mut self.throttle {
+            throttle.review(totals, now);
+        } else if is_outrun {
+            self.throttle = Some(Box::new(Throttle::new(window_bytes, totals, now)));
+        }
+    }
+
+    pub fn is_outrun(&self) -> bool {
+        self.throttle.is_some()
+    }
+
+    pub fn holds_up_writes(&self, tail: &Tail) -> bool {
+        let is_closed = |throttle: &Throttle| throttle.is_closed(self.totals(tail));
+        !self.is_in_step && self.throttle.as_deref().is_some_and(is_closed)
+    }
+
+    fn totals(&self, tail: &Tail) -> Totals {
+        Totals { logged: tail.pushed_bytes, taken: self.window.limit }
     }
 
     /// Gives the stream a turn on its link.
@@ -117,6 +153,7 @@ impl<T: Snapshot> Outbound<T> {
 
     /// Freezes a snapshot, if none is under way. Returns whether its next message is ready.
     pub fn prepare_snapshot<S: State<Snapshot = T>>(&mut self, log: &Log<S>, now: Millis) -> bool {
+        self.has_had_snapshot = true;
         let sending = self.sending.get_or_insert_with(|| {
             // A consumer from before the remembered branches cannot be compared with this log.
             let is_comparable = self.told_commit > log.history().forgotten_up_to();

@@ -18,6 +18,8 @@ pub(crate) struct Tail {
     ends: VecDeque<usize>,
     /// The seqno before the first record.
     base: Seqno,
+    /// The size of all the records that were ever pushed.
+    pub pushed_bytes: u64,
 }
 
 impl Tail {
@@ -38,7 +40,9 @@ impl Tail {
     }
 
     pub fn push(&mut self, record: Record) {
+        let start = self.bytes.len();
         record.put(&mut self.bytes);
+        self.pushed_bytes += (self.bytes.len() - start) as u64;
         self.ends.push_back(self.bytes.len());
     }
 

@@ -3,6 +3,7 @@
 mod answers;
 mod memory;
 
+use std::collections::BTreeSet;
 use std::io;
 
 use braidstream_cluster::{Map, Space, Vitals};
@@ -76,6 +77,8 @@ pub struct Node<T: Table> {
     outbox: SharedOutbox<T>,
     usage: Vec<Usage>,
     gates: Gates,
+    /// The partitions whose shards were last told to hold writes.
+    throttled: BTreeSet<PartitionId>,
     tombstones: Tombstones,
 
     memory: Memory,
@@ -114,6 +117,7 @@ impl<T: Table> Node<T> {
             outbox: Outbox::new(identity.partitions, settings),
             usage: vec![Usage::default(); settings.shards],
             gates: Gates::new(identity.node, identity.partitions, settings),
+            throttled: BTreeSet::new(),
             tombstones: Tombstones::new(identity.partitions, now),
             memory: Memory::new(settings.memory_limit_bytes),
             sizes: vec![Space::default(); settings.shards],
@@ -159,6 +163,7 @@ impl<T: Table> Node<T> {
         if now >= self.vitals_due {
             self.do_upkeep(host);
         }
+        self.review_throttles();
         self.send_tasks(host);
         self.deadline = self.next_deadline().max(now);
         Ok(())
@@ -208,6 +213,14 @@ impl<T: Table> Node<T> {
         let (replicator, outbox, now) = (&self.replicator, &self.outbox, self.now);
         let has_waiters = self.waiters.first(partition).is_some();
         self.gates.review(partition, Review { replicator, outbox, has_waiters, now });
+    }
+
+    fn review_throttles(&mut self) {
+        let before = std::mem::replace(&mut self.throttled, self.replicator.throttled().collect());
+        for &partition in before.symmetric_difference(&self.throttled) {
+            let order = Order::Throttle(!before.contains(&partition));
+            self.outbox.lock().queue(partition, order, &[]);
+        }
     }
 
     /// Hands the step's journal entries to the store, and the images that it wants.

@@ -244,6 +244,10 @@ impl<T: Table> Shard<T> {
             }
             Order::Gate { gate, ends_term } => self.set_gate(partition, gate, ends_term),
             Order::FullestPeer(fullness) => slot.fullest_peer = fullness,
+            Order::Throttle(is_throttled) => {
+                slot.is_throttled = is_throttled;
+                self.backlog.unblock(partition);
+            }
             Order::Redo(queued) => drop(self.backlog.park(queued)),
         }
         None

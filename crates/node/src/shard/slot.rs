@@ -19,6 +19,7 @@ pub(super) struct Slot<T: Table> {
     pub taken_at: Millis,
     pub gate: Gate,
     pub fullest_peer: Fullness,
+    pub is_throttled: bool,
     /// The last change that was staged in this term, and the last that was applied.
     pub staged: Seqno,
     pub applied: Seqno,
@@ -52,6 +53,7 @@ impl<T: Table> Slot<T> {
             taken_at: 0,
             gate: Gate::closed(settings.hold_limit),
             fullest_peer: Fullness::HasRoom,
+            is_throttled: false,
             staged: 0,
             applied: 0,
             staged_weight: 0,
@@ -127,6 +129,7 @@ impl<T: Table> Slot<T> {
             Some(_) => Verdict::Refuse(Refusal::Loading),
             None if is_overdue || is_stuck => Verdict::Refuse(Refusal::Overloaded),
             None if is_full || awaits_memory || !self.is_current() => Verdict::Wait,
+            None if self.is_throttled && request.may_write => Verdict::Wait,
             None => Verdict::Run { is_stale_read },
         }
     }

@@ -61,6 +61,15 @@ impl<S: State> Replicator<S> {
         self.copy(partition).takes_prepares()
     }
 
+    /// The partitions whose writes should wait for now, so that a copy can catch up (rule D1).
+    pub fn throttled(&self) -> impl Iterator<Item = PartitionId> {
+        self.outrun.iter().copied().filter(|&partition| {
+            let copy = self.copy(partition);
+            let mut streams = copy.active().into_iter().flat_map(|active| &active.streams);
+            streams.any(|stream| stream.holds_up_writes(&copy.stored.log.tail))
+        })
+    }
+
     /// Logs a prepare, and returns its seqno. [`outcome`](Self::outcome) tells when it commits.
     ///
     /// # Panics

@@ -76,6 +76,8 @@ pub struct Replicator<S: State> {
     became_readable: BTreeSet<PartitionId>,
     /// Actives whose progress may have changed since they last reported it.
     unreported: BTreeSet<PartitionId>,
+    /// Actives whose writes had outrun a copy's snapshot at the last sweep.
+    outrun: Vec<PartitionId>,
     events: VecDeque<Event>,
 
     snapshot_steps_left: u32,
@@ -117,6 +119,7 @@ impl<S: State> Replicator<S> {
             advanced: VecDeque::new(),
             became_readable: BTreeSet::new(),
             unreported: BTreeSet::new(),
+            outrun: Vec::new(),
             events: VecDeque::new(),
             snapshot_steps_left: timers::SNAPSHOT_STEPS_PER_TURN,
             sweep_due: now,

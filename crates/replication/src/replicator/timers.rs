@@ -2,6 +2,7 @@
 
 use super::Replicator;
 use crate::copy::Role;
+use crate::outbound::Outbound;
 use crate::wire::EndReason;
 use crate::{LinkError, Millis, PartitionId, State};
 
@@ -64,6 +65,7 @@ impl<S: State> Replicator<S> {
             self.end_link(silent, LinkError::Silence);
         }
         self.count_observers();
+        self.outrun.clear();
         let mut retained = Vec::new();
         for partition in self.partitions() {
             self.journal_idle_commit(partition);
@@ -106,6 +108,11 @@ impl<S: State> Replicator<S> {
             if stream.has_lost_its_place(copy.stored.log.tail.base()) && stream.fall_out_of_step() {
                 self.unreported.insert(partition);
             }
+            let window_bytes = self.settings.stream_window_bytes;
+            stream.review_throttle(&copy.stored.log.tail, window_bytes, self.now);
+        }
+        if active.streams.iter().any(Outbound::is_outrun) {
+            self.outrun.push(partition);
         }
         self.retire((!stalled.is_empty()).then_some(stalled));
     }

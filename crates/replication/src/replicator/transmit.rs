@@ -123,7 +123,11 @@ impl<S: State> Replicator<S> {
                 continue;
             };
             let log = &copy.stored.log;
-            if !link.has_credit_for_catch_up(catch_up_window(&self.settings, log)) {
+            let window = match stream.is_outrun() {
+                true => self.settings.catch_up_window_bytes,
+                false => catch_up_window(&self.settings, log),
+            };
+            if !link.has_credit_for_catch_up(window) {
                 break;
             }
             if !stream.prepare_snapshot(log, self.now) {
