@@ -125,6 +125,18 @@ fn full_size_node() -> Node {
 }
 
 #[test]
+fn checkpoints_of_a_few_hot_keys_in_every_partition_leave_the_base_alone() {
+    let mut node = Node::with_base(300 * MIB, 64, 2000);
+    let hot = Keys { groups: 64, ..node.keys.clone() };
+    let load = Overwriter::start(&hot, &node.address(), 200 * MIB, 4);
+    // The first round may still owe the base its first image.
+    node.watch(350 * MIB);
+    let cost = node.watch(700 * MIB);
+    node.restart(Some(load));
+    assert!((1..cost.logged / 4).contains(&cost.checkpointed));
+}
+
+#[test]
 #[ignore = "a measurement"]
 fn random_overwrites() {
     let mut node = full_size_node();

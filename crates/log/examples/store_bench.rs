@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use braidstream_log::{
-    Event, Folder, Identity, LoadProgress, Loaded, Offer, Options, Stats, Threads, load,
+    Event, Folder, Identity, LoadProgress, Loaded, Offer, Options, Stats, Threads, Wanted, load,
 };
 use braidstream_replication::Malformed;
 use braidstream_replication::journal::{Image, Replay, put_entry};
@@ -115,7 +115,7 @@ fn drive(path: &Path, arguments: &Arguments) -> Result<(Histogram<u64>, Stats)> 
             put_entry(&mut batch, partition, &ENTRY);
         }
         batch = store.append(batch, token);
-        while let Some(partition) = store.wanted_image() {
+        while let Some(Wanted { partition, .. }) = store.wanted_image() {
             store.supply_image(partition, Offer::Image(Box::new(Entries(image_entries))));
         }
     }

@@ -1,4 +1,4 @@
-//! Checkpoint rounds: when one starts, which images it needs, and what it reclaims.
+//! Checkpoint rounds: when one starts, how it writes its layers, and what it reclaims.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -10,12 +10,15 @@ use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 
 use crate::image_file::ImageWriter;
-use crate::manifest::{Extent, Manifest, Mark, Slot};
+use crate::load::{Carried, Carry};
+use crate::manifest::{Layer, Manifest, Mark, Slot};
+use crate::plan::plan_round;
 use crate::store::{Shared, Supplied};
-use crate::{Disk, Error, FileName, Options};
+use crate::{Disk, Error, FileName, Options, Wanted};
 
-/// A round starts when the log is 1.5 times the size of the images, or the floor, and up to this
-/// much more at random, so that nodes under the same load drift apart.
+/// A round starts when the log has reached the floor, or the data's size divided by this...
+const DATA_PER_LOG: u64 = 16;
+/// ...and up to this much more at random, so that nodes under the same load drift apart.
 const MAX_JITTER_PERCENT: u64 = 33;
 const MAX_TRANSFERS_PER_WRITE: usize = 8;
 
@@ -34,14 +37,25 @@ struct Rounds {
     files: BTreeMap<u64, u64>,
     /// The next round starts at this many full segments.
     segment_limit: u64,
+    /// The most data that there has been since the last round began.
+    peak_data_bytes: u64,
+    /// The last round found that most of what the files hold is gone.
+    is_wasteful: bool,
+    /// The log's head when the round first had only busy copies left to wait for.
+    stalled_at: Option<u64>,
     /// How many images this round has yet to write, or `None` between rounds.
     outstanding: Option<usize>,
     writer: ImageWriter,
     /// How much the next write waits for.
     write_bytes: usize,
-    /// The image being written, and where it began.
-    current: Option<(Supplied, Extent)>,
+    /// The layer being written, and what from.
+    current: Option<(Layer, Origin)>,
     unpublished: Vec<(PartitionId, Slot)>,
+}
+
+enum Origin {
+    Image(Supplied),
+    Log(Wanted, Box<Carry>),
 }
 
 impl Checkpointer {
@@ -53,7 +67,7 @@ impl Checkpointer {
         manifest: Manifest,
         files: BTreeMap<u64, u64>,
     ) -> io::Result<Self> {
-        let named = manifest.images().map(|image| image.file);
+        let named = manifest.layers().map(|layer| layer.file);
         let next_file = named.chain(files.keys().copied()).max().map_or(0, |last| last + 1);
         let mut rounds = Rounds {
             disk,
@@ -62,6 +76,9 @@ impl Checkpointer {
             manifest,
             files,
             segment_limit: 0,
+            peak_data_bytes: 0,
+            is_wasteful: false,
+            stalled_at: None,
             outstanding: None,
             writer: ImageWriter::new(options, next_file),
             write_bytes: options.transfer_bytes,
@@ -93,67 +110,106 @@ impl Rounds {
             if outstanding == 0 || file_is_full {
                 return self.publish(shared);
             }
-            let mut state = shared.state.lock();
-            let is_ready = |it: &mut Supplied| it.image.as_mut().is_none_or(|it| it.is_ready());
-            self.current =
-                state.supplied.pop_front_if(is_ready).map(|image| (image, self.writer.end()));
-            if self.current.is_none() && state.wanted.is_empty() {
-                let postponed = std::mem::take(&mut state.postponed);
-                state.wanted.extend(postponed);
-            }
+            self.current = self.next_origin(shared)?.map(|origin| (self.writer.end(), origin));
         }
-        Ok(self.encode_frame())
+        self.encode_frame(shared)
+    }
+
+    fn next_origin(&mut self, shared: &Shared) -> io::Result<Option<Origin>> {
+        let mut state = shared.state.lock();
+        let is_ready = |it: &mut Supplied| it.image.as_mut().is_none_or(|it| it.is_ready());
+        if let Some(supplied) = state.supplied.pop_front_if(is_ready) {
+            return Ok(Some(Origin::Image(supplied)));
+        }
+        if !state.wanted.is_empty() || state.postponed.is_empty() {
+            return Ok(None);
+        }
+        // Most snapshots arrive in a moment, and reading the log back is dear.
+        let head = state.head.segment;
+        let is_overdue = head - *self.stalled_at.get_or_insert(head) > self.segment_limit / 4;
+        let carried = is_overdue.then(|| state.postponed.remove(0));
+        let postponed = std::mem::take(&mut state.postponed);
+        state.wanted.extend(postponed);
+        drop(state);
+        let (Some(wanted), Some(cut)) = (carried, self.manifest.round_cut) else { return Ok(None) };
+        let carry = Carry::new(&*self.disk, &self.options, &self.manifest, wanted.partition, cut)?;
+        Ok(Some(Origin::Log(wanted, Box::new(carry))))
     }
 
     fn draw_segment_limit(&mut self) {
-        let bytes = self.options.log_floor_bytes.max(self.manifest.image_bytes() * 3 / 2);
+        let bytes = self.options.log_floor_bytes.max(self.manifest.whole_bytes() / DATA_PER_LOG);
         let percent = 100 + self.random.random_range(0..=MAX_JITTER_PERCENT);
         self.segment_limit = (bytes * percent / 100).div_ceil(self.options.segment_bytes).max(1);
     }
 
+    fn is_due(&mut self, shared: &Shared, head: Mark) -> bool {
+        let start = self.manifest.log_start;
+        // A log that compresses well is short, and yet long to replay.
+        let uncompressed = (head.position - start.position) / self.options.segment_bytes;
+        let is_log_long = (head.segment - start.segment).max(uncompressed) >= self.segment_limit;
+        // Deleting much data logs little.
+        let data_bytes = shared.data_bytes.load(Relaxed);
+        self.peak_data_bytes = self.peak_data_bytes.max(data_bytes);
+        let shrinkage = self.peak_data_bytes - data_bytes;
+        let has_shrunk = shrinkage > self.options.log_floor_bytes.max(self.peak_data_bytes / 8);
+        is_log_long || has_shrunk || self.is_wasteful
+    }
+
     /// Starts a round, or resumes the one that a restart interrupted.
     fn start_if_due(&mut self, shared: &Shared) -> bool {
-        let head = shared.state.lock().head;
-        let is_due = head.segment - self.manifest.log_start.segment >= self.segment_limit;
-        let Some(cut) = self.manifest.round_cut.or(is_due.then_some(head)) else { return false };
-        let wanted = self.partitions_to_write(shared, cut);
+        let (head, resumed) = (shared.state.lock().head, self.manifest.round_cut);
+        let Some(cut) = resumed.or(self.is_due(shared, head).then_some(head)) else { return false };
+        // A resumed round does not repeat the images that it has published.
+        let horizon = resumed.map_or(u64::MAX, |cut| cut.position);
+        let wanted = plan_round(&self.manifest, &self.files, &self.options, |index| {
+            self.manifest.slots[index].position
+                < horizon.min(shared.last_entry[index].load(Relaxed))
+        });
         (self.manifest.round_cut, self.outstanding) = (Some(cut), Some(wanted.len()));
+        (self.peak_data_bytes, self.stalled_at) = (shared.data_bytes.load(Relaxed), None);
         let mut state = shared.state.lock();
         state.wanted = wanted.into();
         state.stats.checkpoint_running = true;
         true
     }
 
-    /// Those that need the log before the cut, and idle ones that keep a mostly dead file alive.
-    /// They go in file order, so that old files are freed as the round proceeds.
-    fn partitions_to_write(&self, shared: &Shared, cut: Mark) -> Vec<PartitionId> {
-        let slots = &self.manifest.slots;
-        let (mut wanted, idle): (Vec<_>, Vec<_>) = (0..slots.len()).partition(|&index| {
-            slots[index].position < cut.position.min(shared.last_entry[index].load(Relaxed))
-        });
-        let mut live_bytes = BTreeMap::<u64, u64>::new();
-        for image in idle.iter().filter_map(|&index| slots[index].image) {
-            *live_bytes.entry(image.file).or_default() += image.length;
-        }
-        let is_sparse = |image: Extent| 2 * live_bytes[&image.file] < self.files[&image.file];
-        wanted.extend(idle.into_iter().filter(|&index| slots[index].image.is_some_and(is_sparse)));
-        wanted.sort_by_key(|&index| slots[index].image.map(|image| image.file));
-        wanted.into_iter().map(|index| index as PartitionId).collect()
-    }
-
-    /// Returns whether there was an image to work on.
-    fn encode_frame(&mut self) -> bool {
-        let Some((Supplied { partition, image, position }, start)) = &mut self.current else {
-            return false;
+    /// Returns whether there was a layer to work on.
+    fn encode_frame(&mut self, shared: &Shared) -> io::Result<bool> {
+        let Some((layer, origin)) = &mut self.current else { return Ok(false) };
+        let (partition, mut slot) = match origin {
+            Origin::Image(Supplied { partition, image, position }) => {
+                let mut slot = Slot { position: *position, ..Slot::default() };
+                if let Some(image) = image {
+                    if self.writer.put_image_frame(layer, *partition, &mut **image)? {
+                        return Ok(true);
+                    }
+                    slot.whole_bytes = layer.raw_bytes;
+                    if image.is_delta() {
+                        let below = &self.manifest.slots[usize::from(*partition)];
+                        slot.layers.clone_from(&below.layers);
+                        slot.whole_bytes = image.whole_bytes().unwrap_or(below.whole_bytes);
+                    }
+                }
+                (*partition, slot)
+            }
+            Origin::Log(wanted, carry) => match carry.step(&*self.disk, &self.manifest)? {
+                Carried::Frame(payload) => {
+                    return self.writer.put_frame(layer, &payload, false).map(|()| true);
+                }
+                Carried::Pending => return Ok(true),
+                Carried::Done(slot) => (wanted.partition, slot),
+                Carried::Failed => {
+                    shared.state.lock().wanted.push_back(*wanted);
+                    (self.current, self.stalled_at) = (None, None);
+                    return Ok(true);
+                }
+            },
         };
-        if !image.as_deref_mut().is_some_and(|image| self.writer.put_frame(*partition, image)) {
-            let extent = Extent { length: self.writer.end().offset - start.offset, ..*start };
-            let image = image.is_some().then_some(extent);
-            self.unpublished.push((*partition, Slot { image, position: *position, lost: vec![] }));
-            self.outstanding = self.outstanding.map(|count| count - 1);
-            self.current = None;
-        }
-        true
+        slot.layers.extend((layer.length > 0).then_some(*layer));
+        self.unpublished.push((partition, slot));
+        self.outstanding = self.outstanding.map(|count| count - 1);
+        self.current = None;
+        Ok(true)
     }
 
     fn write(&mut self, shared: &Shared) -> io::Result<()> {
@@ -199,11 +255,9 @@ impl Rounds {
         self.outstanding = None;
         self.draw_segment_limit();
         let first = shared.state.lock().first_segment;
-        // Listed, not counted: damage may have taken some.
-        let freed = self.disk.list()?.into_iter().filter_map(|(name, _)| match name {
-            FileName::Segment(segment) if (first..cut.segment).contains(&segment) => Some(segment),
-            _ => None,
-        });
+        let freed = self.disk.segments_in(first..cut.segment)?;
+        let tolerated = 2 * (self.manifest.whole_bytes() + self.options.checkpoint_file_bytes);
+        self.is_wasteful = self.files.values().sum::<u64>() > tolerated;
         let mut state = shared.state.lock();
         state.free_segments.extend(freed);
         state.first_segment = cut.segment;
@@ -214,8 +268,8 @@ impl Rounds {
 
     fn retire_superseded_files(&mut self, shared: &Shared) -> io::Result<()> {
         let mut superseded = self.files.clone();
-        for image in self.manifest.images() {
-            superseded.remove(&image.file);
+        for layer in self.manifest.layers() {
+            superseded.remove(&layer.file);
         }
         for file in superseded.into_keys() {
             self.writer.retire(&*self.disk, file)?;

@@ -93,3 +93,14 @@ const MEDIA_ERRORS: [Errno; 8] = [
 pub fn is_media_error(error: &io::Error) -> bool {
     Errno::from_io_error(error).is_some_and(|errno| MEDIA_ERRORS.contains(&errno))
 }
+
+impl dyn Disk + '_ {
+    /// Listed, not counted: damage may have taken some.
+    pub(crate) fn segments_in(&self, range: std::ops::Range<u64>) -> io::Result<Vec<u64>> {
+        let numbers = self.list()?.into_iter().filter_map(|(name, _)| match name {
+            FileName::Segment(segment) if range.contains(&segment) => Some(segment),
+            _ => None,
+        });
+        Ok(numbers.collect())
+    }
+}

@@ -15,7 +15,9 @@ use crate::inventory::{Entry, FileStamp, Inventory};
 use crate::{Disk, Error, File, FileName, Watch, is_media_error};
 
 /// Covers every file of the store. Raise it when any of their layouts changes.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
+/// Its files are all valid in the current format, so only the number has to change.
+const PREVIOUS_FORMAT: u32 = 1;
 const IDENTITY_FILE: &str = "identity.json";
 
 /// Whose data a folder holds.
@@ -75,9 +77,13 @@ impl Folder {
             TryLockError::Error(error) => cannot_open(error),
         })?;
         let folder = Self { path: path.clone(), handle, inventory: Arc::default() };
-        match Self::identity(&path)? {
-            Some(found) if found == expected => {}
-            Some(found) => return Err(Error::WrongIdentity { path, found, expected }),
+        match Self::read_identity(&path)? {
+            Some((found, FORMAT)) if found == expected => {}
+            // Before any other file changes: the older program would take a new one for damage.
+            Some((found, _)) if found == expected => {
+                folder.write_identity(expected).map_err(cannot_open)?;
+            }
+            Some((found, _)) => return Err(Error::WrongIdentity { path, found, expected }),
             None if folder.list().map_err(cannot_open)?.is_empty() => {
                 folder.write_identity(expected).map_err(cannot_open)?;
             }
@@ -106,7 +112,12 @@ impl Folder {
 
     /// Reads a folder's identity without locking it. A new or absent folder has none.
     pub fn identity(path: impl AsRef<Path>) -> Result<Option<Identity>, Error> {
-        let path = path.as_ref().to_owned();
+        Ok(Self::read_identity(path.as_ref())?.map(|(identity, _)| identity))
+    }
+
+    /// With the folder's format.
+    fn read_identity(path: &Path) -> Result<Option<(Identity, u32)>, Error> {
+        let path = path.to_owned();
         let text = match fs::read(path.join(IDENTITY_FILE)) {
             Ok(text) => text,
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
@@ -121,12 +132,12 @@ impl Folder {
             problem: format!("{IDENTITY_FILE}: {error}"),
         };
         let StoredFormat { format } = serde_json::from_slice(&text).map_err(|e| garbled(&e))?;
-        if format != FORMAT {
+        if !(PREVIOUS_FORMAT..=FORMAT).contains(&format) {
             return Err(Error::UnknownFormat { path, found: format, supported: FORMAT });
         }
         let stored: StoredIdentity = serde_json::from_slice(&text).map_err(|e| garbled(&e))?;
         let cluster = u128::from_str_radix(&stored.cluster, 16).map_err(|e| garbled(&e))?;
-        Ok(Some(Identity { cluster, node: stored.node, partitions: stored.partitions }))
+        Ok(Some((Identity { cluster, node: stored.node, partitions: stored.partitions }, format)))
     }
 
     fn write_identity(&self, Identity { cluster, node, partitions }: Identity) -> io::Result<()> {

@@ -164,12 +164,13 @@ impl Scanner {
     }
 
     /// Visits every intact frame with this tag in part of a file, passing over anything else.
+    /// With each comes how much of the file it takes.
     pub fn scan(
         &mut self,
         file: &dyn File,
         Range { start: mut offset, end }: Range<u64>,
         tag: u64,
-        mut visit: impl FnMut(Frame<'_>),
+        mut visit: impl FnMut(Frame<'_>, u64),
     ) -> io::Result<()> {
         let block_bytes = self.window.block_bytes;
         (self.held, self.hit_media_error) = (offset..offset, false);
@@ -184,8 +185,8 @@ impl Scanner {
                     && crc32c(payload) == header.checksum
                     && let Some(payload) = unpack(payload, header.is_compressed, &mut unpacked)
                 {
-                    visit(Frame { position: header.position, payload });
                     step = frame_bytes(length, block_bytes);
+                    visit(Frame { position: header.position, payload }, step as u64);
                 }
             }
             offset += step as u64;
@@ -236,7 +237,7 @@ pub fn parse_segment(bytes: &[u8]) -> io::Result<Vec<(u64, Vec<u8>)>> {
     let file = FakeDisk::new().create(FileName::Segment(0))?;
     file.write_at(bytes, 0)?;
     let mut frames = Vec::new();
-    Scanner::new(&Options::tiny(0, 0)).scan(&*file, 0..bytes.len() as u64, 0, |frame| {
+    Scanner::new(&Options::tiny(0, 0)).scan(&*file, 0..bytes.len() as u64, 0, |frame, _| {
         frames.push((frame.position, frame.payload.to_vec()));
     })?;
     Ok(frames)

@@ -1,12 +1,13 @@
-//! Checkpoint files: images laid end to end, each a run of frames.
+//! Checkpoint files: layers laid end to end, each a run of frames.
 
 use std::io;
 
 use braidstream_replication::PartitionId;
 use braidstream_replication::journal::{Image, Replay, entries, put_entry};
 
+use crate::compression::Compressor;
 use crate::frame::{Blocks, Frame, Scanner, frame_bytes};
-use crate::manifest::Extent;
+use crate::manifest::Layer;
 use crate::{Disk, File, FileName, Options};
 
 /// Freeing and allocating blocks stalls the log's syncs, so superseded files are overwritten.
@@ -23,32 +24,73 @@ pub(crate) struct ImageWriter {
     unwritten: Blocks,
     entry: Vec<u8>,
     payload: Vec<u8>,
+    compressor: Compressor,
 }
 
 impl ImageWriter {
     pub fn new(options: Options, number: u64) -> Self {
         let unwritten = Blocks::new(options.block_bytes);
-        let (spares, entry, payload) = Default::default();
-        Self { options, file: None, number, spares, written: 0, unwritten, entry, payload }
+        let (spares, entry, payload, compressor) = Default::default();
+        Self {
+            options,
+            file: None,
+            number,
+            spares,
+            written: 0,
+            unwritten,
+            entry,
+            payload,
+            compressor,
+        }
     }
 
-    /// An empty extent where the next frame will go.
-    pub fn end(&self) -> Extent {
+    /// An empty layer where the next frame will go.
+    pub fn end(&self) -> Layer {
         let offset = self.written + self.unwritten.bytes().len() as u64;
-        Extent { file: self.number, offset, length: 0 }
+        Layer { file: self.number, offset, length: 0, raw_bytes: 0 }
     }
 
     /// Buffers the image's next frame. Returns whether more follow.
-    pub fn put_frame(&mut self, partition: PartitionId, image: &mut dyn Image) -> bool {
-        let mut more = true;
-        self.payload.clear();
-        while more && self.payload.len() < self.options.transfer_bytes / 2 {
+    ///
+    /// A delta is compressed, as the log that it replaces was. A whole image is not: when many are
+    /// due, one thread could not compress them in time.
+    pub fn put_image_frame(
+        &mut self,
+        layer: &mut Layer,
+        partition: PartitionId,
+        image: &mut dyn Image,
+    ) -> io::Result<bool> {
+        let (mut more, mut payload) = (true, std::mem::take(&mut self.payload));
+        payload.clear();
+        while more && payload.len() < self.options.transfer_bytes / 2 {
             self.entry.clear();
             more = image.next_entry(&mut self.entry);
-            put_entry(&mut self.payload, partition, &self.entry);
+            put_entry(&mut payload, partition, &self.entry);
         }
-        self.unwritten.put_frame(self.number, self.end().offset, &[&self.payload]);
-        more
+        self.put_frame(layer, &payload, image.is_delta())?;
+        self.payload = payload;
+        Ok(more)
+    }
+
+    /// Buffers a frame as the layer's next.
+    pub fn put_frame(
+        &mut self,
+        layer: &mut Layer,
+        payload: &[u8],
+        compress: bool,
+    ) -> io::Result<()> {
+        let offset = self.end().offset;
+        if compress
+            && payload.len() > self.options.block_bytes
+            && let Some(compressed) = self.compressor.compress(&[payload])?
+        {
+            self.unwritten.put_compressed_frame(self.number, offset, compressed);
+        } else {
+            self.unwritten.put_frame(self.number, offset, &[payload]);
+        }
+        layer.length = self.end().offset - layer.offset;
+        layer.raw_bytes += frame_bytes(payload.len(), self.options.block_bytes) as u64;
+        Ok(())
     }
 
     pub fn unwritten_bytes(&self) -> usize {
@@ -82,8 +124,8 @@ impl ImageWriter {
     pub fn close(&mut self) -> io::Result<Option<(u64, u64)>> {
         let Some(file) = self.file.take() else { return Ok(None) };
         let written = std::mem::take(&mut self.written);
-        // Left mostly stale, a reused file would have its images moved at the next round.
-        if file.length()? > 2 * written {
+        // A reused file's stale end is waste, for which images would have to be rewritten.
+        if file.length()? > written + written / 8 {
             file.truncate(written)?;
         }
         self.number += 1;
@@ -100,23 +142,25 @@ impl ImageWriter {
     }
 }
 
-/// Replays an image, calling `advance` with each frame's size. `None` means that it is damaged.
-pub(crate) fn read_image<R: Replay>(
+/// Replays a layer, calling `advance` with each frame's size. `None` means that it is damaged.
+pub(crate) fn read_layer<R: Replay>(
     copy: R,
     file: &dyn File,
     scanner: &mut Scanner,
-    options: &Options,
-    (partition, extent): (PartitionId, Extent),
+    (partition, layer): (PartitionId, &Layer),
     advance: impl Fn(u64),
 ) -> io::Result<Option<R>> {
     let mut copy = Some(copy);
-    let (mut expected, end) = (extent.offset, extent.offset + extent.length);
-    scanner.scan(file, expected..end, extent.file, |Frame { position, payload }| {
+    let (mut expected, end) = (layer.offset, layer.offset + layer.length);
+    scanner.scan(file, expected..end, layer.file, |Frame { position, payload }, length| {
         copy.take_if(|copy| {
+            // Carried entries have an empty frame where the log had lost some.
+            if payload.is_empty() {
+                copy.mark_damaged();
+            }
             let mut replay = |(owner, entry)| owner == partition && copy.replay(entry).is_ok();
             position != expected || !entries(payload).all(|entry| entry.is_ok_and(&mut replay))
         });
-        let length = frame_bytes(payload.len(), options.block_bytes) as u64;
         expected += length;
         advance(length);
     })?;

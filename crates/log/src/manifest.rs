@@ -34,18 +34,22 @@ impl Run {
     }
 }
 
-/// Where an image lies in a checkpoint file.
+/// Where a whole image, a delta or a run of carried entries lies in a checkpoint file.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Extent {
+pub(crate) struct Layer {
     pub file: u64,
     pub offset: u64,
     pub length: u64,
+    /// What its length would be without compression.
+    pub raw_bytes: u64,
 }
 
-/// How to rebuild one partition: the image, then the log from `position` on.
+/// How to rebuild one partition: the layers in order, then the log from `position` on.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Slot {
-    pub image: Option<Extent>,
+    pub layers: Vec<Layer>,
+    /// About how large one image would be that replaced the layers.
+    pub whole_bytes: u64,
     pub position: Position,
     /// Stretches of log given up to damage, in order. Replay marks the copy at each and skips it.
     pub lost: Vec<Range<Position>>,
@@ -66,7 +70,7 @@ impl Manifest {
     pub fn read(disk: &dyn Disk, options: &Options) -> io::Result<Option<Self>> {
         let file = disk.open(FileName::Manifest)?;
         let mut found = None;
-        Scanner::new(options).scan(&*file, 0..file.length()?, TAG, |frame| {
+        Scanner::new(options).scan(&*file, 0..file.length()?, TAG, |frame, _| {
             found = found.take().or_else(|| Self::decode(frame.payload).ok());
         })?;
         if found.as_ref().is_some_and(|manifest| manifest.slots.len() != options.partitions) {
@@ -89,12 +93,18 @@ impl Manifest {
         disk.sync_folder()
     }
 
-    pub fn images(&self) -> impl Iterator<Item = Extent> {
-        self.slots.iter().filter_map(|slot| slot.image)
+    pub fn layers(&self) -> impl Iterator<Item = &Layer> {
+        self.slots.iter().flat_map(|slot| &slot.layers)
     }
 
-    pub fn image_bytes(&self) -> u64 {
-        self.images().map(|image| image.length).sum()
+    pub fn whole_bytes(&self) -> u64 {
+        self.slots.iter().map(|slot| slot.whole_bytes).sum()
+    }
+
+    /// Where the run with this index ends.
+    pub fn end_of_run(&self, index: usize) -> Mark {
+        let open_end = Mark { segment: u64::MAX, position: Position::MAX };
+        self.runs.get(index + 1).map_or(open_end, |next| next.start)
     }
 
     fn encode(&self) -> Vec<u8> {
@@ -108,35 +118,47 @@ impl Manifest {
         self.runs.iter().for_each(|run| put(&[run.start.segment, run.start.position, run.salt]));
         put(&[self.slots.len() as u64]);
         for slot in &self.slots {
-            put(&[slot.image.is_some().into()]);
-            if let Some(image) = slot.image {
-                put(&[image.file, image.offset, image.length]);
-            }
+            put(&[slot.layers.len() as u64]);
+            slot.layers.iter().for_each(|layer| put(&[layer.file, layer.offset, layer.length]));
             put(&[slot.position, slot.lost.len() as u64]);
             slot.lost.iter().for_each(|lost| put(&[lost.start, lost.end]));
         }
+        self.slots.iter().for_each(|slot| put(&[slot.whole_bytes]));
+        self.layers().for_each(|layer| put(&[layer.raw_bytes]));
         out
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
         let mark = |r: &mut Reader| Ok(Mark { segment: r.varint()?, position: r.varint()? });
-        let extent = |r: &mut Reader| {
-            Ok(Extent { file: r.varint()?, offset: r.varint()?, length: r.varint()? })
+        let layer = |r: &mut Reader| {
+            let (file, offset, length) = (r.varint()?, r.varint()?, r.varint()?);
+            Ok(Layer { file, offset, length, raw_bytes: length })
         };
         let slot = |r: &mut Reader| {
+            let layers = list(r, layer)?;
             Ok(Slot {
-                image: list(r, extent)?.pop(),
+                whole_bytes: layers.first().map_or(0, |image| image.length),
+                layers,
                 position: r.varint()?,
                 lost: list(r, |r| Ok(r.varint()?..r.varint()?))?,
             })
         };
         let mut reader = Reader(bytes);
-        let manifest = Self {
+        let mut manifest = Self {
             log_start: mark(&mut reader)?,
             round_cut: list(&mut reader, mark)?.pop(),
             runs: list(&mut reader, |r| Ok(Run { start: mark(r)?, salt: r.varint()? }))?,
             slots: list(&mut reader, slot)?,
         };
+        // Format 1 ends here. Each of its partitions has at most one image, which is whole.
+        if !reader.is_empty() {
+            for slot in &mut manifest.slots {
+                slot.whole_bytes = reader.varint()?;
+            }
+            for layer in manifest.slots.iter_mut().flat_map(|slot| &mut slot.layers) {
+                layer.raw_bytes = reader.varint()?;
+            }
+        }
         reader.finish().map(|()| manifest)
     }
 }

@@ -1,8 +1,7 @@
 //! How fast a checkpoint round may write.
 //!
-//! The log and the checkpoints share one disk, and at a peak the log needs most of it. While the
-//! data grows almost as fast as the log, a round frees little. So it takes what the log
-//! leaves, but at least a trickle, and not even that while the log's commits are slow.
+//! The log and the checkpoints share one disk. A round spreads its writes over about the time in
+//! which the log grows by as much, and gives way while the log's commits are slow, but not for ever.
 
 use std::time::Instant;
 
@@ -14,14 +13,15 @@ struct Pace {
     per_log_byte: f64,
 }
 
-const SPARE: Pace = Pace { per_second: (16 << 20) as f64, per_log_byte: -0.5 };
-const TRICKLE: Pace = Pace { per_second: (2 << 20) as f64, per_log_byte: 0.0 };
+/// Deltas are no larger than the log that they replace, so this keeps up unless images are merged.
+const STEADY: Pace = Pace { per_second: (16 << 20) as f64, per_log_byte: 1.0 };
+/// Under random overwrites, merging writes about twice what the deltas do.
+const FULL: Pace = Pace { per_second: (64 << 20) as f64, per_log_byte: 6.0 };
 /// Commits that take longer than this on average show that the disk has nothing to spare.
 const SLOW_COMMIT_MICROS: u64 = 2_000;
-/// The next round is at least 1.5 checkpoints of log away, so this one ends in time at any load.
-const FULL: Pace = Pace { per_second: (32 << 20) as f64, per_log_byte: 1.0 };
-/// The pace is full once the folder takes this many times the data, plus the slack.
-const TOLERATED_AMPLIFICATION: u64 = 2;
+/// A round no longer gives way once the log is a quarter of the data, plus this.
+const PATIENCE_BYTES: u64 = 1 << 30;
+/// The pace is full once the folder takes this much more than the data and a quarter.
 const SLACK_BYTES: u64 = 512 << 20;
 /// The most unused allowance that a round saves up, which bounds its bursts.
 const MAX_BURST_BYTES: f64 = (1 << 20) as f64;
@@ -43,27 +43,25 @@ impl Pacer {
         let logged = (stats.log_written_bytes - self.seen.log_written_bytes) as f64;
         let spent = (stats.checkpoint_written_bytes - self.seen.checkpoint_written_bytes) as f64;
         let seconds = (now - self.seen_at).as_secs_f64();
-        let earn = |pace: &Pace| logged * pace.per_log_byte + seconds * pace.per_second;
-        let earned = self.paces(stats).iter().map(earn).fold(0.0, f64::max);
+        let earn = |pace: Pace| logged * pace.per_log_byte + seconds * pace.per_second;
+        let earned = self.pace(stats).map_or(0.0, earn);
         self.allowance = (self.allowance + earned - spent).min(MAX_BURST_BYTES);
         (self.seen, self.seen_at) = (stats, now);
         self.allowance < 0.0
     }
 
-    /// The fastest of these applies.
-    fn paces(&mut self, stats: Stats) -> &'static [Pace] {
+    fn pace(&mut self, stats: Stats) -> Option<Pace> {
         let commits = stats.syncs - self.seen.syncs;
         if let Some(mean) = (stats.sync_micros - self.seen.sync_micros).checked_div(commits) {
             self.is_disk_slow = mean > SLOW_COMMIT_MICROS;
         } else if stats.queued_bytes == 0 {
             self.is_disk_slow = false;
         }
-        let tolerated = TOLERATED_AMPLIFICATION * stats.data_bytes + SLACK_BYTES;
-        match (stats.log_bytes + stats.checkpoint_bytes > tolerated, self.is_disk_slow) {
-            (true, _) => &[FULL],
-            (false, false) => &[SPARE, TRICKLE],
-            (false, true) => &[],
+        let Stats { log_bytes, checkpoint_bytes, data_bytes, .. } = stats;
+        if log_bytes + checkpoint_bytes > data_bytes + data_bytes / 4 + SLACK_BYTES {
+            return Some(FULL);
         }
+        (!self.is_disk_slow || log_bytes > data_bytes / 4 + PATIENCE_BYTES).then_some(STEADY)
     }
 }
 
@@ -73,13 +71,15 @@ mod tests {
 
     use super::*;
 
-    /// The MiB that a round writes in a second in which `logged` MiB go to a 10 GiB folder.
-    fn written_in_a_second(logged: u64, data_bytes: u64, commit_micros: u64) -> u64 {
+    /// The MiB that a round writes in a second in which 100 are logged, with 8 GiB of data.
+    fn written_in_a_second(log_gib: u64, checkpoint_gib: u64, commit_micros: u64) -> u64 {
         let start = Instant::now();
         let mut pacer = Pacer::new(start);
-        let mut stats = Stats { log_bytes: 10 << 30, data_bytes, ..Stats::default() };
+        let (log_bytes, checkpoint_bytes) = (log_gib << 30, checkpoint_gib << 30);
+        let mut stats =
+            Stats { log_bytes, checkpoint_bytes, data_bytes: 8 << 30, ..Stats::default() };
         for milli in 1..=1000 {
-            stats.log_written_bytes += (logged << 20) / 1000;
+            stats.log_written_bytes += (100 << 20) / 1000;
             (stats.syncs, stats.queued_bytes) = (milli, 1);
             stats.sync_micros += commit_micros;
             while !pacer.must_wait(stats, start + Duration::from_millis(milli)) {
@@ -90,16 +90,15 @@ mod tests {
     }
 
     #[test]
-    fn a_round_outruns_the_log_only_when_it_would_free_much() {
-        assert_eq!(written_in_a_second(100, 1 << 30, 500), 132);
-        assert_eq!(written_in_a_second(100, 8 << 30, 500), 2);
-        assert_eq!(written_in_a_second(10, 8 << 30, 500), 11);
-        assert_eq!(written_in_a_second(0, 8 << 30, 500), 16);
+    fn a_round_keeps_up_with_the_log_and_outruns_it_when_it_would_free_much() {
+        assert_eq!(written_in_a_second(1, 7, 500), 116);
+        assert_eq!(written_in_a_second(1, 12, 500), 664);
     }
 
     #[test]
-    fn a_round_gives_way_to_a_slow_log_unless_space_is_short() {
-        assert_eq!(written_in_a_second(100, 1 << 30, 5_000), 132);
-        assert_eq!(written_in_a_second(100, 8 << 30, 5_000), 0);
+    fn a_round_gives_way_to_slow_commits_until_the_log_is_long_or_space_is_short() {
+        assert_eq!(written_in_a_second(1, 7, 5_000), 0);
+        assert_eq!(written_in_a_second(4, 6, 5_000), 116);
+        assert_eq!(written_in_a_second(1, 12, 5_000), 664);
     }
 }

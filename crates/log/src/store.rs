@@ -15,13 +15,21 @@ use crate::manifest::Mark;
 /// Each frozen image pins copy-on-write memory, so only this many wait to be written.
 const MAX_QUEUED_IMAGES: usize = 3;
 
+/// A request for an image.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Wanted {
+    pub partition: PartitionId,
+    /// If not, the image may be [a delta](Image::is_delta).
+    pub is_whole: bool,
+}
+
 /// The answer to [`Store::wanted_image`].
 pub enum Offer {
     /// The copy as of the batches appended so far. It replaces any record of damage too.
     Image(Box<dyn Image>),
     /// The partition loads as `Default` again.
     NoCopy,
-    /// The store asks again later, and reclaims no log until then.
+    /// The store asks again later. If that goes on, it copies the partition's entries out of the log.
     Busy,
 }
 
@@ -69,15 +77,15 @@ pub(crate) struct State {
     pub first_segment: u64,
     /// Segments before the first, kept for reuse.
     pub free_segments: Vec<u64>,
-    pub wanted: VecDeque<PartitionId>,
-    pub postponed: Vec<PartitionId>,
+    pub wanted: VecDeque<Wanted>,
+    pub postponed: Vec<Wanted>,
     pub supplied: VecDeque<Supplied>,
     pub stopping: bool,
     pub stats: Stats,
 }
 
 impl State {
-    pub fn wanted_image(&self) -> Option<PartitionId> {
+    pub fn wanted_image(&self) -> Option<Wanted> {
         self.wanted.front().copied().filter(|_| self.supplied.len() < MAX_QUEUED_IMAGES)
     }
 }
@@ -91,7 +99,7 @@ pub(crate) struct Shared {
     /// For each partition, where the last written batch with an entry for it ends.
     pub last_entry: Vec<AtomicU64>,
     pub segment_bytes: u64,
-    data_bytes: AtomicU64,
+    pub data_bytes: AtomicU64,
     failed: AtomicBool,
 }
 
@@ -155,8 +163,8 @@ impl Store {
         self.shared.data_bytes.store(bytes, Relaxed);
     }
 
-    /// The partition whose image the store wants now, until [`Store::supply_image`] answers.
-    pub fn wanted_image(&self) -> Option<PartitionId> {
+    /// The image that the store wants now, until [`Store::supply_image`] answers.
+    pub fn wanted_image(&self) -> Option<Wanted> {
         self.shared.state.lock().wanted_image()
     }
 
@@ -164,9 +172,10 @@ impl Store {
     /// appended already: later batches are replayed on top of it.
     pub fn supply_image(&mut self, partition: PartitionId, offer: Offer) {
         let mut state = self.shared.state.lock();
-        assert_eq!(state.wanted.pop_front(), Some(partition), "an image that was not asked for");
+        let wanted = state.wanted.pop_front_if(|wanted| wanted.partition == partition);
+        let wanted = wanted.expect("an image that was not asked for");
         let image = match offer {
-            Offer::Busy => return state.postponed.push(partition),
+            Offer::Busy => return state.postponed.push(wanted),
             Offer::NoCopy => None,
             Offer::Image(image) => Some(image),
         };

@@ -128,6 +128,11 @@ pub trait TableSnapshot: Send + 'static {
     /// The seqno after which it holds every change: the one asked for, or 0 if it holds everything.
     fn since(&self) -> Seqno;
 
+    /// See [`Snapshot::whole_bytes`].
+    fn whole_bytes(&self) -> Option<u64> {
+        None
+    }
+
     /// Appends the next chunk, and returns whether more follow. Only a durable table's may fail.
     fn read_chunk(&mut self, out: &mut Vec<u8>) -> io::Result<bool>;
 }
@@ -135,6 +140,10 @@ pub trait TableSnapshot: Send + 'static {
 impl<S: Snapshot> TableSnapshot for S {
     fn since(&self) -> Seqno {
         Snapshot::since(self)
+    }
+
+    fn whole_bytes(&self) -> Option<u64> {
+        Snapshot::whole_bytes(self)
     }
 
     fn read_chunk(&mut self, out: &mut Vec<u8>) -> io::Result<bool> {

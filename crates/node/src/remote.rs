@@ -280,10 +280,10 @@ impl<T: Table> State for RemoteTable<T> {
         RemoteSnapshot { frozen, reader: Some(reader) }
     }
 
-    fn image(&self, seqno: Seqno) -> RemoteSnapshot<T> {
+    fn image(&self, since: Seqno, seqno: Seqno) -> RemoteSnapshot<T> {
         let frozen = self.freeze(|into| match T::IS_DURABLE {
             true => Task::Sync { seqno, then: into },
-            false => Task::Freeze { since: 0, into },
+            false => Task::Freeze { since, into },
         });
         RemoteSnapshot { frozen, reader: None }
     }
@@ -327,6 +327,7 @@ pub(crate) struct Frozen<T: Table>(Arc<Mutex<FrozenState<T::Snapshot>>>);
 struct FrozenState<S> {
     /// `None` until it is frozen.
     since: Option<Seqno>,
+    whole_bytes: Option<u64>,
     /// `None` while a chunk is being read, and once the last has been.
     snapshot: Option<S>,
     /// Each with whether more follow.
@@ -335,7 +336,8 @@ struct FrozenState<S> {
 
 impl<T: Table> Default for Frozen<T> {
     fn default() -> Self {
-        let state = FrozenState { since: None, snapshot: None, chunks: VecDeque::new() };
+        let state =
+            FrozenState { since: None, whole_bytes: None, snapshot: None, chunks: VecDeque::new() };
         Self(Arc::new(Mutex::new(state)))
     }
 }
@@ -350,8 +352,9 @@ impl<T: Table> Frozen<T> {
     /// `None` is the image of a durable table.
     pub fn fill(&self, snapshot: Option<T::Snapshot>) {
         let since = snapshot.as_ref().map_or(0, TableSnapshot::since);
+        let whole_bytes = snapshot.as_ref().and_then(TableSnapshot::whole_bytes);
         let mut state = self.0.lock();
-        (state.since, state.snapshot) = (Some(since), snapshot);
+        (state.since, state.whole_bytes, state.snapshot) = (Some(since), whole_bytes, snapshot);
     }
 
     pub fn take_snapshot(&self) -> Option<T::Snapshot> {
@@ -402,6 +405,10 @@ impl<T: Table> Snapshot for RemoteSnapshot<T> {
 
     fn since(&self) -> Seqno {
         self.frozen.0.lock().since.expect("it is ready")
+    }
+
+    fn whole_bytes(&self) -> Option<u64> {
+        self.frozen.0.lock().whole_bytes
     }
 
     fn next_chunk(&mut self, out: &mut Vec<u8>) -> bool {

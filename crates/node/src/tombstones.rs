@@ -54,6 +54,8 @@ impl Tombstones {
                     None => assignment.excluded.is_empty() && assignment.learners.is_empty(),
                 };
                 let old = if is_whole { age.sampled } else { age.old };
+                // Without those since the last checkpoint, the next could not be a delta (rule D1).
+                let old = old.min(replicator.checkpointed(partition).unwrap_or(old));
                 *age = Age { sampled: commit, sampled_at: now, old, ..*age };
                 // A mark that nobody came for pins memory.
                 let drop_mark = Box::new(|table: &mut T| drop(table.take_digest()));

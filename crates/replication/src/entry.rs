@@ -11,6 +11,8 @@ const DAMAGED: u8 = 0x03;
 const REPAIRED: u8 = 0x04;
 const DELETE: u8 = 0x05;
 const DURABLE: u8 = 0x06;
+const DELTA: u8 = 0x07;
+const CHECKPOINTED: u8 = 0x08;
 
 /// One step in a copy's life, as the journal keeps it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,6 +26,14 @@ pub enum Entry<'a> {
     Delete,
     /// In place of a snapshot in the image of a state that keeps itself on disk.
     Durable(Seqno, History),
+    /// Starts an image's partial snapshot, which is absorbed by the state itself and not by a fork.
+    Delta {
+        since: Seqno,
+        to: Seqno,
+        history: History,
+    },
+    /// Follows an image's snapshot: a later delta can start from here.
+    Checkpointed,
 }
 
 impl<'a> Entry<'a> {
@@ -37,6 +47,10 @@ impl<'a> Entry<'a> {
             Self::Repaired => put(REPAIRED, Body(&[], &[])),
             Self::Delete => put(DELETE, Body(&[], &[])),
             Self::Durable(seqno, ref history) => put(DURABLE, Body(&[seqno], &history.to_bytes())),
+            Self::Delta { since, to, ref history } => {
+                put(DELTA, Body(&[since, to], &history.to_bytes()));
+            }
+            Self::Checkpointed => put(CHECKPOINTED, Body(&[], &[])),
         }
     }
 
@@ -67,6 +81,11 @@ impl<'a> Entry<'a> {
             REPAIRED => Self::Repaired,
             DELETE => Self::Delete,
             DURABLE => Self::Durable(reader.varint()?, History::read(&mut reader)?),
+            DELTA => {
+                let (since, to) = (reader.varint()?, reader.varint()?);
+                Self::Delta { since, to, history: History::read(&mut reader)? }
+            }
+            CHECKPOINTED => Self::Checkpointed,
             kind => Self::Data(Data::read(kind, reader.rest())?),
         };
         reader.finish().map(|()| entry)

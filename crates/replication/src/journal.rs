@@ -27,7 +27,7 @@ pub fn entries(batch: &[u8]) -> impl Iterator<Item = Result<(PartitionId, &[u8])
 
 /// Rebuilds one copy from its entries, on any thread. `Default` is a node that has no copy.
 pub trait Replay: Default + Send + 'static {
-    /// Takes the copy's next entry: first those of its [`Image`], then those journaled after it.
+    /// Takes the copy's next entry: first those of its [`Image`]s, then those journaled after.
     fn replay(&mut self, entry: &[u8]) -> Result<(), Malformed>;
 
     /// Notes that entries after the ones replayed so far were lost.
@@ -39,11 +39,22 @@ pub trait Replay: Default + Send + 'static {
     }
 }
 
-/// A copy frozen between two batches, as entries that replace all of its earlier ones.
+/// A copy frozen between two batches, as entries that replace its journaled ones.
 pub trait Image: Send + 'static {
-    /// Whether its entries may be read yet.
+    /// Whether the other methods may be called yet.
     fn is_ready(&mut self) -> bool {
         true
+    }
+
+    /// Whether it holds only what changed since the copy's last image. It is then replayed after
+    /// that one, and otherwise in its place.
+    fn is_delta(&self) -> bool {
+        false
+    }
+
+    /// About how large a delta would be if it were whole, if that is known.
+    fn whole_bytes(&self) -> Option<u64> {
+        None
     }
 
     /// Appends the next entry, without [`put_entry`]'s header. Returns whether more follow.

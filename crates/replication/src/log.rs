@@ -6,7 +6,7 @@ use crate::codec::Reader;
 use crate::record::Record;
 use crate::tail::Tail;
 use crate::wire::{Data, EndReason};
-use crate::{Branch, Epoch, History, Seqno, State};
+use crate::{Branch, Epoch, History, Malformed, Seqno, State};
 
 /// Far above any real seqno, and far below where arithmetic on one could overflow.
 const MAX_SEQNO: Seqno = 1 << 62;
@@ -21,6 +21,8 @@ pub(crate) struct Log<S> {
     /// The prepares that each abort in `tail` cancels. A range ends at its abort's own seqno.
     aborted: Vec<Range<Seqno>>,
     pub state: S,
+    /// The commit point in the last checkpoint, or 0 if `state` no longer follows from that.
+    pub checkpointed: Seqno,
     history: History,
     arriving: Option<Box<ArrivingSnapshot<S>>>,
 }
@@ -35,8 +37,9 @@ struct ArrivingSnapshot<S> {
 impl<S> Log<S> {
     /// Swaps the state, which must be applied, and drops any snapshot that was arriving.
     pub fn map_state<T>(self, convert: impl FnOnce(S) -> T) -> Log<T> {
-        let Self { tail, commit, applied, aborted, state, history, .. } = self;
-        Log { tail, commit, applied, aborted, state: convert(state), history, arriving: None }
+        let Self { tail, commit, applied, aborted, state, checkpointed, history, .. } = self;
+        let state = convert(state);
+        Log { tail, commit, applied, aborted, state, checkpointed, history, arriving: None }
     }
 }
 
@@ -50,6 +53,7 @@ impl<S: State> Log<S> {
             applied: seqno,
             aborted: Vec::new(),
             state,
+            checkpointed: 0,
             history,
             arriving: None,
         }
@@ -173,6 +177,9 @@ impl<S: State> Log<S> {
                     return Err(EndReason::OutOfOrder);
                 }
                 self.apply_to(self.commit);
+                if since == 0 {
+                    self.checkpointed = 0;
+                }
                 let state = if since == 0 { self.state.empty() } else { self.state.fork() };
                 let arriving = ArrivingSnapshot { to, history: history.clone(), state };
                 Ok(self.arriving.replace(Box::new(arriving)).map(|abandoned| abandoned.state))
@@ -188,6 +195,24 @@ impl<S: State> Log<S> {
                 Ok(Some(self.state.replace(arrived.state, arrived.to)))
             }
         }
+    }
+
+    /// Starts a partial snapshot while loading. No reader needs the old state meanwhile, so it is
+    /// spared the fork, which costs as much as the state is large.
+    pub fn begin_delta(
+        &mut self,
+        since: Seqno,
+        to: Seqno,
+        history: History,
+    ) -> Result<(), Malformed> {
+        if !(since..=to).contains(&self.commit) || !history.fits(to) {
+            return Err(Malformed);
+        }
+        self.abandon_snapshot();
+        let empty = self.state.empty();
+        let state = std::mem::replace(&mut self.state, empty);
+        self.arriving = Some(Box::new(ArrivingSnapshot { to, history, state }));
+        Ok(())
     }
 
     fn receive_changes(

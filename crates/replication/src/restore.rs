@@ -45,28 +45,29 @@ impl<S: State> StoredCopy<S> {
 
     /// Forgets everything. Returns the state, to be dropped.
     pub fn clear(&mut self) -> S {
-        (self.promised, self.damaged) = (0, false);
+        (self.promised, self.damaged, self.log.checkpointed) = (0, false, 0);
         self.log.abandon_snapshot();
         self.log.restart_at(0, History::default());
         let empty = self.log.state.empty();
         self.log.state.replace(empty, 0)
     }
 
-    pub(crate) fn freeze(&self) -> CopyImage<S> {
-        let log = &self.log;
+    /// Freezes what has changed since the last image, or everything.
+    pub(crate) fn freeze(&mut self, is_whole: bool) -> CopyImage<S> {
+        let log = &mut self.log;
         let (commit, mut image) = (log.commit(), CopyImage::default());
         image.queue(&Entry::Promise(self.promised));
-        if self.damaged {
-            image.queue(&Entry::Damaged);
-        }
+        image.queue(if self.damaged { &Entry::Damaged } else { &Entry::Repaired });
         let history = log.history().up_to(commit);
         if S::IS_DURABLE {
-            image.syncing = Some(log.state.image(commit));
+            image.syncing = Some(log.state.image(0, commit));
             image.queue(&Entry::Durable(commit, history));
         } else if commit > 0 {
-            image.queue(&Entry::Data(Data::SnapshotStart { since: 0, to: commit, history }));
-            image.steps.push_back(Step::Chunks(log.state.image(commit)));
+            let last = std::mem::replace(&mut log.checkpointed, commit);
+            image.snapshot = Some(log.state.image(if is_whole { 0 } else { last }, commit));
+            image.steps.extend([Step::Start { to: commit, history }, Step::Chunks]);
             image.queue(&Entry::Data(Data::SnapshotEnd));
+            image.queue(&Entry::Checkpointed);
         }
         let mut after = commit;
         while after < log.last() {
@@ -103,6 +104,8 @@ impl<S: State> Replay for StoredCopy<S> {
                 self.log.state.resume(seqno);
             }
             Entry::Durable(..) => return Err(Malformed),
+            Entry::Delta { since, to, history } => self.log.begin_delta(since, to, history)?,
+            Entry::Checkpointed => self.log.checkpointed = self.log.commit(),
         }
         Ok(())
     }
@@ -114,19 +117,25 @@ impl<S: State> Replay for StoredCopy<S> {
 
 /// A copy frozen for a checkpoint.
 pub struct CopyImage<S: State> {
-    steps: VecDeque<Step<S::Snapshot>>,
+    steps: VecDeque<Step>,
+    snapshot: Option<S::Snapshot>,
     /// Ready once a durable state is synced.
     syncing: Option<S::Snapshot>,
 }
 
-enum Step<T> {
+enum Step {
     Entry(Vec<u8>),
-    Chunks(T),
+    /// Whether the snapshot is partial is known only once it is ready.
+    Start {
+        to: Seqno,
+        history: History,
+    },
+    Chunks,
 }
 
 impl<S: State> Default for CopyImage<S> {
     fn default() -> Self {
-        Self { steps: VecDeque::new(), syncing: None }
+        Self { steps: VecDeque::new(), snapshot: None, syncing: None }
     }
 }
 
@@ -140,23 +149,32 @@ impl<S: State> CopyImage<S> {
 
 impl<S: State> Image for CopyImage<S> {
     fn is_ready(&mut self) -> bool {
-        let mut snapshots = self.steps.iter_mut().filter_map(|step| match step {
-            Step::Chunks(snapshot) => Some(snapshot),
-            Step::Entry(_) => None,
-        });
-        snapshots.all(Snapshot::is_ready) && self.syncing.as_mut().is_none_or(Snapshot::is_ready)
+        self.snapshot.as_mut().is_none_or(Snapshot::is_ready)
+            && self.syncing.as_mut().is_none_or(Snapshot::is_ready)
+    }
+
+    fn is_delta(&self) -> bool {
+        self.snapshot.as_ref().is_some_and(|snapshot| snapshot.since() > 0)
+    }
+
+    fn whole_bytes(&self) -> Option<u64> {
+        self.snapshot.as_ref()?.whole_bytes()
     }
 
     fn next_entry(&mut self, out: &mut Vec<u8>) -> bool {
-        match self.steps.pop_front() {
-            Some(Step::Entry(entry)) => out.extend_from_slice(&entry),
-            Some(Step::Chunks(mut snapshot)) => {
+        match (self.steps.pop_front(), &mut self.snapshot) {
+            (Some(Step::Entry(entry)), _) => out.extend_from_slice(&entry),
+            (Some(Step::Start { to, history }), Some(snapshot)) => match snapshot.since() {
+                0 => Entry::Data(Data::SnapshotStart { since: 0, to, history }).put(out),
+                since => Entry::Delta { since, to, history }.put(out),
+            },
+            (Some(Step::Chunks), Some(snapshot)) => {
                 Entry::Data(Data::SnapshotChunk(&[])).put(out);
                 if snapshot.next_chunk(out) {
-                    self.steps.push_front(Step::Chunks(snapshot));
+                    self.steps.push_front(Step::Chunks);
                 }
             }
-            None => {}
+            _ => {}
         }
         !self.steps.is_empty()
     }

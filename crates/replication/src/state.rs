@@ -61,10 +61,10 @@ pub trait State: Default + Send + 'static {
         true
     }
 
-    /// Freezes everything, for a checkpoint at `seqno`. Of a durable state's image nothing is read:
-    /// it need only become [ready](Snapshot::is_ready) once the state is synced up to there.
-    fn image(&self, _seqno: Seqno) -> Self::Snapshot {
-        self.snapshot(0)
+    /// A snapshot for a checkpoint at `seqno`. Of a durable state's image nothing is read: it need
+    /// only become [ready](Snapshot::is_ready) once the state is synced up to there.
+    fn image(&self, since: Seqno, _seqno: Seqno) -> Self::Snapshot {
+        self.snapshot(since)
     }
 
     /// While loading, says that a checkpoint found this durable state synced up to `seqno`.
@@ -81,6 +81,12 @@ pub trait Snapshot: Send + 'static {
 
     /// The seqno after which it holds every change: the one asked for, or 0 if it is a full image.
     fn since(&self) -> Seqno;
+
+    /// About how large its chunks would be if it held everything, if that is known. Without it,
+    /// checkpoints rewrite a growing state more often than they need to.
+    fn whole_bytes(&self) -> Option<u64> {
+        None
+    }
 
     /// Appends the next chunk, which may be empty, in a short time. Returns whether more follow.
     fn next_chunk(&mut self, out: &mut Vec<u8>) -> bool;

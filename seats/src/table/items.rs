@@ -179,6 +179,11 @@ impl Items {
         *low = merged;
     }
 
+    /// About what the live items take in a snapshot.
+    pub fn live_encoded_bytes(&self) -> u64 {
+        (self.live.bytes - self.live.count * ITEM_OVERHEAD_BYTES + self.live.count) as u64
+    }
+
     /// Raises the purge point, but never past the last change.
     pub fn purge(&mut self, up_to: Seqno) {
         self.purged = self.purged.max(up_to.min(self.seqno));

@@ -31,6 +31,7 @@ pub struct ChunkHeader {
 pub struct TableSnapshot {
     header: ChunkHeader,
     since: Seqno,
+    whole_bytes: u64,
     pages: std::vec::IntoIter<Page>,
     /// The first unread slot of the first page.
     next_slot: usize,
@@ -48,7 +49,13 @@ impl TableSnapshot {
             pages.push(page.clone());
         }
         let header = ChunkHeader { seqno: items.seqno, purged: items.purged };
-        Self { header, since, pages: pages.into_iter(), next_slot: 0 }
+        Self {
+            header,
+            since,
+            whole_bytes: items.live_encoded_bytes(),
+            pages: pages.into_iter(),
+            next_slot: 0,
+        }
     }
 
     /// A digest of the live items of a full snapshot, with their expiries and seqnos. It depends
@@ -71,6 +78,10 @@ impl TableSnapshot {
 impl Snapshot for TableSnapshot {
     fn since(&self) -> Seqno {
         self.since
+    }
+
+    fn whole_bytes(&self) -> Option<u64> {
+        Some(self.whole_bytes)
     }
 
     fn next_chunk(&mut self, out: &mut Vec<u8>) -> bool {

@@ -1,5 +1,6 @@
 //! Loading: rebuilds every copy, records any damage, and begins a new run of the log.
 
+mod carry;
 mod rebuild;
 mod segments;
 mod workers;
@@ -15,6 +16,7 @@ use braidstream_replication::journal::Replay;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
+pub(crate) use self::carry::{Carried, Carry};
 use crate::log::add_segment;
 use crate::manifest::{Manifest, Mark, Run};
 use crate::store::{Shared, State};
@@ -219,7 +221,8 @@ impl<'a> Source<'a> {
         });
         let log_bytes: u64 = segments.range(manifest.log_start.segment..).map(|(_, at)| at).sum();
         progress.done.store(0, Relaxed);
-        progress.total.store(manifest.image_bytes() + log_bytes, Relaxed);
+        let layer_bytes: u64 = manifest.layers().map(|layer| layer.length).sum();
+        progress.total.store(layer_bytes + log_bytes, Relaxed);
         Ok(Self { disk, options, progress, manifest, manifest_is_lost, segments, checkpoints })
     }
 }

@@ -8,14 +8,14 @@ use braidstream_replication::journal::Replay;
 
 use super::{Cause, Open, Source};
 use crate::frame::Scanner;
-use crate::image_file::read_image;
+use crate::image_file::read_layer;
 use crate::manifest::Slot;
 use crate::{FileName, Position};
 
 pub(super) struct Rebuild<R> {
-    copy: R,
+    pub copy: R,
     health: Health,
-    /// Entries before this are in the image, or were given up.
+    /// Entries before this are in the layers, or were given up.
     resume: Position,
     /// The slot's lost stretches that replay has yet to reach, last first.
     lost_ahead: Vec<Range<Position>>,
@@ -32,32 +32,38 @@ enum Health {
 }
 
 impl<R: Replay> Rebuild<R> {
-    pub fn from_image(
+    /// `copy` has had the slot's layers.
+    pub fn new(copy: R, slot: &Slot) -> Self {
+        let lost_ahead = slot.lost.iter().rev().cloned().collect();
+        Self { copy, health: Health::Intact, resume: slot.position, lost_ahead, last_entry: 0 }
+    }
+
+    pub fn from_layers(
         source: &Source,
         scanner: &mut Scanner,
         index: usize,
         open: Open<R>,
     ) -> io::Result<Self> {
-        let partition = index as PartitionId;
-        let slot = &source.manifest.slots[index];
-        let copy = match slot.image {
-            None if source.manifest_is_lost => Err(FileName::Manifest),
-            None => Ok(open(partition)),
-            Some(extent) if source.checkpoints.contains_key(&extent.file) => {
-                let name = FileName::Checkpoint(extent.file);
-                let (file, image) = (source.disk.open(name)?, (partition, extent));
-                let advance = |bytes| source.progress.advance(bytes);
-                read_image(open(partition), &*file, scanner, source.options, image, advance)?
-                    .ok_or(name)
+        let (partition, slot) = (index as PartitionId, &source.manifest.slots[index]);
+        let reset = |name| {
+            Ok(Self { health: Health::Reset(Cause::File(name)), ..Self::new(R::default(), slot) })
+        };
+        if source.manifest_is_lost {
+            return reset(FileName::Manifest);
+        }
+        let mut copy = open(partition);
+        for layer in &slot.layers {
+            let name = FileName::Checkpoint(layer.file);
+            if !source.checkpoints.contains_key(&layer.file) {
+                return reset(name);
             }
-            Some(extent) => Err(FileName::Checkpoint(extent.file)),
-        };
-        let (copy, health) = match copy {
-            Ok(copy) => (copy, Health::Intact),
-            Err(name) => (R::default(), Health::Reset(Cause::File(name))),
-        };
-        let lost_ahead = slot.lost.iter().rev().cloned().collect();
-        Ok(Self { copy, health, resume: slot.position, lost_ahead, last_entry: 0 })
+            let (file, advance) = (source.disk.open(name)?, |bytes| source.progress.advance(bytes));
+            match read_layer(copy, &*file, scanner, (partition, layer), advance)? {
+                Some(read) => copy = read,
+                None => return reset(name),
+            }
+        }
+        Ok(Self::new(copy, slot))
     }
 
     /// Offers an entry of the log that ends at `end`.
@@ -93,6 +99,12 @@ impl<R: Replay> Rebuild<R> {
             self.copy.mark_damaged();
             self.resume = lost.end;
         }
+    }
+
+    /// Takes no entry past `end`. Returns where replay would go on, and the stretches left to skip.
+    pub fn stop_at(&mut self, end: Position) -> (Position, Vec<Range<Position>>) {
+        self.reach(end);
+        (self.resume.max(end), self.lost_ahead.iter().rev().cloned().collect())
     }
 
     pub fn check_consistency(&mut self) {

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::{io, thread};
 
+use braidstream_replication::PartitionId;
 use braidstream_replication::journal::{Replay, entries};
 
 use super::rebuild::Rebuild;
 use super::segments::{Stretch, read_log};
 use super::{Cause, Open, Source};
-use crate::Position;
 use crate::frame::{Frame, Scanner};
+use crate::{Options, Position};
 
 /// How many pieces of log, each about one transfer, the reader may be ahead of a worker.
 const MAX_QUEUED_PIECES: usize = 16;
@@ -23,7 +24,7 @@ pub(super) fn rebuild_all<R: Replay>(
     open: Open<R>,
 ) -> io::Result<(Vec<Rebuild<R>>, Position)> {
     if threads <= 1 {
-        let mut share = Share::from_images(source, 0, 1, open)?;
+        let mut share = Share::from_layers(source, 0, 1, open)?;
         let end = read_log(source, |stretch| share.take(stretch))?;
         return Ok((share.rebuilds, end));
     }
@@ -31,7 +32,7 @@ pub(super) fn rebuild_all<R: Replay>(
         let (mut senders, mut workers) = (Vec::new(), Vec::new());
         for first in 0..threads {
             let (sender, pieces) = sync_channel(MAX_QUEUED_PIECES);
-            let work = move || Ok(Share::from_images(source, first, threads, open)?.follow(pieces));
+            let work = move || Ok(Share::from_layers(source, first, threads, open)?.follow(pieces));
             workers.push(thread::Builder::new().name("load".into()).spawn_scoped(scope, work)?);
             senders.push(sender);
         }
@@ -79,14 +80,20 @@ fn broadcast_log(source: &Source, workers: Vec<SyncSender<Arc<Piece>>>) -> io::R
 }
 
 /// One thread's partitions.
-struct Share<R> {
-    rebuilds: Vec<Rebuild<R>>,
+pub(super) struct Share<R> {
+    pub rebuilds: Vec<Rebuild<R>>,
     /// For each partition, its place in `rebuilds` if it is ours. It saves a division per entry.
     places: Vec<Option<u32>>,
 }
 
 impl<R: Replay> Share<R> {
-    fn from_images(
+    pub fn of_one(partition: PartitionId, rebuild: Rebuild<R>, options: &Options) -> Self {
+        let mut places = vec![None; options.partitions];
+        places[usize::from(partition)] = Some(0);
+        Self { rebuilds: vec![rebuild], places }
+    }
+
+    fn from_layers(
         source: &Source,
         first: usize,
         stride: usize,
@@ -96,7 +103,7 @@ impl<R: Replay> Share<R> {
         let mut share = Self { rebuilds: vec![], places: vec![None; source.options.partitions] };
         for index in (first..source.options.partitions).step_by(stride) {
             share.places[index] = Some(share.rebuilds.len() as u32);
-            share.rebuilds.push(Rebuild::from_image(source, &mut scanner, index, open)?);
+            share.rebuilds.push(Rebuild::from_layers(source, &mut scanner, index, open)?);
         }
         Ok(share)
     }
@@ -111,7 +118,7 @@ impl<R: Replay> Share<R> {
         self.rebuilds
     }
 
-    fn take(&mut self, stretch: Stretch) {
+    pub fn take(&mut self, stretch: Stretch) {
         let Frame { position, payload } = match stretch {
             Stretch::Frame(frame) => frame,
             Stretch::Gap(gap, cause) => {

@@ -53,8 +53,9 @@ fn threads_log_checkpoint_and_reload_on_real_files() {
                     Event::Failed(error) => panic!("{error}"),
                     Event::ImageWanted | Event::CommitTook(_) => {}
                 }
-                while let Some(wanted) = store.wanted_image() {
-                    let image = Digest { parts_missing: 400, ..expected[usize::from(wanted)] };
+                while let Some(wanted) = store.wanted_image().map(|it| it.partition) {
+                    let image =
+                        Digest { parts_missing: 400, imaged: 0, ..expected[usize::from(wanted)] };
                     store.supply_image(wanted, Offer::Image(Box::new(image)));
                 }
             }
@@ -109,13 +110,29 @@ fn another_nodes_folder_is_refused() {
 fn a_newer_or_unidentified_folder_is_refused() {
     let root = tempfile::tempdir().unwrap();
     let identity = root.path().join("identity.json");
-    fs::write(&identity, r#"{"format": 2, "owner": []}"#).unwrap();
-    assert!(matches!(Folder::open(&root, IDENTITY), Err(Error::UnknownFormat { found: 2, .. })));
+    fs::write(&identity, r#"{"format": 3, "owner": []}"#).unwrap();
+    assert!(matches!(Folder::open(&root, IDENTITY), Err(Error::UnknownFormat { found: 3, .. })));
     fs::write(&identity, "{").unwrap();
     assert!(matches!(Folder::open(&root, IDENTITY), Err(Error::UnknownOwner { .. })));
     fs::remove_file(&identity).unwrap();
     fs::write(root.path().join("manifest"), "").unwrap();
     assert!(matches!(Folder::open(&root, IDENTITY), Err(Error::UnknownOwner { .. })));
+}
+
+#[test]
+fn a_folder_of_format_1_is_marked_as_format_2_even_after_an_interrupted_attempt() {
+    let root = tempfile::tempdir().unwrap();
+    let (path, cluster) = (root.path().join("identity.json"), IDENTITY.cluster);
+    let old = format!(r#"{{"format": 1, "cluster": "{cluster:x}", "node": 3, "partitions": 5}}"#);
+    fs::write(&path, &old).unwrap();
+    fs::write(root.path().join("identity-draft"), r#"{"format": 2, "clu"#).unwrap();
+    assert!(Folder::open(&root, Identity { node: 4, ..IDENTITY }).is_err());
+    assert_eq!(Folder::identity(&root).unwrap(), Some(IDENTITY));
+    assert_eq!(fs::read_to_string(&path).unwrap(), old);
+
+    Folder::open(&root, IDENTITY).unwrap().watch().check().unwrap();
+    assert!(fs::read_to_string(&path).unwrap().contains(r#""format": 2"#));
+    assert_eq!(Folder::identity(&root).unwrap(), Some(IDENTITY));
 }
 
 #[test]

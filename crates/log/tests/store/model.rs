@@ -1,7 +1,8 @@
 //! A store on a fake disk, beside a record of every state that each partition has been in.
 
 use braidstream_log::{
-    Damage, Disk, Error, FakeDisk, FileName, LoadProgress, Loaded, Offer, Options, Stats, load,
+    Damage, Disk, Error, FakeDisk, FileName, LoadProgress, Loaded, Offer, Options, Stats, Wanted,
+    load,
 };
 use braidstream_replication::codec::{Reader, put_varint};
 use braidstream_replication::journal::{Image, Replay, put_entry};
@@ -19,15 +20,25 @@ pub mod kind {
     pub const IMAGE_PART: u8 = 3;
     pub const IMAGE_END: u8 = 4;
     pub const REFUSED: u8 = 5;
+    pub const DELTA_END: u8 = 6;
 }
 
 /// A hash of a partition's entries, so that a lost, repeated or reordered one shows.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Digest {
     pub hash: u64,
     pub damaged: bool,
     /// Not zero in the middle of an image.
     pub parts_missing: u64,
+    /// The hash in its last image. A delta is right only on top of that.
+    pub imaged: u64,
+}
+
+impl PartialEq for Digest {
+    fn eq(&self, other: &Self) -> bool {
+        let key = |it: &Self| (it.hash, it.damaged, it.parts_missing);
+        key(self) == key(other)
+    }
 }
 
 impl Replay for Digest {
@@ -39,8 +50,9 @@ impl Replay for Digest {
             kind::REPAIR => self.damaged = false,
             kind::DROP => *self = Self::default(),
             kind::IMAGE_PART => self.parts_missing = value,
-            kind::IMAGE_END => {
-                *self = Self { hash: value, damaged: reader.byte()? == 1, parts_missing: 0 };
+            kind::IMAGE_END | kind::DELTA_END => {
+                let hash = if kind == kind::DELTA_END { value ^ self.imaged } else { value };
+                *self = Self { hash, damaged: reader.byte()? == 1, parts_missing: 0, imaged: hash };
             }
             _ => {
                 self.hash = !self.hash;
@@ -56,9 +68,14 @@ impl Replay for Digest {
 }
 
 impl Image for Digest {
+    fn is_delta(&self) -> bool {
+        self.imaged != 0
+    }
+
     fn next_entry(&mut self, out: &mut Vec<u8>) -> bool {
         if self.parts_missing == 0 {
-            out.extend(entry(kind::IMAGE_END, self.hash, 0));
+            let kind = if self.is_delta() { kind::DELTA_END } else { kind::IMAGE_END };
+            out.extend(entry(kind, self.hash ^ self.imaged, 0));
             out.push(self.damaged.into());
             return false;
         }
@@ -87,6 +104,8 @@ pub struct Model {
     seen: Vec<(usize, Digest)>,
     pub synced: usize,
     pub images_supplied: [usize; PARTITIONS],
+    /// Of those.
+    pub deltas_supplied: [usize; PARTITIONS],
     pub busy: Option<PartitionId>,
 }
 
@@ -105,6 +124,7 @@ impl Model {
             seen: Vec::new(),
             synced: 0,
             images_supplied: Default::default(),
+            deltas_supplied: Default::default(),
             busy: None,
         }
     }
@@ -152,13 +172,21 @@ impl Model {
 
     /// Returns whether an image was wanted and given.
     pub fn supply(&mut self) -> bool {
-        let Some(partition) = self.open.store.wanted_image() else { return false };
-        let state = self.latest()[usize::from(partition)];
+        let Some(Wanted { partition, is_whole }) = self.open.store.wanted_image() else {
+            return false;
+        };
+        let state = &mut self.states.last_mut().unwrap()[usize::from(partition)];
         let is_busy = self.busy == Some(partition);
-        let offer = match state {
-            _ if is_busy => Offer::Busy,
-            _ if state == Digest::default() => Offer::NoCopy,
-            _ => Offer::Image(Box::new(Digest { parts_missing: partition.into(), ..state })),
+        let offer = if is_busy {
+            Offer::Busy
+        } else if *state == Digest::default() {
+            Offer::NoCopy
+        } else {
+            let imaged = std::mem::replace(&mut state.imaged, state.hash) * u64::from(!is_whole);
+            let parts_missing =
+                if imaged == 0 { partition.into() } else { u64::from(partition % 2) };
+            self.deltas_supplied[usize::from(partition)] += usize::from(imaged != 0);
+            Offer::Image(Box::new(Digest { parts_missing, imaged, ..*state }))
         };
         self.open.store.supply_image(partition, offer);
         self.images_supplied[usize::from(partition)] += usize::from(!is_busy);

@@ -14,6 +14,18 @@ fn change_until_rounds_done(model: &mut Model, partitions: &[usize], rounds: u64
     panic!("checkpoints stalled");
 }
 
+fn change_until_a_round_waits_for(model: &mut Model, busy: u16, partitions: &[usize]) {
+    model.busy = Some(busy);
+    for partition in partitions.iter().cycle().take(100) {
+        model.change(*partition);
+        if model.stats().checkpoint_running {
+            while model.supply() | model.open.checkpointer.step().unwrap() {}
+            return;
+        }
+    }
+    panic!("no round began");
+}
+
 #[test]
 fn disk_use_levels_off() {
     let mut model = Model::new(1);
@@ -54,27 +66,88 @@ fn a_small_idle_image_is_moved_out_of_a_dead_file() {
     model.change(0);
     change_until_rounds_done(&mut model, &[4], 1);
     assert!(model.files().contains(&FileName::Checkpoint(0)));
-    change_until_rounds_done(&mut model, &[4], 5);
+    // The file is dead only once the deltas on the other image in it have been merged.
+    change_until_rounds_done(&mut model, &[4], 11);
     assert!(!model.files().contains(&FileName::Checkpoint(0)));
     assert_eq!(model.images_supplied[0], 2);
 }
 
 #[test]
-fn a_busy_partition_holds_the_round_open_and_is_asked_again() {
+fn a_partition_that_is_busy_for_a_moment_is_asked_again() {
+    let mut model = Model::new(1);
+    change_until_a_round_waits_for(&mut model, 0, &[0, 1]);
+    assert_eq!((model.stats().checkpoints_done, model.images_supplied), (0, [0, 1, 0, 0, 0]));
+    model.busy = None;
+    change_until_rounds_done(&mut model, &[1], 1);
+    assert_eq!(model.images_supplied, [1, 1, 0, 0, 0]);
+    assert_eq!(model.reload(model.synced), []);
+}
+
+#[test]
+fn a_partition_that_stays_busy_does_not_pin_the_log() {
     let mut model = Model::new(1);
     model.busy = Some(0);
-    (0..100).for_each(|index| model.change(index % 2));
-    assert_eq!((model.stats().checkpoints_done, model.images_supplied), (0, [0, 1, 0, 0, 0]));
+    for index in 0..2000 {
+        model.change(usize::from(index % 50 > 0));
+        assert!(model.stats().log_bytes < 4096);
+    }
+    assert_eq!(model.images_supplied[0], 0);
+    model.lose_power();
+    assert_eq!(model.reload(model.synced), []);
+}
+
+#[test]
+fn carried_entries_keep_a_mark_of_damage_and_its_repair() {
+    for is_repaired in [false, true] {
+        let mut model = Model::new(1);
+        model.busy = Some(0);
+        (0..3).for_each(|_| model.change(0));
+        model.disk.edit(FileName::Segment(1), |bytes| bytes[150] ^= 1);
+        assert_eq!(model.reload(3).len(), 1);
+        model.append(&[(0, entry(if is_repaired { kind::REPAIR } else { kind::CHANGE }, 1, 0))]);
+        change_until_rounds_done(&mut model, &[0, 1], 3);
+        assert_eq!(model.reload(model.synced), []);
+        assert_eq!((model.latest()[0].damaged, model.images_supplied[0]), (!is_repaired, 0));
+    }
+}
+
+#[test]
+fn entries_are_not_carried_out_of_a_log_that_has_rotted() {
+    let mut model = Model::new(1);
+    model.busy = Some(0);
+    (0..3).for_each(|_| model.change(0));
+    model.disk.edit(FileName::Segment(1), |bytes| bytes[150] ^= 1);
+    (0..100).for_each(|_| model.change(1));
+    assert_eq!(model.stats().checkpoints_done, 0);
     model.busy = None;
     change_until_rounds_done(&mut model, &[1], 1);
     assert_eq!(model.reload(model.synced), []);
 }
 
 #[test]
+fn most_images_are_deltas_and_some_are_merged() {
+    let mut model = Model::new(1);
+    change_until_rounds_done(&mut model, &[4], 40);
+    assert!((20..38).contains(&model.deltas_supplied[4]), "{:?}", model.deltas_supplied);
+    assert_eq!(model.reload(model.synced), []);
+}
+
+#[test]
+fn a_round_starts_when_much_data_is_deleted() {
+    let mut model = Model::new(1);
+    model.open.store.set_data_bytes(1 << 20);
+    change_until_rounds_done(&mut model, &[4], 1);
+    model.append(&[(4, entry(kind::DROP, 0, 0))]);
+    model.commit().unwrap();
+    model.open.store.set_data_bytes(0);
+    while model.supply() | model.open.checkpointer.step().unwrap() {}
+    assert_eq!(model.stats().checkpoint_bytes, 0);
+}
+
+#[test]
 fn an_interrupted_round_resumes_without_rewriting_published_images() {
     let mut model = Model::new(1);
-    model.busy = Some(0);
-    (0..100).for_each(|index| model.change([0, 3, 4][index % 3]));
+    change_until_a_round_waits_for(&mut model, 0, &[0, 3, 4]);
     model.lose_power();
     model.reload(model.synced);
     (model.busy, model.images_supplied) = (None, [0; PARTITIONS]);

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::io;
 
 use braidstream_cluster::{Map, Space, Vitals};
-use braidstream_log::{Offer, Store};
+use braidstream_log::{Offer, Store, Wanted};
 use braidstream_replication::{
     Checkpoint, Event, FIRST_OBSERVER_ID, Fullness, Identity, Millis, NodeId, PartitionId,
     Replicator, StoredCopy,
@@ -234,8 +234,12 @@ impl<T: Table> Node<T> {
             self.meter.note_issued(number, self.now);
             self.spare_batch = store.append(batch, number);
         }
-        while let Some(partition) = store.wanted_image() {
-            let offer = match self.replicator.checkpoint(partition) {
+        while let Some(Wanted { partition, is_whole }) = store.wanted_image() {
+            let checkpoint = match is_whole {
+                true => self.replicator.checkpoint(partition),
+                false => self.replicator.checkpoint_changes(partition),
+            };
+            let offer = match checkpoint {
                 Checkpoint::Ready(image) => Offer::Image(Box::new(image)),
                 Checkpoint::NoCopy => Offer::NoCopy,
                 Checkpoint::Busy => Offer::Busy,

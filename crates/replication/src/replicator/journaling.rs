@@ -97,15 +97,30 @@ impl<S: State> Replicator<S> {
     }
 
     /// Freezes a copy. Call it right after `poll_journal`.
-    pub fn checkpoint(&self, partition: PartitionId) -> Checkpoint<S> {
-        let copy = self.copy(partition);
+    pub fn checkpoint(&mut self, partition: PartitionId) -> Checkpoint<S> {
+        self.freeze(partition, true)
+    }
+
+    /// The same, but the image may be [a delta](crate::journal::Image::is_delta) on the last one,
+    /// which the host must therefore have kept.
+    pub fn checkpoint_changes(&mut self, partition: PartitionId) -> Checkpoint<S> {
+        self.freeze(partition, false)
+    }
+
+    /// The next delta needs the deletions after this seqno. `None` if the next image is whole.
+    pub fn checkpointed(&self, partition: PartitionId) -> Option<Seqno> {
+        Some(self.copy(partition).stored.log.checkpointed).filter(|&seqno| seqno > 0)
+    }
+
+    fn freeze(&mut self, partition: PartitionId, is_whole: bool) -> Checkpoint<S> {
+        let copy = &mut self.copies[usize::from(partition)];
         let is_between_batches = !self.journal.has_open_batch() && self.proposed.is_empty();
         if !self.is_loaded || !is_between_batches || copy.stored.log.is_receiving_snapshot() {
             return Checkpoint::Busy;
         }
         // A durable state may have yet to delete itself, so the deletion is kept until it has synced.
         match copy.is_stored() || S::IS_DURABLE {
-            true => Checkpoint::Ready(copy.stored.freeze()),
+            true => Checkpoint::Ready(copy.stored.freeze(is_whole)),
             false => Checkpoint::NoCopy,
         }
     }

@@ -67,7 +67,10 @@ impl Outline {
             Entry::Durable(last, history) => {
                 *self = Self { promised: self.promised, ..Self::of(&history, last) };
             }
-            Entry::Damaged | Entry::Repaired => {}
+            Entry::Delta { to, history, .. } => {
+                self.arriving = Some(Box::new(Self::of(&history, to)));
+            }
+            Entry::Damaged | Entry::Repaired | Entry::Checkpointed => {}
         }
         Ok(())
     }
