@@ -17,7 +17,7 @@ use crate::store::{Shared, Supplied};
 use crate::{Disk, Error, FileName, Options, Wanted};
 
 /// A round starts when the log has reached the floor, or the data's size divided by this...
-const DATA_PER_LOG: u64 = 3;
+const DATA_PER_LOG: u64 = 16;
 /// ...and up to this much more at random, so that nodes under the same load drift apart.
 const MAX_JITTER_PERCENT: u64 = 33;
 const MAX_TRANSFERS_PER_WRITE: usize = 8;

@@ -36,7 +36,7 @@ pub(crate) fn plan_round(
         if is_merged {
             excess = excess.saturating_sub(waste[index]);
         }
-        let is_whole = true;
+        let is_whole = is_merged || slot.layers.is_empty();
         (is_merged || has_changed(index))
             .then_some(Wanted { partition: index as PartitionId, is_whole })
     });
