@@ -71,9 +71,11 @@ fn catch_up_a_slow_replica(bytes: u64, sync_millis: i64) -> Duration {
     })
 }
 
-fn move_a_copy(bytes: u64) -> Duration {
+fn move_a_copy(bytes: u64, sync_millis: i64) -> Duration {
     let mut scene = Scene::new(4, bytes);
     let leaver = scene.holders[2];
+    let target = (0..4).find(|node| !scene.holders.contains(node)).unwrap();
+    scene.rig.lab.turn(target, Knob::SyncMillis, sync_millis).unwrap();
     scene.hot.wait_for_more(bytes / 4);
     let request = Rebalance::EvenOut { add: vec![], remove: vec![leaver] };
     scene.rig.lab.cluster.admin().rebalance(request, false).unwrap();
@@ -88,8 +90,8 @@ fn a_slow_replica_of_a_hot_partition_catches_up() {
 }
 
 #[test]
-fn a_hot_partition_is_moved() {
-    move_a_copy(100 * MIB);
+fn a_hot_partition_is_moved_to_a_slow_node() {
+    move_a_copy(64 * MIB, 50);
 }
 
 #[test]
@@ -101,5 +103,5 @@ fn a_slow_replica_of_100_mib_is_in_step_within_20_s() {
 #[test]
 #[ignore = "a measurement"]
 fn a_hot_partition_of_500_mb_is_moved_within_20_s() {
-    assert!(move_a_copy(500_000_000) < TARGET);
+    assert!(move_a_copy(500_000_000, 0) < TARGET);
 }

@@ -14,6 +14,9 @@ use crate::{Disk, Error, File, FileName, Options, Position};
 
 /// A commit takes no further batch past this size, which bounds the buffers here and in loading.
 const MAX_COMMIT_BYTES: usize = 4 << 20;
+/// A segment is also full at this many times its size before compression. Checkpoints go by
+/// segments, and replay by what is in them.
+const MAX_EXPANSION: u64 = 2;
 const MAX_SPARE_BUFFERS: usize = 64;
 const MAX_SPARE_BUFFER_BYTES: usize = 1 << 20;
 /// A sync costs more when the file has grown. So a frame of at most this many blocks that grows
@@ -138,7 +141,9 @@ impl Writer {
     fn write_frame(&mut self, shared: &Shared, payload_bytes: usize) -> io::Result<()> {
         let Options { block_bytes, segment_bytes, .. } = self.options;
         let largest = frame_bytes(payload_bytes, block_bytes);
-        if self.offset > 0 && self.offset + largest as u64 > segment_bytes {
+        let is_full = self.offset + largest as u64 > segment_bytes
+            || self.written - self.head.position > MAX_EXPANSION * segment_bytes;
+        if self.offset > 0 && is_full {
             self.rotate(shared)?;
         }
         self.fill_blocks(payload_bytes)?;

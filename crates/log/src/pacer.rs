@@ -14,7 +14,7 @@ struct Pace {
 }
 
 /// Deltas are no larger than the log that they replace, so this keeps up unless images are merged.
-const STEADY: Pace = Pace { per_second: (16 << 20) as f64, per_log_byte: 1.0 };
+const STEADY: Pace = Pace { per_second: (32 << 20) as f64, per_log_byte: 1.0 };
 /// Under random overwrites, merging writes about twice what the deltas do.
 const FULL: Pace = Pace { per_second: (64 << 20) as f64, per_log_byte: 6.0 };
 /// Commits that take longer than this on average show that the disk has nothing to spare.
@@ -91,14 +91,14 @@ mod tests {
 
     #[test]
     fn a_round_keeps_up_with_the_log_and_outruns_it_when_it_would_free_much() {
-        assert_eq!(written_in_a_second(1, 7, 500), 116);
+        assert_eq!(written_in_a_second(1, 7, 500), 132);
         assert_eq!(written_in_a_second(1, 12, 500), 664);
     }
 
     #[test]
     fn a_round_gives_way_to_slow_commits_until_the_log_is_long_or_space_is_short() {
         assert_eq!(written_in_a_second(1, 7, 5_000), 0);
-        assert_eq!(written_in_a_second(4, 6, 5_000), 116);
+        assert_eq!(written_in_a_second(4, 6, 5_000), 132);
         assert_eq!(written_in_a_second(1, 12, 5_000), 664);
     }
 }

@@ -5,7 +5,7 @@ use crate::Millis;
 /// The consumer takes this many bytes for each that the partition may log. So each snapshot is
 /// about a third of the last.
 const LEAD: u64 = 3;
-/// How often the consumer's speed is judged. One that stops holds up writes for at most twice this.
+/// How often the consumer's speed is judged. One that stops holds up writes for two more of these.
 const PERIOD: Millis = 250;
 /// A consumer that takes fewer stream windows a second than this is sick, and slows nobody.
 const MIN_WINDOWS_PER_SECOND: u64 = 2;

@@ -133,6 +133,17 @@ fn most_images_are_deltas_and_some_are_merged() {
 }
 
 #[test]
+fn a_log_that_compresses_well_is_checkpointed_as_often() {
+    let mut model = Model::new(1);
+    for _ in 0..4 {
+        model.append(&[(0, entry(kind::CHANGE, 1, 5_000))]);
+        model.commit().unwrap();
+        while model.supply() | model.open.checkpointer.step().unwrap() {}
+    }
+    assert_eq!(model.stats().checkpoints_done, 3);
+}
+
+#[test]
 fn a_round_starts_when_much_data_is_deleted() {
     let mut model = Model::new(1);
     model.open.store.set_data_bytes(1 << 20);

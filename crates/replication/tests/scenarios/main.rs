@@ -9,3 +9,4 @@ mod isolation;
 mod observers;
 mod order;
 mod rollback;
+mod throttling;

@@ -1,0 +1,59 @@
+//! A partition is slowed for a copy that it outruns, and for nothing else (rule D1).
+
+use crate::harness::Cluster;
+
+/// Node 2 takes a window every `period` ms. Partition 0 is offered 100 bytes a millisecond, over
+/// 10 kB of keys. Returns for how many of the milliseconds it was throttled.
+fn write_beside_a_slow_copy(cluster: &mut Cluster, period: u64, duration: u64) -> u64 {
+    let mut throttled_for = 0;
+    for _ in 0..duration {
+        cluster.node(2).is_disk_stalled = !cluster.now.is_multiple_of(period);
+        let throttled: Vec<_> = cluster.on(0).throttled().collect();
+        if throttled.is_empty() {
+            let key = cluster.on(0).last_seqno(0) % 100;
+            cluster.propose(0, &format!("{key}={:0100}", cluster.now));
+        } else {
+            assert_eq!(throttled, [0]);
+            throttled_for += 1;
+        }
+        cluster.turn();
+    }
+    throttled_for
+}
+
+fn with_node_2_behind() -> Cluster {
+    let mut cluster = Cluster::new(2);
+    write_beside_a_slow_copy(&mut cluster, u64::MAX, 300);
+    assert!(!cluster.progress(0).in_step.contains(&2));
+    cluster
+}
+
+#[test]
+fn a_copy_that_is_slower_than_the_writes_gets_in_step_and_then_slows_nobody() {
+    let mut cluster = with_node_2_behind();
+    let mut throttled_for = 0;
+    while !cluster.progress(0).in_step.contains(&2) {
+        throttled_for += write_beside_a_slow_copy(&mut cluster, 15, 1);
+        assert!(cluster.now < 5_000, "snapshots follow each other for ever");
+    }
+    assert!(throttled_for > 0);
+    assert_eq!(write_beside_a_slow_copy(&mut cluster, 1, 1_000), 0);
+    cluster.node(2).is_disk_stalled = false;
+    cluster.settle();
+    assert_eq!(cluster.text(2, 0), cluster.text(0, 0));
+}
+
+#[test]
+fn a_copy_that_hangs_while_it_is_waited_for_is_soon_given_up() {
+    let mut cluster = with_node_2_behind();
+    while write_beside_a_slow_copy(&mut cluster, 15, 1) == 0 {
+        assert!(cluster.now < 5_000, "it was never throttled");
+    }
+    write_beside_a_slow_copy(&mut cluster, u64::MAX, 700);
+    assert_eq!(write_beside_a_slow_copy(&mut cluster, u64::MAX, 3_000), 0);
+}
+
+#[test]
+fn a_sick_copy_slows_nobody() {
+    assert_eq!(write_beside_a_slow_copy(&mut with_node_2_behind(), 1_000, 5_000), 0);
+}
