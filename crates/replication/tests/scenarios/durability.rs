@@ -278,3 +278,16 @@ fn a_damaged_copy_that_was_proven_is_not_damaged_again_after_a_crash() {
         assert!(!cluster.position(1, 0).damaged);
     }
 }
+
+#[test]
+fn a_copy_that_was_deleted_writes_no_delta_on_its_old_image() {
+    let mut cluster = Cluster::new(1);
+    let seqno = cluster.commit(0, "seat=ada");
+    cluster.settle();
+    cluster.node(2).checkpoint();
+    cluster.restart(2);
+    assert_eq!(cluster.on(2).checkpointed(0), Some(seqno));
+    cluster.edit(0, |entry| entry.copies[2] = 3);
+    cluster.run(50);
+    assert_eq!(cluster.on(2).checkpointed(0), None);
+}
