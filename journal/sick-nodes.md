@@ -43,6 +43,16 @@ election 300 ms later. The node never took part in the handover. Slots went 1,46
 1,627 ms when it was the Raft leader, which has to judge itself in the 20 ms that it runs. Now a stall counts
 with its own length when it is reported, so the second one decides, and the election is called at once.
 
+A stalling leader still decided two stalls late (a gap of 1,508 ms). Its own report arrived just after the one
+sample that fitted in its 20 ms, and two stalls of 295 ms fell short of the 600 then required.
+
+## Overload
+
+Moving nothing was right from the start, but `status` said healthy at a p99 of 3 s: flat out, every thread still
+kept its deadlines, and only requests queued. So the mean wait in the queue is measured too. It is reported and
+never judged, since it would move with the actives. On four cores, `status` still said healthy for the first 2.6 s
+of an overload trial, which misses that trial's limit.
+
 ## How they return
 
 The mark stays for 7 s after the last evidence, which covers a node that is sick for every other 5 s. A node
@@ -54,3 +64,20 @@ four at a time, and each relapse doubles the wait.
 `rebuild_delay` counted from the node's last change of state, and each start is one. It now counts from the
 death, until the node has loaded and its copies count again. Only a node that is down can be declared lost,
 so one long load never is.
+
+## The first trials
+
+These are `chaos sick FAULT --rate 100000 --seconds 7`, 10 trials each, on 32 cores that other work kept at a load
+average of 45 to 85. The last column shows how little they say about p99.
+
+| Fault | Longest gap | Trials with p99 under 20 ms after 3 s | Trials with p99 over 20 ms before the fault |
+|---|---|---|---|
+| Hung syncs | 293 ms | 7 | 5 |
+| A throttled disk | 220 ms | 3 | 7 |
+| Late packets | 286 ms | 5 | 2 |
+| Stutter, at a load average of 80 | **2,151 ms**, and four trials over 1.5 s | 0 | 8 |
+| Stutter again, unchanged, at 65 | 1,373 ms | 1 | 5 |
+
+No trial named a wrong node, and the actives were home 12 to 16 s after each fault. Why the four long gaps were
+long is not established. Starved peers may hide a stall, and a failover has about seven steps that each took
+longer. Whether a stuttering replica raises its actives' p99 on a quiet machine is also still open.
