@@ -8,12 +8,15 @@ use braidstream_replication::{Fullness, Millis};
 use crate::Usage;
 
 const MIB: u64 = 1 << 20;
-/// What a busy node holds whatever its data: buffers, retained records and the program.
-const BUFFER_BYTES: u64 = 448 * MIB;
+/// What a busy node holds whatever its data: buffers, retained records and the program. The
+/// documented bound has 128 MiB more, for the writes that are on their way at the ceiling.
+const BUFFER_BYTES: u64 = 384 * MIB;
 /// Far from the limit, a process may hold this much beyond twice its data.
 const SLACK_BYTES: u64 = 1024 * MIB;
 /// How long writes wait for expiry and compaction to make room, before they are refused.
 const TIME_TO_MAKE_ROOM: Millis = 750;
+/// Buffers that were in use during a compaction are likely to be free this much later.
+const LATE_RELEASE_AFTER: Millis = 3_000;
 
 pub(crate) struct Memory {
     pub fullness: Fullness,
@@ -26,6 +29,7 @@ pub(crate) struct Memory {
     /// Counts the compactions that the shards have been asked for.
     pub compaction: u32,
     stage: Stage,
+    late_release: Option<Millis>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -55,6 +59,7 @@ impl Memory {
             unavoidable: 0,
             compaction: 0,
             stage: Stage::Idle,
+            late_release: None,
         }
     }
 
@@ -97,7 +102,7 @@ impl Memory {
     }
 
     /// Takes what the process holds now. Returns whether free memory should go back to the system.
-    pub fn note_resident(&mut self, resident: u64, usage: Usage) -> bool {
+    pub fn note_resident(&mut self, resident: u64, usage: Usage, now: Millis) -> bool {
         self.resident = resident;
         let waste = resident.saturating_sub(usage.memory_bytes);
         self.unavoidable = self.unavoidable.min(waste);
@@ -114,12 +119,14 @@ impl Memory {
             Stage::Compacting if usage.compacted < self.compaction => Stage::Compacting,
             Stage::Compacting => Stage::ReleasingCompacted,
             Stage::ReleasingCompacted => {
-                self.unavoidable = waste;
+                (self.unavoidable, self.late_release) = (waste, Some(now + LATE_RELEASE_AFTER));
                 Stage::Idle
             }
             Stage::Idle | Stage::ReleasingFreed => Stage::Idle,
         };
-        matches!(self.stage, Stage::ReleasingFreed | Stage::ReleasingCompacted)
+        self.late_release.take_if(|due| now >= *due).is_some()
+            || matches!(self.stage, Stage::ReleasingFreed | Stage::ReleasingCompacted)
+            || self.is_at_ceiling()
     }
 }
 
@@ -137,11 +144,11 @@ mod tests {
     fn waste_that_a_compaction_cannot_remove_starts_no_other() {
         let mut memory = Memory::new(10 * GIB);
         for _ in 0..100 {
-            memory.note_resident(11 * GIB, data(9 * GIB));
+            memory.note_resident(11 * GIB, data(9 * GIB), 0);
         }
         assert_eq!(memory.compaction, 1);
         for _ in 0..100 {
-            memory.note_resident(11 * GIB, data(5 * GIB));
+            memory.note_resident(11 * GIB, data(5 * GIB), 0);
         }
         assert_eq!(memory.compaction, 2);
     }
@@ -149,11 +156,11 @@ mod tests {
     #[test]
     fn a_process_at_its_ceiling_is_full_whatever_its_data() {
         let mut memory = Memory::new(10 * GIB);
-        memory.note_resident(13 * GIB, data(GIB));
+        memory.note_resident(13 * GIB, data(GIB), 0);
         assert_eq!(fullness_at(&mut memory, GIB, 0), Fullness::MakingRoom);
         assert_eq!(fullness_at(&mut memory, GIB, 1_000), Fullness::Full);
         assert_eq!(memory.room_for_copies(data(GIB)), 0);
-        memory.note_resident(12 * GIB, data(GIB));
+        memory.note_resident(12 * GIB, data(GIB), 0);
         assert_eq!(fullness_at(&mut memory, GIB, 1_001), Fullness::HasRoom);
     }
 

@@ -4,6 +4,7 @@
 //! mimalloc asks for huge pages, which make random access to large tables cheaper. But in a
 //! virtual machine the first touch of one can take 5 ms, too long for a node's data thread.
 
+use std::ffi::c_long;
 use std::hint::black_box;
 use std::io;
 use std::ops::Range;
@@ -23,14 +24,18 @@ const PROBE_BYTES: usize = 64 << 20;
 const MAX_REACH_BYTES: u64 = 160 << 20;
 /// A process with little memory reaches only over this fraction of it.
 const REACH_DIVISOR: u64 = 32;
+/// Of each size. Other partly used pages belong to no thread, and any may take them.
+const PAGES_PER_THREAD: c_long = 4;
 /// mimalloc's smallest page.
-const SLICE_KIB: std::ffi::c_long = 64;
+const SLICE_KIB: c_long = 64;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
-const READING_INTERVAL: Duration = Duration::from_millis(40);
+const READING_INTERVAL: Duration = Duration::from_millis(20);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Tells the node what the process holds, and gives free memory back when it says so (rule D2).
 pub(crate) fn watch_resident<T: Table>(node: Outbox<Message<T>>) -> io::Result<()> {
+    // Only a page's owner can fill or free it, and a table thread that was replaced sleeps.
+    mimalloc::option_set(sys::mi_option_page_max_reclaim, PAGES_PER_THREAD);
     let runtime = tokio::runtime::Handle::current();
     let watch = move || {
         loop {

@@ -8,10 +8,10 @@ use crate::Table;
 use crate::messages::Order;
 
 impl<T: Table> Node<T> {
-    /// Takes the memory that the process holds. Call it a few times a second. Returns whether the
+    /// Takes the memory that the process holds. Call it many times a second. Returns whether the
     /// allocator should now give its free memory back to the system.
     pub fn note_resident(&mut self, bytes: u64) -> bool {
-        self.replicator.is_loaded() && self.memory.note_resident(bytes, self.usage())
+        self.replicator.is_loaded() && self.memory.note_resident(bytes, self.usage(), self.now)
     }
 
     /// Whether the partitions that have a copy here refuse to grow.
