@@ -78,6 +78,7 @@ enum Step {
     Wait(u64),
     Expire(usize),
     Purge(u64),
+    Compact,
     Fork,
     /// Freezes a snapshot for an old fork, since this far before the fork's seqno.
     Freeze(u64),
@@ -132,6 +133,7 @@ fn step() -> impl Strategy<Value = Step> {
         2 => (0..1_500u64).prop_map(Step::Wait),
         2 => (1..200usize).prop_map(Step::Expire),
         1 => (0..12u64).prop_map(Step::Purge),
+        1 => Just(Step::Compact),
         2 => Just(Step::Fork),
         2 => (0..4u64).prop_map(Step::Freeze),
         1 => Just(Step::Absorb),
@@ -358,6 +360,7 @@ impl World {
             Step::Purge(back) => {
                 while self.active.purge_tombstones(self.seqno.saturating_sub(back)) {}
             }
+            Step::Compact => while self.active.compact() {},
             Step::Fork => {
                 self.forks.push_back((self.applied, self.replica.fork(), self.committed.clone()))
             }

@@ -1,0 +1,183 @@
+//! Each way in which a node once outgrew its limit, or refused writes that it had room for.
+
+use std::time::{Duration, Instant};
+
+use braidstream_bench::client::Client;
+use braidstream_cluster::Rebalance;
+use braidstream_cluster::raft::node_info;
+use braidstream_config::Config;
+use braidstream_seats::resp::Value;
+
+use crate::rig::{MIB, PATIENCE, Rig, Size, wait_for};
+use crate::writer::Request;
+
+/// About what a key here is counted as, beside its value.
+const ITEM_BYTES: u64 = 68;
+
+pub fn a_full_replica_stops_only_its_own_partitions(size: Size) {
+    const VALUE_BYTES: u64 = 1_900;
+    const REPLICA: u32 = 0;
+    let rig = Rig::start(5, size.partitions, size.limit, |_| {});
+    let tag_where = |wanted: &dyn Fn(u32, &[u32]) -> bool| {
+        let mut partitions = rig.map.partitions();
+        let found = partitions.find(|(_, it)| wanted(it.active().unwrap(), &it.assignment.copies));
+        found.map(|(id, _)| rig.tags[usize::from(id)])
+    };
+    let on_replica =
+        |node| tag_where(&|active, copies| active == node && copies.contains(&REPLICA));
+    let large: Vec<_> = (1..5).filter_map(on_replica).collect();
+    assert!(large.len() > 2, "no active may fill up by itself");
+    let key = |number: u64| format!("{{{}}}{number}", large[number as usize % large.len()]);
+    let (value, fit) = ("v".repeat(VALUE_BYTES as usize), size.limit / (VALUE_BYTES + ITEM_BYTES));
+    let fill = |from, count| rig.send(count, |it| Some(Request::set(&key(from + it), &value)));
+
+    assert_eq!(fill(0, fit * 85 / 100), 0, "refused under 85% of the limit");
+    let refused = fill(fit, 2 * fit);
+    wait_for("the replica is full", || rig.fullest_percent() >= 100);
+    // Long enough for an overfilled replica to show it.
+    std::thread::sleep(Duration::from_millis(500));
+    let status = rig.cluster.admin().status().unwrap();
+    let held = status.nodes.iter().map(|node| node.usage.memory_bytes).max().unwrap();
+    println!("{refused} refused; a copy holds {}% of the limit", held * 100 / size.limit);
+    // What was on its way still arrives.
+    assert!(held < size.limit + 32 * MIB);
+    assert!(refused > 0 && !status.healthy);
+    rig.check_peak_resident();
+
+    let full = status.nodes.iter().filter(|node| node.usage.memory_bytes >= size.limit);
+    let full: Vec<_> = full.map(|node| node.id).collect();
+    let elsewhere = tag_where(&|_, copies| !copies.iter().any(|node| full.contains(node))).unwrap();
+    assert_eq!(rig.writer().send(&[Request::set(&format!("{{{elsewhere}}}"), "v")]), 0);
+
+    let delete = |number| Some(Request::new(&key(number), &["DEL", &key(number)]));
+    assert_eq!(rig.send(3 * fit, delete), 0);
+    wait_for("writes are taken again", || fill(0, 100) == 0);
+}
+
+pub fn waves_of_other_sizes_reuse_memory_and_give_it_back(size: Size) {
+    let rig = Rig::start(1, size.partitions, size.limit_for_waves, |_| {});
+    let (mut kept, mut refused, mut waves) = (0, 0, Vec::new());
+    for bytes in [500, 1_000, 2_000, 4_000, 20_000] {
+        let count = (rig.limit * 84 / 100 - kept) / (bytes + ITEM_BYTES);
+        let (kind, value) = (bytes.to_string(), "v".repeat(bytes as usize));
+        refused += rig.send(count, |it| Some(Request::set(&rig.key(&kind, it), &value)));
+        // Every page of the allocator, and every partition, keeps a few.
+        refused += rig.send(count, |number| {
+            let key = rig.key(&kind, number);
+            (number % 11 != 0).then(|| Request::new(&key, &["PEXPIRE", &key, "200"]))
+        });
+        std::thread::sleep(Duration::from_millis(200));
+        kept += count.div_ceil(11) * (bytes + ITEM_BYTES);
+        println!("after {bytes}-byte values: {} MiB resident", rig.most_bytes("VmRSS:") / MIB);
+        waves.push((kind, value, count));
+    }
+    println!("{refused} refused");
+    rig.check_peak_resident();
+    assert_eq!(refused, 0);
+
+    let enough = (2 * kept + 1024 * MIB).min(rig.limit + 256 * MIB);
+    wait_for("memory is given back", || rig.most_bytes("VmRSS:") < enough);
+    println!("{} MiB resident for {} of data", rig.most_bytes("VmRSS:") / MIB, kept / MIB);
+    let (mut client, seed) = (Client::new(None, PATIENCE), rig.cluster.client_address(0));
+    for (kind, value, count) in waves {
+        for number in (0..count).step_by(11 * (count as usize / 2_000).max(1)) {
+            let reply = client.call(&seed, &["GET", &rig.key(&kind, number)]).unwrap();
+            assert!(reply == Value::Bulk(value.clone().into()));
+        }
+    }
+}
+
+/// Gives each of `nodes` nodes this percentage of its limit.
+fn fill_to(rig: &Rig, nodes: u64, percent: u64) {
+    let value = "v".repeat(1_900);
+    let count = rig.limit * percent / 100 * nodes / 3 / (1_900 + ITEM_BYTES);
+    assert_eq!(rig.send(count, |it| Some(Request::set(&rig.key("sold", it), &value))), 0);
+}
+
+pub fn tombstones_go_before_a_write_is_refused(size: Size) {
+    let mut rig = Rig::start(4, size.partitions, size.limit, |_| {});
+    fill_to(&rig, 4, 71);
+    rig.cluster.kill(3).unwrap();
+    // Their tombstones would take 60% of each limit. No more than a twentieth is live at a time.
+    let (kind, rounds) = ("h".repeat(200), 40);
+    let count = size.limit * 60 / 100 * 4 / 3 / (200 + ITEM_BYTES) / rounds;
+    let mut refused = 0;
+    for round in 0..rounds {
+        let began = Instant::now();
+        refused += rig.send(count, |number| {
+            let key = rig.key(&kind, round * count + number);
+            Some(Request::new(&key, &["SET", &key, "buyer", "PX", "100"]))
+        });
+        std::thread::sleep(Duration::from_millis(100).saturating_sub(began.elapsed()));
+    }
+    println!("{refused} of {} refused", count * rounds);
+    assert_eq!(refused, 0);
+    rig.cluster.start(3).unwrap();
+    rig.cluster.wait_healthy(PATIENCE).unwrap();
+    rig.check_peak_resident();
+}
+
+pub fn expiry_keeps_up_with_holds_of_many_seats(size: Size) {
+    const SEATS: u64 = 20;
+    const ROUNDS_PER_SECOND: u64 = 10;
+    let rig = Rig::start(3, size.partitions, size.limit, |_| {});
+    let (count, live) = (size.holds_per_second / ROUNDS_PER_SECOND, size.holds_per_second * SEATS);
+    let mut most_stored = Vec::new();
+    for sections in [rig.tags.len(), 1] {
+        let (began, mut most) = (Instant::now(), 0);
+        let rounds = size.duration.as_secs() * ROUNDS_PER_SECOND;
+        for round in 0..rounds {
+            let refused = rig.send(count, |number| {
+                let hold = round * count + number;
+                let tag = rig.tags[hold as usize % sections];
+                let mut words = vec!["MSETEX".to_owned(), SEATS.to_string()];
+                words.extend(
+                    (0..SEATS).flat_map(|it| [format!("{{{tag}}}{hold}:{it}"), "b".into()]),
+                );
+                words.extend(["PX".into(), "1000".into()]);
+                Some(Request::new(&words[2], &words))
+            });
+            assert_eq!(refused, 0);
+            if round % ROUNDS_PER_SECOND == 0 {
+                most = most.max(rig.usage().iter().map(|usage| usage.keys).sum());
+            }
+            let due = Duration::from_secs(round + 1) / ROUNDS_PER_SECOND as u32;
+            std::thread::sleep(due.saturating_sub(began.elapsed()));
+        }
+        let rate = (rounds * count) as f64 / began.elapsed().as_secs_f64();
+        println!("{sections} sections, {rate:.0} holds/s: at most {most} keys for {live} live");
+        most_stored.push(most);
+    }
+    // A key is found within a second and a quarter of its end.
+    assert!(most_stored.iter().all(|&most| most < 3 * live));
+    rig.check_peak_resident();
+}
+
+pub fn a_rebuild_waits_for_room(size: Size) {
+    let soon = |config: &mut Config| {
+        config.rebuild_delay = Duration::from_secs(1);
+    };
+    let mut rig = Rig::start(4, size.partitions, size.limit, soon);
+    // Three nodes would each need 107% of their limit.
+    fill_to(&rig, 4, 80);
+    rig.cluster.kill(3).unwrap();
+    wait_for("copies are rebuilt", || rig.fullest_percent() >= 85);
+    let began = Instant::now();
+    while began.elapsed() < size.duration / 2 {
+        let touch = |number| Some(Request::set(&rig.key("hold", number), "buyer"));
+        assert_eq!(rig.send(size.partitions.into(), touch), 0, "a rebuild made writes fail");
+        let percent = rig.fullest_percent();
+        assert!(percent < 95, "a rebuild filled a node to {percent}%");
+    }
+    let problems = || rig.cluster.admin().status().unwrap().problems;
+    wait_for("status says why", || problems().iter().any(|it| it.contains("wait for memory")));
+    println!("the rebuild stopped at {}% of the limit", rig.fullest_percent());
+
+    let id = rig.cluster.add_node().unwrap();
+    rig.cluster.start(id).unwrap();
+    let add = vec![node_info(rig.cluster.config(id).me())];
+    let request = Rebalance::EvenOut { add, remove: vec![3] };
+    rig.cluster.admin().rebalance(request, false).unwrap();
+    rig.cluster.wait_until(PATIENCE, |status| status.is_settled()).unwrap();
+    rig.check_peak_resident();
+}
