@@ -27,6 +27,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [pacing](pacing.md) | Pause between turns: briefly among near peers, longer among distant ones |
 | | [slow-requests](slow-requests.md) | Interrupts, page faults and handbacks: where the tail came from |
 | | [tables](tables.md) | Shared items in copy-on-write pages, and the allocator |
+| | [memory-limit](memory-limit.md) | A limit on live data, a ceiling on the process, and blind compaction |
 | | [disk-bandwidth](disk-bandwidth.md) | Trickling checkpoints, a compressed log, and a thin disk |
 | | [store-io](store-io.md) | Direct I/O and reused segments |
 | Storage | [store-recovery](store-recovery.md) | Telling a torn log from a damaged one |

@@ -55,7 +55,7 @@ The first touch of a huge page takes 4 to 5 ms here. So a thread in `crates/memo
 end by allocating a large block, and maps the memory around it. Its first form
 [missed many faults](slow-requests.md#headroom-that-missed). Probing with 2 MiB blocks failed, because mimalloc keeps
 each 32 MiB chunk for one kind of block. Populating only the probe's own range left about 140 faults,
-in gaps that the probe skipped. The price is that freed memory is reused but never returned.
+in gaps that the probe skipped. The price was that freed memory was never returned; [now it is](memory-limit.md).
 
 Under churn of ever new keys, with snapshots read on another thread, the MiB resident after each
 3 million holds were (one run): 482 612 612 612 612 612 612 612 612 612.

@@ -1,0 +1,65 @@
+# A memory limit that holds
+
+In 0.1.0 a node added up its tables, tombstones included, and refused writes to its own actives at the limit. That was
+neither all that it held, nor all that made it grow. `cargo test --release --test memory -- --ignored` has five ways to
+show it. One run of each, at a limit of 1,536 MiB, where the bound on resident memory is 2,508:
+
+| Case | 0.1.0 | Now | Most resident now (MiB) |
+|---|---|---|---|
+| Large tags with different actives and one replica | It held 237% of its limit | 100%, and other partitions took writes | 1,812 |
+| Waves of 500 to 20,000-byte values up to 84%, one in 11 kept | 5,823 MiB resident, and 25,021 `OOM` | No `OOM` | 2,398 |
+| Data at 71%, short holds, a node killed | Half of 4.8 million writes got `OOM` | None | 1,895 |
+| 12,000 `MSETEX`/s, 240,000 keys live: most stored, in 4,096 partitions and in one | 1,590,624 and 5,436,835 | 394,240 and 455,193 | 676 |
+| Four nodes at 80%, and one lost | The rebuild passed 95%, where the test stops | It waited at 89%, and ended when a node was added | 1,761 |
+
+## Two limits
+
+Refusing by resident memory alone would fail writes for buffers and rounding that the user cannot see or plan for.
+Refusing by data alone is no bound. So the limit is on live data, the process has a ceiling above it, and the node's job
+is to keep the first from reaching the second. Retained records have a fixed budget of 32 MiB, which is inside that gap.
+
+## Stranded pages
+
+mimalloc gives each 64 KiB page one size of block, so keeping a tenth of a wave keeps nearly all its pages.
+
+It has a call that says whether a block's page is sparse, but that says no for any page that no thread owns, and is not
+safe for another thread's. Slabs of our own would need much unsafe code. We built neither. Instead every key is copied
+blindly: the allocator fills one page after another, so the others empty. The cost is a whole pass, which is why one
+starts only when waste has grown by a sixteenth of the process since the last.
+
+That first gave peaks of 780 to 932 MiB in the short test, whose bound is 844. We suspected huge pages:
+
+| Two runs each | Peak (MiB) |
+|---|---|
+| As it was | 784, 832 |
+| No huge pages | 804, 824 |
+| A thread keeps 4 partly used pages of each size (kept) | 763, 649 |
+| Both | 702, 743 |
+
+Only a page's owner can fill or free it, and a table thread that has been replaced sleeps. Even so, one run in six reached
+846: a process can grow by 70 MiB between two readings. With a ceiling 64 MiB lower, a reading every 20 ms, and free
+memory released throughout at the ceiling, eight runs peaked at 681 to 744.
+
+## Waiting before refusing
+
+Hurrying expiry near the limit was not enough: the short waves still got 138,046 `OOM`, since a writer fills the last
+sixteenth before expired keys are found. So writes now wait for up to 750 ms. They do so once, until the node has had room
+again. Otherwise a node that is really full, with a trickle of expiries, would delay every write instead of refusing it.
+
+## Expiry
+
+Its pace was earned by bytes written, and capped at 512 keys. A burst of writes lost nearly all that it earned, and a busy
+table lost its turn for a second. Now each new key earns four deletions, spread over half a second, and a busy table keeps
+its place.
+
+## Replicas
+
+A replica cannot refuse a committed change. Withholding its credit would only make it lag, since the other two commit
+without it. Marking it in the map would take a Raft round, and stop working without a leader. So it tells its peers on the
+link. What it said ends with the link, so that a dead node holds no write back. The price is that a returning node can
+pass its limit.
+
+## Not done
+
+The waves reach the ceiling, so they pass because a compaction takes under 750 ms at this size. On a node of 200 GB one
+would take far longer, and we have not measured it: waves as fast as these could get `OOM` meanwhile.
