@@ -4,9 +4,10 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use braidstream_bench::client::hash_tags;
+use braidstream_bench::client::{Client, hash_tags};
 use braidstream_bench::{Load, Options};
 use braidstream_runtime::admin::NodeState;
+use braidstream_seats::resp::Value;
 
 use crate::rig::{Keys, MIB, Overwriter, PATIENCE, Rig};
 
@@ -131,8 +132,19 @@ fn checkpoints_of_a_few_hot_keys_in_every_partition_leave_the_base_alone() {
     let load = Overwriter::start(&hot, &node.address(), 200 * MIB, 4);
     // The first round may still owe the base its first image.
     node.watch(350 * MIB);
+    let (address, mut client) = (node.address(), Client::new(None, PATIENCE));
+    let mut call = |words: &[&[u8]]| client.call_via(&address, words).unwrap();
+    let (deleted, changed) = (node.keys.key(100, 0), node.keys.key(101, 0));
+    assert_eq!(call(&[b"DEL", &deleted]), Value::Integer(1));
+    call(&[b"SET", &changed, b"sold"]);
+    call(&[b"SET", b"new", b"held"]);
     let cost = node.watch(700 * MIB);
     node.restart(Some(load));
+
+    // The log no longer has those three changes.
+    let get = |key: &[u8]| Client::new(None, PATIENCE).call_via(&address, &[b"GET", key]).unwrap();
+    assert_eq!(get(&deleted), Value::Null);
+    assert_eq!((get(&changed).as_str(), get(b"new").as_str()), (Some("sold"), Some("held")));
     assert!((1..cost.logged / 4).contains(&cost.checkpointed));
 }
 
