@@ -103,5 +103,7 @@ fn a_slow_replica_of_100_mib_is_in_step_within_20_s() {
 #[test]
 #[ignore = "a measurement"]
 fn a_hot_partition_of_500_mb_is_moved_within_20_s() {
-    assert!(move_a_copy(500_000_000, 0) < TARGET);
+    for sync_millis in [0, 25] {
+        assert!(move_a_copy(500_000_000, sync_millis) < TARGET);
+    }
 }
