@@ -4,4 +4,5 @@
 
 mod checkpoints;
 mod hot_partition;
+mod power_loss;
 mod rig;
