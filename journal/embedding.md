@@ -43,17 +43,25 @@ therefore flushes the file before it takes the lock.
 ## Memory
 
 Three nodes, 64 partitions, and 32,000 incompressible statements of 64,000 bytes: 2.05 GB on each node. Eight clients
-checked their answers throughout. These are the kernel's peaks for each process, in a test build on a busy 32-core machine, from one run.
+checked their answers throughout. These are the kernel's peaks for each process, in a test build on a busy 32-core machine.
 
 | Phase | Seconds | Peak resident, MB |
 |---|---|---|
-| Filling | 48 | 162, 176, 162 |
-| The second node wiped and refilled | 12 | 167, 188, 165 |
-| All killed and restarted | 3 | 142, 94, 85 |
-| Every copy read | 17 | 141, 130, 110 |
+| Filling | 33 | 115, 114, 119 |
+| The second node wiped and refilled | 10 | 117, 178, 122 |
+| All killed and restarted | 4 | 106, 57, 55 |
+| Every copy read | 15 | 104, 74, 69 |
 
-redb's cache is 8 MiB of that. With the default 4,096 partitions and 360 MB of statements, the nodes had 186 to 204 MiB resident,
-and a checkpoint took 4 KiB for each partition.
+The refilled node has the highest peak, since snapshots arrive faster than redb takes them. Our first run passed, and a later
+one did not. Each figure is one run:
 
-With mimalloc's huge pages off (`MIMALLOC_ALLOW_THP=0`), the highest peak of one run was 151 MB. That did not earn the ledger an
-allocator setting of its own.
+| Tables' backlog | Huge pages | Highest peak, MB |
+|---|---|---|
+| 128 MiB | On | 188, 245 |
+| 128 MiB | Off | 151, about 244 |
+| 16 MiB (kept, for durable tables) | Off (kept, in the ledger) | 178 |
+
+Huge pages added about 60 MB to every node. The smaller backlog has a price: a few stuck tables now hold up a node's
+acknowledgements. We have not found where the refilled node's other 60 MB go.
+
+With the default 4,096 partitions, a checkpoint took 4 KiB for each.

@@ -86,7 +86,7 @@ async fn serve<A: Application, P: ClientPort>(
     let (command_sender, commands) = mpsc::channel(MAX_QUEUED_COMMANDS);
     // This waits for the disk, and a client that was let in meanwhile would get no answer.
     let control = Control::start(&config, transport.clone()).await?;
-    let (settings, timing) = (settings(&config), Arc::new(Timing::new()));
+    let (settings, timing) = (settings::<A::Table>(&config), Arc::new(Timing::new()));
     let shards: Vec<_> = (0..settings.shards).map(|_| ShardQueue::new(timing.clone())).collect();
     let gateway = Arc::new(NodeGateway {
         shards: shards.clone(),
@@ -163,9 +163,13 @@ async fn serve<A: Application, P: ClientPort>(
     Ok(())
 }
 
-fn settings(config: &Config) -> Settings {
+fn settings<T: Table>(config: &Config) -> Settings {
+    // A table on disk is slower than the network throughout a catch-up, so its backlog fills up.
+    const DURABLE_BACKLOG_BYTES: u64 = 16 << 20;
+    let defaults = Settings::default();
+    let backlog_bytes = if T::IS_DURABLE { DURABLE_BACKLOG_BYTES } else { defaults.backlog_bytes };
     let (shards, memory_limit_bytes) = (config.table_threads().max(1), config.memory_limit());
-    Settings { shards, memory_limit_bytes, ..Settings::default() }
+    Settings { shards, memory_limit_bytes, backlog_bytes, ..defaults }
 }
 
 async fn serve_status<T: Table>(

@@ -23,6 +23,8 @@ enum Program {
 
 fn main() -> ExitCode {
     let Program::Node(args) = Program::parse();
+    // Huge pages speed up large tables in memory. Here they would only add about 60 MB.
+    rustix::thread::disable_transparent_huge_pages(true).ok();
     exit_code(args.run(
         |config| Ok(Ledger(Database::open(config)?.into())),
         |context| SimplePort::open(context, command::route),
