@@ -32,7 +32,7 @@ pub struct Delays {
     pub disk_ms: Millis,
     /// The longest that a table thread left its queue unread. One slow request does not count.
     pub tables_ms: Millis,
-    /// The mean time from a request's arrival to its evaluation. It follows the load, which moves
+    /// The usual time from a request's arrival to its evaluation. It follows the load, which moves
     /// with the actives, so it shows overload and is never held against the node.
     pub queue_ms: Millis,
     /// The most by which the link thread ran later than it meant to.

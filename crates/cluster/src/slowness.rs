@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Delays;
 
-/// Delays that are too long whatever the other nodes' are: the longest of a kind, and the mean.
+/// Delays that are too long whatever the other nodes' are: the longest of a kind, and the median.
 const LONG_DELAY_MS: Millis = 250;
 const LONG_QUEUE_MS: Millis = 50;
 const OVERLOAD_AFTER: Millis = 1000;

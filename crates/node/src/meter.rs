@@ -4,12 +4,16 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use braidstream_cluster::Delays;
-use braidstream_replication::{LinkStatus, Millis, PartitionId};
+use braidstream_replication::{LinkStatus, Millis};
+
+use crate::Request;
 
 /// A longer wait is one partition's trouble, and says nothing of the network.
 const MAX_COUNTED_WAIT: Millis = 20;
-/// A longer wait for a table counts as this, so that a few partitions cannot raise the mean far.
-const MAX_COUNTED_QUEUEING: Millis = 500;
+/// This many connections may queue behind their own requests, even on a node that has no others.
+const EXCUSED_CONNECTIONS: usize = 2;
+/// Partitions and connections share this many flags each. A clash only loses a sample.
+const FLAGS: usize = 4096;
 
 pub(crate) struct Meter {
     /// Journal batches that are not synced, with when each was issued.
@@ -19,10 +23,7 @@ pub(crate) struct Meter {
     worst: Delays,
     /// The replies that were released since the last vitals, and their waits added up.
     confirmed: (u32, Millis),
-    /// The same for each partition's first request that was evaluated, and its wait for that. So
-    /// the queue of one costly partition is not taken for the node's.
-    evaluated: (u64, Millis),
-    is_counted: Vec<bool>,
+    queueing: Queueing,
     pub confirmation_time: Duration,
     requests_reported: u64,
 }
@@ -35,8 +36,7 @@ impl Meter {
             pinged_at: vec![None; shards],
             worst,
             confirmed,
-            evaluated: (0, 0),
-            is_counted: Vec::new(),
+            queueing: Queueing::new(),
             confirmation_time,
             requests_reported: 0,
         }
@@ -70,15 +70,8 @@ impl Meter {
     }
 
     #[inline]
-    pub fn note_evaluated(&mut self, partition: PartitionId, wait: Millis) {
-        let index = usize::from(partition);
-        if index >= self.is_counted.len() {
-            self.is_counted.resize(index + 1, false);
-        }
-        if !std::mem::replace(&mut self.is_counted[index], true) {
-            let (count, waits) = self.evaluated;
-            self.evaluated = (count + 1, waits + wait.min(MAX_COUNTED_QUEUEING));
-        }
+    pub fn note_evaluated(&mut self, request: Request, wait: Millis) {
+        self.queueing.note(request, wait);
     }
 
     /// Whole milliseconds average out to the true time.
@@ -97,10 +90,8 @@ impl Meter {
         self.note_oldest_unsynced(now);
         let (count, waits) = std::mem::take(&mut self.confirmed);
         self.confirmation_time = Duration::from_millis(waits) / count.max(1);
-        let (evaluated, queued_for) = std::mem::take(&mut self.evaluated);
-        self.is_counted.fill(false);
         Delays {
-            queue_ms: queued_for / evaluated.max(1),
+            queue_ms: self.queueing.take_median(),
             round_trips_ms: links.iter().map(|link| (link.peer, link.round_trip)).collect(),
             requests: requests - std::mem::replace(&mut self.requests_reported, requests),
             ..std::mem::take(&mut self.worst)
@@ -110,5 +101,65 @@ impl Meter {
     fn note_oldest_unsynced(&mut self, now: Millis) {
         let age = self.unsynced.front().map_or(0, |(_, issued_at)| now - issued_at);
         self.worst.disk_ms = self.worst.disk_ms.max(age);
+    }
+}
+
+/// Samples how long requests wait to be evaluated. No two samples share a partition or a
+/// connection, so the queue of a costly partition or client is not taken for the node's.
+struct Queueing {
+    waits: Vec<Millis>,
+    has_partition: Vec<bool>,
+    has_connection: Vec<bool>,
+}
+
+impl Queueing {
+    fn new() -> Self {
+        let flags = vec![false; FLAGS];
+        Self { waits: Vec::new(), has_partition: flags.clone(), has_connection: flags }
+    }
+
+    #[inline]
+    fn note(&mut self, Request { ticket, partition, .. }: Request, wait: Millis) {
+        let connection = ticket.connection as usize * 31 + usize::from(ticket.thread);
+        let (partition, connection) = (usize::from(partition) % FLAGS, connection % FLAGS);
+        if !self.has_connection[connection] && !self.has_partition[partition] {
+            (self.has_connection[connection], self.has_partition[partition]) = (true, true);
+            self.waits.push(wait);
+        }
+    }
+
+    fn take_median(&mut self) -> Millis {
+        self.has_partition.fill(false);
+        self.has_connection.fill(false);
+        self.waits.sort_unstable();
+        let passed_over = (self.waits.len() / 2).max(EXCUSED_CONNECTIONS);
+        self.waits.drain(..).nth_back(passed_over).unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Ticket;
+
+    /// Of requests given as connection, partition and wait.
+    fn median(requests: impl Iterator<Item = (u16, u16, Millis)>) -> Millis {
+        let mut queueing = Queueing::new();
+        for (connection, partition, wait) in requests {
+            let ticket = Ticket { thread: 0, connection: connection.into(), sequence: 0 };
+            let request =
+                Request { ticket, partition, may_write: true, allows_stale: false, tag: 0 };
+            queueing.note(request, wait);
+        }
+        queueing.take_median()
+    }
+
+    #[test]
+    fn only_a_wait_that_most_connections_and_partitions_share_counts() {
+        let calm = || (100..104).map(|index| (index, index, 1));
+        assert_eq!(median((0..50).map(|partition| (0, partition, 900))), 0);
+        assert_eq!(median((0..50).map(|partition| (0, partition, 900)).chain(calm())), 1);
+        assert_eq!(median((0..50).map(|connection| (connection, 0, 900)).chain(calm())), 1);
+        assert_eq!(median((0..50).map(|index| (index, index, 900)).chain(calm())), 900);
     }
 }
