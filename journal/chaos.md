@@ -40,7 +40,8 @@ The first model let a brief hold vanish at any step, so a node whose clock was a
 A second pass over each hold's requests cannot tell an expiry from a release that was in flight.
 So the time went into the one model: each seat carries the earliest and the latest end of its hold,
 and each step the span between its request and its reply. The old 40 ms holds could never show an
-end 100 ms early, so 3 in 7 of the long holds now last 0.1 to 10 s.
+end 100 ms early, so half of them now last 0.1 to 10 s. At first those came out of the long holds, which
+fell from 70% to 40%. A review put that back, since a lost hold shows only until it would have expired.
 
 The check is blind where the record is. A write of unknown outcome may end any timed hold, a stale
 read is never too late, and a slow reply widens the span.

@@ -56,8 +56,9 @@ impl OpenSection {
     }
 
     /// From 40 ms, so that most holds are seen to end, to 10 s, so that some span a restart.
+    /// Seven in ten never end, so that their loss shows however late they are next read.
     fn choose_life(random: &mut impl RngExt) -> Life {
-        match random.random_range(0..10) {
+        match random.random_range(0..20) {
             0..3 => Life::Millis(40),
             3..6 => Life::Millis(10f64.powf(random.random_range(2.0..4.0)) as u16),
             _ => Life::Long,
