@@ -16,10 +16,8 @@ pub const NOISES: [(&str, Noise); 18] = [
     ("HSETs on 2,000 fields", hash_writes),
     ("GETs of 8 MiB", large_reads),
     ("100 connections of endless scripts", crowd),
-    ("endless scripts on dozens of partitions", |rig, _| {
-        spray(rig, &rig.partitions_outside_the_on_sale())
-    }),
-    (ON_ALL_PARTITIONS, |rig, _| spray(rig, &Vec::from_iter(&rig.partitions))),
+    (ON_DOZENS, |rig, _| spray(rig, &rig.partitions_outside_the_on_sale())),
+    ("endless scripts on all partitions", |rig, _| spray(rig, &Vec::from_iter(&rig.partitions))),
     ("96 connections that never read", unread_replies),
     ("SETs of 8 MiB", large_writes),
     ("endless scripts on replicas", stale_reads),
@@ -31,7 +29,8 @@ pub const NOISES: [(&str, Noise); 18] = [
     ("long listings of the cluster", listings),
 ];
 
-pub const ON_ALL_PARTITIONS: &str = "endless scripts on all partitions";
+/// The one noise that takes all the partitions outside the on-sale, and not just the first.
+pub const ON_DOZENS: &str = "endless scripts on dozens of partitions";
 
 const ENDLESS: &str = "while true do end";
 

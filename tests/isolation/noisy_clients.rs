@@ -5,10 +5,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use std::{env, thread};
 
-use braidstream_bench::Fault;
-
 use crate::bystanders::{complaints, probe};
-use crate::noise::{NOISES, Noise, ON_ALL_PARTITIONS};
+use crate::noise::{NOISES, Noise, ON_DOZENS};
 use crate::rig::{Rig, Size};
 
 /// For the clients' buffers and replies, on top of the on-sale's own growth.
@@ -17,22 +15,19 @@ const MAX_GROWTH_MIB: u64 = 1_536;
 struct Bounds {
     gap: Duration,
     lag: Duration,
-    /// Whether a script is sure to get a core. If not, it may hold its own partition for so long
-    /// that other requests to that one get `TRYAGAIN`.
-    has_spare_cores: bool,
 }
 
 #[test]
 fn noisy_clients_cost_other_partitions_no_error_and_no_failover() {
     let limit = Duration::from_secs(2);
-    check(Size::SHORT, Bounds { gap: limit, lag: limit, has_spare_cores: false });
+    check(Size::SHORT, Bounds { gap: limit, lag: limit });
 }
 
 #[test]
 #[ignore = "takes minutes, and needs 32 cores"]
 fn noisy_clients_barely_delay_a_full_on_sale() {
     let (gap, lag) = (Duration::from_millis(250), Duration::from_millis(500));
-    check(Size::FULL, Bounds { gap, lag, has_spare_cores: true });
+    check(Size::FULL, Bounds { gap, lag });
 }
 
 fn check(size: Size, bounds: Bounds) {
@@ -42,11 +37,8 @@ fn check(size: Size, bounds: Bounds) {
     );
     let (wanted, mut failures) = (env::var("NOISE").unwrap_or_default(), Vec::new());
     for (name, noise) in NOISES.into_iter().filter(|(name, _)| name.contains(&wanted)) {
-        let mut seen = run(size, noise);
+        let seen = run(size, name, noise);
         println!("| {name} | {seen} |");
-        if name == ON_ALL_PARTITIONS && !bounds.has_spare_cores {
-            seen.errors -= seen.retries;
-        }
         failures.extend(seen.failures(&bounds).map(|failure| format!("{name}: {failure}")));
     }
     assert!(failures.is_empty(), "\n{}", failures.join("\n"));
@@ -57,8 +49,6 @@ struct Seen {
     /// `None` without a noisy client.
     noisy_requests: Option<usize>,
     errors: u64,
-    /// The errors that were `TRYAGAIN`.
-    retries: u64,
     examples: String,
     wrong_answers: Option<anyhow::Error>,
     p99_ms: f64,
@@ -69,9 +59,12 @@ struct Seen {
     growth_mib: u64,
 }
 
-fn run(size: Size, noise: Noise) -> Seen {
+fn run(size: Size, name: &str, noise: Noise) -> Seen {
     let mut rig = Rig::start(size.nodes);
-    let noisy = rig.partitions_outside_the_on_sale();
+    let mut noisy = rig.partitions_outside_the_on_sale();
+    if name != ON_DOZENS {
+        noisy.truncate(1);
+    }
     let clients = noise(&rig, noisy[0]);
     let on_sale = rig.start_on_sale(size.on_sale_rate, 5);
     thread::sleep(Duration::from_secs(1));
@@ -103,8 +96,6 @@ fn run(size: Size, noise: Noise) -> Seen {
     Seen {
         noisy_requests,
         errors: report.total.error_count() + probe_errors.len() as u64,
-        retries: report.total.errors.get(&Fault::TryAgain).unwrap_or(&0)
-            + probe_errors.iter().filter(|error| error.contains("TRYAGAIN")).count() as u64,
         examples: format!("{}; {:?}", report.total.error_list(), probe_errors.first()),
         wrong_answers: report.verdict().err(),
         p99_ms: report.total.p99_ms,
