@@ -58,6 +58,8 @@ fn searching_is_bounded() {
         (0..20).for_each(|_| assert_eq!(session.say(request), "QUEUED"));
         assert_error(&session.say("EXEC"), "may search");
     }
+    let script = "for i = 1, 99 do redis.call('HSCAN', 'h', 0, 'MATCH', 'b') end";
+    assert_error(&session.eval(script, "1 h"), "may search");
 }
 
 #[test]

@@ -111,5 +111,6 @@ mod tests {
     async fn a_peer_from_another_cluster_or_version_is_refused_with_the_reason() {
         assert!(refusal(WIRE_VERSION, 2).await.contains("belongs to cluster 000"));
         assert!(refusal(1, 1).await.contains("control protocol 1"));
+        assert!(refusal(99, 1).await.contains("control protocol 99"));
     }
 }
