@@ -105,6 +105,12 @@ The checks had faults of their own:
 - The sick seeds expected a lone survivor of three to depose the dead. It cannot, and nor could Raft.
 - A sync that was drawn slow could outlast the healing. The cluster is now not at rest until it ends.
 
+The mutations showed three weak spots. A term that opens before its close is confirmed took 14,978
+seeds to show, and 253 once some queues took up to 20 ms. An abort with no prepare took 10,319, and 57
+once it could also name records that do not exist. A gate that waited for the disk and then replaced a
+newer one survived 20,000 seeds, since the node sends its results back. The shard now asserts that no
+term ends unconfirmed, which fails in seed 6.
+
 ## A second reading of the election rule
 
 [elections.md](elections.md) departs from F7 in three places. All three hold:
