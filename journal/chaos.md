@@ -80,6 +80,15 @@ Each ran once against nodes of `d611409`, with seed 1, 5 nodes, 256 partitions a
 | `impostor-some` | 1 | A live node had to register again |
 | `blank-founders` | 1 | They founded a second cluster, which took a write |
 
+A reviewer later planted three bugs in the rebuilt node, with 70% of the holds long again. Each ran once, with seed 1,
+4 nodes, 64 partitions and 4,000 requests/s. `replace-node` passed with none planted.
+
+| Planted bug | Kind | Result |
+|---|---|---|
+| A removed node never exits | `replace-node` | "did not exit cleanly" |
+| An added node drops one item in 50 from snapshots | `replace-node` | 3 sections with a lost write, and 7 partitions whose copies differ |
+| Holds expire by the wall clock | `clock-forward`; `clock-back` | 2 sections; 1 section |
+
 ## One client and one proxy
 
 `bench` and `chaos` share the pipelined connection, the blocking client and the list of nodes. They

@@ -239,13 +239,13 @@ fn share_for_data(memory_bytes: u64) -> u64 {
     (memory_bytes.saturating_sub(BUFFER_BYTES) / 5 * 3).max(memory_bytes / 10)
 }
 
-/// Leaves cores for the data, log and checkpoint threads. One data thread cannot keep more than a
+/// Leaves cores for the link, log and checkpoint threads. One link thread cannot keep more than a
 /// few client threads busy.
 pub fn default_client_threads(cores: usize) -> usize {
     (cores / 4).clamp(1, 4)
 }
 
-/// One data thread cannot keep more than a few busy.
+/// One link thread cannot keep more than a few busy.
 pub fn default_table_threads(cores: usize) -> usize {
     (cores / 2).min(4)
 }

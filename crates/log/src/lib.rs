@@ -2,7 +2,7 @@
 //!
 //! [`load`] reads a [`Disk`] and returns the copies and three parts that use no thread or clock:
 //!
-//! - a [`Store`], which takes batches and images from the data thread and never waits for the disk;
+//! - a [`Store`], which takes batches and images from the link thread and never waits for the disk;
 //! - a [`Log`], which writes and syncs the batches;
 //! - a [`Checkpointer`], which writes the images and reclaims what they supersede.
 //!

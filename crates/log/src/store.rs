@@ -1,4 +1,4 @@
-//! The data thread's side of the store, and the state that it shares with the other two.
+//! The link thread's side of the store, and the state that it shares with the other two.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -138,7 +138,7 @@ impl Shared {
     }
 }
 
-/// Takes batches and images from the data thread. No call waits for the disk.
+/// Takes batches and images from the link thread. No call waits for the disk.
 pub struct Store {
     pub(crate) shared: Arc<Shared>,
     pub(crate) appended: Position,

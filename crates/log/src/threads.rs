@@ -12,7 +12,7 @@ use crate::{Checkpointer, Error, Log};
 const IDLE_WAIT: Duration = Duration::from_millis(200);
 const PACING_WAIT: Duration = Duration::from_millis(2);
 
-/// What the threads tell the data thread.
+/// What the threads tell the link thread.
 #[derive(Debug)]
 pub enum Event {
     /// Every batch up to this token is durable.

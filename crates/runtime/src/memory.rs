@@ -2,7 +2,7 @@
 //! advance.
 //!
 //! mimalloc asks for huge pages, which make random access to large tables cheaper. But in a
-//! virtual machine the first touch of one can take 5 ms, too long for a node's data thread.
+//! virtual machine the first touch of one can take 5 ms, too long for a node's link thread.
 
 use std::ffi::c_long;
 use std::hint::black_box;

@@ -1,4 +1,4 @@
-//! Carries the data thread's reports to the leader, and finds a path to it.
+//! Carries the link thread's reports to the leader, and finds a path to it.
 
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -17,7 +17,7 @@ use crate::raft::route::Path;
 use crate::raft::wire::{Answer, Question, Reply};
 use crate::slowness::OverloadMeter;
 
-/// A data thread that has not set its vitals for this long is stuck.
+/// A link thread that has not set its vitals for this long is stuck.
 const STUCK_AFTER: Duration = Duration::from_millis(400);
 const PATIENCE: Duration = Duration::from_secs(1);
 /// How many peers are asked to relay each heartbeat while there is no working path.
