@@ -5,7 +5,12 @@
 
 use std::io;
 
+use zstd::zstd_safe::{CParameter, ParamSwitch};
+
 const LEVEL: i32 = 1;
+/// Searching every byte for repeats takes most of the time and gives little of the gain. A wider
+/// step would by itself turn off the entropy coding, which gives the rest.
+const SEARCH_STEP: u32 = 32;
 /// No larger payload is compressed, so no frame can make loading allocate more.
 const MAX_PAYLOAD_BYTES: usize = 64 << 20;
 
@@ -28,6 +33,8 @@ impl Compressor {
         self.output.clear();
         self.output.reserve(zstd::zstd_safe::compress_bound(length));
         self.context.set_compression_level(LEVEL)?;
+        self.context.set_parameter(CParameter::TargetLength(SEARCH_STEP))?;
+        self.context.set_parameter(CParameter::LiteralCompressionMode(ParamSwitch::Enable))?;
         self.context.compress_to_buffer(&self.input, &mut self.output)?;
         Ok((self.output.len() < length - length / 8).then_some(&self.output))
     }

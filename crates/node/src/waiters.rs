@@ -1,5 +1,6 @@
 //! Replies that are ready, and wait for a commit or a confirmation.
 
+use braidstream_replication::prefetch::prefetch_all;
 use braidstream_replication::{Epoch, Millis, PartitionId, ReadTicket, Seqno};
 use slab::Slab;
 
@@ -63,6 +64,11 @@ impl Waiters {
     pub fn first(&self, partition: PartitionId) -> Option<&Waiter> {
         let index = self.queues[usize::from(partition)].first;
         self.slab.get(index as usize).map(|(waiter, _)| waiter)
+    }
+
+    /// A hint that these partitions' first waiters are looked at next.
+    pub fn prefetch(&self, partitions: &[PartitionId]) {
+        partitions.iter().filter_map(|&partition| self.first(partition)).for_each(prefetch_all);
     }
 
     pub fn pop(&mut self, partition: PartitionId) -> Option<Waiter> {

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use crate::Seqno;
+use crate::prefetch::prefetch;
 use crate::record::Record;
 
 /// A buffer up to this size is kept for reuse, however little it holds.
@@ -37,6 +38,16 @@ impl Tail {
 
     pub fn capacity_bytes(&self) -> usize {
         self.bytes.capacity() + self.ends.capacity() * size_of::<usize>()
+    }
+
+    /// The oldest and the newest record, which the next trim and the next push or send touch.
+    #[inline]
+    pub fn prefetch(&self) {
+        let end = self.bytes.as_ptr_range().end;
+        [self.bytes.as_ptr().wrapping_add(self.start), end, end.wrapping_add(64)]
+            .into_iter()
+            .for_each(prefetch);
+        prefetch(self.ends.as_slices().0.as_ptr());
     }
 
     pub fn push(&mut self, record: Record) {

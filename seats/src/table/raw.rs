@@ -11,19 +11,8 @@ use std::ptr::NonNull;
 use std::sync::atomic::{AtomicU16, Ordering, fence};
 
 use arrayvec::ArrayVec;
+pub use braidstream_replication::prefetch::prefetch;
 use triomphe::Arc;
-
-/// Starts to load the cache line of `target`.
-#[inline]
-pub fn prefetch<T>(target: *const T) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: a prefetch is a hint that accepts any address, and every x86-64 has SSE.
-    unsafe {
-        std::arch::x86_64::_mm_prefetch(target.cast(), std::arch::x86_64::_MM_HINT_T0);
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = target;
-}
 
 #[repr(C, align(4))]
 struct Header {

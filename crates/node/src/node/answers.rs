@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
+use arrayvec::ArrayVec;
 use braidstream_replication::{Admission, Millis, Outcome, PartitionId};
 
 use super::Node;
@@ -10,6 +11,7 @@ use crate::messages::{Evaluation, Order, Queued, Report};
 use crate::waiters::{Awaited, Waiter};
 use crate::{Refusal, Results, Table};
 
+const PREFETCHED: usize = 16;
 const TIMEOUT_CHECK_INTERVAL: Millis = 50;
 
 impl<T: Table> Node<T> {
@@ -22,7 +24,11 @@ impl<T: Table> Node<T> {
             self.meter.note_pong(shard, self.now);
             self.sizes[shard] = sizes;
         }
-        for (partition, report) in reports {
+        let mut reports = reports.into_iter();
+        while let Some((partition, report)) = reports.next() {
+            if reports.len() % PREFETCHED == 0 {
+                self.replicator.prefetch(reports.as_slice().iter().take(PREFETCHED).map(|it| it.0));
+            }
             match report {
                 // Rule I2. An expiry or a mark needs no redoing: it is found, or asked for, again.
                 Report::Evaluated { term, request, .. }
@@ -84,8 +90,14 @@ impl<T: Table> Node<T> {
 
     /// Releases the replies that have become safe to send, and gives up those that are overdue.
     pub(super) fn answer(&mut self) {
-        while let Some(partition) = self.replicator.poll_advanced() {
-            self.release(partition);
+        loop {
+            let advanced = std::iter::from_fn(|| self.replicator.poll_advanced());
+            let group: ArrayVec<_, PREFETCHED> = advanced.take(PREFETCHED).collect();
+            if group.is_empty() {
+                break;
+            }
+            self.waiters.prefetch(&group);
+            group.into_iter().for_each(|partition| self.release(partition));
         }
         for partition in self.waiters.take_watched() {
             self.release(partition);

@@ -4,12 +4,14 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
 
+use arrayvec::ArrayVec;
 use braidstream_replication::{PartitionId, Seqno};
 use smallvec::SmallVec;
 
 use crate::messages::{Generation, Queued, Task, Term, weight};
 use crate::{Call, Reply, ReplyMemory, Settings, Table, UnixMillis};
 
+const APPLIES_PER_JOB: usize = 8;
 /// A reply buffer that a large reply grew past this is given back.
 const KEPT_BYTES: usize = 64 << 10;
 
@@ -51,6 +53,7 @@ pub(super) enum Work<T: Table> {
     Request { queued: Queued, is_stale_read: bool },
     Expire,
     Compact,
+    Apply { buffer: Arc<Vec<u8>>, changes: ArrayVec<(Seqno, Range<usize>), APPLIES_PER_JOB> },
     Task(TaskWithBytes<T>),
 }
 
@@ -120,6 +123,17 @@ impl<T: Table> Job<T> {
                 Ok((Outcome::Expired { keys: expired.keys, more: expired.more }, expired.change))
             }
             Work::Compact => Ok((Outcome::Compacted { more: tables.current.compact() }, &[][..])),
+            Work::Apply { buffer, changes } => {
+                let mut apply = |(seqno, bytes): &(Seqno, Range<usize>)| {
+                    tables.current.apply(*seqno, &buffer[bytes.clone()])
+                };
+                let weight = changes.iter().map(|(_, bytes)| weight(bytes.len())).sum();
+                let effect = Effect::Applied(changes[changes.len() - 1].0);
+                changes
+                    .iter()
+                    .try_for_each(&mut apply)
+                    .map(|()| (Outcome::TaskDone { weight, effect }, &[][..]))
+            }
             Work::Task(TaskWithBytes { task, buffer, bytes }) => {
                 let (weight, mark) = (weight(bytes.len()), &mut workspace.mark);
                 mark.clear();

@@ -4,6 +4,8 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
+use arrayvec::ArrayVec;
+use braidstream_replication::prefetch::prefetch_all;
 use braidstream_replication::{Fullness, Millis, PartitionId};
 
 use super::backlog::{FlowId, Rank};
@@ -16,6 +18,9 @@ use crate::{Table, Upcoming};
 
 /// A pass takes no further input past this many requests and tasks.
 const PASS_ITEMS: usize = 2048;
+/// A pass applies this many changes, and more for each request, if there are so many.
+const PASS_APPLIES: usize = 256;
+const APPLIES_PER_REQUEST: usize = 4;
 /// The work that is prefetched together.
 const PREFETCH_ITEMS: usize = 32;
 /// The backlog gets a quarter of the time that the rest of its pass took, and at least this.
@@ -34,6 +39,10 @@ pub(super) struct Pass<T: Table> {
     arrivals: VecDeque<Arrival<T>>,
     /// How many of the first arrival's items have been prefetched and not begun.
     prefetched: usize,
+    /// Changes to apply that later passes go on with, so that requests never wait for many.
+    postponed: VecDeque<Arrival<T>>,
+    /// How many more of those this pass does.
+    applies_left: usize,
     /// Set once the arrivals are done.
     backlog_until: Option<Nanos>,
 }
@@ -51,6 +60,8 @@ impl<T: Table> Default for Pass<T> {
             began: 0,
             arrivals: VecDeque::new(),
             prefetched: 0,
+            postponed: VecDeque::new(),
+            applies_left: 0,
             backlog_until: Some(0),
         }
     }
@@ -99,17 +110,17 @@ impl<T: Table> Shard<T> {
         let (pass, mut items) = (&mut self.pass, 0);
         (pass.number, pass.began, pass.backlog_until) =
             (pass.number.wrapping_add(1), self.now, None);
-        let (mut later, mut is_urgent) = (Vec::new(), false);
+        let (mut requests, mut is_urgent) = (0, false);
         while items < PASS_ITEMS
             && let Some(input) = host.poll_input()
         {
             match input {
                 ShardInput::Requests(batch) => {
-                    items += batch.len();
+                    (items, requests) = (items + batch.len(), requests + batch.len());
                     pass.arrivals
                         .push_back(Arrival::Requests(Queued { batch: Arc::new(batch), index: 0 }));
                 }
-                ShardInput::Tasks(tasks) => {
+                ShardInput::Tasks(mut tasks) => {
                     items += tasks.orders.len();
                     is_urgent |= tasks.is_urgent;
                     self.results.answers_ping |= tasks.is_ping;
@@ -117,13 +128,20 @@ impl<T: Table> Shard<T> {
                         self.sweep_due = 0;
                     }
                     self.compaction.request(tasks.pressure.compaction, self.slots.len());
-                    later.push(Arrival::Tasks(tasks.orders.into_iter(), Arc::new(tasks.bytes)));
+                    // A partition's changes are then applied together, in their order.
+                    tasks.orders.sort_by_key(|(partition, ..)| *partition);
+                    pass.postponed
+                        .push_back(Arrival::Tasks(tasks.orders.into_iter(), Arc::new(tasks.bytes)));
                 }
             }
         }
+        pass.applies_left =
+            if is_urgent { usize::MAX } else { PASS_APPLIES + APPLIES_PER_REQUEST * requests };
         match is_urgent {
-            true => later.into_iter().rev().for_each(|tasks| pass.arrivals.push_front(tasks)),
-            false => pass.arrivals.extend(later),
+            true => {
+                pass.postponed.drain(..).rev().for_each(|tasks| pass.arrivals.push_front(tasks))
+            }
+            false => pass.arrivals.append(&mut pass.postponed),
         }
         // Read after the requests arrived. By an older time an expired hold would still refuse a
         // buyer, and a new one would end early.
@@ -146,9 +164,32 @@ impl<T: Table> Shard<T> {
                     next.index += 1;
                     self.take_request(queued)
                 }
+                Arrival::Tasks(..) if self.pass.applies_left == 0 => {
+                    std::mem::swap(&mut self.pass.arrivals, &mut self.pass.postponed);
+                    None
+                }
                 Arrival::Tasks(orders, buffer) if orders.len() > 0 => {
                     let ((partition, order, bytes), buffer) = (orders.next()?, Arc::clone(buffer));
-                    self.take_order(partition, order, buffer, bytes)
+                    let slot = &self.slots[usize::from(partition) / self.settings.shards];
+                    self.pass.applies_left -= 1;
+                    match order {
+                        Order::Work(Task::Apply(seqno)) if slot.takes_work(self.pass.number) => {
+                            let mut changes = ArrayVec::from_iter([(seqno, bytes)]);
+                            while !changes.is_full()
+                                && let Some((next, Order::Work(Task::Apply(seqno)), bytes)) =
+                                    orders.as_slice().first()
+                                && *next == partition
+                                && self.pass.prefetched > 0
+                            {
+                                changes.push((*seqno, bytes.clone()));
+                                orders.next();
+                                self.pass.prefetched -= 1;
+                                self.pass.applies_left = self.pass.applies_left.saturating_sub(1);
+                            }
+                            Some(self.begin(partition, None, Work::Apply { buffer, changes }))
+                        }
+                        order => self.take_order(partition, order, buffer, bytes),
+                    }
                 }
                 Arrival::Requests(_) | Arrival::Tasks(..) => {
                     self.pass.arrivals.pop_front();
@@ -170,12 +211,17 @@ impl<T: Table> Shard<T> {
         match self.pass.arrivals.front() {
             Some(Arrival::Requests(Queued { batch, index })) => {
                 let next = (*index..batch.len()).take(PREFETCH_ITEMS).map(|index| batch.get(index));
+                self.prefetch_tables(next.clone().map(|(request, _)| request.partition));
                 T::prefetch(next.filter_map(|(request, body)| {
                     Some((self.table(request.partition)?, Upcoming::Request(body)))
                 }));
             }
             Some(Arrival::Tasks(orders, buffer)) => {
                 let next = orders.as_slice().iter().take(PREFETCH_ITEMS);
+                self.prefetch_tables(next.clone().map(|(partition, _, bytes)| {
+                    buffer.get(bytes.start).inspect(|first| prefetch_all(*first));
+                    *partition
+                }));
                 let changes =
                     next.filter(|(_, order, _)| matches!(order, Order::Work(Task::Apply(_))));
                 T::prefetch(changes.filter_map(|(partition, _, bytes)| {
@@ -184,6 +230,12 @@ impl<T: Table> Shard<T> {
             }
             None => self.pass.prefetched = 0,
         }
+    }
+
+    fn prefetch_tables(&self, partitions: impl Iterator<Item = PartitionId> + Clone) {
+        let slots = partitions.map(|partition| &self.slots[self.slot_of(partition)]);
+        slots.clone().for_each(prefetch_all);
+        slots.filter_map(|slot| slot.tables.as_deref()).for_each(|it| prefetch_all(&it.current));
     }
 
     #[inline]
@@ -222,9 +274,7 @@ impl<T: Table> Shard<T> {
         let index = self.slot_of(partition);
         let slot = &mut self.slots[index];
         match order {
-            Order::Work(task)
-                if slot.is_current() && !slot.account.has_had_its_slice(self.pass.number) =>
-            {
+            Order::Work(task) if slot.takes_work(self.pass.number) => {
                 return Some(self.begin(
                     partition,
                     None,

@@ -74,6 +74,12 @@ impl<T: Table> Slot<T> {
         self.tables.is_some() && self.tasks.is_empty()
     }
 
+    /// Whether a task that has just arrived can be done at once.
+    #[inline]
+    pub fn takes_work(&self, pass: u32) -> bool {
+        self.is_current() && !self.account.has_had_its_slice(pass)
+    }
+
     /// Where the next change would go, if the partition is open.
     #[inline]
     pub fn position(&self) -> Option<(Term, Seqno)> {

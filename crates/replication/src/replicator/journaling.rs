@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::Replicator;
+use super::{PREFETCHED, Replicator};
 use crate::copy::Role;
 use crate::entry::Entry;
 use crate::wire::{Data, StreamId};
@@ -26,6 +26,17 @@ pub(super) enum AfterSync {
     Acknowledge { partition: PartitionId, stream: StreamId, seqno: Seqno, received: u64 },
     ReturnLinkCredit { link: LinkId, received: u64 },
     AnswerElection { partition: PartitionId, epoch: Epoch },
+}
+
+impl AfterSync {
+    fn partition(&self) -> Option<PartitionId> {
+        match *self {
+            Self::CountOwnRecords { partition, .. } | Self::Acknowledge { partition, .. } => {
+                Some(partition)
+            }
+            _ => None,
+        }
+    }
 }
 
 impl Journal {
@@ -174,7 +185,15 @@ impl<S: State> Replicator<S> {
 
     fn finish_synced_work(&mut self) {
         let synced = self.journal.last_synced;
-        while let Some((_, work)) = self.journal.waiting.pop_front_if(|next| next.0 <= synced) {
+        for done in 0.. {
+            if done % PREFETCHED == 0 {
+                let next =
+                    self.journal.waiting.iter().take(PREFETCHED).take_while(|it| it.0 <= synced);
+                self.prefetch(next.filter_map(|(_, work)| work.partition()));
+            }
+            let Some((_, work)) = self.journal.waiting.pop_front_if(|next| next.0 <= synced) else {
+                break;
+            };
             match work {
                 AfterSync::CountOwnRecords { partition, epoch, seqno } => {
                     self.count_own_records(partition, epoch, seqno);

@@ -1,7 +1,9 @@
 //! A link's life: the handshake, the frames that arrive, and its end.
 
+use arrayvec::ArrayVec;
+
 use super::journaling::AfterSync;
-use super::{Peer, Replicator};
+use super::{PREFETCHED, Peer, Replicator};
 use crate::codec::Reader;
 use crate::copy::Role;
 use crate::link::{Link, MAX_CONTROL_BYTES};
@@ -82,14 +84,19 @@ impl<S: State> Replicator<S> {
         while let Some(payload) = split_frame(input, MAX_FRAME_BYTES).map_err(LinkError::Frame)? {
             let mut reader = Reader(payload);
             while !reader.is_empty() {
-                let length_before = reader.0.len();
-                let part = Part::read(&mut reader).or(Err(LinkError::Framing))?;
-                match part.direction() {
-                    Direction::Link => self.handle_link_message(id, part)?,
-                    Direction::ToProducer => self.handle_from_consumer(id, part),
-                    Direction::ToConsumer => self.handle_from_producer(id, part),
-                    Direction::Data => {
-                        self.handle_data(id, part, (length_before - reader.0.len()) as u64);
+                let mut parts = ArrayVec::<_, PREFETCHED>::new();
+                while !reader.is_empty() && !parts.is_full() {
+                    let length_before = reader.0.len();
+                    let part = Part::read(&mut reader).or(Err(LinkError::Framing))?;
+                    parts.push((part, (length_before - reader.0.len()) as u64));
+                }
+                self.prefetch(parts.iter().map(|(part, _)| part.partition));
+                for &(part, wire_bytes) in &parts {
+                    match part.direction() {
+                        Direction::Link => self.handle_link_message(id, part)?,
+                        Direction::ToProducer => self.handle_from_consumer(id, part),
+                        Direction::ToConsumer => self.handle_from_producer(id, part),
+                        Direction::Data => self.handle_data(id, part, wire_bytes),
                     }
                 }
             }

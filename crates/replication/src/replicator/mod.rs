@@ -23,9 +23,13 @@ pub use links::{MAX_HELLO_FRAME_BYTES, dials, read_hello};
 
 use crate::copy::Copy;
 use crate::link::{Link, LinkName};
+use crate::prefetch::prefetch_all;
 use crate::wire::StreamId;
 use crate::{Event, Identity, LinkId, Millis, NodeId, PartitionId, Report, Settings, State};
 use journaling::Journal;
+
+/// How many partitions are prefetched together.
+const PREFETCHED: usize = 16;
 
 /// Keeps one node's copies in step with its peers'. It has no sockets, files, clocks or threads.
 ///
@@ -151,6 +155,24 @@ impl<S: State> Replicator<S> {
     /// The next replica or learner that has become [readable](Self::is_readable).
     pub fn poll_readable(&mut self) -> Option<PartitionId> {
         self.became_readable.pop_first()
+    }
+
+    /// A hint that these partitions, a dozen or two, are worked on next. Most get one change at a
+    /// time, so without it each would wait for memory several times in a row.
+    #[inline]
+    pub fn prefetch(&self, partitions: impl Iterator<Item = PartitionId> + Clone) {
+        let copies = partitions.filter_map(|partition| self.copies.get(usize::from(partition)));
+        for copy in copies.clone() {
+            prefetch_all(&copy.role);
+            prefetch_all(&copy.stored);
+        }
+        for copy in copies {
+            copy.stored.log.tail.prefetch();
+            if let Some(active) = copy.active() {
+                prefetch_all(&copy.assignment);
+                active.streams.iter().for_each(prefetch_all);
+            }
+        }
     }
 
     fn copy(&self, partition: PartitionId) -> &Copy<S> {
