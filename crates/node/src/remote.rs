@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
+use braidstream_replication::prefetch::prefetch_bytes;
 use braidstream_replication::{Malformed, Millis, PartitionId, Seqno, Snapshot, State};
 use parking_lot::Mutex;
 
@@ -268,9 +269,9 @@ impl<T: Table> State for RemoteTable<T> {
         self.outbox().lock().queue(self.partition, Order::Work(Task::Apply(seqno)), change);
     }
 
-    /// Walking the changes fetches their own bytes.
+    /// The shard fetches what the table needs. Here the changes are only copied.
     fn prefetch<'a>(changes: impl Iterator<Item = (&'a Self, &'a [u8])>) {
-        std::hint::black_box(changes.filter_map(|(_, change)| change.last()).max());
+        changes.for_each(|(_, change)| prefetch_bytes(change));
     }
 
     fn snapshot(&self, since: Seqno) -> RemoteSnapshot<T> {

@@ -1,5 +1,7 @@
 //! A hint to the processor, so that the cache misses of many partitions overlap.
 
+const LINE_BYTES: usize = 64;
+
 /// Starts to load the cache line of `target`.
 #[inline]
 pub fn prefetch<T>(target: *const T) {
@@ -15,7 +17,17 @@ pub fn prefetch<T>(target: *const T) {
 /// Starts to load every cache line of `target`.
 #[inline]
 pub fn prefetch_all<T>(target: &T) {
-    let start = std::ptr::from_ref(target).cast::<u8>();
-    (0..size_of::<T>()).step_by(64).for_each(|offset| prefetch(start.wrapping_add(offset)));
-    prefetch(start.wrapping_add(size_of::<T>().saturating_sub(1)));
+    prefetch_lines(std::ptr::from_ref(target).cast(), size_of::<T>());
+}
+
+/// The same for the start of some bytes. The processor foresees the rest of a long run.
+#[inline]
+pub fn prefetch_bytes(bytes: &[u8]) {
+    prefetch_lines(bytes.as_ptr(), bytes.len().min(6 * LINE_BYTES));
+}
+
+#[inline]
+fn prefetch_lines(start: *const u8, length: usize) {
+    (0..length).step_by(LINE_BYTES).for_each(|offset| prefetch(start.wrapping_add(offset)));
+    prefetch(start.wrapping_add(length.saturating_sub(1)));
 }

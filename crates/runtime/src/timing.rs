@@ -10,7 +10,7 @@ pub struct Timing {
     send_period_nanos: AtomicU64,
 }
 
-const SENDS_PER_CONFIRMATION: u32 = 4;
+const SENDS_PER_CONFIRMATION: u32 = 8;
 /// Past this, a longer period saves little more.
 const MAX_SEND_PERIOD: Duration = Duration::from_millis(2);
 

@@ -11,7 +11,8 @@ use smallvec::SmallVec;
 use crate::messages::{Generation, Queued, Task, Term, weight};
 use crate::{Call, Reply, ReplyMemory, Settings, Table, UnixMillis};
 
-const APPLIES_PER_JOB: usize = 8;
+/// Changes that follow each other in one partition share a job.
+const APPLIES_PER_JOB: usize = 4;
 /// A reply buffer that a large reply grew past this is given back.
 const KEPT_BYTES: usize = 64 << 10;
 

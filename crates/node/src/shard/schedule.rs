@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrayvec::ArrayVec;
-use braidstream_replication::prefetch::prefetch_all;
+use braidstream_replication::prefetch::{prefetch_all, prefetch_bytes};
 use braidstream_replication::{Fullness, Millis, PartitionId};
 
 use super::backlog::{FlowId, Rank};
@@ -120,7 +120,7 @@ impl<T: Table> Shard<T> {
                     pass.arrivals
                         .push_back(Arrival::Requests(Queued { batch: Arc::new(batch), index: 0 }));
                 }
-                ShardInput::Tasks(mut tasks) => {
+                ShardInput::Tasks(tasks) => {
                     items += tasks.orders.len();
                     is_urgent |= tasks.is_urgent;
                     self.results.answers_ping |= tasks.is_ping;
@@ -128,8 +128,6 @@ impl<T: Table> Shard<T> {
                         self.sweep_due = 0;
                     }
                     self.compaction.request(tasks.pressure.compaction, self.slots.len());
-                    // A partition's changes are then applied together, in their order.
-                    tasks.orders.sort_by_key(|(partition, ..)| *partition);
                     pass.postponed
                         .push_back(Arrival::Tasks(tasks.orders.into_iter(), Arc::new(tasks.bytes)));
                 }
@@ -219,7 +217,7 @@ impl<T: Table> Shard<T> {
             Some(Arrival::Tasks(orders, buffer)) => {
                 let next = orders.as_slice().iter().take(PREFETCH_ITEMS);
                 self.prefetch_tables(next.clone().map(|(partition, _, bytes)| {
-                    buffer.get(bytes.start).inspect(|first| prefetch_all(*first));
+                    prefetch_bytes(&buffer[bytes.clone()]);
                     *partition
                 }));
                 let changes =
