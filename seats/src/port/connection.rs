@@ -58,6 +58,8 @@ pub(crate) struct Connection {
     pub session: Session,
     output: Output,
     reply_estimate: usize,
+    /// How many requests it may have open.
+    window: usize,
     backlog: Option<Backlog>,
     last_send: LastSend,
     stopwatch: Stopwatch,
@@ -85,6 +87,7 @@ impl Connection {
             session,
             output: Output::default(),
             reply_estimate: FIRST_REPLY_ESTIMATE,
+            window: FIRST_WINDOW,
             backlog: None,
             last_send: LastSend::default(),
             stopwatch: Stopwatch::default(),
@@ -98,6 +101,13 @@ impl Connection {
         if event.is_writable() || event.is_error() {
             socket.full_since = None;
         }
+    }
+
+    /// Requests that only wait to be refused would take the places of other connections' requests.
+    /// So each one whose turn did not come narrows the window, and any other widens it.
+    pub fn adapt_window(&mut self, was_crowded_out: bool) {
+        let window = if was_crowded_out { self.window - 1 } else { self.window + 1 };
+        self.window = window.clamp(MIN_WINDOW, CONNECTION_REQUESTS);
     }
 
     pub fn handle_reply(&mut self, ticket: Ticket, reply: Reply, dispatch: &mut Dispatch) {
@@ -264,7 +274,7 @@ impl Connection {
 
     fn may_start_request(&self) -> bool {
         let open = self.output.open_requests();
-        open < CONNECTION_REQUESTS
+        open < self.window
             && open * self.reply_estimate + self.output.awaited_bytes() < CONNECTION_FLIGHT_BYTES
             && !self.is_output_full()
             && !self.session.is_waiting()

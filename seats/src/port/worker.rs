@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use braidstream_net::{Poller, Stream};
-use braidstream_node::{Answer, Reply, Ticket};
+use braidstream_node::{Answer, Refusal, Reply, Ticket};
 use mio::net::TcpStream;
 use mio::{Interest, Token};
 use slab::Slab;
@@ -171,6 +171,13 @@ impl Worker {
             match message {
                 Message::Answers(answers) => {
                     for Answer { request, outcome } in answers {
+                        if let Some(entry) =
+                            self.entries.get_mut(request.ticket.connection as usize)
+                        {
+                            entry
+                                .connection
+                                .adapt_window(matches!(outcome, Err(Refusal::Overloaded)));
+                        }
                         let reply = outcome.unwrap_or_else(|refusal| {
                             let slot = Tag::from(request.tag).slot;
                             refusal::encode(refusal, slot, &self.dispatch.shared).into()
