@@ -23,11 +23,11 @@ use crate::link_thread::Message;
 use crate::port::{ClientPort, SLOW_REQUEST, deliver};
 use crate::timing::Timing;
 
-const TAKEOVER_AFTER: Nanos = 3_000_000;
+const TAKEOVER_AFTER: Nanos = 5_000_000;
 /// With this many of a shard's jobs stuck, its other partitions wait too.
 const MAX_THREADS: usize = 32;
-/// Further ones exit when their slow job ends.
-const MAX_SPARES: usize = 2;
+/// Further ones give up their caches. None exits: on a busy machine, starting them again costs more.
+const WARM_SPARES: usize = 3;
 const NO_JOB: Nanos = Nanos::MAX;
 
 /// What waits for a shard. It needs no bound: the port and the node bound what they send.
@@ -140,10 +140,11 @@ impl<T: Table> TableThreads<T> {
                 self.await_turn();
                 self.lead(&mut workspace);
                 let mut crew = self.surroundings.queue.crew.lock();
-                if crew.spares >= MAX_SPARES {
-                    return crew.threads -= 1;
-                }
                 crew.spares += 1;
+                if crew.spares > WARM_SPARES {
+                    drop(crew);
+                    workspace = Workspace::new(self.memory.clone(), &self.settings);
+                }
             }
         };
         std::thread::Builder::new().name("table".into()).spawn(run).map(drop)
