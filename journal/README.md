@@ -30,6 +30,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [memory-limit](memory-limit.md) | A limit on live data, a ceiling on the process, and blind compaction |
 | | [disk-bandwidth](disk-bandwidth.md) | Trickling checkpoints, a compressed log, and a thin disk |
 | | [store-io](store-io.md) | Direct I/O and reused segments |
+| | [checkpoints](checkpoints.md) | Deltas against whole images, and catch-up of a hot partition |
 | Storage | [store-recovery](store-recovery.md) | Telling a torn log from a damaged one |
 | Clients | [client-port](client-port.md) | Batches, order and push-back |
 | | [dead-node-reminders](dead-node-reminders.md) | Telling libraries about a dead node |
@@ -64,8 +65,8 @@ The figures are in [performance](../docs/performance.md), [traffic](../docs/traf
 | An idle write under 2 ms | Met at p50; p99 was 1.8 to 3.8 ms | Probably the nine wake-ups of idle cores on its way | Trace one; skipping two of them did not help |
 | No client error while growing to 12 nodes and back | Met on 32 cores. With all 12 on 8 overloaded cores, 4 runs of 36 had a few `AMBIGUOUS` replies, and growing is three times slower than in 0.1.0. | [Not confirmed](slow-requests.md#a-rebalance); the lower limit on moves is suspected | Let lag halve only the upper limit |
 | `tail` keeps up with 700,000 writes/s, and costs nothing when stuck | Fell behind in one run of three; write p99 was 32 to 38 ms with a stuck one, and 19 to 28 without | Not profiled; a stuck one makes nodes keep records up to their bound | Format on several threads; drop a stuck observer's records sooner |
-| Loading at 1 GB/s on 8 cores | Met at 10 GB; 0.47 GB/s for a folder that is mostly log | Replay inserts small changes one by one, with no prefetching | Replay in prefetched groups, as live commits are |
-| Catching up within 15 s, with at most 1.5 times the missed log | Met on the standard loads; missed for one very hot partition, for small edits of large items, and on a saturated machine | Snapshots send whole items, and a hot partition needs several | Field-level deltas; resuming within a partition |
+| Loading at 1 GB/s on 8 cores | Met up to 20 GB from a memory file system; 0.86 GB/s for 2 GB on a disk, after an on-sale | Replay inserts small changes one by one, with no prefetching | Replay in prefetched groups, as live commits are |
+| Catching up within 15 s, with at most 1.5 times the missed log | Met on the standard loads; missed in bytes for one very hot partition, for small edits of large items, and on a saturated machine | Snapshots send whole items, and a hot partition needs several | Field-level deltas; resuming within a partition |
 | 64 bytes of overhead an item | 66 and 91 bytes at two of six sizes | The allocator's size classes | Slabs with finer classes |
 | 700,000 writes/s on 8 small machines at p99 100 ms; 4.8 times that on 48 | Met on fast machines only; scaling was 4.5 to 4.9 times, in single runs | The slowest machine sets p99, and one hot key caps one key set | Move actives away from a slow node |
 
