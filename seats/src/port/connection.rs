@@ -87,7 +87,7 @@ impl Connection {
             session,
             output: Output::default(),
             reply_estimate: FIRST_REPLY_ESTIMATE,
-            window: FIRST_WINDOW,
+            window: CONNECTION_REQUESTS,
             backlog: None,
             last_send: LastSend::default(),
             stopwatch: Stopwatch::default(),
@@ -106,7 +106,10 @@ impl Connection {
     /// Requests that only wait to be refused would take the places of other connections' requests.
     /// So each one whose turn did not come narrows the window, and any other widens it.
     pub fn adapt_window(&mut self, was_crowded_out: bool) {
-        let window = if was_crowded_out { self.window - 1 } else { self.window + 1 };
+        let window = match was_crowded_out {
+            true => self.window.min(self.output.open_requests()).saturating_sub(1),
+            false => self.window + 1,
+        };
         self.window = window.clamp(MIN_WINDOW, CONNECTION_REQUESTS);
     }
 

@@ -21,8 +21,7 @@ pub const CONNECTION_FLIGHT_BYTES: usize = 32 << 20;
 /// ...or while this much waits for it to read. Many clients write a whole pipeline before they
 /// read any of it, and a small bound would deadlock them.
 pub const CONNECTION_UNSENT_BYTES: usize = 64 << 20;
-/// A connection starts with this many of its [`CONNECTION_REQUESTS`], and keeps at least the second.
-pub const FIRST_WINDOW: usize = 256;
+/// The fewest that it may have open, after many have been refused for waiting too long.
 pub const MIN_WINDOW: usize = 16;
 /// What a reply is taken to weigh until a connection has had some.
 pub const FIRST_REPLY_ESTIMATE: usize = 128 << 10;
