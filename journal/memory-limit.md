@@ -59,7 +59,19 @@ without it. Marking it in the map would take a Raft round, and stop working with
 link. What it said ends with the link, so that a dead node holds no write back. The price is that a returning node can
 pass its limit.
 
+## Prefaulting, and a purge that we missed
+
+Prefaulting needs mimalloc to keep what is free, so in 0.1.0 it never purged. It now has a delay of years instead, so
+that it notes what is free and can give it back on demand. The on-sale's tail then looked longer, on a machine too noisy
+to be sure. Counting page faults by thread settled it: table threads took 2,000 to 3,000 in 8 s, against under 300 before.
+What was freed before the option was set had already scheduled a purge. One purge at the start cancels it, and the count
+is back under 300 (one run).
+
+Prefaulting keeps its place, with a [switch](../docs/configuration.md#tuning). At 400,000 writes/s, p99 was 16 and 16 ms with
+it, and 89 and 41 ms without, for about 240 MiB more on each node. Those runs shared their machine, and came before that
+fix. For staying off the interrupts' core we have only the [earlier figures](slow-requests.md).
+
 ## Not done
 
-The waves reach the ceiling, so they pass because a compaction takes under 750 ms at this size. On a node of 200 GB one
+The waves reach the ceiling (three more runs peaked at 2,312 to 2,359 MiB), so they pass because a compaction takes under 750 ms at this size. On a node of 200 GB one
 would take far longer, and we have not measured it: waves as fast as these could get `OOM` meanwhile.

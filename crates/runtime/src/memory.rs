@@ -79,6 +79,8 @@ pub fn keep_headroom_ready(memory_limit: u64) -> io::Result<()> {
     // mimalloc would not note what is free.
     mimalloc::option_set(sys::mi_option_purge_delay, i32::MAX.into());
     mimalloc::option_set(sys::mi_option_arena_purge_immediate_size, i32::MAX.into());
+    // What was freed before has set a time for a purge, and this cancels it.
+    release_free_memory();
     let reach = (memory_limit / REACH_DIVISOR).min(MAX_REACH_BYTES) as usize;
     let reach = reach.next_multiple_of(HUGE_PAGE_BYTES);
     let mut last = 0;
