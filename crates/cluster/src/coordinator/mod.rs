@@ -124,6 +124,13 @@ impl Coordinator {
         }
     }
 
+    /// Tells a new coordinator that its predecessor, `node`, was replaced for stalling again.
+    pub fn handle_earlier_stall(&mut self, node: NodeId, stall_ms: Millis) {
+        if let Some(tracker) = self.view.nodes.get_mut(&node) {
+            tracker.earlier_stall_ms = Some(stall_ms);
+        }
+    }
+
     pub fn poll(&mut self, now: Millis) -> Vec<Command> {
         self.view.advance_to(now);
         self.view.note_returns();

@@ -97,11 +97,12 @@ impl OutlierDetector {
     }
 
     fn sample(&mut self, view: &View, elapsed: Millis) {
+        let is_judged = |node| view.is_loaded(node) || view.unreported_stall(node).is_some();
         self.scores.retain(|&node, score| {
-            view.is_loaded(node) && view.process(node).incarnation == score.incarnation
+            is_judged(node) && view.process(node).incarnation == score.incarnation
         });
         let delays = SlowCause::ALL.map(|cause| delays(view, cause));
-        for &node in view.nodes.keys().filter(|&&node| view.is_loaded(node)) {
+        for &node in view.nodes.keys().filter(|&&node| is_judged(node)) {
             let score = self.scores.entry(node).or_insert_with(|| Score {
                 incarnation: view.process(node).incarnation,
                 over_ms: Default::default(),
@@ -156,6 +157,9 @@ impl Score {
 /// One kind of delay, for each node that has it, longest first.
 fn delays(view: &View, cause: SlowCause) -> Vec<(NodeId, Millis)> {
     let delay = |&node: &NodeId| {
+        if let Some(stall) = view.unreported_stall(node).filter(|_| cause == SlowCause::Process) {
+            return Some((node, stall));
+        }
         let reported = &view.vitals(node).filter(|vitals| vitals.loaded)?.delays;
         Some((node, reported.own(cause).or_else(|| round_trip_to(view, node))?))
     };

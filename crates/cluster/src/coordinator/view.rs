@@ -33,6 +33,8 @@ pub(super) struct NodeTracker {
     pub has_all_reports: bool,
     /// How long the node has been silent, while the coordinator was able to hear it.
     pub silent_for: Millis,
+    /// The stall for which it lost the Raft leadership to this coordinator's node.
+    pub earlier_stall_ms: Option<Millis>,
     /// A control connection has failed since the last heartbeat.
     pub connection_lost: bool,
     /// When the member's state last changed, or else when this coordinator started.
@@ -220,6 +222,12 @@ impl View {
 
     pub fn is_loaded(&self, node: NodeId) -> bool {
         self.vitals(node).is_some_and(|vitals| vitals.loaded)
+    }
+
+    /// The stall of a former leader that has not run for long enough to send a heartbeat since.
+    pub fn unreported_stall(&self, node: NodeId) -> Option<Millis> {
+        let tracker = self.nodes.get(&node).filter(|tracker| tracker.vitals.is_none())?;
+        tracker.earlier_stall_ms.filter(|_| self.map.is_alive(node))
     }
 
     pub fn is_loading(&self, node: NodeId) -> bool {

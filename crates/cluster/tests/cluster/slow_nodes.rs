@@ -71,6 +71,21 @@ fn a_new_coordinator_finishes_an_eviction() {
 }
 
 #[test]
+fn a_leader_that_was_replaced_for_stalling_is_evicted_unless_it_is_heard_to_be_well() {
+    for is_heard in [false, true] {
+        let mut world = World::running(8, 64);
+        if !is_heard {
+            world.frozen.insert(3);
+        }
+        world.change_leader();
+        world.coordinator.handle_earlier_stall(3, 260);
+        world.run(500);
+        assert_eq!(world.map.slowness(3).is_some(), !is_heard);
+        assert_eq!((world.actives_on(3) > 0, world.all_serve()), (is_heard, true));
+    }
+}
+
+#[test]
 fn an_election_neither_waits_for_a_slow_node_nor_picks_it() {
     let mut world = World::running(4, 64);
     sicken(&mut world, SICK, SlowCause::Network);

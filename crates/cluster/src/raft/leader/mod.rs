@@ -53,7 +53,11 @@ async fn act(node: &Arc<Node>, raft: &Raft, ballot: Ballot) -> Result<Infallible
 
     let mut coordinator = Coordinator::new(node.settings.clone(), node.feed.latest().map, 0);
     if let Some((earlier, at)) = node.route.last_heard().filter(|&(id, _)| id != node.id) {
-        coordinator.handle_earlier_silence(earlier, at.elapsed().as_millis() as Millis);
+        let silent_for = at.elapsed().as_millis() as Millis;
+        coordinator.handle_earlier_silence(earlier, silent_for);
+        if node.route.is_stalling_leader(earlier) {
+            coordinator.handle_earlier_stall(earlier, silent_for);
+        }
     }
     let leader = Arc::new(Leader {
         ballot,

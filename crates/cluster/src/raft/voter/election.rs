@@ -14,8 +14,8 @@ use crate::raft::node::Node;
 use crate::raft::route::LEADER_FRESH_FOR;
 use crate::raft::types::Raft;
 
-/// Later than the others stop backing the leader, though each heard it at a different time.
-const SILENCE: Duration = LEADER_FRESH_FOR.saturating_add(Duration::from_millis(100));
+/// Lets the others stop backing the leader too, though each heard it at a different time.
+const MARGIN: Duration = Duration::from_millis(100);
 /// The gap between one voter's first try and the next voter's.
 const TURN: Duration = Duration::from_millis(25);
 const PRE_VOTE_RETRY: Duration = Duration::from_millis(40);
@@ -40,11 +40,14 @@ pub async fn campaign(node: Arc<Node>, raft: Raft) {
 
 /// `None` if the leader is lost, or has been silent for too long.
 fn patience_ends(node: &Node) -> Option<Instant> {
-    let (_, heard_at) = node.route.last_sign_of_life()?;
-    Some(heard_at + SILENCE).filter(|&deadline| deadline > Instant::now())
+    let (_, backed_until) = node.route.backing()?;
+    Some(backed_until + MARGIN).filter(|&deadline| deadline > Instant::now())
 }
 
 async fn campaign_until_led(node: &Node, raft: &Raft) {
+    if node.route.is_stalling_leader(node.id) {
+        sleep(LEADER_FRESH_FOR).await;
+    }
     sleep(TURN * turn(node)).await;
     let mut last_ballot = node.store.state().vote.leader_id;
     let mut election_time = FIRST_ELECTION_TIME;
