@@ -61,7 +61,7 @@ impl Gates {
 
     /// A request has been given up. Unless the partition recovers in a moment, it is stuck.
     pub fn note_abort(&mut self, partition: PartitionId, now: Millis) {
-        self.entries[usize::from(partition)].hold_until = Some(now + self.settings.stuck_after);
+        self.entries[usize::from(partition)].hold_until = Some(now + self.settings.stuck_after / 4);
     }
 
     /// Takes the peers that have a working link. Returns whether every gate needs a review.

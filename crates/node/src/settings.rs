@@ -12,8 +12,8 @@ pub struct Settings {
     pub hold_limit: Millis,
     /// A request that no majority has confirmed within this is given up. Clients resend after 2 s.
     pub answer_limit: Millis,
-    /// A partition whose table has been busy, or whose abort has been pending, for this long is
-    /// stuck, and refuses requests at once (rule H3).
+    /// A partition whose table has been in one job for this long is stuck, and refuses requests at
+    /// once (rule H3). It is well above what a script takes on a machine that is short of cores.
     pub stuck_after: Millis,
     /// A link that has been silent for this long counts as down, before it is ended.
     pub unresponsive_after: Millis,
@@ -47,7 +47,7 @@ impl Default for Settings {
             shards: 1,
             hold_limit: 1_500,
             answer_limit: 1_750,
-            stuck_after: 200,
+            stuck_after: 750,
             unresponsive_after: 800,
             gone_after: 500,
             vitals_interval: 100,
