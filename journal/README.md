@@ -23,8 +23,8 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [forgetful-voters](forgetful-voters.md) | Raft voters with old or empty disks |
 | | [identity](identity.md) | Founding by command, and telling a node from its copy |
 | | [cluster-time](cluster-time.md) | Nodes take the time from each other, and only slew toward their wall clocks |
-| Speed | [threads](threads.md) | One event loop with helpers, not shards |
-| | [pacing](pacing.md) | Pause between turns: briefly among near peers, longer among distant ones |
+| Speed | [node](node.md) | One owner for each table, spare threads for slow jobs, and sends that are held back |
+| | [threads](threads.md), [pacing](pacing.md) | What that replaced: lent tables, and pauses between turns |
 | | [slow-requests](slow-requests.md) | Interrupts, page faults and handbacks: where the tail came from |
 | | [tables](tables.md) | Shared items in copy-on-write pages, and the allocator |
 | | [memory-limit](memory-limit.md) | A limit on live data, a ceiling on the process, and blind compaction |

@@ -62,7 +62,7 @@ impl Storage {
     ) -> anyhow::Result<()> {
         let (started, this) = (Instant::now(), Arc::clone(&self));
         let options = Options::new(config.partitions as usize, rand::random());
-        let threads = (LOADERS_PER_TABLE_THREAD * config.table_threads()).clamp(1, cores());
+        let threads = (LOADERS_PER_TABLE_THREAD * config.table_threads().max(1)).min(cores());
         let mut loading = tokio::task::spawn_blocking(move || {
             let open = |partition| Restored::open(&application, partition);
             let mut loaded = load_with(folder, options, threads, &this.progress, &open)?;
