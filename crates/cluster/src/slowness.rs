@@ -10,6 +10,10 @@ use crate::Delays;
 /// Delays that are too long whatever the other nodes' are: the longest of a kind, and the median.
 const LONG_DELAY_MS: Millis = 250;
 const LONG_QUEUE_MS: Millis = 50;
+/// A node that answers this many requests between two vitals, and has a standing queue, is at its
+/// limit. The queue stays short, since the rest of it waits in the clients.
+const HEAVY_LOAD_REQUESTS: u64 = 5000;
+const STANDING_QUEUE_MS: Millis = 5;
 const OVERLOAD_AFTER: Millis = 1000;
 
 /// Why a node was judged slow, with the figures at that moment. `Display` says it in words.
@@ -64,7 +68,9 @@ impl Delays {
 
     fn overload(&self) -> Option<Overload> {
         let own = SlowCause::ALL.into_iter().filter_map(|cause| Some((cause, self.own(cause)?)));
-        let queue = (self.queue_ms >= LONG_QUEUE_MS).then_some((SlowCause::Tables, self.queue_ms));
+        let is_heavy = self.requests >= HEAVY_LOAD_REQUESTS;
+        let limit = if is_heavy { STANDING_QUEUE_MS } else { LONG_QUEUE_MS };
+        let queue = (self.queue_ms >= limit).then_some((SlowCause::Tables, self.queue_ms));
         let (cause, delay_ms) = own.filter(|&(_, ms)| ms >= LONG_DELAY_MS).chain(queue).next()?;
         Some(Overload { cause, delay_ms })
     }
@@ -116,6 +122,14 @@ impl fmt::Display for Overload {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_short_queue_is_an_overload_only_under_heavy_load() {
+        let overload =
+            |queue_ms, requests| Delays { queue_ms, requests, ..Delays::default() }.overload();
+        assert!(overload(10, 15_000).is_some());
+        assert_eq!((overload(10, 100), overload(2, 15_000)), (None, None));
+    }
 
     #[test]
     fn an_overload_must_last_and_outlasts_a_lull() {
