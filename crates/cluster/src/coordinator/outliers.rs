@@ -36,6 +36,8 @@ const BUSY_RATIO: u64 = 2;
 const BUSY_REQUESTS: u64 = 1000;
 /// Time within the limits cancels this many times as much outside them, so noise adds up to nothing.
 const FORGIVENESS: u64 = 2;
+/// What a former leader's two stalls count for. The rest is time to hear whether its peers stalled too.
+const EARLIER_STALLS_MS: Millis = 400;
 
 pub(super) struct OutlierDetector {
     scores: BTreeMap<NodeId, Score>,
@@ -105,7 +107,10 @@ impl OutlierDetector {
         for &node in view.nodes.keys().filter(|&&node| is_judged(node)) {
             let score = self.scores.entry(node).or_insert_with(|| Score {
                 incarnation: view.process(node).incarnation,
-                over_ms: Default::default(),
+                over_ms: SlowCause::ALL.map(|cause| match (cause, view.unreported_stall(node)) {
+                    (SlowCause::Process, Some(_)) => EARLIER_STALLS_MS,
+                    _ => 0,
+                }),
                 latest: None,
                 well_since: view.now,
                 proposed_at: None,
