@@ -216,7 +216,15 @@ impl<T: Table> Node<T> {
     }
 
     fn review_throttles(&mut self) {
-        let before = std::mem::replace(&mut self.throttled, self.replicator.throttled().collect());
+        // Writes do not wait for a slow node, however well it keeps up between its stalls.
+        let has_slow_copy = |partition| {
+            self.map.partition(partition).is_some_and(|entry| {
+                let mut holders = entry.assignment.copies.iter().chain(&entry.assignment.learners);
+                holders.any(|&node| self.map.slowness(node).is_some())
+            })
+        };
+        let throttled = self.replicator.throttled().filter(|&it| !has_slow_copy(it)).collect();
+        let before = std::mem::replace(&mut self.throttled, throttled);
         for &partition in before.symmetric_difference(&self.throttled) {
             let order = Order::Throttle(!before.contains(&partition));
             self.outbox.lock().queue(partition, order, &[]);
