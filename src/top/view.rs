@@ -245,7 +245,7 @@ mod tests {
         node.counters.writes = writes;
         node.clients.request_times.record(Duration::from_micros(400), writes);
         node.clients.error_replies.insert("TRYAGAIN".into(), writes / 10);
-        (node.usage.memory_bytes, node.usage.memory_limit_bytes) = (1, 1);
+        node.usage.is_full = true;
         let (key, requests_per_second) = ("seat".repeat(25), 77);
         node.clients.hot_keys = vec![HotKey { key, partition: 1, node: 0, requests_per_second }];
         node.hot_partitions =
