@@ -68,7 +68,7 @@ The figures are in [performance](../docs/performance.md), [traffic](../docs/traf
 | Loading at 1 GB/s on 8 cores | Met up to 20 GB from a memory file system; 0.86 GB/s for 2 GB on a disk, after an on-sale | Replay inserts small changes one by one, with no prefetching | Replay in prefetched groups, as live commits are |
 | Catching up within 15 s, with at most 1.5 times the missed log | Met on the standard loads; missed in bytes for one very hot partition, for small edits of large items, and on a saturated machine | Snapshots send whole items, and a hot partition needs several | Field-level deltas; resuming within a partition |
 | 64 bytes of overhead an item | 66 and 91 bytes at two of six sizes | The allocator's size classes | Slabs with finer classes |
-| 700,000 writes/s on 8 small machines at p99 100 ms; 4.8 times that on 48 | Met on fast machines only; scaling was 4.5 to 4.9 times, in single runs | The slowest machine sets p99, and one hot key caps one key set | Move actives away from a slow node |
+| 700,000 writes/s on 8 small machines at p99 100 ms; 4.8 times that on 48 | Met on fast machines only; scaling was 4.5 to 4.9 times, in single runs | The slowest machine sets p99, and one hot key caps one key set | Measure again, now that a slow node gives up its actives |
 
 One observation is not explained. On a heavily overloaded machine, handing actives back to a returned
 node left some dozens of partitions without an active for about 8 s. No answer was wrong.

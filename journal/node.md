@@ -64,6 +64,10 @@ slowed, and no constant stands for the network.
 On one 32-core machine at 700,000, an eighth had a p50 of 4.4 to 4.8 ms and a quarter 5.3 to 5.5, for 7% more CPU. A half
 saved no CPU at 1,000,000. Not holding the shards' batches about doubled the table threads' wake-ups. So: an eighth, and held.
 
+The second set's runs of this node had a bug that we found later: the memory thread gave back the pages that had been
+touched in advance. A third set, on `1493f1c`, took turns with `d611409` for 15 s each; [scale.md](../docs/scale.md#the-on-sale)
+has it. Those machines were as slow as the second set's, and the fix changed little.
+
 At 1,400,000 on the second set, `d611409` had 32 / 71 and this node 21 / 104 and 23 / 455. At 2,000,000 neither held on
 either set: p99 was 0.7 to 1.6 s. First touches of memory then took half a core on each server, and without taking them in
 advance the run did not finish.
@@ -74,7 +78,8 @@ The first version took 3 to 7% more CPU a write than `d611409` on one machine. E
 reference count, and we suspect that each of those waits for the job's stores. Monitoring, and checkpoints that really run,
 then added more.
 
-Three nodes on one 8-core machine at 250,000 writes/s, µs of CPU a write, single runs:
+Three nodes on one 8-core machine at 250,000 writes/s, µs of CPU a write, single runs. This node's rows have the bug with
+pages touched in advance:
 
 | | Link | Log | Port | Tables | All | Log bytes |
 |---|---|---|---|---|---|---|

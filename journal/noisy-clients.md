@@ -17,8 +17,8 @@ showed that it did not hold inside a node. Four examples say little about the ne
 ## Figures
 
 Eight nodes and 300,000 writes/s for 8 s, one run each. The 32 cores were shared with other work: the
-load was 17 to 27 for the old node, and 65 to 110 for the new. So the new gaps are upper bounds, and
-the run needs repeating on a quiet machine. Each cell is errors, gap in ms and lag in ms.
+load was 17 to 27 for the old node, and 65 to 110 for the new. So the new gaps are upper bounds;
+[the quiet run](#on-a-quiet-machine) is below. Each cell is errors, gap in ms and lag in ms.
 
 | Noisy client | `d611409` | New node, first run |
 |---|---|---|
@@ -55,7 +55,7 @@ the run needs repeating on a quiet machine. Each cell is errors, gap in ms and l
 | The same again, on a starved machine | We judged a turn by wall time, so polite connections looked costly, and one was served in each round | CPU time confirms a long turn, and quick ones go together |
 | A crowd on one partition got others refused | Most likely its waiting requests filled the thread's limit, past which only idle connections were read | A connection may hold 1/128 of what is left of the reserve. Our first try, 1/16, left 7 requests beside 100 connections |
 | Clients that never read cost 444 ms | Most likely the copying of their replies, 256 MiB at once | A long reply is sent from the buffer that it came in |
-| A script got other requests to its partition refused | A table counted as stuck after 100 ms, too near a script's limit | 200 ms |
+| A script got other requests to its partition refused | A table counted as stuck after 100 ms, too near a script's limit | 200 ms, and [later 750](node.md#a-job-that-turns-out-to-be-slow) |
 | `status` called a node overloaded | One client's queue dominated the mean wait | Each partition counts once |
 
 From reading the code, we also expected clients that never read to use up the memory for large
@@ -79,12 +79,40 @@ The rows that had failed, run again at a load of about 60. The last change in th
 | Endless scripts on all partitions | **3,051**, **585**, 199 |
 | 100 connections of endless scripts | **16,696**, **2,228**, 299; called overloaded |
 
-So three still miss the bounds, and the share of the reserve did not cure the crowd. Its 200,000
-requests are refused and sent again at 360,000 a second, and keep the client threads at their limit.
-Only the on-sale's pipelines got errors, not the lone probes, which points at that limit. The next
-thing to try is to stop reading a connection whose requests are being refused as overdue. With scripts
+So three still missed the bounds, and the share of the reserve did not cure the crowd. Its 200,000
+requests were refused and sent again at 360,000 a second, and kept the client threads at their limit.
+Only the on-sale's pipelines got errors, not the lone probes, which points at that limit. A
+connection's window now narrows with each request that is refused as overdue. With scripts
 on all partitions, a write can wait for several scripts on its own partition, and the machine had no
 cores to spare for them.
+
+## On a quiet machine
+
+One run of `cargo test --release --test isolation -- --ignored --nocapture`, with the narrowing window and the 32 cores to
+itself. No other client got an error, and `status` complained of no node.
+
+| Noisy client | Others' p99 (ms) | Gap (ms) | Lag (ms) | Growth (MiB) |
+|---|---|---|---|---|
+| None | 32 | 66 | 47 | 458 |
+| Scripts that join strings | 20 | 39 | 44 | 562 |
+| Script with similar arguments | 13 | 36 | 34 | 574 |
+| Script that repeats nothing | 59 | 147 | 41 | 504 |
+| HSETs on 2,000 fields | 11 | 21 | 29 | 384 |
+| GETs of 8 MiB | 24 | 82 | 65 | 384 |
+| 100 connections of endless scripts | 18 | 51 | 68 | 256 |
+| Endless scripts on dozens of partitions | 30 | 89 | 98 | 671 |
+| Endless scripts on all partitions | 93 | 204 | 59 | 560 |
+| 96 connections that never read | 55 | 118 | 40 | 526 |
+| SETs of 8 MiB | 60 | 156 | 177 | 934 |
+| Endless scripts on replicas | 11 | 27 | 32 | 354 |
+| SCAN and DBSIZE | 18 | 42 | 29 | 256 |
+| Searches of a long field | 17 | 31 | 29 | 384 |
+| Transactions of 50,000 SETs | 15 | 31 | 37 | 384 |
+| Connection churn | 27 | 70 | 36 | 384 |
+| Scripts that compile slowly | 49 | 165 | 169 | 384 |
+| Long listings of the cluster | 18 | 49 | 31 | 384 |
+
+With two of 8 nodes dead, other partitions' writes on shared connections had a p99 of 4.7 ms.
 
 ## Not covered
 

@@ -30,7 +30,7 @@ fn a_pipeline_of_runaway_scripts_causes_no_failover_and_keeps_its_order() {
     let mut last_applied: Option<usize> = None;
     for index in 0..REQUESTS {
         if index % 100 == 1 {
-            // Counting the keys makes the data thread wait for the table thread.
+            // Counting the keys sends the table other work between the requests.
             cluster.admin().status().unwrap();
         }
         match client.receive().unwrap() {
