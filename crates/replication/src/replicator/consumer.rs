@@ -150,9 +150,13 @@ impl<S: State> Replicator<S> {
         }
     }
 
-    /// The state that is absorbing a snapshot has found a chunk bad after taking it.
+    /// The state that is absorbing a snapshot has found a chunk bad after taking it. The news
+    /// may trail the snapshot's abandonment, and must then spare the stream that has come since.
     pub fn handle_chunk_refused(&mut self, partition: PartitionId) {
-        self.close_inbound(partition, EndReason::Undecodable);
+        match self.copy(partition).stored.log.is_receiving_snapshot() {
+            true => self.close_inbound(partition, EndReason::Undecodable),
+            false => self.handle_state_ready(partition),
+        }
     }
 
     fn take_data(
