@@ -38,6 +38,9 @@ Wrong guesses:
   connection's redone `SET NX`.
 - **The port's limits bound a crowd.** 100 connections of 2,000 endless scripts filled the port's quota with requests that
   only waited to be refused. A connection's window now narrows with each such refusal.
+- **A refused chunk carries its snapshot's generation, so it cannot hit another.** But the node hears that a snapshot was
+  abandoned only when it drains the replicator's events. Seed 495,929, alone in a million, had a new map end one stream and
+  open the next in the turn that brought the refusal, which then closed the sound stream. The replicator now checks for itself.
 
 ## Reply memory
 
