@@ -1,10 +1,89 @@
 # The promises, checked again on the finished code
 
-The check was made on four commits, each time by readers who wrote none of the system, so the
-judgements are model-labelled. [docs/guarantees.md](../docs/guarantees.md#the-last-check) has the
-latest results. The check on `82ae3aa` found a real bug. On `27557b1` no answer was wrong, but the
-8-machine run failed its check of the 2 s limit. `6dd35c6` changed that check, and not the node. The change
+Each check was made by readers who wrote none of the system, so the judgements are model-labelled.
+[docs/guarantees.md](../docs/guarantees.md#what-is-checked) sums up the latest, which comes first here. The sections from
+`6dd35c6` on are about the node before it was rebuilt. There, the check on `82ae3aa` found a real bug. On `27557b1` no answer
+was wrong, but the 8-machine run failed its check of the 2 s limit. `6dd35c6` changed that check, and not the node. The change
 proved less strict, and was taken back.
+
+## On the rebuilt node
+
+Each run was `chaos --faults 50 --rate 80000 --seed N` in a release build, with 8 nodes and 4,096 partitions, on one 32-core
+machine that other work also used. Two ran at a time, except for the first. No run failed, and none was left out.
+
+| Commit | Seed | Faults | Requests | Changes/s | Result |
+|---|---|---|---|---|---|
+| `98def03` | 10 | 51 | 17,562,224 | 46,137 | Passed |
+| `1493f1c` | 11 | 51 | 18,773,484 | 46,786 | Passed |
+| `1493f1c` | 12 | 51 | 22,505,620 | 47,066 | Passed |
+| `1493f1c` | 13 | 51 | 18,900,804 | 46,555 | Passed |
+| `1493f1c` | 14 | 52 | 18,066,704 | 46,752 | Passed |
+
+On `1493f1c` every kind struck. Most struck 3 or 4 times, `power-loss-one` once, `clock-back` and `impostor-all` twice,
+and `kill`, which also sets scenes, 50 times. Of the 205, 25 came in a catch-up, 17 in a move, 22 in a repair, 8 while a
+node was added or removed, and 11 beside a dead node. 32,218 requests took over 2 s, all to nodes that the harness had paused.
+
+`chaos trials --seed 11 --partitions 1024 --rate 80000` passed on `1493f1c`, with 49 faults and 16,661,488 requests.
+
+| Trial | Longest gap | Median |
+|---|---|---|
+| 20 kills, 6 of the Raft leader | 139 ms | 71 ms |
+| 20 silent failures, 6 of the leader | 1,239 ms | 925 ms |
+| A rolling restart | 104 ms | |
+| No Raft leader | 76 ms | |
+
+### Each promise
+
+| Promise | Evidence on `1493f1c` |
+|---|---|
+| An acknowledged write survives, and is never rolled back | The record |
+| Replicas apply changes in order, and show no half snapshot | The record's stale reads, `verify`, and the stream tests |
+| Requests are linearizable and keep their connection's order; each error means what it says | The record |
+| A hold lasts its time whatever one wall clock does, and never returns | The record |
+| A running node answers within 2 s | The record |
+| An old, empty or damaged disk catches up before it counts; a failed one stops its node | The record, and the harness's waits |
+| Impostors and blank founders change nothing; nodes are added and removed | The same |
+| Failover takes under 1 s, or 2 s if the failure is silent | The trials |
+| An error ends only its stream, and the others lag under 2 s; a stream ends once | The 17 short stream tests. Clients cannot see streams. |
+| A loading node refuses streams; a diverged replica is told the exact seqno | The same |
+| A noisy client costs other partitions no error | The short isolation test, on two cores |
+| A sick node leaves no partition 1.5 s without a write | Only the answers and the 2 s limit. `chaos sick` was not run. |
+| The memory limit, hashes, `WATCH`, `WAIT`, `tail`, passwords, certificates and Valkey's exact replies | Not part of this check. Each has its own tests. |
+
+Nor were the runs on separate machines or the full-size stream tests repeated.
+
+### Tests that their authors had changed
+
+| Change | Judgement |
+|---|---|
+| The short isolation test allowed any number of `TRYAGAIN`s beside scripts on all partitions, after it had failed | **Weaker, and restored.** It then failed 4 runs of 4 on two cores: a script that lacked a core held its table for over 200 ms, which counted as stuck. `96d7721` fixed the node. |
+| Its probes skipped a few dozen partitions under every noise | Weaker, and restored. |
+| Long holds fell from 70% to 40% of `chaos`'s holds | Weaker for lost writes, and restored. [Planted bugs](chaos.md#the-new-checks-against-release-010) still fail it. |
+| The greeting test, and `searching_is_bounded` | Each had lost a case, a newer peer and a script. Both are back. |
+| The expiry model | Stricter. |
+| The excuse for a dead process | Only `chaos record` has it. It needs proof of a new process, and never excuses a late reply. |
+| A run without final reads | It still fails, once instead of for each section. |
+| One proxy for all tests | The same faults. It queues 1,024 chunks, not 256. |
+| A second process under a node's name, and the two tests of slow nodes | The rules changed on purpose, and the tests are as strict for the new ones. |
+| `a_node_of_another_cluster_is_kept_out` | As strict. It fails once the check of the cluster's id is removed. |
+| Scripts' shared budget, and two sandbox cases | The limit is now time, not steps. The cases must still be stopped, with no effect. |
+| The port's fake node; the alert rules' metrics | As strict. The metrics now come from a real node, and cover the dashboard too. |
+| The simulator, by reading | Stricter on order and on tables' keys. Of 81 mutations 79 are kept, and two have successors for the new code. One moved from the simulator to a scenario. |
+
+### An upgrade from 0.1.0
+
+Release 0.1.0 wrote a cluster of 4 nodes with TLS and a password: a node added, a founder removed, checkpoints, and one
+node killed at the end. It was upgraded to about `d01cadf` by the changelog's steps alone, with a new CA. `tail` gave the same 523,389
+keys, values and expiries before, after, and again after adding a node and killing all five. Just after the start, `status` said
+healthy while it counted a quarter of the keys. The count was right about 10 s later.
+
+### Limits behind which an answer can still be wrong
+
+- A leap of one node's monotonic clock ends its holds early. A short freeze of its virtual machine shortens new ones.
+- After all nodes were down, holds follow the median wall clock, which with one node is its only clock.
+- Two copies of a partition that both return to an older disk can lose writes, unnoticed.
+- `found`, on emptied founders that cannot reach the rest, makes an empty cluster.
+- Nodes of different applications do not refuse each other.
 
 ## On `6dd35c6`
 
@@ -130,6 +209,23 @@ No run found a broken promise.
 | One 32-core machine | 200 | 78,481,428 | 126,326 |
 | 8 machines | 204 | 82,147,780 | 112,563 |
 | Trials: 134 ms after a kill, 974 ms after a silent failure | 49 | 53,601,220 | 144,708 |
+
+The full-size stream tests, on `f5652e4` and 32 cores, are
+`cargo test --release --test streams -- --ignored --nocapture NAME`.
+The first three carry 320,000 writes/s, and no request failed.
+
+| NAME | Result |
+|---|---|
+| `a_minute_with_a_replica_that_takes_a_tenth` | The others lagged by at most 72 ms |
+| `a_minute_with_a_replica_that_takes_nothing` | At most 140 ms |
+| `a_minute_with_a_stalled_stream` | At most 262 ms |
+| `a_node_loading_4_gb_refuses_every_stream` | It refused all 837,632 opens while it loaded 4.6 GB from tmpfs |
+| `a_hundred_thousand_reconnects_leave_nothing_behind` | After 458,672 streams, sockets, streams and credit were back at idle |
+
+**Overload caused no failover** on `f5652e4`. On one 8-core machine, `dev` took 1,152,578 writes/s for
+ten minutes of `bench --workload plain --rate 3000000 --duration 600`, and `bench` shed the rest. The map did not
+change, no link was reopened, and no answer was wrong. Counting its wait in the client's backlog, the
+slowest answer took 6.8 s.
 
 ### What failed
 
