@@ -14,7 +14,7 @@ Except where numbers are given, the alternatives were reasoned about and not bui
 a pre-vote at once, and silence starts one after 550 ms. The voters try 25 ms apart. A voter that has
 heard its leader within 450 ms refuses pre-votes, and the leader steps aside after 900 ms without a
 majority. Shortening openraft's lease would also have done it, but the same lease stops writes whenever
-acknowledgements are slow.
+acknowledgements are slow. A leader that [keeps stalling](sick-nodes.md#a-stalling-leader) gets less time.
 
 **A feed, not Raft learners.** A learner syncs every entry, and hears only from the leader. Nodes
 ask for committed entries with a held call, which any node can serve. A node that is cut off from the

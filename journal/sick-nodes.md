@@ -46,12 +46,41 @@ with its own length when it is reported, so the second one decides, and the elec
 A stalling leader still decided two stalls late (a gap of 1,508 ms). Its own report arrived just after the one
 sample that fitted in its 20 ms, and two stalls of 295 ms fell short of the 600 then required.
 
+## A stalling leader
+
+That was not enough: with the Raft leader stuttering, two trials of two had gaps of 2,005 and 2,656 ms, against
+727 ms for another node. The logs showed why. Its stalls of 300 ms were shorter than the 550 ms that start an
+election, so it stayed in charge of its own failover. Marking itself, committing that and stepping down each
+waited for its next 20 ms. Once it lost its majority and was elected again.
+
+| Attack | Longest gaps with the leader stuttering |
+|---|---|
+| It steps down after one stall of its own | Not built: it still has to run, and any hiccup would reset the coordinator's timers. |
+| For a second after a silence of 250 ms, the voters campaign after 250 ms, and it waits | 315 and 1,615 ms on a busy machine. The new leader came in time, but then waited a second for a heartbeat to judge it by. |
+| The new coordinator also counts that stall against it | 966 to 1,037 ms in six trials at 700,000 writes/s, and 1,603 ms in a seventh |
+| It counts both stalls, so it decides in 100 ms and not 250 | 420 to 885 ms in six trials at 50,000 writes/s, on a machine at a load average of up to 100 |
+
+The cause of the 1,603 ms is not established. That trial's p99 was also 110 to 177 ms later on, and the host kept
+the machine's cores waiting. Peers that are late themselves do hide a stall, by design.
+
+In some trials p99 rose again three seconds into the stutter. One suspect was the throttle that slows a partition
+for a copy that is catching up, so a slow node now throttles nothing. That was a guess, and it is not confirmed:
+the ten trials at full rate that should have tested these last two changes overran their time limit, and their
+output was lost.
+
 ## Overload
 
 Moving nothing was right from the start, but `status` said healthy at a p99 of 3 s: flat out, every thread still
-kept its deadlines, and only requests queued. So the mean wait in the queue is measured too. It is reported and
-never judged, since it would move with the actives. On four cores, `status` still said healthy for the first 2.6 s
-of an overload trial, which misses that trial's limit.
+kept its deadlines, and only requests queued. So the wait in the queue is measured too. It is reported and
+never judged, since it would move with the actives.
+
+| Measure | Outcome |
+|---|---|
+| The mean wait, over 50 ms | On four cores, healthy for the first 2.6 s. One costly partition raised it. |
+| The same, with one sample for each partition | One client's pipeline of `DBSIZE`, which touches them all, made its node overloaded. |
+| The median of samples that share no partition and no connection | No false alarm, but on 32 cores it stayed healthy at a p99 of 900 ms. The nodes' own queues were only 3 to 40 ms long, and the rest waited in the clients. |
+| The time until the reply | Not built: distant nodes would be overloaded for good. |
+| **That median, over 5 ms if the node answers 50,000 requests/s** | Never healthy in 15 s flat out. |
 
 ## How they return
 
@@ -78,6 +107,6 @@ average of 45 to 85. The last column shows how little they say about p99.
 | Stutter, at a load average of 80 | **2,151 ms**, and four trials over 1.5 s | 0 | 8 |
 | Stutter again, unchanged, at 65 | 1,373 ms | 1 | 5 |
 
-No trial named a wrong node, and the actives were home 12 to 16 s after each fault. Why the four long gaps were
-long is not established. Starved peers may hide a stall, and a failover has about seven steps that each took
-longer. Whether a stuttering replica raises its actives' p99 on a quiet machine is also still open.
+No trial named a wrong node, and the actives were home 12 to 16 s after each fault. The long gaps led to
+[the stalling leader](#a-stalling-leader). [Node health](../docs/health.md#results) has the later trials. One
+more there, of hung syncs on a real disk, missed with a p99 of 57 ms, from 29 to 37 before the fault.
