@@ -18,6 +18,13 @@ machine that other work also used. Two ran at a time, except for the first. No r
 | `1493f1c` | 12 | 51 | 22,505,620 | 47,066 | Passed |
 | `1493f1c` | 13 | 51 | 18,900,804 | 46,555 | Passed |
 | `1493f1c` | 14 | 52 | 18,066,704 | 46,752 | Passed |
+| `4d3a899` | 11 | 51 | 17,483,464 | 46,531 | Passed |
+| `4d3a899` | 12 | 51 | 20,689,876 | 47,064 | Passed |
+| `4d3a899` | 13 | 51 | 20,878,768 | 47,272 | Passed |
+| `4d3a899` | 14 | 52 | 18,794,584 | 46,567 | Passed |
+
+`4d3a899` fixes a fault that the simulator found in `1493f1c`, and that these runs had not: a late refusal of a chunk ended
+the next stream. So the four runs were repeated on it. The trials and the other tests below were not.
 
 On `1493f1c` every kind struck. Most struck 3 or 4 times, `power-loss-one` once, `clock-back` and `impostor-all` twice,
 and `kill`, which also sets scenes, 50 times. Of the 205, 25 came in a catch-up, 17 in a move, 22 in a repair, 8 while a
