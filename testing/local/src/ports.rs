@@ -16,11 +16,13 @@ const SEARCHES: u32 = 600;
 const SEARCH_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Holds the last port of the block, so that other launchers keep out while nodes are down.
-/// Offsets 800 to 998 are free for the caller.
+/// Offsets 800 to 997 are free for the caller.
 #[derive(Debug)]
 pub struct PortBlock {
     base: u16,
-    _claim: TcpListener,
+    claim: Option<TcpListener>,
+    /// The port before the last, which keeps out only those who search.
+    _reservation: Option<TcpListener>,
 }
 
 impl PortBlock {
@@ -37,17 +39,29 @@ impl PortBlock {
                 bind(port).with_context(in_use)?;
             }
         }
-        Ok(Self { base, _claim: claim })
+        Ok(Self { base, claim: Some(claim), _reservation: None })
     }
 
     /// Waits for another cluster to end if need be, since tests start many at once.
     pub fn find(nodes: u32) -> Result<Self> {
         let search = |attempt| {
             std::thread::sleep(if attempt == 0 { Duration::ZERO } else { SEARCH_INTERVAL });
-            SEARCHED.step_by(BLOCK_PORTS.into()).find_map(|base| Self::claim(base, nodes).ok())
+            SEARCHED.step_by(BLOCK_PORTS.into()).find_map(|base| Self::reserve(base, nodes))
         };
         let free = (0..SEARCHES).find_map(search);
         free.with_context(|| format!("no block of {BLOCK_PORTS} ports is free in {SEARCHED:?}"))
+    }
+
+    fn reserve(base: u16, nodes: u32) -> Option<Self> {
+        let reservation =
+            braidstream_net::bind((Ipv4Addr::LOCALHOST, base + BLOCK_PORTS - 2).into());
+        Some(Self { _reservation: Some(reservation.ok()?), ..Self::claim(base, nodes).ok()? })
+    }
+
+    /// Lets a launcher that is given the base claim the block. No search takes it meanwhile.
+    pub fn hand_over(&mut self) -> u16 {
+        self.claim = None;
+        self.base
     }
 
     pub fn base(&self) -> u16 {

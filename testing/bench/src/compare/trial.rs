@@ -32,7 +32,8 @@ impl Trial<'_> {
     pub fn run(&self, interrupt: &Interrupt) -> Result<Run> {
         let nodes = valkey::NODES as u32;
         let claim = |base| PortBlock::claim(base, nodes);
-        let base_port = self.args.base_port.map_or_else(|| PortBlock::find(nodes), claim)?.base();
+        let mut ports = self.args.base_port.map_or_else(|| PortBlock::find(nodes), claim)?;
+        let base_port = ports.hand_over();
         let dir = tempfile::Builder::new().prefix("compare-").tempdir_in(&self.args.dir)?;
         let mut servers = self.start(dir.path(), base_port)?;
         let (report, cost, events) = self.measure(&mut *servers, base_port, interrupt)?;
