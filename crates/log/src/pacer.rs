@@ -71,15 +71,24 @@ mod tests {
 
     use super::*;
 
-    /// The MiB that a round writes in a second in which 100 are logged, with 8 GiB of data.
     fn written_in_a_second(log_gib: u64, checkpoint_gib: u64, commit_micros: u64) -> u64 {
+        written_while_logging(100, log_gib, checkpoint_gib, commit_micros)
+    }
+
+    /// The MiB that a round writes in a second in which `mib` are logged, with 8 GiB of data.
+    fn written_while_logging(
+        mib: u64,
+        log_gib: u64,
+        checkpoint_gib: u64,
+        commit_micros: u64,
+    ) -> u64 {
         let start = Instant::now();
         let mut pacer = Pacer::new(start);
         let (log_bytes, checkpoint_bytes) = (log_gib << 30, checkpoint_gib << 30);
         let mut stats =
             Stats { log_bytes, checkpoint_bytes, data_bytes: 8 << 30, ..Stats::default() };
         for milli in 1..=1000 {
-            stats.log_written_bytes += (100 << 20) / 1000;
+            stats.log_written_bytes += (mib << 20) / 1000;
             (stats.syncs, stats.queued_bytes) = (milli, 1);
             stats.sync_micros += commit_micros;
             while !pacer.must_wait(stats, start + Duration::from_millis(milli)) {
@@ -93,6 +102,13 @@ mod tests {
     fn a_round_keeps_up_with_the_log_and_outruns_it_when_it_would_free_much() {
         assert_eq!(written_in_a_second(1, 7, 500), 132);
         assert_eq!(written_in_a_second(1, 12, 500), 664);
+    }
+
+    #[test]
+    fn a_round_advances_while_the_log_is_idle_or_slow() {
+        assert_eq!(written_while_logging(0, 1, 7, 500), 32);
+        assert_eq!(written_while_logging(10, 1, 7, 500), 42);
+        assert_eq!(written_while_logging(0, 1, 12, 500), 64);
     }
 
     #[test]

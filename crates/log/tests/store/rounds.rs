@@ -67,7 +67,7 @@ fn a_small_idle_image_is_moved_out_of_a_dead_file() {
     change_until_rounds_done(&mut model, &[4], 1);
     assert!(model.files().contains(&FileName::Checkpoint(0)));
     // The file is dead only once the deltas on the other image in it have been merged.
-    change_until_rounds_done(&mut model, &[4], 11);
+    change_until_rounds_done(&mut model, &[4], 10);
     assert!(!model.files().contains(&FileName::Checkpoint(0)));
     assert_eq!(model.images_supplied[0], 2);
 }
@@ -159,6 +159,9 @@ fn a_round_starts_when_much_data_is_deleted() {
 fn an_interrupted_round_resumes_without_rewriting_published_images() {
     let mut model = Model::new(1);
     change_until_a_round_waits_for(&mut model, 0, &[0, 3, 4]);
+    // Entries newer than their images would make a fresh round want these two again.
+    model.append(&[3, 4].map(|partition| (partition, entry(kind::CHANGE, 1, 40))));
+    model.commit().unwrap();
     model.lose_power();
     model.reload(model.synced);
     (model.busy, model.images_supplied) = (None, [0; PARTITIONS]);
