@@ -69,6 +69,7 @@ The figures are in [performance](../docs/performance.md), [traffic](../docs/traf
 | Catching up within 15 s, with at most 1.5 times the missed log | Met on the standard loads; missed in bytes for one very hot partition, for small edits of large items, and on a saturated machine | Snapshots send whole items, and a hot partition needs several | Field-level deltas; resuming within a partition |
 | 64 bytes of overhead an item | 66 and 91 bytes at two of six sizes | The allocator's size classes | Slabs with finer classes |
 | 700,000 writes/s on 8 small machines at p99 100 ms; 4.8 times that on 48 | Met on fast machines only; scaling was 4.5 to 4.9 times, in single runs | The slowest machine sets p99, and one hot key caps one key set | Measure again, now that a slow node gives up its actives |
+| The rebuilt node is no slower on one machine, and has a median of 10 ms on separate ones | [p99 is two to six times as high](../docs/performance.md#the-present-node) on one; the median on separate ones is 5 to 13 ms, by the set | Not found; checkpoints on the shared disk are suspected | [Run without them](node.md#what-it-costs) |
 | Beside a sick node, no gap of 1.5 s, and p99 back within 3 s in the worst trial | [Missed](../docs/health.md#results): one stutter trial had a gap of 1.6 s, and 9 trials of 37 had a slow second | Not found. Slow seconds come without a fault too. | Find those first, on a machine with no neighbours |
 | A hold lasts its time whatever one node's clock does | Met for the wall clock, [not for the monotonic one](../docs/time.md#limits) | A node learns of a freeze or a leap only from its next poll | Let replicas check a change's time before they acknowledge it |
 
