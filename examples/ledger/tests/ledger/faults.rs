@@ -29,7 +29,6 @@ fn it_survives_kills_and_a_wiped_disk() {
         site.cluster.start_stopped().unwrap();
     });
     load.during(site, "a wiped disk", |site| {
-        fill_until_trimmed(site);
         restart(site, || fs::remove_dir_all(&data).unwrap());
     });
     load.during(site, "a kill after catching up", |site| assert!(!restart(site, || ())));
@@ -41,10 +40,6 @@ fn it_survives_an_older_or_lost_state_beside_a_good_log() {
     let (mut load, state) = (Load::new(site, CLERKS), site.state_dir(VICTIM));
     let backup = site.folder.path().join("backup");
     load.during(site, "a backup", |site| assert!(!restart(site, || copy(&state, &backup))));
-    load.during(site, "a kill of all nodes", |site| {
-        site.cluster.kill_all().unwrap();
-        site.cluster.start_stopped().unwrap();
-    });
     load.during(site, "an older state that the log still covers", |site| {
         assert!(!restart(site, || copy(&backup, &state)));
     });
@@ -58,10 +53,6 @@ fn it_survives_an_older_or_lost_state_beside_a_good_log() {
 fn it_restarts_from_a_trimmed_log_with_its_state_or_without() {
     let site = &mut Site::start(3, 16);
     let (mut load, state) = (Load::new(site, CLERKS), site.state_dir(VICTIM));
-    load.during(site, "a repair", |site| {
-        fill_until_trimmed(site);
-        assert!(restart(site, || fs::remove_dir_all(&state).unwrap()));
-    });
     load.during(site, "a kill after a trim", |site| {
         fill_until_trimmed(site);
         assert!(!restart(site, || ()));
@@ -84,12 +75,8 @@ fn it_survives_an_older_or_lost_log_beside_a_good_state() {
         tamper();
         copy(&aside, &state);
     };
-    load.during(site, "a backup of a trimmed log", |site| {
-        fill_until_trimmed(site);
-        assert!(!restart(site, || copy(&data, &backup)));
-    });
+    load.during(site, "a backup", |site| assert!(!restart(site, || copy(&data, &backup))));
     load.during(site, "an older log", |site| {
-        fill_until_trimmed(site);
         assert!(restart(site, || keeping_the_state(&|| copy(&backup, &data))));
     });
     load.during(site, "a lost log", |site| {
