@@ -50,6 +50,17 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [valkey-comparison](valkey-comparison.md) | Setting Valkey up in its own favour |
 | | [traffic](traffic.md) | The first runs of the other workloads |
 
+## Where the manual's figures come from
+
+| Figures | Commit |
+|---|---|
+| The present node in [performance](../docs/performance.md) and [scale](../docs/scale.md), and with a sick node | `1493f1c` |
+| The earlier node beside it | `d611409` |
+| The runs beside Valkey, and [other traffic](../docs/traffic.md) | `82ae3aa` and `27557b1` |
+| The `lua` workload, and the cost of [tail](../docs/tail.md) | `f5652e4` |
+| Many nodes on one machine | `27557b1`; the rest of that page is from builds before it |
+| [The million seeds](../docs/simulator.md#the-long-run) | `4d3a899` |
+
 ## Targets still missed
 
 The figures are in [performance](../docs/performance.md), [traffic](../docs/traffic.md),
