@@ -33,6 +33,9 @@ Certificates from 0.1.0 name no id. Refusing them would have stopped every upgra
 their host fails where nodes share one, or move. So they pass for any node that is not removed, `status` says
 so, and replacing the CA ends it.
 
+Names were first matched as TLS matches hosts, so `*.braidstream.internal` had the nodes' name and no id. They are now
+compared as written.
+
 Two gaps remain. A node that is no Raft voter knows of removals only once it has heard from the leader after
 a start. And a connection that is open outlives its certificate's CA, until either end restarts: closing
 both of an active's links at once would abort writes.
@@ -43,7 +46,18 @@ The files are read every second and compared with what was last taken up. Watchi
 links and network file systems. A new certificate is tried the way a peer would try it before it is used,
 because links stay open, and a mistake would otherwise show only at the next reconnect, days later. The config,
 the `[tls]` files and the `[client_tls]` files reload separately, so a bad certificate does not hold up a
-password. The parser's message about a broken config quotes the file, so `status` gives only its name.
+password.
+
+At first a reload took up a missing `password` if the node listened on loopback, and logged "reloaded" for any change of the
+file. Warning and opening anyway was weighed, but a slip in an editor should not open a node, so the old password stays until
+a restart. The rest of that file is still taken up: a withdrawn admin password must not wait for it. Only what changed is logged.
+
+## Errors that quote
+
+The TOML parser prints the line of an error. We first hid it when the entry looked like a password's, which missed an unquoted
+word in a list over several lines, a misspelt key and a comment. No guess can be complete, so now nothing is quoted: an error
+has the line number, the keys that were accepted and what was expected. The price is that a misspelt key is not repeated.
+The same search found two ways to print a private key: pasted in place of its file name, and with its line breaks lost.
 
 `init --add` failed with another CA because it rebuilt the issuer's name from the cluster id. It now reads
 the name from the certificate. rcgen keeps only one of each part of a name, so it cannot sign for a CA

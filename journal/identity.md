@@ -56,6 +56,16 @@ What remains: a copy that keeps some of the original's addresses cannot be told 
 copy takes its name, and the original stops when it returns. Until the copy has registered, two processes can have voted under
 one id. The model of F5 does not cover that; it needs a cut, such a copy and a Raft election within that moment.
 
+## Other applications
+
+`init` writes the same configs for every program, so a seat store on an empty disk could join a ledger cluster. The introduction
+on a control connection now names the application, which made it version 3. An optional field would have kept the version, but
+let in any program that leaves it out. Links follow the control plane, so their hello is as it was. The name is not in the map:
+founding needs every founder, so all who ever joined have been compared.
+
+A folder's owner was checked only after the application had opened its own files in it. That check now comes first.
+The tests are `cargo test --test ledger strangers`.
+
 ## Checks
 
 `cargo test --test identity` has 13 tests on real nodes. Against the program of 0.1.0, 12 fail: the wiped founders grant all

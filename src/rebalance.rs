@@ -94,6 +94,11 @@ fn newcomer(admin: &Admin, cluster: &ClusterStatus, address: &Address) -> Result
         cluster.nodes.iter().any(|member| member.cluster_id == node.cluster_id),
         "{address} belongs to another cluster; write its config with `init --add`"
     );
+    ensure!(
+        cluster.nodes.iter().any(|member| member.application == node.application),
+        "{address} runs the application {:?}, and this cluster does not",
+        node.application
+    );
     ensure!(cluster.map.member(node.id).is_none(), "node {} is already a member", node.id);
     Ok(node_info(&node.member.context("the new node did not give its addresses")?))
 }

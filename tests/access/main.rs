@@ -4,5 +4,7 @@ mod certificates;
 mod passwords;
 mod peers;
 mod ports;
+mod reloading;
 mod rotation;
+mod secrets;
 mod site;

@@ -16,7 +16,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::Runtime;
 
 use crate::certificates::sign;
-use crate::site::{PATIENCE, Site, within};
+use crate::site::{PATIENCE, Site, assert_refused, within};
 
 pub const OBSERVER: u32 = FIRST_OBSERVER_ID + 7;
 /// Lower ids dial higher ones.
@@ -86,7 +86,7 @@ fn reaches_leader(site: &Site, transport: &Transport, node: u32, patience: Durat
     let data = tempfile::tempdir().unwrap();
     let config = Config { data_dir: data.path().into(), ..site.config(node) };
     Runtime::new().unwrap().block_on(async {
-        let control = Control::start(&config, transport.clone()).await.unwrap();
+        let control = Control::start(&config, "seats", transport.clone()).await.unwrap();
         let ask = async {
             while control.cancel_moves().await.is_err() {
                 tokio::time::sleep(Duration::from_millis(20)).await;
@@ -116,6 +116,22 @@ fn a_certificate_from_the_ca_does_only_what_its_names_allow() {
     }
     let rightful = holding(&site, "node0");
     assert!(opens_link(&site, &rightful, 0) && reaches_leader(&site, &rightful, 0, PATIENCE));
+}
+
+#[test]
+fn a_wildcard_stands_for_none_of_the_clusters_names() {
+    const WILDCARD: &str = "*.braidstream.internal";
+    let mut site = Site::running(3);
+    site.cluster.kill(0).unwrap();
+    sign(&site, "node0", &[WILDCARD, "localhost"], 100);
+    assert!(!serves_a_stranger(&site, "node0"));
+    let check = site.run("node --check --config node0/config.toml");
+    assert_refused(check, "lacks node.braidstream.internal");
+
+    sign(&site, "watcher", &[WILDCARD, "observer.braidstream.internal"], 100);
+    let watcher = holding(&site, "watcher");
+    assert!(opens_link(&site, &watcher, OBSERVER) && !opens_link(&site, &watcher, 0));
+    assert!(!reaches_leader(&site, &watcher, 0, REFUSAL_TIME));
 }
 
 #[test]

@@ -36,6 +36,7 @@ impl Config {
     pub fn check(&self) -> Result<(), Problem> {
         self.check_limits()?;
         self.check_passwords()?;
+        self.check_paths()?;
         self.check_members()?;
         self.check_own_entry()?;
         self.check_exposure()
@@ -96,6 +97,23 @@ impl Config {
             "is the same as `password`",
             "choose one that the applications do not know",
         )
+    }
+
+    /// Later errors name these files, and would print a key that was pasted in place of its file.
+    fn check_paths(&self) -> Result<(), Problem> {
+        let mut paths = vec![("data_dir", &self.data_dir)];
+        paths.extend(self.pid_file.iter().map(|path| ("pid_file", path)));
+        if let Some(tls) = &self.tls {
+            paths.extend([("tls.ca", &tls.ca), ("tls.cert", &tls.cert), ("tls.key", &tls.key)]);
+        }
+        if let Some(tls) = &self.client_tls {
+            paths.extend([("client_tls.cert", &tls.cert), ("client_tls.key", &tls.key)]);
+        }
+        paths.into_iter().try_for_each(|(key, path)| {
+            let path = path.to_string_lossy();
+            let is_pasted = path.contains('\n') || path.contains("-----BEGIN");
+            require(!is_pasted, key, "holds a file's contents", "give the file's name")
+        })
     }
 
     fn check_members(&self) -> Result<(), Problem> {

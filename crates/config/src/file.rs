@@ -5,7 +5,8 @@ use std::io::{self, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use crate::{Config, Problem, read_text};
+use crate::parse::parse;
+use crate::{Config, Problem, Slip, read_text};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -13,11 +14,8 @@ pub enum Error {
     Unreadable { path: PathBuf, cause: io::Error },
     #[error("cannot write {path}: {cause}")]
     Unwritable { path: PathBuf, cause: io::Error },
-    /// The parser's message quotes the line and lists the keys or values that it expected.
-    #[error("{path}: {cause}")]
-    Malformed { path: PathBuf, cause: Box<toml::de::Error> },
-    #[error("{path}: line {line} is wrong; write it as {key} = \"...\", with straight quotes")]
-    MalformedPassword { path: PathBuf, line: usize, key: &'static str },
+    #[error("{path} is malformed at {slip}")]
+    Malformed { path: PathBuf, slip: Slip },
     #[error("the password file {path} {problem}")]
     PasswordFile { path: PathBuf, problem: &'static str },
     #[error("{path}: {problem}")]
@@ -42,7 +40,7 @@ impl Config {
     pub fn load_as_written(path: &Path) -> Result<Self, Error> {
         let text =
             read_text(path).map_err(|cause| Error::Unreadable { path: path.into(), cause })?;
-        let config: Self = toml::from_str(&text).map_err(|cause| malformed(path, &text, cause))?;
+        let config = parse(&text).map_err(|slip| Error::Malformed { path: path.into(), slip })?;
         config.check().map_err(|problem| Error::Invalid { path: path.into(), problem })?;
         Ok(config)
     }
@@ -55,22 +53,6 @@ impl Config {
             .and_then(|text| write_private(path, &text))
             .map_err(|cause| Error::Unwritable { path: path.into(), cause })
     }
-}
-
-/// The message goes to the log, so it must not quote a password.
-fn malformed(path: &Path, text: &str, cause: toml::de::Error) -> Error {
-    let before = cause.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
-    let index = before.matches('\n').count();
-    // A list of passwords may run over several lines, so look back for the key.
-    let lines = text.lines().take(index + 1).map(|line| line.trim_start().to_lowercase());
-    let starts_entry = |line: &String| line.starts_with(|c: char| c.is_alphabetic() || c == '[');
-    let entry = lines.filter(starts_entry).last().unwrap_or_default();
-    let key = match entry.split(['=', ':', ' ']).next() {
-        Some(name) if name.starts_with("admin") => "admin_password",
-        Some(name) if name.contains("pass") => "password",
-        _ => return Error::Malformed { path: path.into(), cause: Box::new(cause) },
-    };
-    Error::MalformedPassword { path: path.into(), line: index + 1, key }
 }
 
 /// Writes a file with [`open_private`].

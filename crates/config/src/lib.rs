@@ -5,6 +5,7 @@
 
 mod check;
 mod file;
+mod parse;
 mod text;
 mod values;
 
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::check::Problem;
 pub use crate::file::{Error, open_private, write_private};
+pub use crate::parse::Slip;
 pub use crate::text::{read_password, read_text};
 pub use crate::values::{Address, ClusterId, Passwords, Secret};
 

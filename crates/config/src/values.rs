@@ -22,7 +22,7 @@ impl TryFrom<String> for ClusterId {
 
     fn try_from(text: String) -> Result<Self, String> {
         u128::from_str_radix(&text, 16).map(Self).map_err(|_| {
-            format!("{text:?} is not a cluster id; copy the 32 hex digits from another node's file")
+            "not a cluster id, expected the 32 hex digits from another node's file".into()
         })
     }
 }
@@ -76,7 +76,7 @@ impl FromStr for Address {
     fn from_str(text: &str) -> Result<Self, String> {
         let malformed = || {
             format!(
-                "{text:?} is not an address; write host:port, such as \"db1.example:7000\", \
+                "{text:?} is not an address, expected host:port, such as \"db1.example:7000\", \
                  \"10.0.0.1:7000\" or \"[::1]:7000\""
             )
         };
@@ -129,7 +129,7 @@ impl fmt::Debug for Secret {
 pub struct Passwords(pub Vec<Secret>);
 
 #[derive(Serialize, Deserialize)]
-#[serde(untagged)]
+#[serde(untagged, expecting = "not a password, expected \"...\" or a list of them, in quotes")]
 enum OneOrMany {
     One(Secret),
     Many(Vec<Secret>),

@@ -53,10 +53,13 @@ fn errors_name_the_file_the_key_and_the_fix() {
     load(&text(0, &format!("plaintext_clients = true\n{in_clear}"))).unwrap();
     for (node_id, settings, key, fix) in [
         (0, &*in_clear, "`listen.client`", "[client_tls]"),
-        (0, "partitons = 8", "partitons", "`partitions`"),
+        (0, "partitons = 8", "line 3: the key is unknown", "`partitions`"),
+        (0, "password = 1234", "line 3: `password`", "in quotes"),
+        (0, "rebuild_delay = 'soon'", "line 3: `rebuild_delay`", "a duration"),
+        (0, "[tls]", "line 3", "`ca` is missing"),
         (0, "partitions = 100", "`partitions`", "power of two"),
         (0, "memory_limit = 16", "`memory_limit`", "give a unit"),
-        (0, "[[routes]]\nnode = 1\nlink = 'host'", "link = 'host'", "write host:port"),
+        (0, "[[routes]]\nnode = 1\nlink = 'host'", "line 5: `routes.link`", "expected host:port"),
         (5, "", "`node_id`", "[join]"),
         (1, "", "`listen.client`", "0.0.0.0:7000"),
         (0, exposed, "`listen.link`", "braidstream init"),
@@ -105,5 +108,34 @@ fn a_mistyped_password_line_is_not_quoted() {
     ] {
         let message = load(&text(0, line)).unwrap_err();
         assert!(message.contains("line") && !message.contains("7654321"), "{message}");
+    }
+}
+
+#[test]
+fn no_key_quotes_a_value_of_any_shape_that_it_refuses() {
+    let keys = "version cluster_id node_id partitions data_dir pid_file password admin_password \
+                plaintext_clients memory_limit rebuild_delay client_threads max_connections \
+                log_format listen listen.http tls tls.key client_tls join join.client members \
+                routes s3cret";
+    let too_long = "{ s3cret = 9999999999999999999999999999999999999999999 }";
+    let values = [
+        "s3cret",
+        "'s3cret'",
+        "'s3cret, expected s3cret'",
+        "\"s3cret\\nin `s3cret`\"",
+        "[['s3cret']]",
+        "[\ns3cret,\n]",
+        "{ s3cret = 1 }",
+        "{ text = { s3cret = 1 } }",
+        "{ s3cret = 1, s3cret = 2 }",
+        too_long,
+        "-7654321",
+        "7654321.5",
+    ];
+    for key in keys.split(' ') {
+        for value in values {
+            let message = load(&format!("{key} = {value}")).unwrap_err();
+            assert!(!message.contains("s3cret") && !message.contains("7654321"), "{message}");
+        }
     }
 }

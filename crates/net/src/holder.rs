@@ -3,9 +3,7 @@
 use std::{fmt, io};
 
 use braidstream_replication::NodeId;
-use rustls::client::verify_server_name;
-use rustls::pki_types::{CertificateDer, ServerName};
-use rustls::server::ParsedCertificate;
+use rustls::pki_types::CertificateDer;
 use x509_parser::extensions::GeneralName;
 
 /// The DNS name in every node's certificate. Peers check this rather than the host, which routes
@@ -30,13 +28,15 @@ pub enum Holder {
 
 impl Holder {
     pub(crate) fn of(certificate: &CertificateDer) -> io::Result<Self> {
-        if has_name(certificate, NODE_NAME) {
-            match ids_in(certificate)[..] {
+        let names = dns_names(certificate);
+        let has_name = |wanted| names.iter().any(|name| name == wanted);
+        if has_name(NODE_NAME) {
+            match Vec::from_iter(names.iter().filter_map(|name| id_in(name)))[..] {
                 [] => Ok(Self::AnyNode),
                 [id] => Ok(Self::Node(id)),
                 _ => Err(invalid("the certificate names more than one node".into())),
             }
-        } else if has_name(certificate, OBSERVER_NAME) {
+        } else if has_name(OBSERVER_NAME) {
             Ok(Self::Observer)
         } else {
             Err(invalid(format!("the certificate has the wrong name: it lacks {NODE_NAME}")))
@@ -69,23 +69,22 @@ impl fmt::Display for Holder {
     }
 }
 
-pub(crate) fn has_name(certificate: &CertificateDer, name: &str) -> bool {
-    let parsed = ParsedCertificate::try_from(certificate).ok().zip(ServerName::try_from(name).ok());
-    parsed.is_some_and(|(certificate, name)| verify_server_name(&certificate, &name).is_ok())
-}
-
-fn ids_in(certificate: &CertificateDer) -> Vec<NodeId> {
+/// As written. TLS's own matching would let a wildcard stand for every name of the cluster.
+fn dns_names(certificate: &CertificateDer) -> Vec<String> {
     let Ok((_, parsed)) = x509_parser::parse_x509_certificate(certificate) else {
         return Vec::new();
     };
     let names = parsed.subject_alternative_name().ok().flatten();
-    let id_in = |name: &GeneralName| {
-        let GeneralName::DNSName(name) = name else { return None };
-        let name = name.to_ascii_lowercase();
-        let id = name.strip_prefix("node")?.split('.').next()?.parse().ok()?;
-        (name == name_of_node(id)).then_some(id)
+    let dns_name = |name: &GeneralName| match name {
+        GeneralName::DNSName(name) => Some(name.to_ascii_lowercase()),
+        _ => None,
     };
-    names.iter().flat_map(|names| &names.value.general_names).filter_map(id_in).collect()
+    names.iter().flat_map(|names| &names.value.general_names).filter_map(dns_name).collect()
+}
+
+fn id_in(name: &str) -> Option<NodeId> {
+    let id = name.strip_prefix("node")?.split('.').next()?.parse().ok()?;
+    (name == name_of_node(id)).then_some(id)
 }
 
 fn invalid(reason: String) -> io::Error {

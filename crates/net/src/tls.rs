@@ -6,19 +6,19 @@ use std::sync::Arc;
 
 use braidstream_config::{ClientTls, NodeTls, read_text};
 use braidstream_replication::NodeId;
-use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
+use rustls::client::{WebPkiServerVerifier, verify_server_name};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
-use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::WebPkiClientVerifier;
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{
     CertificateError, ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier,
 };
 use x509_parser::certificate::X509Certificate;
 use x509_parser::time::ASN1Time;
 
-use crate::holder::{Holder, NODE_NAME, has_name};
+use crate::holder::{Holder, NODE_NAME};
 
 const CERTIFICATE: &str = "a PEM certificate";
 const KEY: &str = "a PEM private key";
@@ -67,7 +67,7 @@ impl PortTls {
         let chain = certificates(&files.cert)?;
         let unfit = blame(&files.cert, "the client port's certificate");
         let expires_at = end_of(&chain[0]).map_err(&unfit)?;
-        if !has_name(&chain[0], host) {
+        if !serves_host(&chain[0], host) {
             return Err(unfit(format!("it has the wrong name: clients expect {host}")));
         }
         let server = server_builder()
@@ -124,6 +124,21 @@ pub fn trusting(ca: &Path) -> Result<Arc<ClientConfig>, TlsError> {
 
 pub(crate) fn node_name() -> ServerName<'static> {
     ServerName::try_from(NODE_NAME).expect("a valid DNS name")
+}
+
+/// As clients judge it, so a wildcard counts.
+fn serves_host(certificate: &CertificateDer, host: &str) -> bool {
+    let parsed = ParsedCertificate::try_from(certificate).ok().zip(ServerName::try_from(host).ok());
+    parsed.is_some_and(|(certificate, host)| verify_server_name(&certificate, &host).is_ok())
+}
+
+/// The parser's own message may quote the file, and with it a private key.
+fn explain_pem(error: pem::Error) -> &'static str {
+    match error {
+        pem::Error::NoItemsFound => "it has no BEGIN PRIVATE KEY line",
+        pem::Error::Base64Decode(_) => "the text between BEGIN and END is damaged",
+        _ => "it is cut short, or BEGIN and END are not on lines of their own",
+    }
 }
 
 fn explain(error: rustls::Error, ca: &Path) -> String {
@@ -199,7 +214,7 @@ fn roots(path: &Path, authorities: &[CertificateDer]) -> Result<Arc<RootCertStor
 pub fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, TlsError> {
     let text = read_text(path).map_err(blame(path, CERTIFICATE))?;
     let chain: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(text.as_bytes()).collect();
-    let chain = chain.map_err(blame(path, CERTIFICATE))?;
+    let chain = chain.map_err(explain_pem).map_err(blame(path, CERTIFICATE))?;
     if chain.is_empty() {
         return Err(blame(path, CERTIFICATE)("it has no BEGIN CERTIFICATE line"));
     }
@@ -208,5 +223,5 @@ pub fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, TlsErro
 
 pub fn private_key(path: &Path) -> Result<PrivateKeyDer<'static>, TlsError> {
     let text = read_text(path).map_err(blame(path, KEY))?;
-    PrivateKeyDer::from_pem_slice(text.as_bytes()).map_err(blame(path, KEY))
+    PrivateKeyDer::from_pem_slice(text.as_bytes()).map_err(explain_pem).map_err(blame(path, KEY))
 }

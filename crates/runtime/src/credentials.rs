@@ -6,8 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use std::{fs, io};
 
-use anyhow::anyhow;
-use braidstream_config::{Config, Error};
+use braidstream_config::Config;
 use braidstream_net::{ClientAccess, ClientCredentials, Holder, PortTls, TlsError, Transport};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -28,8 +27,8 @@ struct Reloader {
     path: PathBuf,
     /// The running config, with the passwords and file names of the last good file.
     config: Config,
-    /// What the config, the `[tls]` files and the `[client_tls]` files held when last taken up.
-    loaded: [Option<Contents>; 3],
+    /// What the `[tls]` files and the `[client_tls]` files held when last taken up.
+    loaded: [Option<Contents>; 2],
 }
 
 type Contents = Vec<Option<Vec<u8>>>;
@@ -71,14 +70,13 @@ impl Credentials {
 
 impl Reloader {
     fn reload(mut self) -> Self {
-        let passwords = self.if_changed(0, vec![self.path.clone()], Self::reload_config);
+        let mut failures = self.reload_config().unwrap_or_else(|error| vec![error.to_string()]);
         let files = self.config.tls.iter().flat_map(|tls| [&tls.ca, &tls.cert, &tls.key]);
-        let nodes = self.if_changed(1, files.cloned().collect(), Self::reload_node_tls);
+        let nodes = self.if_changed(0, files.cloned().collect(), Self::reload_node_tls);
         let files = self.config.client_tls.iter().flat_map(|tls| [&tls.cert, &tls.key]);
-        let clients = self.if_changed(2, files.cloned().collect(), Self::reload_client_tls);
+        let clients = self.if_changed(1, files.cloned().collect(), Self::reload_client_tls);
+        failures.extend([nodes, clients].into_iter().filter_map(|it| Some(it.err()?.to_string())));
 
-        let failures = [passwords, nodes, clients].into_iter().filter_map(Result::err);
-        let failures: Vec<_> = failures.map(|error| error.to_string()).collect();
         let reported = &self.credentials.failures;
         let known =
             std::mem::replace(&mut *reported.lock().expect("a panic aborts"), failures.clone());
@@ -92,59 +90,94 @@ impl Reloader {
         &mut self,
         part: usize,
         files: Vec<PathBuf>,
-        take_up: fn(&mut Self) -> anyhow::Result<()>,
-    ) -> anyhow::Result<()> {
-        // A pipe gives its contents only once.
-        if files.iter().any(|file| file.metadata().is_ok_and(|it| it.file_type().is_fifo())) {
+        take_up: fn(&Self) -> Result<(), TlsError>,
+    ) -> Result<(), TlsError> {
+        if files.iter().any(|file| is_pipe(file)) {
             return Ok(());
         }
         let contents = Some(files.iter().map(|file| fs::read(file).ok()).collect());
         if contents != self.loaded[part] {
             take_up(self)?;
             if std::mem::replace(&mut self.loaded[part], contents).is_some() {
-                tracing::info!(?files, "reloaded passwords or certificates");
+                tracing::info!(?files, "reloaded {}", ["[tls]", "[client_tls]"][part]);
             }
         }
         Ok(())
     }
 
-    /// The other keys, and whether a port has TLS at all, wait for a restart.
-    fn reload_config(&mut self) -> anyhow::Result<()> {
-        let new = Config::load(&self.path).map_err(|error| match error {
-            // The parser quotes the file, and applications can read the status.
-            Error::Malformed { path, .. } => {
-                anyhow!("{} is malformed; `node --check` says where", path.display())
-            }
-            error => error.into(),
-        })?;
-        let old = &self.config;
-        let config = Config {
-            password: new.password,
-            admin_password: new.admin_password,
-            tls: old.tls.clone().map(|files| new.tls.unwrap_or(files)),
-            client_tls: old.client_tls.clone().map(|files| new.client_tls.unwrap_or(files)),
-            ..old.clone()
-        };
-        // The ports that are open now must not lose their password.
+    /// Takes up passwords and file names, and returns the changes to access that it held back.
+    fn reload_config(&mut self) -> anyhow::Result<Vec<String>> {
+        if is_pipe(&self.path) {
+            return Ok(Vec::new());
+        }
+        let (config, held_back) = merge(&self.config, Config::load(&self.path)?);
         config.check()?;
         self.credentials.access.change(|clients| {
             clients.password = config.password.clone();
             clients.admin_password = config.admin_password.clone();
         });
+        for (key, old, new) in [
+            ("password", &self.config.password, &config.password),
+            ("admin_password", &self.config.admin_password, &config.admin_password),
+        ] {
+            if old != new {
+                tracing::info!(
+                    accepted = new.as_ref().map_or(0, |it| it.0.len()),
+                    "reloaded `{key}`"
+                );
+            }
+        }
         self.config = config;
-        Ok(())
+        Ok(held_back.iter().map(|change| format!("{change} takes a restart")).collect())
     }
 
-    fn reload_node_tls(&mut self) -> anyhow::Result<()> {
+    fn reload_node_tls(&self) -> Result<(), TlsError> {
         let Some(files) = &self.config.tls else { return Ok(()) };
-        Ok(self.credentials.transport.reload_from(files)?)
+        self.credentials.transport.reload_from(files)
     }
 
-    fn reload_client_tls(&mut self) -> anyhow::Result<()> {
+    fn reload_client_tls(&self) -> Result<(), TlsError> {
         let tls = port_tls(&self.config)?;
         self.credentials.access.change(|clients| clients.tls = tls);
         Ok(())
     }
+}
+
+/// The running config with what it may take from `new`, and the changes to access that it may not.
+/// Saving a file must not open a node to everyone, and an open port cannot start or stop using TLS.
+fn merge(running: &Config, new: Config) -> (Config, Vec<String>) {
+    let (mut config, mut held_back) = (running.clone(), Vec::new());
+    match new.password {
+        None if config.password.is_some() => held_back.push("removing `password`".into()),
+        password => config.password = password,
+    }
+    // Beside a `password`, having none lets nobody change the cluster. Alone, it lets everybody.
+    match new.admin_password {
+        None if config.admin_password.is_some() && config.password.is_none() => {
+            held_back.push("removing `admin_password`".into());
+        }
+        password => config.admin_password = password,
+    }
+    held_back.extend(replace_files("[tls]", &mut config.tls, new.tls));
+    held_back.extend(replace_files("[client_tls]", &mut config.client_tls, new.client_tls));
+    (config, held_back)
+}
+
+/// Returns the change instead, if it turns TLS on or off.
+fn replace_files<T>(table: &str, running: &mut Option<T>, new: Option<T>) -> Option<String> {
+    match (running.is_some(), new.is_some()) {
+        (false, true) => Some(format!("adding {table}")),
+        (true, false) => Some(format!("removing {table}")),
+        _ => {
+            *running = new;
+            None
+        }
+    }
+}
+
+/// A pipe gives its contents only once.
+fn is_pipe(file: &Path) -> bool {
+    file.metadata().is_ok_and(|it| it.file_type().is_fifo())
 }
 
 fn port_tls(config: &Config) -> Result<Option<PortTls>, TlsError> {

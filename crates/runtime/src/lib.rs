@@ -85,7 +85,7 @@ async fn serve<A: Application, P: ClientPort>(
     let (outbox, poller) = Poller::new()?;
     let (command_sender, commands) = mpsc::channel(MAX_QUEUED_COMMANDS);
     // This waits for the disk, and a client that was let in meanwhile would get no answer.
-    let control = Control::start(&config, transport.clone()).await?;
+    let control = Control::start(&config, A::NAME, transport.clone()).await?;
     let (settings, timing) = (settings::<A::Table>(&config), Arc::new(Timing::new()));
     let shards: Vec<_> = (0..settings.shards).map(|_| ShardQueue::new(timing.clone())).collect();
     let gateway = Arc::new(NodeGateway {
@@ -110,7 +110,7 @@ async fn serve<A: Application, P: ClientPort>(
         table_threads.push(TableThreads::start(shard, surroundings, memory.clone(), settings)?);
     }
     let admin = Arc::new(Admin {
-        blank_status: NodeStatus::new(&config),
+        blank_status: NodeStatus::new(&config, A::NAME),
         credentials,
         outbox: outbox.clone(),
         control: control.clone(),

@@ -10,7 +10,7 @@ use braidstream_config::{Config, DEFAULT_MAX_CONNECTIONS};
 use braidstream_node::Application;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::{ClientPort, Credentials, PortContext, logging};
+use crate::{ClientPort, Credentials, PortContext, logging, owner};
 
 /// Files and sockets other than clients' connections.
 const OWN_FILES: u64 = 1024;
@@ -47,6 +47,7 @@ impl NodeArgs {
         logging::subscribe(&self.log, config.log_format)?;
         let _pid_file = config.pid_file.as_deref().map(claim_pid_file).transpose()?;
         config.max_connections = make_room_for_connections(config.max_connections)?;
+        owner::check(&config.data_dir, A::NAME)?;
         let application = open_application(&config)?;
         crate::run(&self.config, config, application, open_port)
     }

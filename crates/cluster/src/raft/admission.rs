@@ -33,6 +33,7 @@ pub struct Admission {
     /// Cancelled when a peer says that this process's node has been removed.
     pub removed: CancellationToken,
     config: Arc<Config>,
+    application: &'static str,
     transport: Transport,
     run: RunId,
     store: Store,
@@ -57,6 +58,7 @@ enum Occupant {
 impl Admission {
     pub fn new(
         config: Arc<Config>,
+        application: &'static str,
         transport: Transport,
         run: RunId,
         (store, feed, route): (Store, Feed, Arc<Route>),
@@ -66,6 +68,7 @@ impl Admission {
             superseded: CancellationToken::new(),
             removed: CancellationToken::new(),
             config,
+            application,
             transport,
             run,
             store,
@@ -131,6 +134,7 @@ impl Admission {
         let own = Introduction {
             node,
             run,
+            application: self.application.into(),
             incarnation: self.feed.latest().map.incarnation_of(node, run).unwrap_or(0),
             address: self.config.me().control.to_string(),
             founders: self.founders().collect(),
@@ -169,8 +173,12 @@ impl Admission {
         map.incarnation_of(self.config.node_id, self.run).is_some() && map.version() < map_version
     }
 
-    /// A cluster's configs list the same founders, give or take a few that have moved.
     fn check_deployment(&self, peer: &Introduction) -> Result<(), Denial> {
+        if peer.application != self.application {
+            let (theirs, own) = (peer.application.clone(), self.application.into());
+            return Err(Denial::OtherApplication { theirs, own });
+        }
+        // A cluster's configs list the same founders, give or take a few that have moved.
         if !self.founders().any(|address| peer.founders.contains(&address)) {
             return Err(Denial::OtherDeployment);
         }

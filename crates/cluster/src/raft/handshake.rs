@@ -19,7 +19,7 @@ use crate::raft::guard::RunId;
 use crate::raft::types::FoundingId;
 
 const MAGIC: [u8; 8] = *b"BRAIDCTL";
-const WIRE_VERSION: u32 = 2;
+const WIRE_VERSION: u32 = 3;
 /// Room for the addresses of a thousand founders.
 const MAX_INTRODUCTION_BYTES: usize = 256 << 10;
 
@@ -28,6 +28,8 @@ const MAX_INTRODUCTION_BYTES: usize = 256 << 10;
 pub struct Introduction {
     pub node: NodeId,
     pub run: RunId,
+    /// The name of the state machine that it runs.
+    pub application: String,
     /// 0 until it has registered.
     pub incarnation: Incarnation,
     pub address: String,
@@ -41,6 +43,11 @@ pub struct Introduction {
 /// Why a process may not speak for the node that it names (N2).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Denial {
+    #[error(
+        "it runs the application {theirs:?}, and this node runs {own:?}; start the cluster's own \
+         program on the wrong one, with an empty `data_dir`"
+    )]
+    OtherApplication { theirs: String, own: String },
     #[error("their configs share no founder's address, so one is a copy of the other's cluster")]
     OtherDeployment,
     #[error("their clusters were founded separately; empty the `data_dir`s of the unwanted one")]

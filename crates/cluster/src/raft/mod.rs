@@ -65,8 +65,13 @@ pub struct RaftStatus {
 impl Control {
     /// Opens `<data>/raft/` and the control port, and starts on the current runtime. It does not
     /// wait for other nodes. The caller must already hold the lock on the data folder.
-    pub async fn start(config: &Config, transport: Transport) -> Result<Self, Error> {
-        Ok(Self { node: Node::start(config, transport).await? })
+    /// Only nodes that name the same `application` admit each other.
+    pub async fn start(
+        config: &Config,
+        application: &'static str,
+        transport: Transport,
+    ) -> Result<Self, Error> {
+        Ok(Self { node: Node::start(config, application, transport).await? })
     }
 
     /// Waits until Raft has given this process its incarnation (F2), and the map shows it. A node

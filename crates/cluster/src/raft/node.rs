@@ -54,14 +54,18 @@ pub struct Node {
 }
 
 impl Node {
-    pub async fn start(config: &Config, transport: Transport) -> Result<Arc<Self>, Error> {
+    pub async fn start(
+        config: &Config,
+        application: &'static str,
+        transport: Transport,
+    ) -> Result<Arc<Self>, Error> {
         let listener = braidstream_net::listen(config.control_listen());
         let listener = listener.map_err(|cause| Error::Port(cause.to_string()))?;
         let (folder, blank) = (config.data_dir.join("raft"), Stored::blank(config));
         let opened = tokio::task::spawn_blocking(move || Store::open(&folder, blank)).await;
         let (store, writer) = opened.map_err(Error::raft)??;
 
-        let node = Arc::new(Self::new(config, store, transport.clone()));
+        let node = Arc::new(Self::new(config, application, store, transport.clone()));
         for (id, voter) in node.store.state().membership().nodes() {
             node.peers.suggest_address(*id, &voter.addr);
         }
@@ -78,12 +82,12 @@ impl Node {
         Ok(node)
     }
 
-    fn new(config: &Config, store: Store, transport: Transport) -> Self {
+    fn new(config: &Config, application: &'static str, store: Store, transport: Transport) -> Self {
         let (config, stopped) = (Arc::new(config.clone()), CancellationToken::new());
         let rebuild_delay = config.rebuild_delay.as_millis().try_into().unwrap_or(u64::MAX);
         let (run, feed, route) = (rand::random(), Feed::default(), Arc::<Route>::default());
         let view = (store.clone(), feed.clone(), route.clone());
-        let admission = Arc::new(Admission::new(config.clone(), transport, run, view));
+        let admission = Arc::new(Admission::new(config.clone(), application, transport, run, view));
         Self {
             id: config.node_id,
             run,

@@ -17,6 +17,8 @@ pub struct NodeStatus {
     pub state: NodeState,
     pub cluster_id: String,
     pub cluster_partitions: u32,
+    /// The name of the state machine that it runs.
+    pub application: String,
     /// The program's version.
     pub version: String,
     /// The node's own addresses and rack.
@@ -173,12 +175,13 @@ pub enum Role {
 
 impl NodeStatus {
     /// A loading node, with everything that its config says.
-    pub fn new(config: &Config) -> Self {
+    pub fn new(config: &Config, application: &str) -> Self {
         let founders = config.members.iter().map(|member| (member.id, member.client.to_string()));
         Self {
             id: config.node_id,
             cluster_id: config.cluster_id.to_string(),
             cluster_partitions: config.partitions,
+            application: application.into(),
             version: env!("CARGO_PKG_VERSION").into(),
             member: Some(config.me().clone()),
             founders: founders.collect(),

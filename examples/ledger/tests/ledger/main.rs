@@ -6,3 +6,4 @@ mod load;
 mod memory;
 mod port;
 mod site;
+mod strangers;

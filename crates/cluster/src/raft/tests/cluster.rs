@@ -107,8 +107,11 @@ impl Cluster {
 
     pub fn try_start(&mut self, id: NodeId) -> Result<(), Error> {
         let runtime = runtime();
-        let control =
-            runtime.block_on(Control::start(&self.configs[id as usize], Default::default()))?;
+        let control = runtime.block_on(Control::start(
+            &self.configs[id as usize],
+            "test",
+            Default::default(),
+        ))?;
         let (ticked, others) = (control.clone(), self.configs.len() as NodeId);
         runtime.spawn(async move {
             loop {
