@@ -80,7 +80,8 @@ That won back only part of the loss. Old and new took turns, under 150,000 on-sa
 | The same: runs with `AMBIGUOUS` replies | none | two, with 2 and 3 |
 
 So a starved machine is worse off, and we have not confirmed why. Lag halves the limit, which takes 4 down to 1
-where it took 16 down to 4. Halving only the upper limit is the next thing to try.
+where it took 16 down to 4. So the lower limit is gone: a node moves 16 at a time, and only lag reduces that.
+The first table is the price. It has not been measured again since.
 
 ## Old against new
 

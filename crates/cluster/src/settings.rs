@@ -38,8 +38,6 @@ pub struct Settings {
     pub proposal_timeout: Millis,
     /// The most copies that one node sends, or receives, at a time.
     pub moves_per_node: usize,
-    /// The same while few moves are left. They end soon anyway, and so disturb clients less.
-    pub gentle_moves_per_node: usize,
     /// The most partitions that one node hands over at a time.
     pub handovers_per_node: usize,
     /// The most that a node which was slow gets back at a time.
@@ -68,7 +66,6 @@ impl Default for Settings {
             batch_interval: 20,
             proposal_timeout: 250,
             moves_per_node: 16,
-            gentle_moves_per_node: 4,
             handovers_per_node: 32,
             returns_per_node: 4,
             lag_step: 100,

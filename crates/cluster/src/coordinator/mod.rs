@@ -247,11 +247,9 @@ impl Coordinator {
 fn throttle<'a, 'b>(
     view: &'a View,
     timers: &[Timers],
-    busy: impl Iterator<Item = &'b PartitionId> + Clone,
+    busy: impl Iterator<Item = &'b PartitionId>,
 ) -> Throttle<'a> {
-    let has_move =
-        |&&id: &&PartitionId| view.map.partition(id).is_some_and(|it| it.movement.is_some());
-    let mut limits = Throttle::new(view, busy.clone().filter(has_move).count());
+    let mut limits = Throttle::new(view);
     for &id in busy {
         if let Some(partition) = view.map.partition(id) {
             limits

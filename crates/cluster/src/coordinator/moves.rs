@@ -9,10 +9,6 @@ use super::view::View;
 use crate::partition::{is_majority, same_nodes};
 use crate::{Partition, Settings, Step};
 
-/// A node may run one move at a time for every ten that it has left, so that a long rebalance goes
-/// fast and a short one disturbs clients little.
-const MOVES_LEFT_PER_SLOT: usize = 10;
-
 impl Reconciler<'_> {
     pub(super) fn advance_move(&self, active: NodeId, in_step: &[NodeId]) -> Decision {
         let Reconciler { view, partition, .. } = *self;
@@ -94,11 +90,9 @@ enum Work {
 }
 
 impl<'a> Throttle<'a> {
-    pub fn new(view: &'a View, moves_left: usize) -> Self {
-        let Settings { moves_per_node, gentle_moves_per_node, lag_step, .. } = view.settings;
-        let wanted = moves_left / (MOVES_LEFT_PER_SLOT * view.nodes.len().max(1));
+    pub fn new(view: &'a View) -> Self {
+        let Settings { moves_per_node, lag_step, .. } = view.settings;
         let halvings = view.max_lag() / lag_step.max(1);
-        let moves_per_node = wanted.max(gentle_moves_per_node).min(moves_per_node);
         let moves_per_node = (moves_per_node >> halvings.min(31)).max(1);
         Self { view, moves_per_node, taken: BTreeMap::new() }
     }

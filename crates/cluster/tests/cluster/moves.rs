@@ -1,6 +1,6 @@
 //! Moves, their cancellation, and rebuilding.
 
-use braidstream_cluster::{MemberState, Placement, Rebalance, Settings};
+use braidstream_cluster::{MemberState, Placement, Rebalance};
 
 use crate::model::{TICK, World, info};
 
@@ -52,33 +52,28 @@ fn a_handover_waits_for_no_timer() {
 
 #[test]
 fn three_hundred_moves_take_few_map_changes() {
-    let usual = Settings::default().gentle_moves_per_node;
-    for (gentle_moves_per_node, millis, changes) in [(16, 500, 30), (usual, 1000, 60)] {
-        let mut world =
-            World::running_with(8, 1024, Settings { gentle_moves_per_node, ..Settings::default() });
-        world.rebalance(Rebalance::Shuffle(300));
-        assert!(world.settle() <= millis);
-        assert!(world.applied.len() <= changes, "{} changes", world.applied.len());
-        assert!((0..8).all(|node| world.actives_on(node) == 128));
-    }
+    let mut world = World::running(8, 1024);
+    world.rebalance(Rebalance::Shuffle(300));
+    assert!(world.settle() <= 500);
+    assert!(world.applied.len() <= 30, "{} changes", world.applied.len());
+    assert!((0..8).all(|node| world.actives_on(node) == 128));
 }
 
 #[test]
-fn more_moves_run_at_once_in_a_large_rebalance() {
-    for (moves, limit) in [(300, 4), (2_000, 16)] {
+fn a_node_takes_16_copies_at_once_however_many_are_left() {
+    for moves in [300, 2_000] {
         let mut world = World::running(8, 2048);
         world.stalled.extend(0..8);
         world.rebalance(Rebalance::Shuffle(moves));
         world.run(100);
-        assert_eq!(most_learners_on_a_node(&world), limit);
+        assert_eq!(most_learners_on_a_node(&world), 16);
     }
 }
 
 #[test]
 fn fewer_moves_run_at_once_when_lag_is_high() {
     for (lag_ms, limit) in [(0, 16), (250, 4), (60_000, 1)] {
-        let settings = Settings { gentle_moves_per_node: 16, ..Settings::default() };
-        let mut world = World::running_with(8, 512, settings);
+        let mut world = World::running(8, 512);
         world.lag_ms = lag_ms;
         world.stalled.extend(0..8);
         world.run(110);
