@@ -51,6 +51,8 @@ cores are the cause, and tried no other pace. The folders are larger at first be
   is large. Nobody reads a table that is loading, so a delta is absorbed in place.
 - **Growth is not waste.** Merging when the deltas outweigh the image would rewrite a growing table for nothing. A
   snapshot says how large it would be whole, and waste is measured from that.
+- **Stranded images.** With only a bound on all the waste, one small idle image could keep a dead file for ever. It is moved
+  once that frees three times what it writes.
 - **A log that compresses well** could hold gigabytes in one segment. A segment now also ends by its uncompressed size.
 
 ## A copy that is receiving a snapshot

@@ -14,9 +14,12 @@ use crate::{Options, Wanted};
 const MAX_LAYERS: usize = 64;
 /// Finding a layer takes about as long as loading this many more blocks.
 const LAYER_COST_BLOCKS: u64 = 2;
+/// Layers that keep this many times their size alive are cheap to move for what that frees.
+const STRANDED_RATIO: u64 = 4;
 
 /// The partitions that `has_changed`, and those that waste too much. They go in file order, so
-/// that old files are freed as the round proceeds.
+/// that old files are freed as the round proceeds. Idle ones that were stranded in dead files go
+/// last and together, or the busy ones beside them would soon strand them again.
 pub(crate) fn plan_round(
     manifest: &Manifest,
     files: &BTreeMap<u64, u64>,
@@ -24,17 +27,24 @@ pub(crate) fn plan_round(
     has_changed: impl Fn(usize) -> bool,
 ) -> Vec<Wanted> {
     let slots = &manifest.slots;
-    let waste = waste_by_partition(manifest, files);
+    let taken = space_by_partition(manifest, files);
+    let waste = |index: usize| taken[index].saturating_sub(slots[index].whole_bytes);
+    let is_stranded = |index: usize| {
+        let own: u64 = slots[index].layers.iter().map(|layer| layer.raw_bytes).sum();
+        !has_changed(index) && taken[index] > STRANDED_RATIO * own
+    };
     let tolerated = manifest.whole_bytes() / 2 + options.checkpoint_file_bytes;
-    let mut excess = waste.iter().sum::<u64>().saturating_sub(tolerated);
+    let mut excess = (0..slots.len()).map(waste).sum::<u64>().saturating_sub(tolerated);
     let mut order: Vec<_> = (0..slots.len()).collect();
-    order.sort_by_key(|&index| slots[index].layers.first().map(|layer| layer.file));
+    order.sort_by_cached_key(|&index| {
+        (is_stranded(index), slots[index].layers.first().map(|layer| layer.file))
+    });
     let wanted = order.into_iter().filter_map(|index| {
         let slot = &slots[index];
-        let frees_space = excess > 0 && waste[index] > slot.whole_bytes / 4;
-        let is_merged = frees_space || is_slow_to_load(slot, index, options);
+        let frees_space = excess > 0 && waste(index) > slot.whole_bytes / 4;
+        let is_merged = frees_space || is_stranded(index) || is_slow_to_load(slot, index, options);
         if is_merged {
-            excess = excess.saturating_sub(waste[index]);
+            excess = excess.saturating_sub(waste(index));
         }
         let is_whole = is_merged || slot.layers.is_empty();
         (is_merged || has_changed(index))
@@ -43,20 +53,20 @@ pub(crate) fn plan_round(
     wanted.collect()
 }
 
-/// What each partition takes beyond a whole image. A file's dead space is shared out among the
-/// layers that keep it alive. Layers count as uncompressed, which is what loading them costs.
-fn waste_by_partition(manifest: &Manifest, files: &BTreeMap<u64, u64>) -> Vec<u64> {
+/// What each partition takes on disk. A file's dead space is shared out among the layers that
+/// keep it alive. Layers count as uncompressed, which is what loading them costs.
+fn space_by_partition(manifest: &Manifest, files: &BTreeMap<u64, u64>) -> Vec<u64> {
     let mut live_bytes = BTreeMap::<u64, u64>::new();
     for layer in manifest.layers() {
         *live_bytes.entry(layer.file).or_default() += layer.length;
     }
-    let waste = |slot: &Slot| {
+    let space = |slot: &Slot| {
         let taken = slot.layers.iter().map(|layer| {
             layer.raw_bytes as f64 * files[&layer.file] as f64 / live_bytes[&layer.file] as f64
         });
-        (taken.sum::<f64>() as u64).saturating_sub(slot.whole_bytes)
+        taken.sum::<f64>() as u64
     };
-    manifest.slots.iter().map(waste).collect()
+    manifest.slots.iter().map(space).collect()
 }
 
 /// One thread loads all of a partition's layers. The limits differ from one partition to the next,

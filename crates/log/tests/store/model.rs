@@ -107,6 +107,8 @@ pub struct Model {
     /// Of those.
     pub deltas_supplied: [usize; PARTITIONS],
     pub busy: Option<PartitionId>,
+    /// A table may give a whole image although a delta would do.
+    pub gives_deltas: bool,
 }
 
 pub fn load_tiny(disk: &FakeDisk, seed: u64, threads: usize) -> Result<Loaded<Digest>, Error> {
@@ -126,6 +128,7 @@ impl Model {
             images_supplied: Default::default(),
             deltas_supplied: Default::default(),
             busy: None,
+            gives_deltas: true,
         }
     }
 
@@ -182,7 +185,8 @@ impl Model {
         } else if *state == Digest::default() {
             Offer::NoCopy
         } else {
-            let imaged = std::mem::replace(&mut state.imaged, state.hash) * u64::from(!is_whole);
+            let is_delta = self.gives_deltas && !is_whole;
+            let imaged = std::mem::replace(&mut state.imaged, state.hash) * u64::from(is_delta);
             let parts_missing =
                 if imaged == 0 { partition.into() } else { u64::from(partition % 2) };
             self.deltas_supplied[usize::from(partition)] += usize::from(imaged != 0);

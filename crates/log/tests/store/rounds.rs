@@ -63,11 +63,25 @@ fn an_idle_partition_is_written_once_and_does_not_pin_the_log() {
 #[test]
 fn a_small_idle_image_is_moved_out_of_a_dead_file() {
     let mut model = Model::new(1);
+    model.gives_deltas = false;
     model.change(0);
     change_until_rounds_done(&mut model, &[4], 1);
     assert!(model.files().contains(&FileName::Checkpoint(0)));
-    // The file is dead only once the deltas on the other image in it have been merged.
-    change_until_rounds_done(&mut model, &[4], 10);
+    change_until_rounds_done(&mut model, &[4], 5);
+    assert!(!model.files().contains(&FileName::Checkpoint(0)));
+    assert_eq!(model.images_supplied[0], 2);
+}
+
+#[test]
+fn a_small_idle_image_stays_until_a_merge_leaves_its_file_dead() {
+    let mut model = Model::new(1);
+    model.change(0);
+    while model.images_supplied[4] - model.deltas_supplied[4] < 2 {
+        assert!(model.images_supplied[0] <= 1 && model.stats().checkpoints_done < 6);
+        model.change(4);
+    }
+    let merged_in = model.stats().checkpoints_done;
+    change_until_rounds_done(&mut model, &[4], merged_in + 2);
     assert!(!model.files().contains(&FileName::Checkpoint(0)));
     assert_eq!(model.images_supplied[0], 2);
 }
