@@ -91,7 +91,7 @@ fn a_slow_replica_of_a_hot_partition_catches_up() {
 
 #[test]
 fn a_hot_partition_is_moved_to_a_slow_node() {
-    move_a_copy(64 * MIB, 50);
+    move_a_copy(100 * MIB, 50);
 }
 
 #[test]
