@@ -66,10 +66,11 @@ acknowledgements. We have not found where the refilled node's other 60 MB go.
 
 With the default 4,096 partitions, a checkpoint took 4 KiB for each.
 
-## An open failure
+## A check that was wrong
 
-The ledger's fault test was split over four clusters, which made its workload weaker: an older or lost log, and a wiped
-disk, no longer follow a trim. Commit `c0dd973` put the trims back. It passed once, and then failed in two tests: after the
-victim had been restarted, its checkpoints were not between 1 byte and 2 MB when its log shrank ("it wrote images"). No
-answer was wrong. We do not know whether the node or the test's sign of a trim is at fault. Those steps are withdrawn until
-that is found, so the test is still the weaker one.
+The ledger's fault test asked that a node's checkpoints be under 2 MB after a trim, as a sign that they held no tables. It
+failed now and then ("it wrote images"), and some trims were withdrawn for that (`888887f`). The node was right: a checkpoint
+holds the records that are not yet committed, and two of the test's 1 MB fillers could be in flight.
+
+The trims are back. The test now loads the checkpoints, and allows no byte of a snapshot or of a committed record. It fails
+if the ledger sets `IS_DURABLE` to false.

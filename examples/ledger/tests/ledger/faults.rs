@@ -7,10 +7,10 @@ use std::process::Command;
 use std::time::Instant;
 
 use braidstream_local::Process;
-use braidstream_runtime::admin::Usage;
 use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
 use rustix::termios::{Winsize, tcsetwinsize};
 
+use crate::checkpoints::assert_no_contents;
 use crate::client::number;
 use crate::load::{Load, text};
 use crate::site::{PATIENCE, Site, braidstream, succeed};
@@ -29,6 +29,7 @@ fn it_survives_kills_and_a_wiped_disk() {
         site.cluster.start_stopped().unwrap();
     });
     load.during(site, "a wiped disk", |site| {
+        fill_until_trimmed(site);
         restart(site, || fs::remove_dir_all(&data).unwrap());
     });
     load.during(site, "a kill after catching up", |site| assert!(!restart(site, || ())));
@@ -40,6 +41,10 @@ fn it_survives_an_older_or_lost_state_beside_a_good_log() {
     let (mut load, state) = (Load::new(site, CLERKS), site.state_dir(VICTIM));
     let backup = site.folder.path().join("backup");
     load.during(site, "a backup", |site| assert!(!restart(site, || copy(&state, &backup))));
+    load.during(site, "a kill of all nodes", |site| {
+        site.cluster.kill_all().unwrap();
+        site.cluster.start_stopped().unwrap();
+    });
     load.during(site, "an older state that the log still covers", |site| {
         assert!(!restart(site, || copy(&backup, &state)));
     });
@@ -53,6 +58,10 @@ fn it_survives_an_older_or_lost_state_beside_a_good_log() {
 fn it_restarts_from_a_trimmed_log_with_its_state_or_without() {
     let site = &mut Site::start(3, 16);
     let (mut load, state) = (Load::new(site, CLERKS), site.state_dir(VICTIM));
+    load.during(site, "a repair", |site| {
+        fill_until_trimmed(site);
+        assert!(restart(site, || fs::remove_dir_all(&state).unwrap()));
+    });
     load.during(site, "a kill after a trim", |site| {
         fill_until_trimmed(site);
         assert!(!restart(site, || ()));
@@ -75,8 +84,12 @@ fn it_survives_an_older_or_lost_log_beside_a_good_state() {
         tamper();
         copy(&aside, &state);
     };
-    load.during(site, "a backup", |site| assert!(!restart(site, || copy(&data, &backup))));
+    load.during(site, "a backup of a trimmed log", |site| {
+        fill_until_trimmed(site);
+        assert!(!restart(site, || copy(&data, &backup)));
+    });
     load.during(site, "an older log", |site| {
+        fill_until_trimmed(site);
         assert!(restart(site, || keeping_the_state(&|| copy(&backup, &data))));
     });
     load.during(site, "a lost log", |site| {
@@ -160,9 +173,9 @@ fn fill_until_trimmed(site: &Site) {
     let mut longest = 0;
     for book in (0..16).cycle().map(|index| format!("bulk{index}")) {
         client.insist(&[b"FILE", book.as_bytes(), b"filler", &text(0, 1_000_000)]).unwrap();
-        let Usage { log_bytes, checkpoint_bytes, .. } = site.node_status(VICTIM).usage;
+        let log_bytes = site.node_status(VICTIM).usage.log_bytes;
         if log_bytes < longest {
-            return assert!((1..2_000_000).contains(&checkpoint_bytes), "it wrote images");
+            return assert_no_contents(&site.cluster.data_dir(VICTIM));
         }
         longest = log_bytes;
         assert!(Instant::now() < deadline, "the log is never trimmed");

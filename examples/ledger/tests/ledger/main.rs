@@ -1,5 +1,6 @@
 //! The ledger as real processes, managed by the `braidstream` program.
 
+mod checkpoints;
 mod client;
 mod faults;
 mod load;
