@@ -222,8 +222,9 @@ impl Cluster {
         }
     }
 
+    /// SIGSTOP. Returns once the node does nothing more.
     pub fn pause(&mut self, id: u32) -> Result<()> {
-        Ok(self.process(id)?.signal(Signal::STOP)?)
+        Ok(self.process(id)?.pause()?)
     }
 
     pub fn resume(&mut self, id: u32) -> Result<()> {

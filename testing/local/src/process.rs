@@ -6,8 +6,12 @@ use std::process::{Child, Command, ExitStatus};
 use std::sync::LazyLock;
 use std::sync::mpsc::{SyncSender, sync_channel};
 
+use rustix::io::retry_on_intr;
 pub use rustix::process::Signal;
-use rustix::process::{Pid, getpid, getppid, kill_process, set_parent_process_death_signal};
+use rustix::process::{
+    Pid, WaitId, WaitIdOptions, getpid, getppid, kill_process, set_parent_process_death_signal,
+    waitid,
+};
 
 type Job = (Command, SyncSender<io::Result<Child>>);
 
@@ -52,6 +56,17 @@ impl Process {
     pub fn signal(&mut self, signal: Signal) -> io::Result<()> {
         if self.try_wait()?.is_none() {
             kill_process(Pid::from_child(&self.child), signal)?;
+        }
+        Ok(())
+    }
+
+    /// Returns once every thread has stopped. On a busy machine they run on well after the signal.
+    pub fn pause(&mut self) -> io::Result<()> {
+        if self.try_wait()?.is_none() {
+            let pid = Pid::from_child(&self.child);
+            kill_process(pid, Signal::STOP)?;
+            let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            retry_on_intr(|| waitid(WaitId::Pid(pid), options))?;
         }
         Ok(())
     }

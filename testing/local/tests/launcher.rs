@@ -40,9 +40,11 @@ fn nodes_pause_resume_die_and_restart() {
     // The thread that starts the nodes may end before they do.
     std::thread::scope(|scope| scope.spawn(|| cluster.start_stopped().unwrap()).join().unwrap());
     let pid = cluster.pid(1).unwrap();
-    cluster.pause(1).unwrap();
-    eventually(|| state(pid) == Some('T'));
-    cluster.resume(1).unwrap();
+    for _ in 0..1_000 {
+        cluster.pause(1).unwrap();
+        assert_eq!(state(pid), Some('T'));
+        cluster.resume(1).unwrap();
+    }
     eventually(|| state(pid) == Some('S'));
     cluster.kill(1).unwrap();
     assert_eq!(state(pid), None);
