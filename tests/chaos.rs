@@ -1,14 +1,12 @@
 //! Short runs of `braidstream chaos`, small enough for two cores.
 
 use std::process::Command;
-use std::sync::Mutex;
 
-/// The runs bound the time of an answer, so they do not compete with each other for the machine.
-static TURN: Mutex<()> = Mutex::new(());
+use braidstream_local::Turn;
 
 /// Returns what it printed.
 fn pass(faults: usize, kinds: &str) -> String {
-    let (_turn, folder) = (TURN.lock(), tempfile::tempdir().unwrap());
+    let (_turn, folder) = (Turn::shared(), tempfile::tempdir().unwrap());
     let mut chaos = Command::new(env!("CARGO_BIN_EXE_braidstream"));
     chaos.args("chaos --nodes 4 --partitions 64 --rate 4000 --seed 1".split(' '));
     chaos.args(["--faults", &faults.to_string(), "--kinds", kinds]);

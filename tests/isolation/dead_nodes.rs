@@ -5,6 +5,7 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use braidstream_local::Turn;
 use braidstream_seats::resp::{Value, write};
 
 use crate::rig::{Partition, Rig, Size, connect};
@@ -29,7 +30,7 @@ fn a_long_pipeline_is_refused_within_2_s_when_the_majority_is_gone() {
 /// Killed nodes close their links. Paused ones leave the survivor to guess.
 fn check_long_pipeline(limit: Duration) {
     let slowest = [false, true].map(|pauses| {
-        let mut rig = Rig::start(3);
+        let mut rig = Rig::start(3, Turn::shared());
         let survivor = rig.cluster.client_address(0);
         let here = rig.partitions.iter().filter(|partition| partition.active == survivor);
         let tags = Vec::from_iter(here.map(|partition| partition.tag.clone()));
@@ -70,7 +71,7 @@ fn stuck_partitions_barely_delay_a_shared_connection_in_a_full_on_sale() {
 }
 
 fn check_shared_connections(size: Size, max_p99: Duration) {
-    let mut rig = Rig::start(size.nodes);
+    let mut rig = Rig::start(size.nodes, Turn::shared());
     let victims = [size.nodes - 2, size.nodes - 1];
     let dead = victims.map(|id| rig.cluster.client_address(id));
     let is_stuck =

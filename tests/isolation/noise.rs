@@ -19,7 +19,7 @@ pub const NOISES: [(&str, Noise); 18] = [
     (ON_DOZENS, |rig, _| spray(rig, &rig.partitions_outside_the_on_sale())),
     ("endless scripts on all partitions", |rig, _| spray(rig, &Vec::from_iter(&rig.partitions))),
     ("96 connections that never read", unread_replies),
-    ("SETs of 8 MiB", large_writes),
+    (ON_THE_DISK, large_writes),
     ("endless scripts on replicas", stale_reads),
     ("SCAN and DBSIZE", walks),
     ("searches of a long field", searches),
@@ -31,6 +31,9 @@ pub const NOISES: [(&str, Noise); 18] = [
 
 /// The one noise that takes all the partitions outside the on-sale, and not just the first.
 pub const ON_DOZENS: &str = "endless scripts on dozens of partitions";
+
+/// The one noise that writes as fast as the disk can.
+pub const ON_THE_DISK: &str = "SETs of 8 MiB";
 
 const ENDLESS: &str = "while true do end";
 

@@ -5,8 +5,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use std::{env, thread};
 
+use braidstream_local::Turn;
+
 use crate::bystanders::{complaints, probe};
-use crate::noise::{NOISES, Noise, ON_DOZENS};
+use crate::noise::{NOISES, Noise, ON_DOZENS, ON_THE_DISK};
 use crate::rig::{Rig, Size};
 
 /// For the clients' buffers and replies, on top of the on-sale's own growth.
@@ -36,11 +38,15 @@ fn check(size: Size, bounds: Bounds) {
               | Complaints | Growth (MiB) |\n|---|---|---|---|---|---|---|---|"
     );
     let (wanted, mut failures) = (env::var("NOISE").unwrap_or_default(), Vec::new());
-    for (name, noise) in NOISES.into_iter().filter(|(name, _)| name.contains(&wanted)) {
-        let seen = run(size, name, noise);
-        println!("| {name} | {seen} |");
-        failures.extend(seen.failures(&bounds).map(|failure| format!("{name}: {failure}")));
-    }
+    let noises = NOISES.into_iter().filter(|(name, _)| name.contains(&wanted));
+    thread::scope(|scope| {
+        let runs = noises.map(|(name, noise)| (name, scope.spawn(move || run(size, name, noise))));
+        for (name, run) in Vec::from_iter(runs) {
+            let seen = run.join().unwrap();
+            println!("| {name} | {seen} |");
+            failures.extend(seen.failures(&bounds).map(|failure| format!("{name}: {failure}")));
+        }
+    });
     assert!(failures.is_empty(), "\n{}", failures.join("\n"));
 }
 
@@ -60,7 +66,8 @@ struct Seen {
 }
 
 fn run(size: Size, name: &str, noise: Noise) -> Seen {
-    let mut rig = Rig::start(size.nodes);
+    let turn = if name == ON_THE_DISK { Turn::alone() } else { Turn::shared() };
+    let mut rig = Rig::start(size.nodes, turn);
     let mut noisy = rig.partitions_outside_the_on_sale();
     if name != ON_DOZENS {
         noisy.truncate(1);

@@ -1,20 +1,16 @@
 //! A running cluster, and where its partitions are.
 
 use std::fs;
-use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use braidstream_bench::client::hash_tags;
 use braidstream_bench::{Load, Options};
 use braidstream_config::DEFAULT_PARTITIONS;
-use braidstream_local::{Cluster, Plan};
+use braidstream_local::{Cluster, Plan, Turn};
 use braidstream_seats::resp::{Connection, SLOT_COUNT, key_slot};
 use tempfile::TempDir;
 
 pub const PATIENCE: Duration = Duration::from_secs(60);
-
-/// The tests take turns, so that each sees only the trouble that it makes.
-static TURN: Mutex<()> = Mutex::new(());
 
 #[derive(Clone, Copy)]
 pub struct Size {
@@ -51,12 +47,11 @@ pub struct Rig {
     pub cluster: Cluster,
     pub partitions: Vec<Partition>,
     _folder: TempDir,
-    _turn: MutexGuard<'static, ()>,
+    _turn: Turn,
 }
 
 impl Rig {
-    pub fn start(nodes: u32) -> Self {
-        let turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+    pub fn start(nodes: u32, turn: Turn) -> Self {
         let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let binary = env!("CARGO_BIN_EXE_braidstream");
         let plan = Plan { nodes: Some(nodes), ..Plan::new(binary, folder.path()) };

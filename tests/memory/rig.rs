@@ -1,13 +1,12 @@
 //! A cluster with a memory limit, and what its processes hold.
 
 use std::fs;
-use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use braidstream_bench::client::hash_tags;
 use braidstream_cluster::Map;
 use braidstream_config::{ByteSize, Config};
-use braidstream_local::{Cluster, Plan};
+use braidstream_local::{Cluster, Plan, Turn};
 use braidstream_runtime::admin::Usage;
 use tempfile::TempDir;
 
@@ -17,9 +16,6 @@ pub const PATIENCE: Duration = Duration::from_secs(90);
 pub const MIB: u64 = 1 << 20;
 const WRITERS: u64 = 4;
 const BATCH: usize = 500;
-
-/// The tests take turns, so that the machine has memory for them.
-static TURN: Mutex<()> = Mutex::new(());
 
 #[derive(Clone, Copy)]
 pub struct Size {
@@ -56,12 +52,12 @@ pub struct Rig {
     /// For each partition.
     pub tags: Vec<u32>,
     _folder: TempDir,
-    _turn: MutexGuard<'static, ()>,
+    _turn: Turn,
 }
 
 impl Rig {
     pub fn start(nodes: u32, partitions: u32, limit: u64, edit: impl Fn(&mut Config)) -> Self {
-        let turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+        let turn = Turn::shared();
         let folder = tempfile::tempdir().unwrap();
         let plan = Plan::new(env!("CARGO_BIN_EXE_braidstream"), folder.path());
         let plan = Plan { nodes: Some(nodes), partitions: Some(partitions), ..plan };

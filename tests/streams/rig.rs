@@ -1,13 +1,12 @@
 //! A cluster whose last node, the subject, has a relay on each of its links.
 
-use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use braidstream_bench::client::hash_tags;
 use braidstream_bench::{Load, Options, Report, WorkloadName};
 use braidstream_cluster::Map;
 use braidstream_config::{Address, Route};
-use braidstream_local::{Cluster, Plan};
+use braidstream_local::{Cluster, Plan, Turn};
 use braidstream_peer::{Relay, StreamTrace};
 use braidstream_replication::wire::{Hello, Open, ToProducer};
 use braidstream_replication::{FIRST_OBSERVER_ID, History, NodeId, PartitionId};
@@ -19,9 +18,6 @@ pub const PATIENCE: Duration = Duration::from_secs(60);
 /// Writes a second that two cores carry with ease.
 pub const LIGHT_LOAD: u64 = 4_000;
 
-/// The tests bound lag, so they do not compete with each other for the machine.
-static TURN: Mutex<()> = Mutex::new(());
-
 pub struct Rig {
     pub cluster: Cluster,
     pub subject: NodeId,
@@ -32,12 +28,12 @@ pub struct Rig {
     /// A hash tag for each partition.
     tags: Vec<u32>,
     _folder: TempDir,
-    _turn: MutexGuard<'static, ()>,
+    _turn: Turn,
 }
 
 impl Rig {
     pub fn start(nodes: u32, partitions: u32) -> Self {
-        let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+        let _turn = Turn::shared();
         let _folder = tempfile::tempdir().unwrap();
         let plan = Plan {
             nodes: Some(nodes),

@@ -18,9 +18,11 @@ mod folder;
 mod ports;
 mod process;
 mod scratch;
+mod turn;
 
 pub use crate::cluster::{Cluster, DEFAULT_NODES, Plan};
 pub use crate::folder::{Folder, create_private_dir, joining_config};
 pub use crate::ports::{MAX_NODES, PortBlock};
 pub use crate::process::{Process, Signal};
 pub use crate::scratch::Scratch;
+pub use crate::turn::Turn;
