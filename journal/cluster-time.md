@@ -1,10 +1,56 @@
 # Cluster time
 
+[docs/time.md](../docs/time.md) describes the result. This is the second design; the first is at the end.
+
+## The problem
+
+The first design steered one number on each node, and then trusted it. Six ways of selling a seat twice were found on
+`3d89793`: a start from whichever wall clocks answered, a leap with a node down, a freeze, a corrected clock that took 69 days
+to follow, a frozen majority, and a stale read that hid a key. All but the last have one cause: an active acted on its own
+reading between two polls.
+
+## Two times, and when each is checked
+
+| Option | Verdict |
+|---|---|
+| Replicas check a change's time before they acknowledge it | The earlier suggestion, and not enough. An early deletion is already in the active's log. If that node restarts and wins the election, rule W3 commits it. So an expiry must be vouched for before it is logged. |
+| A lease: serve only within 30 ms of the last readings | Sound for leaps, but an idle node would ask 40 times a second, or every first write would pay a round trip. Kept only for requests that meet a key in doubt. |
+| A lease against freezes | Impossible: a frozen node's lease is as fresh after the thaw as before. Only an answer to a question asked after the request shows it. So starts are confirmed afterwards, beside the commit. |
+| Refuse when an answer shows that the node is surely behind | A delay hides a freeze of the same size. A start now needs answers that show it is surely not behind, and a slow network makes holds start later so that they can. |
+| On a tie, go back to the earlier clock | Looks safe, and is not. B is frozen while C is cut off, A follows B, then B's clock catches up and C returns: A's holds are short, though only B's clock was ever wrong. So nobody moves on a tie. Holds start by the later clock and end by the earlier. |
+
+**Where rule T2 is not kept to the letter.** It asks for a majority of the partition's copies. We ask a majority of the
+members, since two of eight machines on one host can be frozen together, and are a majority of some partitions' copies. For
+starts the count stops at four, because asking 47 peers for each batch would undo the few-peers [placement](placement.md).
+
+## Following the wall clocks
+
+Going back is always safe, so it is done at once. Going forward ends every live hold early by the step.
+
+| Option | Why not |
+|---|---|
+| Slew | At 0.01% it takes 69 days. Any faster rate cuts a long enough hold by more than 100 ms. |
+| Let expiry trail until the older holds are gone | One hold of a day keeps the cluster unhealthy for a day. |
+| Rewrite every deadline | A change for each key, and a cluster-wide end to wait for. |
+| A correction by seqno in each table | Changes the snapshot format, and every read of a deadline. |
+
+So deadlines stay as they are, and the map records how far Unix time is ahead of them. Only absolute times are converted.
+
+This deleted the poll on the control connection, the leader's start, the slew and the exit of a node that is ahead. Time is
+now inside `Node::step`, where the simulator runs it.
+
+## What cannot be told
+
+A freeze, a request, and a leap of the same size, all within one round trip, give every clock the same readings as a process
+that was stalled after it evaluated. Refusing both would answer `AMBIGUOUS` after each stall of 60 ms. We accept both.
+
+## The first design
+
 In 0.1.0 a hold expired by its active's wall clock. One node's clock, an hour ahead for 2 s, gave 994 of 3,000
 ten-minute holds to a second buyer, and `status` said `healthy`. The aim: a hold lasts its time within 100 ms,
-whatever one node's clock does. [docs/time.md](../docs/time.md) describes the result.
+whatever one node's clock does.
 
-## Options
+### Options
 
 These were rejected on paper.
 
@@ -36,7 +82,7 @@ The middle of the round trip is the usual estimate, and here the worst. There is
 corrects to peers that have corrected to it, so any bias adds up, ten times a second. A reading is therefore kept
 as a range that surely holds the truth, and a node moves only as far as the range's edge.
 
-## Choices
+### Choices
 
 - **Most clocks step together.** It may be NTP setting them right, or a bad time server. The nodes cannot tell,
   and only following sells seats twice. So they keep their time, and report it. A restart of every node adopts
@@ -47,7 +93,7 @@ as a range that surely holds the truth, and a node moves only as far as the rang
 - **The handle is an offset and a high-water mark**, both atomics. Reading took 40 ns on one thread and 46 ns on
   eight, in a development build on a busy machine.
 
-## Wrong guesses
+### Wrong guesses
 
 - That a restarted cluster of three could be left with two clocks to choose between. Rule F5 already makes it wait for
   all three voters, so the case arises in practice with two nodes.

@@ -61,11 +61,12 @@ impl braidstream_node::Table for Table {
         reply: &mut Vec<u8>,
     ) -> io::Result<&'w [u8]> {
         let mut txn = match call.is_stale_read {
-            true => self.begin_stale(call.now, scratch),
-            false => self.begin(call.now, scratch),
+            true => self.begin_stale(call.time.clone(), scratch),
+            false => self.begin(call.time.clone(), scratch),
         };
         executor.set_memory_full(call.is_memory_full);
         executor.execute(call.body, &mut txn, Tag::from(call.request.tag).protocol, reply);
+        call.time.merge(txn.time());
         Ok(txn.finish().expect("the executor undoes a change that is too large"))
     }
 

@@ -32,6 +32,8 @@ pub enum Command {
     SetSlow { node: NodeId, incarnation: Incarnation, slow: Option<Slowness> },
     /// Keeps actives off a member, or lets it have them again.
     SetDrained { node: NodeId, drained: bool },
+    /// Follows most wall clocks forward, to a new [`Map::clock_lag`](crate::Map::clock_lag).
+    RaiseClockLag { to: u64 },
 }
 
 /// A step that is taken only while the partition is in `epoch`.

@@ -22,6 +22,8 @@ pub struct Vitals {
     pub lag_ms: Millis,
     pub delays: Delays,
     pub space: Space,
+    /// Its wall clock minus its steady clock.
+    pub wall_lead_ms: i64,
 }
 
 /// How long a node's work has taken since its last vitals (rule H1). Work that is still not done
@@ -99,13 +101,13 @@ impl Reporter {
         }
     }
 
-    /// Any change but that of the lag, the delays and the space is news. So are a stall of the
+    /// Any change but that of the lag, the clock, the delays and the space is news. So are a stall of the
     /// process, which may not be running when its next heartbeat is due, and the end of its
     /// stalls.
     pub fn set_vitals(&mut self, vitals: Vitals) {
         self.vitals_are_news |=
             vitals.delays.process_ms.max(self.vitals.delays.process_ms) >= NEWSWORTHY_STALL;
-        self.vitals.lag_ms = vitals.lag_ms;
+        (self.vitals.lag_ms, self.vitals.wall_lead_ms) = (vitals.lag_ms, vitals.wall_lead_ms);
         self.vitals.delays.clone_from(&vitals.delays);
         self.vitals.space.clone_from(&vitals.space);
         self.vitals_are_news |= self.vitals != vitals;

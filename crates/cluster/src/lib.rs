@@ -18,7 +18,6 @@ pub mod raft;
 mod settings;
 mod slowness;
 mod space;
-pub mod time;
 
 pub use command::{Command, CommandError, PartitionStep};
 pub use coordinator::{

@@ -5,7 +5,7 @@ use std::io;
 
 use braidstream_replication::{PartitionId, Seqno, Snapshot};
 
-use crate::{Request, UnixMillis};
+use crate::{Moment, Request, UnixMillis};
 
 pub trait Application: Send + Sync + 'static {
     type Table: Table;
@@ -156,8 +156,9 @@ impl<S: Snapshot> TableSnapshot for S {
 pub struct Call<'a> {
     pub request: Request,
     pub body: &'a [u8],
-    /// Read after the request arrived.
+    /// A time that has surely passed. Start and end holds by `time`.
     pub now: UnixMillis,
+    pub time: &'a Moment,
     /// It must see only what is applied, and make no change.
     pub is_stale_read: bool,
     /// It should be refused if it would take memory.

@@ -23,6 +23,7 @@ mod request;
 mod restore;
 mod settings;
 mod shard;
+mod time;
 mod tombstones;
 mod waiters;
 
@@ -35,6 +36,7 @@ pub use request::{Answer, Refusal, Replies, Reply, Request, RequestBatch, Ticket
 pub use restore::Restored;
 pub use settings::Settings;
 pub use shard::{Finished, Job, Load, Nanos, Shard, ShardHost, ShardInput, Workspace, shard_of};
+pub use time::{ClockStatus, Clocks, ClusterClock, Moment};
 
 /// Milliseconds since the Unix epoch, by cluster time.
 pub type UnixMillis = u64;

@@ -8,6 +8,7 @@ use braidstream_cluster::Space;
 use braidstream_replication::{Fullness, Millis, NodeId, PartitionId, Seqno};
 
 use crate::remote::Frozen;
+use crate::time::Time;
 use crate::{Reply, Request, RequestBatch, Table};
 
 /// What applying a change is taken to cost beside its bytes, so that a backlog of small ones counts.
@@ -170,6 +171,8 @@ pub struct Results {
     pub(crate) changes: Vec<u8>,
     pub(crate) batches: Vec<Arc<RequestBatch>>,
     pub(crate) answers_ping: bool,
+    /// A request waits for the members' clocks.
+    pub(crate) wants_time: bool,
     /// The weight of all the tasks that the shard has done.
     pub(crate) weight_done: u64,
     pub(crate) usage: Usage,
@@ -213,6 +216,8 @@ pub(crate) struct Evaluation {
     pub index: u32,
     pub request: Request,
     pub reply: Reply,
+    /// The offset by which it started a hold, if it did.
+    pub start_offset: Option<Time>,
 }
 
 /// What a shard holds, and its totals since it was made.

@@ -19,6 +19,8 @@ pub(crate) struct Waiter {
     pub arrived_at: Millis,
     pub evaluated_at: Millis,
     pub awaited: Awaited,
+    /// The round that must also confirm the start of its holds.
+    pub time_round: Option<u64>,
     pub reply: Reply,
 }
 

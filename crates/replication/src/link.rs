@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use crate::credit::{ReceiveWindow, SendWindow};
-use crate::wire::{Hello, StreamId};
+use crate::wire::{Hello, StreamId, TimeAnswer, TimeMessage, TimeQuestion};
 use crate::{Fullness, Incarnation, Millis, NodeId, PartitionId};
 
 /// Control messages that may wait for a peer that asks but does not read.
@@ -46,6 +46,11 @@ pub(crate) struct Link {
     /// What the peer was last told of this node's memory, and what it last said of its own.
     pub announced_fullness: Fullness,
     pub peer_fullness: Fullness,
+    /// These have yet to leave.
+    pub time_question: Option<TimeQuestion>,
+    pub time_answer: Option<TimeAnswer>,
+    /// The peer's last question and its last answer, until the host takes them.
+    pub heard_times: [Option<TimeMessage>; 2],
 
     pub last_opened: StreamId,
     pub outbound_streams: usize,
@@ -80,6 +85,9 @@ impl Link {
             was_overspent: false,
             announced_fullness: Fullness::HasRoom,
             peer_fullness: Fullness::HasRoom,
+            time_question: None,
+            time_answer: None,
+            heard_times: [None; 2],
             last_opened: 0,
             outbound_streams: 0,
             inbound_streams: 0,

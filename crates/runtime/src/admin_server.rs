@@ -120,8 +120,6 @@ impl<T: Table> Admin<T> {
         status.waiting_reason = self.control.waiting_reason();
         let raft = self.control.raft_status();
         (status.raft_leader, status.raft_voters) = (raft.leader, raft.voters);
-        let clock = self.control.clock_status();
-        (status.clock_skew_ms, status.clock_problem) = (clock.skew_ms, clock.problem);
         status.credentials = self.credentials.status();
         status.overload = self.control.overload();
         status.take_marks_from(&self.control.maps().borrow());

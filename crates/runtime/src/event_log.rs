@@ -33,6 +33,8 @@ pub struct EventLog {
     summary_due: Millis,
     /// A peer that is refused dials again at once, and would fill the log.
     last_refusal: Option<LinkError>,
+    clock_check_due: Millis,
+    has_clock_problem: bool,
     pub stream_ends: BTreeMap<EndReason, u64>,
     pub rollbacks: u64,
     pub snapshots: u64,
@@ -64,6 +66,20 @@ impl EventLog {
                 self.tally(Kind::SnapshotInstalled, partition, Some(to));
             }
             Event::Report(..) | Event::Retired(_) => {}
+        }
+    }
+
+    /// Logs when a problem with this node's clock begins and ends.
+    pub fn watch_clock(&mut self, now: Millis, problem: impl FnOnce() -> Option<String>) {
+        if now < self.clock_check_due {
+            return;
+        }
+        self.clock_check_due = now + SUMMARY_INTERVAL;
+        let problem = problem();
+        match (std::mem::replace(&mut self.has_clock_problem, problem.is_some()), problem) {
+            (false, Some(problem)) => warn!("this node {problem}"),
+            (true, None) => info!("this node's clock agrees with cluster time again"),
+            _ => {}
         }
     }
 

@@ -3,15 +3,14 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use braidstream_cluster::time::ClusterClock;
 use braidstream_net::Login;
-use braidstream_node::{RequestBatch, ShardInput, Table, UnixMillis};
+use braidstream_node::{ClusterClock, RequestBatch, ShardInput, Table, UnixMillis};
 use braidstream_replication::Millis;
 use tokio::sync::mpsc;
 
 use crate::admin_server::Command;
 use crate::table_threads::ShardQueue;
-use crate::timing::Timing;
+use crate::timing::{Timing, read_clocks};
 use crate::{AdminAnswer, Gateway};
 
 pub struct NodeGateway<T: Table> {
@@ -42,7 +41,7 @@ impl<T: Table> Gateway for NodeGateway<T> {
     }
 
     fn unix_time(&self) -> UnixMillis {
-        self.clock.now()
+        self.clock.unix_time(read_clocks())
     }
 
     fn send_period(&self) -> Duration {

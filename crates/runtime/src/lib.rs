@@ -32,7 +32,7 @@ use anyhow::Context;
 use braidstream_cluster::raft::Control;
 use braidstream_config::Config;
 use braidstream_net::Poller;
-use braidstream_node::{Application, Input, ReplyMemory, Settings, Shard, Table};
+use braidstream_node::{Application, ClusterClock, Input, ReplyMemory, Settings, Shard, Table};
 use braidstream_replication::Identity;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -88,11 +88,12 @@ async fn serve<A: Application, P: ClientPort>(
     let control = Control::start(&config, A::NAME, transport.clone()).await?;
     let (settings, timing) = (settings::<A::Table>(&config), Arc::new(Timing::new()));
     let shards: Vec<_> = (0..settings.shards).map(|_| ShardQueue::new(timing.clone())).collect();
+    let clock = ClusterClock::default();
     let gateway = Arc::new(NodeGateway {
         shards: shards.clone(),
         commands: command_sender,
         timing: timing.clone(),
-        clock: control.clock(),
+        clock: clock.clone(),
     });
     let listener = braidstream_net::bind(config.client_listen())?;
     let port: Arc<dyn ClientPort> =
@@ -100,13 +101,9 @@ async fn serve<A: Application, P: ClientPort>(
     let memory = ReplyMemory::new(&settings);
     let mut table_threads = Vec::new();
     for (index, queue) in shards.iter().cloned().enumerate() {
-        let shard = Shard::new(index, config.partitions as usize, settings, memory.clone());
-        let surroundings = Surroundings {
-            queue,
-            node: outbox.clone(),
-            port: port.clone(),
-            clock: control.clock(),
-        };
+        let shard =
+            Shard::new(index, config.partitions as usize, settings, memory.clone(), clock.clone());
+        let surroundings = Surroundings { queue, node: outbox.clone(), port: port.clone() };
         table_threads.push(TableThreads::start(shard, surroundings, memory.clone(), settings)?);
     }
     let admin = Arc::new(Admin {
@@ -126,7 +123,7 @@ async fn serve<A: Application, P: ClientPort>(
     let (sender, result) = tokio::sync::oneshot::channel();
     std::thread::Builder::new()
         .name("link".into())
-        .spawn(move || sender.send(wiring.run(settings)))?;
+        .spawn(move || sender.send(wiring.run(settings, clock)))?;
     tasks.spawn(async { result.await?.context("the node must stop") });
     tasks.spawn(Arc::clone(&admin.storage).run(
         folder,

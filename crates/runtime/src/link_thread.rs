@@ -11,7 +11,8 @@ use braidstream_net::Poller;
 use braidstream_net::links::{Connection, Sockets};
 use braidstream_net::mailbox::Outbox;
 use braidstream_node::{
-    Host, Input, Node, RemoteTable, Replies, Settings, ShardInput, Table, Tasks,
+    Clocks, ClusterClock, Host, Input, Node, RemoteTable, Replies, Settings, ShardInput, Table,
+    Tasks,
 };
 use braidstream_replication::{Event, Identity, PartitionId, Replicator, Report};
 
@@ -19,7 +20,7 @@ use crate::event_log::EventLog;
 use crate::gauges::RecentDelays;
 use crate::port::{ClientPort, deliver};
 use crate::table_threads::ShardQueue;
-use crate::timing::Timing;
+use crate::timing::{Timing, read_clocks};
 
 type Work<T> = Box<dyn FnOnce(&mut Node<T>, &Wiring<T>) + Send>;
 
@@ -85,7 +86,7 @@ impl<T: Table> Wiring<T> {
     }
 
     /// Runs until [`Message::Exit`].
-    pub fn run(mut self, settings: Settings) -> io::Result<()> {
+    pub fn run(mut self, settings: Settings, clock: ClusterClock) -> io::Result<()> {
         let mut node: Option<Node<T>> = None;
         loop {
             let now = self.timing.millis(Instant::now());
@@ -104,6 +105,7 @@ impl<T: Table> Wiring<T> {
                             settings,
                             &map,
                             self.timing.millis(Instant::now()),
+                            (clock.clone(), read_clocks()),
                         ));
                     }
                     Message::Input(input) => self.inputs.push_back(input),
@@ -125,6 +127,7 @@ impl<T: Table> Wiring<T> {
         self.timing.set_confirmation_time(node.confirmation_time());
         self.shards.iter().for_each(|shard| shard.replace_stuck_leader());
         self.event_log.summarise(now);
+        self.event_log.watch_clock(now, || node.clock_status().problem);
         if !self.reports.is_empty() {
             self.control.report(self.reports.drain(..));
         }
@@ -135,6 +138,10 @@ impl<T: Table> Wiring<T> {
 impl<T: Table> Host<T> for Wiring<T> {
     fn poll_input(&mut self) -> Option<Input<T>> {
         self.inputs.pop_front()
+    }
+
+    fn clocks(&mut self) -> Clocks {
+        read_clocks()
     }
 
     fn receive(&mut self, replicator: &mut Replicator<RemoteTable<T>>) {

@@ -23,6 +23,9 @@ pub fn fill_status<T: Table>(
     status.incarnation = node.identity().incarnation;
     status.map_version = node.map().version();
     status.delays = wiring.delays.worst();
+    let clock = node.clock_status();
+    (status.clock_skew_ms, status.clock_problem) = (clock.skew_ms, clock.problem);
+    status.clock_lag_ms = node.map().clock_lag();
     fill_links(node, status);
     fill_counters(node, wiring, status);
     for (partition, _) in node.map().partitions() {

@@ -10,18 +10,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use braidstream_cluster::time::ClusterClock;
 use braidstream_net::mailbox::Outbox;
 use braidstream_node::{
-    Input, Load, Nanos, Replies, ReplyMemory, Results, Settings, Shard, ShardHost, ShardInput,
-    Table, UnixMillis, Workspace,
+    Clocks, Input, Load, Nanos, Replies, ReplyMemory, Results, Settings, Shard, ShardHost,
+    ShardInput, Table, Workspace,
 };
 use braidstream_replication::PartitionId;
 use parking_lot::{Condvar, Mutex};
 
 use crate::link_thread::Message;
 use crate::port::{ClientPort, SLOW_REQUEST, deliver};
-use crate::timing::Timing;
+use crate::timing::{Timing, read_clocks};
 
 const TAKEOVER_AFTER: Nanos = 5_000_000;
 /// With this many of a shard's jobs stuck, its other partitions wait too.
@@ -89,7 +88,6 @@ pub struct Surroundings<T: Table> {
     pub queue: Arc<ShardQueue<T>>,
     pub node: Outbox<Message<T>>,
     pub port: Arc<dyn ClientPort>,
-    pub clock: ClusterClock,
 }
 
 impl<T: Table> ShardHost<T> for &Surroundings<T> {
@@ -97,8 +95,8 @@ impl<T: Table> ShardHost<T> for &Surroundings<T> {
         self.queue.inputs.lock().queue.pop_front()
     }
 
-    fn unix_time(&mut self) -> UnixMillis {
-        self.clock.now()
+    fn clocks(&mut self) -> Clocks {
+        read_clocks()
     }
 
     fn send_results(&mut self, results: Results) {

@@ -3,7 +3,18 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use braidstream_node::Clocks;
 use braidstream_replication::Millis;
+use nix::time::ClockId;
+
+/// Unlike `Instant`, the monotonic one goes on while the machine is suspended.
+pub fn read_clocks() -> Clocks {
+    let read = |clock: ClockId| {
+        let time = clock.now().expect("Linux has this clock");
+        time.tv_sec() * 1_000 + time.tv_nsec() / 1_000_000
+    };
+    Clocks { monotonic: read(ClockId::CLOCK_BOOTTIME), wall: read(ClockId::CLOCK_REALTIME) }
+}
 
 pub struct Timing {
     started: Instant,

@@ -40,7 +40,7 @@ impl Request {
             match self.action {
                 Action::Set => txn.set(key, value, None).unwrap(),
                 Action::Hold { ttl } if txn.get(key).is_none() => {
-                    txn.set(key, value, Some(txn.now() + ttl)).unwrap();
+                    txn.set(key, value, Some(txn.time().start() + ttl)).unwrap();
                 }
                 Action::Confirm if txn.get(key).is_some() => txn.set(key, value, None).unwrap(),
                 Action::Release => _ = txn.delete(key),

@@ -1,5 +1,6 @@
 //! The table: committed items, with the active's pending changes on top.
 
+use braidstream_node::Moment;
 use braidstream_replication::{Malformed, Seqno, State};
 
 use crate::table::change::Encoder;
@@ -49,13 +50,13 @@ impl Table {
     /// Starts a transaction on the active. It sees the pending changes, and deletes the overdue
     /// keys that it touches (W7).
     #[inline]
-    pub fn begin<'a>(&self, now: UnixMillis, scratch: &'a mut Scratch) -> Txn<'_, 'a> {
-        Txn::new(self, Some(&self.pending), now, scratch)
+    pub fn begin<'a>(&self, now: impl Into<Moment>, scratch: &'a mut Scratch) -> Txn<'_, 'a> {
+        Txn::new(self, Some(&self.pending), now.into(), scratch)
     }
 
-    /// Starts a read of committed state. Overdue keys are absent, and touching them changes nothing.
-    pub fn begin_stale<'a>(&self, now: UnixMillis, scratch: &'a mut Scratch) -> Txn<'_, 'a> {
-        Txn::new(self, None, now, scratch)
+    /// Starts a read of committed state. A key is there until its deletion is committed.
+    pub fn begin_stale<'a>(&self, now: impl Into<Moment>, scratch: &'a mut Scratch) -> Txn<'_, 'a> {
+        Txn::new(self, None, now.into(), scratch)
     }
 
     /// Shows a proposed or inherited change to later transactions, until it is applied or

@@ -2,6 +2,7 @@
 
 use std::mem::take;
 
+use braidstream_node::Moment;
 use braidstream_replication::{MAX_CHANGE_BYTES, Seqno};
 use foldhash::quality::SeedableRandomState;
 
@@ -38,7 +39,7 @@ pub enum WriteError {
 pub struct Txn<'table, 'scratch> {
     base: Base<'table>,
     scratch: &'scratch mut Scratch,
-    now: UnixMillis,
+    time: Moment,
     depends_on: Seqno,
 }
 
@@ -80,16 +81,16 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
     pub(crate) fn new(
         table: &'table Table,
         pending: Option<&'table Pending>,
-        now: UnixMillis,
+        time: Moment,
         scratch: &'scratch mut Scratch,
     ) -> Self {
         scratch.clear();
-        Self { base: Base { table, pending }, scratch, now, depends_on: 0 }
+        Self { base: Base { table, pending }, scratch, time, depends_on: 0 }
     }
 
     /// The time at which the whole transaction happens.
-    pub fn now(&self) -> UnixMillis {
-        self.now
+    pub fn time(&self) -> &Moment {
+        &self.time
     }
 
     #[inline]
@@ -265,7 +266,7 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
 
     #[inline]
     fn is_overdue(&self, expires_at: Option<UnixMillis>) -> bool {
-        expires_at.is_some_and(|last| last < self.now)
+        expires_at.is_some_and(|last| self.time.is_after(last))
     }
 
     /// Reads a key, and on the active deletes it if it is overdue.
@@ -277,12 +278,10 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         }
         let record = base.record(key)?;
         self.depends_on = self.depends_on.max(record.seqno);
-        if !self.is_overdue(record.entry?.expires_at) {
+        if base.pending.is_none() || !self.is_overdue(record.entry?.expires_at) {
             return record.entry;
         }
-        if base.pending.is_some() {
-            self.bury(key);
-        }
+        self.bury(key);
         None
     }
 

@@ -146,8 +146,14 @@ impl Engine {
                 }
                 let ((table, seqno), mut reply) =
                     (&mut tables[usize::from(request.partition)], Vec::new());
-                let call =
-                    Call { request, body, now: 1, is_stale_read: false, is_memory_full: false };
+                let call = Call {
+                    request,
+                    body,
+                    now: 1,
+                    time: &1.into(),
+                    is_stale_read: false,
+                    is_memory_full: false,
+                };
                 let change = table.evaluate(call, &mut workspace, &mut reply).unwrap();
                 if !change.is_empty() {
                     *seqno += 1;

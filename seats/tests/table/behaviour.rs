@@ -118,7 +118,7 @@ fn touching_an_overdue_key_deletes_it_on_the_active_only() {
     let mut active = Active::default();
     active.commit(|txn| txn.set(b"seat", b"ada", Some(NOW)).unwrap());
     let mut stale = active.table.begin_stale(NOW + 1, &mut active.scratch);
-    assert_eq!((stale.get(b"seat").is_some(), stale.change_bytes()), (false, 0));
+    assert_eq!((stale.get(b"seat").is_some(), stale.change_bytes()), (true, 0));
     let mut txn = active.table.begin(NOW + 1, &mut active.scratch);
     assert_eq!(txn.get(b"seat"), None);
     assert_eq!(txn.finish().unwrap(), b"\x03\x04seat");

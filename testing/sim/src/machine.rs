@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, VecDeque};
 use anyhow::{Context, Result};
 use braidstream_cluster::{HeartbeatReply, Map, Reporter};
 use braidstream_log::FakeDisk;
-use braidstream_node::{Input, Node, RemoteTable, ReplyMemory, Reservation, UnixMillis};
+use braidstream_node::{
+    ClusterClock, Input, Node, RemoteTable, ReplyMemory, Reservation, UnixMillis,
+};
 use braidstream_replication::{Identity, LinkId, Millis, NodeId, Seqno};
 
 use crate::check::DiskWatch;
@@ -83,6 +85,7 @@ pub struct Process<const DURABLE: bool> {
     pub storage: Option<Storage>,
     pub shards: Vec<ShardThreads<DURABLE>>,
     pub reply_memory: ReplyMemory,
+    pub clock: ClusterClock,
     /// The memory of the large replies that their clients have yet to read, oldest first.
     pub unread: VecDeque<Box<Reservation>>,
     /// What waits for the link thread's next turn.
@@ -152,7 +155,8 @@ impl<const DURABLE: bool> World<DURABLE> {
         trace!(self, "node {node} starts");
         let id = ProcessId { node, token: self.dice.bits() };
         let reply_memory = ReplyMemory::new(&self.shape.node);
-        let shard = |index| ShardThreads::new(index, &self.shape, &reply_memory);
+        let clock = ClusterClock::default();
+        let shard = |index| ShardThreads::new(index, &self.shape, &reply_memory, &clock);
         let shards = (0..self.shape.node.shards).map(shard).collect();
         self.machine(node).process = Some(Box::new(Process {
             id,
@@ -162,6 +166,7 @@ impl<const DURABLE: bool> World<DURABLE> {
             storage: None,
             shards,
             reply_memory,
+            clock,
             unread: VecDeque::new(),
             inputs: VecDeque::new(),
             connections: Vec::new(),

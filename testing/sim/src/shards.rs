@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use anyhow::{Context, Result};
 use braidstream_node::{
-    Answer, Job, Nanos, Replies, ReplyMemory, Results, Shard, ShardHost, ShardInput, Ticket,
-    UnixMillis, Workspace,
+    Answer, Clocks, ClusterClock, Job, Nanos, Replies, ReplyMemory, Results, Shard, ShardHost,
+    ShardInput, Ticket, UnixMillis, Workspace,
 };
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
@@ -47,9 +47,9 @@ struct Queues<const DURABLE: bool> {
 }
 
 impl<const DURABLE: bool> ShardThreads<DURABLE> {
-    pub fn new(index: usize, shape: &Shape, memory: &ReplyMemory) -> Self {
+    pub fn new(index: usize, shape: &Shape, memory: &ReplyMemory, clock: &ClusterClock) -> Self {
         Self {
-            shard: Shard::new(index, shape.partitions, shape.node, memory.clone()),
+            shard: Shard::new(index, shape.partitions, shape.node, memory.clone(), clock.clone()),
             workspace: Workspace::new(memory.clone(), &shape.node),
             queues: Queues::default(),
             slow_jobs: Vec::new(),
@@ -93,9 +93,9 @@ impl<const DURABLE: bool> ShardHost<WatchedTable<DURABLE>> for Surroundings<'_, 
         arrived.map(|(_, input)| input)
     }
 
-    fn unix_time(&mut self) -> UnixMillis {
+    fn clocks(&mut self) -> Clocks {
         self.world.history.note_wall_clock(self.unix_time);
-        self.unix_time
+        Clocks { monotonic: self.world.now as i64, wall: self.unix_time as i64 }
     }
 
     fn send_results(&mut self, results: Results) {

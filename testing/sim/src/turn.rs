@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use braidstream_cluster::{Reporter, Vitals};
-use braidstream_node::{Answer, Host, Input, Node, Replies, ShardInput, Tasks, shard_of};
+use braidstream_node::{Answer, Clocks, Host, Input, Node, Replies, ShardInput, Tasks, shard_of};
 use braidstream_replication::{
     Admission, Event as Happening, Identity, Millis, NodeId, PartitionId, Report, State,
 };
@@ -41,6 +41,10 @@ impl<const DURABLE: bool> Turn<'_, DURABLE> {
 impl<const DURABLE: bool> Host<WatchedTable<DURABLE>> for Turn<'_, DURABLE> {
     fn poll_input(&mut self) -> Option<Input<WatchedTable<DURABLE>>> {
         self.process.inputs.pop_front()
+    }
+
+    fn clocks(&mut self) -> Clocks {
+        self.world.read_clocks(self.process.id.node)
     }
 
     fn receive(&mut self, replicator: &mut Replicator<DURABLE>) {
@@ -87,6 +91,11 @@ impl<const DURABLE: bool> World<DURABLE> {
     pub fn turn(&mut self, node: NodeId) -> Result<()> {
         self.machine(node).turn_at = NEVER;
         self.with_process(node, Self::run_process)
+    }
+
+    fn read_clocks(&mut self, node: NodeId) -> Clocks {
+        let wall = self.now + self.machine(node).clock_offset;
+        Clocks { monotonic: self.now as i64, wall: wall as i64 }
     }
 
     fn run_process(&mut self, process: &mut Process<DURABLE>) -> Result<()> {
@@ -142,7 +151,8 @@ impl<const DURABLE: bool> World<DURABLE> {
             checked_commits: vec![0; partitions],
         };
         let now = self.now - process.started_at;
-        Running { node: Node::new(identity, self.shape.node, &process.map, now), wiring }
+        let clock = (process.clock.clone(), self.read_clocks(node));
+        Running { node: Node::new(identity, self.shape.node, &process.map, now, clock), wiring }
     }
 
     fn step(

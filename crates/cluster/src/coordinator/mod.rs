@@ -1,5 +1,6 @@
 //! The Raft leader's decisions.
 
+mod clocks;
 mod election;
 mod eviction;
 mod force;
@@ -17,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
+use clocks::WallClocks;
 pub use force::{ForcePlan, PossibleLoss};
 pub use health::{Health, WaitReason, Waiting, name_nodes};
 use moves::Throttle;
@@ -38,6 +40,7 @@ use crate::{
 pub struct Coordinator {
     view: View,
     outliers: OutlierDetector,
+    wall_clocks: WallClocks,
     timers: Vec<Timers>,
     reservations: Reservations,
     /// Partitions to consider at the next poll.
@@ -57,6 +60,7 @@ impl Coordinator {
         let mut coordinator = Self {
             view: View { settings, map: Map::default(), now, nodes: BTreeMap::new() },
             outliers: OutlierDetector::new(now),
+            wall_clocks: WallClocks::default(),
             timers: Vec::new(),
             reservations: Reservations::default(),
             dirty: BTreeSet::new(),
@@ -136,6 +140,7 @@ impl Coordinator {
         self.view.note_returns();
         let mut commands = self.decide_members();
         commands.extend(self.outliers.poll(&self.view));
+        commands.extend(self.wall_clocks.poll(&self.view));
         let steps = self.decide_partitions();
         if !steps.is_empty() {
             commands.push(Command::Steps(steps));

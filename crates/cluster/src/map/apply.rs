@@ -32,6 +32,7 @@ impl Map {
                 self.set_slow(*node, *incarnation, *slow)?
             }
             Command::SetDrained { node, drained } => self.set_drained(*node, *drained)?,
+            Command::RaiseClockLag { to } => self.additions.clock_lag = self.clock_lag().max(*to),
         }
         self.version += 1;
         Ok(())
@@ -120,7 +121,7 @@ impl Map {
     fn change_state(&mut self, node: NodeId, to: MemberState) -> Result<&mut Member, CommandError> {
         let members = Arc::make_mut(&mut self.members);
         let member = members.get_mut(&node).ok_or(CommandError::UnknownNode(node))?;
-        self.departures.share_owed |= member.state == MemberState::Lost && to.is_alive();
+        self.additions.share_owed |= member.state == MemberState::Lost && to.is_alive();
         member.state = to;
         member.revision = self.version + 1;
         Ok(member)
@@ -166,7 +167,7 @@ impl Map {
             return Err(CommandError::Stale);
         }
         Arc::make_mut(&mut self.members).remove(&node);
-        Arc::make_mut(&mut self.departures.removed).insert(node);
+        Arc::make_mut(&mut self.additions.removed).insert(node);
         Ok(())
     }
 
@@ -211,7 +212,7 @@ impl Map {
         for node in &plan.removed {
             members.get_mut(node).ok_or(CommandError::UnknownNode(*node))?.removing = true;
         }
-        Arc::make_mut(&mut self.departures.removed).retain(|node| !members.contains_key(node));
+        Arc::make_mut(&mut self.additions.removed).retain(|node| !members.contains_key(node));
         self.members = Arc::new(members);
         let before = self.move_counts();
         for (id, to) in &plan.moves {
@@ -219,7 +220,7 @@ impl Map {
         }
         let done = if before.remaining() == 0 { 0 } else { before.done() };
         self.planned_moves = done + self.move_counts().remaining();
-        self.departures.share_owed &= !plan.evens_out;
+        self.additions.share_owed &= !plan.evens_out;
         self.plan_id += 1;
         Ok(())
     }
@@ -234,7 +235,7 @@ impl Map {
             member.removing = false;
         }
         self.planned_moves = done + self.move_counts().remaining();
-        self.departures.share_owed = false;
+        self.additions.share_owed = false;
         self.plan_id += 1;
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! The cluster map: the state that Raft replicates.
 
+mod additions;
 mod apply;
-mod departures;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use std::sync::Arc;
 use braidstream_replication::{Assignment, Incarnation, NodeId, PartitionId};
 use serde::{Deserialize, Serialize};
 
-use self::departures::Departures;
+use self::additions::Additions;
 use crate::{Member, MemberState, Partition, Slowness};
 
 pub const MAX_PARTITIONS: u32 = 16_384;
@@ -31,8 +31,8 @@ pub struct Map {
     plan_id: u64,
     /// How many moves have been queued since there were last none.
     planned_moves: usize,
-    #[serde(rename = "share_owed")]
-    departures: Departures,
+    #[serde(rename = "share_owed", with = "additions")]
+    additions: Additions,
 }
 
 /// The progress of the current rebalance, or of the last one.
@@ -79,7 +79,12 @@ impl Map {
 
     /// Whether an operator has removed `node`, and has not added it again.
     pub fn was_removed(&self, node: NodeId) -> bool {
-        self.departures.removed.contains(&node)
+        self.additions.removed.contains(&node)
+    }
+
+    /// How far cluster time is behind Unix time, in milliseconds (T3).
+    pub fn clock_lag(&self) -> u64 {
+        self.additions.clock_lag
     }
 
     pub fn is_alive(&self, node: NodeId) -> bool {
@@ -167,6 +172,6 @@ impl Map {
     }
 
     pub(crate) fn is_share_owed(&self) -> bool {
-        self.departures.share_owed
+        self.additions.share_owed
     }
 }

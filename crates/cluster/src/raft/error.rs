@@ -29,11 +29,6 @@ pub enum Error {
     /// The planned end of a node that an operator removed.
     #[error("this node has been removed from the cluster")]
     Removed,
-    #[error(
-        "this node's time ran {ms} ms ahead of the other members', and cannot go back; start it \
-         again, and check the machine's monotonic clock"
-    )]
-    AheadOfClusterTime { ms: i64 },
     #[error("Raft has stopped: {0}")]
     Raft(String),
     /// [`Control::stop`](crate::raft::Control::stop) was called.

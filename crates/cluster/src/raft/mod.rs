@@ -28,7 +28,6 @@ mod server;
 mod storage;
 #[cfg(test)]
 mod tests;
-mod timekeeping;
 mod types;
 mod voter;
 mod waiting;
@@ -44,9 +43,7 @@ use tokio::sync::watch;
 
 pub use crate::raft::error::{Error, RequestError};
 use crate::raft::node::Node;
-pub use crate::raft::timekeeping::ClockStatus;
 use crate::raft::wire::{Answer, Question};
-use crate::time::ClusterClock;
 
 /// A node's control plane. Clones share it, and its plain functions may be called from any thread.
 #[derive(Clone)]
@@ -116,15 +113,6 @@ impl Control {
     /// one at least every 100 ms: heartbeats stop 400 ms after the last. Never waits for the network.
     pub fn set_vitals(&self, vitals: Vitals) {
         self.node.outbox.set_vitals(vitals);
-    }
-
-    /// Cluster time (T1). It is valid once [`Self::registered`] has returned.
-    pub fn clock(&self) -> ClusterClock {
-        self.node.time.clock.clone()
-    }
-
-    pub fn clock_status(&self) -> ClockStatus {
-        self.node.time.status()
     }
 
     /// The delay that has lasted in this node's vitals, if any.

@@ -21,7 +21,6 @@ use crate::raft::leader::Leader;
 use crate::raft::peers::{CallError, Peers};
 use crate::raft::route::Route;
 use crate::raft::storage::{Store, Stored};
-use crate::raft::timekeeping::{self, Timekeeper};
 use crate::raft::voter::{self, Voter};
 use crate::raft::wire::{Answer, Question, Reply, Request};
 use crate::raft::{Error, RequestError, registration, server, waiting};
@@ -43,7 +42,6 @@ pub struct Node {
     pub feed: Feed,
     pub outbox: Outbox,
     pub voter: Voter,
-    pub time: Timekeeper,
     /// Set while this node acts as the leader.
     pub leader: Mutex<Option<Arc<Leader>>>,
     /// 0 until this process has registered.
@@ -73,7 +71,6 @@ impl Node {
         node.spawn_vital(registration::track_members(node.clone()));
         node.spawn_vital(registration::register_and_publish(node.clone()));
         node.spawn_vital(registration::until_turned_away(node.clone()));
-        node.spawn_vital(timekeeping::run(node.clone()));
         node.spawn_vital(voter::run(node.clone()));
         node.spawn(server::serve(node.clone(), listener, transport));
         node.spawn(heartbeats::send(node.clone()));
@@ -99,7 +96,6 @@ impl Node {
             feed,
             outbox: Outbox::default(),
             voter: Voter::new(run),
-            time: Timekeeper::new(),
             leader: Mutex::new(None),
             incarnation: watch::Sender::new(0),
             map: watch::Sender::default(),

@@ -21,14 +21,9 @@ const VOTER_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 pub async fn register_and_publish(node: Arc<Node>) -> Result<Infallible, Error> {
     let has_moved = register(&node).await?;
     let mut feed = node.feed.subscribe();
-    let mut checked_revision = None;
     loop {
         let map = feed.borrow_and_update().applied.map.clone();
-        let revision = map.member(node.id).ok_or(Error::Removed)?.revision;
-        // A node that was taken for dead may have been frozen, with its clocks (T1).
-        if checked_revision.replace(revision) != Some(revision) {
-            node.time.check().await;
-        }
+        map.member(node.id).ok_or(Error::Removed)?;
         let incarnation = map.incarnation_of(node.id, node.run).ok_or(Error::Superseded)?;
         let is_first = *node.incarnation.borrow() == 0;
         if is_first {

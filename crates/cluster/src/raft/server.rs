@@ -114,7 +114,6 @@ async fn handle(node: &Node, request: Request) -> Reply {
             sleep(HOLD).await;
             Reply::Nothing
         }
-        Request::Time => Reply::Time(node.time.read()),
         Request::Found(founding) => founding::answer(node, founding).await,
         Request::Ping => Reply::Nothing,
         Request::Feed(from) => node.feed.serve(from).await,

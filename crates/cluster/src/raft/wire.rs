@@ -13,7 +13,6 @@ use serde::{Deserialize, Serialize};
 use crate::raft::RequestError;
 use crate::raft::guard::{RunId, Stamp};
 use crate::raft::types::{Applied, Ballot, DurableState, Entry, FoundingId, LogId, Types, Vote};
-use crate::time::Reading;
 
 /// How long a node holds a call that waits for something to happen.
 pub const HOLD: Duration = Duration::from_secs(5);
@@ -41,8 +40,6 @@ pub enum Request {
         question: Question,
         may_relay: bool,
     },
-    /// Asks what the node's clocks read (T1).
-    Time,
     /// Asks a founder whether it is blank. Given an id, a blank one may then found the cluster.
     Found(Option<FoundingId>),
     Ping,
@@ -72,7 +69,6 @@ pub enum Reply {
     Nothing,
     /// The node passed the question on, and got no answer.
     RelayFailed,
-    Time(Reading),
     /// From a founder that knows of no cluster.
     Blank(RunId),
 }

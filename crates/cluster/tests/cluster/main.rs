@@ -9,4 +9,3 @@ mod moves;
 mod placement;
 mod random;
 mod slow_nodes;
-mod time;

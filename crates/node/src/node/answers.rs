@@ -16,8 +16,20 @@ const TIMEOUT_CHECK_INTERVAL: Millis = 50;
 
 impl<T: Table> Node<T> {
     pub(super) fn handle_results(&mut self, results: Results) -> io::Result<()> {
-        let Results { shard, reports, changes, batches, answers_ping, weight_done, usage, sizes } =
-            results;
+        if results.wants_time {
+            self.time.ask_all();
+        }
+        let Results {
+            shard,
+            reports,
+            changes,
+            batches,
+            answers_ping,
+            weight_done,
+            usage,
+            sizes,
+            ..
+        } = results;
         self.usage[shard] = usage;
         self.outbox.lock().note_shard_done(shard, weight_done);
         if answers_ping {
@@ -46,7 +58,11 @@ impl<T: Table> Node<T> {
                         let proposed = self.replicator.propose(partition, &changes[change]);
                         assert_eq!(proposed, seqno, "a change was staged out of place");
                     }
-                    let Some(Evaluation { batch, request, reply, .. }) = request else { continue };
+                    let Some(Evaluation { batch, request, reply, start_offset, .. }) = request
+                    else {
+                        continue;
+                    };
+                    let time_round = start_offset.map(|offset| self.time.claim(offset));
                     // A reply waits for its own change, or else for all that it may have seen (W5).
                     let awaited = match is_change {
                         true => Awaited::Commit { epoch: self.replicator.epoch(partition), seqno },
@@ -56,7 +72,14 @@ impl<T: Table> Node<T> {
                     self.meter.note_evaluated(request, self.now.saturating_sub(arrived_at));
                     self.waiters.push(
                         partition,
-                        Waiter { request, arrived_at, evaluated_at: self.now, awaited, reply },
+                        Waiter {
+                            request,
+                            arrived_at,
+                            evaluated_at: self.now,
+                            awaited,
+                            time_round,
+                            reply,
+                        },
                     );
                     if !is_change {
                         self.waiters.watch(partition);
@@ -109,9 +132,13 @@ impl<T: Table> Node<T> {
     }
 
     fn outcome(&self, partition: PartitionId, waiter: &Waiter) -> Outcome {
-        match waiter.awaited {
+        let outcome = match waiter.awaited {
             Awaited::Commit { epoch, seqno } => self.replicator.outcome(partition, epoch, seqno),
             Awaited::Confirmation(ticket) => self.replicator.read_outcome(partition, ticket),
+        };
+        match waiter.time_round {
+            Some(round) if outcome == Outcome::Committed => self.time.outcome(round),
+            _ => outcome,
         }
     }
 
@@ -120,8 +147,9 @@ impl<T: Table> Node<T> {
             let outcome = self.outcome(partition, waiter);
             if outcome == Outcome::Pending {
                 // A deposed active learns its writes' fate as a consumer, which nothing announces.
-                let is_read = matches!(waiter.awaited, Awaited::Confirmation(_));
-                if is_read || !self.replicator.is_active(partition) {
+                let awaits_commit = matches!(waiter.awaited, Awaited::Commit { seqno, .. }
+                    if seqno > self.replicator.commit(partition));
+                if !awaits_commit || !self.replicator.is_active(partition) {
                     self.waiters.watch(partition);
                 }
                 break;

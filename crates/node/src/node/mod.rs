@@ -18,13 +18,17 @@ use crate::memory::{Memory, Supply};
 use crate::messages::{Order, Pressure, Task};
 use crate::meter::Meter;
 use crate::remote::{Outbox, SharedOutbox};
+use crate::time::Timekeeper;
 use crate::tombstones::Tombstones;
 use crate::waiters::Waiters;
-use crate::{RemoteTable, Replies, Results, Settings, Table, Tasks, Usage};
+use crate::{
+    ClockStatus, Clocks, ClusterClock, RemoteTable, Replies, Results, Settings, Table, Tasks, Usage,
+};
 
 /// Whatever drives a [`Node`]. None of these may wait (rule I1).
 pub trait Host<T: Table> {
     fn poll_input(&mut self) -> Option<Input<T>>;
+    fn clocks(&mut self) -> Clocks;
     /// Passes on new connections, and the bytes that have arrived.
     fn receive(&mut self, replicator: &mut Replicator<RemoteTable<T>>);
     /// Sends frames on the links whose turn it is.
@@ -65,6 +69,7 @@ pub struct Node<T: Table> {
     now: Millis,
     map: Map,
     is_stopping: bool,
+    time: Timekeeper,
 
     /// `None` while the node is loading.
     store: Option<Store>,
@@ -101,7 +106,14 @@ pub struct Node<T: Table> {
 
 impl<T: Table> Node<T> {
     /// `map` must name this incarnation (rule F2). `now` is on the clock that dates requests.
-    pub fn new(identity: Identity, settings: Settings, map: &Map, now: Millis) -> Self {
+    /// It keeps the `clock` that its shards read, starting from a reading of the machine's.
+    pub fn new(
+        identity: Identity,
+        settings: Settings,
+        map: &Map,
+        now: Millis,
+        (clock, clocks): (ClusterClock, Clocks),
+    ) -> Self {
         let mut node = Self {
             replicator: Replicator::new(identity, settings.replication, now),
             identity,
@@ -109,6 +121,7 @@ impl<T: Table> Node<T> {
             now,
             map: Map::default(),
             is_stopping: false,
+            time: Timekeeper::new(identity.node, clock, &settings, clocks),
             store: None,
             spare_batch: Vec::new(),
             last_issued: 0,
@@ -150,6 +163,7 @@ impl<T: Table> Node<T> {
             self.replicator.handle_synced(self.last_synced);
         }
         host.receive(&mut self.replicator);
+        self.time.exchange(&mut self.replicator, host.clocks());
         self.share_fullness();
         self.answer();
         host.send_replies(&mut self.replies);
@@ -173,7 +187,8 @@ impl<T: Table> Node<T> {
     pub fn next_deadline(&self) -> Millis {
         let timeouts = if self.waiters.is_empty() { Millis::MAX } else { self.timeouts_due };
         let tasks = self.outbox.lock().next_deadline();
-        self.replicator.next_deadline().min(timeouts).min(tasks).min(self.vitals_due)
+        let round = self.now + self.time.time_to_next_round();
+        self.replicator.next_deadline().min(round).min(timeouts).min(tasks).min(self.vitals_due)
     }
 
     fn handle_input(&mut self, input: Input<T>) -> io::Result<()> {
@@ -192,6 +207,7 @@ impl<T: Table> Node<T> {
 
     fn handle_map(&mut self, map: &Map) {
         let older = std::mem::replace(&mut self.map, map.clone());
+        self.time.handle_map(map);
         for (partition, entry) in map.changed_since(&older) {
             self.replicator.assign(partition, &entry.assignment);
             self.review_fullness(partition);
@@ -262,7 +278,11 @@ impl<T: Table> Node<T> {
                 Event::Report(partition, _) | Event::Diverged { partition, .. } => {
                     self.review_gate(partition)
                 }
-                Event::LinkUp { .. } | Event::LinkDown { .. } => self.vitals_due = self.now,
+                Event::LinkUp { .. } => {
+                    self.vitals_due = self.now;
+                    self.time.ask_all();
+                }
+                Event::LinkDown { .. } => self.vitals_due = self.now,
                 // It only stands for a table or a snapshot. Dropping it tells the shard.
                 Event::Retired(_) => continue,
                 _ => {}
@@ -297,6 +317,7 @@ impl<T: Table> Node<T> {
             stopping: self.is_stopping,
             links_up,
             space: self.space(),
+            wall_lead_ms: self.time.wall_lead(),
             lag_ms: links.iter().map(|link| link.live_lag).max().unwrap_or(0),
             delays: self.meter.take(&links, self.counters.writes + self.counters.reads, now),
         });
@@ -337,6 +358,10 @@ impl<T: Table> Node<T> {
     /// How long replies have lately waited for the other copies. Zero if there were none.
     pub fn confirmation_time(&self) -> std::time::Duration {
         self.meter.confirmation_time
+    }
+
+    pub fn clock_status(&self) -> ClockStatus {
+        self.time.status()
     }
 
     pub fn replicator(&self) -> &Replicator<RemoteTable<T>> {

@@ -25,6 +25,8 @@ pub(super) struct Flow {
     pub requests: VecDeque<Queued>,
     /// The size of the first one's reply, if there was no memory for that.
     pub reply_bytes: usize,
+    /// The version of the time by which the first one was in doubt.
+    pub doubted: Option<u64>,
 }
 
 #[derive(Default)]

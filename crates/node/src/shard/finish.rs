@@ -22,11 +22,11 @@ impl<T: Table> Shard<T> {
         // The term may have ended while the job ran. What it staged is then discarded by a task.
         let position = position.filter(|_| position == self.slots[index].position());
         match outcome {
-            Ok(Outcome::Evaluated { queued, reply, is_stale_read: true }) => {
+            Ok(Outcome::Evaluated { queued, reply, is_stale_read: true, .. }) => {
                 self.usage.stale_reads += 1;
                 self.replies.push(queued.request(), Ok(reply));
             }
-            Ok(Outcome::Evaluated { queued, reply, .. }) => match position {
+            Ok(Outcome::Evaluated { queued, reply, start_offset, .. }) => match position {
                 Some(position) => {
                     let (request, index) = (queued.request(), queued.index as u32);
                     let batch = self.keep_batch(queued.batch);
@@ -34,11 +34,15 @@ impl<T: Table> Shard<T> {
                         partition,
                         position,
                         change,
-                        Some(Evaluation { batch, index, request, reply }),
+                        Some(Evaluation { batch, index, request, reply, start_offset }),
                     );
                 }
                 None => drop(self.backlog.park(queued)),
             },
+            Ok(Outcome::InDoubt(queued)) => {
+                self.results.wants_time = true;
+                self.backlog.park(queued).doubted = Some(self.estimate.version);
+            }
             Ok(Outcome::NoRoomForReply { queued, bytes }) => {
                 self.backlog.park(queued).reply_bytes = bytes
             }

@@ -9,7 +9,8 @@ use braidstream_replication::{PartitionId, Seqno};
 use smallvec::SmallVec;
 
 use crate::messages::{Generation, Queued, Task, Term, weight};
-use crate::{Call, Reply, ReplyMemory, Settings, Table, UnixMillis};
+use crate::time::Time;
+use crate::{Call, Moment, Reply, ReplyMemory, Settings, Table};
 
 /// Changes that follow each other in one partition share a job.
 const APPLIES_PER_JOB: usize = 4;
@@ -46,7 +47,8 @@ pub struct Job<T: Table> {
     pub(super) work: Work<T>,
     /// The term and the seqno for a change, if the partition is open.
     pub(super) position: Option<(Term, Seqno)>,
-    pub(super) now: UnixMillis,
+    pub(super) time: Moment,
+    pub(super) start_offset: Option<Time>,
     pub(super) is_memory_full: bool,
 }
 
@@ -80,8 +82,11 @@ pub(super) enum Outcome {
         queued: Queued,
         reply: Reply,
         is_stale_read: bool,
+        start_offset: Option<Time>,
     },
     /// Nothing was staged.
+    InDoubt(Queued),
+    /// Nor here.
     NoRoomForReply {
         queued: Queued,
         bytes: usize,
@@ -114,13 +119,17 @@ impl<T: Table> Job<T> {
 
     #[inline]
     pub fn run(self, workspace: &mut Workspace<T>) -> Finished<'_, T> {
-        let Self { partition, mut tables, work, position, now, is_memory_full } = self;
+        let Self { partition, mut tables, work, position, time, start_offset, is_memory_full } =
+            self;
         let done = match work {
-            Work::Request { queued, is_stale_read } => {
-                evaluate(&tables.current, queued, (now, is_stale_read, is_memory_full), workspace)
-            }
+            Work::Request { queued, is_stale_read } => evaluate(
+                &tables.current,
+                queued,
+                (&time, start_offset, is_stale_read, is_memory_full),
+                workspace,
+            ),
             Work::Expire => {
-                let expired = tables.current.expire(now, &mut workspace.application);
+                let expired = tables.current.expire(time.passed(), &mut workspace.application);
                 Ok((Outcome::Expired { keys: expired.keys, more: expired.more }, expired.change))
             }
             Work::Compact => Ok((Outcome::Compacted { more: tables.current.compact() }, &[][..])),
@@ -157,16 +166,20 @@ impl<T: Table> Job<T> {
 fn evaluate<'w, T: Table>(
     table: &T,
     queued: Queued,
-    (now, is_stale_read, is_memory_full): (UnixMillis, bool, bool),
+    (time, start_offset, is_stale_read, is_memory_full): (&Moment, Option<Time>, bool, bool),
     workspace: &'w mut Workspace<T>,
 ) -> io::Result<(Outcome, &'w [u8])> {
     let Workspace { application, reply, memory, large_reply_bytes, .. } = workspace;
     let (request, body) = queued.batch.get(queued.index);
     reply.clear();
     reply.shrink_to(KEPT_BYTES);
-    let call = Call { request, body, now, is_stale_read, is_memory_full };
+    let call = Call { request, body, now: time.passed(), time, is_stale_read, is_memory_full };
     let change = table.evaluate(call, application, reply)?;
     assert!(change.is_empty() || !is_stale_read, "a stale read made a change");
+    if time.is_in_doubt.get() && !is_stale_read {
+        return Ok((Outcome::InDoubt(queued), &[]));
+    }
+    let start_offset = start_offset.filter(|_| time.needs_confirming.get());
     let reply = if reply.len() <= *large_reply_bytes {
         Reply { bytes: SmallVec::from_slice(reply), reservation: None }
     } else if let Some(reservation) = memory.reserve(request.ticket, reply.len()) {
@@ -176,7 +189,7 @@ fn evaluate<'w, T: Table>(
     } else {
         return Ok((Outcome::NoRoomForReply { queued, bytes: std::mem::take(reply).len() }, &[]));
     };
-    Ok((Outcome::Evaluated { queued, reply, is_stale_read }, change))
+    Ok((Outcome::Evaluated { queued, reply, is_stale_read, start_offset }, change))
 }
 
 impl<T: Table> Tables<T> {

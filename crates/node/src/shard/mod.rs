@@ -31,8 +31,10 @@ use self::{
 };
 use crate::messages::Pressure;
 use crate::request::ClientId;
+use crate::time::Estimate;
 use crate::{
-    Replies, ReplyMemory, RequestBatch, Results, Settings, Table, Tasks, UnixMillis, Usage,
+    Clocks, ClusterClock, Moment, Replies, ReplyMemory, RequestBatch, Results, Settings, Table,
+    Tasks, Usage,
 };
 
 /// A reading of the node's monotonic clock, which [`Millis`] are read from too.
@@ -50,8 +52,7 @@ pub fn shard_of(partition: PartitionId, shards: usize) -> usize {
 /// Whatever drives a [`Shard`]. None of these may wait.
 pub trait ShardHost<T: Table> {
     fn poll_input(&mut self) -> Option<ShardInput<T>>;
-    /// Cluster time. It never goes backwards.
-    fn unix_time(&mut self) -> UnixMillis;
+    fn clocks(&mut self) -> Clocks;
     fn send_results(&mut self, results: Results);
     /// Takes the answers out of `replies`. These are stale reads and refusals, which need no commit.
     fn send_replies(&mut self, replies: &mut Replies);
@@ -70,7 +71,10 @@ pub struct Shard<T: Table> {
     pressure: Pressure,
     memory: ReplyMemory,
     now: Nanos,
-    unix_time: UnixMillis,
+    clock: ClusterClock,
+    /// Those of this pass.
+    estimate: Estimate,
+    time: Moment,
 
     pass: Pass<T>,
     backlog: Backlog,
@@ -101,7 +105,13 @@ struct Running {
 
 impl<T: Table> Shard<T> {
     /// It holds requests, and then refuses them, until its node has sent it the tables.
-    pub fn new(index: usize, partitions: usize, settings: Settings, memory: ReplyMemory) -> Self {
+    pub fn new(
+        index: usize,
+        partitions: usize,
+        settings: Settings,
+        memory: ReplyMemory,
+        clock: ClusterClock,
+    ) -> Self {
         let slots = (index..partitions).step_by(settings.shards).map(|_| Slot::new(&settings));
         let slots: Vec<_> = slots.collect();
         Self {
@@ -113,7 +123,9 @@ impl<T: Table> Shard<T> {
             pressure: Pressure::default(),
             memory,
             now: 0,
-            unix_time: 0,
+            clock,
+            estimate: Estimate::default(),
+            time: 0.into(),
             pass: Pass::default(),
             backlog: Backlog::default(),
             sweep_due: 0,
@@ -162,7 +174,8 @@ impl<T: Table> Shard<T> {
         let unreported = self.weight_done - self.weight_reported;
         let is_worth_reporting =
             unreported > self.settings.backlog_bytes / 16 / self.settings.shards as u64;
-        if self.results.reports.is_empty() && !self.results.answers_ping && !is_worth_reporting {
+        let is_awaited = self.results.answers_ping || self.results.wants_time;
+        if self.results.reports.is_empty() && !is_awaited && !is_worth_reporting {
             return;
         }
         let next = self.results.of_like_size();

@@ -143,7 +143,8 @@ impl<T: Table> Shard<T> {
         }
         // Read after the requests arrived. By an older time an expired hold would still refuse a
         // buyer, and a new one would end early.
-        self.unix_time = host.unix_time();
+        self.estimate = self.clock.estimate();
+        self.time = self.estimate.at(host.clocks().monotonic);
         if self.millis() >= self.sweep_due && !self.backlog.is_empty() {
             self.sweep();
         }
@@ -369,8 +370,9 @@ impl<T: Table> Shard<T> {
         let first = flow.requests.front()?;
         let has_memory =
             flow.reply_bytes == 0 || self.memory.has_room(first.request().ticket, flow.reply_bytes);
+        let has_time = flow.doubted != Some(self.estimate.version);
         match self.judge(first) {
-            Verdict::Run { is_stale_read } if has_memory && self.may_start(client) => {
+            Verdict::Run { is_stale_read } if has_memory && has_time && self.may_start(client) => {
                 let flow = self.backlog.flows.get_mut(&(partition, client))?;
                 let queued = flow.requests.pop_front()?;
                 flow.reply_bytes = 0;
@@ -448,8 +450,8 @@ impl<T: Table> Shard<T> {
             }
             _ => slot.position(),
         };
-        let (now, is_memory_full) =
-            (self.unix_time, slot.fullness(self.pressure) == Fullness::Full);
-        Job { partition, tables, work, position, now, is_memory_full }
+        let is_memory_full = slot.fullness(self.pressure) == Fullness::Full;
+        let (time, start_offset) = (self.time.clone(), self.estimate.start_offset);
+        Job { partition, tables, work, position, time, start_offset, is_memory_full }
     }
 }

@@ -7,7 +7,9 @@ use super::{PREFETCHED, Peer, Replicator};
 use crate::codec::Reader;
 use crate::copy::Role;
 use crate::link::{Link, MAX_CONTROL_BYTES};
-use crate::wire::{Direction, EndReason, Hello, LinkMessage, MAX_FRAME_BYTES, Part, split_frame};
+use crate::wire::{
+    Direction, EndReason, Hello, LinkMessage, MAX_FRAME_BYTES, Part, TimeMessage, split_frame,
+};
 use crate::{Event, FIRST_OBSERVER_ID, LinkError, LinkId, NodeId, State};
 
 /// A stranger cannot make the host buffer more than this.
@@ -139,6 +141,10 @@ impl<S: State> Replicator<S> {
             }
             Some(LinkMessage::Credit(limit)) => link.raise_credit(limit),
             Some(LinkMessage::Memory(fullness)) => link.peer_fullness = fullness,
+            Some(LinkMessage::Time(message)) => {
+                let is_answer = matches!(message, TimeMessage::Answer(_));
+                link.heard_times[usize::from(is_answer)] = Some(message);
+            }
             Some(LinkMessage::Hello(_) | LinkMessage::OtherVersion(_)) | None => {}
         }
         Ok(())

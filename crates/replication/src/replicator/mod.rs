@@ -10,6 +10,7 @@ mod links;
 mod producer;
 mod retention;
 mod roles;
+mod time;
 mod timers;
 mod transmit;
 

@@ -4,7 +4,7 @@ use super::Replicator;
 use crate::copy::Role;
 use crate::link::Link;
 use crate::log::Log;
-use crate::wire::{FRAME_HEADER_BYTES, LinkMessage, begin_frame, finish_frame};
+use crate::wire::{FRAME_HEADER_BYTES, LinkMessage, TimeMessage, begin_frame, finish_frame};
 use crate::{Event, LinkId, Millis, Settings, State};
 
 /// How many times faster than its partition's writes a snapshot may be sent.
@@ -25,6 +25,12 @@ impl<S: State> Replicator<S> {
             LinkMessage::Hello(link.own_hello).put(out);
         } else if link.peer.is_some() {
             out.append(&mut link.control);
+            let question = link.time_question.take().map(TimeMessage::Question);
+            for message in
+                link.time_answer.take().map(TimeMessage::Answer).into_iter().chain(question)
+            {
+                LinkMessage::Time(message).put(out);
+            }
             self.put_ping(id, out);
             // The largest record must still fit, so a flood of control messages travels alone.
             let full = start + self.settings.frame_bytes;
@@ -49,6 +55,8 @@ impl<S: State> Replicator<S> {
         self.links.get(&id).is_some_and(|link| {
             !link.is_hello_sent
                 || !link.control.is_empty()
+                || link.time_question.is_some()
+                || link.time_answer.is_some()
                 || (!link.live.is_empty() && link.has_credit_for_live())
                 || !link.catching_up.is_empty()
                 || self.is_ping_due(link)

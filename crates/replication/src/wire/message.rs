@@ -12,6 +12,8 @@ const PING: u8 = 0x01;
 const PONG: u8 = 0x02;
 const CREDIT: u8 = 0x03;
 const MEMORY: u8 = 0x04;
+const TIME_QUESTION: u8 = 0x05;
+const TIME_ANSWER: u8 = 0x06;
 const OPEN: u8 = 0x10;
 const ACK: u8 = 0x11;
 const CLOSE: u8 = 0x12;
@@ -75,6 +77,34 @@ pub enum LinkMessage {
     /// Raises the link's credit limit.
     Credit(u64),
     Memory(Fullness),
+    Time(TimeMessage),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TimeMessage {
+    Question(TimeQuestion),
+    Answer(TimeAnswer),
+}
+
+/// Asks a node for its clocks. Only the asker makes sense of the fields.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TimeQuestion {
+    pub round: u64,
+    pub asked_at: u64,
+}
+
+/// A node's clocks in milliseconds, read after the question arrived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TimeAnswer {
+    pub question: TimeQuestion,
+    pub steady: u64,
+    pub wall: u64,
+}
+
+impl TimeQuestion {
+    fn read(reader: &mut Reader) -> Result<Self, Malformed> {
+        Ok(Self { round: reader.varint()?, asked_at: reader.varint()? })
+    }
 }
 
 impl LinkMessage {
@@ -98,6 +128,12 @@ impl LinkMessage {
             Self::Pong(round) => put(PONG, &[round], &[]),
             Self::Credit(limit) => put(CREDIT, &[limit], &[]),
             Self::Memory(fullness) => put(MEMORY, &[fullness as u64], &[]),
+            Self::Time(TimeMessage::Question(TimeQuestion { round, asked_at })) => {
+                put(TIME_QUESTION, &[round, asked_at], &[]);
+            }
+            Self::Time(TimeMessage::Answer(TimeAnswer { question, steady, wall })) => {
+                put(TIME_ANSWER, &[question.round, question.asked_at, steady, wall], &[]);
+            }
         }
     }
 
@@ -125,6 +161,12 @@ impl LinkMessage {
                 1 => Fullness::MakingRoom,
                 _ => Fullness::Full,
             }),
+            TIME_QUESTION => Self::Time(TimeMessage::Question(TimeQuestion::read(&mut reader)?)),
+            TIME_ANSWER => Self::Time(TimeMessage::Answer(TimeAnswer {
+                question: TimeQuestion::read(&mut reader)?,
+                steady: reader.varint()?,
+                wall: reader.varint()?,
+            })),
             _ => return Ok(None),
         };
         reader.finish().map(|()| Some(message))

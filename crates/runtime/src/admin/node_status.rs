@@ -38,7 +38,9 @@ pub struct NodeStatus {
     pub raft_voters: Vec<NodeId>,
     /// The wall clock minus cluster time.
     pub clock_skew_ms: i64,
-    /// Set if the skew is too large, or cluster time cannot start.
+    /// What to add to a stored deadline to get a Unix time.
+    pub clock_lag_ms: u64,
+    /// Set if the skew is too large, or the members cannot agree.
     pub clock_problem: Option<String>,
     /// Set from when the cluster judges the node slow until it has recovered.
     pub slow: Option<Slowness>,

@@ -1,5 +1,7 @@
 //! Setting and reading expiry times.
 
+use braidstream_node::Moment;
+
 use crate::resp::Args;
 use crate::table::{Txn, UnixMillis};
 
@@ -12,7 +14,7 @@ pub(super) struct Unit {
     from_now: bool,
 }
 
-/// A time that a client gave, in Unix milliseconds. It may be negative.
+/// A time that a client gave, in cluster time. It may be negative.
 #[derive(Clone, Copy)]
 pub(super) struct Deadline(i64);
 
@@ -23,7 +25,7 @@ impl Unit {
     pub const UNIX_MILLIS: Self = Self { millis: 1, from_now: false };
 
     #[inline]
-    pub fn positive_deadline(self, word: &[u8], now: u64, command: &str) -> Outcome<Deadline> {
+    pub fn positive_deadline(self, word: &[u8], now: &Moment, command: &str) -> Outcome<Deadline> {
         match integer(word)? {
             amount @ 1.. => self.deadline(amount, now, command),
             _ => Err(invalid_time(command)),
@@ -31,14 +33,13 @@ impl Unit {
     }
 
     #[inline]
-    fn deadline(self, amount: i64, now: UnixMillis, command: &str) -> Outcome<Deadline> {
-        let millis = amount.checked_mul(self.millis.into());
-        let deadline = millis.and_then(|millis| millis.checked_add_unsigned(self.origin(now)));
+    fn deadline(self, amount: i64, now: &Moment, command: &str) -> Outcome<Deadline> {
+        let deadline = amount.checked_mul(self.millis.into()).and_then(|millis| match millis {
+            ..=0 => Some(millis),
+            _ if self.from_now => millis.checked_add_unsigned(now.start()),
+            _ => millis.checked_sub_unsigned(now.lag()),
+        });
         deadline.map(Deadline).ok_or_else(|| invalid_time(command))
-    }
-
-    fn origin(self, now: UnixMillis) -> UnixMillis {
-        if self.from_now { now } else { 0 }
     }
 }
 
@@ -46,7 +47,10 @@ impl Deadline {
     /// The expiry to give the table. A deadline of now, or earlier, deletes the key.
     #[inline]
     pub fn expires_at(self, txn: &Txn) -> UnixMillis {
-        u64::try_from(self.0).ok().filter(|&time| time > txn.now()).unwrap_or(0)
+        u64::try_from(self.0)
+            .ok()
+            .filter(|&time| time > 0 && !txn.time().is_after(time - 1))
+            .unwrap_or(0)
     }
 }
 
@@ -72,7 +76,7 @@ pub fn pexpireat(call: &mut Call, args: Args) -> Outcome {
 
 fn set_expiry(call: &mut Call, args: Args, unit: Unit, command: &str) -> Outcome {
     let [nx, xx, gt, lt] = conditions(args.skip(2))?;
-    let deadline = unit.deadline(integer(&args[1])?, call.txn.now(), command)?;
+    let deadline = unit.deadline(integer(&args[1])?, call.txn.time(), command)?;
     let allowed = call.txn.get(&args[0]).is_some_and(|entry| match entry.expires_at {
         None => !xx && !gt,
         Some(old) => !nx && (!gt || deadline.0 > old as i64) && (!lt || deadline.0 < old as i64),
@@ -129,12 +133,13 @@ pub fn pexpiretime(call: &mut Call, args: Args) -> Outcome {
 }
 
 fn read_expiry(call: &mut Call, args: Args, unit: Unit) -> Outcome {
-    let (origin, millis) = (unit.origin(call.txn.now()), unit.millis as u64);
+    let (now, millis) = (call.txn.time(), unit.millis as u64);
+    let shift = if unit.from_now { -(now.likely() as i64) } else { now.lag() as i64 };
     let answer = match call.txn.get(&args[0]).map(|entry| entry.expires_at) {
         None => -2,
         Some(None) => -1,
         Some(Some(time)) => {
-            (time.saturating_sub(origin).saturating_add(millis / 2) / millis) as i64
+            (time.saturating_add_signed(shift).saturating_add(millis / 2) / millis) as i64
         }
     };
     call.reply_integer(answer)

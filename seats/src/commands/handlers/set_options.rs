@@ -1,5 +1,7 @@
 //! The options that `SET`, `MSETEX` and `GETEX` share.
 
+use braidstream_node::Moment;
+
 use crate::resp::Args;
 
 use super::SYNTAX;
@@ -69,7 +71,7 @@ impl<'a> SetOptions<'a> {
 
     /// The stated expiry, if any. `command` is named in the error for a bad one.
     #[inline]
-    pub fn deadline(&self, now: u64, command: &str) -> Outcome<Option<Deadline>> {
+    pub fn deadline(&self, now: &Moment, command: &str) -> Outcome<Option<Deadline>> {
         match self.lifetime {
             Lifetime::Until(unit, amount) => unit.positive_deadline(amount, now, command).map(Some),
             _ => Ok(None),

@@ -57,7 +57,7 @@ pub fn getset(call: &mut Call, args: Args) -> Outcome {
 
 #[inline]
 fn set_one(call: &mut Call, key: &[u8], value: &[u8], options: SetOptions, name: &str) -> Outcome {
-    let deadline = options.deadline(call.txn.now(), name)?;
+    let deadline = options.deadline(call.txn.time(), name)?;
     let mut expires_at = deadline.map(|deadline| deadline.expires_at(call.txn));
     let mut allowed = true;
     // A plain SET does not look at the old value.
@@ -119,7 +119,7 @@ fn set_all<'a>(
     pairs: impl Iterator<Item = (&'a [u8], &'a [u8])> + Clone,
     options: SetOptions,
 ) -> Outcome<bool> {
-    let stated = options.deadline(txn.now(), "msetex")?.map(|deadline| deadline.expires_at(txn));
+    let stated = options.deadline(txn.time(), "msetex")?.map(|deadline| deadline.expires_at(txn));
     if options.condition != Condition::Always {
         for (key, _) in pairs.clone() {
             if !holds(options.condition, txn.get(key))? {
@@ -147,7 +147,7 @@ pub fn getdel(call: &mut Call, args: Args) -> Outcome {
 
 pub fn getex(call: &mut Call, args: Args) -> Outcome {
     let options = SetOptions::parse(args.skip(1), Syntax::GetEx)?;
-    let deadline = options.deadline(call.txn.now(), "getex")?;
+    let deadline = options.deadline(call.txn.time(), "getex")?;
     get(call, args)?;
     if let Some(deadline) = deadline {
         call.txn.set_expiry(&args[0], Some(deadline.expires_at(call.txn)));

@@ -1,0 +1,63 @@
+//! Cluster time as a node's threads read it.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use super::{END_TOLERANCE, Moment, Time};
+use crate::UnixMillis;
+
+/// A machine's clocks in milliseconds, read in this order.
+#[derive(Clone, Copy, Debug)]
+pub struct Clocks {
+    /// It should go on while the machine is suspended.
+    pub monotonic: i64,
+    pub wall: i64,
+}
+
+/// Clones share it.
+#[derive(Clone, Debug, Default)]
+pub struct ClusterClock(pub(super) Arc<Mutex<Estimate>>);
+
+/// What the members' readings allow. Offsets are from this node's monotonic clock.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Estimate {
+    /// Rises with each reading. 0 until the node has a map.
+    pub version: u64,
+    pub own_offset: Time,
+    /// One that enough members can be expected to confirm.
+    pub start_offset: Option<Time>,
+    /// Of the time that most members have reached, if this node's clock has run true since.
+    pub likely_offset: Time,
+    /// The time that most members have said they reached. No clock of this node's moves it.
+    pub passed: Time,
+    pub lag: u64,
+}
+
+impl ClusterClock {
+    /// This node's own opinion, or 0 until it has one.
+    pub fn unix_time(&self, clocks: Clocks) -> UnixMillis {
+        match self.estimate() {
+            Estimate { version: 0, .. } => 0,
+            estimate => estimate.at(clocks.monotonic).likely + estimate.lag,
+        }
+    }
+
+    pub(crate) fn estimate(&self) -> Estimate {
+        *self.0.lock()
+    }
+}
+
+impl Estimate {
+    pub fn at(&self, monotonic: Time) -> Moment {
+        let own = monotonic + self.own_offset;
+        let within_own = |time: Time| own.min(time.saturating_add(END_TOLERANCE)).max(0) as u64;
+        Moment {
+            passed: within_own(self.passed),
+            likely: within_own(self.passed.max(monotonic.saturating_add(self.likely_offset))),
+            start: self.start_offset.map(|offset| (monotonic + offset).max(0) as u64),
+            lag: self.lag,
+            ..Moment::from(0)
+        }
+    }
+}

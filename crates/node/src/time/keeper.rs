@@ -1,0 +1,231 @@
+//! Asks the members for their clocks, answers them, and keeps this node's clock with most of theirs.
+
+use braidstream_cluster::{Map, MemberState};
+use braidstream_replication::wire::{TimeAnswer, TimeMessage, TimeQuestion};
+use braidstream_replication::{NodeId, Outcome, Replicator, State};
+
+use super::claims::{Claims, MAX_WITNESSES};
+use super::clock::Estimate;
+use super::readings::{Reading, Readings};
+use super::{Clocks, ClusterClock, SLACK, START_TOLERANCE, Time};
+use crate::Settings;
+
+/// A wall clock further than this from cluster time is reported.
+const MAX_SKEW: Time = 500;
+/// When nothing waits for a round, each is this much later for every member, so that an idle node's
+/// work does not grow with the cluster.
+const PAUSE_PER_MEMBER: Time = 25;
+/// How soon a round is repeated while a start is unconfirmed. A quicker trip may confirm it.
+const RETRY_AFTER: Time = START_TOLERANCE / 2;
+
+pub(crate) struct Timekeeper {
+    node: NodeId,
+    clock: ClusterClock,
+    estimate: Estimate,
+    clocks: Clocks,
+    /// No reply waits longer than this.
+    patience: Time,
+    /// The other members whose clocks count.
+    peers: Vec<NodeId>,
+    readings: Readings,
+    claims: Claims,
+    /// The last round of questions, when it was asked, and when all peers last were.
+    round: u64,
+    asked_at: Time,
+    all_asked_at: Time,
+    wanted: Option<Audience>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Audience {
+    /// The peers that this node sends changes to anyway.
+    Consumers,
+    All,
+}
+
+/// A node's wall clock, judged against cluster time.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ClockStatus {
+    /// Positive if the wall clock is ahead.
+    pub skew_ms: i64,
+    /// What is wrong and what to do, worded to follow "node 3".
+    pub problem: Option<String>,
+}
+
+impl Timekeeper {
+    /// The steady clock starts from the wall clock, and counts for as little as any other.
+    pub fn new(node: NodeId, clock: ClusterClock, settings: &Settings, clocks: Clocks) -> Self {
+        Self {
+            node,
+            clock,
+            estimate: Estimate {
+                own_offset: clocks.wall - clocks.monotonic,
+                ..Estimate::default()
+            },
+            clocks,
+            patience: 2 * settings.answer_limit as Time,
+            peers: Vec::new(),
+            readings: Readings::default(),
+            claims: Claims::default(),
+            round: 0,
+            asked_at: clocks.monotonic,
+            all_asked_at: clocks.monotonic,
+            wanted: None,
+        }
+    }
+
+    pub fn handle_map(&mut self, map: &Map) {
+        if self.estimate.version == 0 {
+            self.estimate.own_offset -= map.clock_lag() as Time;
+        }
+        self.estimate.lag = map.clock_lag();
+        let counted =
+            map.members().filter(|it| it.incarnation > 0 && it.state != MemberState::Lost);
+        self.peers = counted.map(|member| member.info.id).filter(|&id| id != self.node).collect();
+        self.readings.latest.retain(|peer, _| self.peers.contains(peer));
+        self.review();
+    }
+
+    /// A request is in doubt, or a link has come up.
+    pub fn ask_all(&mut self) {
+        self.wanted = Some(Audience::All);
+    }
+
+    /// Notes that holds were started by `offset`. Returns the round to ask the outcome of.
+    pub fn claim(&mut self, offset: Time) -> u64 {
+        self.wanted = self.wanted.max(Some(Audience::Consumers));
+        self.claims.make(self.round + 1, offset, self.clocks.monotonic);
+        self.round + 1
+    }
+
+    #[inline]
+    pub fn outcome(&self, round: u64) -> Outcome {
+        self.claims.outcome(round, self.estimate.own_offset)
+    }
+
+    /// Deals with the peers' messages, and asks what is due. `clocks` must be read after they came.
+    pub fn exchange<S: State>(&mut self, replicator: &mut Replicator<S>, clocks: Clocks) {
+        self.clocks = clocks;
+        let (now, mut has_news) = (clocks.monotonic, false);
+        while let Some((peer, message)) = replicator.poll_time_message() {
+            match message {
+                TimeMessage::Question(question) => {
+                    let [steady, wall] =
+                        [now + self.estimate.own_offset, clocks.wall].map(|it| it.max(0) as u64);
+                    replicator.answer_time(peer, TimeAnswer { question, steady, wall });
+                }
+                TimeMessage::Answer(answer) if self.peers.contains(&peer) => {
+                    let (reading, round) = (Reading::new(answer, now), answer.question.round);
+                    self.claims.note_answer(peer, round.min(self.round), reading.greatest_offset());
+                    self.readings.latest.insert(peer, reading);
+                    has_news = true;
+                }
+                TimeMessage::Answer(_) => {}
+            }
+        }
+        if self.time_to_next_round() == 0 {
+            self.ask_all();
+        }
+        if let Some(audience) = self.wanted.take() {
+            self.ask(audience, replicator);
+            has_news |= audience == Audience::All || self.peers.is_empty();
+        }
+        if has_news {
+            self.review();
+        }
+    }
+
+    /// From the last exchange.
+    pub fn time_to_next_round(&self) -> u64 {
+        let routine = self.all_asked_at + PAUSE_PER_MEMBER * (self.peers.len() as Time + 1).max(8);
+        let due = match self.wanted {
+            Some(Audience::All) => return 0,
+            _ if self.claims.is_empty() || self.wanted.is_some() => routine,
+            _ => routine.min(self.asked_at + RETRY_AFTER),
+        };
+        (due - self.clocks.monotonic).max(0) as u64
+    }
+
+    fn ask<S: State>(&mut self, audience: Audience, replicator: &mut Replicator<S>) {
+        (self.round, self.asked_at) = (self.round + 1, self.clocks.monotonic);
+        let question = TimeQuestion { round: self.round, asked_at: self.asked_at as u64 };
+        let is_for_all = audience == Audience::All || self.peers.len() < 2 * MAX_WITNESSES;
+        if is_for_all {
+            self.all_asked_at = self.asked_at;
+        }
+        replicator.ask_time(question, is_for_all);
+    }
+
+    fn majority(&self) -> usize {
+        self.peers.len().div_ceil(2) + 1
+    }
+
+    fn review(&mut self) {
+        let oldest = self.clocks.monotonic - self.patience;
+        self.readings.latest.retain(|_, reading| reading.answered_at >= oldest);
+        self.claims.forget_before(oldest);
+        let (own, majority) = (self.corrected_offset(), self.majority());
+        let (readings, witnesses) = (&self.readings, majority.min(MAX_WITNESSES));
+        self.claims.confirm(witnesses, own);
+        // On a slow network, or while nobody can be outvoted, holds start later than now.
+        let confirmable = readings.ceiling(witnesses, own, Reading::greatest_offset);
+        self.estimate = Estimate {
+            version: self.estimate.version + 1,
+            own_offset: own,
+            start_offset: confirmable.map(|offset| own.max(offset - START_TOLERANCE / 2)),
+            likely_offset: readings.floor(majority, own, Reading::least_offset).unwrap_or(own),
+            passed: readings.floor(majority, Time::MAX, |reading| reading.steady).unwrap_or(0),
+            lag: self.estimate.lag,
+        };
+        *self.clock.0.lock() = self.estimate;
+    }
+
+    /// Moves only as far as most members show to be needed, so never past a right clock. Going back
+    /// makes holds last longer, so most wall clocks may ask for that too (rule T3).
+    fn corrected_offset(&self) -> Time {
+        let (Clocks { monotonic, wall }, readings) = (self.clocks, &self.readings);
+        let (mut own, majority) = (self.estimate.own_offset, self.majority());
+        if let Some(passed) = readings.floor(majority, monotonic + own, |reading| reading.steady) {
+            own = own.max(passed - monotonic);
+        }
+        let walls = readings.ceiling(majority, wall - monotonic, |it| it.wall - it.asked_at);
+        let walls = walls.map(|offset| offset - self.estimate.lag as Time);
+        let steady = readings.ceiling(majority, own, Reading::greatest_offset);
+        walls.into_iter().chain(steady).filter(|&most| own > most + SLACK).fold(own, Time::min)
+    }
+
+    /// The wall clock minus the steady one. The controller follows most nodes' (rule T3).
+    pub fn wall_lead(&self) -> Time {
+        self.clocks.wall - self.clocks.monotonic - self.estimate.own_offset
+    }
+
+    pub fn status(&self) -> ClockStatus {
+        let (readings, lag) = (&self.readings, self.estimate.lag as Time);
+        let (own, skew_ms) = (self.estimate.own_offset, self.wall_lead() - lag);
+        let latest = readings.ceiling(self.majority(), own, Reading::least_offset);
+        let earliest = readings.floor(self.majority(), own, Reading::greatest_offset);
+        let gap = latest.zip(earliest).map_or(0, |(latest, earliest)| latest - earliest);
+        let most_lead = readings.floor(self.majority(), self.wall_lead(), |it| it.wall - it.steady);
+        let side = if skew_ms > 0 { "ahead of" } else { "behind" };
+        let skewed = format!("has a clock {} {side} cluster time", seconds(skew_ms));
+        let problem = if gap > MAX_SKEW {
+            Some(format!(
+                "hears clocks that are {} apart, and too few to outvote either side; new holds \
+                 last that much longer until more nodes answer, or the wrong ones are set right \
+                 and restarted",
+                seconds(gap)
+            ))
+        } else if skew_ms.abs() <= MAX_SKEW {
+            None
+        } else if skew_ms > 0 && most_lead.is_some_and(|lead| lead - lag > MAX_SKEW) {
+            Some(format!("{skewed}, and most nodes do; the cluster will follow them by itself"))
+        } else {
+            Some(format!("{skewed}; holds are not affected, but set that clock right"))
+        };
+        ClockStatus { skew_ms, problem }
+    }
+}
+
+fn seconds(millis: Time) -> String {
+    format!("{:.1} s", millis.abs() as f64 / 1e3)
+}

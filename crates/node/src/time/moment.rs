@@ -1,0 +1,85 @@
+//! The time of one request, and what the request has relied on.
+
+use std::cell::Cell;
+
+use super::END_TOLERANCE;
+use crate::UnixMillis;
+
+/// Deadlines in a table are in cluster time. Clients speak Unix time, which is ahead of that by
+/// however much most wall clocks have ever been set forward.
+///
+/// A request that asks what is in doubt is dropped, and evaluated again once the members have been
+/// asked. One that starts a hold is answered only when they have confirmed its start.
+#[derive(Clone, Debug)]
+pub struct Moment {
+    /// Most members have reached this.
+    pub(super) passed: UnixMillis,
+    /// They have probably reached this.
+    pub(super) likely: UnixMillis,
+    /// `None` if too few members answer to confirm any.
+    pub(super) start: Option<UnixMillis>,
+    pub(super) lag: u64,
+    pub(crate) is_in_doubt: Cell<bool>,
+    pub(crate) needs_confirming: Cell<bool>,
+}
+
+/// A time that is not in doubt, as in a test.
+impl From<UnixMillis> for Moment {
+    fn from(now: UnixMillis) -> Self {
+        let (is_in_doubt, needs_confirming) = Default::default();
+        Self { passed: now, likely: now, start: Some(now), lag: 0, is_in_doubt, needs_confirming }
+    }
+}
+
+impl Moment {
+    /// Whatever ended before this is surely overdue.
+    #[inline]
+    pub fn passed(&self) -> UnixMillis {
+        self.passed
+    }
+
+    /// For showing what is left of a hold. Decide nothing by it.
+    #[inline]
+    pub fn likely(&self) -> UnixMillis {
+        self.likely
+    }
+
+    /// Whether a hold whose last millisecond is `deadline` has ended.
+    #[inline]
+    pub fn is_after(&self, deadline: UnixMillis) -> bool {
+        if (self.passed..self.likely).contains(&deadline) {
+            self.is_in_doubt.set(true);
+        }
+        deadline < self.passed
+    }
+
+    /// Where a hold that begins now counts from.
+    #[inline]
+    pub fn start(&self) -> UnixMillis {
+        self.needs_confirming.set(true);
+        self.start.unwrap_or_else(|| {
+            self.is_in_doubt.set(true);
+            self.likely
+        })
+    }
+
+    /// The Unix time, for a request that may both start and end holds by it.
+    pub fn unix_time(&self) -> UnixMillis {
+        self.start();
+        self.is_after(self.passed + END_TOLERANCE.unsigned_abs());
+        self.passed + self.lag
+    }
+
+    /// Unix time minus cluster time.
+    #[inline]
+    pub fn lag(&self) -> u64 {
+        self.lag
+    }
+
+    /// Takes over what a clone was asked.
+    #[inline]
+    pub fn merge(&self, clone: &Self) {
+        self.is_in_doubt.update(|it| it | clone.is_in_doubt.get());
+        self.needs_confirming.update(|it| it | clone.needs_confirming.get());
+    }
+}

@@ -1,0 +1,56 @@
+//! The other members' latest answers about their clocks.
+
+use std::collections::BTreeMap;
+
+use braidstream_replication::NodeId;
+use braidstream_replication::wire::TimeAnswer;
+
+use super::Time;
+
+/// Far beyond any real time, and far from overflowing.
+const MAX_TIME: u64 = 1 << 56;
+
+/// A peer's clocks at some moment between a question and its answer. A delay widens the bounds that
+/// this gives, and cannot move them away from the truth.
+#[derive(Clone, Copy)]
+pub(super) struct Reading {
+    pub steady: Time,
+    pub wall: Time,
+    /// By this node's monotonic clock.
+    pub asked_at: Time,
+    pub answered_at: Time,
+}
+
+impl Reading {
+    pub fn new(answer: TimeAnswer, answered_at: Time) -> Self {
+        let [steady, wall, asked_at] = [answer.steady, answer.wall, answer.question.asked_at]
+            .map(|it| it.min(MAX_TIME) as Time);
+        Self { steady, wall, asked_at, answered_at }
+    }
+
+    pub fn least_offset(&self) -> Time {
+        self.steady - self.answered_at
+    }
+
+    pub fn greatest_offset(&self) -> Time {
+        self.steady - self.asked_at
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Readings {
+    pub latest: BTreeMap<NodeId, Reading>,
+}
+
+impl Readings {
+    /// The least bound that `count` readings lie at or below, with `own` counted among them.
+    pub fn ceiling(&self, count: usize, own: Time, of: impl Fn(&Reading) -> Time) -> Option<Time> {
+        let mut values: Vec<_> = self.latest.values().map(of).chain([own]).collect();
+        (count <= values.len()).then(|| *values.select_nth_unstable(count - 1).1)
+    }
+
+    /// The greatest bound that `count` readings lie at or above.
+    pub fn floor(&self, count: usize, own: Time, of: impl Fn(&Reading) -> Time) -> Option<Time> {
+        self.ceiling(count, !own, |reading| !of(reading)).map(|bound| !bound)
+    }
+}

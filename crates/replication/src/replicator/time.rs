@@ -1,0 +1,32 @@
+//! Carries the nodes' questions and answers about their clocks. The host makes sense of them.
+
+use super::Replicator;
+use crate::wire::{TimeAnswer, TimeMessage, TimeQuestion};
+use crate::{FIRST_OBSERVER_ID, NodeId, State};
+
+impl<S: State> Replicator<S> {
+    /// Asks all linked nodes, or only those that have a stream from this one. A question that has
+    /// yet to leave is replaced.
+    pub fn ask_time(&mut self, question: TimeQuestion, is_for_all: bool) {
+        for link in self.links.values_mut().filter(|link| is_for_all || link.outbound_streams > 0) {
+            if link.peer_node().is_some_and(|peer| peer < FIRST_OBSERVER_ID) {
+                link.time_question = Some(question);
+            }
+        }
+    }
+
+    /// An answer that has yet to leave is replaced too.
+    pub fn answer_time(&mut self, peer: NodeId, answer: TimeAnswer) {
+        if let Some(link) = self.peers.get(&peer).and_then(|peer| peer.link) {
+            self.link(link).time_answer = Some(answer);
+        }
+    }
+
+    /// The last question or answer that came on some link. A host that keeps no time may ignore them.
+    pub fn poll_time_message(&mut self) -> Option<(NodeId, TimeMessage)> {
+        self.links.values_mut().find_map(|link| {
+            let message = link.heard_times.iter_mut().find_map(Option::take)?;
+            Some((link.peer_node()?, message))
+        })
+    }
+}
