@@ -181,11 +181,9 @@ fn holds_last_while_there_is_no_raft_leader() {
 fn a_node_that_was_frozen_with_its_clocks_catches_up_before_it_serves() {
     let (mut rig, mut holds) = (Rig::running(3), Holds::default());
     holds.check(&rig);
-    rig.lab.cluster.pause(2).unwrap();
+    rig.lab.freeze(2).unwrap();
     rig.wait_until(|status| status.away_from_home > 0);
-    rig.lab.turn(2, Knob::FrozenSeconds, 60).unwrap();
-    set_clock(&rig, 2, -60);
-    rig.lab.cluster.resume(2).unwrap();
+    rig.lab.thaw(2).unwrap();
     rig.start_all();
     holds.check(&rig);
     holds.check(&rig);

@@ -9,8 +9,10 @@ pub const KNOBS_BYTES: usize = 4096;
 pub enum Knob {
     /// Added to the wall clock.
     ClockSeconds,
-    /// Taken from the monotonic clock that cluster time runs on, as by a frozen virtual machine.
-    FrozenSeconds,
+    /// Added to the monotonic clocks. No repair takes it back, since they never go backwards.
+    MonotonicMicros,
+    /// Added to the wall clock too.
+    WallMicros,
     /// Writes stay in the process until they are synced, so that killing it loses them.
     Volatile,
     /// Writes and syncs take this many times longer.

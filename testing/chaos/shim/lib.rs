@@ -1,5 +1,6 @@
-//! Preloaded into a node to break its disk and its clock, so that the node needs no fault hooks.
+//! Preloaded into a node to break its disk and its clocks, so that the node needs no fault hooks.
 
+mod clocks;
 mod knobs;
 
 use std::ffi::{CStr, c_char, c_int, c_void};
@@ -18,8 +19,6 @@ use knobs::{KNOBS_BYTES, KNOBS_VARIABLE, Knob};
 const RTLD_NEXT: *mut c_void = -1isize as *mut c_void;
 const PROT_READ: c_int = 1;
 const MAP_SHARED: c_int = 1;
-const CLOCK_REALTIME: c_int = 0;
-const CLOCK_BOOTTIME: c_int = 7;
 const EIO: c_int = 5;
 const ENOSPC: c_int = 28;
 const BLOCK_BYTES: usize = 4096;
@@ -39,7 +38,6 @@ type Read = unsafe extern "C" fn(c_int, *mut u8, usize) -> isize;
 type SyncFile = extern "C" fn(c_int) -> c_int;
 type Lookup =
     unsafe extern "C" fn(*const c_char, *const c_char, *const c_void, *mut c_void) -> c_int;
-type GetTime = unsafe extern "C" fn(c_int, *mut [i64; 2]) -> c_int;
 
 // SAFETY: each type is that of the C library's function of that name, on a 64-bit Linux.
 static PWRITE: LazyLock<Pwrite> = LazyLock::new(|| unsafe { original(c"pwrite64") });
@@ -51,8 +49,6 @@ static READ: LazyLock<Read> = LazyLock::new(|| unsafe { original(c"read") });
 static FDATASYNC: LazyLock<SyncFile> = LazyLock::new(|| unsafe { original(c"fdatasync") });
 // SAFETY: as above.
 static FSYNC: LazyLock<SyncFile> = LazyLock::new(|| unsafe { original(c"fsync") });
-// SAFETY: as above.
-static GET_TIME: LazyLock<GetTime> = LazyLock::new(|| unsafe { original(c"clock_gettime") });
 // SAFETY: as above.
 static LOOKUP: LazyLock<Lookup> = LazyLock::new(|| unsafe { original(c"getaddrinfo") });
 
@@ -216,20 +212,6 @@ extern "C" fn fdatasync(descriptor: c_int) -> c_int {
 #[unsafe(no_mangle)]
 extern "C" fn fsync(descriptor: c_int) -> c_int {
     sync(descriptor, *FSYNC)
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn clock_gettime(clock: c_int, time: *mut [i64; 2]) -> c_int {
-    // SAFETY: the caller passes a `timespec`, whose first field is the seconds.
-    unsafe {
-        let result = GET_TIME(clock, time);
-        match (result, clock) {
-            (0, CLOCK_REALTIME) => (*time)[0] += knob(Knob::ClockSeconds),
-            (0, CLOCK_BOOTTIME) => (*time)[0] -= knob(Knob::FrozenSeconds),
-            _ => {}
-        }
-        result
-    }
 }
 
 #[unsafe(no_mangle)]

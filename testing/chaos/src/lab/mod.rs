@@ -1,13 +1,17 @@
 //! A local cluster with the means to break it, for `chaos` and for tests.
 
+mod clocks;
 #[path = "../../shim/knobs.rs"]
 mod knobs;
 pub mod network;
 mod sickness;
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use anyhow::Result;
 use braidstream_local::{Cluster, Plan};
@@ -35,6 +39,7 @@ const SHIM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/shim.so"));
 /// ```
 pub struct Lab {
     routines: Vec<Routine>,
+    frozen_since: BTreeMap<u32, Instant>,
     pub cluster: Cluster,
     pub network: Network,
     binary: PathBuf,
@@ -52,7 +57,8 @@ impl Lab {
     pub fn without_proxies(plan: Plan) -> Result<Self> {
         let binary = plan.binary.clone();
         let (cluster, network) = (Cluster::open(plan)?, Network::default());
-        let mut lab = Self { routines: Vec::new(), cluster, network, binary };
+        let (routines, frozen_since) = Default::default();
+        let mut lab = Self { routines, frozen_since, cluster, network, binary };
         fs::write(lab.shim_path()?, SHIM)?;
         lab.cluster.ids().into_iter().try_for_each(|node| lab.preload_shim(node))?;
         Ok(lab)
@@ -74,16 +80,20 @@ impl Lab {
 
     /// Takes effect at once, and outlasts restarts.
     pub fn turn(&self, node: u32, knob: Knob, value: i64) -> Result<()> {
-        self.write_knobs(node, &value.to_ne_bytes(), knob as usize * size_of::<i64>())
+        self.write_knobs(node, &value.to_ne_bytes(), place(knob).start)
     }
 
-    /// Ends every sickness and trouble, and starts the nodes that are down. It kills none.
+    /// Ends every sickness, freeze and trouble, sets the wall clocks right, and starts the nodes
+    /// that are down. It kills none.
     pub fn repair(&mut self) -> Result<()> {
         self.routines.drain(..).try_for_each(Routine::end)?;
         self.cluster.check_running()?;
         self.network.heal();
         for node in self.cluster.ids() {
-            self.write_knobs(node, &[0; KNOBS_BYTES], 0)?;
+            self.thaw(node)?;
+            let (mut knobs, kept) = ([0; KNOBS_BYTES], Knob::MonotonicMicros);
+            knobs[place(kept)].copy_from_slice(&self.setting(node, kept)?.to_ne_bytes());
+            self.write_knobs(node, &knobs, 0)?;
         }
         self.cluster.start_all()
     }
@@ -105,9 +115,18 @@ impl Lab {
         self.cluster.folder().node_dir(node).join("knobs")
     }
 
+    fn setting(&self, node: u32, knob: Knob) -> Result<i64> {
+        Ok(i64::from_ne_bytes(fs::read(self.knobs_path(node))?[place(knob)].try_into()?))
+    }
+
     /// In place, since a running node has the file mapped.
     fn write_knobs(&self, node: u32, bytes: &[u8], offset: usize) -> Result<()> {
         let file = File::options().write(true).open(self.knobs_path(node))?;
         Ok(file.write_all_at(bytes, offset as u64)?)
     }
+}
+
+fn place(knob: Knob) -> Range<usize> {
+    let start = knob as usize * size_of::<i64>();
+    start..start + size_of::<i64>()
 }
