@@ -1,13 +1,17 @@
 //! Short runs of `braidstream chaos`, small enough for two cores.
 
+use std::fs;
 use std::process::Command;
+use std::time::Duration;
 
-use braidstream_local::Turn;
+use braidstream_local::{Cluster, Plan, Turn};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_braidstream");
 
 /// Returns what it printed.
 fn pass(faults: usize, kinds: &str) -> String {
     let (_turn, folder) = (Turn::shared(), tempfile::tempdir().unwrap());
-    let mut chaos = Command::new(env!("CARGO_BIN_EXE_braidstream"));
+    let mut chaos = Command::new(BINARY);
     chaos.args("chaos --nodes 4 --partitions 64 --rate 4000 --seed 1".split(' '));
     chaos.args(["--faults", &faults.to_string(), "--kinds", kinds]);
     let output = chaos.arg("--dir").arg(folder.path()).output().unwrap();
@@ -35,4 +39,27 @@ fn wrong_clocks_and_changes_of_members_break_no_promise() {
 fn impostors_go_unnoticed() {
     let text = pass(2, "impostor-some,blank-founders");
     assert!(text.contains("impostor-some") && text.contains("blank-founders"), "{text}");
+}
+
+#[test]
+fn the_recorder_takes_deaths_from_the_faults_log_and_fails_on_a_line_that_names_no_node() {
+    let (_turn, folder) = (Turn::shared(), tempfile::tempdir().unwrap());
+    let plan = Plan::new(BINARY, folder.path().join("cluster"));
+    let mut cluster = Cluster::open(Plan { nodes: Some(3), partitions: Some(16), ..plan }).unwrap();
+    cluster.start_all().unwrap();
+    cluster.wait_healthy(Duration::from_secs(60)).unwrap();
+    let mut record = Command::new(BINARY);
+    record.args("chaos record history --deaths deaths --seconds 5 --rate 1000".split(' '));
+    record.args(["--node", &cluster.client_address(0)]).current_dir(folder.path());
+    let mut recorder = record.spawn().unwrap();
+
+    std::thread::sleep(Duration::from_secs(2));
+    cluster.kill(1).unwrap();
+    let lines = format!("{}\nnowhere:1\n", cluster.client_address(1));
+    fs::write(folder.path().join("deaths"), lines).unwrap();
+    cluster.start(1).unwrap();
+    assert!(recorder.wait().unwrap().success());
+    let findings = braidstream_chaos::check(&folder.path().join("history")).unwrap();
+    let violations = Vec::from_iter(findings.violations.values().flat_map(|it| &it.1));
+    assert!(matches!(violations[..], [only] if only.contains("nowhere:1")), "{findings}");
 }

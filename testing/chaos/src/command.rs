@@ -13,7 +13,7 @@ use clap::{ValueEnum, value_parser};
 
 use crate::history::Writer;
 use crate::nemesis::{Kind, Nemesis};
-use crate::record::Load;
+use crate::record::{DeathLog, Load};
 
 /// Over half of the requests change something.
 const FULL_RATE: u64 = 240_000;
@@ -82,6 +82,11 @@ pub struct RecordArgs {
     #[arg(long, default_value_t = 60, value_parser = value_parser!(u64).range(1..=36_000))]
     seconds: u64,
 
+    /// A file to which you append a node's client address, as a line, after each kill or power cut
+    /// and before the restart
+    #[arg(long, value_name = "FILE")]
+    deaths: Option<PathBuf>,
+
     #[command(flatten)]
     load: LoadArgs,
 }
@@ -103,8 +108,9 @@ pub fn record(
     interrupted: &AtomicBool,
 ) -> Result<()> {
     admin.status()?;
+    let death_log = args.deaths.as_deref().map(DeathLog::open).transpose()?;
     let history = Arc::new(Writer::create(&args.history)?);
-    crate::record::record(admin, args.load.load(password, false), history, || {
+    crate::record::record(admin, args.load.load(password, false), history, death_log, || {
         let started = Instant::now();
         while started.elapsed().as_secs() < args.seconds && !interrupted.load(Ordering::Relaxed) {
             std::thread::sleep(Duration::from_millis(50));
@@ -147,7 +153,7 @@ fn in_lab(
     let mut nemesis =
         Nemesis::start(plan, load.seed, Arc::clone(&history), Arc::clone(&interrupted))?;
     eprintln!("{} nodes are running in {}", args.nodes, folder.path().display());
-    crate::record::record(&nemesis.lab.cluster.admin(), load, history, || {
+    crate::record::record(&nemesis.lab.cluster.admin(), load, history, None, || {
         let outcome = script(&mut nemesis);
         nemesis.read_logs().and(outcome)
     })?;

@@ -1,10 +1,12 @@
 //! Sends contended load to a cluster, and writes down every request and reply.
 
+mod death_log;
 mod final_reads;
 mod keys;
 mod probe;
 mod routes;
 mod section;
+mod witness;
 mod worker;
 
 use std::sync::Arc;
@@ -18,6 +20,8 @@ use braidstream_runtime::admin::{Admin, ClusterStatus};
 use braidstream_seats::resp::Value;
 
 use crate::history::{Node, Note, Writer};
+pub use death_log::DeathLog;
+use death_log::LoggedDeaths;
 use keys::Keys;
 use probe::PROBE_INTERVAL;
 use routes::Routes;
@@ -42,6 +46,7 @@ struct Run {
     password: Option<String>,
     keys: Keys,
     routes: Routes,
+    logged_deaths: LoggedDeaths,
     connections: AtomicU32,
     is_load_stopped: AtomicBool,
     is_over: AtomicBool,
@@ -53,14 +58,16 @@ pub fn record(
     admin: &Admin,
     load: Load,
     history: Arc<Writer>,
+    death_log: Option<DeathLog>,
     meanwhile: impl FnOnce() -> Result<()>,
 ) -> Result<()> {
     let run = &Run::new(admin, load.password.clone(), history)?;
     let end = std::thread::scope(|scope| {
         let probes = scope.spawn(|| run.keep_probing(admin, scope));
+        let follower = death_log.map(|log| scope.spawn(|| run.follow(log)));
         let end = run.load_and_read_back(admin, &load, meanwhile);
         run.is_over.store(true, Ordering::Relaxed);
-        join(probes).and(end)
+        join(probes).and(follower.map_or(Ok(()), join)).and(end)
     })?;
     run.history.note(&end)
 }
@@ -78,6 +85,7 @@ impl Run {
             password,
             keys: Keys::new(status.partitions),
             routes: Routes::default(),
+            logged_deaths: LoggedDeaths::default(),
             connections: AtomicU32::new(1),
             is_load_stopped: AtomicBool::new(false),
             is_over: AtomicBool::new(false),
