@@ -67,6 +67,42 @@ To try it on one machine, a script kept copies of a node's client sockets, kille
 it after 0.3 s, and closed the copies 3 s later. 113 requests took over 2 s, and all were excused by
 the death. With the notes of deaths taken out, the same history failed as the 8-machine run had.
 
+Probes left a gap. A node that dies 1.4 s into a request, and is back 0.8 s later, is not silent for a second, and is
+proved dead only after the limit. No question to the node can close that, since a new process does not know when the old
+one died. So the faults' log came in after all, in a form that needs no second clock: the script appends the node's address
+to a file, which the recorder reads every millisecond. A line can only be late, which makes the check stricter. It
+counts only for connections made before it appeared, and only once a new process has answered. One false alarm is still possible: a request
+whose connection attempt is lost in the outage is timed from the first attempt.
+
+## Freezes and leaps
+
+A frozen node's monotonic clocks must never go backwards. So the harness waits until every thread has stopped before it
+starts to count, the shim reads its shift again after each reading, and no repair takes the monotonic shift back. Rust's timed waits
+give the kernel a deadline on the monotonic clock, through `syscall`. After a leap of ten minutes each would have slept that much
+longer, so the shim shifts those back.
+
+The model used to let a replica hide an overdue hold by its own clock, and so passed "held, free, held". Now what a stale read
+shows gone stays gone. In return a stale read may show an overdue hold beside a later count, since a replica waits for the
+active's deletion. Histories of format 1 keep the old rule.
+
+The first runs of the new kinds on the new cluster time failed three times, each with a hold that ended late just after a freeze
+or a leap. Rule T2 allows that, so the harness notes the time from such a fault until the cluster is healthy, and only there does
+the model drop the latest end. The earliest end always holds, and the older kinds keep both.
+
+The tests in `tests/surroundings/clocks` were written from the promises, by someone who had not read the new cluster time. On `3d89793`:
+
+| Test | Result |
+|---|---|
+| Three wrong clocks of eight start first | Five-minute holds were resold at once. |
+| One node leaps, alone or beside a dead one; two of five leap | The same |
+| A freeze of 6 s beside a dead node; of 300 ms; of two nodes of five | Holds were short by up to the freeze. |
+| All start ten minutes ahead, and are set right | `PXAT` holds went to every buyer. |
+| All start 4 s ahead or behind, and are set right | The time was still wrong after 60 s. |
+| Two of three are frozen | The third stopped. |
+| `PERSIST`, with a replica that hears of it late | The replica showed the seat free. |
+| `chaos --kinds freeze-one,freeze-two`, 12 faults at 40,000 requests/s | Two holds did not last their time, and one stale read was wrong. Five freezes at 4,000 requests/s showed nothing. |
+| `chaos --kinds leap-one` | A hold did not last its time, and the node stopped. |
+
 ## The new checks against release 0.1.0
 
 Each ran once against nodes of `d611409`, with seed 1, 5 nodes, 256 partitions and 15,000 requests/s.

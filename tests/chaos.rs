@@ -36,6 +36,12 @@ fn wrong_clocks_and_changes_of_members_break_no_promise() {
 }
 
 #[test]
+fn freezes_and_leaps_of_all_clocks_break_no_promise() {
+    let text = pass(8, "freeze-one,leap-one");
+    assert!(text.contains("freeze-one") && text.contains("leap-one"), "{text}");
+}
+
+#[test]
 fn impostors_go_unnoticed() {
     let text = pass(2, "impostor-some,blank-founders");
     assert!(text.contains("impostor-some") && text.contains("blank-founders"), "{text}");

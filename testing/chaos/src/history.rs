@@ -5,6 +5,7 @@
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Read, Write};
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Mutex;
 use std::time::Instant;
@@ -14,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 const MAGIC: &[u8; 8] = b"BRAIDHST";
 /// Each version only appends variants to the one before.
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 const MAX_BLOCK_BYTES: u32 = 16 << 20;
 /// One bit of a `u128` for each, and one for the final read.
 pub const MAX_OPERATIONS: usize = 127;
@@ -154,6 +155,8 @@ pub enum Note {
         connection: u32,
         made_by: Micros,
     },
+    /// From a freeze or a leap until the cluster was healthy again. Holds may then last longer.
+    Doubt(Range<Micros>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -130,6 +130,67 @@ fn a_hold_does_not_end_over_100_ms_late() {
 }
 
 #[test]
+fn in_doubt_a_hold_may_end_late_but_not_early() {
+    let judge = |doubt, sent_at, reply| {
+        let notes = [Note::Doubt(doubt), final_read(seen([0, 0], 0)), end(true)];
+        broken_with(after_a_timed_hold(sent_at, Read, reply), &notes)
+    };
+    let (held, late) = (seen([1, 0], 0), 5 * SECOND);
+    assert_eq!(judge(0..1, late, held), PASS, "it started in doubt");
+    assert_eq!(judge(SECOND..late + 1, late, held), PASS);
+    assert_eq!(judge(SECOND..late, late, held), [Promise::Expiry]);
+    assert_eq!(judge(0..late, 849_999, seen([0, 0], 0)), [Promise::Expiry]);
+}
+
+#[test]
+fn a_stale_read_shows_a_hold_gone_only_if_it_stays_gone() {
+    let (held, free, confirm) = (seen([1, 0], 0), seen([0, 0], 0), Confirm { seat: 0, holder: 1 });
+    let judge = |stale, request, reply, last| {
+        let mut steps = after_a_timed_hold(950_000, request, reply);
+        let read = |sent_at, reply| Operation {
+            request: StaleRead,
+            reply,
+            connection: 3,
+            sent_at,
+            ..steps[1]
+        };
+        steps.extend([read(960_000, held), read(1_020_000, stale)]);
+        broken(steps, last)
+    };
+    assert_eq!(judge(held, confirm, Applied(true), seen([2, 0], 0)), PASS);
+    assert_eq!(judge(free, confirm, Applied(false), free), PASS);
+    assert_eq!(judge(free, confirm, Applied(true), seen([2, 0], 0)), [Promise::StaleReads]);
+}
+
+#[test]
+fn only_a_stale_read_may_show_an_overdue_hold() {
+    let judge = |request| {
+        let mut steps = after_a_timed_hold(2 * SECOND, Count, Counted(1));
+        let reply = seen([1, 0], 1);
+        steps.push(Operation { request, reply, connection: 3, sent_at: 3 * SECOND, ..steps[1] });
+        broken(steps, seen([0, 0], 1))
+    };
+    assert_eq!(judge(StaleRead), PASS);
+    assert_eq!(judge(Read), [Promise::Expiry]);
+}
+
+/// As when a node that was frozen dates a request by its stopped clock.
+#[test]
+fn a_hold_is_not_acknowledged_when_it_has_already_ended() {
+    let hold = Hold { seat: 0, life: Life::Millis(3000) };
+    let judge = |first_sent_at| {
+        let mut steps = in_turn(&[(hold, Holder(0)), (HOLD, Holder(0))]);
+        steps[0] =
+            Operation { sent_at: first_sent_at, took: 6 * SECOND - first_sent_at, ..steps[0] };
+        steps[1].sent_at = 6 * SECOND + 1;
+        let freeze = Note::Pause(Absence { node: 0, from: 0, until: 6 * SECOND });
+        broken_with(steps, &[freeze, final_read(seen([2, 0], 0)), end(true)])
+    };
+    assert_eq!(judge(3 * SECOND), PASS, "its time counts from when it was sent");
+    assert_eq!(judge(5 * SECOND), [Promise::Expiry]);
+}
+
+#[test]
 fn a_confirmed_hold_does_not_expire() {
     let confirm = Confirm { seat: 0, holder: 1 };
     let steps = |applied| in_turn(&[(BRIEF_HOLD, Holder(0)), (confirm, Applied(applied))]);

@@ -5,6 +5,7 @@ mod lateness;
 mod model;
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Mutex;
 
@@ -12,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 
 use crate::history::{
-    BlockKind, Life, MAX_OPERATIONS, Note, Operation, Reply, Request, Section, blocks,
+    BlockKind, Life, MAX_OPERATIONS, Micros, Note, Operation, Reply, Request, Section, blocks,
 };
 use findings::TrialFindings;
 pub use findings::{Findings, Promise};
@@ -23,6 +24,7 @@ use model::{END_OF_TIME, Verdict, judge};
 struct Notes {
     final_reads: HashMap<u64, Reply>,
     excuses: Excuses,
+    doubts: Vec<Range<Micros>>,
 }
 
 /// Fails only if the file cannot be read.
@@ -73,6 +75,7 @@ fn read_notes(path: &Path, findings: &mut Findings) -> Result<Notes> {
             Note::Fault { kind, during, .. } => {
                 *findings.faults.entry(kind).or_default().entry(during).or_default() += 1;
             }
+            Note::Doubt(time) => notes.doubts.push(time),
             Note::Trial(trial) => findings.trials.push(TrialFindings::new(trial)),
             Note::Failure(text) => findings.violate(Promise::Sound, || text),
             Note::End { load_time, has_all_faults, equal_partitions } => {
@@ -103,17 +106,17 @@ fn broken_promise(section: &Section, notes: &Notes) -> Option<Promise> {
         sent_at: END_OF_TIME,
         took: 0,
     });
-    match judge(&operations) {
+    match judge(&operations, &notes.doubts) {
         // A run that stopped before its final reads is reported once, not for each section.
         Verdict::Legal if notes.final_reads.is_empty() => None,
         Verdict::Legal => final_read.is_none().then_some(Promise::Complete),
         Verdict::Unfinished => Some(Promise::Complete),
-        Verdict::Illegal => Some(diagnose(&operations)),
+        Verdict::Illegal => Some(diagnose(&operations, &notes.doubts)),
     }
 }
 
 /// Names the first promise without which the history would be legal.
-fn diagnose(operations: &[Operation]) -> Promise {
+fn diagnose(operations: &[Operation], doubts: &[Range<Micros>]) -> Promise {
     let waive = |promise, index: usize, mut it: Operation| {
         match (promise, it.request, it.reply) {
             (Promise::Expiry, ..) => {
@@ -133,11 +136,11 @@ fn diagnose(operations: &[Operation]) -> Promise {
     };
     let explains = |&promise: &Promise| {
         let waived = operations.iter().enumerate().map(|(index, &it)| waive(promise, index, it));
-        judge(&waived.collect::<Vec<_>>()) == Verdict::Legal
+        judge(&waived.collect::<Vec<_>>(), doubts) == Verdict::Legal
     };
     let suspects = [
-        Promise::Expiry,
         Promise::StaleReads,
+        Promise::Expiry,
         Promise::ConnectionOrder,
         Promise::Refusals,
         Promise::Durability,

@@ -2,12 +2,14 @@
 //!
 //! - A hold's time runs from some moment between its request and its reply. A request answered
 //!   before it can be up must find the hold, and one sent after it must be up must not. Once gone,
-//!   it never comes back.
+//!   it never comes back. Only a stale read may still show an overdue hold, until it has gone.
+//! - While the time is in doubt no hold need end, and one that starts then may last any longer.
 //! - A write of unknown outcome never returns. To put it after everything else is to drop it.
 //! - A stale read is called at the start of time: it must show a state that existed by its reply.
 //! - Order on a connection, and on a replica, is kept through the set of steps already taken.
 
 use std::cell::Cell;
+use std::ops::Range;
 
 use porcupine_rs::Model;
 
@@ -51,12 +53,15 @@ struct Span {
 
 impl Span {
     const NEVER: Self = Self { from: Micros::MAX, until: Micros::MAX };
+    const ANY_TIME: Self = Self { from: 0, until: Micros::MAX };
+    /// Of a hold that has ended for the active, which may not have logged that yet.
+    const OVERDUE: Self = Self { from: 0, until: 0 };
 
     /// When a hold ends that was made in this span.
     fn expiry(self, life: Life) -> Self {
         match life {
             Life::Long => Self::NEVER,
-            Life::Brief => Self { from: 0, until: Micros::MAX },
+            Life::Brief => Self::ANY_TIME,
             Life::Millis(millis) => {
                 let life = Micros::from(millis) * 1000;
                 let from = self.from.saturating_add(life).saturating_sub(EXPIRY_TOLERANCE);
@@ -70,6 +75,7 @@ impl Span {
 struct Step {
     /// When the node read its clock for this request.
     time: Span,
+    is_in_doubt: bool,
     index: u8,
     request: Request,
     /// `None` if the outcome is unknown.
@@ -80,11 +86,11 @@ struct Step {
 }
 
 /// `operations` are in the order in which they were sent.
-pub fn judge(operations: &[Operation]) -> Verdict {
+pub fn judge(operations: &[Operation], doubts: &[Range<Micros>]) -> Verdict {
     let matters =
         |it: &Operation| it.reply.is_answer() || it.request.is_write() && it.reply.is_unknown();
     let indexed = operations.iter().enumerate().filter(|(_, it)| matters(it));
-    let history: Vec<_> = indexed.map(|(index, _)| describe(operations, index)).collect();
+    let history: Vec<_> = indexed.map(|(index, _)| describe(operations, index, doubts)).collect();
     STEPS_LEFT.set(MAX_STEPS);
     match porcupine_rs::check_operations(&history) {
         true => Verdict::Legal,
@@ -93,7 +99,11 @@ pub fn judge(operations: &[Operation]) -> Verdict {
     }
 }
 
-fn describe(operations: &[Operation], index: usize) -> porcupine_rs::Operation<SectionModel> {
+fn describe(
+    operations: &[Operation],
+    index: usize,
+    doubts: &[Range<Micros>],
+) -> porcupine_rs::Operation<SectionModel> {
     let this = operations[index];
     let is_stale = this.request == Request::StaleRead;
     let is_ordered = |other: &Operation| match is_stale {
@@ -107,11 +117,20 @@ fn describe(operations: &[Operation], index: usize) -> porcupine_rs::Operation<S
     // A stale read may be of any age, and the time of the final read is not recorded.
     let from = if is_stale || this.sent_at == END_OF_TIME { 0 } else { this.sent_at };
     let time = Span { from, until: if reply.is_some() { this.ended_at() } else { END_OF_TIME } };
+    let is_in_doubt = doubts.iter().any(|it| it.start <= this.ended_at() && this.sent_at < it.end);
     porcupine_rs::Operation {
         client_id: None,
         call_time: if is_stale { 0 } else { this.sent_at as i64 },
         return_time: if reply.is_some() { this.ended_at() as i64 } else { i64::MAX },
-        op: Step { time, index: index as u8, request: this.request, reply, earlier, later },
+        op: Step {
+            time,
+            is_in_doubt,
+            index: index as u8,
+            request: this.request,
+            reply,
+            earlier,
+            later,
+        },
         metadata: None,
     }
 }
@@ -137,11 +156,12 @@ impl Model for SectionModel {
 
 impl State {
     /// Returns whether the reply is possible.
-    fn apply(&mut self, &Step { time, index, request, reply, .. }: &Step) -> bool {
+    fn apply(&mut self, &Step { time, is_in_doubt, index, request, reply, .. }: &Step) -> bool {
         let me = index + 1;
+        let start = if is_in_doubt { Span { until: END_OF_TIME, ..time } } else { time };
         let refused = reply == Some(Reply::Applied(false));
-        for seat in [0, 1] {
-            self.put_if(self.expiry(seat).until < time.from, &[seat], FREE, Span::NEVER);
+        for expiry in self.expiries.iter_mut().filter(|it| it.until < time.from && !is_in_doubt) {
+            *expiry = Span::OVERDUE;
         }
         match request {
             Request::Hold { seat, .. } if let Some(Reply::Holder(holder @ 1..)) = reply => {
@@ -149,12 +169,12 @@ impl State {
             }
             Request::Hold { seat, life } => {
                 let is_free = self.may_be_free(seat, time);
-                self.put_if(is_free, &[seat], me, time.expiry(life)) || reply.is_none()
+                self.put_if(is_free, &[seat], me, start.expiry(life)) || reply.is_none()
             }
-            Request::HoldBoth { .. } if refused => self.contents.seats != [FREE; 2],
+            Request::HoldBoth { .. } if refused => [0, 1].map(|it| self.holder(it)) != [FREE; 2],
             Request::HoldBoth { life } => {
                 let are_free = self.may_be_free(0, time) && self.may_be_free(1, time);
-                self.put_if(are_free, &[0, 1], me, time.expiry(life)) || reply.is_none()
+                self.put_if(are_free, &[0, 1], me, start.expiry(life)) || reply.is_none()
             }
             Request::Confirm { seat, holder } | Request::Release { seat, holder } if refused => {
                 self.holder(seat) != holder || self.expire(seat, time)
@@ -173,9 +193,12 @@ impl State {
                 self.contents.count += 1;
                 reply.is_none_or(|reply| reply == Reply::Counted(self.contents.count))
             }
-            Request::Read => self.shows(reply, time),
-            // A replica hides an overdue hold by its own clock, which expires nothing.
-            Request::StaleRead => { *self }.shows(reply, time),
+            Request::Read => self.shows(reply, time) && !self.expiries.contains(&Span::OVERDUE),
+            // Replicas of release 0.1.0 hid an overdue hold by their own clocks.
+            Request::StaleRead if self.expiries.contains(&Span::ANY_TIME) => {
+                { *self }.shows(reply, time)
+            }
+            Request::StaleRead => self.shows(reply, time),
         }
     }
 
@@ -188,7 +211,10 @@ impl State {
     }
 
     fn holder(&self, seat: u8) -> Buyer {
-        self.contents.seats[usize::from(seat & 1)]
+        match self.expiry(seat) {
+            Span::OVERDUE => FREE,
+            _ => self.contents.seats[usize::from(seat & 1)],
+        }
     }
 
     fn expiry(&self, seat: u8) -> Span {

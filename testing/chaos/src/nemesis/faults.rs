@@ -16,6 +16,8 @@ use crate::lab::{Knob, Sickness};
 const STOP_TIME: Duration = Duration::from_secs(30);
 /// A node whose disk fails must stop by itself within this time.
 const FAIL_STOP_TIME: Duration = Duration::from_secs(10);
+/// With this many nodes, two are a minority even while one is not yet a member.
+const TWO_ARE_FEW: usize = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Kind {
@@ -39,6 +41,10 @@ pub enum Kind {
     ClockBack,
     ClockRestart,
     ClockRestartAll,
+    FreezeOne,
+    FreezeTwo,
+    LeapOne,
+    LeapTwo,
     PowerLossOne,
     PowerLossTwo,
     PowerLossAll,
@@ -149,6 +155,19 @@ impl Nemesis {
                 self.step_clock(node, is_forward)?;
                 self.lab.cluster.start_stopped()?;
             }
+            FreezeTwo | LeapTwo if self.lab.cluster.ids().len() < TWO_ARE_FEW => return Ok(None),
+            FreezeOne | LeapOne => {
+                // That leaves some partitions with one right clock and one wrong.
+                if self.random.random() {
+                    self.lab.cluster.kill(other)?;
+                    self.sleep_between(0, 600)?;
+                }
+                self.upset_all_clocks(&[node], kind == LeapOne)?;
+            }
+            FreezeTwo | LeapTwo => {
+                self.upset_all_clocks(&[node, other], kind == LeapTwo)?;
+                return Ok(Some(vec![node, other]));
+            }
             PowerLossOne => return self.cut_power(vec![node]).map(Some),
             PowerLossTwo => return self.cut_power(vec![node, other]).map(Some),
             PowerLossAll => return self.cut_power(self.lab.cluster.ids()).map(Some),
@@ -237,21 +256,6 @@ impl Nemesis {
             .network
             .trouble(Trouble::Cut, |it| side.contains(&it.from) != side.contains(&it.to));
         Ok(side)
-    }
-
-    fn step_clock(&mut self, node: u32, is_forward: bool) -> Result<()> {
-        let seconds = *[1, 30, 3600, 6 * 3600].choose(&mut self.random).expect("it is not empty");
-        self.lab.turn(node, Knob::ClockSeconds, if is_forward { seconds } else { -seconds })
-    }
-
-    /// Half of the jumps end in a failover to a node whose clock is right.
-    fn jump_clock(&mut self, node: u32, is_forward: bool) -> Result<()> {
-        self.step_clock(node, is_forward)?;
-        if self.random.random() {
-            self.sleep_between(200, 600)?;
-            self.lab.cluster.kill(node)?;
-        }
-        Ok(())
     }
 
     fn cut_power(&mut self, nodes: Vec<u32>) -> Result<Vec<u32>> {
