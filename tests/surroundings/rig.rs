@@ -13,6 +13,7 @@ use tempfile::TempDir;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_braidstream");
 pub const PATIENCE: Duration = Duration::from_secs(60);
+pub const PARTITIONS: u32 = 16;
 /// Enough for some on every node.
 pub const SEATS: usize = 24;
 
@@ -24,10 +25,14 @@ pub struct Rig {
 impl Rig {
     /// Starts nothing.
     pub fn new(nodes: u32) -> Self {
+        Self::open(nodes, Lab::without_proxies)
+    }
+
+    pub fn open(nodes: u32, open_lab: fn(Plan) -> anyhow::Result<Lab>) -> Self {
         let _folder = tempfile::tempdir().unwrap();
         let plan = Plan::new(BINARY, _folder.path());
-        let plan = Plan { nodes: Some(nodes), partitions: Some(16), ..plan };
-        Self { lab: Lab::without_proxies(plan).unwrap(), _folder }
+        let plan = Plan { nodes: Some(nodes), partitions: Some(PARTITIONS), ..plan };
+        Self { lab: open_lab(plan).unwrap(), _folder }
     }
 
     pub fn running(nodes: u32) -> Self {

@@ -1,34 +1,25 @@
-//! Rule T1. The test's own clock is the truth, and each check allows for how long its calls took.
+//! Steps of wall clocks move no hold either way. Each check allows for how long its calls took.
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::ops::RangeInclusive;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use braidstream_chaos::lab::Knob;
 use braidstream_seats::resp::OwnedReply;
 
+use super::{TOLERANCE_MS, set_clock, time_error, timed, wait_for_time};
 use crate::rig::{Rig, SEATS, attempt, eventually};
 
 const HOUR: i64 = 3_600;
 const HOLD_MS: i64 = 600_000;
-const TOLERANCE_MS: i64 = 100;
-
-/// A call's result, and when it may have taken effect, in Unix milliseconds.
-fn timed<T>(call: impl FnOnce() -> T) -> (T, RangeInclusive<i64>) {
-    let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
-    let (before, result) = (now(), call());
-    (result, before..=now())
-}
 
 /// Each hold's key, and when it should end.
 #[derive(Default)]
 struct Holds(Vec<(String, RangeInclusive<i64>)>);
 
 impl Holds {
-    /// Checks the holds so far, and makes more.
     #[track_caller]
-    fn check(&mut self, rig: &Rig) {
+    fn check_old(&self, rig: &Rig) {
         for (seat, end) in &self.0 {
             let taken = rig.call(&["SET", seat, "bob", "NX"]);
             assert_eq!(taken.as_str(), None, "{seat} went to a second buyer");
@@ -37,6 +28,12 @@ impl Holds {
             let allowed = least - TOLERANCE_MS..=most + TOLERANCE_MS;
             assert!(allowed.contains(&left), "{seat} has {left} ms left, not {allowed:?}");
         }
+    }
+
+    /// Checks the holds so far, and makes more.
+    #[track_caller]
+    fn check(&mut self, rig: &Rig) {
+        self.check_old(rig);
         for _ in 0..SEATS {
             let seat = format!("seat{}", self.0.len());
             let (_, made) = timed(|| rig.call(&["SET", &seat, "ada", "PX", &HOLD_MS.to_string()]));
@@ -45,21 +42,14 @@ impl Holds {
     }
 }
 
-fn set_clock(rig: &Rig, node: u32, seconds: i64) {
-    rig.lab.turn(node, Knob::ClockSeconds, seconds).unwrap();
-}
-
 fn leader(rig: &mut Rig) -> u32 {
     rig.wait_until(|status| status.raft_leader.is_some()).raft_leader.unwrap()
 }
 
 #[track_caller]
 fn assert_time(offset_seconds: i64, call: impl FnOnce() -> OwnedReply) {
-    let (reply, asked) = timed(call);
-    let part = |at: usize| reply.as_array().unwrap()[at].as_str().unwrap().parse::<i64>().unwrap();
-    let time = (part(0) - offset_seconds) * 1_000 + part(1) / 1_000;
-    let allowed = asked.start() - TOLERANCE_MS..=asked.end() + TOLERANCE_MS;
-    assert!(allowed.contains(&time), "{time} is not in {allowed:?}");
+    let error = time_error(offset_seconds, || Some(call())).expect("it is a time");
+    assert!(error.abs() <= TOLERANCE_MS, "the time is off by {error} ms");
 }
 
 /// Long enough for several rounds of steering.
@@ -141,18 +131,16 @@ fn holds_last_across_a_restart_of_every_node() {
 }
 
 #[test]
-fn two_nodes_whose_clocks_disagree_after_a_restart_wait_until_one_is_set_right() {
+fn two_nodes_whose_clocks_disagree_after_a_restart_say_so_and_end_no_hold() {
     let (mut rig, mut holds) = (Rig::running(2), Holds::default());
     holds.check(&rig);
     rig.lab.cluster.kill_all().unwrap();
     set_clock(&rig, 0, HOUR);
     rig.lab.cluster.start_all().unwrap();
-    rig.wait_until(|status| status.problems.iter().any(|it| it.contains("cannot tell the time")));
-    assert!(
-        matches!(rig.ask(0, &["TIME"]), Some(OwnedReply::Error(it)) if it.starts_with(b"LOADING"))
-    );
+    rig.wait_until(|status| status.problems.iter().any(|it| it.contains("too few to outvote")));
+    holds.check_old(&rig);
     set_clock(&rig, 0, 0);
-    rig.start_all();
+    wait_for_time(&mut rig, 0);
     holds.check(&rig);
 }
 

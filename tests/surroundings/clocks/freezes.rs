@@ -1,0 +1,66 @@
+//! Nodes stand still with all their clocks, as frozen virtual machines do.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use braidstream_chaos::lab::Lab;
+
+use super::mending::assert_mends;
+use super::sale::{FIVE_MINUTES, Order, Sale, Terms};
+use super::{delay_control, lose, wait_for_time};
+use crate::rig::Rig;
+
+/// Each node wakes to requests that were sent just before, and that it dates by its stopped clock.
+fn freeze(rig: &mut Rig, sale: &Sale, nodes: &[u32], time: Duration, terms: Terms) {
+    let mut orders = Vec::from_iter(nodes.iter().map(|&node| Order::new(rig, node)));
+    nodes.iter().for_each(|&node| rig.lab.freeze(node).unwrap());
+    sleep(time);
+    orders.iter_mut().for_each(|order| sale.place(order, terms));
+    nodes.iter().for_each(|&node| rig.lab.thaw(node).unwrap());
+    orders.into_iter().for_each(|order| sale.collect(order));
+}
+
+fn freeze_a_minority(mut rig: Rig, nodes: &[u32], time: Duration, life_ms: i64) {
+    let sale = Sale::open(&rig);
+    sale.sell(FIVE_MINUTES);
+    freeze(&mut rig, &sale, nodes, time, Terms::Relative(life_ms));
+    sleep(Duration::from_millis(life_ms as u64));
+    sale.check();
+    rig.lab.repair().unwrap();
+    wait_for_time(&mut rig, 0);
+    sale.close_in_service();
+}
+
+/// It stays the active of the partitions that it shares with the dead node.
+#[test]
+fn a_node_that_was_frozen_while_another_is_down_grants_no_expired_hold() {
+    let mut rig = Rig::open(5, Lab::open);
+    let map = rig.start_all().map;
+    let partition = map.partition(0).unwrap();
+    let active = partition.active().unwrap();
+    lose(&mut rig, *partition.assignment.copies.iter().find(|&&it| it != active).unwrap());
+    delay_control(&rig, active);
+    freeze_a_minority(rig, &[active], Duration::from_secs(6), 3_000);
+}
+
+#[test]
+fn a_freeze_too_short_for_a_failover_cuts_no_hold_short() {
+    freeze_a_minority(Rig::running(3), &[1], Duration::from_millis(300), 1_000);
+}
+
+/// Together they have most of the copies of some partitions.
+#[test]
+fn two_nodes_of_five_that_were_frozen_together_cut_no_hold_short() {
+    freeze_a_minority(Rig::running(5), &[1, 2], Duration::from_secs(2), 3_000);
+}
+
+#[test]
+fn after_two_nodes_of_three_were_frozen_the_third_goes_on_and_the_time_is_mended() {
+    let (mut rig, time) = (Rig::running(3), Duration::from_secs(4));
+    let sale = Sale::open(&rig);
+    sale.sell(FIVE_MINUTES);
+    freeze(&mut rig, &sale, &[1, 2], time, Terms::Relative(3_000));
+    sleep(Duration::from_secs(1));
+    rig.lab.cluster.check_running().unwrap();
+    assert_mends(rig, sale, time);
+}

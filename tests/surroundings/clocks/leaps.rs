@@ -1,0 +1,52 @@
+//! All the clocks of a minority leap ahead, as when a virtual machine is moved.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use braidstream_chaos::lab::Lab;
+
+use super::sale::{ABSOLUTE, BRIEF, FIVE_MINUTES, Sale};
+use super::{TEN_MINUTES, delay_control, lose, wait_for_time};
+use crate::rig::Rig;
+
+/// No node may stop, and once the fault ends the cluster has the true time.
+fn leap(mut rig: Rig, nodes: &[u32], by: Duration) {
+    let sale = Sale::open(&rig);
+    for terms in [FIVE_MINUTES, ABSOLUTE, BRIEF] {
+        sale.sell(terms);
+    }
+    nodes.iter().for_each(|&node| rig.lab.leap(node, by).unwrap());
+    sleep(Duration::from_secs(2));
+    sale.check();
+    rig.lab.repair().unwrap();
+    wait_for_time(&mut rig, 0);
+    sale.close_in_service();
+}
+
+const FAR: Duration = Duration::from_secs(TEN_MINUTES as u64);
+
+#[test]
+fn a_leap_of_one_node_ends_no_hold() {
+    leap(Rig::running(3), &[1], FAR);
+}
+
+#[test]
+fn a_small_leap_of_one_node_ends_no_hold() {
+    let mut rig = Rig::open(3, Lab::open);
+    rig.start_all();
+    delay_control(&rig, 1);
+    leap(rig, &[1], Duration::from_millis(600));
+}
+
+#[test]
+fn a_leap_of_one_node_ends_no_hold_while_another_of_three_is_down() {
+    let mut rig = Rig::running(3);
+    lose(&mut rig, 2);
+    leap(rig, &[1], FAR);
+}
+
+/// Together they have most of the copies of some partitions.
+#[test]
+fn the_same_leap_of_two_nodes_of_five_ends_no_hold() {
+    leap(Rig::running(5), &[1, 2], FAR);
+}

@@ -1,0 +1,68 @@
+//! Rules T1 to T3, as clients see them. The test's own clocks are the truth.
+
+mod freezes;
+mod leaps;
+mod mending;
+mod restarts;
+mod sale;
+mod stale_reads;
+mod steps;
+
+use std::ops::RangeInclusive;
+use std::time::{Duration, SystemTime};
+
+use braidstream_chaos::lab::Knob;
+use braidstream_chaos::lab::network::{Plane, Trouble};
+use braidstream_seats::resp::OwnedReply;
+
+use crate::rig::{Rig, eventually};
+
+const TOLERANCE_MS: i64 = 100;
+const TEN_MINUTES: i64 = 600;
+
+fn unix_millis() -> i64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64
+}
+
+/// A call's result, and when it may have taken effect, in Unix milliseconds.
+fn timed<T>(call: impl FnOnce() -> T) -> (T, RangeInclusive<i64>) {
+    let (before, result) = (unix_millis(), call());
+    (result, before..=unix_millis())
+}
+
+fn set_clock(rig: &Rig, node: u32, seconds: i64) {
+    rig.lab.turn(node, Knob::ClockSeconds, seconds).unwrap();
+}
+
+/// By how many milliseconds, at least, a reply to `TIME` is off the true time plus an offset.
+fn time_error(offset_seconds: i64, call: impl FnOnce() -> Option<OwnedReply>) -> Option<i64> {
+    let (reply, asked) = timed(call);
+    let part = |at: usize| reply.as_ref()?.as_array()?[at].as_str()?.parse::<i64>().ok();
+    let time = (part(0)? - offset_seconds) * 1_000 + part(1)? / 1_000;
+    Some(time - time.clamp(*asked.start(), *asked.end()))
+}
+
+/// Waits until every node tells the true time plus an offset, and the cluster is healthy.
+#[track_caller]
+fn wait_for_time(rig: &mut Rig, offset_seconds: i64) {
+    for node in rig.lab.cluster.ids() {
+        eventually(&format!("node {node} tells the time"), || {
+            rig.lab.cluster.check_running().unwrap();
+            time_error(offset_seconds, || rig.ask(node, &["TIME"]))
+                .filter(|error| error.abs() <= TOLERANCE_MS)
+        });
+    }
+    rig.wait_until(|status| status.healthy);
+}
+
+/// So that the node acts on its wrong clocks before a peer can tell it. The rig needs proxies.
+fn delay_control(rig: &Rig, node: u32) {
+    let delay = Trouble::Delay(Duration::from_millis(100));
+    rig.lab.network.trouble(delay, |path| path.to == node && path.plane == Plane::Control);
+}
+
+/// Kills a node, and waits until the others serve its partitions.
+fn lose(rig: &mut Rig, node: u32) {
+    rig.lab.cluster.kill(node).unwrap();
+    rig.wait_until(|status| !status.map.is_alive(node) && status.without_active == 0);
+}
