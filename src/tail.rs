@@ -1,5 +1,6 @@
 //! `braidstream tail`: prints committed changes as JSON lines.
 
+use std::ffi::OsString;
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -26,6 +27,10 @@ pub struct Args {
     /// Resume from the position in this file, and keep it up to date
     #[arg(long, value_name = "FILE")]
     position: Option<PathBuf>,
+
+    /// Print only the keys that start with this. May be repeated
+    #[arg(long, value_name = "TEXT")]
+    prefix: Vec<OsString>,
 
     /// For links with TLS: the `observer` folder that `init` wrote
     #[arg(long, value_name = "DIR")]
@@ -54,9 +59,10 @@ pub fn run(args: Args) -> Result<()> {
         signal_hook::flag::register_conditional_default(signal, Arc::clone(&is_stopping))?;
         signal_hook::flag::register(signal, Arc::clone(&is_stopping))?;
     }
+    let prefixes = Vec::from_iter(args.prefix.iter().map(|prefix| prefix.as_encoded_bytes()));
     while !is_stopping.load(Relaxed) {
         let Some(batch) = consumer.next_batch(SIGNAL_CHECK_INTERVAL)? else { continue };
-        match output.write(batch, consumer.position()) {
+        match output.write(batch.with_prefixes(&prefixes), consumer.position()) {
             Err(error) if has_reader_left(&error) => break,
             written => written?,
         }

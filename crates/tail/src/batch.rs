@@ -4,7 +4,9 @@ use std::io;
 
 use braidstream_replication::codec::Reader;
 use braidstream_replication::{PartitionId, Seqno};
-use braidstream_seats::table::{Effect, Record, decode_change, decode_chunk};
+use braidstream_seats::table::{
+    Effect, Entry, Record, UnixMillis, change_time, decode_change_with_expiries, decode_chunk,
+};
 use serde::Serialize;
 
 use crate::feed::{Piece, Spool};
@@ -12,7 +14,12 @@ use crate::json::serialize_effect;
 
 /// Whole changes and whole snapshots, in order within each partition. A batch with no events
 /// only moves the position.
-pub struct Batch(pub(crate) Vec<(PartitionId, Vec<Piece>)>);
+pub struct Batch {
+    pub(crate) pieces: Vec<(PartitionId, Vec<Piece>)>,
+    /// Unix time minus cluster time.
+    pub(crate) clock_lag: u64,
+    prefixes: Vec<Vec<u8>>,
+}
 
 /// One step in a partition. As JSON, it is one line of `braidstream tail`.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -23,7 +30,7 @@ pub enum Event<'a> {
     Change {
         partition: PartitionId,
         seqno: Seqno,
-        #[serde(rename = "effects")]
+        #[serde(flatten)]
         change: Change<'a>,
     },
     /// The items up to the end stand for all the changes up to `seqno` that were not delivered.
@@ -42,23 +49,73 @@ pub enum Event<'a> {
 
 /// One or more effects, each on a different key, which happened together.
 #[derive(Clone, Copy, Debug)]
-pub struct Change<'a>(pub(crate) &'a [u8]);
+pub struct Change<'a> {
+    bytes: &'a [u8],
+    view: View<'a>,
+}
+
+/// Shows the wanted keys, in Unix time.
+#[derive(Clone, Copy, Debug)]
+struct View<'a> {
+    clock_lag: u64,
+    prefixes: &'a [Vec<u8>],
+}
+
+impl View<'_> {
+    fn show(self, mut effect: Effect<'_>) -> Option<Effect<'_>> {
+        let key = effect.key()?;
+        if let Effect::Put { entry: Entry { expires_at: Some(time), .. }, .. }
+        | Effect::SetExpiry { expires_at: Some(time), .. }
+        | Effect::EditFields { expires_at: Some(time), .. } = &mut effect
+        {
+            *time = time.saturating_add(self.clock_lag);
+        }
+        let is_wanted = self.prefixes.iter().any(|prefix| key.starts_with(prefix));
+        (is_wanted || self.prefixes.is_empty()).then_some(effect)
+    }
+}
 
 impl Change<'_> {
+    /// When it was evaluated, in Unix time. `None` if an older version logged it.
+    pub fn time(self) -> Option<UnixMillis> {
+        change_time(self.bytes).map(|time| time.saturating_add(self.view.clock_lag))
+    }
+
     /// Visits the effects. None is a digest mark.
-    pub fn for_each(self, visit: impl FnMut(Effect)) {
-        decode_change(self.0, visit).expect("the stream checked it");
+    pub fn for_each(self, mut visit: impl FnMut(Effect)) {
+        self.for_each_with_expiry(|effect, _| visit(effect));
+    }
+
+    /// Also tells `visit` whether what the key held had expired. If so, a deletion is that expiry,
+    /// and any other effect took the key again after it.
+    pub fn for_each_with_expiry(self, mut visit: impl FnMut(Effect, bool)) {
+        let decoded = decode_change_with_expiries(self.bytes, |effect, had_expired| {
+            self.view.show(effect).into_iter().for_each(|effect| visit(effect, had_expired));
+        });
+        decoded.expect("the stream checked it");
     }
 }
 
 impl Batch {
+    pub(crate) fn new(pieces: Vec<(PartitionId, Vec<Piece>)>, clock_lag: u64) -> Self {
+        Self { pieces, clock_lag, prefixes: Vec::new() }
+    }
+
+    /// Leaves out the keys that start with none of `prefixes`, if any are given.
+    pub fn with_prefixes(self, prefixes: &[impl AsRef<[u8]>]) -> Self {
+        Self { prefixes: prefixes.iter().map(|it| it.as_ref().to_vec()).collect(), ..self }
+    }
+
     /// Visits the events, until `visit` fails or a snapshot's temporary file does.
     pub fn for_each(self, mut visit: impl FnMut(Event) -> io::Result<()>) -> io::Result<()> {
-        for (partition, pieces) in self.0 {
+        let view = View { clock_lag: self.clock_lag, prefixes: &self.prefixes };
+        for (partition, pieces) in self.pieces {
             for piece in pieces {
                 match piece {
-                    Piece::Changes(changes) => visit_changes(partition, &changes, &mut visit)?,
-                    Piece::Snapshot(spool) => visit_snapshot(partition, *spool, &mut visit)?,
+                    Piece::Changes(changes) => {
+                        visit_changes(partition, &changes, view, &mut visit)?
+                    }
+                    Piece::Snapshot(spool) => visit_snapshot(partition, *spool, view, &mut visit)?,
                 }
             }
         }
@@ -69,12 +126,13 @@ impl Batch {
 fn visit_changes(
     partition: PartitionId,
     changes: &[u8],
+    view: View,
     visit: &mut impl FnMut(Event) -> io::Result<()>,
 ) -> io::Result<()> {
     let mut reader = Reader(changes);
-    while let (Ok(seqno), Ok(change)) = (reader.varint(), reader.bytes()) {
-        let (change, mut has_keys) = (Change(change), false);
-        change.for_each(|effect| has_keys |= effect.key().is_some());
+    while let (Ok(seqno), Ok(bytes)) = (reader.varint(), reader.bytes()) {
+        let (change, mut has_keys) = (Change { bytes, view }, false);
+        change.for_each(|_| has_keys = true);
         if has_keys {
             visit(Event::Change { partition, seqno, change })?;
         }
@@ -85,6 +143,7 @@ fn visit_changes(
 fn visit_snapshot(
     partition: PartitionId,
     spool: Spool,
+    view: View,
     visit: &mut impl FnMut(Event) -> io::Result<()>,
 ) -> io::Result<()> {
     let (seqno, full) = (spool.seqno, spool.is_full);
@@ -98,6 +157,7 @@ fn visit_snapshot(
                 None if full => return Ok(()),
                 None => Effect::Delete { key },
             };
+            let Some(effect) = view.show(effect) else { return Ok(()) };
             visit(Event::SnapshotItem { partition, seqno, effect })
         })
     })?;

@@ -47,7 +47,7 @@ impl Consumer {
             Err(RecvTimeoutError::Timeout) => return Ok(None),
             Err(RecvTimeoutError::Disconnected) => bail!("the consumer has already failed"),
         };
-        for (&(partition, _), place) in batch.0.iter().zip(places) {
+        for (&(partition, _), place) in batch.pieces.iter().zip(places) {
             self.position.advance(partition, place);
         }
         self.has_batch = true;

@@ -176,7 +176,7 @@ mod tests {
             Event::SnapshotItem { .. } => "item".to_owned(),
             Event::SnapshotEnd { seqno, .. } => format!("end@{seqno}"),
         };
-        let batch = Batch(vec![(0, feed.take())]);
+        let batch = Batch::new(vec![(0, feed.take())], 0);
         let record = |event: Event| {
             words.push(describe(event));
             Ok(())
@@ -209,6 +209,41 @@ mod tests {
         absorb(&mut new, &table, 0);
         new.attach(&queue);
         assert_eq!(deliver(&new), "full end@0 1 full item end@1");
+    }
+
+    #[test]
+    fn lines_have_unix_times_expiries_and_only_the_wanted_keys() {
+        let (mut table, mut feed, mut scratch) =
+            (Table::default(), Feed::default(), Scratch::default());
+        let mut hold = |seqno, now, keys: &[&[u8]]| {
+            let mut txn = table.begin(now, &mut scratch);
+            for key in keys {
+                txn.get(key);
+                txn.set(key, b"v", Some(now + 5)).unwrap();
+            }
+            let change = txn.finish().unwrap();
+            table.apply(seqno, change);
+            feed.apply(seqno, change);
+        };
+        hold(1, 10, &[b"seat", b"cart"]);
+        hold(2, 11, &[b"cart"]);
+        hold(3, 20, &[b"seat"]);
+        absorb(&mut feed, &table, 0);
+        let (batch, mut lines) = (Batch::new(vec![(0, feed.take())], 1_000), Vec::new());
+        let print = |event: Event| {
+            lines.push(serde_json::to_string(&event)?);
+            Ok(())
+        };
+        batch.with_prefixes(&["se", "x"]).for_each(print).unwrap();
+        let set = r#""op":"set","key":"seat","value":"v","expires_at""#;
+        let expected = [
+            r#"{"type":"change","partition":0,"seqno":1,"time":1010,"effects":[{SET:1015}]}"#,
+            r#"{"type":"change","partition":0,"seqno":3,"time":1020,"effects":[{SET:1025,"expired":true}]}"#,
+            r#"{"type":"snapshot_start","partition":0,"seqno":3,"full":true}"#,
+            r#"{"type":"snapshot_item","partition":0,"seqno":3,"effect":{SET:1025}}"#,
+            r#"{"type":"snapshot_end","partition":0,"seqno":3}"#,
+        ];
+        assert_eq!(lines, expected.map(|line| line.replace("SET", set)));
     }
 
     #[test]

@@ -223,7 +223,8 @@ impl Follower {
         }
         (self.delivered, self.catch_up_bytes_delivered) = (self.journaled, catch_up_bytes);
         self.delivery_due = self.now + BATCH_INTERVAL;
-        let mut delivery = Delivery { batch: Batch(Vec::new()), places: Vec::new() };
+        let batch = Batch::new(Vec::new(), self.map.clock_lag());
+        let mut delivery = Delivery { batch, places: Vec::new() };
         for partition in (0..self.identity.partitions).map(|index| index as PartitionId) {
             let pieces = self.replicator.state(partition).take();
             let commit = self.replicator.commit(partition);
@@ -231,7 +232,7 @@ impl Follower {
             let previous = std::mem::replace(&mut self.commits[usize::from(partition)], commit);
             if commit != previous || !pieces.is_empty() {
                 delivery.places.push(Place::new(commit, self.replicator.history(partition)));
-                delivery.batch.0.push((partition, pieces));
+                delivery.batch.pieces.push((partition, pieces));
             }
         }
         if delivery.places.is_empty() {

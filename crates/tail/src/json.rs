@@ -61,10 +61,31 @@ pub fn serialize_effect<S: Serializer>(effect: &Effect, serializer: S) -> Result
 
 impl Serialize for Change<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut map = serializer.serialize_map(Some(2))?;
+        map.serialize_entry("time", &self.time())?;
+        map.serialize_entry("effects", &Effects(*self))?;
+        map.end()
+    }
+}
+
+struct Effects<'a>(Change<'a>);
+
+#[derive(Serialize)]
+struct AfterExpiry<'a> {
+    #[serde(flatten)]
+    op: Option<Op<'a>>,
+    expired: bool,
+}
+
+impl Serialize for Effects<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let (mut list, mut result) = (serializer.serialize_seq(None)?, Ok(()));
-        self.for_each(|effect| {
+        self.0.for_each_with_expiry(|effect, expired| {
             if result.is_ok() {
-                result = list.serialize_element(&op(effect));
+                result = match expired {
+                    true => list.serialize_element(&AfterExpiry { op: op(effect), expired }),
+                    false => list.serialize_element(&op(effect)),
+                };
             }
         });
         result.and_then(|()| list.end())

@@ -135,7 +135,7 @@ mod tests {
     fn write_reset(output: &mut Output) -> Position {
         let (feed, position) = (Feed::default(), Position::start(ClusterId(7), 2));
         feed.reset();
-        output.write(Batch(vec![(1, feed.take())]), &position).unwrap();
+        output.write(Batch::new(vec![(1, feed.take())], 0), &position).unwrap();
         position
     }
 

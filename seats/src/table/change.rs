@@ -1,4 +1,7 @@
-//! The bytes of a change: one or more effects, each on a different key.
+//! The bytes of a change: its cluster time, then one or more effects, each on a different key.
+//!
+//! The time is 6 bytes, big-endian, of which the top two bits are `10`. A change of version 0 has
+//! none, and starts with a bit of 0.
 //!
 //! An effect is `tag, key, [expiry], [body]`, or `tag, token` for a digest mark. Numbers are
 //! varints, and byte strings follow their lengths.
@@ -6,10 +9,10 @@
 //! | Bits of the tag | Meaning |
 //! |---|---|
 //! | 0-2 | 1 put a string, 2 put a hash, 3 delete, 4 set the expiry, 5 edit fields, 6 digest mark |
-//! | 3-4 | 0 no expiry, 1 the expiry follows, 2 the last expiry given |
+//! | 3-4 | 0 no expiry, 1 the expiry follows, 2 the last expiry given, 3 its distance from the time follows |
 //! | 5 | the body is the last body given |
 //! | 6 | the key starts with a byte that says how much of the previous key it repeats |
-//! | 7 | the format's version: 0 |
+//! | 7 | what the key held had expired |
 
 use arrayvec::ArrayVec;
 use braidstream_replication::codec::{Reader, put_bytes, put_varint};
@@ -25,13 +28,22 @@ const EDIT_FIELDS: u8 = 5;
 const DIGEST_MARK: u8 = 6;
 const NEW_EXPIRY: u8 = 1 << 3;
 const SAME_EXPIRY: u8 = 2 << 3;
+const LATER_EXPIRY: u8 = 3 << 3;
 const EXPIRY_MASK: u8 = 3 << 3;
 const SAME_BODY: u8 = 1 << 5;
 const SHARED_PREFIX: u8 = 1 << 6;
+const HAD_EXPIRED: u8 = 1 << 7;
+
+const TIME_BYTES: usize = 6;
+const TIME_BITS: u32 = 46;
+const MAX_TIME: UnixMillis = (1 << TIME_BITS) - 1;
+/// The bits above the time.
+const VERSION_1: u64 = 0b10;
 
 /// Only keys this short share prefixes, so that decoding needs no allocation.
 const MAX_SHARING_KEY_BYTES: usize = 255;
-/// The most that an effect takes beside its key and body.
+/// More than an effect takes beside its key and body. A change near the limit of its size has
+/// several effects, which leaves room for its time.
 pub const EFFECT_OVERHEAD_BYTES: usize = 20;
 
 /// What a change does to one key.
@@ -77,14 +89,14 @@ impl<'a> Effect<'a> {
 
 /// The change that makes each copy keep a [`Mark`](crate::table::Mark) with this token.
 pub fn digest_mark(token: u64) -> Vec<u8> {
-    let mut change = Vec::new();
-    Encoder::default().push(&mut change, Effect::DigestMark { token });
+    let mut change = vec![DIGEST_MARK];
+    put_varint(&mut change, token);
     change
 }
 
 /// What the effects so far have said, and a later one need not repeat.
-#[derive(Default)]
 pub struct Encoder<'a> {
+    time: UnixMillis,
     key: &'a [u8],
     body: Option<&'a [u8]>,
     expires_at: Option<UnixMillis>,
@@ -92,7 +104,13 @@ pub struct Encoder<'a> {
 
 impl<'a> Encoder<'a> {
     #[inline]
-    pub fn push(&mut self, out: &mut Vec<u8>, effect: Effect<'a>) {
+    pub fn new(time: UnixMillis) -> Self {
+        Self { time: time.min(MAX_TIME), key: &[], body: None, expires_at: None }
+    }
+
+    /// `out` holds this change alone. A change with no effect stays empty.
+    #[inline]
+    pub fn push(&mut self, out: &mut Vec<u8>, effect: Effect<'a>, had_expired: bool) {
         let (mut tag, key, expires_at, body) = match effect {
             Effect::Put { key, entry: Entry { value, expires_at } } => {
                 let kind = if matches!(value, Value::String(_)) { PUT_STRING } else { PUT_HASH };
@@ -103,17 +121,21 @@ impl<'a> Encoder<'a> {
             Effect::EditFields { key, edits, expires_at } => {
                 (EDIT_FIELDS, key, expires_at, Some(edits.0))
             }
-            Effect::DigestMark { token } => {
-                out.push(DIGEST_MARK);
-                return put_varint(out, token);
-            }
+            Effect::DigestMark { .. } => unreachable!("a mark is a change of its own"),
         };
+        if out.is_empty() {
+            let header = (VERSION_1 << TIME_BITS | self.time).to_be_bytes();
+            out.extend_from_slice(&header[8 - TIME_BYTES..]);
+        }
         let tag_at = out.len();
         out.push(0);
-        tag |= self.push_key(out, key);
+        tag |= self.push_key(out, key) | if had_expired { HAD_EXPIRED } else { 0 };
         if let Some(expires_at) = expires_at {
             if self.expires_at.replace(expires_at) == Some(expires_at) {
                 tag |= SAME_EXPIRY;
+            } else if let Some(distance) = expires_at.checked_sub(self.time) {
+                tag |= LATER_EXPIRY;
+                put_varint(out, distance);
             } else {
                 tag |= NEW_EXPIRY;
                 put_varint(out, expires_at);
@@ -147,8 +169,29 @@ impl<'a> Encoder<'a> {
 /// Calls `visit` with each effect in order. On an error, the earlier ones have been visited.
 #[inline]
 pub fn decode_change(change: &[u8], mut visit: impl FnMut(Effect)) -> Result<(), Malformed> {
+    decode_change_with_expiries(change, |effect, _| visit(effect))
+}
+
+/// The cluster time at which a change was evaluated. Marks and changes of version 0 have none.
+#[inline]
+pub fn change_time(change: &[u8]) -> Option<UnixMillis> {
+    let mut header = [0; 8];
+    header[8 - TIME_BYTES..].copy_from_slice(change.get(..TIME_BYTES)?);
+    let header = u64::from_be_bytes(header);
+    (header >> TIME_BITS == VERSION_1).then_some(header & MAX_TIME)
+}
+
+/// Also tells `visit` whether what the key held had expired. If so, a deletion is that expiry, and
+/// any other effect took the key again after it.
+#[inline]
+pub fn decode_change_with_expiries(
+    change: &[u8],
+    mut visit: impl FnMut(Effect, bool),
+) -> Result<(), Malformed> {
+    let time = change_time(change);
     let mut decoder = Decoder {
-        reader: Reader(change),
+        reader: Reader(if time.is_some() { &change[TIME_BYTES..] } else { change }),
+        time,
         whole_key: Some(&[]),
         joined_key: ArrayVec::new(),
         body: None,
@@ -156,7 +199,9 @@ pub fn decode_change(change: &[u8], mut visit: impl FnMut(Effect)) -> Result<(),
         expanded_bytes: 0,
     };
     loop {
-        visit(decoder.next()?);
+        let tag = decoder.reader.byte()?;
+        let had_expired = time.is_some() && tag & HAD_EXPIRED != 0;
+        visit(decoder.next(if had_expired { tag ^ HAD_EXPIRED } else { tag })?, had_expired);
         if decoder.reader.is_empty() {
             return Ok(());
         }
@@ -165,6 +210,7 @@ pub fn decode_change(change: &[u8], mut visit: impl FnMut(Effect)) -> Result<(),
 
 struct Decoder<'a> {
     reader: Reader<'a>,
+    time: Option<UnixMillis>,
     /// The latest key, unless it is in `joined_key`.
     whole_key: Option<&'a [u8]>,
     joined_key: ArrayVec<u8, MAX_SHARING_KEY_BYTES>,
@@ -176,12 +222,11 @@ struct Decoder<'a> {
 
 impl Decoder<'_> {
     #[inline]
-    fn next(&mut self) -> Result<Effect<'_>, Malformed> {
-        let tag = self.reader.byte()?;
+    fn next(&mut self, tag: u8) -> Result<Effect<'_>, Malformed> {
         if tag == DIGEST_MARK {
             // A mark stands alone, because each one costs a snapshot.
             let token = self.reader.varint()?;
-            let alone = self.expanded_bytes == 0 && self.reader.is_empty();
+            let alone = self.time.is_none() && self.expanded_bytes == 0 && self.reader.is_empty();
             return if alone { Ok(Effect::DigestMark { token }) } else { Err(Malformed) };
         }
         self.read_key(tag)?;
@@ -189,7 +234,10 @@ impl Decoder<'_> {
             0 => None,
             NEW_EXPIRY => Some(*self.expires_at.insert(self.reader.varint()?)),
             SAME_EXPIRY => Some(self.expires_at.ok_or(Malformed)?),
-            _ => return Err(Malformed),
+            _ => {
+                let later = self.time.ok_or(Malformed)?.checked_add(self.reader.varint()?);
+                Some(*self.expires_at.insert(later.ok_or(Malformed)?))
+            }
         };
         let kind = tag & !(EXPIRY_MASK | SAME_BODY | SHARED_PREFIX);
         let body = match (kind, tag & SAME_BODY != 0) {
@@ -235,5 +283,85 @@ impl Decoder<'_> {
         }
         self.joined_key.truncate(shared);
         self.joined_key.try_extend_from_slice(self.reader.bytes()?).map_err(|_| Malformed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use braidstream_replication::State;
+
+    use super::*;
+    use crate::table::{Scratch, Table, Txn};
+
+    const NOW: UnixMillis = 1_800_000_000_000;
+
+    fn describe(change: &[u8]) -> Result<Vec<String>, Malformed> {
+        let mut lines = Vec::new();
+        decode_change_with_expiries(change, |effect, had_expired| {
+            let what = match effect {
+                Effect::Put { entry, .. } => format!("put until {:?}", entry.expires_at),
+                _ => "delete".to_owned(),
+            };
+            let key = effect.key().unwrap().escape_ascii();
+            lines.push(format!("{key}: {}{what}", if had_expired { "expired, " } else { "" }));
+        })?;
+        Ok(lines)
+    }
+
+    fn change(table: &Table, now: UnixMillis, write: impl FnOnce(&mut Txn)) -> Vec<u8> {
+        let mut scratch = Scratch::default();
+        let mut txn = table.begin(now, &mut scratch);
+        write(&mut txn);
+        txn.finish().unwrap().to_vec()
+    }
+
+    #[test]
+    fn both_versions_decode_and_a_hold_pays_three_bytes_for_its_time() {
+        let old = b"\x09\x01k\xb0\x8a\xf3\xc2\xb1\x34\x01v";
+        let hold = |txn: &mut Txn| txn.set(b"k", b"v", Some(NOW + 30_000)).unwrap();
+        let new = change(&Table::default(), NOW, hold);
+        assert_eq!(new, b"\x81\xa3\x18\x5c\x50\x00\x19\x01k\xb0\xea\x01\x01v");
+        assert_eq!((change_time(old), change_time(&new)), (None, Some(NOW)));
+        assert_eq!(describe(old).unwrap(), ["k: put until Some(1800000030000)"]);
+        assert_eq!(describe(old), describe(&new));
+
+        let later_version = [&[new[0] | 0x40], &new[1..]].concat();
+        for bad in [&new[..TIME_BYTES], &new[TIME_BYTES..], b"\x03\x01k\x83\x01l", &later_version] {
+            assert_eq!(describe(bad), Err(Malformed), "{bad:?}");
+        }
+    }
+
+    #[test]
+    fn an_expiry_is_told_from_a_deletion_even_if_the_key_is_taken_again() {
+        let mut table = Table::default();
+        let holds = change(&table, NOW, |txn| {
+            for (key, lasts) in [(b"a", 1), (b"b", 1), (b"c", 1), (b"d", 9_000), (b"e", 9_000)] {
+                txn.set(key, b"", Some(NOW + lasts)).unwrap();
+            }
+        });
+        table.apply(1, &holds);
+        let later = change(&table, NOW + 1_000, |txn| {
+            assert!(txn.get(b"a").is_none() && txn.get(b"b").is_none());
+            txn.set(b"b", b"", None).unwrap();
+            for key in [b"c", b"d"] {
+                txn.expire_before_overwrite(key);
+                txn.set(key, b"", None).unwrap();
+            }
+            txn.delete(b"e");
+        });
+        let expected = [
+            "a: expired, delete",
+            "b: expired, put until None",
+            "c: expired, put until None",
+            "d: put until None",
+            "e: delete",
+        ];
+        assert_eq!(describe(&later).unwrap(), expected);
+
+        let mut scratch = Scratch::default();
+        let swept = table.expire_due(NOW + 1_000, 10_000, &mut scratch).change;
+        assert_eq!(change_time(swept), Some(NOW + 1_000));
+        let swept = describe(swept).unwrap();
+        assert!(swept.len() == 3 && swept.iter().all(|line| line.ends_with("expired, delete")));
     }
 }

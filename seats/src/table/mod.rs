@@ -39,7 +39,7 @@ mod snapshot;
 mod state;
 mod txn;
 
-pub use change::{Effect, decode_change, digest_mark};
+pub use change::{Effect, change_time, decode_change, decode_change_with_expiries, digest_mark};
 pub use fields::{FieldEdits, Fields};
 pub use hasher::set_hash_seed;
 pub use item::{Entry, Record, Value};

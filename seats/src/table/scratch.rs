@@ -47,6 +47,8 @@ pub(crate) struct Write {
     edits: Option<Box<EditLog>>,
     pub content: Content,
     pub expires_at: Option<UnixMillis>,
+    /// What the key held before the transaction was overdue.
+    pub had_expired: bool,
 }
 
 impl Write {
@@ -150,7 +152,7 @@ impl Scratch {
         self.index.insert_unique(spread(key.hash), at, |&at| spread(self.writes[at].hash));
         self.bytes += key.bytes.len() + EFFECT_OVERHEAD_BYTES;
         let write = &mut self.writes[at];
-        (write.hash, write.content) = (key.hash, Content::Unchanged);
+        (write.hash, write.content, write.had_expired) = (key.hash, Content::Unchanged, false);
         refill(&mut write.key, key.bytes);
         write.value.clear();
         write.edits = None;
@@ -194,11 +196,17 @@ impl Scratch {
 
     /// `before` gives what a key held before the transaction.
     #[inline]
-    pub(crate) fn encode<'a>(&mut self, before: impl Fn(Key) -> Option<Entry<'a>>) -> &[u8] {
+    pub(crate) fn encode<'a>(
+        &mut self,
+        time: UnixMillis,
+        before: impl Fn(Key) -> Option<Entry<'a>>,
+    ) -> &[u8] {
         let writes = &mut self.writes[..self.index.len()];
         writes.iter_mut().for_each(|write| write.pack(&before));
-        let mut encoder = Encoder::default();
-        writes.iter().for_each(|write| encoder.push(&mut self.change, write.effect()));
+        let mut encoder = Encoder::new(time);
+        for write in writes.iter() {
+            encoder.push(&mut self.change, write.effect(), write.had_expired);
+        }
         &self.change
     }
 }

@@ -89,10 +89,10 @@ impl Table {
         scratch: &'a mut Scratch,
     ) -> Expired<'a> {
         scratch.clear();
-        let mut encoder = Encoder::default();
+        let mut encoder = Encoder::new(now);
         let more = self.items.search_overdue(now, budget.min(MAX_EXPIRY_BUDGET), |key, work| {
             if self.pending.get(key).is_none() {
-                encoder.push(&mut scratch.change, Effect::Delete { key: key.bytes });
+                encoder.push(&mut scratch.change, Effect::Delete { key: key.bytes }, true);
                 *work = work.saturating_sub(1 + key.bytes.len() / KEY_BYTES_PER_WORK_UNIT);
             }
         });

@@ -116,6 +116,19 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         Ok(())
     }
 
+    /// Lets the change tell that a key had expired, if it is set without being read. Unlike a read,
+    /// this never waits for a time that is in doubt: such a key counts as replaced.
+    #[inline]
+    pub fn expire_before_overwrite(&mut self, key: &[u8]) {
+        let key = self.key(key);
+        let deadline = self.base.entry(key).and_then(|entry| entry.expires_at);
+        if deadline.is_some_and(|last| last < self.time.passed())
+            && self.scratch.position(key).is_none()
+        {
+            self.expire(key);
+        }
+    }
+
     /// Returns whether the key existed.
     pub fn delete(&mut self, key: &[u8]) -> bool {
         let key = self.key(key);
@@ -256,7 +269,7 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         if scratch.bytes > MAX_CHANGE_BYTES {
             return Err(WriteError::ChangeTooLarge);
         }
-        Ok(scratch.encode(|key| self.base.entry(key)))
+        Ok(scratch.encode(self.time.likely(), |key| self.base.entry(key)))
     }
 
     #[inline]
@@ -281,8 +294,13 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         if base.pending.is_none() || !self.is_overdue(record.entry?.expires_at) {
             return record.entry;
         }
-        self.bury(key);
+        self.expire(key);
         None
+    }
+
+    fn expire(&mut self, key: Key) {
+        self.bury(key);
+        self.scratch.write(key).had_expired = true;
     }
 
     fn bury(&mut self, key: Key) {

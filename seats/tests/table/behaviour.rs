@@ -54,6 +54,8 @@ impl Active {
     }
 }
 
+const HEADER_BYTES: usize = 6;
+
 fn hold_four_seats(txn: &mut Txn) {
     for seat in 0..4 {
         let key = format!("hold:{{e12:s34}}:100{seat}");
@@ -64,7 +66,7 @@ fn hold_four_seats(txn: &mut Txn) {
 #[test]
 fn a_hold_logs_its_prefix_value_and_expiry_once() {
     let change = Active::default().commit(hold_four_seats);
-    assert_eq!(change.len(), (1 + 20 + 6 + 101) + 3 * 4);
+    assert_eq!(change.len(), HEADER_BYTES + (1 + 20 + 2 + 101) + 3 * 4);
 }
 
 #[test]
@@ -73,10 +75,13 @@ fn editing_a_field_or_an_expiry_does_not_log_the_hash() {
     let names: Vec<_> = (0..1_000u32).map(u32::to_be_bytes).collect();
     active.commit(|txn| _ = txn.hash_set(b"h", names.iter().map(|name| (&name[..], &b"free"[..]))));
     assert!(
-        active.commit(|txn| _ = txn.hash_set(b"h", [(&names[500][..], &b"held"[..])])).len() < 20
+        active.commit(|txn| _ = txn.hash_set(b"h", [(&names[500][..], &b"held"[..])])).len()
+            < HEADER_BYTES + 20
     );
-    assert!(active.commit(|txn| _ = txn.hash_delete(b"h", [&names[3][..]])).len() < 20);
-    assert!(active.commit(|txn| _ = txn.set_expiry(b"h", Some(NOW))).len() < 20);
+    assert!(
+        active.commit(|txn| _ = txn.hash_delete(b"h", [&names[3][..]])).len() < HEADER_BYTES + 20
+    );
+    assert!(active.commit(|txn| _ = txn.set_expiry(b"h", Some(NOW))).len() < HEADER_BYTES + 20);
 }
 
 #[test]
@@ -109,7 +114,7 @@ fn a_small_change_that_expands_past_the_limit_is_invalid() {
 fn empty_truncated_and_future_changes_are_invalid() {
     let change = Active::default().commit(|txn| txn.set(b"seat", b"ada", Some(NOW)).unwrap());
     assert!((0..change.len()).all(|len| !Table::is_valid_change(&change[..len])));
-    assert!(!Table::is_valid_change(&[&[change[0] | 0x80], &change[1..]].concat()));
+    assert!(!Table::is_valid_change(&[&[change[0] | 0xc0], &change[1..]].concat()));
     assert!(!Table::is_valid_change(&[change, digest_mark(1)].concat()));
 }
 
@@ -121,7 +126,7 @@ fn touching_an_overdue_key_deletes_it_on_the_active_only() {
     assert_eq!((stale.get(b"seat").is_some(), stale.change_bytes()), (true, 0));
     let mut txn = active.table.begin(NOW + 1, &mut active.scratch);
     assert_eq!(txn.get(b"seat"), None);
-    assert_eq!(txn.finish().unwrap(), b"\x03\x04seat");
+    assert_eq!(&txn.finish().unwrap()[HEADER_BYTES..], b"\x83\x04seat");
 }
 
 #[test]

@@ -38,13 +38,13 @@ fn hello(node: u32, incarnation: u64, dialed: u32, attempt: u64) -> Vec<u8> {
 fn records() -> Vec<u8> {
     let (mut table, mut scratch, mut records) = (Table::default(), Scratch::default(), Vec::new());
     Record::Branch(BRANCHES[1].id).put(&mut records);
-    let mut txn = table.begin(0, &mut scratch);
+    let mut txn = table.begin(30_000, &mut scratch);
     txn.set(b"A:1", b"ada", Some(60_000)).unwrap();
     txn.set(b"A:2", b"ada", Some(60_000)).unwrap();
     let hold = txn.finish().unwrap();
     Record::Prepare(hold).put(&mut records);
     table.apply(7, hold);
-    let mut txn = table.begin(0, &mut scratch);
+    let mut txn = table.begin(30_001, &mut scratch);
     assert!(txn.delete(b"A:1"));
     Record::Prepare(txn.finish().unwrap()).put(&mut records);
     Record::Abort { first: 8 }.put(&mut records);

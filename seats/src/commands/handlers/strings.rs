@@ -70,6 +70,8 @@ fn set_one(call: &mut Call, key: &[u8], value: &[u8], options: SetOptions, name:
         if options.lifetime == Lifetime::Keep {
             expires_at = old.and_then(|old| old.expires_at);
         }
+    } else {
+        call.txn.expire_before_overwrite(key);
     }
     if allowed {
         call.txn.set(key, value, expires_at)?;
@@ -130,6 +132,9 @@ fn set_all<'a>(
     for (key, value) in pairs {
         let keeps = options.lifetime == Lifetime::Keep;
         let expires_at = if keeps { expiry_of(txn.get(key)) } else { stated };
+        if options.condition == Condition::Always {
+            txn.expire_before_overwrite(key);
+        }
         txn.set(key, value, expires_at)?;
     }
     Ok(true)
