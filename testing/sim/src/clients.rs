@@ -8,7 +8,7 @@ use braidstream_seats::commands::{Transaction, encode, lookup};
 use braidstream_seats::port::slots_of;
 use braidstream_seats::resp::{ArgsBuf, Protocol};
 
-use crate::check::{COUNTER, Client, Command, KEYS, Operation, Value};
+use crate::check::{COUNTER, Client, Command, KEYS, Lifetime, Operation, Value};
 use crate::coverage::Reached;
 use crate::machine::{Process, ProcessEvent};
 use crate::world::{Event, World};
@@ -71,7 +71,14 @@ impl<const DURABLE: bool> World<DURABLE> {
         let held = self.ledgers[usize::from(partition)].latest_state()[key].as_ref();
         let expected = held.map_or(&value, |item| &item.value).clone();
         match self.dice.up_to(11) {
-            0..3 => Command::Hold { key, value, millis: 1 + self.dice.spread(&[20, 200, 1_500]) },
+            0..3 => {
+                let millis = 1 + self.dice.spread(&[20, 200, 1_500]);
+                let lifetime = match self.dice.percent(25) {
+                    true => Lifetime::Until(self.history.holds.unix_time(self.now) + millis),
+                    false => Lifetime::For(millis),
+                };
+                Command::Hold { key, value, lifetime }
+            }
             3 => Command::Swap { key, expected, value },
             4..6 => Command::Release { key, expected },
             6..9 => Command::Increment,
@@ -103,7 +110,7 @@ impl<const DURABLE: bool> World<DURABLE> {
             }
             for (shard, mut batch) in batches.into_iter().enumerate().filter(|it| !it.1.is_empty())
             {
-                batch.arrived_at = world.now - process.started_at;
+                batch.arrived_at = world.uptime(process);
                 world.send_to_shard(process, shard, ShardInput::Requests(batch));
             }
             Ok(())
@@ -119,7 +126,7 @@ impl<const DURABLE: bool> World<DURABLE> {
     ) -> Operation {
         let (machine, ledger) =
             (&self.machines[node as usize], &self.ledgers[usize::from(partition)]);
-        let limit = self.now + self.shape.node.answer_limit;
+        let limit = self.now.max(machine.clock.frozen_until()) + self.shape.node.answer_limit;
         Operation {
             node,
             client,
@@ -131,7 +138,6 @@ impl<const DURABLE: bool> World<DURABLE> {
             sent_at: self.now,
             deadline: limit.max(machine.stopped_until(shard_of(partition, self.shape.node.shards)))
                 + REPLY_SLACK,
-            clock_offsets: (machine.clock_offset, machine.clock_offset),
             was_evaluated: false,
         }
     }

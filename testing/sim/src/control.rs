@@ -111,13 +111,13 @@ impl<const DURABLE: bool> World<DURABLE> {
     }
 
     pub fn handle_control_event(&mut self, event: ControlEvent) -> Result<()> {
-        let now = self.now;
-        let Some((_, coordinator)) = &mut self.control.leader else {
+        let Some((leader, coordinator)) = &mut self.control.leader else {
             if matches!(event, ControlEvent::ElectLeader) {
                 self.elect_leader();
             }
             return Ok(());
         };
+        let now = self.machines[*leader as usize].clock.monotonic(self.now);
         match event {
             ControlEvent::Proposal(command) => return self.apply(&command),
             ControlEvent::Heartbeat(from, heartbeat) => {
@@ -131,7 +131,7 @@ impl<const DURABLE: bool> World<DURABLE> {
             }
             ControlEvent::Applied(map) => coordinator.handle_map(map, now),
             ControlEvent::ConnectionLost(node) => coordinator.handle_connection_lost(node),
-            ControlEvent::Poll if now == self.control.poll_at => self.control.poll_at = NEVER,
+            ControlEvent::Poll if self.now == self.control.poll_at => self.control.poll_at = NEVER,
             ControlEvent::Poll | ControlEvent::ElectLeader => return Ok(()),
         }
         self.poll_coordinator();
@@ -146,15 +146,17 @@ impl<const DURABLE: bool> World<DURABLE> {
         }
         trace!(self, "node {node} leads");
         let (settings, map) = (self.shape.controller.clone(), self.control.map.clone());
-        self.control.leader = Some((node, Coordinator::new(settings, map, self.now)));
+        let now = machine.clock.monotonic(self.now);
+        self.control.leader = Some((node, Coordinator::new(settings, map, now)));
         self.control.poll_at = NEVER;
         self.poll_coordinator();
     }
 
     fn poll_coordinator(&mut self) {
-        let Some((_, coordinator)) = &mut self.control.leader else { return };
-        let commands = coordinator.poll(self.now);
-        let poll_at = coordinator.next_poll().max(self.now + 1);
+        let Some((leader, coordinator)) = &mut self.control.leader else { return };
+        let now = self.machines[*leader as usize].clock.monotonic(self.now);
+        let commands = coordinator.poll(now);
+        let poll_at = self.now.saturating_add(coordinator.next_poll().saturating_sub(now).max(1));
         if poll_at < self.control.poll_at {
             self.control.poll_at = poll_at;
             self.schedule(poll_at - self.now, Event::Control(ControlEvent::Poll));
@@ -172,6 +174,9 @@ impl<const DURABLE: bool> World<DURABLE> {
         self.coverage.count_if(matches!(command, Command::Forget { .. }), Reached::NodesRemoved);
         let is_slow = matches!(command, Command::SetSlow { slow: Some(_), .. });
         self.coverage.count_if(is_slow, Reached::NodesCalledSlow);
+        self.coverage.count_if(map.clock_lag() > older.clock_lag(), Reached::LagsRaised);
+        self.history.times.note_lag(map.clock_lag());
+        self.count_wrong_clocks();
         for (id, after) in map.changed_since(&older) {
             let before = older.partition(id).expect("partitions stay");
             self.note_change(id, before, after);

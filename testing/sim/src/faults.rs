@@ -25,7 +25,15 @@ pub enum Fault {
     CleanStop,
     SlowLoad,
     Pause,
+    /// One wall clock steps.
     ClockJump,
+    /// All of a machine's clocks jump ahead.
+    Leap,
+    /// A machine stops, with all of its clocks.
+    Freeze,
+    ClockSetRight,
+    /// Most wall clocks step to the same time, one after another.
+    MostWallsStep,
     OneWayCut,
     Isolation,
     /// Cut off from its peers, one way or both, but not from Raft or its clients.
@@ -118,7 +126,11 @@ impl<const DURABLE: bool> World<DURABLE> {
                 self.kill(node, Death::Exit, duration / 10);
             }
             Fault::Pause => self.pause(node, until)?,
-            Fault::ClockJump => self.jump_clock(node),
+            Fault::ClockJump => self.jump_clock(node)?,
+            Fault::Leap => self.leap(node)?,
+            Fault::Freeze => self.freeze(node, duration)?,
+            Fault::ClockSetRight => self.set_a_clock_right()?,
+            Fault::MostWallsStep => self.step_most_walls()?,
             Fault::OneWayCut => (node != other).then(|| self.cut(node, other, until))?,
             Fault::Isolation => self.isolate(node, until),
             Fault::PeerCut => self.cut_from_peers(node, until),
@@ -180,18 +192,11 @@ impl<const DURABLE: bool> World<DURABLE> {
     pub fn pause(&mut self, node: NodeId, until: u64) -> Option<()> {
         let machine = self.machine(node);
         machine.process.as_ref()?;
+        let until = until.max(machine.clock.frozen_until());
         (machine.paused_until, machine.turn_at) = (until, until);
         self.history.extend_deadlines(node, until, |_| true);
         self.depose_leader_on(node);
         Some(())
-    }
-
-    fn jump_clock(&mut self, node: NodeId) {
-        let (distance, is_forward) = (self.dice.spread(&[100, 3_000]), self.dice.percent(50));
-        let offset = &mut self.machine(node).clock_offset;
-        *offset = if is_forward { *offset + distance } else { offset.saturating_sub(distance) };
-        let offset = *offset;
-        self.history.note_clock_jump(node, offset);
     }
 
     fn cut(&mut self, from: NodeId, to: NodeId, until: u64) {

@@ -25,11 +25,13 @@ impl<const DURABLE: bool> World<DURABLE> {
         for id in self.node_ids() {
             let (now, node) = (self.now, self.machine(id));
             node.paused_until = node.paused_until.min(now);
+            node.clock.thaw(now);
             let (shard, until) = node.sickness.stuck_shard;
             node.sickness =
                 Sickness { stuck_shard: (shard, until.min(now)), ..Sickness::default() };
             node.control_is_cut_until = 0;
             node.disk.fail_after(None);
+            self.set_clock_right(id);
             self.wake(id, self.now);
         }
         self.schedule(0, Event::Control(ControlEvent::ElectLeader));
@@ -40,12 +42,7 @@ impl<const DURABLE: bool> World<DURABLE> {
             (self.shape.network_delay, self.shape.sync_delay) = (1, 1);
         }
         self.partition_ids().try_for_each(|partition| self.write_to(partition, Self::settle))?;
-        for id in self.node_ids() {
-            if let Some(process) = self.machine(id).process.take() {
-                self.count_checkpoints(&process);
-            }
-        }
-        Ok(())
+        self.check_time_in_calm()
     }
 
     pub fn write_to(

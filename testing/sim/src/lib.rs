@@ -2,8 +2,8 @@
 //! clock, and checks the promises after every step. See docs/simulator.md.
 //!
 //! A seed picks a `shape` and drives a `world`. `turn`, `shards`, `disk`, `network` and `control` stand in
-//! for a node's threads and for Raft. `faults`, `sickness` and `clients` act on them, `check` judges what
-//! happens, and `healing` ends the run.
+//! for a node's threads and for Raft. `faults`, `clock_faults`, `sickness` and `clients` act on them,
+//! `check` judges what happens, and `healing` and `calm` end the run.
 
 /// Prints a line of the trace, if one was asked for.
 macro_rules! trace {
@@ -14,8 +14,11 @@ macro_rules! trace {
     };
 }
 
+mod calm;
 mod check;
 mod clients;
+mod clock_faults;
+mod clocks;
 mod control;
 mod coverage;
 mod dice;

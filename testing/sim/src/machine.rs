@@ -5,12 +5,11 @@ use std::collections::{BTreeMap, VecDeque};
 use anyhow::{Context, Result};
 use braidstream_cluster::{HeartbeatReply, Map, Reporter};
 use braidstream_log::FakeDisk;
-use braidstream_node::{
-    ClusterClock, Input, Node, RemoteTable, ReplyMemory, Reservation, UnixMillis,
-};
+use braidstream_node::{ClusterClock, Input, Node, RemoteTable, ReplyMemory, Reservation};
 use braidstream_replication::{Identity, LinkId, Millis, NodeId, Seqno};
 
 use crate::check::DiskWatch;
+use crate::clocks::MachineClock;
 use crate::control::ControlEvent;
 use crate::disk::Storage;
 use crate::network::{ConnectionId, End};
@@ -18,9 +17,6 @@ use crate::shards::ShardThreads;
 use crate::sickness::Sickness;
 use crate::table::{TableDisk, WatchedTable};
 use crate::world::{Event, NEVER, World};
-
-/// What wall clocks show when a run starts.
-const FIRST_UNIX_TIME: UnixMillis = 1_000_000;
 
 /// What a fault holds up is tried again this often, because healing can end the fault early.
 pub const RETRY_DELAY: Millis = 100;
@@ -40,8 +36,7 @@ pub struct Machine<const DURABLE: bool> {
     pub next_load_is_slow: bool,
     /// It hears nothing from Raft, and Raft nothing from it.
     pub control_is_cut_until: Millis,
-    /// The wall clock minus the simulation's time.
-    pub clock_offset: UnixMillis,
+    pub clock: MachineClock,
     pub paused_until: Millis,
 }
 
@@ -57,7 +52,7 @@ impl<const DURABLE: bool> Machine<DURABLE> {
             sickness: Sickness::default(),
             next_load_is_slow: false,
             control_is_cut_until: 0,
-            clock_offset: FIRST_UNIX_TIME,
+            clock: MachineClock::default(),
             paused_until: 0,
         }
     }
@@ -76,6 +71,7 @@ pub struct ProcessId {
 
 pub struct Process<const DURABLE: bool> {
     pub id: ProcessId,
+    /// By the machine's monotonic clock.
     pub started_at: Millis,
     /// The newest map that has reached it, which its node may not have seen yet.
     pub map: Map,
@@ -158,9 +154,10 @@ impl<const DURABLE: bool> World<DURABLE> {
         let clock = ClusterClock::default();
         let shard = |index| ShardThreads::new(index, &self.shape, &reply_memory, &clock);
         let shards = (0..self.shape.node.shards).map(shard).collect();
+        let started_at = self.start_clocks(node);
         self.machine(node).process = Some(Box::new(Process {
             id,
-            started_at: self.now,
+            started_at,
             map: Map::default(),
             running: None,
             storage: None,
@@ -199,6 +196,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         let node = &mut self.machines[node as usize];
         node.tables = node.tables.crashed(&mut self.dice);
         (node.turn_at, node.paused_until) = (NEVER, 0);
+        node.clock.thaw(self.now);
         node.disk.fail_after(None);
         if death == Death::PowerLoss {
             node.disk.power_loss(seed);

@@ -3,6 +3,7 @@
 use braidstream_replication::{Millis, NodeId};
 use strum::VariantArray;
 
+use crate::clock_faults::ClockTrouble;
 use crate::dice::Dice;
 use crate::faults::Fault;
 use crate::sickness::SICKNESSES;
@@ -43,6 +44,9 @@ pub struct Shape {
     pub sickness: Option<Fault>,
     /// A fault that is listed twice is drawn twice as often.
     pub faults: Vec<Fault>,
+    pub clock_trouble: ClockTrouble,
+    /// How many times the faults run and are healed. Other clocks go wrong each time.
+    pub storms: usize,
     pub fault_gap: Millis,
     /// The chance that a change of the map draws a fault at once. A request has a fifth of it.
     pub ambush_percent: u64,
@@ -76,6 +80,12 @@ impl Shape {
         if is_long {
             faults.extend([Fault::FalseSuspicion; 8]);
         }
+        let clock_trouble = ClockTrouble::draw(dice);
+        let is_about_clocks = !is_mild && !is_long && dice.percent(25);
+        if is_about_clocks {
+            let repeats = 1 + faults.len() / 8;
+            faults.extend(clock_trouble.faults().repeat(repeats));
+        }
         Self {
             members: dice.pick(&[3, 3, 4, 4, 5, 6]),
             partitions: dice.pick(&[1, 1, 1, 2, 2, 3, 4, 5, 8]),
@@ -95,6 +105,8 @@ impl Shape {
             is_gentle,
             sickness,
             faults,
+            clock_trouble,
+            storms: if is_about_clocks { dice.pick(&[1, 1, 2, 3]) } else { 1 },
             fault_gap: if is_mild { 1_500 } else { dice.pick(&[150, 400, 1_000]) / pace },
             ambush_percent: if is_mild { 0 } else { dice.pick(&[0, 10, 30]) },
             request_gap: dice.pick(&[20, 60, 150]) / pace,

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use anyhow::{Context, Result};
 use braidstream_node::{
     Answer, Clocks, ClusterClock, Job, Nanos, Replies, ReplyMemory, Results, Shard, ShardHost,
-    ShardInput, Ticket, UnixMillis, Workspace,
+    ShardInput, Ticket, Workspace,
 };
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
@@ -80,7 +80,7 @@ impl<const DURABLE: bool> ShardThreads<DURABLE> {
 struct Surroundings<'a, const DURABLE: bool> {
     world: &'a mut World<DURABLE>,
     queues: &'a mut Queues<DURABLE>,
-    unix_time: UnixMillis,
+    clocks: Clocks,
     answers: &'a mut Vec<Answer>,
 }
 
@@ -94,8 +94,7 @@ impl<const DURABLE: bool> ShardHost<WatchedTable<DURABLE>> for Surroundings<'_, 
     }
 
     fn clocks(&mut self) -> Clocks {
-        self.world.history.note_wall_clock(self.unix_time);
-        Clocks { monotonic: self.world.now as i64, wall: self.unix_time as i64 }
+        self.clocks
     }
 
     fn send_results(&mut self, results: Results) {
@@ -139,7 +138,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         shard: usize,
         due: Millis,
     ) -> Result<()> {
-        let (node, now) = (process.id.node, self.now);
+        let (node, now, uptime) = (process.id.node, self.now, self.uptime(process));
         let threads = &mut process.shards[shard];
         if threads.wake_at != due {
             return Ok(());
@@ -150,7 +149,7 @@ impl<const DURABLE: bool> World<DURABLE> {
             self.wake_shard(process, shard, stopped_until.min(now + RETRY_DELAY));
             return Ok(());
         }
-        threads.clock = threads.clock.max((now - process.started_at) * NANOS_PER_MILLI);
+        threads.clock = threads.clock.max(uptime * NANOS_PER_MILLI);
         while let Some(index) = threads.slow_jobs.iter().position(|it| it.ends_at <= now) {
             let SlowJob { job, is_stuck, .. } = threads.slow_jobs.remove(index);
             self.coverage.count_if(threads.busy_until < now, Reached::OvertakenJobs);
@@ -158,14 +157,14 @@ impl<const DURABLE: bool> World<DURABLE> {
                 self.history.extend_deadline(ticket, now);
             }
         }
-        let (unix_time, mut answers) = (now + self.machine(node).clock_offset, Vec::new());
+        let (clocks, mut answers) = (self.read_clocks(node), Vec::new());
         let last_nano = threads.clock - threads.clock % NANOS_PER_MILLI + NANOS_PER_MILLI - 1;
         let mut deadline = NEVER;
         while threads.busy_until <= now {
             let (queues, answers) = (&mut threads.queues, &mut answers);
-            let mut host = Surroundings { world: self, queues, unix_time, answers };
+            let mut host = Surroundings { world: self, queues, clocks, answers };
             let Some(job) = threads.shard.next_job(threads.clock, &mut host) else {
-                deadline = threads.shard.next_deadline().saturating_add(process.started_at);
+                deadline = now.saturating_add(threads.shard.next_deadline().saturating_sub(uptime));
                 break;
             };
             if let Some((time, is_stuck)) = self.draw_slow_job(node, job.partition()) {

@@ -93,11 +93,6 @@ impl<const DURABLE: bool> World<DURABLE> {
         self.with_process(node, Self::run_process)
     }
 
-    fn read_clocks(&mut self, node: NodeId) -> Clocks {
-        let wall = self.now + self.machine(node).clock_offset;
-        Clocks { monotonic: self.now as i64, wall: wall as i64 }
-    }
-
     fn run_process(&mut self, process: &mut Process<DURABLE>) -> Result<()> {
         let ProcessId { node, token } = process.id;
         let incarnation = process.map.incarnation_of(node, token);
@@ -117,7 +112,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         };
         self.step(process, &mut running)?;
         let Running { node: stepped, wiring } = &running;
-        let deadline = process.started_at + stepped.next_deadline();
+        let deadline = self.time_of(process, stepped.next_deadline());
         let due = deadline.min(wiring.heartbeat_at).min(self.next_network_work(wiring));
         let due = process.shards.iter().map(|it| it.next_results_at()).fold(due, Millis::min);
         self.wake(node, due.max(self.now + 1));
@@ -150,7 +145,7 @@ impl<const DURABLE: bool> World<DURABLE> {
             heartbeat_at: 0,
             checked_commits: vec![0; partitions],
         };
-        let now = self.now - process.started_at;
+        let now = self.uptime(process);
         let clock = (process.clock.clone(), self.read_clocks(node));
         Running { node: Node::new(identity, self.shape.node, &process.map, now, clock), wiring }
     }
@@ -171,8 +166,9 @@ impl<const DURABLE: bool> World<DURABLE> {
             process.inputs.insert(place, Input::Map(process.map.clone()));
         }
         let commits_before = wiring.checked_commits.clone();
+        let uptime = self.uptime(process);
         let mut turn = Turn { world: self, process, wiring, answers: Vec::new(), verdict: Ok(()) };
-        let stepped = node.step(now - turn.process.started_at, &mut turn);
+        let stepped = node.step(uptime, &mut turn);
         let Turn { answers, verdict, .. } = turn;
         verdict?;
         stepped?;
@@ -207,15 +203,9 @@ impl<const DURABLE: bool> World<DURABLE> {
             let partition = index as PartitionId;
             let before = std::mem::replace(checked, replicator.commit(partition));
             if before != *checked || index == sampled {
-                let wall_clock = self.history.latest_wall_clock();
+                let stamp = self.history.stamp(self.now);
                 self.ledgers[index]
-                    .check_copy(
-                        (node, replicator),
-                        partition,
-                        before,
-                        wall_clock,
-                        &mut self.coverage,
-                    )
+                    .check_copy((node, replicator), partition, before, stamp, &mut self.coverage)
                     .with_context(|| format!("partition {partition}"))?;
                 let is_consumer = replicator.is_loaded() && !replicator.is_active(partition);
                 let is_full = is_consumer && !replicator.state(partition).has_room();

@@ -6,6 +6,7 @@ use anyhow::Result;
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
 use crate::check::{History, Ledger};
+use crate::clock_faults::WrongClocks;
 use crate::control::{Control, ControlEvent};
 use crate::coverage::Coverage;
 use crate::dice::Dice;
@@ -24,6 +25,7 @@ pub struct World<const DURABLE: bool> {
     pub machines: Vec<Machine<DURABLE>>,
     pub network: Network,
     pub control: Control,
+    pub wrong_clocks: WrongClocks,
     /// One for each partition.
     pub ledgers: Vec<Ledger>,
     pub history: History,
@@ -45,6 +47,8 @@ pub enum Event {
     Requests,
     Fault,
     Stutter(NodeId),
+    /// The machine's wall clock is set to what most show.
+    SetClock(NodeId),
     /// A fault beside the regular ones, aimed at a partition that has just changed.
     Ambush(PartitionId),
 }
@@ -58,6 +62,7 @@ impl<const DURABLE: bool> World<DURABLE> {
             machines: (0..node_count).map(|_| Machine::new(shape.partitions)).collect(),
             network: Network::new(node_count),
             control: Control::new(&shape),
+            wrong_clocks: WrongClocks::default(),
             ledgers: (0..shape.partitions).map(|_| Ledger::new(node_count)).collect(),
             history: History::new(shape.first_sequence),
             is_storming: false,
@@ -72,23 +77,36 @@ impl<const DURABLE: bool> World<DURABLE> {
 
     pub fn run(&mut self) -> Result<()> {
         trace!(self, "{:#?}", self.shape);
+        self.misset_clocks();
         (0..self.shape.members as NodeId).for_each(|node| self.start(node));
         self.schedule(0, Event::Control(ControlEvent::ElectLeader));
         if self.shape.is_gentle || self.shape.sickness.is_some() || self.dice.percent(80) {
             self.settle()?;
         }
-        self.is_storming = true;
-        self.schedule(0, Event::Requests);
         if let Some(fault) = self.shape.sickness {
+            self.begin_storm();
             let sick = self.run_sick(fault)?;
             self.heal()?;
             self.check_recovered(fault, sick)?;
         } else {
-            self.schedule(0, Event::Fault);
-            self.run_for(self.shape.duration)?;
-            self.heal()?;
+            for _ in 0..self.shape.storms {
+                self.begin_storm();
+                self.schedule(0, Event::Fault);
+                self.run_for(self.shape.duration)?;
+                self.heal()?;
+            }
+        }
+        for id in self.node_ids() {
+            if let Some(process) = self.machine(id).process.take() {
+                self.count_checkpoints(&process);
+            }
         }
         self.history.finish(&self.ledgers, &mut self.coverage)
+    }
+
+    fn begin_storm(&mut self) {
+        self.is_storming = true;
+        self.schedule(0, Event::Requests);
     }
 
     pub fn schedule(&mut self, delay: Millis, event: Event) {
@@ -118,6 +136,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         match event {
             Event::Start(node) => self.start(node),
             Event::Stutter(node) => self.stutter(node),
+            Event::SetClock(node) => self.set_clock_right(node),
             Event::Process(process, event) => return self.handle_process_event(process, event),
             Event::Control(event) => return self.handle_control_event(event),
             Event::Requests | Event::Fault | Event::Ambush(_) if !self.is_storming => {}

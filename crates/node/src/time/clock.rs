@@ -27,7 +27,7 @@ pub(crate) struct Estimate {
     pub own_offset: Time,
     /// One that enough members can be expected to confirm.
     pub start_offset: Option<Time>,
-    /// Of the time that most members have reached, if this node's clock has run true since.
+    /// Of the time that most members may have reached, if this node's clock has run true since.
     pub likely_offset: Time,
     /// The time that most members have said they reached. No clock of this node's moves it.
     pub passed: Time,

@@ -173,7 +173,7 @@ impl Timekeeper {
             version: self.estimate.version + 1,
             own_offset: own,
             start_offset: confirmable.map(|offset| own.max(offset - START_TOLERANCE / 2)),
-            likely_offset: readings.floor(majority, own, Reading::least_offset).unwrap_or(own),
+            likely_offset: readings.floor(majority, own, Reading::greatest_offset).unwrap_or(own),
             passed: readings.floor(majority, Time::MAX, |reading| reading.steady).unwrap_or(0),
             lag: self.estimate.lag,
         };
@@ -194,18 +194,27 @@ impl Timekeeper {
         walls.into_iter().chain(steady).filter(|&most| own > most + SLACK).fold(own, Time::min)
     }
 
-    /// The wall clock minus the steady one. The controller follows most nodes' (rule T3).
+    /// The wall clock minus cluster time. The controller follows most nodes' (rule T3).
+    ///
+    /// Two halves of the cluster cannot outvote each other, so then the earlier half counts. The
+    /// lag that this brings about makes the later half go back, which ends no hold early.
     pub fn wall_lead(&self) -> Time {
+        let Estimate { own_offset, likely_offset, .. } = self.estimate;
+        let have_all_answered = self.readings.latest.len() == self.peers.len();
+        self.own_lead() + if have_all_answered { (own_offset - likely_offset).max(0) } else { 0 }
+    }
+
+    fn own_lead(&self) -> Time {
         self.clocks.wall - self.clocks.monotonic - self.estimate.own_offset
     }
 
     pub fn status(&self) -> ClockStatus {
         let (readings, lag) = (&self.readings, self.estimate.lag as Time);
-        let (own, skew_ms) = (self.estimate.own_offset, self.wall_lead() - lag);
+        let (own, skew_ms) = (self.estimate.own_offset, self.own_lead() - lag);
         let latest = readings.ceiling(self.majority(), own, Reading::least_offset);
         let earliest = readings.floor(self.majority(), own, Reading::greatest_offset);
         let gap = latest.zip(earliest).map_or(0, |(latest, earliest)| latest - earliest);
-        let most_lead = readings.floor(self.majority(), self.wall_lead(), |it| it.wall - it.steady);
+        let most_lead = readings.floor(self.majority(), self.own_lead(), |it| it.wall - it.steady);
         let side = if skew_ms > 0 { "ahead of" } else { "behind" };
         let skewed = format!("has a clock {} {side} cluster time", seconds(skew_ms));
         let problem = if gap > MAX_SKEW {

@@ -10,11 +10,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, bail, ensure};
 use braidstream_node::{Refusal, Ticket};
 use braidstream_replication::{Millis, NodeId, PartitionId, Seqno};
-use braidstream_seats::table::UnixMillis;
 
 use super::Ledger;
-use super::ledger::Committed;
-use super::model::{self, Command, State};
+use super::holds::Holds;
+use super::ledger::{Committed, Stamp};
+use super::model::{self, Command, Lifetime, State, Times};
+use super::time_bounds::{TimeBounds, Window};
 use crate::coverage::{Coverage, Reached};
 
 /// How long a node that was paused has to answer what is overdue.
@@ -40,8 +41,6 @@ pub struct Operation {
     pub ceiling: Seqno,
     pub sent_at: Millis,
     pub deadline: Millis,
-    /// The least and the most by which the node's wall clock has been ahead since.
-    pub clock_offsets: (UnixMillis, UnixMillis),
     pub was_evaluated: bool,
 }
 
@@ -50,31 +49,48 @@ impl Operation {
         self.deadline = self.deadline.max(stopped_until + CATCH_UP_TIME);
     }
 
-    /// Whether, at some time before `ended_at`, running it on `before` passes `test`.
+    /// Whether, at some time in `window`, running it on `before` passes `test`.
     fn can(
         &self,
         [before, after]: [&State; 2],
-        ended_at: Millis,
+        window: &Window,
         test: impl Fn(State, Vec<u8>) -> bool,
     ) -> bool {
-        let times = self.sent_at + self.clock_offsets.0..=ended_at + self.clock_offsets.1;
-        let later = model::turning_points(&self.commands, before, after);
-        std::iter::once(*times.start()).chain(later).filter(|now| times.contains(now)).any(|now| {
-            let (state, reply) = model::run(&self.commands, before, now);
+        let passes = |times| {
+            let (state, reply) = model::run(&self.commands, before, times);
             test(state, reply)
+        };
+        // A stale read uses no clock, and at time 0 nothing is overdue.
+        if self.is_stale {
+            return passes(Times::default());
+        }
+        let start = model::holds_in(&self.commands, after).find_map(|hold| match hold {
+            (Lifetime::For(millis), deadline) => Some(deadline - millis),
+            (Lifetime::Until(_), _) => None,
+        });
+        window.lags.iter().any(|&lag| {
+            let later = model::turning_points(&self.commands, before, lag);
+            (std::iter::once(*window.now.start()).chain(later))
+                .filter(|now| window.now.contains(now))
+                .map(|now| Times { now, start: start.unwrap_or(now), lag })
+                .filter(|times| (times.now..=window.latest_start).contains(&times.start))
+                .any(&passes)
         })
     }
 
     /// Finds its place in the ledger.
-    fn place(&self, reply: &[u8], now: Millis, ledger: &mut Ledger) -> Option<Place> {
+    fn place(&self, reply: &[u8], window: &Window, ledger: &mut Ledger) -> Option<Place> {
         let mut candidates = self.floor as usize..=self.ceiling.min(ledger.commit()) as usize;
         let committed = &mut ledger.committed;
+        // A hold whose time has passed changes nothing, and gets the same reply as one that does.
+        let holds = |state: &State| model::holds_in(&self.commands, state).count();
+        let held = candidates.clone().map(|seqno| holds(&committed[seqno].state)).max()?;
         let mut read_at = candidates.clone().filter(|&seqno| {
             let seen = &committed[seqno].state;
-            // A stale read hides an overdue key, where any other would have to delete it (W7).
-            self.can([seen, seen], now, |state, expected| {
-                expected == reply && (self.is_stale || state == *seen)
-            })
+            held == 0
+                && self.can([seen, seen], window, |state, expected| {
+                    expected == reply && state == *seen
+                })
         });
         if let Some(first) = read_at.next() {
             let kind = if self.is_stale { Reached::StaleReads } else { Reached::AnsweredReads };
@@ -85,7 +101,8 @@ impl Operation {
         let seqno = candidates.find(|&seqno| {
             let (before, after) = (&committed[seqno - 1].state, &committed[seqno].state);
             !committed[seqno].is_claimed
-                && self.can([before, after], now, |state, expected| {
+                && holds(after) == held
+                && self.can([before, after], window, |state, expected| {
                     expected == reply && state == *after
                 })
         })?;
@@ -104,12 +121,13 @@ struct Place {
 
 #[derive(Default)]
 pub struct History {
+    pub times: TimeBounds,
+    pub holds: Holds,
     in_flight: BTreeMap<Serial, Operation>,
-    /// Requests whose outcome is unknown, each with when it ended.
-    unknown: BTreeMap<Serial, (Operation, Millis)>,
+    /// Requests whose outcome is unknown, each with the times that it may have gone by.
+    unknown: BTreeMap<Serial, (Operation, Window)>,
     first_sequence: u32,
     last_serial: Serial,
-    latest_wall_clock: UnixMillis,
     writes_answered: BTreeMap<PartitionId, u64>,
 }
 
@@ -128,12 +146,8 @@ impl History {
         self.last_serial
     }
 
-    pub fn note_wall_clock(&mut self, now: UnixMillis) {
-        self.latest_wall_clock = self.latest_wall_clock.max(now);
-    }
-
-    pub fn latest_wall_clock(&self) -> UnixMillis {
-        self.latest_wall_clock
+    pub fn stamp(&self, now: Millis) -> Stamp {
+        Stamp { at: now, latest_time: self.times.latest(now) }
     }
 
     pub fn writes_answered(&self, partition: PartitionId) -> u64 {
@@ -165,10 +179,9 @@ impl History {
         self.in_flight.values_mut().filter(move |operation| operation.node == node)
     }
 
-    pub fn note_clock_jump(&mut self, node: NodeId, offset: UnixMillis) {
-        for Operation { clock_offsets: (least, most), .. } in self.in_flight_at(node) {
-            (*least, *most) = (offset.min(*least), offset.max(*most));
-        }
+    /// The node's clocks stand still for `duration`, and so do its timeouts.
+    pub fn postpone_deadlines(&mut self, node: NodeId, duration: Millis) {
+        self.in_flight_at(node).for_each(|operation| operation.deadline += duration);
     }
 
     pub fn extend_deadlines(
@@ -221,7 +234,15 @@ impl History {
 
     pub fn abandon_requests_to(&mut self, node: NodeId, now: Millis) {
         let abandoned = self.in_flight.extract_if(.., |_, operation| operation.node == node);
-        self.unknown.extend(abandoned.map(|(serial, operation)| (serial, (operation, now))));
+        for (serial, operation) in abandoned.collect::<Vec<_>>() {
+            self.give_up(serial, operation, now);
+        }
+    }
+
+    fn give_up(&mut self, serial: Serial, operation: Operation, now: Millis) {
+        self.holds.note_releases(&operation, operation.floor + 1..Seqno::MAX);
+        let window = self.times.window(operation.sent_at, now);
+        self.unknown.insert(serial, (operation, window));
     }
 
     pub fn end(
@@ -241,17 +262,19 @@ impl History {
             Err(Refusal::Unavailable) => coverage.count(Reached::UnavailableReplies),
             Err(Refusal::Overloaded) => coverage.count(Reached::OverloadedReplies),
             Err(Refusal::Loading) => coverage.count(Reached::LoadingReplies),
-            Err(Refusal::Ambiguous) => drop(self.unknown.insert(serial, (operation, now))),
+            Err(Refusal::Ambiguous) => self.give_up(serial, operation, now),
             Ok(reply) => {
-                let place = operation.place(reply, now, ledger).with_context(|| {
+                let window = self.times.window(operation.sent_at, now);
+                let place = operation.place(reply, &window, ledger).with_context(|| {
                     let reply = reply[..reply.len().min(120)].escape_ascii();
                     let sequence = ticket.sequence;
-                    format!("no committed state explains {reply} for {sequence}: {operation:?}")
+                    format!("no committed state explains {reply} for {sequence}: {operation:?}, {window:?}")
                 })?;
                 let shown = &mut ledger.shown[operation.node as usize];
                 *shown = (*shown).max(place.floor);
                 *self.writes_answered.entry(operation.partition).or_default() +=
                     u64::from(matches!(place.kind, Reached::AnsweredWrites));
+                self.holds.note_reply(&operation, reply, place.floor, now);
                 coverage.count(place.kind);
                 self.keep_order(serial, &operation, &place);
             }
@@ -273,6 +296,7 @@ impl History {
 
     /// A change that nothing explains was refused and applied, or applied twice.
     pub fn finish(&mut self, ledgers: &[Ledger], coverage: &mut Coverage) -> Result<()> {
+        self.holds.finish(ledgers, coverage)?;
         let mut causes = Matching::default();
         for (partition, ledger) in (0..).zip(ledgers) {
             for (seqno, [before, after]) in (1..).zip(ledger.committed.array_windows()) {
@@ -284,10 +308,10 @@ impl History {
                     continue;
                 }
                 let states = [&before.state, &after.state];
-                let candidates = self.unknown.iter().filter(|(_, (operation, ended_at))| {
+                let candidates = self.unknown.iter().filter(|(_, (operation, window))| {
                     operation.partition == partition
                         && operation.floor < seqno
-                        && operation.can(states, *ended_at, |state, _| state == after.state)
+                        && operation.can(states, window, |state, _| state == after.state)
                 });
                 ensure!(
                     causes.add(candidates.map(|(&serial, _)| serial).collect()),
@@ -330,7 +354,7 @@ impl Matching {
 
 fn is_expiry(before: &Committed, after: &Committed) -> bool {
     before.state.iter().zip(&after.state).all(|pair| match pair {
-        (Some(old), None) => old.is_overdue(after.wall_clock),
+        (Some(old), None) => old.is_overdue(after.stamp.latest_time),
         (old, new) => old == new,
     })
 }

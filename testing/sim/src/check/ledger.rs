@@ -6,7 +6,8 @@ use anyhow::{Context, Result, bail, ensure};
 use braidstream_replication::codec::Reader;
 use braidstream_replication::wire::Record;
 use braidstream_replication::{
-    Assignment, Epoch, NodeId, PartitionId, Position, Replicator, Seqno, State as Replicated,
+    Assignment, Epoch, Millis, NodeId, PartitionId, Position, Replicator, Seqno,
+    State as Replicated,
 };
 use braidstream_seats::table::{Table, UnixMillis};
 
@@ -38,10 +39,17 @@ pub(super) struct Committed {
     is_aborted: bool,
     /// The state after this record.
     pub state: State,
-    /// No wall clock had shown a later time when the record was committed.
-    pub wall_clock: UnixMillis,
+    pub stamp: Stamp,
     /// A reply has been put down to this record.
     pub is_claimed: bool,
+}
+
+/// When a record was committed.
+#[derive(Clone, Copy, Default)]
+pub struct Stamp {
+    pub(super) at: Millis,
+    /// Cluster time can have been no later.
+    pub(super) latest_time: UnixMillis,
 }
 
 impl Ledger {
@@ -159,7 +167,7 @@ impl Ledger {
         (node, replicator): (NodeId, &Replicator<impl Replicated>),
         id: PartitionId,
         earlier_commit: Seqno,
-        wall_clock: UnixMillis,
+        stamp: Stamp,
         coverage: &mut Coverage,
     ) -> Result<()> {
         let commit = replicator.commit(id);
@@ -173,7 +181,7 @@ impl Ledger {
             if commit > shared {
                 ensure!(replicator.is_active(id), "a replica was first to commit {commit}");
                 self.check_majority(assignment, &log, commit)?;
-                self.extend(&log, commit, wall_clock, coverage)?;
+                self.extend(&log, commit, stamp, coverage)?;
                 coverage.count_if(!assignment.next_copies.is_empty(), Reached::JointCommits);
             }
         }
@@ -209,7 +217,7 @@ impl Ledger {
         &mut self,
         log: &Outline,
         commit: Seqno,
-        wall_clock: UnixMillis,
+        stamp: Stamp,
         coverage: &mut Coverage,
     ) -> Result<()> {
         let settled = self.commit();
@@ -238,7 +246,7 @@ impl Ledger {
                     coverage.count(Reached::Aborts);
                 }
             }
-            self.committed.push(Committed { epoch, state, wall_clock, ..Committed::default() });
+            self.committed.push(Committed { epoch, state, stamp, ..Committed::default() });
         }
         Ok(())
     }

@@ -2,15 +2,18 @@
 
 mod disk_watch;
 mod history;
+mod holds;
 mod ledger;
 mod link_watch;
 mod model;
 mod outline;
 mod stream_watch;
+mod time_bounds;
 
 pub use disk_watch::DiskWatch;
 pub use history::{Client, History, Operation};
 pub use ledger::Ledger;
 pub use link_watch::{Contents, LinkWatch, describe};
-pub use model::{COUNTER, Command, KEYS, Value};
+pub use model::{COUNTER, Command, KEYS, Lifetime, Value};
 pub use outline::Outline;
+pub use time_bounds::FIRST_UNIX_TIME;

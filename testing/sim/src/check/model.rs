@@ -39,11 +39,28 @@ impl Item {
 
 pub type State = [Option<Item>; KEYS.len()];
 
+#[derive(Clone, Copy, Debug)]
+pub enum Lifetime {
+    For(u64),
+    Until(UnixMillis),
+}
+
+/// The cluster times that a request goes by.
+#[derive(Clone, Copy, Default)]
+pub struct Times {
+    /// Holds with an earlier deadline are over.
+    pub now: UnixMillis,
+    /// New holds count from this.
+    pub start: UnixMillis,
+    /// Unix time minus cluster time.
+    pub lag: u64,
+}
+
 /// Keys are indexes into [`KEYS`].
 #[derive(Clone, Debug)]
 pub enum Command {
     Get(usize),
-    Hold { key: usize, value: Value, millis: u64 },
+    Hold { key: usize, value: Value, lifetime: Lifetime },
     Swap { key: usize, expected: Value, value: Value },
     Release { key: usize, expected: Value },
     Increment,
@@ -65,8 +82,12 @@ impl Command {
         let own = |words: &[&[u8]]| words.iter().map(|word| word.to_vec()).collect();
         match self {
             Self::Get(_) => own(&[b"GET", key]),
-            Self::Hold { value, millis, .. } => {
-                own(&[b"SET", key, &value.0, b"NX", b"PX", millis.to_string().as_bytes()])
+            Self::Hold { value, lifetime, .. } => {
+                let (unit, amount) = match lifetime {
+                    Lifetime::For(millis) => ("PX", millis),
+                    Lifetime::Until(time) => ("PXAT", time),
+                };
+                own(&[b"SET", key, &value.0, b"NX", unit.as_bytes(), amount.to_string().as_bytes()])
             }
             Self::Swap { expected, value, .. } => {
                 own(&[b"SET", key, &value.0, b"IFEQ", &expected.0])
@@ -76,9 +97,9 @@ impl Command {
         }
     }
 
-    fn run(&self, state: &mut State, now: UnixMillis, reply: &mut Vec<u8>) {
+    fn run(&self, state: &mut State, times: Times, reply: &mut Vec<u8>) {
         let slot = &mut state[self.key()];
-        slot.take_if(|item| item.is_overdue(now));
+        slot.take_if(|item| item.is_overdue(times.now));
         let current = slot.as_ref().map(|item| item.value.clone());
         let mut set = |value: &Value, expires_at| {
             *slot = Some(Item { value: value.clone(), expires_at });
@@ -88,8 +109,14 @@ impl Command {
                 reply.extend_from_slice(format!("${}\r\n", bytes.len()).as_bytes());
                 reply.extend_from_slice(&bytes);
             }
-            (Self::Hold { value, millis, .. }, None) => {
-                set(value, Some(now + millis));
+            (Self::Hold { value, lifetime, .. }, None) => {
+                let deadline = match lifetime {
+                    Lifetime::For(millis) => times.start + millis,
+                    Lifetime::Until(time) => time - times.lag,
+                };
+                if deadline > times.now {
+                    set(value, Some(deadline));
+                }
                 reply.extend(b"+OK");
             }
             (Self::Swap { expected, value, .. }, Some(current)) if current == *expected => {
@@ -115,26 +142,43 @@ impl Command {
 }
 
 /// The state after one command or transaction, and its reply.
-pub fn run(commands: &[Command], state: &State, now: UnixMillis) -> (State, Vec<u8>) {
+pub fn run(commands: &[Command], state: &State, times: Times) -> (State, Vec<u8>) {
     let (mut state, mut reply) = (state.clone(), Vec::new());
     if commands.len() > 1 {
         reply.extend_from_slice(format!("*{}\r\n", commands.len()).as_bytes());
     }
-    commands.iter().for_each(|command| command.run(&mut state, now, &mut reply));
+    commands.iter().for_each(|command| command.run(&mut state, times, &mut reply));
     (state, reply)
 }
 
-/// The times at which `commands` could act otherwise than just before, or could make `after`.
+/// The first line of each command's reply.
+pub fn first_lines(reply: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let lines = reply.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii_end);
+    lines.filter(|line| matches!(line.first(), Some(b'+' | b'$' | b':')))
+}
+
+/// The times at which `commands` could act otherwise than just before.
 pub fn turning_points<'a>(
     commands: &'a [Command],
     before: &'a State,
-    after: &'a State,
+    lag: u64,
 ) -> impl Iterator<Item = UnixMillis> {
     let expiries = before.iter().flatten().filter_map(|item| Some(item.expires_at? + 1));
-    expiries.chain(commands.iter().filter_map(|command| match command {
-        Command::Hold { key, millis, .. } => Some(after[*key].as_ref()?.expires_at? - millis),
+    expiries.chain(commands.iter().filter_map(move |command| match command {
+        Command::Hold { lifetime: Lifetime::Until(time), .. } => Some(time - lag),
         _ => None,
     }))
+}
+
+/// Each of the holds of `commands` that is in `state`, with its deadline.
+pub fn holds_in<'a>(
+    commands: &'a [Command],
+    state: &'a State,
+) -> impl Iterator<Item = (Lifetime, UnixMillis)> {
+    commands.iter().filter_map(|command| {
+        let Command::Hold { key, value, lifetime } = command else { return None };
+        Some((*lifetime, state[*key].as_ref().filter(|it| it.value == *value)?.expires_at?))
+    })
 }
 
 fn item_of(entry: Entry) -> Option<Item> {
@@ -157,7 +201,6 @@ pub fn apply_change(state: &mut State, change: &[u8]) -> Result<()> {
 
 pub fn check_table(table: &Table, expected: &State) -> Result<()> {
     let mut scratch = Scratch::default();
-    // At time 0 nothing is overdue.
     let mut reader = table.begin_stale(0, &mut scratch);
     for (key, item) in KEYS.iter().zip(expected) {
         let entry = item.as_ref().map(|Item { value, expires_at }| Entry {

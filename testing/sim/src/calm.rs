@@ -1,0 +1,109 @@
+//! Once the faults are over, cluster time must mend itself, and holds must end on time.
+
+use anyhow::{Context, Result, ensure};
+use braidstream_replication::{Millis, PartitionId};
+
+use crate::check::{Command, Lifetime};
+use crate::coverage::Reached;
+use crate::world::World;
+
+/// What a few rounds of questions and a change of the map may take.
+const MENDING_TIME: Millis = 1_500;
+/// The longest that an error of most clocks is disbelieved.
+const MAX_DISBELIEF: Millis = 600_000;
+/// How far a node's `TIME` may be from the wall clocks, and how much longer a hold may last.
+const MAX_LATENESS: Millis = 200;
+const MAX_LEAD: Millis = 40;
+const CHECK_INTERVAL: Millis = 50;
+
+impl<const DURABLE: bool> World<DURABLE> {
+    /// Call it when the cluster is at rest, and every wall clock is right.
+    pub fn check_time_in_calm(&mut self) -> Result<()> {
+        if self.wrong_clocks.is_empty() && !self.dice.percent(10) {
+            return Ok(());
+        }
+        self.wait_for_mending()?;
+        self.wrong_clocks.clear();
+        self.history.holds.set_outvoted(false, self.now);
+        let partition = self.dice.index(self.shape.partitions) as PartitionId;
+        self.check_holds_end(partition)?;
+        self.settle()
+    }
+
+    fn wait_for_mending(&mut self) -> Result<()> {
+        let wrong = &self.wrong_clocks;
+        let error = if wrong.have_most_gone_wrong() { wrong.total_error } else { 0 };
+        let give_up_at = self.now + MENDING_TIME + 2 * error.min(MAX_DISBELIEF);
+        // It must stay mended while every answer from before is replaced.
+        let mut mended_at = self.now;
+        while self.now < mended_at + MENDING_TIME / 2 {
+            self.run_for(CHECK_INTERVAL)?;
+            if let Err(error) = self.check_mended() {
+                mended_at = self.now;
+                if self.now >= give_up_at {
+                    return Err(error.context("cluster time was not mended (T3)"));
+                }
+            }
+        }
+        self.settle()
+    }
+
+    fn check_mended(&self) -> Result<()> {
+        let unix_time = self.history.holds.unix_time(self.now);
+        for id in self.control.map.members().map(|member| member.info.id) {
+            let machine = &self.machines[id as usize];
+            let (Some(process), Some(node)) = (&machine.process, machine.node()) else { continue };
+            let problem = node.clock_status().problem;
+            ensure!(problem.is_none(), "node {id} {problem:?}");
+            let time = process.clock.unix_time(self.read_clocks(id));
+            let is_right = (unix_time - MAX_LATENESS..=unix_time + MAX_LEAD).contains(&time);
+            ensure!(is_right, "node {id} has the time {time}, not {unix_time}");
+        }
+        Ok(())
+    }
+
+    /// Takes two seats, and sees them free soon after their time, whether they are read or not.
+    fn check_holds_end(&mut self, partition: PartitionId) -> Result<()> {
+        let millis = 200 + self.dice.up_to(200);
+        let lifetimes = [
+            Lifetime::For(millis),
+            Lifetime::Until(self.history.holds.unix_time(self.now) + millis),
+        ];
+        let mut commands = Vec::new();
+        for (key, lifetime) in lifetimes.into_iter().enumerate() {
+            let held = self.ledgers[usize::from(partition)].latest_state()[key].clone();
+            commands.extend(held.map(|item| Command::Release { key, expected: item.value }));
+            let value = format!("v{}", self.history.next_serial()).into_bytes().into();
+            commands.push(Command::Hold { key, value, lifetime });
+        }
+        if !self.try_write(partition, commands)? {
+            return Ok(());
+        }
+        self.run_for(millis + MAX_LATENESS)?;
+        if self.dice.percent(70) {
+            if !self
+                .try_write(partition, vec![Command::Get(0), Command::Get(1), Command::Increment])?
+            {
+                return Ok(());
+            }
+        } else {
+            self.run_for(self.shape.node.expiry_interval + MENDING_TIME / 2)?;
+        }
+        let seats = &self.ledgers[usize::from(partition)].latest_state()[..lifetimes.len()];
+        ensure!(seats.iter().all(Option::is_none), "holds have outlasted their time: {seats:?}");
+        self.coverage.count(Reached::HoldsEndedOnTime);
+        Ok(())
+    }
+
+    /// Returns as soon as it is answered. A shape's limits can be too short for a write to succeed.
+    fn try_write(&mut self, partition: PartitionId, commands: Vec<Command>) -> Result<bool> {
+        let active = self.control.map.partition(partition).and_then(|entry| entry.active());
+        let active = active.context("a settled partition has an active")?;
+        let written = self.history.writes_answered(partition);
+        self.send_requests(active, (0, 0), vec![(partition, commands, false)])?;
+        while !self.history.is_idle() {
+            self.run_for(1)?;
+        }
+        Ok(self.history.writes_answered(partition) > written)
+    }
+}

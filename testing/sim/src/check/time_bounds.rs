@@ -1,0 +1,72 @@
+//! What cluster time can be, judged only by true time and by the faults so far.
+//!
+//! Until a clock goes wrong, a hold ends at exactly the true time.
+
+use std::ops::RangeInclusive;
+
+use braidstream_replication::Millis;
+use braidstream_seats::table::UnixMillis;
+
+/// The true time when a run starts.
+pub const FIRST_UNIX_TIME: UnixMillis = 1 << 40;
+/// A node whose clock is ahead may end a hold this long before the others would.
+const END_SLACK: Millis = 40;
+/// A question about the time that is slower than this makes holds start later by the rest.
+const QUICK_QUESTION: Millis = 30;
+
+#[derive(Default)]
+pub struct TimeBounds {
+    /// The sums of all the errors that were given to any clock.
+    behind: Millis,
+    ahead: Millis,
+    /// Most members may have been ahead together.
+    was_outvoted: bool,
+    slowest_question: Millis,
+    /// Each lag that a map has had, beside 0.
+    lags: Vec<Millis>,
+}
+
+/// The times that one request may have been evaluated by.
+#[derive(Debug)]
+pub struct Window {
+    pub now: RangeInclusive<UnixMillis>,
+    pub latest_start: UnixMillis,
+    pub lags: Vec<Millis>,
+}
+
+impl TimeBounds {
+    pub fn note_error(&mut self, error: i64) {
+        *if error < 0 { &mut self.behind } else { &mut self.ahead } += error.unsigned_abs();
+    }
+
+    pub fn note_outvoted(&mut self) {
+        self.was_outvoted = true;
+    }
+
+    /// From when it was asked until its answer left.
+    pub fn note_question(&mut self, took: Millis) {
+        self.slowest_question = self.slowest_question.max(took);
+    }
+
+    pub fn note_lag(&mut self, lag: Millis) {
+        if self.lags.last().unwrap_or(&0) != &lag {
+            self.lags.push(lag);
+        }
+    }
+
+    /// No hold with a later deadline can have ended by `now`.
+    pub fn latest(&self, now: Millis) -> UnixMillis {
+        let most_ahead = if self.was_outvoted { self.ahead } else { 0 };
+        FIRST_UNIX_TIME + now + most_ahead + self.ahead.min(END_SLACK)
+    }
+
+    pub fn window(&self, sent_at: Millis, ended_at: Millis) -> Window {
+        let lag = self.lags.last().unwrap_or(&0);
+        let delay = self.slowest_question.saturating_sub(QUICK_QUESTION);
+        Window {
+            now: FIRST_UNIX_TIME + sent_at - self.behind - lag..=self.latest(ended_at),
+            latest_start: FIRST_UNIX_TIME + ended_at + self.ahead + delay,
+            lags: self.lags.iter().copied().chain([0]).collect(),
+        }
+    }
+}
