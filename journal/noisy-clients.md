@@ -118,3 +118,10 @@ With two of 8 nodes dead, other partitions' writes on shared connections had a p
 
 Hundreds of new connections, each with a slow script on a partition of its own, look like polite
 clients until each has run once.
+
+## Why the short tests failed now and then
+
+- **A pause was not yet a pause.** `SIGSTOP` takes effect when a thread next runs. On a busy machine a "paused" node still
+  confirmed a read, which the test took for a lone node's answer. `Cluster::pause` now waits until the node has stopped.
+- **A saturated disk.** With other programs writing hundreds of MB/s, syncs took 270 to 550 ms on the nodes, and `status`
+  rightly called them overloaded. The test still fails then. So the noise that can saturate a disk runs alone.
