@@ -14,7 +14,7 @@ pub enum Error {
     Unreadable { path: PathBuf, cause: io::Error },
     #[error("cannot write {path}: {cause}")]
     Unwritable { path: PathBuf, cause: io::Error },
-    #[error("{path} is malformed at {slip}")]
+    #[error("{path} is malformed: {slip}")]
     Malformed { path: PathBuf, slip: Slip },
     #[error("the password file {path} {problem}")]
     PasswordFile { path: PathBuf, problem: &'static str },

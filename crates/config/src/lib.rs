@@ -5,6 +5,7 @@
 
 mod check;
 mod file;
+mod keys;
 mod parse;
 mod text;
 mod values;

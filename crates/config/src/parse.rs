@@ -1,49 +1,121 @@
-//! Parses the file, and says what is wrong with it in words that are not the file's.
+//! Parses the file, and says what is wrong with it without giving away a secret.
 //!
 //! Errors go to the log and to `status`. A slip can put a password anywhere, even in a key's place
-//! or in a comment, so no line, value or unknown key is ever quoted.
+//! or in a comment. So no line or value is ever quoted, and a key only if it is nearly one of ours.
 
 use serde::Deserialize;
 use toml::de::{Deserializer, Error};
 
-use crate::Config;
+use crate::{Config, keys};
 
 #[derive(Debug, thiserror::Error)]
-#[error("line {line}: {fault}")]
+#[error("{}{fault}", .line.map(|line| format!("line {line}: ")).unwrap_or_default())]
 pub struct Slip {
-    line: usize,
+    /// `None` if the fault is the whole file's.
+    line: Option<usize>,
     fault: String,
 }
 
+/// Where the parser stopped.
+struct Place<'a> {
+    number: usize,
+    line: &'a str,
+    found: &'a str,
+}
+
 pub(crate) fn parse(text: &str) -> Result<Config, Slip> {
-    let at = |error: &Error, fault| {
-        let before = text.bytes().take(error.span().map_or(0, |span| span.start));
-        Slip { line: before.filter(|&byte| byte == b'\n').count() + 1, fault }
-    };
-    // A syntax error's message speaks only of the grammar.
     let document = Deserializer::parse(text).map_err(|error| {
-        at(
-            &error,
-            format!("{} (write text as key = \"...\", with straight quotes)", error.message()),
-        )
+        let place = Place::of(&error, text);
+        Slip { line: Some(place.number), fault: describe_syntax(error.message(), &place) }
     })?;
-    Config::deserialize(document).map_err(|error| at(&error, describe(&error)))
+    Config::deserialize(document).map_err(|error| describe(&error, &Place::of(&error, text)))
+}
+
+impl<'a> Place<'a> {
+    fn of(error: &Error, text: &'a str) -> Self {
+        let span = error.span().unwrap_or_default();
+        let index = text.bytes().take(span.start).filter(|&byte| byte == b'\n').count();
+        let line = text.lines().nth(index).unwrap_or_default().trim();
+        Self { number: index + 1, line, found: text.get(span).unwrap_or_default() }
+    }
+}
+
+/// The parser's own `message` speaks only of the grammar.
+fn describe_syntax(message: &str, Place { line, found, .. }: &Place) -> String {
+    let is_header = line.starts_with('[');
+    if message.starts_with("duplicate key") {
+        let key = if keys::is_known(found) { format!("`{found}`") } else { "the key".into() };
+        return match *found {
+            "members" | "routes" => format!("write each {key} header as [[{found}]]"),
+            _ if is_header => format!("{key} has two headers; put its keys under one"),
+            _ => format!("{key} is set twice; remove one, or add the header that is missing above"),
+        };
+    }
+    let fix = if line.contains(['“', '”', '‘', '’']) {
+        "use straight quotes"
+    } else if !line.is_ascii() && !line.contains(['"', '\'', '#']) {
+        "the line has a character that is not ASCII, which may be invisible"
+    } else if line.starts_with(';') || line.starts_with("//") {
+        "start a comment with #"
+    } else if message.contains("escape") {
+        "put text with a backslash in single quotes"
+    } else if is_header {
+        "write a header as [name] or [[name]], on a line of its own"
+    } else {
+        "write text as key = \"...\", and a list as [\"...\", \"...\"]"
+    };
+    format!("{message}; {fix}")
 }
 
 /// serde's messages quote what was found, and end with what was expected. Only that end is kept.
-fn describe(error: &Error) -> String {
-    let message = error.message();
+fn describe(error: &Error, place: &Place) -> Slip {
+    let (message, path) = (error.message(), key_of(error));
+    let at_line = |fault| Slip { line: Some(place.number), fault };
     if let Some(key) = message.strip_prefix("missing field ") {
-        return format!("{key} is missing");
+        return match path {
+            Some(table) => at_line(format!("{key} is missing from `{table}`")),
+            None => Slip { line: None, fault: format!("{key} is missing") },
+        };
     }
-    let fault = match key_of(error) {
-        _ if message.starts_with("unknown field") => "the key is unknown here".into(),
+    let expected = message.rsplit_once(", expected ").map(|(_, expected)| expected);
+    let fault = match path.as_deref() {
+        table if message.starts_with("unknown field") => {
+            match keys::explain_unknown(place.found, table.unwrap_or_default()) {
+                Some(fault) => return at_line(fault),
+                None => "the key is unknown here".into(),
+            }
+        }
+        Some(list @ ("members" | "routes")) if place.line.starts_with('[') => {
+            return at_line(format!("write each `{list}` header as [[{list}]]"));
+        }
         Some(key) => format!("`{key}` is wrong"),
         None => "the value is wrong".into(),
     };
-    match message.rsplit_once(", expected ") {
-        Some((_, expected)) => format!("{fault}; expected {expected}"),
+    at_line(match path.as_deref().and_then(form_of).or(expected.map(in_plain_words)) {
+        Some(expected) => format!("{fault}; expected {expected}"),
         None => fault,
+    })
+}
+
+/// For the values whose parsers give no example.
+fn form_of(key: &str) -> Option<&'static str> {
+    match key {
+        "memory_limit" => Some("a size in quotes, such as \"16 GiB\""),
+        "rebuild_delay" => Some("a duration in quotes, such as \"10m\" or \"90s\""),
+        _ if key.starts_with("listen.") => {
+            Some("an IP address and a port in quotes, such as \"0.0.0.0:7000\", and no host name")
+        }
+        _ => None,
+    }
+}
+
+fn in_plain_words(expected: &str) -> &str {
+    match expected {
+        "u32" | "usize" => "a whole number from 0 up, without quotes",
+        "a boolean" => "true or false, without quotes",
+        "a string" | "path string" => "text in quotes",
+        _ if expected.starts_with("struct ") => "a table of keys, under a header in [brackets]",
+        _ => expected,
     }
 }
 

@@ -53,7 +53,7 @@ fn errors_name_the_file_the_key_and_the_fix() {
     load(&text(0, &format!("plaintext_clients = true\n{in_clear}"))).unwrap();
     for (node_id, settings, key, fix) in [
         (0, &*in_clear, "`listen.client`", "[client_tls]"),
-        (0, "partitons = 8", "line 3: the key is unknown", "`partitions`"),
+        (0, "partitons = 8", "line 3: `partitons`", "`partitions`"),
         (0, "password = 1234", "line 3: `password`", "in quotes"),
         (0, "rebuild_delay = 'soon'", "line 3: `rebuild_delay`", "a duration"),
         (0, "[tls]", "line 3", "`ca` is missing"),
@@ -137,5 +137,38 @@ fn no_key_quotes_a_value_of_any_shape_that_it_refuses() {
             let message = load(&format!("{key} = {value}")).unwrap_err();
             assert!(!message.contains("s3cret") && !message.contains("7654321"), "{message}");
         }
+    }
+}
+
+#[test]
+fn a_slip_is_named_by_its_cause() {
+    let good = text(0, "");
+    let appended = format!("{good}admin_password = 'x'");
+    let slips = [
+        (appended, "`admin_password` is in the wrong place; it belongs at the top"),
+        (text(0, "Memory-Limit = '1 GiB'"), "`Memory-Limit` is not a key; did you mean `memory_l"),
+        (text(0, "[listen]\npasword = 'x'"), "`password`, which belongs at the top"),
+        (text(0, "[lisen]"), "`lisen` is not a key; did you mean `listen`?"),
+        (text(0, "ca = 'ca.pem'"), "`ca` is in the wrong place; it belongs under [tls]"),
+        (text(0, "node_id = 1"), "line 3: `node_id` is set twice"),
+        (text(0, "[listen]\n[listen]"), "line 4: `listen` has two headers"),
+        (good.replace("[[members]]", "[members]"), "header as [[members]]"),
+        (text(0, "[routes]\nnode = 1"), "header as [[routes]]"),
+        (text(0, "[listen"), "write a header as [name]"),
+        (text(0, "[listen]\nhttp = 'localhost:7600'"), "no host name"),
+        (text(0, "memory_limit = '16 gigs'"), "such as \"16 GiB\""),
+        (text(0, "partitions = '64'"), "a whole number from 0 up, without quotes"),
+        (text(0, "data_dir = \"c:\\data\""), "backslash in single quotes"),
+        (text(0, "password = “x”"), "straight quotes"),
+        (text(0, "; a note"), "start a comment with #"),
+        (good.replace("node_id = 0", ""), "is malformed: `node_id` is missing"),
+    ];
+    for (text, cause) in slips {
+        let message = load(&text).unwrap_err();
+        assert!(message.contains(cause), "{cause:?} is missing from {message:?}");
+    }
+    for secret in ["password1", "opensesame", "'pass word'"] {
+        let message = load(&text(0, &format!("{secret} = 1"))).unwrap_err();
+        assert!(message.contains("line 3: the key is unknown here"), "{message}");
     }
 }
