@@ -1,5 +1,6 @@
 //! `braidstream status`.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
@@ -100,6 +101,15 @@ pub fn headline(status: &ClusterStatus) -> String {
     )
 }
 
+fn old_password_note(status: &ClusterStatus) -> Option<String> {
+    const NAMED: usize = 10;
+    let hosts = status.nodes.iter().flat_map(|node| &node.credentials.old_password_hosts);
+    let hosts = BTreeSet::from_iter(hosts);
+    let mut names = Vec::from_iter(hosts.iter().take(NAMED).map(ToString::to_string));
+    names.extend((hosts.len() > NAMED).then(|| format!("{} more", hosts.len() - NAMED)));
+    (!names.is_empty()).then(|| format!("an old password is still used from {}", names.join(", ")))
+}
+
 /// What is wrong or under way, a line each.
 pub fn notes(status: &ClusterStatus) -> Vec<String> {
     let mut notes = status.problems.clone();
@@ -107,6 +117,7 @@ pub fn notes(status: &ClusterStatus) -> Vec<String> {
         let warnings = node.credentials.warnings().into_iter();
         notes.extend(warnings.map(|warning| format!("warning: node {} {warning}", node.id)));
     }
+    notes.extend(old_password_note(status));
     notes.extend(status.waiting.iter().map(ToString::to_string));
     let may_be_forced = [WaitReason::NodesDown, WaitReason::CopiesLost];
     if status.waiting.iter().any(|waiting| may_be_forced.contains(&waiting.reason)) {

@@ -90,3 +90,29 @@ fn bad_input_is_named_and_changes_nothing() {
     assert_eq!(config(folder, 0), before);
     assert!(!folder.join("d").exists() && !folder.join("c/node1").exists());
 }
+
+#[test]
+fn init_and_certs_write_nowhere_but_in_their_folder() {
+    let folder = tempfile::tempdir().unwrap();
+    for line in [
+        "init --dir c --hosts a.test",
+        "init --dir c --add --hosts b.test",
+        "certs new-ca --dir c",
+        "certs reissue --dir c",
+        "certs drop-old-ca --dir c",
+    ] {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_braidstream"));
+        // Not even root can make a file under a path that is no folder.
+        command.env("TMPDIR", "/dev/null").env("HOME", "/dev/null");
+        let output = command.current_dir(&folder).args(line.split(' ')).output().unwrap();
+        assert!(output.status.success(), "{line}: {output:?}");
+    }
+    braidstream(folder.path(), "node --check --config c/node1/config.toml").unwrap();
+}
+
+#[test]
+fn the_version_is_the_newest_in_the_changelog() {
+    let version = braidstream(Path::new("."), "--version").unwrap();
+    let newest = include_str!("../CHANGELOG.md").lines().find_map(|line| line.strip_prefix("## "));
+    assert_eq!(version.split_whitespace().nth(1), newest.unwrap().split(' ').next());
+}

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use braidstream_config::{ClusterId, Config, NodeTls, write_private};
 use braidstream_local::create_private_dir;
 use braidstream_net::{
-    NODE_NAME, OBSERVER_NAME, Transport, certificates, name_of_node, private_key,
+    NODE_NAME, OBSERVER_NAME, certificates, has_signed, name_of_node, private_key, try_out,
 };
 use pem::{EncodeConfig, LineEnding, Pem};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
@@ -99,8 +99,10 @@ impl Authority {
     /// Stops trusting all but the signing CA, and those above it.
     pub fn drop_others(&mut self) {
         let mut kept = vec![self.own.clone()];
-        while let Some(above) =
-            self.trusted.iter().find(|it| !kept.contains(it) && issued(it, &kept))
+        while let Some(above) = self
+            .trusted
+            .iter()
+            .find(|it| !kept.contains(it) && kept.iter().any(|below| has_signed(it, below)))
         {
             kept.push(above.clone());
         }
@@ -113,13 +115,12 @@ impl Authority {
         params.use_authority_key_identifier_extension = true;
         let mut chain = vec![params.signed_by(&key, &self.issuer)?.der().clone()];
         // Clients may know only the root above an intermediate CA.
-        if !issued(&self.own, std::slice::from_ref(&self.own)) {
+        if !has_signed(&self.own, &self.own) {
             chain.push(self.own.clone());
         }
-        let (ca, cert, key) = (to_pem(&self.trusted), to_pem(&chain), key.serialize_pem());
-        let (issued, trial) = (Issued { ca, cert, key }, tempfile::tempdir()?);
-        issued.save(trial.path())?;
-        Transport::mutual_tls(&files_in(trial.path())).with_context(|| {
+        let (ca, cert) = (to_pem(&self.trusted), to_pem(&chain));
+        let issued = Issued { ca, cert, key: key.serialize_pem() };
+        try_out(&node_files(), &self.trusted, chain, key.into()).with_context(|| {
             format!("nodes would refuse what this CA signs; without {CA_KEY}, `init --add` writes a request for it")
         })?;
         Ok(issued)
@@ -127,13 +128,12 @@ impl Authority {
 
     /// Whether the certificate in this folder is from the signing CA.
     pub fn has_signed(&self, folder: &Path) -> Result<bool> {
-        Ok(issued(&self.own, &certificates(&files_in(folder).cert)?[..1]))
+        Ok(has_signed(&self.own, &certificates(&files_in(folder).cert)?[0]))
     }
 
     /// Whether a node with this `ca` file would trust what the CA signs.
     pub fn is_trusted_by(&self, ca: &Path) -> Result<bool> {
-        let own = std::slice::from_ref(&self.own);
-        Ok(certificates(ca)?.iter().any(|it| *it == self.own || issued(it, own)))
+        Ok(certificates(ca)?.iter().any(|it| *it == self.own || has_signed(it, &self.own)))
     }
 }
 
@@ -187,15 +187,6 @@ fn lasting(days: u16, names: Vec<String>, common_name: &str) -> Result<Certifica
     params.distinguished_name.push(DnType::CommonName, common_name);
     (params.not_before, params.not_after) = (now - BACKDATING, now + Duration::days(days.into()));
     Ok(params)
-}
-
-/// Whether any of `certificates` gives `authority` as its issuer, and bears its signature.
-fn issued(authority: &CertificateDer, certificates: &[CertificateDer]) -> bool {
-    let Ok((_, authority)) = parse_x509_certificate(authority) else { return false };
-    certificates.iter().filter_map(|it| parse_x509_certificate(it).ok()).any(|(_, it)| {
-        it.issuer() == authority.subject()
-            && it.verify_signature(Some(authority.public_key())).is_ok()
-    })
 }
 
 fn to_pem(certificates: &[CertificateDer]) -> String {

@@ -4,11 +4,12 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
+use braidstream_config::ClientTls;
 use braidstream_net::{NODE_NAME, certificates};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{
     BasicConstraints, CertificateParams, CertificateSigningRequestParams, CertifiedIssuer, DnType,
-    IsCa, Issuer, KeyPair,
+    GeneralSubtree, IsCa, Issuer, KeyPair, KeyUsagePurpose, NameConstraints,
 };
 use rustix::process::Signal;
 use time::{Duration, OffsetDateTime};
@@ -73,6 +74,79 @@ fn check_refuses_a_certificate_that_is_expired_misnamed_or_from_another_ca() {
     site.write("node0/ca.pem", &company_ca("Another", None).pem());
     assert_refused(site.run(CHECK), "does not chain");
     assert_refused(site.run("certs reissue 7 --dir ."), "nor a node");
+}
+
+/// Gives node 0's client port a certificate from an intermediate CA, after `edit` has had both.
+fn issue_client_chain(site: &Site, edit: fn(&mut CertificateParams, &mut CertificateParams)) {
+    let (mut own, mut issuing) =
+        (CertificateParams::new(["localhost".into()]).unwrap(), CertificateParams::default());
+    issuing.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    issuing.distinguished_name.push(DnType::CommonName, "Issuing");
+    edit(&mut own, &mut issuing);
+    let root_key = KeyPair::from_pem(&site.read("ca.key")).unwrap();
+    let root = Issuer::from_ca_cert_pem(&site.read("ca.pem"), root_key).unwrap();
+    let issuing = CertifiedIssuer::signed_by(issuing, KeyPair::generate().unwrap(), &root).unwrap();
+    let key = KeyPair::generate().unwrap();
+    site.write("node0/port.key", &key.serialize_pem());
+    site.write("node0/port.pem", &(own.signed_by(&key, &issuing).unwrap().pem() + &issuing.pem()));
+}
+
+#[test]
+fn the_client_ports_whole_chain_is_checked_and_counts_for_its_expiry() {
+    type Edit = fn(&mut CertificateParams, &mut CertificateParams);
+    let mut site = Site::new(1);
+    site.edit_configs(|config| {
+        config.client_tls = Some(ClientTls { cert: "port.pem".into(), key: "port.key".into() });
+    });
+    let flaws: [(Edit, &str); 7] = [
+        (
+            |_, ca| ca.not_after = OffsetDateTime::now_utc() - Duration::DAY,
+            "Issuing\" is unfit: it exp",
+        ),
+        (|own, _| own.extended_key_usages = vec![ClientAuth], "lacks serverAuth"),
+        (|_, ca| ca.extended_key_usages = vec![ClientAuth], "lacks serverAuth"),
+        (|own, _| own.key_usages = vec![KeyUsagePurpose::CrlSign], "lacks digitalSignature"),
+        (|_, ca| ca.key_usages = vec![KeyUsagePurpose::CrlSign], "lacks keyCertSign"),
+        (|_, ca| ca.is_ca = IsCa::ExplicitNoCa, "it is no CA"),
+        (
+            |_, ca| {
+                let permitted_subtrees = vec![GeneralSubtree::DnsName("elsewhere.test".into())];
+                let excluded_subtrees = Vec::new();
+                ca.name_constraints =
+                    Some(NameConstraints { permitted_subtrees, excluded_subtrees });
+            },
+            "NameConstraintViolation",
+        ),
+    ];
+    for (flaw, cause) in flaws {
+        issue_client_chain(&site, flaw);
+        assert_refused(site.run(CHECK), cause);
+    }
+    site.write("node0/port.key", &site.read("node0/node.key"));
+    site.write(
+        "node0/port.pem",
+        &[site.read("node0/node.pem"), site.read("node0/port.pem")].join("\n"),
+    );
+    assert_refused(site.run(CHECK), "no other certificate in the file signed the first");
+
+    issue_client_chain(&site, |_, ca| {
+        ca.not_after = OffsetDateTime::now_utc() + Duration::hours(228)
+    });
+    assert!(site.run(CHECK).unwrap().contains("expires in 9 days"));
+    site.start();
+    assert_eq!(days_left_in_metrics(&site), 9);
+    issue_client_chain(&site, flaws[0].0);
+    let status = || site.admin("password", "status").unwrap();
+    within(RELOAD_TIME, "status reports the chain", || status().contains(flaws[0].1));
+}
+
+#[test]
+fn a_node_that_moves_to_another_host_is_told_to_reissue_its_certificate() {
+    let mut site = Site::new(1);
+    site.edit_configs(|config| config.members[0].client.host = "127.0.0.2".into());
+    assert_refused(site.run(CHECK), "`braidstream certs reissue`");
+    site.run("certs reissue 0 --dir .").unwrap();
+    site.run(CHECK).unwrap();
 }
 
 #[test]

@@ -5,6 +5,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use braidstream_config::{Passwords, Secret};
+
 use crate::site::{RELOAD_TIME, Site, assert_refused, say, within};
 
 const CANCEL: &str = r#"BRAID {"v1":{"operate":"cancel_moves"}}"#;
@@ -43,6 +45,67 @@ fn a_cluster_without_an_admin_password_says_how_to_add_one_and_takes_it_while_ru
     site.edit_configs(|config| config.admin_password = Some("sesame".into()));
     within(RELOAD_TIME, "the new one works", || site.admin("new", "rebalance --cancel").is_ok());
     assert!(say(&mut operator, CANCEL).contains("needs the admin password"));
+}
+
+#[test]
+fn users_of_an_old_password_are_shown_and_an_operator_can_cut_them_off() {
+    let mut site = Site::running(1);
+    let old = site.read("password");
+    let mut laggard = site.log_in(0, &old).unwrap();
+    let mut operator = site.log_in(0, &site.read("admin-password")).unwrap();
+    let status = |site: &Site| site.admin("admin-password", "status").unwrap();
+    let note = "an old password is still used from 127.0.0.1";
+    assert!(!status(&site).contains(note));
+
+    let both = Passwords(vec![Secret("new".into()), Secret(old)]);
+    site.edit_configs(|config| config.password = Some(both.clone()));
+    within(RELOAD_TIME, "status names the host", || status(&site).contains(note));
+    let mut renewed = site.log_in(0, "new").unwrap();
+    assert!(say(&mut renewed, "CLIENT INFO").contains(" password=current"));
+    let listed = say(&mut operator, "CLIENT LIST PASSWORD old");
+    let address = laggard.stream().sock.local_addr().unwrap();
+    assert!(
+        listed.lines().count() == 1 && listed.contains(&format!(" addr={address} ")),
+        "{listed}"
+    );
+
+    site.edit_configs(|config| config.password = Some("new".into()));
+    within(RELOAD_TIME, "the old one is withdrawn", || {
+        say(&mut laggard, "CLIENT INFO").contains(" password=withdrawn")
+    });
+    assert!(status(&site).contains(note));
+    assert!(say(&mut renewed, "CLIENT KILL PASSWORD withdrawn").starts_with("-NOPERM"));
+    assert_eq!(say(&mut operator, "CLIENT KILL PASSWORD withdrawn"), "1");
+    assert!(laggard.call(&["SET", "seat", "stolen"]).is_err());
+    assert_eq!(say(&mut renewed, "GET seat"), "nil");
+    within(RELOAD_TIME, "the note ends", || !status(&site).contains(note));
+}
+
+#[test]
+fn client_kill_takes_valkeys_forms_and_spares_its_sender_unless_told() {
+    let site = Site::running(1);
+    let log_in = || site.log_in(0, &site.read("admin-password")).unwrap();
+    let [mut operator, mut by_address, mut by_id, mut by_name] = [(); 4].map(|()| log_in());
+    let address = by_address.stream().sock.local_addr().unwrap();
+    let id = say(&mut by_id, "CLIENT ID");
+    say(&mut by_name, "CLIENT SETNAME batch");
+    for (filter, reply) in [
+        (format!("{address}"), "OK"),
+        (format!("{address}"), "-ERR No such client"),
+        (format!("ID {id} NAME batch"), "0"),
+        (format!("ID {id} 99999 USER default"), "1"),
+        ("NAME batch MAXAGE 9999".into(), "0"),
+        ("NAME batch".into(), "1"),
+        ("TYPE normal".into(), "0"),
+        ("ID 1 SKIPME".into(), "-ERR syntax error"),
+        ("TYPE normal SKIPME no".into(), "1"),
+    ] {
+        assert_eq!(say(&mut operator, &format!("CLIENT KILL {filter}")), reply, "{filter}");
+    }
+    for client in [&mut operator, &mut by_address, &mut by_id, &mut by_name] {
+        let error = client.receive().unwrap_err();
+        assert_ne!(error.kind(), std::io::ErrorKind::TimedOut, "{error}");
+    }
 }
 
 #[test]

@@ -1,16 +1,22 @@
 //! Who may use a client port: its passwords and its certificate, which can change while it runs.
 
-use std::sync::{Arc, RwLock, RwLockReadGuard};
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+use std::sync::{Arc, Mutex, RwLock, RwLockReadGuard};
 
 use braidstream_config::{Passwords, Secret};
 use rustls::ServerConfig;
 use subtle::ConstantTimeEq;
 
 use crate::PortTls;
+use crate::logins::Logins;
 
 /// Clones share one set of credentials. The default has no passwords and no TLS.
 #[derive(Clone, Default)]
-pub struct ClientAccess(Arc<RwLock<ClientCredentials>>);
+pub struct ClientAccess {
+    credentials: Arc<RwLock<ClientCredentials>>,
+    logins: Arc<Mutex<Logins>>,
+}
 
 #[derive(Default)]
 pub struct ClientCredentials {
@@ -23,7 +29,19 @@ pub struct ClientCredentials {
 ///
 /// It holds the password and not a role, so that a withdrawn admin password stops working at once.
 #[derive(Clone, Debug)]
-pub struct Login(Option<Secret>);
+pub struct Login(Option<Arc<Secret>>);
+
+/// Where the password that a connection gave stands now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PasswordAge {
+    NotGiven,
+    /// The only one, or the first in its list.
+    Current,
+    /// Later in its list.
+    Old,
+    /// No longer accepted.
+    Withdrawn,
+}
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum NotAdmin {
@@ -42,12 +60,12 @@ pub enum NotAdmin {
 
 impl ClientAccess {
     pub fn new(credentials: ClientCredentials) -> Self {
-        Self(Arc::new(RwLock::new(credentials)))
+        Self { credentials: Arc::new(RwLock::new(credentials)), logins: Arc::default() }
     }
 
     /// Open connections stay open, and logged in.
     pub fn change(&self, change: impl FnOnce(&mut ClientCredentials)) {
-        change(&mut self.0.write().expect("a panic aborts"));
+        change(&mut self.credentials.write().expect("a panic aborts"));
     }
 
     /// What the port passes to [`Stream::accept`](crate::Stream::accept), afresh for each client.
@@ -71,13 +89,29 @@ impl ClientAccess {
     }
 
     /// Either kind of password lets a connection in. Without any, everything does.
-    pub fn log_in(&self, given: &[u8]) -> Option<Login> {
+    pub fn log_in(&self, given: &[u8], from: IpAddr) -> Option<Login> {
         if !self.has_passwords() {
             return Some(Login(None));
         }
         let current = self.current();
-        let mut known = [&current.password, &current.admin_password].into_iter().flatten();
-        known.find_map(|passwords| find(passwords, given)).map(|found| Login(Some(found.clone())))
+        let found = current.lists().find_map(|passwords| find(passwords, given))?;
+        Some(Login(Some(self.logins.lock().expect("a panic aborts").add(from, found))))
+    }
+
+    pub fn age_of(&self, Login(given): &Login) -> PasswordAge {
+        given.as_ref().map_or(PasswordAge::NotGiven, |given| self.current().age_of(given))
+    }
+
+    /// The hosts that are connected with a password that is not current, or lately gave an old one.
+    pub fn old_password_hosts(&self) -> BTreeSet<IpAddr> {
+        let current = self.current();
+        let mut logins = self.logins.lock().expect("a panic aborts");
+        let old = logins.uses().filter(|&(_, password, is_open)| match current.age_of(password) {
+            PasswordAge::Old => true,
+            PasswordAge::Withdrawn => is_open,
+            PasswordAge::Current | PasswordAge::NotGiven => false,
+        });
+        old.map(|(host, ..)| host).collect()
     }
 
     /// Whether this connection may change the cluster.
@@ -94,7 +128,34 @@ impl ClientAccess {
     }
 
     fn current(&self) -> RwLockReadGuard<'_, ClientCredentials> {
-        self.0.read().expect("a panic aborts")
+        self.credentials.read().expect("a panic aborts")
+    }
+}
+
+impl ClientCredentials {
+    fn lists(&self) -> impl Iterator<Item = &Passwords> {
+        [&self.password, &self.admin_password].into_iter().flatten()
+    }
+
+    fn age_of(&self, password: &Secret) -> PasswordAge {
+        match self.lists().find_map(|list| list.0.iter().position(|it| it == password)) {
+            Some(0) => PasswordAge::Current,
+            Some(_) => PasswordAge::Old,
+            None => PasswordAge::Withdrawn,
+        }
+    }
+}
+
+impl PasswordAge {
+    pub const ALL: [Self; 4] = [Self::NotGiven, Self::Current, Self::Old, Self::Withdrawn];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::NotGiven => "none",
+            Self::Current => "current",
+            Self::Old => "old",
+            Self::Withdrawn => "withdrawn",
+        }
     }
 }
 

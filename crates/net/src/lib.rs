@@ -8,11 +8,13 @@
 
 mod acceptor;
 mod access;
+mod chain;
 mod complaints;
 mod door;
 mod holdback;
 mod holder;
 pub mod links;
+mod logins;
 mod lookup;
 pub mod mailbox;
 mod poller;
@@ -24,7 +26,8 @@ use std::io;
 use std::net::SocketAddr;
 
 pub use crate::acceptor::{Acceptor, Incoming};
-pub use crate::access::{ClientAccess, ClientCredentials, Login, NotAdmin};
+pub use crate::access::{ClientAccess, ClientCredentials, Login, NotAdmin, PasswordAge};
+pub use crate::chain::has_signed;
 pub use crate::complaints::Complaints;
 pub use crate::door::{Door, Place};
 pub use crate::holdback::{Holdback, LastSend};
@@ -32,7 +35,9 @@ pub use crate::holder::{Holder, NODE_NAME, OBSERVER_NAME, name_of_node};
 pub use crate::lookup::connect;
 pub use crate::poller::Poller;
 pub use crate::stream::Stream;
-pub use crate::tls::{CertificateSummary, PortTls, TlsError, certificates, private_key, trusting};
+pub use crate::tls::{
+    CertificateSummary, PortTls, TlsError, certificates, private_key, trusting, try_out,
+};
 pub use crate::transport::{AsyncStream, HANDSHAKE_TIMEOUT, Transport};
 
 /// Connections that may wait to be accepted. Thousands of clients reconnect at once after a restart.

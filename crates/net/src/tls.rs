@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
+use std::slice::from_ref;
 use std::sync::Arc;
 
 use braidstream_config::{ClientTls, NodeTls, read_text};
@@ -15,9 +16,8 @@ use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{
     CertificateError, ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier,
 };
-use x509_parser::certificate::X509Certificate;
-use x509_parser::time::ASN1Time;
 
+use crate::chain::{end_of, parse, server_path};
 use crate::holder::{Holder, NODE_NAME};
 
 const CERTIFICATE: &str = "a PEM certificate";
@@ -41,7 +41,7 @@ fn blame<E: Display>(path: &Path, role: &'static str) -> impl Fn(E) -> TlsError 
 /// A client port's certificate.
 pub struct PortTls {
     pub server: Arc<ServerConfig>,
-    /// In Unix seconds.
+    /// When it ends, or a CA in its file if that is sooner. In Unix seconds.
     pub expires_at: i64,
 }
 
@@ -66,10 +66,21 @@ impl PortTls {
     pub fn load(files: &ClientTls, host: &str) -> Result<Self, TlsError> {
         let chain = certificates(&files.cert)?;
         let unfit = blame(&files.cert, "the client port's certificate");
-        let expires_at = end_of(&chain[0]).map_err(&unfit)?;
-        if !serves_host(&chain[0], host) {
-            return Err(unfit(format!("it has the wrong name: clients expect {host}")));
+        let own_end = end_of(&chain[0]).map_err(&unfit)?;
+        let Some(name) = served_name(&chain[0], host) else {
+            return Err(unfit(format!(
+                "it has the wrong name: clients expect {host}; a node that has moved needs a new \
+                 one, from `braidstream certs reissue`"
+            )));
+        };
+        let path = server_path(&chain).map_err(&unfit)?;
+        // Limits on names and on the path's length count too.
+        if let [own, between @ .., top] = &path[..] {
+            let clients = server_verifier(&files.cert, roots(&files.cert, from_ref(top))?)?;
+            let verified = clients.verify_server_cert(own, between, &name, &[], UnixTime::now());
+            verified.map_err(|error| unfit(error.to_string()))?;
         }
+        let expires_at = path.iter().filter_map(|it| end_of(it).ok()).fold(own_end, i64::min);
         let server = server_builder()
             .with_no_client_auth()
             .with_single_cert(chain, private_key(&files.key)?)
@@ -82,16 +93,26 @@ impl MutualTls {
     /// `node` is the id that the certificate must serve for, or `None` for an observer.
     pub fn load(files: &NodeTls, node: Option<NodeId>) -> Result<Self, TlsError> {
         let (authorities, chain) = (certificates(&files.ca)?, certificates(&files.cert)?);
-        let (roots, key) = (roots(&files.ca, &authorities)?, private_key(&files.key)?);
-        let expires_at = end_of_chain(files, &chain, &authorities)?;
+        Self::build(files, node, &authorities, chain, private_key(&files.key)?)
+    }
+
+    /// Takes what `files` hold, and uses their names only for errors and reloading.
+    fn build(
+        files: &NodeTls,
+        node: Option<NodeId>,
+        authorities: &[CertificateDer],
+        chain: Vec<CertificateDer<'static>>,
+        key: PrivateKeyDer<'static>,
+    ) -> Result<Self, TlsError> {
+        let roots = roots(&files.ca, authorities)?;
+        let expires_at = end_of_chain(files, &chain, authorities)?;
         let holder = Holder::of(&chain[0])
             .and_then(|holder| node.map_or(Ok(()), |id| holder.check_claim(id)).map(|()| holder))
             .map_err(blame(&files.cert, OWN_CERTIFICATE))?;
 
         let clients = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider());
         let clients = clients.build().map_err(blame(&files.ca, AUTHORITY))?;
-        let servers = WebPkiServerVerifier::builder_with_provider(roots, provider());
-        let servers = servers.build().map_err(blame(&files.ca, AUTHORITY))?;
+        let servers = server_verifier(&files.ca, roots)?;
         let (leaf, rest, now) = (&chain[0], &chain[1..], UnixTime::now());
         let unverified = |error| blame(&files.cert, OWN_CERTIFICATE)(explain(error, &files.ca));
         clients.verify_client_cert(leaf, rest, now).map_err(unverified)?;
@@ -116,6 +137,16 @@ impl MutualTls {
     }
 }
 
+/// Fails if peers would refuse a certificate that is about to be written to `files`.
+pub fn try_out(
+    files: &NodeTls,
+    authorities: &[CertificateDer],
+    chain: Vec<CertificateDer<'static>>,
+    key: PrivateKeyDer<'static>,
+) -> Result<(), TlsError> {
+    MutualTls::build(files, None, authorities, chain, key).map(drop)
+}
+
 /// For a client of a TLS client port whose certificate was signed by `ca`.
 pub fn trusting(ca: &Path) -> Result<Arc<ClientConfig>, TlsError> {
     let roots = roots(ca, &certificates(ca)?)?;
@@ -127,9 +158,17 @@ pub(crate) fn node_name() -> ServerName<'static> {
 }
 
 /// As clients judge it, so a wildcard counts.
-fn serves_host(certificate: &CertificateDer, host: &str) -> bool {
-    let parsed = ParsedCertificate::try_from(certificate).ok().zip(ServerName::try_from(host).ok());
-    parsed.is_some_and(|(certificate, host)| verify_server_name(&certificate, &host).is_ok())
+fn served_name<'a>(certificate: &CertificateDer, host: &'a str) -> Option<ServerName<'a>> {
+    let certificate = ParsedCertificate::try_from(certificate).ok()?;
+    ServerName::try_from(host).ok().filter(|host| verify_server_name(&certificate, host).is_ok())
+}
+
+fn server_verifier(
+    ca: &Path,
+    roots: Arc<RootCertStore>,
+) -> Result<Arc<WebPkiServerVerifier>, TlsError> {
+    let verifier = WebPkiServerVerifier::builder_with_provider(roots, provider());
+    verifier.build().map_err(blame(ca, AUTHORITY))
 }
 
 /// The parser's own message may quote the file, and with it a private key.
@@ -166,26 +205,6 @@ fn end_of_chain(
     // A renewed CA may stand beside its expired self.
     let best = authorities.iter().filter(is_issuer).map(end_of).max_by_key(|end| end.clone().ok());
     Ok(end.min(best.unwrap_or(Ok(end)).map_err(blame(&files.ca, AUTHORITY))?))
-}
-
-/// Fails unless the certificate is valid now.
-fn end_of(certificate: &CertificateDer) -> Result<i64, String> {
-    let (validity, now) = (parse(certificate)?.tbs_certificate.validity, ASN1Time::now());
-    if now > validity.not_after {
-        Err(format!("it expired on {}", validity.not_after))
-    } else if now < validity.not_before {
-        Err(format!(
-            "it is not valid until {}; is this machine's clock right?",
-            validity.not_before
-        ))
-    } else {
-        Ok(validity.not_after.timestamp())
-    }
-}
-
-fn parse<'a>(certificate: &'a CertificateDer) -> Result<X509Certificate<'a>, String> {
-    let parsed = x509_parser::parse_x509_certificate(certificate);
-    parsed.map(|(_, parsed)| parsed).map_err(|error| error.to_string())
 }
 
 fn provider() -> Arc<CryptoProvider> {

@@ -63,6 +63,7 @@ impl Credentials {
             certificate_expires_at: ends.min(),
             certificate_lacks_id: own.is_some_and(|own| own.holder == Holder::AnyNode),
             trusted_cas: own.map_or(0, |own| own.trusted_cas),
+            old_password_hosts: self.access.old_password_hosts(),
             reload_failures: self.failures.lock().expect("a panic aborts").clone(),
         }
     }

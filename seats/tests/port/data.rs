@@ -46,7 +46,7 @@ fn bad_commands_get_errors_and_leave_the_connection_open() {
         ("get", "-ERR wrong number of arguments for 'get' command"),
         ("eval", "-ERR wrong number of arguments for 'eval' command"),
         ("cluster keyslot", "-ERR wrong number of arguments for 'cluster|keyslot' command"),
-        ("client kill", "-ERR unknown subcommand 'kill' of CLIENT."),
+        ("client pause", "-ERR unknown subcommand 'pause' of CLIENT."),
         ("mget a b", "-CROSSSLOT Keys in request don't hash to the same slot"),
         ("select 1", "-ERR DB index is out of range"),
         ("scan -1", "-ERR invalid cursor"),

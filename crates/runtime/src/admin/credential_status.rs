@@ -1,5 +1,7 @@
-//! What a node says about its certificates and their files.
+//! What a node says about its passwords, its certificates and their files.
 
+use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::time::UNIX_EPOCH;
 
 use serde::{Deserialize, Serialize};
@@ -17,6 +19,8 @@ pub struct CredentialStatus {
     pub certificate_lacks_id: bool,
     /// Shows that a node has taken up a step in replacing the CA.
     pub trusted_cas: usize,
+    /// Clients that still use a password which is being replaced, or has been.
+    pub old_password_hosts: BTreeSet<IpAddr>,
     /// Why files are not in use. The node goes on with what it loaded before.
     pub reload_failures: Vec<String>,
 }

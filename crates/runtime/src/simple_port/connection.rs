@@ -1,6 +1,7 @@
 //! One connection's socket and buffers. It reads a request, awaits the reply, writes it, and repeats.
 
 use std::io::{self, ErrorKind, Read, Write};
+use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use braidstream_net::{Login, Place, Stream};
@@ -39,6 +40,11 @@ impl Connection {
     pub fn new(stream: Stream, place: Place, login: Option<Login>) -> Self {
         let (input, state, since) = (Vec::new(), State::Reading, Instant::now());
         Self { stream, place, login, input, state, is_broken: false, since }
+    }
+
+    /// `None` once the client has left.
+    pub fn host(&self) -> Option<IpAddr> {
+        self.stream.socket().peer_addr().ok().map(|address| address.ip())
     }
 
     pub fn await_answer(&mut self, request_bytes: usize) {

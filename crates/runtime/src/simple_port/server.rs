@@ -192,7 +192,8 @@ impl Server {
         let connection = &mut self.connections[id];
         match (words, &connection.login) {
             ([name, password], _) if name.eq_ignore_ascii_case(b"AUTH") => {
-                let Some(login) = self.access.log_in(password) else {
+                let login = connection.host().and_then(|host| self.access.log_in(password, host));
+                let Some(login) = login else {
                     return Some(error("WRONGPASS the password is wrong"));
                 };
                 connection.login = Some(login);

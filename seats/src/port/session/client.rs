@@ -131,7 +131,7 @@ fn log_in(
     password: &[u8],
     dispatch: &mut Dispatch,
 ) -> Result<(), Failure> {
-    let login = dispatch.shared.config.access.log_in(password);
+    let login = dispatch.shared.config.access.log_in(password, session.address.ip());
     if user != ONLY_USER || login.is_none() {
         dispatch.counters.auth_failures += 1;
         return Err("WRONGPASS invalid username-password pair or user is disabled.".into());
@@ -222,11 +222,12 @@ pub(super) fn client(session: &mut Session, args: Args, sink: &mut Sink) -> Resu
             output.push_with(write::ok);
         }
         ("info", 2) => {
-            let line = session.describe(sink.dispatch.now);
+            let line = session.describe(&sink.dispatch.shared.config.access, sink.dispatch.now);
             output.push_with(|out| write::verbatim(out, protocol, line));
         }
         ("list", _) => return client_list::list(session, args, sink),
-        ("id" | "getname" | "setname" | "setinfo" | "info", _) => {
+        ("kill", 3..) => return client_list::kill(session, args, sink),
+        ("id" | "getname" | "setname" | "setinfo" | "info" | "kill", _) => {
             return Err(subcommand.wrong_arity());
         }
         _ => return Err(subcommand.unknown()),

@@ -1,19 +1,24 @@
-//! `CLIENT LIST`: what every thread's connections have last shown of themselves.
+//! `CLIENT LIST` and `CLIENT KILL`, from what every thread's connections have last shown of themselves.
 //!
 //! A list of many connections takes long to write, so that is done on a thread of its own.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::io;
-use std::net::SocketAddr;
-use std::os::fd::RawFd;
-use std::sync::{Arc, Mutex, mpsc};
+use std::net::{Shutdown, SocketAddr};
+use std::os::fd::{AsRawFd, RawFd};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, Weak, mpsc};
 use std::time::Instant;
 
-use crate::resp::{Args, Protocol, parse_integer, write};
+use braidstream_net::{ClientAccess, Login, PasswordAge};
+use mio::net::TcpStream;
+
+use crate::resp::{Args, Protocol, write};
 
 use super::client::{Identity, protocol_number};
-use super::{Failure, Session, quoted};
+use super::client_filter::Filter;
+use super::{Failure, Session};
 use crate::port::dispatch::Sink;
 use crate::port::shared::lock;
 
@@ -30,14 +35,17 @@ pub(super) struct Client {
     pub id: u64,
     pub address: SocketAddr,
     pub local_address: SocketAddr,
-    pub descriptor: RawFd,
     pub opened: Instant,
-    pub shown: Mutex<Option<Shown>>,
+    descriptor: RawFd,
+    socket: Weak<TcpStream>,
+    is_killed: AtomicBool,
+    shown: Mutex<Option<Shown>>,
 }
 
 #[derive(Clone)]
 pub(super) struct Shown {
     identity: Arc<Identity>,
+    login: Option<Login>,
     protocol: Protocol,
     reads_stale: bool,
     /// The commands of an open transaction.
@@ -97,9 +105,10 @@ impl Session {
     /// Brings its line in the list up to date. That is done once a second, and after the commands
     /// that change the connection, but never for a plain request.
     pub fn show(&self) {
-        let Some(Listing { client, .. }) = &self.listing else { return };
+        let Some(client) = self.client() else { return };
         *lock(&client.shown) = Some(Shown {
             identity: Arc::clone(&self.identity),
+            login: self.login.clone(),
             protocol: self.protocol,
             reads_stale: self.reads_stale,
             queued: self.is_queueing.then(|| self.transaction.step_count()),
@@ -109,16 +118,64 @@ impl Session {
     }
 
     /// The reply to `CLIENT INFO`.
-    pub(super) fn describe(&self, now: Instant) -> String {
+    pub(super) fn describe(&self, access: &ClientAccess, now: Instant) -> String {
         self.show();
         let mut line = String::new();
-        self.listing.iter().for_each(|listing| listing.client.describe(now, &mut line));
+        self.client().iter().for_each(|client| client.describe(access, now, &mut line));
         line
+    }
+
+    pub(super) fn is_killed(&self) -> bool {
+        self.client().is_some_and(Client::is_killed)
+    }
+
+    fn client(&self) -> Option<&Client> {
+        self.listing.as_ref().map(|listing| &*listing.client)
     }
 }
 
 impl Client {
-    fn describe(&self, now: Instant, text: &mut String) {
+    pub fn new(id: u64, socket: &Arc<TcpStream>, opened: Instant) -> io::Result<Self> {
+        Ok(Self {
+            id,
+            address: socket.peer_addr()?,
+            local_address: socket.local_addr()?,
+            opened,
+            descriptor: socket.as_raw_fd(),
+            socket: Arc::downgrade(socket),
+            is_killed: AtomicBool::new(false),
+            shown: Mutex::default(),
+        })
+    }
+
+    pub fn has_name(&self, name: &str) -> bool {
+        lock(&self.shown).as_ref().is_some_and(|shown| shown.identity.name == name)
+    }
+
+    pub fn password_age(&self, access: &ClientAccess) -> PasswordAge {
+        let login = lock(&self.shown).as_ref().and_then(|shown| shown.login.clone());
+        login.map_or(PasswordAge::NotGiven, |login| access.age_of(&login))
+    }
+
+    pub fn is_killed(&self) -> bool {
+        self.is_killed.load(Ordering::Relaxed)
+    }
+
+    /// It then starts no more requests, even those that have been read. False if it was killed already.
+    fn mark_killed(&self) -> bool {
+        !self.is_killed.swap(true, Ordering::Relaxed)
+    }
+
+    /// Its own thread then sees the socket end, and closes it.
+    fn kill(&self) -> bool {
+        let was_alive = self.mark_killed();
+        if let Some(socket) = self.socket.upgrade().filter(|_| was_alive) {
+            let _ = socket.shutdown(Shutdown::Both);
+        }
+        was_alive
+    }
+
+    fn describe(&self, access: &ClientAccess, now: Instant, text: &mut String) {
         let Some(shown) = lock(&self.shown).clone() else { return };
         let Self { id, address, local_address, descriptor, .. } = self;
         let Identity { name, library, library_version } = &*shown.identity;
@@ -134,7 +191,7 @@ impl Client {
         };
         let (multi, multi_bytes) =
             (shown.queued.map_or(-1, |it| it as i64), shown.transaction_bytes);
-        let resp = protocol_number(shown.protocol);
+        let (resp, password) = (protocol_number(shown.protocol), self.password_age(access).name());
         let _ = writeln!(
             text,
             "id={id} addr={address} laddr={local_address} fd={descriptor} name={name} age={age} \
@@ -143,44 +200,65 @@ impl Client {
              oll={open_requests} omem={unsent_bytes} tot-mem={allocated_bytes} events=r \
              cmd={last_command} user=default redir=-1 resp={resp} lib-name={library} \
              lib-ver={library_version} tot-net-in={bytes_read} tot-net-out={bytes_written} \
-             tot-cmds={requests}"
+             tot-cmds={requests} password={password}"
         );
     }
 }
 
 pub(super) fn list(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
-    let (wanted, protocol) = (wanted_ids(args.skip(2))?, session.protocol);
+    let (filter, protocol) = (Filter::parse(args.skip(2), session.id, false)?, session.protocol);
+    answer_from_list(session, filter, sink, move |clients, access, reply| {
+        let (now, mut text) = (Instant::now(), String::new());
+        clients.iter().for_each(|client| client.describe(access, now, &mut text));
+        write::verbatim(reply, protocol, text);
+    });
+    Ok(())
+}
+
+pub(super) fn kill(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
+    let access = &sink.dispatch.shared.config.access;
+    if session.login.as_ref().is_none_or(|login| access.require_admin(login).is_err()) {
+        return Err("NOPERM CLIENT KILL needs the admin password".into());
+    }
+    let is_one_address = args.len() == 3;
+    let filter = match is_one_address {
+        true => Filter::address(&args[2]),
+        false => Filter::parse(args.skip(2), session.id, true)?,
+    };
+    // Its own socket stays open for the reply.
+    let own = session.client().filter(|own| filter.admits(own, access, sink.dispatch.now));
+    let own_count = own.map_or(0, |own| usize::from(own.mark_killed()));
+    let operator = session.address;
+    answer_from_list(session, filter, sink, move |clients, _, reply| {
+        let count = own_count + clients.iter().filter(|client| client.kill()).count();
+        tracing::info!(%operator, count, "CLIENT KILL closed connections");
+        match (is_one_address, count) {
+            (true, 0) => write::error(reply, "ERR No such client"),
+            (true, _) => write::ok(reply),
+            (false, _) => write::integer(reply, count as i64),
+        }
+    });
+    Ok(())
+}
+
+/// Runs `answer` on the list's thread, with the clients that pass `filter`.
+fn answer_from_list(
+    session: &mut Session,
+    filter: Filter,
+    sink: &mut Sink,
+    answer: impl FnOnce(&[Arc<Client>], &ClientAccess, &mut Vec<u8>) + Send + 'static,
+) {
     session.show();
     let respond = sink.defer();
     session.await_reply(sink);
     let ClientList { clients, writer } = &sink.dispatch.shared.clients;
-    let clients = Arc::clone(clients);
+    let (clients, access) = (Arc::clone(clients), sink.dispatch.shared.config.access.clone());
     let job = move || {
         let mut clients = Vec::from_iter(lock(&clients).values().cloned());
-        clients.retain(|client| wanted.as_ref().is_none_or(|ids| ids.contains(&client.id)));
-        let (now, mut text, mut reply) = (Instant::now(), String::new(), Vec::new());
-        clients.iter().for_each(|client| client.describe(now, &mut text));
-        write::verbatim(&mut reply, protocol, text);
+        let (now, mut reply) = (Instant::now(), Vec::new());
+        clients.retain(|client| filter.admits(client, &access, now));
+        answer(&clients, &access, &mut reply);
         respond(reply);
     };
     writer.send(Box::new(job)).expect("its thread outlives the list");
-    Ok(())
-}
-
-/// `None` means all.
-fn wanted_ids(filter: Args) -> Result<Option<BTreeSet<u64>>, Failure> {
-    let Some(kind) = filter.get(0) else { return Ok(None) };
-    let lower_case = |word| quoted(word).to_ascii_lowercase();
-    match (lower_case(kind).as_str(), filter.len()) {
-        ("type", 2) => match lower_case(&filter[1]).as_str() {
-            "normal" => Ok(None),
-            "master" | "primary" | "replica" | "slave" | "pubsub" => Ok(Some(BTreeSet::new())),
-            _ => Err(Failure(format!("ERR Unknown client type '{}'", quoted(&filter[1])))),
-        },
-        ("id", 2..) => {
-            let ids = filter.skip(1).iter().map(|id| u64::try_from(parse_integer(id)?).ok());
-            Ok(Some(ids.collect::<Option<_>>().ok_or("ERR Invalid client ID")?))
-        }
-        _ => Err("ERR syntax error".into()),
-    }
 }

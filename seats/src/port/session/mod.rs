@@ -1,6 +1,7 @@
 //! What a connection's commands mean, and the state that they leave on it.
 
 mod client;
+mod client_filter;
 mod client_list;
 mod cluster;
 mod data;
@@ -13,7 +14,6 @@ mod slow_log;
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -85,11 +85,10 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub fn new(shared: &Shared, socket: &TcpStream, now: Instant) -> io::Result<Self> {
-        let (address, local_address) = (socket.peer_addr()?, socket.local_addr()?);
-        let (id, descriptor, (shown, buffers)) =
-            (shared.next_client_id(), socket.as_raw_fd(), Default::default());
-        let client = Client { id, address, local_address, descriptor, opened: now, shown };
+    pub fn new(shared: &Shared, socket: &Arc<TcpStream>, now: Instant) -> io::Result<Self> {
+        let client = Client::new(shared.next_client_id(), socket, now)?;
+        let Client { id, address, local_address, .. } = client;
+        let buffers = Buffers::default();
         let session = Self {
             address,
             local_address,
@@ -133,6 +132,9 @@ impl Session {
         place: &mut Place,
         sink: &mut Sink,
     ) -> Flow {
+        if self.is_killed() {
+            return Flow::Close;
+        }
         if place.is_client() {
             return self.execute(args, is_alone, sink);
         }
@@ -195,7 +197,7 @@ impl Session {
         if own.changes_connection() {
             self.show();
         }
-        flow
+        flow.map(|flow| if self.is_killed() { Flow::Close } else { flow })
     }
 
     fn run(&mut self, own: &Own, args: Args, sink: &mut Sink) -> Result<Flow, Failure> {

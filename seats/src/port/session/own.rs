@@ -30,7 +30,7 @@ impl Own {
     }
 
     pub fn changes_connection(&self) -> bool {
-        matches!(self.info.name, "client" | "hello" | "reset" | "readonly" | "readwrite")
+        matches!(self.info.name, "client" | "auth" | "hello" | "reset" | "readonly" | "readwrite")
     }
 }
 
