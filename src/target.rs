@@ -9,10 +9,10 @@ use braidstream_runtime::admin::Admin;
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
 pub struct Target {
-    /// Any node's client address
-    #[arg(long, value_name = "HOST:PORT", env = "BRAIDSTREAM_NODE")]
+    /// Any node's client address, or several, of which one must answer
+    #[arg(long, value_name = "HOST:PORT,...", env = "BRAIDSTREAM_NODE", value_delimiter = ',')]
     #[arg(default_value = "127.0.0.1:7000")]
-    node: Address,
+    node: Vec<Address>,
 
     /// A file that holds the password, such as those that `init` wrote. Changing the cluster needs
     /// the admin password. Or put it in BRAIDSTREAM_PASSWORD: it has no flag, because other users
@@ -27,7 +27,8 @@ pub struct Target {
 
 impl Target {
     pub fn admin(&self) -> Result<Admin> {
-        let admin = Admin::new([self.node.to_string()]).with_password(password_in_environment());
+        let admin = Admin::new(self.node.iter().map(Address::to_string));
+        let admin = admin.with_password(password_in_environment());
         admin.with_password_file(self.password_file.as_deref())?.with_ca(self.ca.as_deref())
     }
 

@@ -7,4 +7,5 @@ mod ports;
 mod reloading;
 mod rotation;
 mod secrets;
+mod seeds;
 mod site;

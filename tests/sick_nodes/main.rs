@@ -1,5 +1,6 @@
 //! Real nodes that are alive but unwell. These check placement and status; `chaos sick` checks speed.
 
+mod alone;
 mod commands;
 mod faults;
 mod rig;

@@ -13,7 +13,7 @@ use braidstream_runtime::admin::ClusterStatus;
 use tempfile::TempDir;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_braidstream");
-const PATIENCE: Duration = Duration::from_secs(90);
+pub const PATIENCE: Duration = Duration::from_secs(90);
 
 pub struct Rig {
     pub lab: Lab,

@@ -53,12 +53,14 @@ use crate::timing::Timing;
 
 /// Runs a node until SIGTERM or SIGINT has stopped it cleanly, or it fails. The process must then
 /// exit: threads that may be stuck on the disk are left behind. `path` is the config's file.
+/// From now on, a panic on any thread aborts the process.
 pub fn run<A: Application, P: ClientPort>(
     path: &Path,
     config: Config,
     application: A,
     open_port: impl FnOnce(PortContext) -> std::io::Result<P>,
 ) -> anyhow::Result<()> {
+    process::abort_on_panic();
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(2).thread_name("control").enable_all().build()?;
     let result = runtime.block_on(serve(path, Arc::new(config), application, open_port));
@@ -143,10 +145,10 @@ async fn serve<A: Application, P: ClientPort>(
         control: control.clone(),
         hand_over: Arc::new(move |connection| links.send(Message::Connected(connection))),
     };
-    tokio::spawn(follow_maps(admin, dialer, link_listener));
+    tokio::spawn(follow_maps(Arc::clone(&admin), dialer, link_listener));
 
     tokio::select! {
-        () = signals.stop_cleanly(&config, &control, &outbox) => {}
+        () = signals.stop_cleanly(&admin) => {}
         error = control.failed() => match error {
             braidstream_cluster::raft::Error::Removed => tracing::info!("{error}"),
             error => return Err(error.into()),

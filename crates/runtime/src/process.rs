@@ -1,4 +1,4 @@
-//! A node's process: its flags, its log, its pid file and its open-file limit.
+//! A node's process: its flags, its log, its panics, its pid file and its open-file limit.
 
 use std::fs::{File, TryLockError};
 use std::io::{self, Write};
@@ -59,6 +59,15 @@ pub fn exit_code(result: Result<()>) -> ExitCode {
         result.as_ref().err().map(|error| format!("error: {error:#}\n")).unwrap_or_default(),
     );
     if result.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+/// A thread that unwound would leave its partitions stuck, on a node that still looks well.
+pub(crate) fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
 }
 
 fn check(config: &Config) -> Result<()> {

@@ -3,18 +3,20 @@
 use std::io;
 use std::time::Duration;
 
-use braidstream_cluster::raft::Control;
-use braidstream_config::Config;
-use braidstream_net::mailbox::Outbox;
 use braidstream_node::{Input, Table};
+use braidstream_replication::NodeId;
 use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::time::sleep;
 
+use crate::admin::NodeStatus;
+use crate::admin_server::Admin;
 use crate::link_thread::{Message, call};
 
 /// A stopping node waits this long for its actives to be handed over, which needs a Raft leader.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(20);
 /// It then goes on answering for this long, so that busy clients hear of the new actives.
 const REDIRECT_TIME: Duration = Duration::from_millis(500);
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Signals {
     terminate: Signal,
@@ -28,15 +30,11 @@ impl Signals {
     }
 
     /// Returns when the node may exit. A second signal cuts the handover short.
-    pub async fn stop_cleanly<T: Table>(
-        mut self,
-        config: &Config,
-        control: &Control,
-        outbox: &Outbox<Message<T>>,
-    ) {
+    pub async fn stop_cleanly<T: Table>(mut self, admin: &Admin<T>) {
         self.next().await;
         tokio::select! {
-            () = hand_over(config, control, outbox) => {}
+            () = hand_over(admin) => {}
+            () = sleep(HANDOVER_LIMIT) => tracing::warn!("the handover did not finish; stopping anyway"),
             () = self.next() => tracing::warn!("stopping at once"),
         }
     }
@@ -49,16 +47,34 @@ impl Signals {
     }
 }
 
-async fn hand_over<T: Table>(config: &Config, control: &Control, outbox: &Outbox<Message<T>>) {
+async fn hand_over<T: Table>(admin: &Admin<T>) {
     tracing::info!("handing over the actives before stopping");
-    if call(outbox, |_, _| ()).await.is_none() {
+    if call(&admin.outbox, |_, _| ()).await.is_none() {
         return;
     }
-    outbox.send(Message::Input(Input::Stop));
-    let mut maps = control.maps();
-    let handed_over = async { maps.wait_for(|map| map.may_exit(config.node_id)).await.is_ok() };
-    match tokio::time::timeout(HANDOVER_LIMIT, handed_over).await {
-        Ok(_) => tokio::time::sleep(REDIRECT_TIME).await,
-        Err(_) => tracing::warn!("the handover did not finish; stopping anyway"),
+    admin.outbox.send(Message::Input(Input::Stop));
+    let mut maps = admin.control.maps();
+    let handed_over =
+        async { maps.wait_for(|map| map.may_exit(admin.blank_status.id)).await.is_ok() };
+    tokio::select! {
+        _ = handed_over => sleep(REDIRECT_TIME).await,
+        () = leader_is_out_of_reach(admin) => {
+            tracing::info!("no handover is possible, since most Raft voters are gone");
+        }
     }
+}
+
+async fn leader_is_out_of_reach<T: Table>(admin: &Admin<T>) {
+    while may_have_leader(&admin.status(false).await) {
+        sleep(CHECK_INTERVAL).await;
+    }
+}
+
+/// With most voters in reach, an election will end soon.
+fn may_have_leader(status: &NodeStatus) -> bool {
+    let is_in_reach = |&&voter: &&NodeId| {
+        voter == status.id || status.links.iter().any(|link| link.peer == voter && link.up)
+    };
+    let voters = &status.raft_voters;
+    status.raft_leader.is_some() || voters.iter().filter(is_in_reach).count() > voters.len() / 2
 }

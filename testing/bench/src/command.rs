@@ -57,7 +57,7 @@ pub fn bench(args: BenchArgs) -> Result<()> {
     if let Some(mut file) = file {
         file.set_len(0).and_then(|()| writeln!(file, "{json}")).context("cannot write the JSON")?;
     } else if json_on_stdout {
-        writeln!(io::stdout(), "{json}")?;
+        anstream::println!("{json}");
     }
     report.verdict()
 }

@@ -137,6 +137,12 @@ impl Admin {
     }
 }
 
+/// One error that names what went wrong with each seed.
+pub(crate) fn all_failed(errors: impl IntoIterator<Item = anyhow::Error>) -> anyhow::Error {
+    let causes = Vec::from_iter(errors.into_iter().map(|error| format!("{error:#}")));
+    if causes.is_empty() { anyhow!("there is no node to ask") } else { anyhow!(causes.join("; ")) }
+}
+
 /// A pipe gives its contents only once.
 fn rereadable(path: Option<&Path>) -> Option<PathBuf> {
     path.filter(|path| path.is_file()).map(Path::to_owned)

@@ -27,8 +27,9 @@ pub enum ConditionKind {
 
 impl ConditionKind {
     /// A skewed clock does clients no harm, and in an overload no other node would serve them better.
+    /// A full node must stay in reach for the deletions that mend it.
     pub(crate) fn makes_unready(self) -> bool {
-        !matches!(self, Self::Skewed | Self::Overloaded)
+        !matches!(self, Self::Skewed | Self::Overloaded | Self::Full)
     }
 
     pub fn name(self) -> &'static str {

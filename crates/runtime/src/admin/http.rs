@@ -7,7 +7,7 @@ use axum::Router;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use axum::routing::get;
+use axum::routing::{MethodFilter, on};
 use braidstream_net::Acceptor;
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
@@ -29,7 +29,8 @@ where
 {
     let page = |render: fn(&NodeStatus) -> Response| {
         let status = status.clone();
-        get(move || async move {
+        // HAProxy checks with `OPTIONS`, and it and most others ask for `/`, unless told otherwise.
+        on(MethodFilter::GET.or(MethodFilter::OPTIONS), move || async move {
             match tokio::time::timeout(STATUS_TIMEOUT, status()).await {
                 Ok(Some(status)) => render(&status),
                 _ => unavailable("does not answer"),
@@ -39,7 +40,8 @@ where
     let router = Router::new()
         .route("/metrics", page(|s| ([(CONTENT_TYPE, OPENMETRICS)], metrics(s)).into_response()))
         .route("/health", page(|_| "ok\n".into_response()))
-        .route("/ready", page(readiness));
+        .route("/ready", page(readiness))
+        .route("/", page(readiness));
     serve(Acceptor::new(listener), router).await
 }
 
@@ -51,7 +53,7 @@ async fn serve(mut acceptor: Acceptor, router: Router) -> ! {
             (acceptor.accept().await, TowerToHyperService::new(router.clone()));
         tokio::spawn(incoming.handshake(async move |socket| {
             let mut server = http1::Builder::new();
-            server.keep_alive(false).max_buf_size(MAX_REQUEST_BYTES);
+            server.keep_alive(false).half_close(true).max_buf_size(MAX_REQUEST_BYTES);
             server.serve_connection(TokioIo::new(socket), service).await.map_err(io::Error::other)
         }));
     }

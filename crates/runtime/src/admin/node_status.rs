@@ -212,7 +212,15 @@ impl NodeStatus {
     /// Why the node is not fit for clients, if it is not.
     pub fn unready_reason(&self) -> Option<String> {
         let unfit = self.conditions().into_iter().find(|it| it.kind.makes_unready());
-        self.absence().or(unfit.map(|condition| condition.detail))
+        let cut_off = self.is_cut_off().then(|| "is cut off from the other nodes".into());
+        self.absence().or(cut_off).or(unfit.map(|condition| condition.detail))
+    }
+
+    /// An active needs a stream to answer anything. Its links can outlast its streams, if only the
+    /// control plane is cut and the others have taken its actives.
+    fn is_cut_off(&self) -> bool {
+        let is_useful = |link: &LinkStatus| link.up && (self.actives == 0 || link.streams_out > 0);
+        !self.links.is_empty() && !self.links.iter().any(is_useful)
     }
 
     /// Why the node is not a full member of its cluster, if it is not.

@@ -6,7 +6,7 @@ use anyhow::{Result, anyhow};
 use braidstream_cluster::{Health, Map};
 use braidstream_replication::NodeId;
 
-use crate::admin::client::{SLOW_TIMEOUT, STATUS_TIMEOUT, in_parallel};
+use crate::admin::client::{SLOW_TIMEOUT, STATUS_TIMEOUT, all_failed, in_parallel};
 use crate::admin::{Admin, ClusterStatus, NodeStatus, Operation, Request};
 
 /// By the address asked.
@@ -39,8 +39,7 @@ impl Admin {
             to_ask.retain(|address| !answers.contains_key(address));
         }
         if answers.values().all(Result::is_err) {
-            let seed = self.seeds.first().and_then(|seed| answers.remove(seed)?.err());
-            return Err(seed.unwrap_or_else(|| anyhow!("no node answers")));
+            return Err(all_failed(self.seeds.iter().filter_map(|it| answers.remove(it)?.err())));
         }
         let nodes = addresses(&map, &answers).into_iter().map(|(id, address)| {
             let answer = answers.values().flatten().find(|status| status.id == id).cloned();
