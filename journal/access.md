@@ -17,6 +17,9 @@ its author forgets. A connection keeps the password that it gave, not a role. Th
 password loses its rights on connections that are already open. Clients' connections are left alone, as Redis
 leaves them: closing a pool's old connections would be the client errors that rotation must avoid.
 
+`CLIENT KILL` needs the admin password, or one application could cut off the others. To show who uses an old password, a list
+of open connections was not enough: it misses clients that connect for each request. So a node remembers hosts for a minute.
+
 ## Names in certificates
 
 A node's certificate now has a second name with its id, and the id in a link's hello or a control
@@ -55,8 +58,9 @@ a restart. The rest of that file is still taken up: a withdrawn admin password m
 ## Errors that quote
 
 The TOML parser prints the line of an error. We first hid it when the entry looked like a password's, which missed an unquoted
-word in a list over several lines, a misspelt key and a comment. No guess can be complete, so now nothing is quoted: an error
-has the line number, the keys that were accepted and what was expected. The price is that a misspelt key is not repeated.
+word in a list over several lines, a misspelt key and a comment. No guess can be complete, so no line or value is quoted: an error
+has the line number, the keys that were accepted and what was expected. That hid misspelt keys too. A word of letters that is
+within two edits of one of our keys tells nobody a password, so it is now named, as is a key that stands under the wrong header.
 The same search found two ways to print a private key: pasted in place of its file name, and with its line breaks lost.
 
 `init --add` failed with another CA because it rebuilt the issuer's name from the cluster id. It now reads

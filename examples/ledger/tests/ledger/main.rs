@@ -6,5 +6,6 @@ mod faults;
 mod load;
 mod memory;
 mod port;
+mod quickstart;
 mod site;
 mod strangers;
