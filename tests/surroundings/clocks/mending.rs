@@ -1,9 +1,10 @@
 //! Rule T3: most wall clocks were wrong, and are set right.
 
+use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use super::sale::{ABSOLUTE, BRIEF, FIVE_MINUTES, Sale, Terms};
-use super::{set_clock, wait_for_time};
+use super::{TEN_MINUTES, set_clock, wait_for_time};
 use crate::rig::Rig;
 
 const ERROR_SECONDS: i64 = 4;
@@ -34,7 +35,24 @@ fn start_with_all_clocks_off(seconds: i64) -> (Rig, Sale) {
 }
 
 #[test]
+fn a_cluster_that_started_ahead_mends_its_time() {
+    let (rig, sale) = start_with_all_clocks_off(ERROR_SECONDS);
+    assert_mends(rig, sale, Duration::from_secs(ERROR_SECONDS as u64));
+}
+
+#[test]
 fn a_cluster_that_started_behind_mends_its_time() {
     let (rig, sale) = start_with_all_clocks_off(-ERROR_SECONDS);
     assert_mends(rig, sale, Duration::from_secs(ERROR_SECONDS as u64));
+}
+
+#[test]
+fn an_absolute_expiry_means_the_wall_clocks_time_while_the_cluster_is_far_ahead() {
+    let (rig, sale) = start_with_all_clocks_off(TEN_MINUTES);
+    (0..3).for_each(|node| rig.lab.set_clock_right(node).unwrap());
+    sale.offer(Terms::Absolute(300_000));
+    sleep(Duration::from_secs(2));
+    // Those may be refused until the time is mended, but not every hold.
+    sale.sell(FIVE_MINUTES);
+    sale.close();
 }
