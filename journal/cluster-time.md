@@ -39,6 +39,10 @@ So deadlines stay as they are, and the map records how far Unix time is ahead of
 This deleted the poll on the control connection, the leader's start, the slew and the exit of a node that is ahead. Time is
 now inside `Node::step`, where the simulator runs it.
 
+A wrong guess: that a time which most members had reached stays passed. For 200 ms after all wall clocks were set back, `SET
+PXAT` still took a right deadline for a past one, and an independent test sold 12 of 24 seats twice. A deadline that a request
+names now counts as past only by readings taken after the request arrived.
+
 ## What cannot be told
 
 A freeze, a request, and a leap of the same size, all within one round trip, give every clock the same readings as a process

@@ -75,6 +75,8 @@ pub struct Shard<T: Table> {
     /// Those of this pass.
     estimate: Estimate,
     time: Moment,
+    /// Most members were asked the time after the requests that arrived before this.
+    fresh_before: Millis,
 
     pass: Pass<T>,
     backlog: Backlog,
@@ -126,6 +128,7 @@ impl<T: Table> Shard<T> {
             clock,
             estimate: Estimate::default(),
             time: 0.into(),
+            fresh_before: 0,
             pass: Pass::default(),
             backlog: Backlog::default(),
             sweep_due: 0,

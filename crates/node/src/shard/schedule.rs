@@ -144,7 +144,10 @@ impl<T: Table> Shard<T> {
         // Read after the requests arrived. By an older time an expired hold would still refuse a
         // buyer, and a new one would end early.
         self.estimate = self.clock.estimate();
-        self.time = self.estimate.at(host.clocks().monotonic);
+        let monotonic = host.clocks().monotonic;
+        self.time = self.estimate.at(monotonic);
+        self.fresh_before =
+            self.millis().saturating_sub(monotonic.abs_diff(self.estimate.asked_at) + 1);
         if self.millis() >= self.sweep_due && !self.backlog.is_empty() {
             self.sweep();
         }
@@ -451,7 +454,8 @@ impl<T: Table> Shard<T> {
             _ => slot.position(),
         };
         let is_memory_full = slot.fullness(self.pressure) == Fullness::Full;
-        let (time, start_offset) = (self.time.clone(), self.estimate.start_offset);
+        let (mut time, start_offset) = (self.time.clone(), self.estimate.start_offset);
+        time.is_fresh = matches!(&work, Work::Request { queued, .. } if queued.batch.arrived_at < self.fresh_before);
         Job { partition, tables, work, position, time, start_offset, is_memory_full }
     }
 }

@@ -31,6 +31,8 @@ pub(crate) struct Estimate {
     pub likely_offset: Time,
     /// The time that most members have said they reached. No clock of this node's moves it.
     pub passed: Time,
+    /// Most members have answered a question from this time or later.
+    pub asked_at: Time,
     pub lag: u64,
 }
 

@@ -175,6 +175,9 @@ impl Timekeeper {
             start_offset: confirmable.map(|offset| own.max(offset - START_TOLERANCE / 2)),
             likely_offset: readings.floor(majority, own, Reading::greatest_offset).unwrap_or(own),
             passed: readings.floor(majority, Time::MAX, |reading| reading.steady).unwrap_or(0),
+            asked_at: readings
+                .floor(majority, self.clocks.monotonic, |it| it.asked_at)
+                .unwrap_or(0),
             lag: self.estimate.lag,
         };
         *self.clock.0.lock() = self.estimate;

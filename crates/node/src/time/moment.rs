@@ -19,6 +19,8 @@ pub struct Moment {
     /// `None` if too few members answer to confirm any.
     pub(super) start: Option<UnixMillis>,
     pub(super) lag: u64,
+    /// Most members were asked after the request arrived.
+    pub(crate) is_fresh: bool,
     pub(crate) is_in_doubt: Cell<bool>,
     pub(crate) needs_confirming: Cell<bool>,
 }
@@ -27,7 +29,15 @@ pub struct Moment {
 impl From<UnixMillis> for Moment {
     fn from(now: UnixMillis) -> Self {
         let (is_in_doubt, needs_confirming) = Default::default();
-        Self { passed: now, likely: now, start: Some(now), lag: 0, is_in_doubt, needs_confirming }
+        Self {
+            passed: now,
+            likely: now,
+            start: Some(now),
+            lag: 0,
+            is_fresh: true,
+            is_in_doubt,
+            needs_confirming,
+        }
     }
 }
 
@@ -51,6 +61,14 @@ impl Moment {
             self.is_in_doubt.set(true);
         }
         deadline < self.passed
+    }
+
+    /// The same for a deadline that the request itself names. Wall clocks may have been set back
+    /// since the last readings, and its sender may be going by them already.
+    pub fn is_after_stated(&self, deadline: UnixMillis) -> bool {
+        let is_after = self.is_after(deadline);
+        self.is_in_doubt.update(|it| it || (is_after && !self.is_fresh));
+        is_after
     }
 
     /// Where a hold that begins now counts from.

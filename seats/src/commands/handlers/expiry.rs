@@ -49,7 +49,7 @@ impl Deadline {
     pub fn expires_at(self, txn: &Txn) -> UnixMillis {
         u64::try_from(self.0)
             .ok()
-            .filter(|&time| time > 0 && !txn.time().is_after(time - 1))
+            .filter(|&time| time > 0 && !txn.time().is_after_stated(time - 1))
             .unwrap_or(0)
     }
 }
