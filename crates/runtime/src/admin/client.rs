@@ -22,6 +22,13 @@ pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// For answers that are large, or that wait for the Raft group.
 pub(crate) const SLOW_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// A connection, with or without TLS.
+pub type Stream = Box<dyn Duplex>;
+
+pub trait Duplex: Read + Write + Send {}
+
+impl<T: Read + Write + Send> Duplex for T {}
+
 /// Talks to a cluster. Once it has seen a map, it no longer depends on its seeds.
 #[derive(Debug)]
 pub struct Admin {
@@ -121,19 +128,29 @@ impl Admin {
     }
 
     fn exchange(&self, address: &str, request: &Request, timeout: Duration) -> Result<Reply> {
+        let password = self.password()?;
+        let reply = converse(self.open(address, timeout)?, password.as_ref(), request);
+        reply.map_err(|error| match error.kind() {
+            _ if self.tls.is_some() => error.into(),
+            io::ErrorKind::TimedOut | io::ErrorKind::WouldBlock => anyhow!("timed out"),
+            _ => anyhow!("{error} (if its client port has TLS, give --ca)"),
+        })
+    }
+
+    /// The password as it is now.
+    pub fn password(&self) -> Result<Option<Secret>> {
         let in_file = self.password_file.as_deref().map(read_password).transpose()?.map(Secret);
-        let password = in_file.as_ref().or(self.password.as_ref());
+        Ok(in_file.or_else(|| self.password.clone()))
+    }
+
+    /// Connects to a client port, without logging in. `timeout` also bounds each read and write.
+    pub fn open(&self, address: &str, timeout: Duration) -> Result<Stream> {
         let tls = self.ca.as_deref().map(braidstream_net::trusting).transpose()?;
         let plain = connect(address, timeout)?;
-        let Some(tls) = tls.or_else(|| self.tls.clone()) else {
-            return converse(plain, password, request).map_err(|error| match error.kind() {
-                io::ErrorKind::TimedOut | io::ErrorKind::WouldBlock => anyhow!("timed out"),
-                _ => anyhow!("{error} (if its client port has TLS, give --ca)"),
-            });
-        };
+        let Some(tls) = tls.or_else(|| self.tls.clone()) else { return Ok(Box::new(plain)) };
         let host = address.parse::<Address>().map_err(anyhow::Error::msg)?.host;
         let session = ClientConnection::new(tls, ServerName::try_from(host)?)?;
-        Ok(converse(StreamOwned::new(session, plain), password, request)?)
+        Ok(Box::new(StreamOwned::new(session, plain)))
     }
 }
 

@@ -20,7 +20,7 @@ mod survey;
 mod verify;
 
 pub use crate::admin::activity::{ClientActivity, HotKey, HotPartition, WorstDelays};
-pub use crate::admin::client::Admin;
+pub use crate::admin::client::{Admin, Stream};
 pub use crate::admin::cluster_status::{ClusterStatus, STATUS_FORMAT};
 pub use crate::admin::conditions::{Condition, ConditionKind};
 pub use crate::admin::credential_status::CredentialStatus;

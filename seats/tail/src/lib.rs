@@ -3,7 +3,7 @@
 //! ```no_run
 //! use std::time::Duration;
 //!
-//! use braidstream_runtime::admin::Admin;
+//! use braidstream_admin::Admin;
 //! use braidstream_net::Transport;
 //! use braidstream_tail::{Consumer, Event};
 //!

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use braidstream_admin::Admin;
 use braidstream_config::ClusterId;
 use braidstream_net::Transport;
-use braidstream_runtime::admin::Admin;
 use crossbeam_channel::{Receiver, RecvTimeoutError};
 
 use crate::follower::{Delivery, Follower, Message, Outbox};

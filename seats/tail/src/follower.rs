@@ -4,6 +4,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
+use braidstream_admin::Admin;
 use braidstream_cluster::Map;
 use braidstream_config::ClusterId;
 use braidstream_net::links::{Connection, Sockets};
@@ -12,7 +13,6 @@ use braidstream_replication::{
     Assignment, Event, FIRST_OBSERVER_ID, Identity, Millis, NodeId, PartitionId, Replicator, Seqno,
     Settings, StoredCopy,
 };
-use braidstream_runtime::admin::Admin;
 use crossbeam_channel::{Receiver, Sender};
 
 use crate::Batch;

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
+use braidstream_admin::Admin;
 use braidstream_cluster::Map;
 use braidstream_net::Transport;
 use braidstream_net::links::Connection;
 use braidstream_replication::NodeId;
-use braidstream_runtime::admin::Admin;
 use crossbeam_channel::{RecvTimeoutError, Sender};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
