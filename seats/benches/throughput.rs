@@ -25,7 +25,14 @@ fn main() -> io::Result<()> {
     let listener = braidstream_net::bind(([127, 0, 0, 1], 0).into())?;
     let (address, (sender, batches)) = (listener.local_addr()?, mpsc::channel());
     let access = Default::default();
-    let config = Config { threads: 1, max_connections: 20_000, access, node: 0, partitions: 1 };
+    let config = Config {
+        threads: 1,
+        max_connections: 20_000,
+        access,
+        node: 0,
+        partitions: 1,
+        memory_limit: 0,
+    };
     let port = Arc::new(Port::start(listener, config, Arc::new(Queue(sender)))?);
     let served = port.clone();
     thread::spawn(move || batches.iter().for_each(|batch| answer(&served, &batch)));

@@ -1,5 +1,7 @@
 //! Each way in which a node once outgrew its limit, or refused writes that it had room for.
 
+use std::io::Write;
+use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use braidstream_bench::client::Client;
@@ -8,6 +10,7 @@ use braidstream_cluster::raft::node_info;
 use braidstream_config::Config;
 use braidstream_seats::resp::Value;
 
+use crate::huge_pages;
 use crate::rig::{MIB, PATIENCE, Rig, Size, wait_for};
 use crate::writer::Request;
 
@@ -78,6 +81,11 @@ pub fn waves_of_other_sizes_reuse_memory_and_give_it_back(size: Size) {
     let enough = (2 * kept + 1024 * MIB).min(rig.limit + 256 * MIB);
     wait_for("memory is given back", || rig.most_bytes("VmRSS:") < enough);
     println!("{} MiB resident for {} of data", rig.most_bytes("VmRSS:") / MIB, kept / MIB);
+    // Left alone, the kernel would take some twenty minutes over it.
+    wait_for("the kernel cannot take it again", || {
+        let bytes = huge_pages::bytes_that_the_kernel_may_add(rig.cluster.pid(0).unwrap());
+        bytes < rig.most_bytes("VmRSS:") / 16 + 16 * MIB
+    });
     let (mut client, seed) = (Client::new(None, PATIENCE), rig.cluster.client_address(0));
     for (kind, value, count) in waves {
         for number in (0..count).step_by(11 * (count as usize / 2_000).max(1)) {
@@ -85,6 +93,26 @@ pub fn waves_of_other_sizes_reuse_memory_and_give_it_back(size: Size) {
             assert!(reply == Value::Bulk(value.clone().into()));
         }
     }
+}
+
+pub fn clients_that_do_not_read_cost_no_writes(size: Size) {
+    let rig = Rig::start(1, size.partitions, size.limit, |it| it.client_threads = Some(4));
+    // The node itself budgets only for replies of over 4 KiB.
+    assert_eq!(rig.writer().send(&[Request::set("k", &"v".repeat(4_000))]), 0);
+    let pipeline = "GET k\r\n".repeat(20_000);
+    let connect = |_| {
+        let mut socket = TcpStream::connect(rig.cluster.client_address(0)).unwrap();
+        socket.set_write_timeout(Some(Duration::from_millis(100))).unwrap();
+        _ = socket.write(pipeline.as_bytes());
+        socket
+    };
+    let _deaf: Vec<_> = (0..60).map(connect).collect();
+    let (mut writer, began) = (rig.writer(), Instant::now());
+    while began.elapsed() < size.duration {
+        assert_eq!(writer.send(&[Request::set("other", "v")]), 0, "a write was refused");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    rig.check_peak_resident();
 }
 
 /// Gives each of `nodes` nodes this percentage of its limit.

@@ -3,6 +3,8 @@
 //! The short tests run in CI. For the full sizes, add `--release -- --ignored`.
 
 mod cases;
+mod default_limit;
+mod huge_pages;
 mod rig;
 mod writer;
 
@@ -30,5 +32,6 @@ at_both_sizes!(
     waves_of_other_sizes_reuse_memory_and_give_it_back,
     tombstones_go_before_a_write_is_refused,
     expiry_keeps_up_with_holds_of_many_seats,
-    a_rebuild_waits_for_room
+    a_rebuild_waits_for_room,
+    clients_that_do_not_read_cost_no_writes
 );

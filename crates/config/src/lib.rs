@@ -6,6 +6,7 @@
 mod check;
 mod file;
 mod keys;
+mod machine;
 mod parse;
 mod text;
 mod values;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::check::Problem;
 pub use crate::file::{Error, open_private, write_private};
+pub use crate::machine::machine_memory_bytes;
 pub use crate::parse::Slip;
 pub use crate::text::{read_password, read_text};
 pub use crate::values::{Address, ClusterId, Passwords, Secret};
@@ -224,15 +226,9 @@ impl Config {
     }
 }
 
-/// The data's share of the machine's memory, or of the cgroup's if that is less.
+/// The data's share of the memory that this process may have.
 pub fn default_memory_limit() -> u64 {
-    let mut system = sysinfo::System::new().expect("Linux is a supported system");
-    system.refresh_memory();
-    let own_process = sysinfo::Pid::from_u32(std::process::id());
-    system.refresh_processes(sysinfo::ProcessesToUpdate::Some(&[own_process]), false);
-    let cgroup = system.process(own_process).and_then(sysinfo::Process::cgroup_limits);
-    let allowed = cgroup.map_or(u64::MAX, |limits| limits.total_memory);
-    share_for_data(system.total_memory().min(allowed))
+    share_for_data(machine_memory_bytes())
 }
 
 /// The rest is for copy-on-write snapshots and the allocator's slack, and for buffers, which take

@@ -28,6 +28,10 @@ pub(crate) struct Memory {
     unavoidable: u64,
     /// Counts the compactions that the shards have been asked for.
     pub compaction: u32,
+    /// When the process reached the ceiling, while it is there.
+    at_ceiling_since: Option<Millis>,
+    /// From when being at the ceiling is reason enough for a compaction.
+    next_try: Millis,
     stage: Stage,
     late_release: Option<Millis>,
 }
@@ -58,6 +62,8 @@ impl Memory {
             resident: 0,
             unavoidable: 0,
             compaction: 0,
+            at_ceiling_since: None,
+            next_try: 0,
             stage: Stage::Idle,
             late_release: None,
         }
@@ -104,11 +110,16 @@ impl Memory {
     /// Takes what the process holds now. Returns whether free memory should go back to the system.
     pub fn note_resident(&mut self, resident: u64, usage: Usage, now: Millis) -> bool {
         self.resident = resident;
+        if self.is_at_ceiling() {
+            self.at_ceiling_since.get_or_insert(now);
+        } else {
+            (self.at_ceiling_since, self.next_try) = (None, 0);
+        }
         let waste = resident.saturating_sub(usage.memory_bytes);
         self.unavoidable = self.unavoidable.min(waste);
         let tolerated = self.limit.saturating_add(BUFFER_BYTES / 2);
         let tolerated = tolerated.min(2 * usage.memory_bytes + SLACK_BYTES);
-        let is_wasteful = self.is_at_ceiling()
+        let is_wasteful = (self.is_at_ceiling() && now >= self.next_try)
             || (resident > tolerated && waste > self.unavoidable + resident / 16);
         self.stage = match self.stage {
             Stage::Idle if is_wasteful => Stage::ReleasingFreed,
@@ -120,6 +131,8 @@ impl Memory {
             Stage::Compacting => Stage::ReleasingCompacted,
             Stage::ReleasingCompacted => {
                 (self.unavoidable, self.late_release) = (waste, Some(now + LATE_RELEASE_AFTER));
+                // What keeps it there may pass, so it tries again, each time after twice as long.
+                self.next_try = self.at_ceiling_since.map_or(0, |since| now + (now - since));
                 Stage::Idle
             }
             Stage::Idle | Stage::ReleasingFreed => Stage::Idle,
@@ -151,6 +164,23 @@ mod tests {
             memory.note_resident(11 * GIB, data(5 * GIB), 0);
         }
         assert_eq!(memory.compaction, 2);
+    }
+
+    #[test]
+    fn a_process_that_stays_at_its_ceiling_compacts_ever_more_rarely() {
+        let mut memory = Memory::new(10 * GIB);
+        let mut compactions = |resident, data_bytes, from: Millis, to| {
+            let before = memory.compaction;
+            for now in (from..to).step_by(20) {
+                memory.note_resident(resident, data(data_bytes), now);
+            }
+            memory.compaction - before
+        };
+        assert!(compactions(13 * GIB, 8 * GIB, 0, 1_800_000) < 20);
+        assert!(compactions(13 * GIB, 8 * GIB, 1_800_000, 3_600_000) <= 1);
+        assert_eq!(compactions(13 * GIB, 7 * GIB, 3_600_000, 3_600_100), 1, "after deletions");
+        assert_eq!(compactions(12 * GIB, 7 * GIB, 3_600_100, 3_600_200), 0);
+        assert_eq!(compactions(13 * GIB, 8 * GIB, 3_600_200, 3_600_260), 1, "it is there anew");
     }
 
     #[test]

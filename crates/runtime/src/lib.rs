@@ -10,6 +10,7 @@ mod dialer;
 mod event_log;
 mod gateway;
 mod gauges;
+mod holes;
 mod link_admission;
 mod link_thread;
 pub mod logging;
@@ -133,7 +134,7 @@ async fn serve<A: Application, P: ClientPort>(
         application,
         outbox.clone(),
     ));
-    memory::watch_resident(outbox.clone())?;
+    memory::watch_resident(outbox.clone(), config.memory_limit())?;
     tokio::spawn(Arc::clone(&admin).serve(commands));
     if let Some(address) = config.listen.http {
         tasks.spawn(serve_status(braidstream_net::listen(address)?, Arc::clone(&admin)));

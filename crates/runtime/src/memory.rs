@@ -15,6 +15,7 @@ use braidstream_node::Table;
 pub use mimalloc::MiMalloc as Allocator;
 use mimalloc::sys;
 
+use crate::holes::Holes;
 use crate::link_thread::{Message, call};
 
 /// mimalloc hands out address space in 32 MiB chunks. A smaller probe would find only gaps in them.
@@ -28,15 +29,16 @@ const REACH_DIVISOR: u64 = 32;
 const PAGES_PER_THREAD: c_long = 4;
 /// mimalloc's smallest page.
 const SLICE_KIB: c_long = 64;
-const HUGE_PAGE_BYTES: usize = 2 << 20;
+pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
 const READING_INTERVAL: Duration = Duration::from_millis(20);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Tells the node what the process holds, and gives free memory back when it says so (rule D2).
-pub(crate) fn watch_resident<T: Table>(node: Outbox<Message<T>>) -> io::Result<()> {
+pub(crate) fn watch_resident<T: Table>(node: Outbox<Message<T>>, limit: u64) -> io::Result<()> {
     // Only a page's owner can fill or free it, and a table thread that was replaced sleeps.
     mimalloc::option_set(sys::mi_option_page_max_reclaim, PAGES_PER_THREAD);
     let runtime = tokio::runtime::Handle::current();
+    let mut holes = Holes::new(limit);
     let watch = move || {
         loop {
             let resident = resident_bytes();
@@ -44,7 +46,9 @@ pub(crate) fn watch_resident<T: Table>(node: Outbox<Message<T>>) -> io::Result<(
                 == Some(true)
             {
                 release_free_memory();
+                holes.note_release();
             }
+            holes.review(resident);
             std::thread::sleep(READING_INTERVAL);
         }
     };

@@ -60,6 +60,8 @@ pub(crate) struct Connection {
     reply_estimate: usize,
     /// How many requests it may have open.
     window: usize,
+    /// How many bytes it may have outstanding, while the port is short of memory.
+    ration: Option<usize>,
     backlog: Option<Backlog>,
     last_send: LastSend,
     stopwatch: Stopwatch,
@@ -88,6 +90,7 @@ impl Connection {
             output: Output::default(),
             reply_estimate: FIRST_REPLY_ESTIMATE,
             window: CONNECTION_REQUESTS,
+            ration: None,
             backlog: None,
             last_send: LastSend::default(),
             stopwatch: Stopwatch::default(),
@@ -128,7 +131,7 @@ impl Connection {
             return tracing::error!("the node answered a request twice");
         };
         if let Some(reservation) = reservation {
-            self.output.keep(sequence, *reservation);
+            self.output.keep(sequence, *reservation, length);
         }
         dispatch.mark_answered(request_bytes);
         self.reply_estimate -= self.reply_estimate / ESTIMATE_STEP;
@@ -240,7 +243,7 @@ impl Connection {
             _ if is_unused && socket.admission.place.is_wanted() => {
                 self.evict("it is idle, and other clients are being refused", dispatch);
             }
-            _ => self.shrink(),
+            _ => self.shrink(KEPT_BUFFER_BYTES),
         }
     }
 
@@ -259,7 +262,27 @@ impl Connection {
         self.socket.is_none() && self.is_idle()
     }
 
-    pub fn allocated_bytes(&self) -> usize {
+    /// A connection on a ration also keeps no spare room.
+    pub fn set_ration(&mut self, ration: Option<usize>) {
+        self.ration = ration;
+        if ration.is_some() {
+            self.shrink(0);
+        }
+    }
+
+    /// What it holds of the port's budget. Large replies have a budget of their own.
+    pub fn held_bytes(&self) -> usize {
+        let held = self.allocated_bytes().saturating_sub(self.output.reserved_bytes());
+        if self.socket.is_some() { held } else { 0 }
+    }
+
+    /// Its open requests, and the replies that they are likely to bring.
+    pub fn expected_bytes(&self) -> usize {
+        let reply_bytes = self.reply_estimate.min(UNRESERVED_REPLY_BYTES);
+        self.output.awaited_bytes() + self.output.open_requests() * reply_bytes
+    }
+
+    fn allocated_bytes(&self) -> usize {
         self.input.capacity() + self.output.allocated_bytes() + self.session.allocated_bytes()
     }
 
@@ -286,7 +309,8 @@ impl Connection {
     fn is_output_full(&self) -> bool {
         let trusted = self.session.is_authenticated();
         let limit = if trusted { CONNECTION_UNSENT_BYTES } else { UNAUTHENTICATED_BYTES };
-        self.output.unsent_bytes() >= limit
+        let unsent = self.output.unsent_bytes();
+        unsent >= limit || self.ration.is_some_and(|it| unsent + self.expected_bytes() >= it)
     }
 
     fn start_request(&mut self, index: usize, dispatch: &mut Dispatch) {
@@ -319,11 +343,14 @@ impl Connection {
         }
     }
 
-    fn shrink(&mut self) {
-        if self.consumed == self.input.len() && self.input.capacity() > KEPT_BUFFER_BYTES {
-            self.forget_input();
+    fn shrink(&mut self, kept_bytes: usize) {
+        if self.input.capacity() > kept_bytes.max(4 * (self.input.len() - self.consumed)) {
+            self.input = self.input[std::mem::take(&mut self.consumed)..].to_vec();
+            if self.input.is_empty() {
+                self.forget_input();
+            }
         }
-        self.output.shrink();
+        self.output.shrink(kept_bytes);
     }
 
     fn forget_input(&mut self) {

@@ -114,7 +114,14 @@ mod tests {
     #[test]
     fn a_burst_takes_few_samples_and_names_only_the_keys_that_stand_out() {
         let access = Default::default();
-        let config = Config { threads: 1, max_connections: 1, access, node: 0, partitions: 8 };
+        let config = Config {
+            threads: 1,
+            max_connections: 1,
+            access,
+            node: 0,
+            partitions: 8,
+            memory_limit: 0,
+        };
         let start = Instant::now();
         let mut sampler = KeySampler::new(1, start);
         for (second, most_samples) in [(1, 11_000), (2, 1_100)] {

@@ -38,9 +38,9 @@ pub const THREAD_REQUESTS: usize = 32 << 10;
 pub const THREAD_REQUEST_BYTES: usize = 64 << 20;
 /// One connection may have open this fraction of what is left of the reserve.
 pub const RESERVE_SHARES: usize = 128;
-/// When a thread's connections hold more memory than this, the one with the most is closed.
-pub const THREAD_BUFFER_BYTES: usize = 1 << 30;
-/// Buffers shrink back to this when they are no longer needed.
+/// The longest reply for which the node reserves no memory.
+pub const UNRESERVED_REPLY_BYTES: usize = 4 << 10;
+/// Buffers shrink back to this when they are no longer needed, unless memory is short.
 pub const KEPT_BUFFER_BYTES: usize = 16 << 10;
 
 /// The longest request, and the most unsent replies, before a connection has given the password.

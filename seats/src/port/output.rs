@@ -7,6 +7,9 @@ use braidstream_node::Reservation;
 
 use crate::port::limits::KEPT_BUFFER_BYTES;
 
+/// Replies that pile up are kept in buffers of this size. One that doubled would waste half.
+const PILED_BYTES: usize = 256 << 10;
+
 /// What is known of a reply that cannot be sent yet.
 enum Place {
     /// The node has a request of this many bytes.
@@ -16,6 +19,9 @@ enum Place {
     /// It waits in the buffer that it came in.
     Whole(Vec<u8>),
 }
+
+/// With the length of its reply.
+type Reserved = (Reservation, usize);
 
 #[derive(Default)]
 pub(crate) struct Output {
@@ -29,7 +35,7 @@ pub(crate) struct Output {
     parked_bytes: usize,
     /// The size of the replies that wait whole.
     whole_bytes: usize,
-    /// Replies in order: the buffers in `ahead`, which end with a long reply, and then `ordered`.
+    /// Replies in order: the buffers in `ahead`, which are full, and then `ordered`.
     /// The socket has taken `sent` bytes of the first.
     ahead: VecDeque<Vec<u8>>,
     ahead_bytes: usize,
@@ -37,8 +43,9 @@ pub(crate) struct Output {
     sent: usize,
     /// The reservations of large replies: of parked ones by sequence number, and of those in
     /// `ordered` by the count of sent bytes at which they have left.
-    parked_reservations: BTreeMap<u32, Reservation>,
-    ordered_reservations: VecDeque<(u64, Reservation)>,
+    parked_reservations: BTreeMap<u32, Reserved>,
+    ordered_reservations: VecDeque<(u64, Reserved)>,
+    reserved_bytes: usize,
     total_sent: u64,
 }
 
@@ -58,6 +65,7 @@ impl Output {
     /// Takes what `encode` appends as the reply to the latest request.
     pub fn push_with(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
         if self.places.is_empty() {
+            self.set_full_buffer_aside();
             return encode(&mut self.ordered);
         }
         let start = self.parked.len();
@@ -73,6 +81,7 @@ impl Output {
         let Place::Awaited(request_bytes) = *place else { return None };
         self.awaited_bytes -= request_bytes;
         if offset == 0 {
+            self.set_full_buffer_aside();
             self.ordered.extend_from_slice(reply);
             self.advance();
             self.release_parked();
@@ -96,7 +105,12 @@ impl Output {
     }
 
     /// Keeps the reservation of the reply that was just filled in, until that has been sent.
-    pub fn keep(&mut self, sequence: u32, reservation: Reservation) {
+    pub fn keep(&mut self, sequence: u32, reservation: Reservation, length: usize) {
+        self.reserved_bytes += length;
+        self.file(sequence, (reservation, length));
+    }
+
+    fn file(&mut self, sequence: u32, reservation: Reserved) {
         if (sequence.wrapping_sub(self.first) as usize) < self.places.len() {
             self.parked_reservations.insert(sequence, reservation);
         } else {
@@ -135,7 +149,11 @@ impl Output {
     pub fn mark_sent(&mut self, count: usize) {
         self.sent += count;
         self.total_sent += count as u64;
-        while self.ordered_reservations.pop_front_if(|it| it.0 <= self.total_sent).is_some() {}
+        while let Some((_, (_, length))) =
+            self.ordered_reservations.pop_front_if(|it| it.0 <= self.total_sent)
+        {
+            self.reserved_bytes -= length;
+        }
         if self.ahead.pop_front_if(|first| first.len() == self.sent).is_some() {
             self.ahead_bytes -= std::mem::take(&mut self.sent);
         }
@@ -157,15 +175,31 @@ impl Output {
         (self.parked, self.parked_bytes) = (Vec::new(), 0);
         (self.ordered, self.sent) = (Vec::new(), 0);
         (self.parked_reservations, self.ordered_reservations) = Default::default();
+        self.reserved_bytes = 0;
     }
 
     pub fn allocated_bytes(&self) -> usize {
-        self.ordered.capacity() + self.parked.capacity() + self.ahead_bytes + self.whole_bytes
+        let buffers = self.ordered.capacity() + self.parked.capacity();
+        buffers + self.ahead_bytes + self.whole_bytes + self.places.capacity() * size_of::<Place>()
     }
 
-    pub fn shrink(&mut self) {
-        self.ordered.shrink_to(KEPT_BUFFER_BYTES.max(2 * self.ordered.len()));
-        self.parked.shrink_to(KEPT_BUFFER_BYTES.max(2 * self.parked.len()));
+    /// The part of that which the node's budget for large replies covers.
+    pub fn reserved_bytes(&self) -> usize {
+        self.reserved_bytes
+    }
+
+    pub fn shrink(&mut self, kept_bytes: usize) {
+        self.ordered.shrink_to(kept_bytes.max(2 * self.ordered.len()));
+        self.parked.shrink_to(kept_bytes.max(2 * self.parked.len()));
+        self.places.shrink_to((kept_bytes / size_of::<Place>()).max(2 * self.places.len()));
+    }
+
+    fn set_full_buffer_aside(&mut self) {
+        if self.ordered.len() >= PILED_BYTES {
+            self.ordered.shrink_to_fit();
+            self.ahead_bytes += self.ordered.len();
+            self.ahead.push_back(std::mem::take(&mut self.ordered));
+        }
     }
 
     fn advance(&mut self) {
@@ -178,8 +212,10 @@ impl Output {
             match place {
                 Place::Awaited(_) => break,
                 Place::Parked(range) => {
-                    self.ordered.extend_from_slice(&self.parked[range.clone()]);
+                    let range = range.clone();
                     self.parked_bytes -= range.len();
+                    self.set_full_buffer_aside();
+                    self.ordered.extend_from_slice(&self.parked[range]);
                 }
                 Place::Whole(reply) => {
                     self.whole_bytes -= reply.len();
@@ -191,7 +227,7 @@ impl Output {
             let sequence = self.first;
             self.advance();
             if let Some(reservation) = self.parked_reservations.remove(&sequence) {
-                self.keep(sequence, reservation);
+                self.file(sequence, reservation);
             }
         }
         if self.places.is_empty() {

@@ -30,6 +30,8 @@ pub struct Config {
     pub access: ClientAccess,
     pub node: u32,
     pub partitions: usize,
+    /// The node's. Clients' buffers may take a twentieth as much, and 128 MiB.
+    pub memory_limit: u64,
 }
 
 /// The port's threads. Dropping it stops them.
@@ -49,6 +51,7 @@ impl Port {
             access,
             node: config.node_id,
             partitions: config.partitions as usize,
+            memory_limit: config.memory_limit(),
         };
         Self::start(listener, config, gateway)
     }

@@ -9,6 +9,7 @@ use braidstream_net::mailbox::Outbox;
 use braidstream_runtime::Gateway;
 use braidstream_runtime::admin::ClientActivity;
 
+use crate::port::budget::Budget;
 use crate::port::counters::Counters;
 use crate::port::hot_keys::{self, HotKeys};
 use crate::port::scripts::ScriptCache;
@@ -24,6 +25,7 @@ pub(crate) struct Shared {
     pub threads: Vec<ThreadShare>,
     pub started: Instant,
     pub clients: ClientList,
+    pub budget: Budget,
     slow_log: Mutex<SlowLog>,
     scripts: Mutex<ScriptCache>,
     view: Mutex<Arc<View>>,
@@ -66,6 +68,7 @@ impl Shared {
         threads: Vec<ThreadShare>,
     ) -> io::Result<Self> {
         Ok(Self {
+            budget: Budget::new(config.memory_limit),
             config,
             gateway,
             threads,
@@ -119,6 +122,11 @@ impl Shared {
 
     pub fn connections(&self) -> usize {
         self.threads.iter().map(ThreadShare::connections).sum()
+    }
+
+    /// What a connection may have outstanding, if memory is short.
+    pub fn ration(&self) -> Option<usize> {
+        self.budget.ration(|| self.connections())
     }
 
     pub fn counters(&self) -> Counters {

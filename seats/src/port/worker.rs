@@ -48,6 +48,8 @@ struct Entry {
     is_held: bool,
     /// Its part of `buffer_bytes`.
     buffer_bytes: usize,
+    /// Its part of the port's budget.
+    charge: usize,
     /// Whether its last turn took more than [`TURN_TIME`].
     has_overspent: bool,
     /// The time of such turns, halved at each sweep.
@@ -245,6 +247,7 @@ impl Worker {
             is_touched: false,
             is_held: false,
             buffer_bytes: 0,
+            charge: 0,
             has_overspent: false,
             debt: Duration::ZERO,
         });
@@ -287,6 +290,7 @@ impl Worker {
         let entry = &mut self.entries[index];
         (entry.is_queued, entry.starvation) = (false, None);
         let started = Instant::now();
+        entry.connection.set_ration(self.dispatch.shared.ration());
         entry.connection.take_turn(index, started, &mut self.scratch, &mut self.dispatch);
         let mut time = started.elapsed();
         if time > TURN_TIME {
@@ -297,6 +301,7 @@ impl Worker {
             entry.debt += time;
             self.next_long_turn = started + 2 * time;
         }
+        self.charge(index);
         self.touch(index);
     }
 
@@ -327,7 +332,22 @@ impl Worker {
             self.review(index);
         }
         self.touched = touched;
-        while self.buffer_bytes > THREAD_BUFFER_BYTES
+        if self.is_overdrawn() {
+            self.close_largest();
+        }
+    }
+
+    fn is_overdrawn(&self) -> bool {
+        let Shared { budget, threads, .. } = &*self.dispatch.shared;
+        budget.is_overdrawn_by(self.buffer_bytes, threads.len())
+    }
+
+    /// Rations cannot hold back a request that is half read, nor replies larger than expected.
+    fn close_largest(&mut self) {
+        // Spare room goes first.
+        let indices: Vec<_> = self.entries.iter().map(|(index, _)| index).collect();
+        indices.into_iter().for_each(|index| self.review(index));
+        while self.is_overdrawn()
             && let Some((index, entry)) =
                 self.entries.iter_mut().max_by_key(|(_, entry)| entry.buffer_bytes)
         {
@@ -338,8 +358,9 @@ impl Worker {
 
     /// Brings the books up to date after a connection has changed.
     fn review(&mut self, index: usize) {
+        self.entries[index].connection.set_ration(self.dispatch.shared.ration());
+        self.charge(index);
         let entry = &mut self.entries[index];
-        self.buffer_bytes -= entry.buffer_bytes;
         // While there is room, the starved keep their order.
         let is_within_reserve =
             !self.dispatch.has_room() && entry.connection.has_share(&self.dispatch);
@@ -348,12 +369,20 @@ impl Worker {
             entry.is_queued = false;
         }
         if entry.connection.is_finished() && !entry.is_queued && !entry.is_held {
-            self.entries.remove(index);
-            return;
+            let entry = self.entries.remove(index);
+            self.buffer_bytes -= entry.buffer_bytes;
+            return self.dispatch.shared.budget.charge(entry.charge, 0);
         }
-        entry.buffer_bytes = entry.connection.allocated_bytes();
-        self.buffer_bytes += entry.buffer_bytes;
         entry.queue_if_ready(index, &mut self.ready, &mut self.overspent);
+    }
+
+    fn charge(&mut self, index: usize) {
+        let entry = &mut self.entries[index];
+        let held = entry.connection.held_bytes();
+        self.buffer_bytes += held;
+        self.buffer_bytes -= std::mem::replace(&mut entry.buffer_bytes, held);
+        let charge = held + entry.connection.expected_bytes();
+        self.dispatch.shared.budget.charge(std::mem::replace(&mut entry.charge, charge), charge);
     }
 
     fn sweep(&mut self) {

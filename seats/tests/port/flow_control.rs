@@ -4,6 +4,8 @@ use std::io::Write;
 use std::thread;
 use std::time::Instant;
 
+use braidstream_seats::port::Config;
+
 use crate::node::{Client, Node};
 
 /// Sends `count` copies of the line from another thread, which ends when the connection does.
@@ -86,4 +88,30 @@ fn a_client_that_does_not_read_is_held_back_and_then_closed() {
     assert!(served < 1500, "{served} replies of 100 kB are buffered");
     assert_eq!(bystander.call("incr n"), "1");
     node.wait_for(|counters| counters.connections_evicted == 1 && counters.connections == 1);
+}
+
+#[test]
+fn clients_that_do_not_read_share_one_budget_and_others_are_still_served() {
+    let node = Node::with(Config { threads: 3, ..crate::node::config() });
+    let (mut bystander, value) = (node.connect(), "v".repeat(4000));
+    bystander.0.call(&["set", "k", &value]).unwrap();
+    let deaf: Vec<_> = (0..12).map(|_| node.connect()).collect();
+    deaf.iter().for_each(|client| flood(client, "get k", 100_000));
+    node.wait_for(|counters| counters.requests > 20_000);
+    let counters = node.settled();
+    assert!(counters.requests * 4000 - counters.bytes_written < 128 << 20, "{counters:?}");
+    assert_eq!(counters.connections_evicted, 0, "holding them back was enough");
+    flood(&bystander, "get k", 20_000);
+    (0..20_000).for_each(|_| assert!(bystander.receive() == value));
+}
+
+#[test]
+fn requests_that_never_end_cannot_outgrow_the_budget() {
+    let node = Node::with(Config { threads: 3, ..crate::node::config() });
+    let start = format!("*2\r\n$4\r\necho\r\n$8000000\r\n{}", "w".repeat(7_000_000));
+    let mut bystander = node.connect();
+    let hoarders: Vec<_> = (0..40).map(|_| node.connect()).collect();
+    hoarders.iter().for_each(|client| flood(client, &start, 1));
+    node.wait_for(|counters| counters.connections_evicted >= 20);
+    assert_eq!(bystander.call("incr n"), "1");
 }

@@ -64,7 +64,14 @@ impl Gateway for Queues {
 
 pub fn config() -> Config {
     let access = Default::default();
-    Config { threads: 1, max_connections: 20_000, access, node: 0, partitions: PARTITIONS }
+    Config {
+        threads: 1,
+        max_connections: 20_000,
+        access,
+        node: 0,
+        partitions: PARTITIONS,
+        memory_limit: 0,
+    }
 }
 
 pub struct Node {

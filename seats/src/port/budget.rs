@@ -1,0 +1,36 @@
+//! The memory that all of a node's clients may take together (rule D2).
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+/// Shared by the port's threads.
+pub(crate) struct Budget {
+    limit: usize,
+    /// What connections hold, and what their open requests are expected to bring.
+    charged: AtomicUsize,
+}
+
+impl Budget {
+    /// It is the gap between the ceiling, where writes stop, and what a process may ever hold.
+    pub fn new(memory_limit: u64) -> Self {
+        Self { limit: (128 << 20) + (memory_limit / 20) as usize, charged: AtomicUsize::new(0) }
+    }
+
+    /// Replaces one connection's charge.
+    pub fn charge(&self, old: usize, new: usize) {
+        if old != new {
+            self.charged.fetch_add(new.wrapping_sub(old), Ordering::Relaxed);
+        }
+    }
+
+    /// What one connection may have outstanding. Only the last quarter is rationed, in equal shares.
+    pub fn ration(&self, connections: impl FnOnce() -> usize) -> Option<usize> {
+        let last_quarter = self.limit / 4;
+        let is_short = self.charged.load(Ordering::Relaxed) > self.limit - last_quarter;
+        is_short.then(|| (last_quarter / connections().max(1)).max(1))
+    }
+
+    /// Whether a thread whose connections hold this much must close one.
+    pub fn is_overdrawn_by(&self, held: usize, threads: usize) -> bool {
+        held > self.limit / threads && self.charged.load(Ordering::Relaxed) > self.limit
+    }
+}
