@@ -7,6 +7,18 @@ peer. All three copies of a partition are within 4 places of each other, so a no
 Each peer is the first replica of one block, and ties in an election go to the first replica. That
 spreads a failover evenly with no counting, and keeps the blocks contiguous.
 
+With racks of unequal size the ring is uneven: eight nodes in three racks held 1,160 to 2,150 of 12,288 copies, and five
+already wanted 545 moves. So a first layout is the ring after the planner has evened it out, first among peers only, until
+it finds nothing more: 1,365 to 2,048. The founding entry carries that layout. Changing the ring itself would have
+replayed every stored log into another map.
+
+## Voters
+
+All founders derive the Raft group's first entry from their configs, and an emptied one must derive the same entry years
+later. So the first voters stay the five lowest ids, and the leader spreads them once the nodes are up. Five voters on
+`a,a,a,b,c` cannot outlast rack a, nor can four, so there are three. We took that over outlasting two nodes at once, which
+the partitions do not either. No live voter is dropped while another is dead, since the new group might have no majority.
+
 ## Changing it
 
 Recomputing the ring for a new size shifts every run. The planner edits the present layout instead:

@@ -14,6 +14,7 @@ mod hottest;
 mod init;
 mod interrupts;
 mod node;
+mod racks;
 mod rebalance;
 mod status;
 mod tail;

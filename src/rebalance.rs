@@ -9,6 +9,7 @@ use braidstream_cluster::{Map, NodeInfo, Partition, Plan, Rebalance, name_nodes}
 use braidstream_config::Address;
 use braidstream_runtime::admin::{Admin, ClusterStatus};
 
+use crate::racks::warn_of_risks;
 use crate::target::Target;
 use crate::terminal::print;
 use crate::waiting::Progress;
@@ -55,7 +56,9 @@ pub fn run(args: Args) -> Result<()> {
     let (add, remove) = (add.collect::<Result<_>>()?, args.remove);
     let request = args.shuffle.map_or(Rebalance::EvenOut { add, remove }, Rebalance::Shuffle);
     if args.dry_run {
-        return print_moves(&before, &admin.rebalance(request, true)?);
+        let plan = admin.rebalance(request, true)?;
+        print_moves(&before, &plan)?;
+        return warn_of_racks(&before.map, &plan);
     }
     if before.moves.remaining() > 0 {
         print(&format!("waiting for {} earlier moves", before.moves.remaining()))?;
@@ -64,6 +67,7 @@ pub fn run(args: Args) -> Result<()> {
     let started = Instant::now();
     let plan = admin.rebalance(request, false)?;
     print(&summary(&plan))?;
+    warn_of_racks(&before.map, &plan)?;
     if plan.moves.is_empty() && plan.added.is_empty() && plan.removed.is_empty() {
         return Ok(());
     }
@@ -71,6 +75,12 @@ pub fn run(args: Args) -> Result<()> {
     check_outcome(&plan, &after)?;
     let seconds = started.elapsed().as_secs_f64();
     Ok(print(&format!("moved {} partitions in {seconds:.1} s", plan.moves.len()))?)
+}
+
+fn warn_of_racks(map: &Map, plan: &Plan) -> Result<()> {
+    let staying = map.members().filter(|it| it.is_staying() && !plan.removed.contains(&it.info.id));
+    let nodes = staying.map(|member| &member.info).chain(&plan.added).cloned();
+    warn_of_risks(nodes, map.partition_count() as u32)
 }
 
 fn cancel(admin: &Admin, before: &ClusterStatus) -> Result<()> {

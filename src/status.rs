@@ -90,8 +90,13 @@ fn table(columns: &[&str], numbers: Range<usize>, rows: Vec<Vec<String>>) -> Str
 
 pub fn headline(status: &ClusterStatus) -> String {
     let up = status.nodes.iter().filter(|node| node.state == NodeState::Up).count();
+    let racks: Vec<&str> = status.rack_risks.iter().map(|risk| risk.rack.as_str()).collect();
+    let caveat = match racks.is_empty() {
+        true => String::new(),
+        false => format!("; CANNOT LOSE rack {}", racks.join(" or ")),
+    };
     format!(
-        "{}: {up} of {} nodes up, {} partitions, {} links, {} streams, lag {} ms",
+        "{}: {up} of {} nodes up, {} partitions, {} links, {} streams, lag {} ms{caveat}",
         if status.healthy { "healthy" } else { "NOT HEALTHY" },
         status.nodes.len(),
         status.partitions,

@@ -65,6 +65,20 @@ async fn a_node_added_later_is_trusted_by_the_founders() {
 }
 
 #[test]
+fn a_rack_that_could_not_be_lost_is_named() {
+    for (racks, named) in [("a,a,b", "a"), ("a,a,a,b,b,b", "ab"), ("a,b,c,a,b", "")] {
+        let folder = tempfile::tempdir().unwrap();
+        let hosts = racks.replace(char::is_alphabetic, "a.test");
+        let mut init = Command::new(env!("CARGO_BIN_EXE_braidstream"));
+        init.current_dir(&folder).args(["init", "--hosts", &hosts, "--racks", racks]);
+        let warnings = String::from_utf8(init.output().unwrap().stderr).unwrap();
+        let losing =
+            warnings.lines().map(|line| line.strip_prefix("warning: losing rack ").unwrap());
+        assert_eq!(String::from_iter(losing.map(|rest| &rest[..1])), named);
+    }
+}
+
+#[test]
 fn bad_input_is_named_and_changes_nothing() {
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();

@@ -6,6 +6,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use braidstream_cluster::raft::node_info;
 use braidstream_config::{
     Address, ClientTls, ClusterId, Config, DEFAULT_CLIENT_PORT, DEFAULT_PARTITIONS,
     HTTP_PORT_OFFSET, Listen, Member, read_text,
@@ -16,6 +17,7 @@ use rand::distr::{Alphanumeric, SampleString};
 use self::authority::{
     Authority, CA_CERT, CA_KEY, DEFAULT_DAYS, OBSERVER_DIR, REQUEST_FILE, Subject, node_files, save,
 };
+use crate::racks::warn_of_risks;
 use crate::terminal::{print, warn};
 
 const PASSWORD_FILE: &str = "password";
@@ -101,6 +103,7 @@ fn found(args: &Args, folder: &Folder) -> Result<()> {
     save(&folder.0.join(PASSWORD_FILE), &format!("{password}\n"))?;
     save(&folder.0.join(ADMIN_PASSWORD_FILE), &format!("{admin_password}\n"))?;
     write_nodes(folder, &configs, Some(&authority))?;
+    warn_of_risks(members.iter().map(node_info), args.partitions)?;
 
     Ok(print(&format!(
         "Then found the cluster, once:\n  braidstream found {}\n\

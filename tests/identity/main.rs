@@ -2,5 +2,6 @@
 
 mod copies;
 mod founding;
+mod racks;
 mod site;
 mod surroundings;

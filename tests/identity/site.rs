@@ -47,6 +47,22 @@ impl Site {
         site
     }
 
+    /// The same, with one letter for each node's rack.
+    pub fn in_racks(racks: &str) -> Self {
+        let mut site = Self::new(racks.len() as u32);
+        for id in site.ids() {
+            let name_racks = |config: &mut braidstream_config::Config| {
+                let members = config.members.iter_mut().zip(racks.chars());
+                members.for_each(|(member, rack)| member.rack = Some(rack.into()));
+            };
+            site.edit_config(id, name_racks).unwrap();
+        }
+        site.start_all().unwrap();
+        site.settle();
+        assert_eq!(site.hold_seats(0, "first"), SEATS);
+        site
+    }
+
     pub fn settle(&mut self) -> ClusterStatus {
         self.wait_until(PATIENCE, ClusterStatus::is_settled).unwrap()
     }
@@ -77,6 +93,15 @@ impl Site {
             let reply = self.call(node, &["GET", &format!("seat{seat}")]);
             assert_eq!(reply.as_str(), Some("first"), "{reply:?}");
         }
+    }
+
+    /// Waits until every seat is served, and takes a hold with an expiry beside each.
+    pub fn await_seats(&self, node: u32) {
+        for seat in 0..SEATS {
+            let hold = ["SET", &format!("{{seat{seat}}}:hold"), "second", "PX", "60000"];
+            eventually("a hold is taken", || self.call(node, &hold).as_str() == Some("OK"));
+        }
+        self.assert_seats_are_held(node);
     }
 
     /// Follows redirections, which must stay within this cluster's ports.

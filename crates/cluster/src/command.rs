@@ -3,13 +3,14 @@
 use braidstream_replication::{Epoch, Incarnation, NodeId, PartitionId};
 use serde::{Deserialize, Serialize};
 
-use crate::{MAX_PARTITIONS, MemberState, NodeInfo, Plan, Slowness, Step};
+use crate::placement::first_layout;
+use crate::{MAX_PARTITIONS, MemberState, NodeInfo, Placement, Plan, Slowness, Step};
 
 /// A change to the map. Each names the state it was made for, so a late or repeated one is
 /// harmless.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
-    /// Creates the cluster. Each partition has its first election once all its nodes have started.
+    /// As [`Self::Found`], on a plain ring. Earlier releases began their logs with it.
     Bootstrap { members: Vec<NodeInfo>, partitions: u32 },
     /// Gives a starting process a new incarnation, which is the death of the one before (F2).
     ///
@@ -34,6 +35,15 @@ pub enum Command {
     SetDrained { node: NodeId, drained: bool },
     /// Follows most wall clocks forward, to a new [`Map::clock_lag`](crate::Map::clock_lag).
     RaiseClockLag { to: u64 },
+    /// Creates the cluster. Each partition has its first election once all its nodes have started.
+    /// It carries the layout, so that a later release can choose another and still replay this.
+    Found { members: Vec<NodeInfo>, layout: Vec<Placement> },
+}
+
+impl Command {
+    pub fn found(members: Vec<NodeInfo>, partitions: u32) -> Self {
+        Self::Found { layout: first_layout(&members, partitions as usize), members }
+    }
 }
 
 /// A step that is taken only while the partition is in `epoch`.

@@ -14,10 +14,12 @@ mod map;
 mod member;
 mod partition;
 mod placement;
+mod racks;
 pub mod raft;
 mod settings;
 mod slowness;
 mod space;
+mod voters;
 
 pub use command::{Command, CommandError, PartitionStep};
 pub use coordinator::{
@@ -25,9 +27,11 @@ pub use coordinator::{
 };
 pub use heartbeat::{Delays, Heartbeat, HeartbeatReply, Reporter, Vitals};
 pub use map::{COPIES, MAX_PARTITIONS, Map, MoveCounts};
-pub use member::{MAX_VOTERS, Member, MemberState, NodeInfo, voters};
+pub use member::{Member, MemberState, NodeInfo};
 pub use partition::{Move, Partition, Placement, Step};
 pub use placement::{Plan, PlanError, Rebalance, plan_rebalance};
+pub use racks::{RackRisk, foresee_rack_risks, rack_risks};
 pub use settings::Settings;
 pub use slowness::{Overload, SlowCause, Slowness};
 pub use space::Space;
+pub use voters::{MAX_VOTERS, voters};

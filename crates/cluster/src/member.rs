@@ -1,13 +1,9 @@
-//! The nodes of the cluster, and which of them vote in the Raft group.
-
-use std::collections::BTreeSet;
+//! The nodes of the cluster.
 
 use braidstream_replication::{Incarnation, NodeId};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Map, Slowness};
-
-pub const MAX_VOTERS: usize = 5;
+use crate::Slowness;
 
 /// What a node's config says about it. Addresses are `host:port`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -150,33 +146,7 @@ impl Member {
     }
 
     /// Whether placement may count on this node.
-    pub(crate) fn is_staying(&self) -> bool {
+    pub fn is_staying(&self) -> bool {
         !self.removing && self.state != MemberState::Lost
     }
-}
-
-/// The nodes that should be Raft voters, given those that are (none, for a new cluster).
-///
-/// A lost voter stays one until a live node can replace it. New voters come from the racks that
-/// have the fewest.
-pub fn voters(map: &Map, current: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
-    let mut candidates: Vec<&Member> = map
-        .members()
-        .filter(|member| !member.removing)
-        .filter(|member| {
-            current.is_empty()
-                || current.contains(&member.info.id)
-                || member.state == MemberState::Up
-        })
-        .collect();
-    let mut chosen: Vec<&NodeInfo> = Vec::new();
-    while chosen.len() < MAX_VOTERS {
-        let next = candidates.iter().enumerate().min_by_key(|(_, member)| {
-            let in_rack = chosen.iter().filter(|info| info.shares_rack_with(&member.info)).count();
-            (member.state == MemberState::Lost, !current.contains(&member.info.id), in_rack)
-        });
-        let Some((index, _)) = next else { break };
-        chosen.push(&candidates.remove(index).info);
-    }
-    chosen.iter().map(|info| info.id).collect()
 }

@@ -125,8 +125,13 @@ impl Partition {
     pub fn destination(&self) -> Placement {
         match &self.movement {
             Some(movement) if !movement.cancelled => movement.to.clone(),
-            _ => Placement { home: self.home, copies: self.assignment.copies.clone() },
+            _ => self.placement(),
         }
+    }
+
+    /// Where it is now.
+    pub(crate) fn placement(&self) -> Placement {
+        Placement { home: self.home, copies: self.assignment.copies.clone() }
     }
 
     /// The copies and the next copies, excluded or not.

@@ -27,11 +27,8 @@ use reconciler::{Decision, Reconciler, Timers};
 use reservations::Reservations;
 use view::View;
 
-use crate::placement::plan_repair;
-use crate::{
-    Command, Heartbeat, HeartbeatReply, Map, PartitionStep, Rebalance, Settings, Step,
-    plan_rebalance,
-};
+use crate::placement::{plan_repair, plan_share};
+use crate::{Command, Heartbeat, HeartbeatReply, Map, PartitionStep, Settings, Step};
 
 /// Turns heartbeats into commands. Make a new one whenever this node becomes the Raft leader.
 ///
@@ -235,8 +232,7 @@ impl Coordinator {
         let mut plan = plan_repair(map);
         let all_stable = map.members().all(|m| !m.is_staying() || view.is_stable(m.info.id));
         if plan.is_none() && map.is_share_owed() && all_stable {
-            let even_out = Rebalance::EvenOut { add: Vec::new(), remove: Vec::new() };
-            plan = plan_rebalance(map, &even_out).ok();
+            plan = plan_share(map, |node| reservations::is_full(view, node));
         }
         let commands: Vec<Command> = (map.members())
             .filter(|member| member.removing && !map.uses(member.info.id))

@@ -38,7 +38,7 @@ impl Reservations {
     pub fn has_room(&mut self, view: &View, id: PartitionId, partition: &Partition) -> bool {
         let size = size_of(view, id, partition);
         partition.newcomers().into_iter().all(|node| {
-            let room = view.vitals(node).map_or(0, |vitals| vitals.space.room);
+            let room = room_on(view, node);
             self.lacking_room.extend((size > room).then_some(node));
             self.totals.get(&node).unwrap_or(&0) + size <= room
         })
@@ -52,6 +52,16 @@ impl Reservations {
             *total = *total + size - before.map_or(0, |(bytes, _)| bytes);
         }
     }
+}
+
+/// Whether `node` lacks the room for a copy of an ordinary size.
+pub(super) fn is_full(view: &View, node: NodeId) -> bool {
+    let mut all = view.nodes.keys().filter_map(|&other| view.vitals(other));
+    all.any(|vitals| vitals.space.largest_other > room_on(view, node))
+}
+
+fn room_on(view: &View, node: NodeId) -> u64 {
+    view.vitals(node).map_or(0, |vitals| vitals.space.room)
 }
 
 fn size_of(view: &View, id: PartitionId, partition: &Partition) -> u64 {

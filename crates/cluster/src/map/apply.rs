@@ -8,15 +8,20 @@ use braidstream_replication::{Appointment, FIRST_OBSERVER_ID, Incarnation, NodeI
 use super::{CHUNK, MAX_PARTITIONS, Map};
 use crate::placement::ring_layout;
 use crate::{
-    Command, CommandError, Member, MemberState, NodeInfo, Partition, PartitionStep, Plan, Slowness,
-    Step,
+    Command, CommandError, Member, MemberState, NodeInfo, Partition, PartitionStep, Placement,
+    Plan, Slowness, Step,
 };
 
 impl Map {
     /// Applies a committed command. A refused one changes nothing.
     pub fn apply(&mut self, command: &Command) -> Result<(), CommandError> {
         match command {
-            Command::Bootstrap { members, partitions } => self.bootstrap(members, *partitions)?,
+            Command::Bootstrap { members, partitions } => {
+                self.found(members, *partitions, |nodes| ring_layout(nodes, *partitions as usize))?
+            }
+            Command::Found { members, layout } => {
+                self.found(members, layout.len() as u32, |_| layout.clone())?
+            }
             _ if !self.is_bootstrapped() => return Err(CommandError::NotBootstrapped),
             Command::Register { info, token, replaces } => {
                 self.register(info, *token, *replaces)?
@@ -38,7 +43,12 @@ impl Map {
         Ok(())
     }
 
-    fn bootstrap(&mut self, nodes: &[NodeInfo], partitions: u32) -> Result<(), CommandError> {
+    fn found(
+        &mut self,
+        nodes: &[NodeInfo],
+        partitions: u32,
+        lay_out: impl FnOnce(&[&NodeInfo]) -> Vec<Placement>,
+    ) -> Result<(), CommandError> {
         if self.is_bootstrapped() {
             return Err(CommandError::AlreadyBootstrapped);
         }
@@ -50,7 +60,7 @@ impl Map {
         }
         self.members = Arc::new(self.members_with(nodes)?);
         let nodes: Vec<&NodeInfo> = self.members().map(|member| &member.info).collect();
-        self.chunks = ring_layout(&nodes, partitions as usize)
+        self.chunks = lay_out(&nodes)
             .chunks(CHUNK)
             .map(|chunk| Arc::new(chunk.iter().cloned().map(Partition::new).collect()))
             .collect();

@@ -5,10 +5,10 @@ use std::cmp::Reverse;
 use arrayvec::ArrayVec;
 use braidstream_replication::{MAX_COPIES, NodeId};
 
-use crate::{COPIES, Map, Member, NodeInfo, Placement};
+use crate::{COPIES, Member, NodeInfo, Placement};
 
 /// Batches shrink when they are spread over many links, so layouts aim for no more peers than this.
-pub(super) const MAX_PEERS: usize = 16;
+const MAX_PEERS: usize = 16;
 const UNEVEN_ONE_IN: usize = 40;
 
 /// A node's place in [`Draft::nodes`].
@@ -20,6 +20,8 @@ pub(super) struct DraftNode {
     pub stays: bool,
     /// It may be given more.
     pub receives: bool,
+    /// It may be given more actives, but only of the partitions that it holds.
+    pub is_full: bool,
     /// It held nothing when the draft began.
     is_new: bool,
     pub homes: usize,
@@ -38,6 +40,8 @@ pub(super) struct Draft {
     teams: Vec<Team>,
     /// A small change to a large cluster: load is passed along between nodes that are peers already.
     keeps_peers: bool,
+    /// No data exists yet, so a move costs nothing.
+    is_blank: bool,
 }
 
 impl DraftNode {
@@ -47,9 +51,9 @@ impl DraftNode {
 }
 
 impl Draft {
-    /// Starts from where the map's partitions are heading. `members` are in id order.
+    /// Starts from a placement for each partition. `members` are in id order.
     pub fn new<'a>(
-        map: &Map,
+        layout: impl IntoIterator<Item = Placement>,
         members: impl Iterator<Item = &'a Member>,
         stays: impl Fn(&Member) -> bool,
     ) -> Self {
@@ -58,6 +62,7 @@ impl Draft {
             info: member.info.clone(),
             stays: stays(member),
             receives: stays(member),
+            is_full: false,
             is_new: false,
             homes: 0,
             copies: 0,
@@ -65,18 +70,28 @@ impl Draft {
             shared_with: vec![0; members.len()],
         };
         let nodes = members.iter().map(node_for).collect();
-        let mut draft = Self { nodes, teams: Vec::new(), keeps_peers: false };
-        for (id, partition) in map.partitions() {
-            let to = partition.destination();
+        let mut draft = Self { nodes, teams: Vec::new(), keeps_peers: false, is_blank: false };
+        for (partition, to) in layout.into_iter().enumerate() {
             let mut team: Team = to.copies.iter().filter_map(|&id| draft.slot_of(id)).collect();
             team.sort_by_key(|&slot| draft.nodes[slot].info.id != to.home);
             draft.teams.push(Team::new());
-            draft.set_team(id.into(), team);
+            draft.set_team(partition, team);
         }
         draft.nodes.iter_mut().for_each(|node| node.is_new = node.copies == 0);
         let changing = draft.nodes.iter().filter(|node| node.is_new || !node.stays).count();
         draft.keeps_peers = members.len() > MAX_PEERS + 1 && changing * 8 <= members.len();
         draft
+    }
+
+    /// For a layout that holds no data: evens it out exactly, and among peers only.
+    pub fn blank(self) -> Self {
+        Self { keeps_peers: true, is_blank: true, ..self }
+    }
+
+    /// Whether the nodes have few enough peers on average.
+    pub fn has_few_peers(&self) -> bool {
+        let peers: usize = self.nodes.iter().map(DraftNode::peers).sum();
+        peers <= MAX_PEERS * self.receivers().count()
     }
 
     pub fn into_placements(self) -> Vec<Placement> {
@@ -125,11 +140,12 @@ impl Draft {
         self.set_team(partition, team);
     }
 
-    /// How many other copies would be in the rack of `node`, if it took place `index`.
+    /// How many other copies that stay would be in the rack of `node`, if it took place `index`.
     pub fn rack_clashes(&self, partition: usize, index: usize, node: Slot) -> usize {
         let info = &self.nodes[node].info;
         self.others(partition, index)
-            .filter(|&other| info.shares_rack_with(&self.nodes[other].info))
+            .map(|other| &self.nodes[other])
+            .filter(|other| other.stays && info.shares_rack_with(&other.info))
             .count()
     }
 
@@ -144,7 +160,7 @@ impl Draft {
 
     /// How far apart two peers' counts may stay. Passing load along costs a move at every step.
     pub fn tolerated_gap(&self, share: usize) -> usize {
-        if self.keeps_peers { (share / UNEVEN_ONE_IN).max(1) } else { 1 }
+        if self.keeps_peers && !self.is_blank { (share / UNEVEN_ONE_IN).max(1) } else { 1 }
     }
 
     /// The best node for place `index`, among the outsiders that pass `test`.
@@ -156,17 +172,21 @@ impl Draft {
     ) -> Option<Slot> {
         let team = &self.teams[partition];
         let fair_share = self.fair_share_of_copies();
-        self.receivers().filter(|&slot| !team.contains(&slot) && test(slot)).min_by_key(|&slot| {
-            let node = &self.nodes[slot];
-            (
-                self.rack_clashes(partition, index, slot),
-                !self.keeps_peers_few(partition, index, slot),
-                node.copies.saturating_sub(fair_share - 1),
-                self.new_peers(partition, index, slot),
-                self.nodes[team[0]].replicas_on[slot],
-                node.copies,
-            )
-        })
+        let has_room = |&slot: &Slot| !self.nodes[slot].is_full;
+        self.receivers()
+            .filter(has_room)
+            .filter(|&slot| !team.contains(&slot) && test(slot))
+            .min_by_key(|&slot| {
+                let node = &self.nodes[slot];
+                (
+                    self.rack_clashes(partition, index, slot),
+                    !self.keeps_peers_few(partition, index, slot),
+                    node.copies.saturating_sub(fair_share - 1),
+                    self.new_peers(partition, index, slot),
+                    self.nodes[team[0]].replicas_on[slot],
+                    node.copies,
+                )
+            })
     }
 
     /// The copies per receiving node, rounded up.

@@ -2,12 +2,43 @@
 
 use std::cmp::Reverse;
 
-use super::draft::{Draft, DraftNode, MAX_PEERS, Slot, runs};
+use super::draft::{Draft, Slot, runs};
 use super::ring_layout;
-use crate::{NodeInfo, Placement};
+use crate::{Member, NodeInfo, Placement};
 
-/// A layout whose nodes would average too many peers is given up for a fresh one.
-pub(super) fn even_out(mut draft: Draft) -> Vec<Placement> {
+/// A layout whose nodes would average too many peers is given up, if a fresh one has few.
+pub(super) fn even_out(draft: Draft) -> Vec<Placement> {
+    let draft = improve(draft);
+    if draft.has_few_peers() {
+        return draft.into_placements();
+    }
+    let staying: Vec<_> = draft.receivers().map(|slot| draft.nodes[slot].info.clone()).collect();
+    let fresh = fresh_draft(&staying, draft.partition_count());
+    if fresh.has_few_peers() { fresh } else { draft }.into_placements()
+}
+
+/// The layout of a new cluster. A rebalance finds nothing to move in it.
+pub(crate) fn first_layout(nodes: &[NodeInfo], partitions: usize) -> Vec<Placement> {
+    fresh_draft(nodes, partitions).into_placements()
+}
+
+/// A ring has few peers, but with racks of unequal size it is far from even.
+fn fresh_draft(nodes: &[NodeInfo], partitions: usize) -> Draft {
+    let mut members: Vec<Member> = nodes.iter().cloned().map(Member::new).collect();
+    members.sort_by_key(|member| member.info.id);
+    let draft = |layout| Draft::new(layout, members.iter(), |_| true);
+    let ring = ring_layout(&Vec::from_iter(members.iter().map(|it| &it.info)), partitions);
+    let mut layout = improve(draft(ring).blank()).into_placements();
+    loop {
+        let better = improve(draft(layout.clone())).into_placements();
+        if better == layout {
+            return draft(layout);
+        }
+        layout = better;
+    }
+}
+
+fn improve(mut draft: Draft) -> Draft {
     even_out_homes(&mut draft);
     for partition in 0..draft.partition_count() {
         draft.replace_leavers(partition, None);
@@ -15,13 +46,7 @@ pub(super) fn even_out(mut draft: Draft) -> Vec<Placement> {
     }
     even_out_replicas(&mut draft);
     pass_homes_along(&mut draft);
-
-    let staying: Vec<&NodeInfo> = draft.receivers().map(|slot| &draft.nodes[slot].info).collect();
-    let peers: usize = draft.nodes.iter().map(DraftNode::peers).sum();
-    if peers > MAX_PEERS * staying.len() {
-        return ring_layout(&staying, draft.partition_count());
-    }
-    draft.into_placements()
+    draft
 }
 
 fn even_out_homes(draft: &mut Draft) {
@@ -41,6 +66,7 @@ fn even_out_homes(draft: &mut Draft) {
         let receiver = (neighbour.into_iter())
             .chain(draft.team(partition).iter().copied())
             .chain(draft.receivers())
+            .filter(|slot| !draft.nodes[*slot].is_full || draft.team(partition).contains(slot))
             .filter(|&slot| draft.nodes[slot].homes < quotas[slot])
             .filter_map(|slot| Some((slot, place_for(draft, partition, slot)?)))
             .find(|&(slot, place)| draft.keeps_peers_few(partition, place, slot));

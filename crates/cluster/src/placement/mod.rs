@@ -9,6 +9,7 @@ use braidstream_replication::{NodeId, PartitionId};
 use serde::{Deserialize, Serialize};
 
 use draft::Draft;
+pub(crate) use even_out::first_layout;
 pub(crate) use ring::ring_layout;
 
 use crate::partition::same_nodes;
@@ -67,7 +68,7 @@ pub fn plan_rebalance(map: &Map, request: &Rebalance) -> Result<Plan, PlanError>
         }
         (0, Rebalance::Shuffle(count)) => {
             check_all_are_up(map, |_| false)?;
-            let mut draft = Draft::new(map, map.members(), Member::is_staying);
+            let mut draft = Draft::new(destinations(map), map.members(), Member::is_staying);
             shuffle::shuffle(&mut draft, *count)?;
             Ok(plan_for(map, draft.into_placements()))
         }
@@ -89,7 +90,7 @@ fn plan_even_out(map: &Map, add: &[NodeInfo], remove: &[NodeId]) -> Result<Plan,
     if left < copies {
         return Err(PlanError::TooFewNodes { left, copies });
     }
-    let placements = even_out::even_out(Draft::new(map, members.values(), stays));
+    let placements = even_out::even_out(Draft::new(destinations(map), members.values(), stays));
     Ok(Plan { added, removed: remove.to_vec(), evens_out: true, ..plan_for(map, placements) })
 }
 
@@ -100,14 +101,37 @@ fn check_all_are_up(map: &Map, is_exempt: impl Fn(NodeId) -> bool) -> Result<(),
         .map_or(Ok(()), |member| Err(PlanError::NotUp(member.info.id)))
 }
 
+/// Gives a node that was lost its share back. Nobody asked for that, so it waits for no room.
+pub(crate) fn plan_share(map: &Map, is_full: impl Fn(NodeId) -> bool) -> Option<Plan> {
+    if map.move_counts().remaining() > 0 {
+        return None;
+    }
+    let mut draft = Draft::new(destinations(map), map.members(), Member::is_staying);
+    draft.nodes.iter_mut().for_each(|node| node.is_full = is_full(node.info.id));
+    Some(Plan { evens_out: true, ..plan_for(map, even_out::even_out(draft)) })
+}
+
+fn destinations(map: &Map) -> impl Iterator<Item = Placement> {
+    map.partitions().map(|(_, partition)| partition.destination())
+}
+
 /// The moves that rebuild the copies of lost or leaving nodes, and any that are missing.
+///
+/// When a lost node has returned, the moves that would still take copies off it are withdrawn. They
+/// may be waiting for room that no other node has, and its share is planned only after them.
 pub(crate) fn plan_repair(map: &Map) -> Option<Plan> {
     let wanted = COPIES.min(map.members().count());
     let is_short = map.partitions().any(|(_, entry)| entry.assignment.copies.len() < wanted);
-    if !is_short && map.members().all(Member::is_staying) {
+    if !is_short && !map.is_share_owed() && map.members().all(Member::is_staying) {
         return None;
     }
-    let mut draft = Draft::new(map, map.members(), Member::is_staying);
+    let layout = map.partitions().map(|(_, partition)| {
+        let (from, to) = (partition.placement(), partition.destination());
+        let stays = |node| map.member(node).is_some_and(Member::is_staying);
+        let is_needless = from.copies.iter().any(|&node| stays(node) && !to.copies.contains(&node));
+        if map.is_share_owed() && is_needless && !partition.is_joint() { from } else { to }
+    });
+    let mut draft = Draft::new(layout, map.members(), Member::is_staying);
     draft.avoid(|node| map.member(node).is_none_or(|member| member.state != MemberState::Up));
     for (id, partition) in map.partitions().filter(|(_, partition)| !partition.is_joint()) {
         draft.replace_leavers(id.into(), partition.last_active);

@@ -1,4 +1,6 @@
-//! The layout of a new cluster.
+//! The layout from which a new cluster's is made.
+//!
+//! Stored Raft logs are replayed through this, in `Command::Bootstrap`, so it must never change.
 
 use std::collections::BTreeMap;
 

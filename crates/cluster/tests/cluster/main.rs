@@ -7,5 +7,6 @@ mod map;
 mod model;
 mod moves;
 mod placement;
+mod racks;
 mod random;
 mod slow_nodes;

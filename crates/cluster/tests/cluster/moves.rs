@@ -215,6 +215,29 @@ fn a_long_dead_node_is_rebuilt_elsewhere_and_gets_a_share_when_it_returns() {
 }
 
 #[test]
+fn a_lost_node_that_returns_keeps_the_copies_for_which_no_other_had_room() {
+    for (rebuilt_for, other_is_down) in [(0, false), (15, false), (0, true)] {
+        let mut world = World::running(5, 200);
+        world.settings.rebuild_delay = 3000;
+        world.change_leader();
+        world.kill(1);
+        world.run_until(4000, |world| world.state(1) == MemberState::Lost);
+        world.run(rebuilt_for);
+        world.full.extend([0, 2, 3, 4]);
+        world.run(1000);
+        assert!(world.map.move_counts().queued > 0);
+        world.start(1);
+        if other_is_down {
+            world.run(200);
+            world.kill(4);
+        }
+        world.run(2800);
+        assert_eq!(world.map.move_counts().remaining(), 0);
+        assert!(world.actives_on(1) >= 40, "{} actives", world.actives_on(1));
+    }
+}
+
+#[test]
 fn a_long_dead_node_keeps_its_copies_when_no_other_can_take_them() {
     let mut world = World::running(3, 6);
     world.settings.rebuild_delay = 500;

@@ -7,7 +7,7 @@ use braidstream_cluster::{
     Command, CommandError, Map, NodeInfo, PartitionStep, Placement, Plan, PlanError, Rebalance,
     Step, plan_rebalance,
 };
-use braidstream_replication::{Appointment, NodeId};
+use braidstream_replication::{Appointment, NodeId, NodeList};
 
 use crate::model::{World, info, new_map};
 
@@ -15,7 +15,7 @@ fn racked(id: NodeId) -> NodeInfo {
     NodeInfo { rack: Some(format!("rack{}", id % 3)), ..info(id) }
 }
 
-fn cluster(members: Vec<NodeInfo>, partitions: u32) -> Map {
+pub fn cluster(members: Vec<NodeInfo>, partitions: u32) -> Map {
     let mut map = new_map(members, partitions);
     start_all(&mut map);
     map
@@ -28,16 +28,25 @@ fn start_all(map: &mut Map) {
 }
 
 /// Takes the steps that a coordinator would, with no nodes to wait for.
-fn carry_out(map: &mut Map, request: Rebalance) -> Plan {
+pub fn carry_out(map: &mut Map, request: Rebalance) -> Plan {
     let plan = plan_rebalance(map, &request).unwrap();
+    take_steps(map, &plan);
+    plan
+}
+
+pub fn take_steps(map: &mut Map, plan: &Plan) {
     map.apply(&Command::Rebalance(plan.clone())).unwrap();
     start_all(map);
     for (id, to) in &plan.moves {
+        let excluded: NodeList = (map.assignment(*id).unwrap().copies.iter().copied())
+            .filter(|&node| !map.is_alive(node))
+            .collect();
+        let first_active = map.assignment(*id).unwrap().copies.iter().find(|&&it| map.is_alive(it));
         let publish = |node| {
             let active = Appointment { node, incarnation: map.member(node).unwrap().incarnation };
-            Step::Publish { active, excluded: Default::default() }
+            Step::Publish { active, excluded: excluded.clone() }
         };
-        let (first, second) = (publish(map.partition(*id).unwrap().home), publish(to.home));
+        let (first, second) = (publish(*first_active.unwrap()), publish(to.home));
         for step in
             [first, Step::StartMove, Step::EnterJoint, second, Step::EndJoint, Step::FinishMove]
         {
@@ -49,7 +58,6 @@ fn carry_out(map: &mut Map, request: Rebalance) -> Plan {
     for &node in &plan.removed {
         map.apply(&Command::Forget { node }).unwrap();
     }
-    plan
 }
 
 fn adding(nodes: Range<NodeId>, info: fn(NodeId) -> NodeInfo) -> Rebalance {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use braidstream_cluster::{Map, MoveCounts, Partition, Waiting, name_nodes};
+use braidstream_cluster::{Map, MoveCounts, Partition, RackRisk, Waiting, name_nodes, rack_risks};
 use braidstream_replication::NodeId;
 use serde::Serialize;
 
@@ -21,6 +21,8 @@ pub struct ClusterStatus {
     pub problems: Vec<String>,
     /// The nodes that are slow, overloaded, full, skewed or lagging. `problems` has the same in words.
     pub conditions: Vec<Condition>,
+    /// The racks whose loss would stop writes. `problems` has the same in words.
+    pub rack_risks: Vec<RackRisk>,
     pub max_lag_ms: u64,
     pub partitions: usize,
     pub without_active: usize,
@@ -75,6 +77,7 @@ impl ClusterStatus {
         status.judge_conditions();
         status.judge_partitions();
         status.sum_up_nodes();
+        status.judge_racks();
         status.find_hottest();
         status
     }
@@ -156,6 +159,14 @@ impl ClusterStatus {
         }
         self.healthy &= problems.is_empty();
         self.problems.extend(problems);
+    }
+
+    /// A cluster in two racks is as well as it can be, so only a risk that will pass is unhealthy.
+    fn judge_racks(&mut self) {
+        let leader = self.raft_leader.and_then(|id| self.node(id));
+        self.rack_risks = rack_risks(&self.map, leader.map_or(&[], |it| &it.raft_voters));
+        self.healthy &= !self.rack_risks.iter().any(RackRisk::is_passing);
+        self.problems.extend(self.rack_risks.iter().map(ToString::to_string));
     }
 
     fn sum_up_nodes(&mut self) {

@@ -80,7 +80,9 @@ async fn act(node: &Arc<Node>, raft: &Raft, ballot: Ballot) -> Result<Infallible
 async fn bootstrap(node: &Node, raft: &Raft) -> Result<(), Error> {
     while !node.feed.latest().map.is_bootstrapped() {
         let members = node.config.members.iter().map(node_info).collect();
-        let command = Command::Bootstrap { members, partitions: node.config.partitions };
+        let partitions = node.config.partitions;
+        let command = tokio::task::spawn_blocking(move || Command::found(members, partitions));
+        let command = command.await.map_err(Error::raft)?;
         match raft.client_write(command.into()).await {
             Ok(response) if !node.feed.latest().map.is_bootstrapped() => {
                 response.data.map_err(Error::Refused)?;

@@ -1,4 +1,4 @@
-//! Keeps the Raft group's voters on live nodes.
+//! Keeps the Raft group's voters on live nodes, and spread over the racks.
 //!
 //! A restarted voter must hear from one member of every majority (F5), so a dead voter makes the
 //! next restart harder: with three voters, impossible. It is therefore demoted within
@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
-use crate::{Map, voters};
+use crate::Map;
+use crate::voters::voters_without;
 use braidstream_replication::NodeId;
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ClientWriteError, RaftError};
@@ -41,37 +42,46 @@ pub async fn maintain(node: &Node, raft: &Raft) -> Infallible {
             dead_since.entry(*voter).or_insert_with(Instant::now).elapsed() < DEMOTE_AFTER
         };
         let kept = current.iter().copied().filter(is_kept).collect();
-        let wanted = choose(&map, &current, &kept);
-        if let Err(cause) = reconfigure(raft, &map, &membership, wanted).await {
+        let choose = |unfit: &BTreeSet<NodeId>| choose(&map, &current, &kept, unfit);
+        if let Err(cause) = reconfigure(raft, &map, &membership, choose).await {
             tracing::debug!(%cause, "could not change the Raft voters");
         }
     }
 }
 
-fn choose(map: &Map, current: &BTreeSet<NodeId>, kept: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
-    let wanted = voters(map, kept);
+fn choose(
+    map: &Map,
+    current: &BTreeSet<NodeId>,
+    kept: &BTreeSet<NodeId>,
+    unfit: &BTreeSet<NodeId>,
+) -> BTreeSet<NodeId> {
+    let wanted = voters_without(map, kept, unfit);
     // Deaths never leave the map on a single disk.
-    if kept.is_empty() || wanted.len() < 2 { voters(map, current) } else { wanted }
+    if kept.is_empty() || wanted.len() < 2 { voters_without(map, current, unfit) } else { wanted }
 }
 
 async fn reconfigure(
     raft: &Raft,
     map: &Map,
     membership: &StoredMembership,
-    wanted: BTreeSet<NodeId>,
+    choose: impl Fn(&BTreeSet<NodeId>) -> BTreeSet<NodeId>,
 ) -> Result<(), RaftError<Types, ClientWriteError<Types>>> {
     let is_joint = membership.get_joint_config().len() > 1;
-    let mut ready = wanted.clone();
+    let wanted = choose(&BTreeSet::new());
+    // No voter gives up its place for a node that does not have the log.
+    let mut unfit: BTreeSet<NodeId> = map.members().map(|member| member.info.id).collect();
+    unfit.retain(|&id| !membership.voter_ids().any(|voter| voter == id));
     for member in map.members().filter(|member| wanted.contains(&member.info.id)) {
         let (id, address) = (member.info.id, BasicNode::new(&member.info.control_address));
-        if !membership.voter_ids().any(|voter| voter == id) {
-            if !catch_up(raft, membership, id, address).await? {
-                ready.remove(&id);
+        if unfit.contains(&id) {
+            if catch_up(raft, membership, id, address).await? {
+                unfit.remove(&id);
             }
         } else if membership.get_node(&id) != Some(&address) && !is_joint {
             raft.change_membership(ChangeMembers::SetNodes([(id, address)].into()), true).await?;
         }
     }
+    let ready = choose(&unfit);
     let learners = membership.membership().non_write_voter_ids();
     let unwanted: BTreeSet<_> = learners.filter(|id| !wanted.contains(id)).collect();
     let is_different = is_joint || !membership.voter_ids().eq(ready.iter().copied());

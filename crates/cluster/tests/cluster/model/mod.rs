@@ -39,6 +39,8 @@ pub struct World {
     /// What a node adds to the round trip of each of its links.
     pub late_ms: BTreeMap<NodeId, Millis>,
     pub lag_ms: Millis,
+    /// Nodes that have no room for another copy.
+    pub full: BTreeSet<NodeId>,
     /// The chance that any one message is late, lost or repeated.
     pub trouble: f64,
     /// The chance that an active takes a write in a tick.
@@ -63,7 +65,7 @@ pub fn info(id: NodeId) -> NodeInfo {
 
 pub fn new_map(members: Vec<NodeInfo>, partitions: u32) -> Map {
     let mut map = Map::default();
-    map.apply(&Command::Bootstrap { members, partitions }).unwrap();
+    map.apply(&Command::found(members, partitions)).unwrap();
     map
 }
 
@@ -84,6 +86,7 @@ impl World {
             delays: BTreeMap::new(),
             late_ms: BTreeMap::new(),
             lag_ms: 0,
+            full: BTreeSet::new(),
             trouble: 0.0,
             write_rate: 0.1,
             applied: Vec::new(),

@@ -1,6 +1,6 @@
 //! One tick of the model.
 
-use braidstream_cluster::{Command, Delays, Reporter, Vitals};
+use braidstream_cluster::{Command, Delays, Reporter, Space, Vitals};
 use braidstream_replication::{Assignment, NodeId, PartitionId, Report};
 use rand::RngExt;
 
@@ -88,12 +88,14 @@ impl World {
         let Some(process) = &mut self.nodes[node as usize].process else { return };
         let Some(reporter) = &mut process.reporter else { return };
         let (stopping, lag_ms) = (process.stopping, self.lag_ms);
+        let room = if self.full.contains(&node) { 0 } else { 1 << 30 };
         reporter.set_vitals(Vitals {
             loaded,
             stopping,
             links_up,
             lag_ms,
             delays,
+            space: Space { room, largest_other: 1, ..Space::default() },
             ..<_>::default()
         });
         if reporter.has_news() || process.next_heartbeat <= self.now {

@@ -1,0 +1,50 @@
+//! Which nodes vote in the Raft group.
+
+use std::collections::BTreeSet;
+
+use braidstream_replication::NodeId;
+
+use crate::{Map, Member, MemberState};
+
+pub const MAX_VOTERS: usize = 5;
+
+/// The nodes that should be Raft voters, given those that are (none, for a new cluster).
+///
+/// They are spread over the racks, and are fewer than five if only that keeps each rack in the
+/// minority. A lost voter stays one until a live node can replace it.
+pub fn voters(map: &Map, current: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+    voters_without(map, current, &BTreeSet::new())
+}
+
+/// The same, if the `unfit` nodes cannot be voters.
+pub(crate) fn voters_without(
+    map: &Map,
+    current: &BTreeSet<NodeId>,
+    unfit: &BTreeSet<NodeId>,
+) -> BTreeSet<NodeId> {
+    let is_voter = |member: &Member| current.contains(&member.info.id);
+    let mut candidates: Vec<&Member> = (map.members())
+        .filter(|it| !it.removing && !unfit.contains(&it.info.id))
+        .filter(|it| current.is_empty() || is_voter(it) || it.state == MemberState::Up)
+        .collect();
+    // While a voter is dead, dropping a live one could leave no majority.
+    let may_spread = candidates.iter().all(|it| !is_voter(it) || it.state.is_alive());
+    let mut chosen: Vec<&Member> = Vec::new();
+    while chosen.len() < MAX_VOTERS {
+        let next = candidates.iter().enumerate().min_by_key(|(_, it)| {
+            let is_lost = it.state == MemberState::Lost;
+            (is_lost, !may_spread && !is_voter(it), in_rack_of(it, &chosen), !is_voter(it))
+        });
+        let Some((index, _)) = next else { break };
+        chosen.push(candidates.remove(index));
+    }
+    let outlasts_any_rack =
+        |group: &[&Member]| group.iter().all(|it| in_rack_of(it, group) * 2 < group.len());
+    let safe_size = (3..=chosen.len()).rfind(|&size| outlasts_any_rack(&chosen[..size]));
+    chosen.truncate(safe_size.filter(|_| may_spread).unwrap_or(MAX_VOTERS));
+    chosen.iter().map(|member| member.info.id).collect()
+}
+
+fn in_rack_of(member: &Member, group: &[&Member]) -> usize {
+    group.iter().filter(|other| other.info.shares_rack_with(&member.info)).count()
+}
