@@ -135,7 +135,7 @@ fn a_wildcard_stands_for_none_of_the_clusters_names() {
 }
 
 #[test]
-fn a_removed_nodes_key_stops_working_until_the_node_is_added_again() {
+fn a_removed_nodes_key_stops_working_for_good() {
     let mut site = Site::running(4);
     let (key, _tail) = (holding(&site, "node3"), site.tail("node3"));
     site.set("before");
@@ -157,9 +157,8 @@ fn a_removed_nodes_key_stops_working_until_the_node_is_added_again() {
     site.cluster.start(3).unwrap();
     within(PATIENCE, "it says why it waits", || site.cluster.log_tail(3).contains("was removed"));
     let line = format!("rebalance --add {}", site.cluster.client_address(3));
-    site.admin("admin-password", &line).unwrap();
-    site.settle();
-    assert!(opens_link(&site, &key, OBSERVER));
+    assert_refused(site.admin("admin-password", &line), "node 3 was removed");
+    assert!(!opens_link(&site, &key, OBSERVER));
 }
 
 #[test]

@@ -11,7 +11,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 pub struct Additions {
     /// A lost node has returned, and has not been given its share yet.
     pub share_owed: bool,
-    /// Their keys are refused, unless an operator adds them again.
+    /// Their keys are refused. Only a cluster without keys can add them again.
     pub removed: Arc<BTreeSet<NodeId>>,
     /// Unix time minus cluster time, in milliseconds.
     pub clock_lag: u64,

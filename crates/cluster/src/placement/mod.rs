@@ -51,6 +51,10 @@ pub enum PlanError {
     TooFewNodes { left: usize, copies: usize },
     #[error("{asked} partitions cannot move to nodes that hold no copy of them; {possible} can")]
     CannotShuffle { asked: usize, possible: usize },
+    #[error(
+        "node {0} was removed, and its id and key are refused for good; `init --add` writes a new node"
+    )]
+    Removed(NodeId),
 }
 
 /// Works out the moves for an operator's request. Nothing changes until the plan is proposed.

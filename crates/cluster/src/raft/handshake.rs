@@ -58,7 +58,7 @@ pub enum Denial {
     Unreachable(String),
     #[error("a newer process has registered as the same node")]
     Superseded,
-    #[error("it was removed from the cluster; `braidstream rebalance --add` takes it back")]
+    #[error("it was removed from the cluster; `braidstream init --add` writes a new node")]
     Removed { map_version: u64 },
 }
 

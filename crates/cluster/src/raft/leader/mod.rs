@@ -9,7 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::raft::node_info;
-use crate::{Command, CommandError, Coordinator, NodeInfo, plan_rebalance};
+use crate::{
+    Command, CommandError, Coordinator, Map, NodeInfo, PlanError, Rebalance, plan_rebalance,
+};
 use braidstream_replication::{Millis, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -100,6 +102,13 @@ fn evicts_voter(node: &Node, command: &Command) -> bool {
     node.feed.latest().membership.voter_ids().any(|voter| voter == *leaver)
 }
 
+/// A certificate names its node's id, so to take a removed id back would revive that node's key.
+fn check_keys_are_valid(node: &Node, map: &Map, request: &Rebalance) -> Result<(), PlanError> {
+    let Rebalance::EvenOut { add, .. } = request else { return Ok(()) };
+    let revoked = add.iter().find(|new| node.config.tls.is_some() && map.was_removed(new.id));
+    revoked.map_or(Ok(()), |new| Err(PlanError::Removed(new.id)))
+}
+
 impl Leader {
     /// Rule N2: a node takes a new address only once its process at the old one has gone silent.
     /// The map's word is not enough, since it declares nobody dead while nobody is heard.
@@ -171,6 +180,7 @@ impl Leader {
             Question::Health => (None, Answer::Health(self.coordinator.lock().health())),
             Question::Rebalance { request, dry_run } => {
                 let map = node.feed.latest().map;
+                check_keys_are_valid(node, &map, &request)?;
                 let plan = tokio::task::spawn_blocking(move || plan_rebalance(&map, &request));
                 let plan = plan.await.map_err(|_| RequestError::NoAnswer)??;
                 ((!dry_run).then(|| Command::Rebalance(plan.clone())), Answer::Plan(plan))
