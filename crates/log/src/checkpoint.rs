@@ -1,6 +1,6 @@
 //! Checkpoint rounds: when one starts, how it writes its layers, and what it reclaims.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,10 +10,10 @@ use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 
 use crate::image_file::ImageWriter;
-use crate::load::{Carried, Carry};
+use crate::load::{Carried, Carry, Scope};
 use crate::manifest::{Layer, Manifest, Mark, Slot};
 use crate::plan::plan_round;
-use crate::store::{Shared, Supplied};
+use crate::store::{Request, Shared, Supplied};
 use crate::{Disk, Error, FileName, Options, Wanted};
 
 /// A round starts when the log has reached the floor, or the data's size divided by this...
@@ -43,6 +43,8 @@ struct Rounds {
     is_wasteful: bool,
     /// The log's head when the round first had only busy copies left to wait for.
     stalled_at: Option<u64>,
+    /// Partitions whose last image no delta can follow.
+    owe_whole: BTreeSet<PartitionId>,
     /// How many images this round has yet to write, or `None` between rounds.
     outstanding: Option<usize>,
     writer: ImageWriter,
@@ -55,7 +57,8 @@ struct Rounds {
 
 enum Origin {
     Image(Supplied),
-    Log(Wanted, Box<Carry>),
+    /// With the layers that stay below the new one.
+    Log(Request, Vec<Layer>, Box<Carry>),
 }
 
 impl Checkpointer {
@@ -79,6 +82,7 @@ impl Checkpointer {
             peak_data_bytes: 0,
             is_wasteful: false,
             stalled_at: None,
+            owe_whole: BTreeSet::new(),
             outstanding: None,
             writer: ImageWriter::new(options, next_file),
             write_bytes: options.transfer_bytes,
@@ -115,25 +119,59 @@ impl Rounds {
         self.encode_frame(shared)
     }
 
+    /// Reading the log back is dear, and most copies are busy only for a moment. So one is waited
+    /// for until the log has grown by a quarter of a round.
     fn next_origin(&mut self, shared: &Shared) -> io::Result<Option<Origin>> {
         let mut state = shared.state.lock();
-        let is_ready = |it: &mut Supplied| it.image.as_mut().is_none_or(|it| it.is_ready());
-        if let Some(supplied) = state.supplied.pop_front_if(is_ready) {
-            return Ok(Some(Origin::Image(supplied)));
+        let (head, synced, patience) = (state.head.segment, state.synced, self.segment_limit / 4);
+        let is_ready = |it: &mut Supplied| {
+            it.image.as_mut().is_none_or(|image| image.is_ready())
+                && (it.is_start.is_none() || it.position <= synced)
+        };
+        if let Some(index) = state.supplied.iter_mut().position(is_ready) {
+            return Ok(state.supplied.remove(index).map(Origin::Image));
+        }
+        // The head may have been about to move when the image came.
+        if let Some(hung) = state.supplied.pop_front_if(|it| head - it.segment > patience.max(1)) {
+            drop(state);
+            self.owe_whole.insert(hung.request.wanted.partition);
+            return self.carry_to_cut(hung.request).map(Some);
         }
         if !state.wanted.is_empty() || state.postponed.is_empty() {
             return Ok(None);
         }
-        // Most snapshots arrive in a moment, and reading the log back is dear.
-        let head = state.head.segment;
-        let is_overdue = head - *self.stalled_at.get_or_insert(head) > self.segment_limit / 4;
-        let carried = is_overdue.then(|| state.postponed.remove(0));
+        let is_overdue = head - *self.stalled_at.get_or_insert(head) > patience;
+        let carried =
+            state.postponed.iter().position(|it| it.is_overdue || (is_overdue && !it.merges));
+        let carried = carried.map(|index| state.postponed.remove(index));
         let postponed = std::mem::take(&mut state.postponed);
-        state.wanted.extend(postponed);
+        state.wanted.extend(postponed.into_iter().map(|it| Request { is_overdue, ..it }));
         drop(state);
-        let (Some(wanted), Some(cut)) = (carried, self.manifest.round_cut) else { return Ok(None) };
-        let carry = Carry::new(&*self.disk, &self.options, &self.manifest, wanted.partition, cut)?;
-        Ok(Some(Origin::Log(wanted, Box::new(carry))))
+        carried.map(|request| self.carry_to_cut(request)).transpose()
+    }
+
+    fn carry_to_cut(&self, request: Request) -> io::Result<Origin> {
+        let (scope, below) = match request.merges {
+            true => (Scope::All, Vec::new()),
+            false => (Scope::Log, self.slot(request).layers.clone()),
+        };
+        self.carry(request, scope, below, self.manifest.round_cut.expect("a round is running"))
+    }
+
+    fn carry(
+        &self,
+        request: Request,
+        scope: Scope,
+        below: Vec<Layer>,
+        end: Mark,
+    ) -> io::Result<Origin> {
+        let what = (request.wanted.partition, scope);
+        let carry = Carry::new(&*self.disk, &self.options, &self.manifest, what, end)?;
+        Ok(Origin::Log(request, below, Box::new(carry)))
+    }
+
+    fn slot(&self, request: Request) -> &Slot {
+        &self.manifest.slots[usize::from(request.wanted.partition)]
     }
 
     fn draw_segment_limit(&mut self) {
@@ -168,7 +206,11 @@ impl Rounds {
         (self.manifest.round_cut, self.outstanding) = (Some(cut), Some(wanted.len()));
         (self.peak_data_bytes, self.stalled_at) = (shared.data_bytes.load(Relaxed), None);
         let mut state = shared.state.lock();
-        state.wanted = wanted.into();
+        let request = |Wanted { partition, is_whole: merges }| {
+            let is_whole = merges || self.owe_whole.contains(&partition);
+            Request { wanted: Wanted { partition, is_whole }, merges, is_overdue: false }
+        };
+        state.wanted = wanted.into_iter().map(request).collect();
         state.stats.checkpoint_running = true;
         true
     }
@@ -176,40 +218,73 @@ impl Rounds {
     /// Returns whether there was a layer to work on.
     fn encode_frame(&mut self, shared: &Shared) -> io::Result<bool> {
         let Some((layer, origin)) = &mut self.current else { return Ok(false) };
-        let (partition, mut slot) = match origin {
-            Origin::Image(Supplied { partition, image, position }) => {
-                let mut slot = Slot { position: *position, ..Slot::default() };
-                if let Some(image) = image {
-                    if self.writer.put_image_frame(layer, *partition, &mut **image)? {
-                        return Ok(true);
-                    }
-                    slot.whole_bytes = layer.raw_bytes;
-                    if image.is_delta() {
-                        let below = &self.manifest.slots[usize::from(*partition)];
-                        slot.layers.clone_from(&below.layers);
-                        slot.whole_bytes = image.whole_bytes().unwrap_or(below.whole_bytes);
-                    }
+        let carried = match origin {
+            Origin::Image(Supplied { request, image: Some(image), .. }) => {
+                if self.writer.put_image_frame(layer, request.wanted.partition, &mut **image)? {
+                    return Ok(true);
                 }
-                (*partition, slot)
+                None
             }
-            Origin::Log(wanted, carry) => match carry.step(&*self.disk, &self.manifest)? {
+            Origin::Image(_) => None,
+            Origin::Log(.., carry) => match carry.step(&*self.disk, &self.manifest)? {
                 Carried::Frame(payload) => {
                     return self.writer.put_frame(layer, &payload, false).map(|()| true);
                 }
                 Carried::Pending => return Ok(true),
-                Carried::Done(slot) => (wanted.partition, slot),
-                Carried::Failed => {
-                    shared.state.lock().wanted.push_back(*wanted);
-                    (self.current, self.stalled_at) = (None, None);
-                    return Ok(true);
-                }
+                Carried::Done(slot) => Some(slot),
+                Carried::Failed => None,
             },
         };
-        slot.layers.extend((layer.length > 0).then_some(*layer));
-        self.unpublished.push((partition, slot));
-        self.outstanding = self.outstanding.map(|count| count - 1);
-        self.current = None;
+        match (self.current.take().expect("there is a layer"), carried) {
+            ((layer, Origin::Image(supplied)), _) => self.finish_image(shared, layer, supplied)?,
+            ((layer, Origin::Log(request, layers, _)), Some(slot)) => {
+                // A merge counts as an image, so the next waits until the stack has doubled.
+                let whole_bytes = match request.merges {
+                    true => layers.iter().chain([&layer]).map(|it| it.raw_bytes).sum(),
+                    false => self.slot(request).whole_bytes,
+                };
+                self.finish(request, layer, Slot { layers, whole_bytes, ..slot });
+            }
+            ((_, Origin::Log(Request { wanted, .. }, ..)), None) => {
+                // If the damage is in a layer, the log alone can still be carried.
+                let wanted = Wanted { is_whole: true, ..wanted };
+                let request = Request { wanted, merges: false, is_overdue: false };
+                shared.state.lock().wanted.push_back(request);
+                self.stalled_at = None;
+            }
+        }
         Ok(true)
+    }
+
+    fn finish_image(
+        &mut self,
+        shared: &Shared,
+        layer: Layer,
+        supplied: Supplied,
+    ) -> io::Result<()> {
+        let Supplied { request, image, is_start, position, .. } = supplied;
+        if let Some(is_start) = is_start {
+            self.owe_whole.insert(request.wanted.partition);
+            let end = Mark { segment: shared.state.lock().head.segment + 1, position };
+            let origin = self.carry(request, Scope::Arriving(is_start), vec![layer], end)?;
+            self.current = Some((self.writer.end(), origin));
+            return Ok(());
+        }
+        self.owe_whole.remove(&request.wanted.partition);
+        let mut slot = Slot { position, whole_bytes: layer.raw_bytes, ..Slot::default() };
+        if let Some(delta) = image.filter(|image| image.is_delta()) {
+            let below = self.slot(request);
+            slot.layers.clone_from(&below.layers);
+            slot.whole_bytes = delta.whole_bytes().unwrap_or(below.whole_bytes);
+        }
+        self.finish(request, layer, slot);
+        Ok(())
+    }
+
+    fn finish(&mut self, request: Request, top: Layer, mut slot: Slot) {
+        slot.layers.extend((top.length > 0).then_some(top));
+        self.unpublished.push((request.wanted.partition, slot));
+        self.outstanding = self.outstanding.map(|count| count - 1);
     }
 
     fn write(&mut self, shared: &Shared) -> io::Result<()> {
@@ -261,6 +336,7 @@ impl Rounds {
         let mut state = shared.state.lock();
         state.free_segments.extend(freed);
         state.first_segment = cut.segment;
+        state.closed_segments = state.closed_segments.split_off(&cut.segment);
         state.stats.checkpoints_done += 1;
         state.stats.checkpoint_running = false;
         Ok(())

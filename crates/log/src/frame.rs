@@ -153,6 +153,7 @@ pub(crate) struct Scanner {
     /// The part of the file that the front of the window holds.
     held: Range<u64>,
     transfer_bytes: usize,
+    unpacked: Vec<u8>,
     /// Whether the last scan passed over blocks that the device could not read.
     pub hit_media_error: bool,
 }
@@ -160,7 +161,7 @@ pub(crate) struct Scanner {
 impl Scanner {
     pub fn new(options: &Options) -> Self {
         let (window, transfer_bytes) = (Blocks::new(options.block_bytes), options.transfer_bytes);
-        Self { window, held: 0..0, transfer_bytes, hit_media_error: false }
+        Self { window, held: 0..0, transfer_bytes, unpacked: Vec::new(), hit_media_error: false }
     }
 
     /// Visits every intact frame with this tag in part of a file, passing over anything else.
@@ -172,26 +173,50 @@ impl Scanner {
         tag: u64,
         mut visit: impl FnMut(Frame<'_>, u64),
     ) -> io::Result<()> {
-        let block_bytes = self.window.block_bytes;
         (self.held, self.hit_media_error) = (offset..offset, false);
-        let mut unpacked = Vec::new();
         while offset < end {
-            let mut step = block_bytes;
-            let header = Header::decode(self.view(file, offset, HEADER_BYTES, end)?);
-            if let Some(header) = header.filter(|header| header.tag == tag) {
-                let length = header.length as usize;
-                let bytes = self.view(file, offset, HEADER_BYTES + length, end)?;
-                if let Some(payload) = bytes.get(HEADER_BYTES..HEADER_BYTES + length)
-                    && crc32c(payload) == header.checksum
-                    && let Some(payload) = unpack(payload, header.is_compressed, &mut unpacked)
-                {
-                    step = frame_bytes(length, block_bytes);
-                    visit(Frame { position: header.position, payload }, step as u64);
-                }
-            }
-            offset += step as u64;
+            offset += self.visit_at(file, offset..end, tag, &mut visit)?;
         }
         Ok(())
+    }
+
+    /// The same, for the frame at the start of that part.
+    pub fn scan_one(
+        &mut self,
+        file: &dyn File,
+        part: Range<u64>,
+        tag: u64,
+        visit: impl FnMut(Frame<'_>, u64),
+    ) -> io::Result<()> {
+        self.held = part.start..part.start;
+        self.visit_at(file, part, tag, visit).map(drop)
+    }
+
+    /// Returns how far on the next frame can start.
+    fn visit_at(
+        &mut self,
+        file: &dyn File,
+        Range { start: offset, end }: Range<u64>,
+        tag: u64,
+        mut visit: impl FnMut(Frame<'_>, u64),
+    ) -> io::Result<u64> {
+        let block_bytes = self.window.block_bytes;
+        let header = Header::decode(self.view(file, offset, HEADER_BYTES, end)?);
+        let Some(header) = header.filter(|header| header.tag == tag) else {
+            return Ok(block_bytes as u64);
+        };
+        let (length, mut unpacked) = (header.length as usize, std::mem::take(&mut self.unpacked));
+        let mut step = block_bytes;
+        let bytes = self.view(file, offset, HEADER_BYTES + length, end)?;
+        if let Some(payload) = bytes.get(HEADER_BYTES..HEADER_BYTES + length)
+            && crc32c(payload) == header.checksum
+            && let Some(payload) = unpack(payload, header.is_compressed, &mut unpacked)
+        {
+            step = frame_bytes(length, block_bytes);
+            visit(Frame { position: header.position, payload }, step as u64);
+        }
+        self.unpacked = unpacked;
+        Ok(step as u64)
     }
 
     /// The file from `offset` on: at least `length` bytes, unless that would pass `end`.

@@ -153,16 +153,19 @@ pub(crate) fn read_layer<R: Replay>(
     let mut copy = Some(copy);
     let (mut expected, end) = (layer.offset, layer.offset + layer.length);
     scanner.scan(file, expected..end, layer.file, |Frame { position, payload }, length| {
-        copy.take_if(|copy| {
-            // Carried entries have an empty frame where the log had lost some.
-            if payload.is_empty() {
-                copy.mark_damaged();
-            }
-            let mut replay = |(owner, entry)| owner == partition && copy.replay(entry).is_ok();
-            position != expected || !entries(payload).all(|entry| entry.is_ok_and(&mut replay))
-        });
+        copy.take_if(|copy| position != expected || !replay_frame(copy, partition, payload));
         expected += length;
         advance(length);
     })?;
     Ok(copy.filter(|_| expected == end))
+}
+
+/// Returns whether the copy took all of a layer's frame.
+pub(crate) fn replay_frame(copy: &mut impl Replay, partition: PartitionId, payload: &[u8]) -> bool {
+    // Carried entries have an empty frame where the log had lost some.
+    if payload.is_empty() {
+        copy.mark_damaged();
+    }
+    let mut replay = |(owner, entry)| owner == partition && copy.replay(entry).is_ok();
+    entries(payload).all(|entry| entry.is_ok_and(&mut replay))
 }

@@ -36,7 +36,7 @@ pub use inventory::{FileStamp, Watch};
 pub use load::{Cause, Damage, LoadProgress, Loaded, load, load_with};
 pub use log::Log;
 pub use options::Options;
-pub use store::{Monitor, Offer, Stats, Store, Wanted};
+pub use store::{IsStart, Monitor, Offer, Stats, Store, Wanted};
 pub use threads::{Event, Threads};
 
 /// How many bytes of batches were ever appended before some point in the log.

@@ -194,7 +194,8 @@ impl Writer {
         }
         shared.queued_bytes.fetch_sub(length, Relaxed);
         let mut state = shared.state.lock();
-        (state.synced, state.head, state.head_bytes) = (self.written, self.head, self.offset);
+        state.synced = self.written;
+        state.move_head(self.head, self.offset);
         state.stats.syncs += u64::from(length > 0);
         for Batch { bytes, .. } in &mut self.unsynced {
             if state.spare_buffers.len() < MAX_SPARE_BUFFERS

@@ -1,6 +1,6 @@
 //! The link thread's side of the store, and the state that it shares with the other two.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
@@ -23,10 +23,17 @@ pub struct Wanted {
     pub is_whole: bool,
 }
 
+/// Whether an entry starts a snapshot.
+pub type IsStart = fn(&[u8]) -> bool;
+
 /// The answer to [`Store::wanted_image`].
 pub enum Offer {
-    /// The copy as of the batches appended so far. It replaces any record of damage too.
+    /// The copy as of the batches appended so far. It replaces any record of damage too. If it
+    /// stays unready it is dropped, as if the copy were busy.
     Image(Box<dyn Image>),
+    /// The same, without a snapshot that is arriving. The store keeps the copy's entries from the
+    /// last start of one on. Only if [`Store::takes_image_beneath`], and only a whole image.
+    Beneath(Box<dyn Image>, IsStart),
     /// The partition loads as `Default` again.
     NoCopy,
     /// The store asks again later. If that goes on, it copies the partition's entries out of the log.
@@ -38,7 +45,7 @@ pub enum Offer {
 pub struct Stats {
     /// Appended and not yet synced.
     pub queued_bytes: u64,
-    /// The log that a restart would read, counting full segments at their nominal size.
+    /// The log that a restart would read.
     pub log_bytes: u64,
     pub log_written_bytes: u64,
     /// The checkpoint files in use, superseded images in them included.
@@ -58,10 +65,22 @@ pub(crate) struct Batch {
     pub token: u64,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) struct Request {
+    pub wanted: Wanted,
+    /// The new layer must replace the partition's others, even if it is not an image.
+    pub merges: bool,
+    /// It has been put off for long, and this is the last time of asking.
+    pub is_overdue: bool,
+}
+
 pub(crate) struct Supplied {
-    pub partition: PartitionId,
+    pub request: Request,
     pub image: Option<Box<dyn Image>>,
+    pub is_start: Option<IsStart>,
     pub position: Position,
+    /// The log's head at the time.
+    pub segment: u64,
 }
 
 /// No lock on this is held across disk I/O.
@@ -73,12 +92,14 @@ pub(crate) struct State {
     /// The segment being written, and how much of it is.
     pub head: Mark,
     pub head_bytes: u64,
+    /// How much is written of each earlier one that the manifest needs.
+    pub closed_segments: BTreeMap<u64, u64>,
     /// The first segment that the manifest needs.
     pub first_segment: u64,
     /// Segments before the first, kept for reuse.
     pub free_segments: Vec<u64>,
-    pub wanted: VecDeque<Wanted>,
-    pub postponed: Vec<Wanted>,
+    pub wanted: VecDeque<Request>,
+    pub postponed: Vec<Request>,
     pub supplied: VecDeque<Supplied>,
     pub stopping: bool,
     pub stats: Stats,
@@ -86,7 +107,14 @@ pub(crate) struct State {
 
 impl State {
     pub fn wanted_image(&self) -> Option<Wanted> {
-        self.wanted.front().copied().filter(|_| self.supplied.len() < MAX_QUEUED_IMAGES)
+        self.wanted.front().map(|it| it.wanted).filter(|_| self.supplied.len() < MAX_QUEUED_IMAGES)
+    }
+
+    pub fn move_head(&mut self, head: Mark, head_bytes: u64) {
+        if head != self.head {
+            self.closed_segments.insert(self.head.segment, self.head_bytes);
+        }
+        (self.head, self.head_bytes) = (head, head_bytes);
     }
 }
 
@@ -98,14 +126,13 @@ pub(crate) struct Shared {
     pub queued_bytes: AtomicUsize,
     /// For each partition, where the last written batch with an entry for it ends.
     pub last_entry: Vec<AtomicU64>,
-    pub segment_bytes: u64,
     pub data_bytes: AtomicU64,
     failed: AtomicBool,
 }
 
 impl Shared {
-    pub fn new(state: State, last_entry: Vec<AtomicU64>, segment_bytes: u64) -> Self {
-        Self { state: Mutex::new(state), last_entry, segment_bytes, ..Self::default() }
+    pub fn new(state: State, last_entry: Vec<AtomicU64>) -> Self {
+        Self { state: Mutex::new(state), last_entry, ..Self::default() }
     }
 
     /// Runs a step that uses the disk, unless one has ever failed. After a failed sync the kernel
@@ -124,10 +151,9 @@ impl Shared {
     }
 
     pub fn stats(&self, state: &State) -> Stats {
-        let full_segments = state.head.segment - state.first_segment;
         Stats {
             queued_bytes: self.queued_bytes.load(Relaxed) as u64,
-            log_bytes: full_segments * self.segment_bytes + state.head_bytes,
+            log_bytes: state.closed_segments.values().sum::<u64>() + state.head_bytes,
             data_bytes: self.data_bytes.load(Relaxed),
             ..state.stats
         }
@@ -168,18 +194,26 @@ impl Store {
         self.shared.state.lock().wanted_image()
     }
 
+    /// Whether [`Offer::Beneath`] is the answer, if the wanted copy is receiving a snapshot.
+    /// Otherwise a copy that always is would keep every snapshot on the disk.
+    pub fn takes_image_beneath(&self) -> bool {
+        self.shared.state.lock().wanted.front().is_some_and(|it| it.merges && it.is_overdue)
+    }
+
     /// Answers [`Store::wanted_image`]. Every entry that the image reflects must have been
     /// appended already: later batches are replayed on top of it.
     pub fn supply_image(&mut self, partition: PartitionId, offer: Offer) {
         let mut state = self.shared.state.lock();
-        let wanted = state.wanted.pop_front_if(|wanted| wanted.partition == partition);
-        let wanted = wanted.expect("an image that was not asked for");
-        let image = match offer {
-            Offer::Busy => return state.postponed.push(wanted),
-            Offer::NoCopy => None,
-            Offer::Image(image) => Some(image),
+        let request = state.wanted.pop_front_if(|it| it.wanted.partition == partition);
+        let request = request.expect("an image that was not asked for");
+        let (image, is_start) = match offer {
+            Offer::Busy => return state.postponed.push(request),
+            Offer::NoCopy => (None, None),
+            Offer::Image(image) => (Some(image), None),
+            Offer::Beneath(image, is_start) => (Some(image), Some(is_start)),
         };
-        state.supplied.push_back(Supplied { partition, image, position: self.appended });
+        let (position, segment) = (self.appended, state.head.segment);
+        state.supplied.push_back(Supplied { request, image, is_start, position, segment });
         drop(state);
         self.shared.checkpointer_has_work.notify_one();
     }

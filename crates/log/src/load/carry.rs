@@ -8,20 +8,36 @@ use braidstream_replication::journal::{Replay, put_entry};
 use braidstream_replication::{Malformed, PartitionId};
 
 use super::rebuild::Rebuild;
-use super::segments::Cursor;
+use super::segments::{Cursor, Stretch};
 use super::workers::Share;
-use crate::frame::Scanner;
-use crate::manifest::{Manifest, Mark, Slot};
-use crate::{Disk, FileName, Options};
+use crate::frame::{Frame, Scanner};
+use crate::image_file::replay_frame;
+use crate::manifest::{Layer, Manifest, Mark, Slot};
+use crate::{Disk, FileName, IsStart, Options};
+
+/// Which of the partition's entries the new layer holds.
+#[derive(Clone, Copy)]
+pub(crate) enum Scope {
+    /// Those in the log.
+    Log,
+    /// Those in its layers too.
+    All,
+    /// Of all, those from the last start of a snapshot on.
+    Arriving(IsStart),
+}
 
 pub(crate) struct Carry {
+    options: Options,
     partition: PartitionId,
+    scope: Scope,
+    /// The first segment and the first position that are left out.
+    end: Mark,
     share: Share<Recorder>,
     scanner: Scanner,
     cursor: Cursor,
-    /// The segments before the cut that are left to read, last first.
-    unread: Vec<u64>,
-    cut: Mark,
+    /// What is left to read, last first.
+    unread_layers: Vec<Layer>,
+    unread_segments: Vec<u64>,
 }
 
 /// What a step of a [`Carry`] gives.
@@ -29,9 +45,9 @@ pub(crate) enum Carried {
     /// The payload of the layer's next frame.
     Frame(Vec<u8>),
     Pending,
-    /// The partition's slot, but for the new layer.
+    /// Where the partition's replay of the log now starts. It has no layers.
     Done(Slot),
-    /// The log has been damaged since it was loaded. Only an image can replace it.
+    /// A file has been damaged since it was loaded. Only an image can replace it.
     Failed,
 }
 
@@ -41,10 +57,24 @@ struct Recorder {
     partition: PartitionId,
     frame_bytes: usize,
     frames: VecDeque<Vec<u8>>,
+    is_start: Option<IsStart>,
+    starts: usize,
+    /// It records nothing until it has met this many starts. `None` while it only counts them.
+    first_start: Option<usize>,
+}
+
+impl Recorder {
+    fn is_recording(&self) -> bool {
+        self.first_start.is_some_and(|first| self.starts >= first)
+    }
 }
 
 impl Replay for Recorder {
     fn replay(&mut self, entry: &[u8]) -> Result<(), Malformed> {
+        self.starts += usize::from(self.is_start.is_some_and(|is_start| is_start(entry)));
+        if !self.is_recording() {
+            return Ok(());
+        }
         if !self.frames.back().is_some_and(|frame| (1..self.frame_bytes).contains(&frame.len())) {
             self.frames.push_back(Vec::new());
         }
@@ -53,34 +83,43 @@ impl Replay for Recorder {
     }
 
     fn mark_damaged(&mut self) {
-        self.frames.push_back(Vec::new());
+        self.frames.extend(self.is_recording().then(Vec::new));
     }
 }
 
 impl Carry {
+    /// The log must be synced up to `end`.
     pub fn new(
         disk: &dyn Disk,
         options: &Options,
         manifest: &Manifest,
-        partition: PartitionId,
-        cut: Mark,
+        (partition, scope): (PartitionId, Scope),
+        end: Mark,
     ) -> io::Result<Self> {
-        let mut unread = disk.segments_in(manifest.log_start.segment..cut.segment)?;
-        unread.sort_by_key(|&segment| std::cmp::Reverse(segment));
+        let slot = &manifest.slots[usize::from(partition)];
+        let mut unread_segments = disk.segments_in(manifest.log_start.segment..end.segment)?;
+        unread_segments.sort_by_key(|&segment| std::cmp::Reverse(segment));
+        let (layers, is_start, first_start) = match scope {
+            Scope::Log => (&[][..], None, Some(0)),
+            Scope::All => (&slot.layers[..], None, Some(0)),
+            Scope::Arriving(is_start) => (&slot.layers[..], Some(is_start), None),
+        };
         let frame_bytes = options.transfer_bytes / 2;
-        let recorder = Recorder { partition, frame_bytes, frames: VecDeque::new() };
-        let rebuild = Rebuild::new(recorder, &manifest.slots[usize::from(partition)]);
+        let recorder = Recorder { partition, frame_bytes, is_start, first_start, ..<_>::default() };
         Ok(Self {
+            options: *options,
             partition,
-            share: Share::of_one(partition, rebuild, options),
+            scope,
+            end,
+            share: Share::of_one(partition, Rebuild::new(recorder, slot), options),
             scanner: Scanner::new(options),
             cursor: Cursor { reached: manifest.log_start },
-            unread,
-            cut,
+            unread_layers: layers.iter().rev().copied().collect(),
+            unread_segments,
         })
     }
 
-    /// Gives a frame, or reads a segment.
+    /// Gives a frame, or reads a frame of a layer, or a segment.
     pub fn step(&mut self, disk: &dyn Disk, manifest: &Manifest) -> io::Result<Carried> {
         let rebuild = &mut self.share.rebuilds[0];
         if rebuild.cause().is_some() {
@@ -89,21 +128,63 @@ impl Carry {
         if let Some(frame) = rebuild.copy.frames.pop_front() {
             return Ok(Carried::Frame(frame));
         }
-        if let Some(segment) = self.unread.pop() {
-            let (file, share) = (disk.open(FileName::Segment(segment))?, &mut self.share);
-            let run = manifest.runs.partition_point(|run| run.start.segment <= segment) - 1;
-            let place = (run, segment);
-            let scanner = &mut self.scanner;
-            self.cursor.read_segment(scanner, &*file, manifest, place, |it| share.take(it))?;
-            return Ok(Carried::Pending);
+        if let Some(layer) = self.unread_layers.pop() {
+            return self.read_frame(disk, layer);
         }
-        self.cursor.skip_to(self.cut.position, |stretch| self.share.take(stretch));
+        if let Some(segment) = self.unread_segments.pop() {
+            return self.read_segment(disk, manifest, segment).map(|()| Carried::Pending);
+        }
+        self.cursor.skip_to(self.end.position, |stretch| self.share.take(stretch));
         let rebuild = &mut self.share.rebuilds[0];
-        let (position, lost) = rebuild.stop_at(self.cut.position);
+        let (position, lost) = rebuild.stop_at(self.end.position);
         if rebuild.cause().is_some() || !rebuild.copy.frames.is_empty() {
             return Ok(Carried::Pending);
         }
-        let slot = manifest.slots[usize::from(self.partition)].clone();
-        Ok(Carried::Done(Slot { position, lost, ..slot }))
+        if rebuild.copy.first_start.is_some() {
+            return Ok(Carried::Done(Slot { position, lost, ..Slot::default() }));
+        }
+        // Only now is it known which start is the last.
+        let starts = rebuild.copy.starts;
+        *self = Self::new(disk, &self.options, manifest, (self.partition, self.scope), self.end)?;
+        self.share.rebuilds[0].copy.first_start = Some(starts);
+        Ok(if starts == 0 { Carried::Failed } else { Carried::Pending })
+    }
+
+    /// A layer may be larger than the memory that there is to spare.
+    fn read_frame(&mut self, disk: &dyn Disk, layer: Layer) -> io::Result<Carried> {
+        let (file, end) =
+            (disk.open(FileName::Checkpoint(layer.file))?, layer.offset + layer.length);
+        let (recorder, mut taken) = (&mut self.share.rebuilds[0].copy, None);
+        self.scanner.scan_one(&*file, layer.offset..end, layer.file, |frame, length| {
+            let is_good = frame.position == layer.offset
+                && replay_frame(recorder, self.partition, frame.payload);
+            taken = is_good.then_some(length);
+        })?;
+        let Some(taken) = taken else { return Ok(Carried::Failed) };
+        let rest = Layer { offset: layer.offset + taken, length: layer.length - taken, ..layer };
+        self.unread_layers.extend((rest.length > 0).then_some(rest));
+        Ok(Carried::Pending)
+    }
+
+    fn read_segment(
+        &mut self,
+        disk: &dyn Disk,
+        manifest: &Manifest,
+        segment: u64,
+    ) -> io::Result<()> {
+        let file = disk.open(FileName::Segment(segment))?;
+        let run = manifest.runs.partition_point(|run| run.start.segment <= segment) - 1;
+        let (share, end) = (&mut self.share, self.end.position);
+        let take = |stretch: Stretch| match stretch {
+            Stretch::Frame(Frame { position, payload }) if position < end => {
+                let payload = &payload[..payload.len().min((end - position) as usize)];
+                share.take(Stretch::Frame(Frame { position, payload }));
+            }
+            Stretch::Gap(ref gap, _) if gap.start < end => share.take(stretch),
+            _ => {}
+        };
+        self.cursor
+            .read_segment(&mut self.scanner, &*file, manifest, (run, segment), take)
+            .map(drop)
     }
 }

@@ -16,7 +16,8 @@ use braidstream_replication::journal::Replay;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
-pub(crate) use self::carry::{Carried, Carry};
+pub(crate) use self::carry::{Carried, Carry, Scope};
+use self::segments::Extent;
 use crate::log::add_segment;
 use crate::manifest::{Manifest, Mark, Run};
 use crate::store::{Shared, State};
@@ -132,7 +133,7 @@ pub fn load_with<R: Replay, D: Disk>(
 ) -> Result<Loaded<R>, Error> {
     let disk: Arc<dyn Disk> = Arc::new(disk);
     let source = Source::survey(&*disk, &options, progress)?;
-    let (rebuilt, end) = workers::rebuild_all(&source, threads, open)?;
+    let (rebuilt, Extent { end, used_bytes }) = workers::rebuild_all(&source, threads, open)?;
     progress.done.store(progress.bytes_total(), Relaxed);
     let Source { mut manifest, segments, checkpoints, .. } = source;
 
@@ -154,7 +155,7 @@ pub fn load_with<R: Replay, D: Disk>(
     let mut random = Xoshiro256PlusPlus::seed_from_u64(options.seed);
     let (run, state) = begin_run(&*disk, &mut manifest, &segments, end, random.random())?;
     manifest.publish(&*disk, &options)?;
-    let shared = Arc::new(Shared::new(state, last_entry, options.segment_bytes));
+    let shared = Arc::new(Shared::new(State { closed_segments: used_bytes, ..state }, last_entry));
     Ok(Loaded {
         copies,
         damage: damage

@@ -1,5 +1,6 @@
 //! Reads the log in order, and tells a torn tail from damage.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 
@@ -21,7 +22,7 @@ pub(super) struct Cursor {
 }
 
 impl Cursor {
-    /// Visits a segment of the run with this index. Returns whether it had any frame.
+    /// Visits a segment of the run with this index. Returns how much of it its frames take.
     pub fn read_segment(
         &mut self,
         scanner: &mut Scanner,
@@ -29,18 +30,19 @@ impl Cursor {
         manifest: &Manifest,
         (run, segment): (usize, u64),
         mut visit: impl FnMut(Stretch),
-    ) -> io::Result<bool> {
+    ) -> io::Result<u64> {
         let (tag, end) = (manifest.runs[run].tag(segment), manifest.end_of_run(run));
-        let mut has_frames = false;
-        scanner.scan(file, 0..file.length()?, tag, |frame, _| {
+        let mut used_bytes = 0;
+        scanner.scan(file, 0..file.length()?, tag, |frame, length| {
             let frame_end = frame.position + frame.payload.len() as u64;
             if frame.position >= self.reached.position && frame_end <= end.position {
                 self.skip_to(frame.position, &mut visit);
                 visit(Stretch::Frame(frame));
-                (self.reached, has_frames) = (Mark { segment, position: frame_end }, true);
+                self.reached = Mark { segment, position: frame_end };
+                used_bytes += length;
             }
         })?;
-        Ok(has_frames)
+        Ok(used_bytes)
     }
 
     pub fn skip_to(&mut self, position: Position, mut visit: impl FnMut(Stretch)) {
@@ -52,19 +54,29 @@ impl Cursor {
     }
 }
 
+/// What there is of the log.
+pub(super) struct Extent {
+    /// Where the next run starts.
+    pub end: Position,
+    /// By segment.
+    pub used_bytes: BTreeMap<u64, u64>,
+}
+
 struct LogReader<'a, V> {
     source: &'a Source<'a>,
     visit: V,
     cursor: Cursor,
+    used_bytes: BTreeMap<u64, u64>,
     /// Whether the device could not read something that might hold the next frame.
     tail_is_unreadable: bool,
 }
 
-/// Visits the whole log, and returns the position at which the next run starts.
-pub(super) fn read_log(source: &Source, visit: impl FnMut(Stretch)) -> io::Result<Position> {
+/// Visits the whole log.
+pub(super) fn read_log(source: &Source, visit: impl FnMut(Stretch)) -> io::Result<Extent> {
     let mut scanner = Scanner::new(source.options);
     let cursor = Cursor { reached: source.manifest.log_start };
-    let mut reader = LogReader { source, visit, cursor, tail_is_unreadable: false };
+    let mut reader =
+        LogReader { source, visit, cursor, used_bytes: BTreeMap::new(), tail_is_unreadable: false };
     for run in 0..source.manifest.runs.len() {
         reader.read_run(&mut scanner, run)?;
     }
@@ -86,7 +98,10 @@ impl<V: FnMut(Stretch)> LogReader<'_, V> {
             if end.position == Position::MAX {
                 file.sync()?;
             }
-            if cursor.read_segment(scanner, &*file, manifest, (run, segment), &mut self.visit)? {
+            let used =
+                cursor.read_segment(scanner, &*file, manifest, (run, segment), &mut self.visit)?;
+            if used > 0 {
+                self.used_bytes.insert(segment, used);
                 self.tail_is_unreadable = false;
             }
             self.tail_is_unreadable |= scanner.hit_media_error;
@@ -95,7 +110,7 @@ impl<V: FnMut(Stretch)> LogReader<'_, V> {
         Ok(())
     }
 
-    fn finish(mut self) -> io::Result<Position> {
+    fn finish(mut self) -> io::Result<Extent> {
         let Source { manifest, segments, .. } = self.source;
         let last = self.cursor.reached.segment;
         // Segments are consecutive, and the last one written always has a successor.
@@ -110,6 +125,6 @@ impl<V: FnMut(Stretch)> LogReader<'_, V> {
             // Nothing says how much was lost, so the gap reaches past every image.
             self.cursor.skip_to(synced.max(self.cursor.reached.position) + 1, &mut self.visit);
         }
-        Ok(self.cursor.reached.position)
+        Ok(Extent { end: self.cursor.reached.position, used_bytes: self.used_bytes })
     }
 }

@@ -9,7 +9,7 @@ use braidstream_replication::PartitionId;
 use braidstream_replication::journal::{Replay, entries};
 
 use super::rebuild::Rebuild;
-use super::segments::{Stretch, read_log};
+use super::segments::{Extent, Stretch, read_log};
 use super::{Cause, Open, Source};
 use crate::frame::{Frame, Scanner};
 use crate::{Options, Position};
@@ -22,7 +22,7 @@ pub(super) fn rebuild_all<R: Replay>(
     source: &Source,
     threads: usize,
     open: Open<R>,
-) -> io::Result<(Vec<Rebuild<R>>, Position)> {
+) -> io::Result<(Vec<Rebuild<R>>, Extent)> {
     if threads <= 1 {
         let mut share = Share::from_layers(source, 0, 1, open)?;
         let end = read_log(source, |stretch| share.take(stretch))?;
@@ -53,7 +53,7 @@ enum Piece {
     Gap(std::ops::Range<Position>, Cause),
 }
 
-fn broadcast_log(source: &Source, workers: Vec<SyncSender<Arc<Piece>>>) -> io::Result<Position> {
+fn broadcast_log(source: &Source, workers: Vec<SyncSender<Arc<Piece>>>) -> io::Result<Extent> {
     let send = |piece| {
         let piece = Arc::new(piece);
         // A worker hangs up only after an error, which joining it returns.

@@ -21,6 +21,9 @@ pub mod kind {
     pub const IMAGE_END: u8 = 4;
     pub const REFUSED: u8 = 5;
     pub const DELTA_END: u8 = 6;
+    pub const SNAPSHOT_START: u8 = 7;
+    pub const SNAPSHOT_CHUNK: u8 = 8;
+    pub const SNAPSHOT_END: u8 = 9;
 }
 
 /// A hash of a partition's entries, so that a lost, repeated or reordered one shows.
@@ -32,11 +35,13 @@ pub struct Digest {
     pub parts_missing: u64,
     /// The hash in its last image. A delta is right only on top of that.
     pub imaged: u64,
+    /// A hash of the snapshot that is arriving, which no image holds.
+    pub arriving: Option<u64>,
 }
 
 impl PartialEq for Digest {
     fn eq(&self, other: &Self) -> bool {
-        let key = |it: &Self| (it.hash, it.damaged, it.parts_missing);
+        let key = |it: &Self| (it.hash, it.damaged, it.parts_missing, it.arriving);
         key(self) == key(other)
     }
 }
@@ -46,13 +51,17 @@ impl Replay for Digest {
         let mut reader = Reader(entry);
         let (kind, value) = (reader.byte()?, reader.varint()?);
         match kind {
-            kind::CHANGE => self.hash = self.hash.wrapping_mul(1_000_003).wrapping_add(value),
+            kind::CHANGE => (self.hash, self.arriving) = (mix(self.hash, value), None),
+            kind::SNAPSHOT_START => self.arriving = Some(value),
+            kind::SNAPSHOT_CHUNK => self.arriving = self.arriving.map(|hash| mix(hash, value)),
+            kind::SNAPSHOT_END => self.hash = mix(self.hash, self.arriving.take().unwrap_or(0)),
             kind::REPAIR => self.damaged = false,
             kind::DROP => *self = Self::default(),
             kind::IMAGE_PART => self.parts_missing = value,
             kind::IMAGE_END | kind::DELTA_END => {
                 let hash = if kind == kind::DELTA_END { value ^ self.imaged } else { value };
-                *self = Self { hash, damaged: reader.byte()? == 1, parts_missing: 0, imaged: hash };
+                *self =
+                    Self { hash, damaged: reader.byte()? == 1, imaged: hash, ..Self::default() };
             }
             _ => {
                 self.hash = !self.hash;
@@ -85,6 +94,23 @@ impl Image for Digest {
     }
 }
 
+/// The image of a table that never answers.
+struct Hung;
+
+impl Image for Hung {
+    fn is_ready(&mut self) -> bool {
+        false
+    }
+
+    fn next_entry(&mut self, _: &mut Vec<u8>) -> bool {
+        unreachable!("it is not ready")
+    }
+}
+
+fn mix(hash: u64, value: u64) -> u64 {
+    hash.wrapping_mul(1_000_003).wrapping_add(value)
+}
+
 pub fn entry(kind: u8, value: u64, padding: usize) -> Vec<u8> {
     let mut entry = vec![kind];
     put_varint(&mut entry, value);
@@ -107,6 +133,7 @@ pub struct Model {
     /// Of those.
     pub deltas_supplied: [usize; PARTITIONS],
     pub busy: Option<PartitionId>,
+    pub hung: Vec<PartitionId>,
     /// A table may give a whole image although a delta would do.
     pub gives_deltas: bool,
 }
@@ -128,6 +155,7 @@ impl Model {
             images_supplied: Default::default(),
             deltas_supplied: Default::default(),
             busy: None,
+            hung: Vec::new(),
             gives_deltas: true,
         }
     }
@@ -179,9 +207,14 @@ impl Model {
             return false;
         };
         let state = &mut self.states.last_mut().unwrap()[usize::from(partition)];
-        let is_busy = self.busy == Some(partition);
+        let is_busy = self.busy == Some(partition)
+            || (state.arriving.is_some() && !self.open.store.takes_image_beneath());
         let offer = if is_busy {
             Offer::Busy
+        } else if self.hung.contains(&partition) {
+            // As in a node, the next delta would start from this image.
+            state.imaged = state.hash;
+            Offer::Image(Box::new(Hung))
         } else if *state == Digest::default() {
             Offer::NoCopy
         } else {
@@ -190,7 +223,11 @@ impl Model {
             let parts_missing =
                 if imaged == 0 { partition.into() } else { u64::from(partition % 2) };
             self.deltas_supplied[usize::from(partition)] += usize::from(imaged != 0);
-            Offer::Image(Box::new(Digest { parts_missing, imaged, ..*state }))
+            let image = Box::new(Digest { parts_missing, imaged, ..*state });
+            match state.arriving {
+                Some(_) => Offer::Beneath(image, |entry| entry[0] == kind::SNAPSHOT_START),
+                None => Offer::Image(image),
+            }
         };
         self.open.store.supply_image(partition, offer);
         self.images_supplied[usize::from(partition)] += usize::from(!is_busy);
@@ -212,6 +249,28 @@ impl Model {
                 13 => self.busy = Some(self.random.random_range(0..3 * PARTITIONS as u16)),
                 _ => _ = self.open.checkpointer.step()?,
             }
+        }
+        Ok(())
+    }
+
+    /// The same, while tables hang and copies receive snapshots.
+    pub fn run_without_images(&mut self, steps: usize) -> Result<(), Error> {
+        for _ in 0..steps / 10 {
+            if self.random.random_ratio(1, 10) {
+                self.hung =
+                    (0..PARTITIONS as u16).filter(|_| self.random.random_ratio(1, 4)).collect();
+            }
+            let kinds = [
+                kind::SNAPSHOT_START,
+                kind::SNAPSHOT_START,
+                kind::SNAPSHOT_CHUNK,
+                kind::SNAPSHOT_END,
+            ];
+            let (partition, kind) =
+                (self.random.random_range(2..PARTITIONS), kinds[self.random.random_range(0..4)]);
+            let value = self.random.random();
+            self.append(&[(partition, entry(kind, value, 40))]);
+            self.run(10)?;
         }
         Ok(())
     }

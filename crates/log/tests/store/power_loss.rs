@@ -46,6 +46,19 @@ fn repeated_kills_and_power_losses_keep_everything_synced_or_loaded() {
 }
 
 #[test]
+fn power_losses_keep_the_entries_of_copies_that_give_no_image() {
+    for_each_seed(300, |mut model| {
+        for _ in 0..6 {
+            model.disk.fail_after(Some(model.random.random_range(0..1500)));
+            _ = model.run_without_images(4000);
+            model.lose_power();
+            model.disk.fail_after(None);
+            assert_eq!(model.reload(model.synced), []);
+        }
+    });
+}
+
+#[test]
 fn an_interrupted_first_start_is_not_damage() {
     for (changes, seed) in (0..16).flat_map(|changes| (0..20).map(move |seed| (changes, seed))) {
         let disk = FakeDisk::new();

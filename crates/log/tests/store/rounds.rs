@@ -2,7 +2,7 @@
 
 use braidstream_log::FileName;
 
-use crate::model::{Model, PARTITIONS, entry, kind};
+use crate::model::{Model, PARTITIONS, entry, kind, load_tiny};
 
 fn change_until_rounds_done(model: &mut Model, partitions: &[usize], rounds: u64) {
     for partition in partitions.iter().cycle().take(10_000) {
@@ -108,6 +108,73 @@ fn a_partition_that_stays_busy_does_not_pin_the_log() {
     assert_eq!(model.images_supplied[0], 0);
     model.lose_power();
     assert_eq!(model.reload(model.synced), []);
+}
+
+#[test]
+fn hung_tables_do_not_pin_the_log_and_give_whole_images_if_they_wake() {
+    for hung in [vec![0], vec![0, 1, 2, 3]] {
+        let mut model = Model::new(1);
+        change_until_rounds_done(&mut model, &[0, 1, 2, 3, 4], 2);
+        model.hung = hung;
+        for index in 0..2000 {
+            model.change(if index < 200 { index % PARTITIONS } else { 4 });
+            assert!(model.stats().log_bytes < 8192);
+        }
+        let before_waking = model.disk.fork();
+        let copies = load_tiny(&before_waking, 1, 1).unwrap().copies;
+        assert_eq!(copies, model.latest());
+        model.hung.clear();
+        let rounds = model.stats().checkpoints_done;
+        change_until_rounds_done(&mut model, &[0, 1, 2, 3, 4], rounds + 2);
+        assert_eq!(model.reload(model.synced), []);
+    }
+}
+
+#[test]
+fn the_carried_layers_of_a_copy_that_stays_busy_are_merged() {
+    let mut model = Model::new(1);
+    model.busy = Some(0);
+    for index in 0..6000 {
+        model.change(usize::from(index % 20 > 0));
+        assert!(model.files().len() < 150, "at {index}");
+    }
+    assert!(model.stats().checkpoints_done > 200);
+    assert_eq!(model.reload(model.synced), []);
+}
+
+#[test]
+fn a_copy_that_takes_one_snapshot_after_another_keeps_only_the_last_few() {
+    let mut model = Model::new(1);
+    let mut peak_of = |snapshots: u64| {
+        let used = (0..snapshots * 30).map(|step| {
+            let kinds: &[u8] = match step % 30 {
+                0 => &[kind::SNAPSHOT_END, kind::SNAPSHOT_START],
+                _ => &[kind::SNAPSHOT_CHUNK],
+            };
+            model.append(&kinds.iter().map(|&it| (0, entry(it, step, 40))).collect::<Vec<_>>());
+            model.change(1);
+            model.disk.used_bytes()
+        });
+        used.max().unwrap()
+    };
+    let (early, late) = (peak_of(20), peak_of(200));
+    assert!(late <= early + early / 4, "{early} grew to {late}");
+    assert_eq!(model.reload(model.synced), []);
+}
+
+#[test]
+fn the_log_counts_only_what_was_written_to_it_across_restarts() {
+    let mut model = Model::new(1);
+    for changes in 1..=12 {
+        // No round runs.
+        model.append(&[(0, entry(kind::CHANGE, 1, 40))]);
+        model.commit().unwrap();
+        assert_eq!(model.stats().log_bytes, changes * 96);
+        if changes > 7 {
+            model.reload(model.synced);
+            assert_eq!(model.stats().log_bytes, changes * 96);
+        }
+    }
 }
 
 #[test]
