@@ -11,6 +11,7 @@ mod drain;
 mod force;
 mod found;
 mod hottest;
+mod import;
 mod init;
 mod interrupts;
 mod node;
@@ -60,6 +61,8 @@ enum Command {
     Verify(verify::Args),
     /// Print committed changes as JSON lines, resuming from a saved position
     Tail(tail::Args),
+    /// Copy the keys of a Valkey or Redis server or cluster into this one
+    Import(import::Args),
     /// Make waiting partitions elect an active, even though writes may be lost
     ForceElection(force::Args),
     /// Send load to any Redis Cluster, and check the answers
@@ -84,6 +87,7 @@ fn main() -> ExitCode {
         Command::Drain(args) => drain::run(args),
         Command::Verify(args) => verify::run(args),
         Command::Tail(args) => tail::run(args),
+        Command::Import(args) => import::run(args),
         Command::ForceElection(args) => force::run(args),
         Command::Bench(args) => time_load(|| braidstream_bench::bench(args)),
         Command::Chaos(args) if args.times_load() => time_load(|| chaos::run(args)),

@@ -120,6 +120,13 @@ impl<'a> BulkWriter<'a> {
         self.flush_if_full()
     }
 
+    pub fn delete(&mut self, key: &[u8]) -> Result<()> {
+        self.end_strings();
+        write::request(&mut self.requests, &[b"DEL", key]);
+        self.end_unit(key_slot(key), 1);
+        self.flush_if_full()
+    }
+
     /// Returns once everything so far is acknowledged.
     pub fn flush(&mut self) -> Result<()> {
         self.end_strings();

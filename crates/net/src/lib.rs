@@ -36,7 +36,7 @@ pub use crate::lookup::connect;
 pub use crate::poller::Poller;
 pub use crate::stream::Stream;
 pub use crate::tls::{
-    CertificateSummary, PortTls, TlsError, certificates, private_key, trusting, try_out,
+    CertificateSummary, PortTls, TlsError, certificates, presenting, private_key, trusting, try_out,
 };
 pub use crate::transport::{AsyncStream, HANDSHAKE_TIMEOUT, Transport};
 

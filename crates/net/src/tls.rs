@@ -153,6 +153,13 @@ pub fn trusting(ca: &Path) -> Result<Arc<ClientConfig>, TlsError> {
     Ok(Arc::new(client_builder().with_root_certificates(roots).with_no_client_auth()))
 }
 
+/// [`trusting`], for a server that asks for the client's own certificate.
+pub fn presenting(ca: &Path, own: &ClientTls) -> Result<Arc<ClientConfig>, TlsError> {
+    let builder = client_builder().with_root_certificates(roots(ca, &certificates(ca)?)?);
+    let config = builder.with_client_auth_cert(certificates(&own.cert)?, private_key(&own.key)?);
+    config.map(Arc::new).map_err(blame(&own.key, OWN_KEY))
+}
+
 pub(crate) fn node_name() -> ServerName<'static> {
     ServerName::try_from(NODE_NAME).expect("a valid DNS name")
 }

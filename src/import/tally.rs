@@ -1,0 +1,68 @@
+//! Counts the keys that were taken, and those that cannot be.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use braidstream_runtime::admin::HotKey;
+
+use super::source::Source;
+
+#[derive(Default)]
+pub struct Tally {
+    pub strings: u64,
+    pub hashes: u64,
+    /// By the words that follow their count.
+    unsupported: BTreeMap<String, Group>,
+}
+
+#[derive(Default)]
+struct Group {
+    keys: u64,
+    example: Option<String>,
+}
+
+impl Tally {
+    /// No scan meets these keys.
+    pub fn of_other_databases(source: &Source) -> Self {
+        let mut tally = Self::default();
+        for (name, keys) in source.primaries.iter().flat_map(|it| &it.other_databases) {
+            tally.unsupported.entry(format!("in database {name}")).or_default().keys += keys;
+        }
+        tally
+    }
+
+    pub fn refuse(&mut self, key: &[u8], reason: String) {
+        let group = self.unsupported.entry(reason).or_default();
+        group.keys += 1;
+        group.example.get_or_insert_with(|| HotKey::text_of(key));
+    }
+
+    pub fn add(&mut self, other: Self) {
+        self.strings += other.strings;
+        self.hashes += other.hashes;
+        for (reason, Group { keys, example }) in other.unsupported {
+            let group = self.unsupported.entry(reason).or_default();
+            group.keys += keys;
+            group.example = group.example.take().or(example);
+        }
+    }
+
+    pub fn keys(&self) -> u64 {
+        self.strings + self.hashes
+    }
+
+    /// A line for each reason, if there is any.
+    pub fn unsupported(&self) -> Option<String> {
+        let lines = self.unsupported.iter().map(|(reason, Group { keys, example })| {
+            let example = example.as_ref().map(|key| format!(", such as \"{key}\""));
+            format!("  {keys} {reason}{}", example.unwrap_or_default())
+        });
+        (!self.unsupported.is_empty()).then(|| Vec::from_iter(lines).join("\n"))
+    }
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} keys ({} strings, {} hashes)", self.keys(), self.strings, self.hashes)
+    }
+}

@@ -1,0 +1,118 @@
+//! What arrives.
+
+use braidstream_chaos::lab::Knob;
+use braidstream_runtime::admin::ClusterStatus;
+use braidstream_seats::resp::OwnedReply;
+
+use crate::rig::{PATIENCE, Rig, assert_says, eventually, outcome};
+use crate::valkey::Valkey;
+
+/// Strings and hashes, of which half expire. Returns their keys.
+fn fill(valkey: &mut Valkey, count: usize) -> Vec<Vec<u8>> {
+    let keys = Vec::from_iter((0..count).map(|index| format!("seat:{index}")));
+    for (index, key) in keys.iter().enumerate() {
+        match index % 5 {
+            0 => valkey.say(&format!("HSET {key} buyer b{index} price {index}")),
+            _ => valkey.say(&format!("SET {key} b{index}")),
+        };
+        if index % 2 == 0 {
+            valkey.say(&format!("PEXPIRE {key} {}", 3_600_000 + index));
+        }
+    }
+    keys.into_iter().map(String::into_bytes).collect()
+}
+
+fn add_odd_keys(valkey: &mut Valkey) -> Vec<Vec<u8>> {
+    let (binary, largest) = (b"\xff\x00\r\n{".as_slice(), vec![7; 8 << 20]);
+    valkey.call(&[b"SET", binary, binary]);
+    valkey.call(&[b"SET", b"", b""]);
+    valkey.call(&[b"SET", b"largest", &largest]);
+    valkey.call(&[b"HSET", b"odd", b"", b"", binary, binary]);
+    let names = Vec::from_iter((0..80_000).map(|index| index.to_string()));
+    let mut words = vec![b"HSET".as_slice(), b"wide"];
+    words.extend(names.iter().map(String::as_bytes));
+    valkey.call(&words);
+    valkey.say("EXPIRE wide 3600");
+    [binary, b"", b"largest", b"odd", b"wide"].map(Vec::from).into()
+}
+
+/// The steps of docs/operations.md.
+#[test]
+#[ignore = "needs valkey-server"]
+fn a_valkey_cluster_with_tls_is_cut_over_exactly() {
+    let (mut valkey, mut rig) = (Valkey::cluster(3), Rig::start(3));
+    let keys = [fill(&mut valkey, 1500), add_odd_keys(&mut valkey)].concat();
+    let [cert, key] = ["own.pem", "own.key"].map(|name| valkey.file(name));
+    let flags = format!("{} --from-cert {cert} --from-key {key}", valkey.tls_flags());
+    assert_says(&rig.import(&valkey.tls_flags()).unwrap_err(), "--from-cert");
+
+    let rehearsal = rig.import(&format!("{flags} --dry-run")).unwrap();
+    assert_says(&rehearsal, "would import 1505 keys (1203 strings, 302 hashes)");
+    assert_eq!(rig.keys(), 0);
+    for node in valkey.nodes.clone() {
+        valkey.tell(&node, "CONFIG SET min-replicas-to-write 99");
+    }
+    let late = valkey.client.call_via(&valkey.nodes[0], &["SET", "late", "1"]).unwrap();
+    assert!(matches!(late, OwnedReply::Error(_)));
+    let report = rig.import(&flags).unwrap();
+    assert_says(&report, "imported 1505 keys (1203 strings, 302 hashes)");
+    assert!(!report.contains("warning"), "{report}");
+    assert_eq!(rig.keys(), 1505);
+    keys.iter().for_each(|key| rig.assert_copied(&mut valkey, key));
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn an_import_from_valkey_outlasts_a_node_and_says_that_the_source_changed() {
+    let (mut valkey, mut rig) = (Valkey::single(&[]), Rig::start(3));
+    let keys = fill(&mut valkey, 3000);
+    // Two stalled disks hold every write, so the import is under way when the node dies.
+    [1, 2].into_iter().for_each(|node| rig.lab.turn(node, Knob::Stalled, 1).unwrap());
+    let import = rig.command(&format!("{} --overwrite", valkey.flags()));
+    let import = std::thread::spawn(|| outcome(import));
+    eventually(|| valkey.say("INFO commandstats").as_str().unwrap().contains("cmdstat_get:"));
+    valkey.say("SET passing 1");
+    valkey.say("DEL passing");
+    rig.lab.cluster.kill(1).unwrap();
+    rig.lab.turn(2, Knob::Stalled, 0).unwrap();
+    assert_says(&import.join().unwrap().unwrap(), "warning: the source took writes");
+
+    rig.lab.repair().unwrap();
+    rig.lab.cluster.wait_until(PATIENCE, ClusterStatus::is_settled).unwrap();
+    keys.iter().for_each(|key| rig.assert_copied(&mut valkey, key));
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn a_second_import_from_valkey_needs_overwrite_and_replaces_whole_keys() {
+    let (mut valkey, mut rig) = (Valkey::single(&[]), Rig::start(1));
+    for line in ["HSET a old 1", "EXPIRE a 3600", "SET b 1 EX 3600", "SET c 1", "HSET d old 1"] {
+        valkey.say(line);
+    }
+    rig.import(&valkey.flags()).unwrap();
+    for line in ["FLUSHALL", "HSET a new 2", "SET b 2", "HSET c new 2", "SET d 2"] {
+        valkey.say(line);
+    }
+    assert_says(&rig.import(&valkey.flags()).unwrap_err(), "already holds 4 keys");
+    assert_eq!(rig.say("GET b").as_str(), Some("1"));
+    rig.import(&format!("{} --overwrite", valkey.flags())).unwrap();
+    [b"a", b"b", b"c", b"d"].into_iter().for_each(|key| rig.assert_copied(&mut valkey, key));
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn a_valkey_as_old_as_redis_6_gives_expiry_times_that_are_never_early() {
+    let mut valkey = Valkey::single(&["--rename-command", "PEXPIRETIME", ""]);
+    let (mut rig, end) = (Rig::start(1), 4_000_000_000_123);
+    valkey.say(&format!("SET held ada PXAT {end}"));
+    valkey.say("SET sold ada");
+    valkey.say(
+        "ACL SETUSER mover on >sesame ~* +@read +ping +info +time +cluster|slots +cluster|nodes",
+    );
+    let mut import = rig.command(&format!("--from {} --from-user mover", valkey.nodes[0]));
+    import.env("BRAIDSTREAM_FROM_PASSWORD", "sesame");
+    outcome(import).unwrap();
+    let late_by = rig.say("PEXPIRETIME held").as_integer().unwrap() - end;
+    assert!((0..PATIENCE.as_millis() as i64).contains(&late_by), "{late_by}");
+    assert_eq!(rig.say("PEXPIRETIME sold").as_integer(), Some(-1));
+}

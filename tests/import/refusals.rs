@@ -1,0 +1,64 @@
+//! What stops an import before it has written anything.
+
+use braidstream_chaos::lab::Knob;
+
+use crate::rig::{Rig, assert_says};
+use crate::valkey::Valkey;
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn every_kind_of_valkey_key_that_cannot_be_taken_is_named_and_skipped_only_on_request() {
+    let (mut valkey, mut rig) = (Valkey::single(&[]), Rig::start(1));
+    let lines = "SET seat ada;HSET order a 1;RPUSH queue a;RPUSH queue2 a;SADD fans a;\
+                 ZADD ranks 1 a;XADD events * a 1;HSET cart a 1 b 2;HEXPIRE cart 3600 FIELDS 1 b;\
+                 SETRANGE huge 8388608 x;SELECT 3;SET elsewhere 1;SELECT 0";
+    lines.split(';').for_each(|line| drop(valkey.say(line)));
+    let half = vec![b'k'; 4 << 20];
+    valkey.call(&[b"HSET", b"bulky", b"a", &half, b"b", &half]);
+    valkey.call(&[b"SET", &half[..=64 << 10], b"1"]);
+
+    let refusal = rig.import(&valkey.flags()).unwrap_err();
+    assert_says(&refusal, "Nothing was imported");
+    assert_eq!(rig.keys(), 0);
+    let report = rig.import(&format!("{} --skip-unsupported", valkey.flags())).unwrap();
+    for line in [
+        "2 of type list",
+        "1 of type set, such as \"fans\"",
+        "1 of type zset",
+        "1 of type stream",
+        "1 with hash fields that expire, such as \"cart\"",
+        "2 with a value over 8.0 MiB",
+        "1 with a name over 64.0 KiB",
+        "1 in database 3",
+    ] {
+        [&refusal, &report].into_iter().for_each(|text| assert_says(text, line));
+    }
+    assert_eq!(rig.keys(), 2);
+    ["seat", "order"].into_iter().for_each(|key| rig.assert_copied(&mut valkey, key.as_bytes()));
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn a_valkey_that_is_locked_resharding_or_on_another_time_is_refused_with_the_cause() {
+    let (mut valkey, rig) = (Valkey::cluster(2), Rig::start(1));
+    valkey.say("SET seat ada EX 3600");
+    let [first, second] = [0, 1].map(|index| valkey.nodes[index].clone());
+    std::fs::write(valkey.file("wrong"), "wrong").unwrap();
+    let tls_flags = valkey.tls_flags();
+    for (flags, cause) in [
+        (format!("--from {first}"), "give --from-password-file"),
+        (format!("--from {first} --from-password-file {}", valkey.file("wrong")), "WRONGPASS"),
+        (tls_flags.split(" --from-ca").next().unwrap().into(), "give --from-ca"),
+        (tls_flags.replace("ca.pem", "own.pem"), "the TLS handshake failed"),
+    ] {
+        assert_says(&rig.import(&flags).unwrap_err(), cause);
+    }
+
+    let ahead = Rig::prepared(1, |lab| lab.turn(0, Knob::ClockSeconds, 90).unwrap());
+    assert_says(&ahead.import(&valkey.flags()).unwrap_err(), "ms behind the cluster's");
+
+    let id = valkey.tell(&first, "CLUSTER MYID");
+    valkey.tell(&second, &format!("CLUSTER SETSLOT 0 IMPORTING {}", id.as_str().unwrap()));
+    assert_says(&rig.import(&valkey.flags()).unwrap_err(), "is moving slots");
+    assert_eq!((rig.keys(), ahead.keys()), (0, 0));
+}
