@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use arrayvec::ArrayVec;
 use braidstream_replication::{NodeId, Outcome};
 
+use super::readings::Reading;
 use super::{START_TOLERANCE, Time};
 
 /// A start is confirmed by most members, but by no more than this many, so that a write costs the
@@ -12,11 +13,16 @@ use super::{START_TOLERANCE, Time};
 pub(super) const MAX_WITNESSES: usize = 4;
 
 /// Holds were started by this offset, before the round of questions that names the claim.
+#[derive(Default)]
 struct Claim {
     offset: Time,
     made_at: Time,
     /// Peers that have since shown a clock no later than that.
     witnesses: ArrayVec<NodeId, MAX_WITNESSES>,
+    /// Peers that have shown a later one. A leap of this node's clock must not win them over.
+    objectors: Vec<NodeId>,
+    /// This node has caught up since, which it does only as far as most members support.
+    is_refuted: bool,
 }
 
 #[derive(Default)]
@@ -27,30 +33,35 @@ pub(super) struct Claims {
 }
 
 impl Claims {
-    pub fn is_empty(&self) -> bool {
-        self.open.is_empty()
+    pub fn is_waiting(&self) -> bool {
+        self.open.values().any(|claim| !claim.is_refuted)
     }
 
     pub fn make(&mut self, round: u64, offset: Time, now: Time) {
-        let claim = Claim { offset, made_at: now, witnesses: ArrayVec::new() };
+        let claim = Claim { offset, made_at: now, ..Claim::default() };
         let claim = self.open.entry(round).or_insert(claim);
         claim.offset = claim.offset.min(offset);
     }
 
-    /// `peer` has answered `round` with a clock whose offset is at most this.
-    pub fn note_answer(&mut self, peer: NodeId, round: u64, greatest_offset: Time) {
+    pub fn note_answer(&mut self, peer: NodeId, round: u64, reading: &Reading) {
         for (_, claim) in self.open.range_mut(..=round) {
-            if greatest_offset <= claim.offset + START_TOLERANCE && !claim.witnesses.contains(&peer)
-            {
+            let limit = claim.offset + START_TOLERANCE;
+            if claim.witnesses.contains(&peer) || claim.objectors.contains(&peer) {
+                continue;
+            }
+            if reading.least_offset() > limit {
+                claim.objectors.push(peer);
+            } else if reading.greatest_offset() <= limit {
                 claim.witnesses.try_push(peer).ok();
             }
         }
     }
 
-    /// Closes the claims that have enough witnesses. This node is one, unless it has caught up.
+    /// Closes the claims that have enough witnesses, of which this node is one.
     pub fn confirm(&mut self, witnesses: usize, own_offset: Time) {
         self.open.retain(|_, claim| {
-            claim.witnesses.len() + usize::from(!claim.is_refuted(own_offset)) < witnesses
+            claim.is_refuted |= own_offset > claim.offset + START_TOLERANCE;
+            claim.is_refuted || claim.witnesses.len() + 1 < witnesses
         });
     }
 
@@ -60,9 +71,9 @@ impl Claims {
         }
     }
 
-    pub fn outcome(&self, round: u64, own_offset: Time) -> Outcome {
+    pub fn outcome(&self, round: u64) -> Outcome {
         match self.open.get(&round) {
-            Some(claim) if claim.is_refuted(own_offset) => Outcome::Unknown,
+            Some(claim) if claim.is_refuted => Outcome::Unknown,
             Some(_) => Outcome::Pending,
             None if round <= self.forgotten => Outcome::Unknown,
             None => Outcome::Committed,
@@ -70,9 +81,35 @@ impl Claims {
     }
 }
 
-impl Claim {
-    /// This node's clock moves forward only as far as most members support.
-    fn is_refuted(&self, own_offset: Time) -> bool {
-        own_offset > self.offset + START_TOLERANCE
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// An answer that came at once, when this node's monotonic clock showed `at`.
+    fn reading(steady: Time, at: Time) -> Reading {
+        Reading { steady, wall: steady, asked_at: at, answered_at: at }
+    }
+
+    #[test]
+    fn a_leap_does_not_win_over_a_peer_that_has_objected() {
+        let mut claims = Claims::default();
+        claims.make(1, 0, 1_000);
+        claims.note_answer(7, 1, &reading(1_500, 1_000));
+        claims.note_answer(7, 2, &reading(1_530, 1_530));
+        claims.confirm(2, 0);
+        assert_eq!(claims.outcome(1), Outcome::Pending);
+        claims.note_answer(8, 2, &reading(1_530, 1_530));
+        claims.confirm(2, 0);
+        assert_eq!(claims.outcome(1), Outcome::Committed);
+    }
+
+    #[test]
+    fn a_start_stays_refuted_when_the_clock_goes_back_again() {
+        let mut claims = Claims::default();
+        claims.make(1, 0, 1_000);
+        claims.confirm(2, 500);
+        claims.note_answer(7, 2, &reading(1_530, 1_530));
+        claims.confirm(2, 0);
+        assert_eq!((claims.outcome(1), claims.is_waiting()), (Outcome::Unknown, false));
     }
 }

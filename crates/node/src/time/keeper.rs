@@ -1,6 +1,6 @@
 //! Asks the members for their clocks, answers them, and keeps this node's clock with most of theirs.
 
-use braidstream_cluster::{Map, MemberState};
+use braidstream_cluster::{Map, Member, MemberState};
 use braidstream_replication::wire::{TimeAnswer, TimeMessage, TimeQuestion};
 use braidstream_replication::{NodeId, Outcome, Replicator, State};
 
@@ -79,8 +79,9 @@ impl Timekeeper {
             self.estimate.own_offset -= map.clock_lag() as Time;
         }
         self.estimate.lag = map.clock_lag();
-        let counted =
-            map.members().filter(|it| it.incarnation > 0 && it.state != MemberState::Lost);
+        // A founder counts before it runs, so that the first few cannot agree on a time alone.
+        let has_joined = |member: &Member| member.incarnation > 0 || map.plan_id() == 0;
+        let counted = map.members().filter(|it| has_joined(it) && it.state != MemberState::Lost);
         self.peers = counted.map(|member| member.info.id).filter(|&id| id != self.node).collect();
         self.readings.latest.retain(|peer, _| self.peers.contains(peer));
         self.review();
@@ -100,7 +101,7 @@ impl Timekeeper {
 
     #[inline]
     pub fn outcome(&self, round: u64) -> Outcome {
-        self.claims.outcome(round, self.estimate.own_offset)
+        self.claims.outcome(round)
     }
 
     /// Deals with the peers' messages, and asks what is due. `clocks` must be read after they came.
@@ -116,7 +117,7 @@ impl Timekeeper {
                 }
                 TimeMessage::Answer(answer) if self.peers.contains(&peer) => {
                     let (reading, round) = (Reading::new(answer, now), answer.question.round);
-                    self.claims.note_answer(peer, round.min(self.round), reading.greatest_offset());
+                    self.claims.note_answer(peer, round.min(self.round), &reading);
                     self.readings.latest.insert(peer, reading);
                     has_news = true;
                 }
@@ -137,13 +138,17 @@ impl Timekeeper {
 
     /// From the last exchange.
     pub fn time_to_next_round(&self) -> u64 {
-        let routine = self.all_asked_at + PAUSE_PER_MEMBER * (self.peers.len() as Time + 1).max(8);
+        let routine = self.all_asked_at + self.routine_pause();
         let due = match self.wanted {
             Some(Audience::All) => return 0,
-            _ if self.claims.is_empty() || self.wanted.is_some() => routine,
+            _ if !self.claims.is_waiting() || self.wanted.is_some() => routine,
             _ => routine.min(self.asked_at + RETRY_AFTER),
         };
         (due - self.clocks.monotonic).max(0) as u64
+    }
+
+    fn routine_pause(&self) -> Time {
+        PAUSE_PER_MEMBER * (self.peers.len() as Time + 1).max(8)
     }
 
     fn ask<S: State>(&mut self, audience: Audience, replicator: &mut Replicator<S>) {
@@ -162,22 +167,28 @@ impl Timekeeper {
 
     fn review(&mut self) {
         let oldest = self.clocks.monotonic - self.patience;
-        self.readings.latest.retain(|_, reading| reading.answered_at >= oldest);
+        let last_asked = oldest - self.routine_pause();
+        self.readings.latest.retain(|_, reading| reading.answered_at >= last_asked);
         self.claims.forget_before(oldest);
         let (own, majority) = (self.corrected_offset(), self.majority());
         let (readings, witnesses) = (&self.readings, majority.min(MAX_WITNESSES));
         self.claims.confirm(witnesses, own);
         // On a slow network, or while nobody can be outvoted, holds start later than now.
         let confirmable = readings.ceiling(witnesses, own, Reading::greatest_offset);
+        // A wall clock that is behind may be one of most that were set back, so it holds ends back.
+        let (Clocks { monotonic, wall }, lag) = (self.clocks, self.estimate.lag as Time);
+        let own_wall = if wall - lag + SLACK < monotonic + own { wall - lag } else { Time::MAX };
+        let own_end = own.min(own_wall.saturating_sub(monotonic));
+        let likely_offset = readings.floor(majority, own_end, |it| it.reached(lag) - it.asked_at);
         self.estimate = Estimate {
             version: self.estimate.version + 1,
             own_offset: own,
             start_offset: confirmable.map(|offset| own.max(offset - START_TOLERANCE / 2)),
-            likely_offset: readings.floor(majority, own, Reading::greatest_offset).unwrap_or(own),
-            passed: readings.floor(majority, Time::MAX, |reading| reading.steady).unwrap_or(0),
             asked_at: readings
                 .floor(majority, self.clocks.monotonic, |it| it.asked_at)
                 .unwrap_or(0),
+            likely_offset: likely_offset.unwrap_or(own),
+            passed: readings.floor(majority, own_wall, |it| it.reached(lag)).unwrap_or(0),
             lag: self.estimate.lag,
         };
         *self.clock.0.lock() = self.estimate;
@@ -202,9 +213,10 @@ impl Timekeeper {
     /// Two halves of the cluster cannot outvote each other, so then the earlier half counts. The
     /// lag that this brings about makes the later half go back, which ends no hold early.
     pub fn wall_lead(&self) -> Time {
-        let Estimate { own_offset, likely_offset, .. } = self.estimate;
-        let have_all_answered = self.readings.latest.len() == self.peers.len();
-        self.own_lead() + if have_all_answered { (own_offset - likely_offset).max(0) } else { 0 }
+        let (own, readings) = (self.estimate.own_offset, &self.readings);
+        let earlier_half = (readings.floor(self.majority(), own, Reading::greatest_offset))
+            .filter(|_| readings.latest.len() == self.peers.len());
+        self.own_lead() + earlier_half.map_or(0, |offset| (own - offset).max(0))
     }
 
     fn own_lead(&self) -> Time {
@@ -215,14 +227,13 @@ impl Timekeeper {
         let (readings, lag) = (&self.readings, self.estimate.lag as Time);
         let (own, skew_ms) = (self.estimate.own_offset, self.own_lead() - lag);
         let latest = readings.ceiling(self.majority(), own, Reading::least_offset);
-        let earliest = readings.floor(self.majority(), own, Reading::greatest_offset);
-        let gap = latest.zip(earliest).map_or(0, |(latest, earliest)| latest - earliest);
+        let gap = latest.map_or(0, |latest| latest - self.estimate.likely_offset);
         let most_lead = readings.floor(self.majority(), self.own_lead(), |it| it.wall - it.steady);
         let side = if skew_ms > 0 { "ahead of" } else { "behind" };
         let skewed = format!("has a clock {} {side} cluster time", seconds(skew_ms));
         let problem = if gap > MAX_SKEW {
             Some(format!(
-                "hears clocks that are {} apart, and too few to outvote either side; new holds \
+                "hears clocks that are {} apart, and too few to outvote either side; holds \
                  last that much longer until more nodes answer, or the wrong ones are set right \
                  and restarted",
                 seconds(gap)

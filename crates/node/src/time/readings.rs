@@ -28,6 +28,11 @@ impl Reading {
         Self { steady, wall, asked_at, answered_at }
     }
 
+    /// The cluster time that both of its clocks show to have come.
+    pub fn reached(&self, lag: Time) -> Time {
+        self.steady.min(self.wall - lag)
+    }
+
     pub fn least_offset(&self) -> Time {
         self.steady - self.answered_at
     }
