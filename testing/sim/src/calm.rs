@@ -71,10 +71,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         ];
         let mut commands = Vec::new();
         for (key, lifetime) in lifetimes.into_iter().enumerate() {
-            let held = self.ledgers[usize::from(partition)].latest_state()[key].clone();
-            commands.extend(held.map(|item| Command::Release { key, expected: item.value }));
-            let value = format!("v{}", self.history.next_serial()).into_bytes().into();
-            commands.push(Command::Hold { key, value, lifetime });
+            commands.extend(self.retake(partition, key, lifetime));
         }
         if !self.try_write(partition, commands)? {
             return Ok(());

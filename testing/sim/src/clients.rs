@@ -61,6 +61,32 @@ impl<const DURABLE: bool> World<DURABLE> {
         Ok(())
     }
 
+    /// Takes a seat in each partition that the node thinks it is the active of, freeing it first.
+    pub fn send_holds_to(&mut self, node: NodeId) -> Result<()> {
+        let mut pipeline = Vec::new();
+        for partition in self.partition_ids() {
+            if self.machine(node).node().is_some_and(|it| it.replicator().is_active(partition)) {
+                let (key, millis) = (self.dice.index(COUNTER), 150 + self.dice.up_to(500));
+                let commands = self.retake(partition, key, Lifetime::For(millis)).collect();
+                pipeline.push((partition, commands, false));
+            }
+        }
+        self.send_requests(node, (0, 0), pipeline)
+    }
+
+    /// Commands that release a seat, if it is held, and hold it again.
+    pub fn retake(
+        &mut self,
+        partition: PartitionId,
+        key: usize,
+        lifetime: Lifetime,
+    ) -> impl Iterator<Item = Command> + use<DURABLE> {
+        let held = self.ledgers[usize::from(partition)].latest_state()[key].clone();
+        let release = held.map(|item| Command::Release { key, expected: item.value });
+        let value = format!("v{}", self.history.next_serial()).into_bytes().into();
+        release.into_iter().chain([Command::Hold { key, value, lifetime }])
+    }
+
     fn draw_command(&mut self, partition: PartitionId) -> Command {
         let key = self.dice.index(COUNTER);
         let mut value = format!("v{}", self.history.next_serial()).into_bytes();

@@ -105,10 +105,14 @@ impl<const DURABLE: bool> World<DURABLE> {
         let behind = self.wrong_clocks.behind.get(&node).copied().unwrap_or(0);
         // A machine that is thawed is often told what it has missed.
         let size = if behind > 0 && self.dice.percent(50) { behind } else { self.draw_error() };
-        self.machine(node).clock.leap(size);
+        let (now, machine) = (self.now, self.machine(node));
+        machine.clock.leap(size);
+        // To its process this is the end of a pause, after which it gives its peers time again.
+        machine.paused_until = machine.paused_until.max(now);
         self.history.holds.note_catch_up(node, self.now, size.min(behind));
         self.note_error(node, size as i64);
         self.wake(node, self.now);
+        self.schedule(0, Event::Holds(node));
         Some(())
     }
 
@@ -119,6 +123,8 @@ impl<const DURABLE: bool> World<DURABLE> {
         machine.clock.freeze(now..now + duration);
         self.history.postpone_deadlines(node, duration);
         self.note_error(node, -(duration as i64));
+        let delay = duration.saturating_sub(self.dice.up_to(20));
+        self.schedule(delay, Event::Holds(node));
         self.pause(node, now + duration)
     }
 

@@ -45,6 +45,8 @@ pub enum Event {
     Process(ProcessId, ProcessEvent),
     Control(ControlEvent),
     Requests,
+    /// Aimed at a node whose clocks have just gone wrong.
+    Holds(NodeId),
     Fault,
     Stutter(NodeId),
     /// The machine's wall clock is set to what most show.
@@ -139,12 +141,14 @@ impl<const DURABLE: bool> World<DURABLE> {
             Event::SetClock(node) => self.set_clock_right(node),
             Event::Process(process, event) => return self.handle_process_event(process, event),
             Event::Control(event) => return self.handle_control_event(event),
-            Event::Requests | Event::Fault | Event::Ambush(_) if !self.is_storming => {}
+            Event::Requests | Event::Holds(_) | Event::Fault | Event::Ambush(_)
+                if !self.is_storming => {}
             Event::Requests => {
                 self.send_random_requests()?;
                 let gap = self.dice.up_to(self.shape.request_gap);
                 self.schedule(gap, Event::Requests);
             }
+            Event::Holds(node) => self.send_holds_to(node)?,
             Event::Fault => {
                 let partition = self.dice.index(self.shape.partitions) as PartitionId;
                 self.inject_fault(partition);
