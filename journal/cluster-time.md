@@ -48,6 +48,21 @@ names now counts as past only by readings taken after the request arrived.
 A freeze, a request, and a leap of the same size, all within one round trip, give every clock the same readings as a process
 that was stalled after it evaluated. Refusing both would answer `AMBIGUOUS` after each stall of 60 ms. We accept both.
 
+## What the simulator showed
+
+It judges holds by true time alone. It found the first two of these, and the others came from working out what it should promise.
+
+| Fault | Change |
+|---|---|
+| Two of four steady clocks behind, with every wall clock right: nobody could be outvoted, for ever. | When all answer, each node reports its wall clock's lead over the earlier half. The lag rises and the later half goes back. Moving the earlier half forward would end holds early. |
+| Answers were dropped after twice the reply limit. Where rounds are further apart than that, there were gaps with no time, and expiry could fall into every one. | They are kept one round longer. |
+| One slow answer made a node think that less time had passed, so an overdue hold refused a buyer without a doubt. | A key is in doubt up to the latest time that the answers allow. |
+| Two of five founders, registered first, were a majority. | Founders count before they run. |
+| After a freeze, a leap made a peer that had refuted a start confirm it in the next round. | Objections stand. |
+| Most wall clocks are set back, one of them is down, and the one that is still wrong keeps the old time. Absolute holds ended at once. | A member vouches for an end only by the earlier of its two clocks. The price: with one wall clock behind and a node down, holds last longer. The two cases look the same. |
+
+Lost members still do not count. Otherwise four nodes that had rebuilt one's copies could not lose another.
+
 ## The first design
 
 In 0.1.0 a hold expired by its active's wall clock. One node's clock, an hour ahead for 2 s, gave 994 of 3,000

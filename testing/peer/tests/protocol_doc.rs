@@ -3,7 +3,7 @@
 use braidstream_peer::{frame, parts};
 use braidstream_replication::wire::{
     BadFrame, Data, Direction, EndReason, Hello, LinkMessage, MAX_FRAME_BYTES, Open, Record,
-    ToConsumer, ToProducer, put_data, split_frame,
+    TimeAnswer, TimeMessage, TimeQuestion, ToConsumer, ToProducer, put_data, split_frame,
 };
 use braidstream_replication::{Branch, Fullness, History, HistoryId, LinkError, Snapshot, State};
 use braidstream_seats::table::{Scratch, Table, Value, decode_chunk};
@@ -76,6 +76,8 @@ fn the_example_frames_are_what_the_codec_writes() {
     let changes = Data::Changes { after: 5, commit: 7, records: &records };
     let cost = put_data(&mut Vec::new(), PARTITION, 2, &changes);
     let end = |reason, seqno| ToConsumer::End { reason, seqno };
+    let question = TimeQuestion { round: 3, asked_at: 900 };
+    let answer = TimeAnswer { question, steady: 30_000, wall: 30_002 };
     let written = [
         hello(0, 2, 1, 3),
         hello(1, 1, 0, 0),
@@ -100,6 +102,8 @@ fn the_example_frames_are_what_the_codec_writes() {
         frame(|out| ToProducer::Close(EndReason::EpochChanged).put(out, PARTITION, 2)),
         frame(|out| end(EndReason::Closed, 0).put(out, PARTITION, 2)),
         frame(|out| LinkMessage::Memory(Fullness::Full).put(out)),
+        frame(|out| LinkMessage::Time(TimeMessage::Question(question)).put(out)),
+        frame(|out| LinkMessage::Time(TimeMessage::Answer(answer)).put(out)),
     ];
     assert_eq!(documented, written);
 }
