@@ -37,6 +37,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [lua](lua.md) | Sandboxed, bounded scripts |
 | | [noisy-clients](noisy-clients.md) | What costly clients do to the others, before and after the rebuilt node |
 | Operations | [status-and-verify](status-and-verify.md) | Status and verify run in the client |
+| | [backup](backup.md) | Store the stream, ask the nodes what is acknowledged, and restore as a client |
 | | [monitoring](monitoring.md) | Time requests by the turn, and sample keys by the second |
 | | [access](access.md) | Two passwords, certificates that name a node, reloading, and full ports |
 | | [tls-provider](tls-provider.md) | aws-lc-rs |

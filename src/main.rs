@@ -3,6 +3,7 @@
 // The macros panic if the reader has left. `terminal` has functions that do not.
 #![warn(clippy::print_stdout, clippy::print_stderr)]
 
+mod backup;
 mod certs;
 mod chaos;
 mod demo;
@@ -17,6 +18,7 @@ mod interrupts;
 mod node;
 mod racks;
 mod rebalance;
+mod restore;
 mod status;
 mod tail;
 mod target;
@@ -63,6 +65,10 @@ enum Command {
     Tail(tail::Args),
     /// Copy the keys of a Valkey or Redis server or cluster into this one
     Import(import::Args),
+    /// Back up to a folder or to S3, once or continuously
+    Backup(backup::Args),
+    /// Fill an empty cluster from a backup, up to a chosen time
+    Restore(restore::Args),
     /// Make waiting partitions elect an active, even though writes may be lost
     ForceElection(force::Args),
     /// Send load to any Redis Cluster, and check the answers
@@ -88,6 +94,8 @@ fn main() -> ExitCode {
         Command::Verify(args) => verify::run(args),
         Command::Tail(args) => tail::run(args),
         Command::Import(args) => import::run(args),
+        Command::Backup(args) => backup::run(args),
+        Command::Restore(args) => restore::run(args),
         Command::ForceElection(args) => force::run(args),
         Command::Bench(args) => time_load(|| braidstream_bench::bench(args)),
         Command::Chaos(args) if args.times_load() => time_load(|| chaos::run(args)),

@@ -32,21 +32,33 @@ pub struct Args {
     #[arg(long, value_name = "TEXT")]
     prefix: Vec<OsString>,
 
-    /// For links with TLS: the `observer` folder that `init` wrote
-    #[arg(long, value_name = "DIR")]
-    link_tls: Option<PathBuf>,
+    #[command(flatten)]
+    link_tls: LinkTls,
 
     #[command(flatten)]
     target: Target,
 }
 
+#[derive(clap::Args)]
+pub struct LinkTls {
+    /// For links with TLS: the `observer` folder that `init` wrote
+    #[arg(long, value_name = "DIR")]
+    link_tls: Option<PathBuf>,
+}
+
+impl LinkTls {
+    pub fn transport(&self) -> Result<Transport> {
+        Ok(match &self.link_tls {
+            Some(folder) => Transport::mutual_tls(&crate::init::authority::files_in(folder))?,
+            None => Transport::default(),
+        })
+    }
+}
+
 pub fn run(args: Args) -> Result<()> {
     logging::start_writer()?;
     logging::subscribe("info", LogFormat::Text)?;
-    let transport = match &args.link_tls {
-        Some(folder) => Transport::mutual_tls(&crate::init::authority::files_in(folder))?,
-        None => Transport::default(),
-    };
+    let transport = args.link_tls.transport()?;
     let (mut output, position) = match &args.output {
         Some(path) => Output::file(path)?,
         None => Output::stdout(args.position.as_deref())?,

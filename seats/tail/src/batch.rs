@@ -47,6 +47,20 @@ pub enum Event<'a> {
     SnapshotEnd { partition: PartitionId, seqno: Seqno },
 }
 
+/// A part of a partition's stream, undecoded, for a program that stores it. Times are in cluster time.
+#[derive(Clone, Copy, Debug)]
+pub enum Raw<'a> {
+    /// Changes laid end to end, each after its seqno and length.
+    Changes(&'a [u8]),
+    /// A snapshot starts. Its chunks follow, in the same batch.
+    Snapshot {
+        /// It replaces everything that the partition held.
+        is_full: bool,
+    },
+    /// Some of a snapshot's items.
+    Chunk(&'a [u8]),
+}
+
 /// One or more effects, each on a different key, which happened together.
 #[derive(Clone, Copy, Debug)]
 pub struct Change<'a> {
@@ -104,6 +118,25 @@ impl Batch {
     /// Leaves out the keys that start with none of `prefixes`, if any are given.
     pub fn with_prefixes(self, prefixes: &[impl AsRef<[u8]>]) -> Self {
         Self { prefixes: prefixes.iter().map(|it| it.as_ref().to_vec()).collect(), ..self }
+    }
+
+    /// Visits the bytes behind the events, with all their keys.
+    pub fn for_each_raw(
+        self,
+        mut visit: impl FnMut(PartitionId, Raw) -> io::Result<()>,
+    ) -> io::Result<()> {
+        for (partition, pieces) in self.pieces {
+            for piece in pieces {
+                match piece {
+                    Piece::Changes(changes) => visit(partition, Raw::Changes(&changes))?,
+                    Piece::Snapshot(spool) => {
+                        visit(partition, Raw::Snapshot { is_full: spool.is_full })?;
+                        spool.for_each_chunk(|chunk| visit(partition, Raw::Chunk(chunk)))?;
+                    }
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Visits the events, until `visit` fails or a snapshot's temporary file does.

@@ -17,7 +17,7 @@ use crossbeam_channel::{Receiver, Sender};
 
 use crate::Batch;
 use crate::feed::{Feed, Queue};
-use crate::position::Place;
+use crate::position::{ForeignPosition, Place};
 use crate::reach::Reach;
 
 /// Live changes gather for this long, since the application pays for a save with each batch.
@@ -194,11 +194,13 @@ impl Follower {
                     self.attach_feed(partition);
                     self.replicator.state(partition).reset();
                 }
-                Event::Diverged { partition, commit, shared, .. } => bail!(
-                    "the position is at seqno {commit} of partition {partition}, but the cluster \
+                Event::Diverged { partition, commit, shared, .. } => {
+                    bail!(ForeignPosition(format!(
+                        "the position is at seqno {commit} of partition {partition}, but the cluster \
                      shares only {shared} of those records; if it was restored from a backup, \
                      start again without the position"
-                ),
+                    )))
+                }
                 _ => {}
             }
         }

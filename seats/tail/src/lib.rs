@@ -33,8 +33,8 @@ mod output;
 mod position;
 mod reach;
 
-pub use batch::{Batch, Change, Event};
+pub use batch::{Batch, Change, Event, Raw};
 pub use braidstream_seats::table::{Effect, Entry, Value};
 pub use consumer::Consumer;
 pub use output::Output;
-pub use position::Position;
+pub use position::{ForeignPosition, Position};

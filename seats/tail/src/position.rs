@@ -15,6 +15,11 @@ pub struct Position {
     partitions: Vec<Place>,
 }
 
+/// The error when a position is not in this cluster's history.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct ForeignPosition(pub(crate) String);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Format {
@@ -45,6 +50,17 @@ impl Position {
         self.partitions.get(usize::from(partition)).map(|place| place.0)
     }
 
+    /// How many partitions the cluster has.
+    pub fn partitions(&self) -> usize {
+        self.partitions.len()
+    }
+
+    /// Whether all has been delivered that was committed when the active of `epoch` had `seqno` as
+    /// its commit point. That includes what it inherited, even if it had yet to commit that itself.
+    pub fn has_reached(&self, partition: PartitionId, epoch: Epoch, seqno: Seqno) -> bool {
+        self.partitions.get(usize::from(partition)).is_some_and(|it| (it.1, it.0) >= (epoch, seqno))
+    }
+
     pub(crate) fn start(cluster: ClusterId, partitions: usize) -> Self {
         Self { format: Format::V1, cluster, partitions: vec![Place::default(); partitions] }
     }
@@ -59,7 +75,10 @@ impl Position {
         partitions: usize,
     ) -> Result<Vec<StoredCopy<Feed>>> {
         let saved = self.cluster;
-        ensure!(saved == cluster, "the position is in cluster {saved}, but this is {cluster}");
+        ensure!(
+            saved == cluster,
+            ForeignPosition(format!("the position is in cluster {saved}, but this is {cluster}"))
+        );
         let copies: Option<Vec<_>> = self.partitions.iter().map(|place| place.restore()).collect();
         copies.filter(|copies| copies.len() == partitions).context("the position is damaged")
     }

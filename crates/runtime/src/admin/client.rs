@@ -30,10 +30,10 @@ pub trait Duplex: Read + Write + Send {}
 impl<T: Read + Write + Send> Duplex for T {}
 
 /// Talks to a cluster. Once it has seen a map, it no longer depends on its seeds.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Admin {
     pub(crate) seeds: Vec<String>,
-    pub(crate) newest_map: Mutex<Map>,
+    pub(crate) newest_map: Arc<Mutex<Map>>,
     password: Option<Secret>,
     tls: Option<Arc<ClientConfig>>,
     /// The files are read again for each request, so that a long run follows their changes.
@@ -47,7 +47,7 @@ impl Admin {
         let seeds = seeds.into_iter().collect();
         Self {
             seeds,
-            newest_map: Mutex::default(),
+            newest_map: Arc::default(),
             password: None,
             tls: None,
             password_file: None,

@@ -1,0 +1,294 @@
+//! Adds the cluster's changes to a backup.
+
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow, bail};
+use braidstream_admin::Admin;
+use braidstream_net::Transport;
+use braidstream_tail::{Batch, Consumer, ForeignPosition, Raw};
+use crossbeam_channel::{Receiver, Sender};
+use indicatif::{HumanBytes, ProgressBar};
+
+use crate::catalog::{Catalog, HEAD, Head};
+use crate::goal::{Goal, Surveyor};
+use crate::segment::{Bounds, Builder};
+use crate::timeline::{Point, Timeline};
+use crate::uploader::Uploader;
+use crate::{Place, Time, envelope};
+
+/// How often a follower sets a goal, and the longest that it keeps a change to itself.
+const INTERVAL: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A single run gives up, and a follower warns, when no partition has caught up for this long.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// How long a follower that is told to stop waits for the last writes.
+const STOP_PATIENCE: Duration = Duration::from_secs(5);
+/// A single run that still gets snapshots after this many goals does without an exact moment.
+const MAX_GOALS: u32 = 5;
+
+/// One run of `backup`.
+pub struct Capture<'a> {
+    pub place: &'a Place,
+    pub admin: Admin,
+    pub transport: Transport,
+    /// Goes on until `is_stopping`.
+    pub follows: bool,
+    pub is_stopping: &'a AtomicBool,
+    pub progress: &'a ProgressBar,
+}
+
+pub struct Captured {
+    /// The backup has every write that was acknowledged by then.
+    pub time: Time,
+    pub received_bytes: u64,
+    pub stored_bytes: u64,
+}
+
+struct Run<'scope, 'env> {
+    id: u64,
+    consumer: Consumer,
+    head: Head,
+    builder: Builder,
+    uploader: Uploader<'scope, 'env>,
+    committed_at: Instant,
+    received_bytes: u64,
+
+    survey_wanted: Sender<()>,
+    surveys: Receiver<Result<Goal>>,
+    attempt: Option<Attempt>,
+    next_attempt_at: Instant,
+    goals_reached: u32,
+    /// A time that the cluster had not passed at an instant.
+    clock: Option<(Time, Instant)>,
+    /// When a partition last reached a goal, and why there may be none.
+    advanced_at: Instant,
+    trouble: String,
+}
+
+/// A goal, from when it is asked for until it is reached.
+struct Attempt {
+    asked_at: Instant,
+    /// The segments up to here were complete before that.
+    after: u64,
+    /// No snapshot has come since.
+    is_exact: bool,
+    goal: Option<Goal>,
+    partitions_reached: usize,
+}
+
+impl Capture<'_> {
+    pub fn run(self) -> Result<Captured> {
+        let Self { place, admin, transport, follows, .. } = self;
+        let mut surveyor = Surveyor::new(admin.clone())?;
+        let (_, mut replace) = place.claim(HEAD)?;
+        let head = Catalog::load_if_any(place)?.map(|catalog| catalog.head);
+        let position = head.as_ref().map(|head| head.position.clone());
+        let consumer = Consumer::start(admin, transport, position);
+        let consumer = consumer.map_err(explain)?;
+        let head = head.unwrap_or_else(|| Head {
+            id: rand::random(),
+            partitions: consumer.position().partitions(),
+            segments: 0,
+            runs: Default::default(),
+            position: consumer.position().clone(),
+            timeline: Timeline::default(),
+            peak_memory_bytes: 0,
+        });
+        // Segments with no head are then a sure sign of damage.
+        replace(&envelope::seal_json(&head)?)?;
+        self.progress.set_length(head.partitions as u64);
+
+        let (survey_wanted, wishes) = crossbeam_channel::bounded(1);
+        let (answers, surveys) = crossbeam_channel::bounded(1);
+        std::thread::spawn(move || {
+            wishes.iter().try_for_each(|()| answers.send(surveyor.survey()))
+        });
+        std::thread::scope(|scope| {
+            let now = Instant::now();
+            let mut run = Run {
+                id: rand::random(),
+                consumer,
+                head,
+                builder: Builder::default(),
+                uploader: Uploader::new(scope, place, replace),
+                committed_at: now,
+                received_bytes: 0,
+                survey_wanted,
+                surveys,
+                attempt: None,
+                next_attempt_at: now,
+                goals_reached: 0,
+                clock: None,
+                advanced_at: now,
+                trouble: String::new(),
+            };
+            let is_finished = run.go_on(follows, self.is_stopping, self.progress)?;
+            run.commit()?;
+            let (stored_bytes, received_bytes) = (run.uploader.finish()?, run.received_bytes);
+            match run.head.timeline.complete.filter(|_| is_finished) {
+                Some(Point { time, .. }) => Ok(Captured { time, received_bytes, stored_bytes }),
+                None => bail!("stopped before catching up{}; run it again to go on", run.trouble),
+            }
+        })
+    }
+}
+
+fn explain(error: anyhow::Error) -> anyhow::Error {
+    match error.is::<ForeignPosition>() {
+        true => anyhow!(
+            "the backup is of another cluster, or of this one before it lost its data; back up to a new place"
+        ),
+        false => error,
+    }
+}
+
+impl Run<'_, '_> {
+    /// Returns whether it has caught up.
+    fn go_on(
+        &mut self,
+        follows: bool,
+        is_stopping: &AtomicBool,
+        progress: &ProgressBar,
+    ) -> Result<bool> {
+        let mut stopped_at = None;
+        loop {
+            if is_stopping.load(Relaxed) && stopped_at.is_none() {
+                (stopped_at, self.next_attempt_at) = (Some(Instant::now()), Instant::now());
+            }
+            if stopped_at.is_some_and(|at| !follows || at.elapsed() > STOP_PATIENCE) {
+                return Ok(false);
+            }
+            self.set_goal()?;
+            let batch = self.consumer.next_batch(POLL_INTERVAL);
+            if let Some(batch) = batch.map_err(explain)? {
+                self.take(batch)?;
+            }
+            if let Some(Attempt { asked_at, is_exact, .. }) = self.check_goal(progress)? {
+                let is_done = match follows {
+                    true => stopped_at.is_some_and(|at| at <= asked_at),
+                    false => is_exact || self.goals_reached == MAX_GOALS,
+                };
+                if is_done {
+                    return Ok(true);
+                } else if follows && is_exact && stopped_at.is_none() {
+                    self.next_attempt_at = asked_at + INTERVAL;
+                }
+            } else if self.committed_at.elapsed() > INTERVAL {
+                self.commit()?;
+            }
+            if self.advanced_at.elapsed() > PATIENCE {
+                if !follows {
+                    return Ok(false);
+                }
+                tracing::warn!("the backup is falling behind{}", self.trouble);
+                self.advanced_at = Instant::now();
+            }
+        }
+    }
+
+    fn set_goal(&mut self) -> Result<()> {
+        if self.attempt.is_some() || Instant::now() < self.next_attempt_at {
+            return Ok(());
+        }
+        if self.head.timeline.open_span().is_none() {
+            self.end_segment()?;
+        }
+        let (asked_at, after) = (Instant::now(), self.head.segments);
+        self.attempt =
+            Some(Attempt { asked_at, after, is_exact: true, goal: None, partitions_reached: 0 });
+        Ok(self.survey_wanted.send(())?)
+    }
+
+    fn take(&mut self, batch: Batch) -> Result<()> {
+        Ok(batch.for_each_raw(|partition, raw| {
+            match raw {
+                Raw::Snapshot { .. } => self.lose_detail(),
+                Raw::Changes(bytes) | Raw::Chunk(bytes) => {
+                    // A large partition takes long to reach its goal.
+                    if matches!(raw, Raw::Chunk(_)) {
+                        self.advanced_at = Instant::now();
+                    }
+                    self.received_bytes += bytes.len() as u64;
+                }
+            }
+            self.builder.push(partition, raw);
+            if self.builder.is_full() {
+                self.end_segment().map_err(|error| io::Error::other(format!("{error:#}")))?;
+            }
+            Ok(())
+        })?)
+    }
+
+    fn lose_detail(&mut self) {
+        if let Some(span) = self.head.timeline.open_span().filter(|_| self.goals_reached > 0) {
+            tracing::warn!(after = %span.to, "fell behind; some moments cannot be restored");
+        }
+        self.head.timeline.interrupt();
+        self.attempt.iter_mut().for_each(|attempt| attempt.is_exact = false);
+    }
+
+    /// Returns the attempt once it has succeeded.
+    fn check_goal(&mut self, progress: &ProgressBar) -> Result<Option<Attempt>> {
+        let Some(mut attempt) = self.attempt.take() else { return Ok(None) };
+        match self.surveys.try_recv() {
+            Ok(Ok(goal)) => {
+                self.clock = Some((goal.time, attempt.asked_at));
+                (attempt.goal, self.trouble) = (Some(goal), String::new());
+            }
+            Ok(Err(error)) => {
+                self.trouble = format!(" ({error:#})");
+                self.next_attempt_at = Instant::now() + RETRY_DELAY;
+                return Ok(None);
+            }
+            Err(_) => {}
+        }
+        let reached = attempt.goal.as_ref().map_or(0, |it| it.reached(self.consumer.position()));
+        if reached > attempt.partitions_reached {
+            (attempt.partitions_reached, self.advanced_at) = (reached, Instant::now());
+            progress.set_position(progress.position().max(reached as u64));
+        }
+        progress.set_message(HumanBytes(self.received_bytes).to_string());
+        let Some(goal) = attempt.goal.as_ref().filter(|_| reached == self.head.partitions) else {
+            self.attempt = Some(attempt);
+            return Ok(None);
+        };
+        self.end_segment()?;
+        let Goal { time, clock_lag, memory_bytes, .. } = *goal;
+        let point = Point { time, whole: attempt.after, through: self.head.segments, clock_lag };
+        self.head.timeline.reach(point, attempt.is_exact);
+        attempt.is_exact = self.head.timeline.open_span().is_some();
+        self.head.peak_memory_bytes = self.head.peak_memory_bytes.max(memory_bytes);
+        self.goals_reached += 1;
+        self.commit()?;
+        Ok(Some(attempt))
+    }
+
+    fn end_segment(&mut self) -> Result<()> {
+        if self.builder.is_empty() {
+            return Ok(());
+        }
+        let head = &mut self.head;
+        head.segments += 1;
+        if head.name(head.segments).run != self.id {
+            head.runs.insert(head.segments, self.id);
+        }
+        let name = head.name(head.segments);
+        let now = self.clock.map(|(time, since)| Time(time.0 + since.elapsed().as_millis() as u64));
+        let bounds = Bounds {
+            covered: head.timeline.covered(),
+            ended_by: now.unwrap_or(Bounds::UNKNOWN.ended_by),
+        };
+        self.uploader.put(name, self.builder.finish(name, bounds))
+    }
+
+    /// Only between batches, where no snapshot is half taken.
+    fn commit(&mut self) -> Result<()> {
+        self.end_segment()?;
+        self.head.position.clone_from(self.consumer.position());
+        self.committed_at = Instant::now();
+        self.uploader.commit(&self.head)
+    }
+}

@@ -1,0 +1,199 @@
+//! Rebuilds a backup's tables in memory.
+
+use anyhow::Result;
+use braidstream_replication::{PartitionId, Snapshot, State};
+use braidstream_seats::table::{Table, change_time};
+use braidstream_tail::Raw;
+use indicatif::ProgressBar;
+use rayon::prelude::*;
+
+use crate::Place;
+use crate::catalog::Catalog;
+use crate::segment::{Segment, changes};
+use crate::timeline::Point;
+
+/// So many segments are read side by side, and then applied.
+const WINDOW: usize = 64;
+/// Even on few cores, since they mostly wait for the place or the cluster.
+const MIN_THREADS: usize = 16;
+
+pub fn thread_pool() -> Result<rayon::ThreadPool> {
+    let threads = braidstream_config::cores().clamp(MIN_THREADS, WINDOW);
+    Ok(rayon::ThreadPoolBuilder::new().num_threads(threads).build()?)
+}
+
+/// Keys that do not fit in memory are replayed in passes, each for some of the partitions.
+pub struct Replay<'a> {
+    pub place: &'a Place,
+    pub catalog: &'a Catalog,
+    pub point: Point,
+    /// Stops before the first segment that goes past the point, instead of taking part of it.
+    pub takes_whole_segments: bool,
+    pub memory_bytes: u64,
+    pub progress: &'a ProgressBar,
+}
+
+pub struct Pass {
+    pub tables: Vec<(PartitionId, Table)>,
+    /// The number of the last segment that was used.
+    pub through: u64,
+}
+
+#[derive(Default)]
+struct Partition {
+    table: Table,
+    is_past_the_point: bool,
+}
+
+impl Replay<'_> {
+    /// Each pass checks every segment that is needed, so damage shows in the first.
+    pub fn passes(&self) -> impl Iterator<Item = Result<Pass>> {
+        let head = &self.catalog.head;
+        let count = head.peak_memory_bytes.div_ceil(self.memory_bytes.max(1));
+        let count = (count as usize).clamp(1, head.partitions);
+        (0..count).map(move |index| self.pass(index, count))
+    }
+
+    fn pass(&self, index: usize, count: usize) -> Result<Pass> {
+        let Self { place, catalog, point, progress, .. } = *self;
+        let ids = (index..catalog.head.partitions).step_by(count).map(|id| id as PartitionId);
+        let mut partitions = Vec::from_iter(ids.clone().map(|_| Partition::default()));
+        let names = Vec::from_iter(catalog.names(point.through));
+        let last_time = point.time.0.saturating_sub(point.clock_lag);
+        let whole = point.whole.max(catalog.dropped());
+        let mut through = catalog.dropped();
+        start_stage(progress, names.len(), format!("reading, pass {} of {count}", index + 1));
+        for window in names.chunks(WINDOW) {
+            let read = |&name| Segment::read(place, name, catalog.head.partitions);
+            let (results, mut segments) = (window.par_iter().map(read).collect::<Vec<_>>(), vec![]);
+            for (name, segment) in window.iter().zip(results) {
+                let segment = segment?;
+                // A change from a node whose clock had leapt must not hold back all that follow it.
+                let is_whole = name.number <= whole
+                    || segment.bounds.ended_by <= point.time
+                    || segment.newest <= last_time;
+                let is_unneeded = name.number > whole && segment.bounds.covered >= point.time;
+                if is_unneeded || (self.takes_whole_segments && !is_whole) {
+                    break;
+                }
+                segments.push((segment, if is_whole { u64::MAX } else { last_time }));
+                through = name.number;
+            }
+            let mut work = vec![Vec::new(); partitions.len()];
+            for (segment, last_time) in &segments {
+                for (id, raw) in segment.records().filter(|it| usize::from(it.0) % count == index) {
+                    work[usize::from(id) / count].push((raw, *last_time));
+                }
+            }
+            partitions.par_iter_mut().zip(work).for_each(|(partition, records)| {
+                records.into_iter().for_each(|(raw, last_time)| partition.take(raw, last_time));
+            });
+            progress.inc(window.len() as u64);
+            if segments.len() < window.len() {
+                break;
+            }
+        }
+        Ok(Pass { tables: ids.zip(partitions.into_iter().map(|it| it.table)).collect(), through })
+    }
+}
+
+impl Partition {
+    fn take(&mut self, raw: Raw, last_time: u64) {
+        match raw {
+            Raw::Changes(bytes) => {
+                for (seqno, change) in changes(bytes).map_while(Result::ok) {
+                    self.is_past_the_point |= change_time(change).is_some_and(|it| it > last_time);
+                    if !self.is_past_the_point {
+                        self.table.apply(seqno, change);
+                        // A mark of `verify` would keep every replaced item in memory.
+                        self.table.take_mark();
+                    }
+                }
+            }
+            Raw::Snapshot { is_full: true } => self.table = Table::default(),
+            Raw::Snapshot { is_full: false } => {}
+            Raw::Chunk(chunk) => self.table.absorb(chunk).expect("the segment was checked"),
+        }
+    }
+}
+
+/// Visits the chunks of a table's live keys, and frees it on the way.
+pub fn drain(mut table: Table, mut visit: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+    table.purge_tombstones(u64::MAX);
+    let (mut snapshot, mut chunk) = (table.snapshot(0), Vec::new());
+    drop(table);
+    loop {
+        chunk.clear();
+        let has_more = snapshot.next_chunk(&mut chunk);
+        visit(&chunk)?;
+        if !has_more {
+            return Ok(());
+        }
+    }
+}
+
+pub fn start_stage(progress: &ProgressBar, steps: usize, message: String) {
+    progress.set_position(0);
+    progress.set_length(steps as u64);
+    progress.set_message(message);
+}
+
+#[cfg(test)]
+mod tests {
+    use braidstream_replication::codec::{put_bytes, put_varint};
+    use braidstream_seats::table::Scratch;
+    use serde_json::json;
+
+    use super::*;
+    use crate::segment::{Bounds, Builder, Name};
+    use crate::{Time, envelope};
+
+    /// Each segment is given as when it was covered and ended, and its changes' cluster times.
+    fn keys_at(time: u64, clock_lag: u64, segments: &[(u64, u64, &[u64])]) -> usize {
+        let folder = tempfile::tempdir().unwrap();
+        let place = &Place::open(folder.path().to_str().unwrap()).unwrap();
+        let (table, mut scratch, mut seqno) = (Table::default(), Scratch::default(), 0u64);
+        for (number, &(covered, ended_by, times)) in (1..).zip(segments) {
+            let (mut bytes, mut builder) = (Vec::new(), Builder::default());
+            for &time in times {
+                seqno += 1;
+                let mut txn = table.begin(time, &mut scratch);
+                txn.set(&seqno.to_le_bytes(), b"", None).unwrap();
+                put_varint(&mut bytes, seqno);
+                put_bytes(&mut bytes, txn.finish().unwrap());
+            }
+            builder.push(0, Raw::Changes(&bytes));
+            let name = Name { number, part: 0, run: 0 };
+            let bounds = Bounds { covered: Time(covered), ended_by: Time(ended_by) };
+            let file = envelope::seal(&builder.finish(name, bounds)).unwrap();
+            place.put(&name.to_string(), &file).unwrap();
+        }
+        let head = json!({
+            "id": 0, "partitions": 1, "segments": segments.len(), "runs": {}, "peak_memory_bytes": 0,
+            "position": {"format": "v1", "cluster": "1".repeat(32), "partitions": []},
+            "timeline": {"spans": [], "is_open": false},
+        });
+        place.put("head", &envelope::seal_json(&head).unwrap()).unwrap();
+        let replay = Replay {
+            place,
+            catalog: &Catalog::load(place).unwrap(),
+            point: Point { time: Time(time), whole: 0, through: segments.len() as u64, clock_lag },
+            takes_whole_segments: false,
+            memory_bytes: 1,
+            progress: &ProgressBar::hidden(),
+        };
+        replay.passes().next().unwrap().unwrap().tables[0].1.len()
+    }
+
+    #[test]
+    fn a_partition_stops_at_its_first_later_change_in_unix_time() {
+        let segments = [(0, 1_030, &[10, 20, 21, 19][..]), (1_015, 1_040, &[20])];
+        assert_eq!([1_019, 1_020, 1_021].map(|time| keys_at(time, 1_000, &segments)), [1, 2, 5]);
+    }
+
+    #[test]
+    fn one_wrong_clock_misplaces_a_change_only_within_its_segment() {
+        let segments = [(0, 20, &[10, 9_999][..]), (19, 40, &[25, 35]), (39, 60, &[1])];
+        assert_eq!([15, 30, 38].map(|time| keys_at(time, 0, &segments)), [1, 3, 4]);
+    }
+}

@@ -1,0 +1,173 @@
+//! Fills an empty cluster from a backup.
+
+use std::sync::Mutex;
+
+use anyhow::{Context, Result, bail, ensure};
+use braidstream_admin::{Admin, NodeStatus};
+use braidstream_seats::bulk::{BulkWriter, count_keys};
+use braidstream_seats::resp::{Value as Reply, key_slot};
+use braidstream_seats::table::{Entry, Table, Value, decode_chunk};
+use indicatif::ProgressBar;
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::Catalog;
+use crate::replay::{Replay, drain, start_stage, thread_pool};
+use crate::timeline::Point;
+use crate::{Place, Time};
+
+/// It is in the cluster from before the first key is written until after the last.
+const MARKER_KEY: &[u8] = b"braidstream:unfinished-restore";
+
+/// Lets a second run tell the first one's keys from a client's, and aim at the same state even if
+/// the backup has grown.
+#[derive(Serialize, Deserialize)]
+struct Marker {
+    backup: u64,
+    until: Option<Time>,
+    point: Point,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Restored {
+    /// The cluster has every write that was acknowledged by then.
+    pub time: Time,
+    pub keys: u64,
+    /// Of those keys, the ones whose time is up by this machine's clock.
+    pub expired_keys: u64,
+    pub bytes: u64,
+}
+
+/// Restores the state at `until`, or else the newest, with about `memory_bytes` of keys in memory.
+pub fn restore(
+    place: &Place,
+    admin: &Admin,
+    until: Option<Time>,
+    memory_bytes: u64,
+    progress: &ProgressBar,
+) -> Result<Restored> {
+    let catalog = Catalog::load(place)?;
+    let wanted = Marker { backup: catalog.head.id, until, point: catalog.point(until)? };
+    ensure_seat_store(&admin.status()?.nodes)?;
+    let mut writer = BulkWriter::new(admin);
+    let earlier = earlier_attempt(admin, &mut writer, &wanted)?;
+    let point = earlier.unwrap_or(wanted.point);
+    ensure!(
+        catalog.base.is_none_or(|base| base.point.time <= point.time || earlier.is_none()),
+        "the unfinished restore was to {}, which has since been dropped; {START_AGAIN}",
+        point.time
+    );
+    let replay = Replay {
+        place,
+        catalog: &catalog,
+        point,
+        takes_whole_segments: false,
+        memory_bytes,
+        progress,
+    };
+    let total = Mutex::new(Restored { time: point.time, ..Restored::default() });
+    thread_pool()?.install(|| {
+        for (index, pass) in replay.passes().enumerate() {
+            let tables = pass?.tables;
+            if index == 0 && earlier.is_none() {
+                mark(admin, &mut writer, &wanted)?;
+            }
+            start_stage(progress, tables.len(), "writing".into());
+            let queue = Mutex::new(tables.into_iter());
+            let next = || Some(queue.lock().expect("no holder panics").next()?.1);
+            let results = rayon::broadcast(|_| {
+                let tables = std::iter::from_fn(next).inspect(|_| progress.inc(1));
+                let result = write(admin, tables, point.clock_lag, &total);
+                // After a failure this stops the other threads too.
+                while next().is_some() {}
+                result
+            });
+            let unfinished = "the restore is unfinished; run it again to go on";
+            results.into_iter().collect::<Result<()>>().context(unfinished)?;
+        }
+        anyhow::Ok(())
+    })?;
+    writer.call(MARKER_KEY, &[b"DEL", MARKER_KEY])?;
+    Ok(total.into_inner().expect("no holder panics"))
+}
+
+const START_AGAIN: &str =
+    "to start again, empty the nodes' data folders and found the cluster anew";
+
+pub fn ensure_seat_store(nodes: &[NodeStatus]) -> Result<()> {
+    match nodes.iter().find(|node| !["", "seats"].contains(&&*node.application)) {
+        Some(node) => bail!("the cluster runs {}, and not the seat store", node.application),
+        None => Ok(()),
+    }
+}
+
+/// Where an interrupted run was going. If there was none, the cluster must be empty.
+fn earlier_attempt(
+    admin: &Admin,
+    writer: &mut BulkWriter,
+    wanted: &Marker,
+) -> Result<Option<Point>> {
+    let keys = count_keys(admin)?;
+    let reply = writer.call(MARKER_KEY, &[b"GET", MARKER_KEY])?;
+    match reply.as_bytes().and_then(|json| serde_json::from_slice::<Marker>(json).ok()) {
+        Some(found) if (found.backup, found.until) == (wanted.backup, wanted.until) => {
+            Ok(Some(found.point))
+        }
+        Some(Marker { point, .. }) => bail!(
+            "the cluster holds part of another restore, to {}; run that one again, or {START_AGAIN}",
+            point.time
+        ),
+        None if keys == 0 => Ok(None),
+        None => bail!("the cluster holds {keys} keys; a restore needs an empty one"),
+    }
+}
+
+fn mark(admin: &Admin, writer: &mut BulkWriter, marker: &Marker) -> Result<()> {
+    // Reading the backup can have taken long.
+    let is_empty = count_keys(admin)? == 0;
+    ensure!(is_empty, "the cluster is no longer empty; is a client or another restore using it?");
+    let json = serde_json::to_vec(marker)?;
+    let found = writer.call(MARKER_KEY, &[b"SET", MARKER_KEY, &json, b"NX", b"GET"])?;
+    let is_ours = found == Reply::Null || found.as_bytes() == Some(&json);
+    ensure!(is_ours, "another restore has just started on this cluster");
+    Ok(())
+}
+
+fn write(
+    admin: &Admin,
+    tables: impl Iterator<Item = Table>,
+    clock_lag: u64,
+    total: &Mutex<Restored>,
+) -> Result<()> {
+    let (mut writer, now) = (BulkWriter::new(admin), Time::ago(Default::default()));
+    for table in tables.filter(|table| !table.is_empty()) {
+        drain(table, |chunk| {
+            let (mut entries, mut expired_keys, mut bytes) = (Vec::new(), 0, 0);
+            decode_chunk(chunk, |record| {
+                let entry = record.entry.filter(|_| record.key != MARKER_KEY);
+                entries.extend(entry.map(|entry| (key_slot(record.key), record.key, entry)));
+            })?;
+            entries.sort_unstable_by_key(|(slot, _, entry)| (entry.expires_at.is_some(), *slot));
+            for &(_, key, Entry { value, expires_at }) in &entries {
+                let expires_at = expires_at.map(|time| time.saturating_add(clock_lag));
+                expired_keys += u64::from(expires_at.is_some_and(|time| time <= now.0));
+                bytes += key.len();
+                match value {
+                    Value::String(string) => {
+                        bytes += string.len();
+                        writer.set(key, string, expires_at)?;
+                    }
+                    Value::Hash(fields) => {
+                        bytes += fields.byte_len();
+                        writer.set_hash(key, fields.iter(), expires_at)?;
+                    }
+                }
+            }
+            let mut total = total.lock().expect("no holder panics");
+            total.keys += entries.len() as u64;
+            total.expired_keys += expired_keys;
+            total.bytes += bytes as u64;
+            Ok(())
+        })?;
+    }
+    writer.flush()
+}

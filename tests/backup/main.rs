@@ -1,0 +1,8 @@
+//! `backup` and `restore`, against real node processes.
+
+mod fixture;
+mod moments;
+mod refusals;
+mod rig;
+mod s3;
+mod upkeep;

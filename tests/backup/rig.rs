@@ -1,0 +1,175 @@
+//! Clusters, the two commands, and reading keys back.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use braidstream_backup::Time;
+use braidstream_bench::client::Client;
+use braidstream_local::{Cluster, Plan, Process};
+use braidstream_seats::resp::{OwnedReply, Value};
+use tempfile::TempDir;
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_braidstream");
+pub const PATIENCE: Duration = Duration::from_secs(60);
+
+/// A folder to run commands in. They inherit no credentials or proxy from the test's environment.
+pub struct Site {
+    folder: TempDir,
+    pub environment: Vec<(&'static str, String)>,
+}
+
+impl Site {
+    pub fn new() -> Self {
+        Self { folder: tempfile::tempdir().unwrap(), environment: Vec::new() }
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    pub fn cluster(&self, nodes: u32, partitions: u32) -> Cluster {
+        let plan = Plan::new(BINARY, self.path(&format!("cluster-{}", rand::random::<u32>())));
+        let plan = Plan { nodes: Some(nodes), partitions: Some(partitions), ..plan };
+        let mut cluster = Cluster::open(plan).unwrap();
+        cluster.start_all().unwrap();
+        cluster.wait_healthy(PATIENCE).unwrap();
+        cluster
+    }
+
+    pub fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(BINARY);
+        command.current_dir(&self.folder).env_clear().envs(self.environment.clone());
+        command.args(line.split(' '));
+        command
+    }
+
+    pub fn spawn(&self, line: &str) -> Process {
+        Process::spawn(self.command(line)).unwrap()
+    }
+
+    /// What it printed, or else why it failed.
+    pub fn attempt(&self, line: &str) -> Result<String, String> {
+        let output = self.command(line).output().unwrap();
+        let [out, error] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+        if output.status.success() { Ok(out) } else { Err(error) }
+    }
+
+    #[track_caller]
+    pub fn run(&self, line: &str) -> String {
+        self.attempt(line).expect(line)
+    }
+
+    #[track_caller]
+    pub fn refuses(&self, line: &str, why: &str) {
+        let error = self.attempt(line).expect_err(line);
+        assert!(error.contains(why), "{line}: {error}");
+    }
+
+    /// The first and last moment of each stretch that can be restored.
+    pub fn spans(&self, place: &str) -> Vec<(Time, Time)> {
+        let listing = self.attempt(&format!("backup --to {place} --list")).unwrap_or_default();
+        let spans = listing.lines().filter_map(|line| line.strip_prefix("can restore "));
+        let ends = spans.map(|span| span.split_once(" to ").unwrap_or((span, span)));
+        ends.map(|(from, to)| (from.parse().unwrap(), to.parse().unwrap())).collect()
+    }
+
+    /// Waits until a follower has everything up to now.
+    pub fn wait_for_backup(&self, place: &str) -> (Time, Time) {
+        let wanted = now();
+        wait_for(|| self.spans(place).pop().filter(|&(_, to)| to > wanted))
+    }
+
+    /// Restores into a new node, and reads that.
+    #[track_caller]
+    pub fn restored(&self, flags: &str) -> Contents {
+        let cluster = self.cluster(1, 2);
+        self.run(&format!("restore {} {flags}", node(&cluster)));
+        contents(&cluster)
+    }
+
+    pub fn segments(&self, place: &str) -> Vec<PathBuf> {
+        let paths = fs::read_dir(self.path(place)).unwrap().map(|entry| entry.unwrap().path());
+        let mut paths =
+            Vec::from_iter(paths.filter(|it| it.extension() == Some("segment".as_ref())));
+        paths.sort();
+        paths
+    }
+}
+
+pub fn node(cluster: &Cluster) -> String {
+    format!("--node {}", cluster.client_address(0))
+}
+
+pub fn now() -> Time {
+    Time::ago(Duration::ZERO)
+}
+
+#[track_caller]
+pub fn wait_for<T>(mut look: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        if let Some(found) = look() {
+            return found;
+        }
+        assert!(Instant::now() < deadline, "it never happened");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// Sends each line as a command, which must succeed.
+pub fn say(cluster: &Cluster, lines: impl IntoIterator<Item = impl AsRef<str>>) {
+    let (mut client, seed) = (Client::new(None, PATIENCE), cluster.client_address(0));
+    for line in lines {
+        let reply = client.call_via(&seed, &Vec::from_iter(line.as_ref().split(' '))).unwrap();
+        assert!(!matches!(reply, Value::Error(_)), "{reply:?}");
+    }
+}
+
+/// Strings and hashes, with and without expiries, in many slots.
+pub fn fill(cluster: &Cluster, name: &str) {
+    let lines = (0..40).map(|index| {
+        [
+            format!("SET {name}:sold:{index} {}", "buyer".repeat(index)),
+            format!("SET {name}:held:{index} ada PX {}", 3_600_000 + index),
+            format!("HSET {name}:order:{index} seat {index} buyer ada"),
+            format!("PEXPIREAT {name}:order:{} 99999999999999", index / 2),
+        ]
+    });
+    say(cluster, lines.flatten());
+}
+
+/// Each key's value, or its fields in order, and its expiry or -1.
+pub type Contents = BTreeMap<String, (Vec<String>, i64)>;
+
+/// Nothing may be changing, and no node failing.
+pub fn contents(cluster: &Cluster) -> Contents {
+    let (mut client, mut contents) = (Client::new(None, PATIENCE), Contents::new());
+    let text = |reply: &OwnedReply| reply.as_bytes().unwrap().escape_ascii().to_string();
+    for node in cluster.ids().into_iter().map(|id| cluster.client_address(id)) {
+        let mut cursor = "0".to_owned();
+        loop {
+            let page = client.call(&node, &["SCAN", &cursor]).unwrap();
+            let [next, keys] = page.as_array().unwrap() else { panic!("{page:?}") };
+            for key in keys.as_array().unwrap() {
+                let mut ask = |command: &str| {
+                    client.call_via(&node, &[command.as_bytes(), key.as_bytes().unwrap()]).unwrap()
+                };
+                let value = match ask("GET") {
+                    Value::Error(_) => {
+                        ask("HGETALL").as_array().unwrap().iter().map(text).collect()
+                    }
+                    string => vec![text(&string)],
+                };
+                contents.insert(text(key), (value, ask("PEXPIRETIME").as_integer().unwrap()));
+            }
+            cursor = text(next);
+            if cursor == "0" {
+                break;
+            }
+        }
+    }
+    contents
+}
