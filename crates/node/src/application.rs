@@ -50,6 +50,15 @@ pub trait Table: Sized + Send + 'static {
     /// Applies a committed change, staged or not. Seqnos rise. Every copy must get the same result.
     fn apply(&mut self, seqno: Seqno, change: &[u8]) -> io::Result<()>;
 
+    /// Applies a run of committed changes. They come in groups, so that their cache misses can overlap.
+    fn apply_all<'a>(
+        &mut self,
+        mut changes: impl Iterator<Item = (Seqno, &'a [u8])> + Clone,
+    ) -> io::Result<()> {
+        Self::prefetch(changes.clone().map(|(_, change)| (&*self, Upcoming::Change(change))));
+        changes.try_for_each(|(seqno, change)| self.apply(seqno, change))
+    }
+
     /// Freezes what was applied after `since`. Freezing everything is always right.
     fn snapshot(&self, since: Seqno) -> io::Result<Self::Snapshot>;
 

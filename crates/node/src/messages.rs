@@ -94,6 +94,7 @@ pub(crate) enum Order<T: Table> {
 
 /// Work on a table. `Apply` and `Absorb` come with bytes.
 pub(crate) enum Task<T: Table> {
+    /// The records that follow this seqno.
     Apply(Seqno),
     DiscardStaged,
     Forget {

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
-use braidstream_replication::prefetch::prefetch_bytes;
-use braidstream_replication::{Malformed, Millis, PartitionId, Seqno, Snapshot, State};
+use braidstream_replication::wire::Record;
+use braidstream_replication::{Changes, Malformed, Millis, PartitionId, Seqno, Snapshot, State};
 use parking_lot::Mutex;
 
 use crate::messages::{Gate, Generation, Order, Pressure, StaleReads, Task, Tasks, weight};
@@ -264,14 +264,15 @@ impl<T: Table> State for RemoteTable<T> {
         T::is_valid_change(change)
     }
 
-    #[inline]
     fn apply(&mut self, seqno: Seqno, change: &[u8]) {
-        self.outbox().lock().queue(self.partition, Order::Work(Task::Apply(seqno)), change);
+        let mut records = Vec::new();
+        Record::Prepare(change).put(&mut records);
+        self.apply_all(Changes { after: seqno - 1, records: &records });
     }
 
-    /// The shard fetches what the table needs. Here the changes are only copied.
-    fn prefetch<'a>(changes: impl Iterator<Item = (&'a Self, &'a [u8])>) {
-        changes.for_each(|(_, change)| prefetch_bytes(change));
+    /// One copy of bytes that this thread does not look into (rule P1).
+    fn apply_all(&mut self, Changes { after, records }: Changes) {
+        self.outbox().lock().queue(self.partition, Order::Work(Task::Apply(after)), records);
     }
 
     fn snapshot(&self, since: Seqno) -> RemoteSnapshot<T> {

@@ -21,7 +21,7 @@ pub struct Settings {
     pub gone_after: Millis,
     /// How often the node reports its vitals.
     pub vitals_interval: Millis,
-    /// How long committed changes are gathered before they go to their tables. No reply waits for it.
+    /// How long groups of changes wait for others that go to the same shard. No reply waits for it.
     pub apply_delay: Millis,
     /// Every table is searched for overdue keys once in this time.
     pub expiry_interval: Millis,
@@ -43,7 +43,10 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
-            replication: braidstream_replication::Settings::default(),
+            replication: braidstream_replication::Settings {
+                apply_delay: 50,
+                ..Default::default()
+            },
             shards: 1,
             hold_limit: 1_500,
             answer_limit: 1_750,

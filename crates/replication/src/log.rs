@@ -6,18 +6,23 @@ use crate::codec::Reader;
 use crate::record::Record;
 use crate::tail::Tail;
 use crate::wire::{Data, EndReason};
-use crate::{Branch, Epoch, History, Malformed, Seqno, State};
+use crate::{Branch, Changes, Epoch, History, Malformed, Seqno, State};
 
 /// Far above any real seqno, and far below where arithmetic on one could overflow.
 const MAX_SEQNO: Seqno = 1 << 62;
+/// This many changes, or this many bytes of them, are applied without waiting for more.
+const GROUP_RECORDS: u64 = 64;
+const GROUP_BYTES: usize = 32 << 10;
 
 #[derive(Default)]
 pub(crate) struct Log<S> {
     /// Holds at least every record after `applied`.
     pub tail: Tail,
     commit: Seqno,
-    /// How far `state` has got. It trails `commit` only while many copies' commits are gathered.
+    /// How far `state` has got. It trails `commit` while changes are gathered.
     applied: Seqno,
+    /// A time is set for applying them.
+    pub is_gathering: bool,
     /// The prepares that each abort in `tail` cancels. A range ends at its abort's own seqno.
     aborted: Vec<Range<Seqno>>,
     pub state: S,
@@ -39,7 +44,17 @@ impl<S> Log<S> {
     pub fn map_state<T>(self, convert: impl FnOnce(S) -> T) -> Log<T> {
         let Self { tail, commit, applied, aborted, state, checkpointed, history, .. } = self;
         let state = convert(state);
-        Log { tail, commit, applied, aborted, state, checkpointed, history, arriving: None }
+        Log {
+            tail,
+            commit,
+            applied,
+            is_gathering: false,
+            aborted,
+            state,
+            checkpointed,
+            history,
+            arriving: None,
+        }
     }
 }
 
@@ -51,6 +66,7 @@ impl<S: State> Log<S> {
             tail,
             commit: seqno,
             applied: seqno,
+            is_gathering: false,
             aborted: Vec::new(),
             state,
             checkpointed: 0,
@@ -117,26 +133,32 @@ impl<S: State> Log<S> {
         covering.map_or(seqno, |range| range.start - 1)
     }
 
-    /// Raises the commit point. [`Self::apply_to`] must follow before the state is read.
+    /// Raises the commit point. [`Self::apply`] must follow before the state is read.
     pub fn commit_to(&mut self, commit: Seqno) {
         self.commit = self.commit.max(commit);
     }
 
-    pub fn applied(&self) -> Seqno {
-        self.applied
+    pub fn is_applied(&self) -> bool {
+        self.applied == self.commit
     }
 
-    /// The changes that [`Self::apply_to`] would apply.
-    pub fn unapplied(&self, to: Seqno) -> impl Iterator<Item = &[u8]> {
-        effective_changes(&self.tail, &self.aborted, self.applied, to).map(|(_, change)| change)
+    pub fn has_a_full_group(&self) -> bool {
+        self.commit - self.applied >= GROUP_RECORDS || self.tail.len_bytes() >= GROUP_BYTES
     }
 
-    /// Applies committed records, up to `to`.
-    pub fn apply_to(&mut self, to: Seqno) {
-        for (seqno, change) in effective_changes(&self.tail, &self.aborted, self.applied, to) {
-            self.state.apply(seqno, change);
+    /// Applies the committed records, in runs that hold no aborted one.
+    pub fn apply(&mut self) {
+        while self.applied < self.commit {
+            let (after, abort) =
+                (self.applied, self.aborted.iter().find(|it| it.end > self.applied));
+            if let Some(abort) = abort.filter(|abort| abort.start == after + 1) {
+                self.applied = abort.end;
+                continue;
+            }
+            let limit = abort.map_or(self.commit, |abort| self.commit.min(abort.start - 1));
+            self.applied = limit.min(self.tail.batch_end(after, 2 * GROUP_BYTES));
+            self.state.apply_all(Changes { after, records: self.tail.range(after, self.applied) });
         }
-        self.applied = to;
     }
 
     /// The size of the committed records that are still in memory.
@@ -176,7 +198,7 @@ impl<S: State> Log<S> {
                 if since > self.commit || to <= self.last() {
                     return Err(EndReason::OutOfOrder);
                 }
-                self.apply_to(self.commit);
+                self.apply();
                 if since == 0 {
                     self.checkpointed = 0;
                 }
@@ -270,19 +292,4 @@ impl<S: State> Log<S> {
         };
         if is_valid { Ok(()) } else { Err(reason) }
     }
-}
-
-/// The prepares after `after`, up to `to`, that no abort cancels.
-fn effective_changes<'a>(
-    tail: &'a Tail,
-    aborted: &'a [Range<Seqno>],
-    after: Seqno,
-    to: Seqno,
-) -> impl Iterator<Item = (Seqno, &'a [u8])> {
-    let mut reader = Reader(tail.range(after, to));
-    (after + 1..to + 1).filter_map(move |seqno| {
-        let record = Record::read(&mut reader).expect("the tail holds whole records");
-        let Record::Prepare(change) = record else { return None };
-        (!aborted.iter().any(|range| range.contains(&seqno))).then_some((seqno, change))
-    })
 }

@@ -48,3 +48,28 @@ impl<'a> Record<'a> {
         }
     }
 }
+
+/// The changes in a run of records, with their seqnos.
+#[derive(Clone, Debug)]
+pub struct Changes<'a> {
+    /// The seqno before the first record.
+    pub after: Seqno,
+    /// Whole records, none of them aborted.
+    pub records: &'a [u8],
+}
+
+impl<'a> Iterator for Changes<'a> {
+    type Item = (Seqno, &'a [u8]);
+
+    #[inline]
+    fn next(&mut self) -> Option<Self::Item> {
+        loop {
+            let mut reader = Reader(self.records);
+            let record = Record::read(&mut reader).ok()?;
+            (self.after, self.records) = (self.after + 1, reader.0);
+            if let Record::Prepare(change) = record {
+                return Some((self.after, change));
+            }
+        }
+    }
+}

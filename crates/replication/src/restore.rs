@@ -91,7 +91,7 @@ impl<S: State> Replay for StoredCopy<S> {
             }
             Entry::Data(data) => {
                 self.log.receive(&data, Epoch::MAX).or(Err(Malformed))?;
-                self.log.apply_to(self.log.commit());
+                self.log.apply();
                 self.log.trim(Seqno::MAX);
             }
             Entry::Promise(epoch) => self.promised = epoch,

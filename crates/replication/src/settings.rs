@@ -37,6 +37,9 @@ pub struct Settings {
     pub journal_backlog_bytes: usize,
     /// How long a commit notice waits for a batch to travel with.
     pub notice_delay: Millis,
+    /// How long committed changes may be gathered, to be applied together. Unless it is 0, call
+    /// [`Replicator::apply`](crate::Replicator::apply) before you rely on a state being current.
+    pub apply_delay: Millis,
     /// How often a link is pinged when no read needs it.
     pub heartbeat_interval: Millis,
     /// A link that is silent for this long is ended.
@@ -58,6 +61,7 @@ impl Default for Settings {
             retained_bytes: 32 << 20,
             journal_backlog_bytes: 64 << 20,
             notice_delay: 25,
+            apply_delay: 0,
             heartbeat_interval: 200,
             silence_limit: 3_000,
             stall_limit: 10_000,

@@ -1,6 +1,6 @@
 //! The state machine that an embedder supplies.
 
-use crate::{Malformed, Seqno};
+use crate::{Changes, Malformed, Seqno};
 
 /// The largest change that can be proposed.
 pub const MAX_CHANGE_BYTES: usize = 16 << 20;
@@ -23,6 +23,12 @@ pub trait State: Default + Send + 'static {
 
     /// Applies a committed change. Seqnos rise, and skip the records that change nothing.
     fn apply(&mut self, seqno: Seqno, change: &[u8]);
+
+    /// Applies a run of committed changes.
+    fn apply_all(&mut self, changes: Changes) {
+        Self::prefetch(changes.clone().map(|(_, change)| (&*self, change)));
+        changes.for_each(|(seqno, change)| self.apply(seqno, change));
+    }
 
     /// A hint that these changes are applied next, so that their cache misses can overlap.
     fn prefetch<'a>(_changes: impl Iterator<Item = (&'a Self, &'a [u8])>) {}

@@ -36,6 +36,10 @@ impl Tail {
         self.base + self.ends.len() as u64
     }
 
+    pub fn len_bytes(&self) -> usize {
+        self.bytes.len() - self.start
+    }
+
     pub fn capacity_bytes(&self) -> usize {
         self.bytes.capacity() + self.ends.capacity() * size_of::<usize>()
     }

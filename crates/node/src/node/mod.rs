@@ -225,7 +225,9 @@ impl<T: Table> Node<T> {
         (self.store, self.vitals_due) = (Some(store), self.now);
     }
 
+    /// What a gate lets in must find the table current.
     fn review_gate(&mut self, partition: PartitionId) {
+        self.replicator.apply(partition);
         let (replicator, outbox, now) = (&self.replicator, &self.outbox, self.now);
         let has_waiters = self.waiters.first(partition).is_some();
         self.gates.review(partition, Review { replicator, outbox, has_waiters, now });
@@ -351,6 +353,7 @@ impl<T: Table> Node<T> {
     /// It is dropped if the node is loading.
     pub fn visit(&mut self, partition: PartitionId, visit: impl FnOnce(&mut T) + Send + 'static) {
         if self.replicator.is_loaded() {
+            self.replicator.apply(partition);
             self.outbox.lock().queue_task(partition, Task::Visit(Box::new(visit)));
         }
     }

@@ -6,8 +6,6 @@ pub(super) struct Compaction {
     number: u32,
     /// How many tables are left, from the last one down.
     left: usize,
-    /// The last pass that had a step. One for each keeps requests flowing.
-    pass: u32,
 }
 
 impl Compaction {
@@ -17,7 +15,7 @@ impl Compaction {
         }
     }
 
-    pub fn is_under_way(&self) -> bool {
+    fn is_under_way(&self) -> bool {
         self.left > 0
     }
 
@@ -27,10 +25,7 @@ impl Compaction {
     }
 
     /// The table whose step is due. One that is not at hand is left out.
-    pub fn next(&mut self, pass: u32, is_at_hand: impl Fn(usize) -> bool) -> Option<usize> {
-        if !self.is_under_way() || std::mem::replace(&mut self.pass, pass) == pass {
-            return None;
-        }
+    pub fn next(&mut self, is_at_hand: impl Fn(usize) -> bool) -> Option<usize> {
         let slot = (0..self.left).rev().find(|&slot| is_at_hand(slot));
         self.left = slot.map_or(0, |slot| slot + 1);
         slot

@@ -2,6 +2,7 @@
 
 use braidstream_replication::{PartitionId, Seqno};
 
+use super::flows::Awaited;
 use super::job::{Effect, Finished, Outcome};
 use super::{Nanos, Running, Shard};
 use crate::Table;
@@ -14,14 +15,21 @@ impl<T: Table> Shard<T> {
         let Finished { partition, tables, position, change, outcome } = finished;
         let index = self.slot_of(partition);
         self.now = self.now.max(now);
-        self.charge(partition);
+        let was_given_up = self.charge(partition);
         self.slots[index].tables = Some(tables);
         let keys_before = self.slots[index].keys;
         self.count_usage(index);
         self.expiry.note_new_keys(self.slots[index].keys.saturating_sub(keys_before));
         // The term may have ended while the job ran. What it staged is then discarded by a task.
         let position = position.filter(|_| position == self.slots[index].position());
+        let is_task = matches!(outcome, Ok(Outcome::TaskDone { .. }));
         match outcome {
+            // Its sender was told that it may apply.
+            Ok(_) if was_given_up => {
+                if let Some(position) = position.filter(|_| !change.is_empty()) {
+                    self.propose(partition, position, change, None);
+                }
+            }
             Ok(Outcome::Evaluated { queued, reply, is_stale_read: true, .. }) => {
                 self.usage.stale_reads += 1;
                 self.replies.push(queued.request(), Ok(reply));
@@ -37,14 +45,14 @@ impl<T: Table> Shard<T> {
                         Some(Evaluation { batch, index, request, reply, start_offset }),
                     );
                 }
-                None => drop(self.backlog.park(queued)),
+                None => drop(self.enqueue(queued)),
             },
             Ok(Outcome::InDoubt(queued)) => {
                 self.results.wants_time = true;
-                self.backlog.park(queued).doubted = Some(self.estimate.version);
+                self.enqueue(queued).awaits = Some(Awaited::Time(self.time.version()));
             }
             Ok(Outcome::NoRoomForReply { queued, bytes }) => {
-                self.backlog.park(queued).reply_bytes = bytes
+                self.enqueue(queued).awaits = Some(Awaited::Memory(bytes));
             }
             Ok(Outcome::Expired { keys, more }) => {
                 self.expiry.note_expired(index, keys, more);
@@ -63,34 +71,29 @@ impl<T: Table> Shard<T> {
             }
             Err(error) => self.report(partition, Report::Failed(error)),
         }
-        if self.slots[index].tasks.is_empty() {
-            self.backlog.unblock(partition);
-        } else {
-            self.backlog.schedule((partition, None), (0, 0));
+        self.offer_tasks(index);
+        if is_task && self.slots[index].is_current() {
+            self.unblock(index);
         }
     }
 
-    /// A heavy connection pays alone, so that others' requests to its partitions do not wait.
+    /// Returns whether the job's request has had its answer meanwhile.
     #[inline]
-    fn charge(&mut self, partition: PartitionId) {
+    fn charge(&mut self, partition: PartitionId) -> bool {
         let place = self.running.iter().rposition(|job| job.partition == partition);
-        let Running { client, started, was_overtaken, .. } =
-            place.and_then(|it| self.running.remove(it)).expect("it began");
-        let (time, pass, now) = (self.now - started, self.pass.number, self.now);
-        let index = self.slot_of(partition);
-        let is_heavy = client.is_some_and(|client| {
+        let Running { lane, client, unanswered, started, was_overtaken, .. } =
+            self.running.swap_remove(place.expect("it began"));
+        let (time, index) = (self.now - started, self.slot_of(partition));
+        self.lanes.charge(lane, time);
+        if let Some(client) = client {
+            self.lanes.note_cost(client, time);
             self.slots[index].load.count(time);
-            let account = self.clients.account(client);
-            account.charge(time, pass, now);
-            account.is_heavy(now)
-        });
-        if !is_heavy {
-            self.slots[index].account.charge(time, pass, now);
         }
-        // Another thread has gone on meanwhile, and may have set work aside for this job's sake.
+        // Another thread has gone on meanwhile, and may have blocked flows for this job's sake.
         if was_overtaken {
-            self.sweep_due = 0;
+            self.sweep_soon();
         }
+        client.is_some() && unanswered.is_none()
     }
 
     #[inline]
@@ -118,10 +121,10 @@ impl<T: Table> Shard<T> {
         let slot = &mut self.slots[index];
         self.weight_done += weight;
         slot.weight_done += weight;
-        if let Effect::Applied(seqno) = effect
-            && seqno > slot.applied
+        if let Effect::Applied { last, weight } = effect
+            && last > slot.applied
         {
-            (slot.applied, slot.staged_weight) = (seqno, slot.staged_weight.saturating_sub(weight));
+            (slot.applied, slot.staged_weight) = (last, slot.staged_weight.saturating_sub(weight));
         }
         if slot.weight_done - slot.weight_reported > self.settings.table_backlog_bytes / 4 {
             slot.weight_reported = slot.weight_done;
@@ -133,15 +136,12 @@ impl<T: Table> Shard<T> {
                 self.report(partition, Report::Absorbed { generation, is_good });
             }
             Effect::ChunkRead => self.report(partition, Report::ChunkRead),
-            Effect::Applied(_) | Effect::None => {}
+            Effect::Applied { .. } | Effect::None => {}
         }
     }
 
     #[inline]
-    pub(super) fn report(&mut self, partition: PartitionId, report: Report) {
-        if self.results.reports.is_empty() {
-            self.results_since = self.now;
-        }
+    fn report(&mut self, partition: PartitionId, report: Report) {
         self.results.reports.push((partition, report));
     }
 

@@ -4,16 +4,13 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrayvec::ArrayVec;
-use braidstream_replication::{PartitionId, Seqno};
+use braidstream_replication::{Changes, PartitionId, Seqno};
 use smallvec::SmallVec;
 
 use crate::messages::{Generation, Queued, Task, Term, weight};
 use crate::time::Time;
 use crate::{Call, Moment, Reply, ReplyMemory, Settings, Table};
 
-/// Changes that follow each other in one partition share a job.
-const APPLIES_PER_JOB: usize = 4;
 /// A reply buffer that a large reply grew past this is given back.
 const KEPT_BYTES: usize = 64 << 10;
 
@@ -56,7 +53,6 @@ pub(super) enum Work<T: Table> {
     Request { queued: Queued, is_stale_read: bool },
     Expire,
     Compact,
-    Apply { buffer: Arc<Vec<u8>>, changes: ArrayVec<(Seqno, Range<usize>), APPLIES_PER_JOB> },
     Task(TaskWithBytes<T>),
 }
 
@@ -107,8 +103,15 @@ pub(super) enum Outcome {
 /// What the shard must know of a task.
 pub(super) enum Effect {
     None,
-    Applied(Seqno),
-    Absorbed { generation: Generation, is_good: bool },
+    /// Changes up to this one, which weighed this much when they were staged.
+    Applied {
+        last: Seqno,
+        weight: u64,
+    },
+    Absorbed {
+        generation: Generation,
+        is_good: bool,
+    },
     ChunkRead,
 }
 
@@ -133,17 +136,6 @@ impl<T: Table> Job<T> {
                 Ok((Outcome::Expired { keys: expired.keys, more: expired.more }, expired.change))
             }
             Work::Compact => Ok((Outcome::Compacted { more: tables.current.compact() }, &[][..])),
-            Work::Apply { buffer, changes } => {
-                let mut apply = |(seqno, bytes): &(Seqno, Range<usize>)| {
-                    tables.current.apply(*seqno, &buffer[bytes.clone()])
-                };
-                let weight = changes.iter().map(|(_, bytes)| weight(bytes.len())).sum();
-                let effect = Effect::Applied(changes[changes.len() - 1].0);
-                changes
-                    .iter()
-                    .try_for_each(&mut apply)
-                    .map(|()| (Outcome::TaskDone { weight, effect }, &[][..]))
-            }
             Work::Task(TaskWithBytes { task, buffer, bytes }) => {
                 let (weight, mark) = (weight(bytes.len()), &mut workspace.mark);
                 mark.clear();
@@ -197,8 +189,13 @@ impl<T: Table> Tables<T> {
     fn run(&mut self, task: Task<T>, bytes: &[u8], mark: &mut Vec<u8>) -> io::Result<Effect> {
         let table = &mut self.current;
         match task {
-            Task::Apply(seqno) => {
-                return table.apply(seqno, bytes).map(|()| Effect::Applied(seqno));
+            Task::Apply(after) => {
+                let changes = Changes { after, records: bytes };
+                table.apply_all(changes.clone())?;
+                let add =
+                    |(_, sum), (seqno, change): (_, &[u8])| (seqno, sum + weight(change.len()));
+                let (last, weight) = changes.fold((0, 0), add);
+                return Ok(Effect::Applied { last, weight });
             }
             Task::DiscardStaged => table.discard_staged(),
             Task::Forget { before, is_awaited } => table.forget_before(before, is_awaited),

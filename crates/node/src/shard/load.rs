@@ -6,7 +6,7 @@ use super::job::{Finished, Outcome};
 use super::{Nanos, Shard};
 use crate::{Request, Table};
 
-/// One partition's requests. Unlike its account, it includes those of heavy connections.
+/// One partition's requests.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Load {
     pub requests: u64,

@@ -3,19 +3,19 @@
 //! It hands out one [`Job`] at a time, which takes its table along. If a job turns out to be slow,
 //! the host has another thread ask for the next ones, and only that partition waits.
 //!
-//! It works in passes. A pass takes what has arrived, and does it in order, except that a partition
-//! or a connection that has had its slice of the pass goes to the backlog. The backlog then gets a
-//! part of the time, least used first (rule I3).
+//! Requests wait in flows, and flows take turns in lanes, which share the shard's time (rule I3).
 
-mod account;
-mod backlog;
 mod compaction;
 mod expiry;
 mod finish;
+mod flows;
+mod intake;
 mod job;
+mod lanes;
 mod load;
 mod schedule;
 mod slot;
+mod time;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -24,16 +24,16 @@ use braidstream_cluster::Space;
 use braidstream_replication::{Millis, PartitionId};
 
 pub use self::job::{Finished, Job, Workspace};
+use self::lanes::{Lane, Lanes};
 pub use self::load::Load;
 use self::{
-    account::Clients, backlog::Backlog, compaction::Compaction, expiry::Expiry, schedule::Pass,
-    slot::Slot,
+    compaction::Compaction, expiry::Expiry, flows::Flows, schedule::Turn, slot::Slot,
+    time::ShardTime,
 };
 use crate::messages::Pressure;
 use crate::request::ClientId;
-use crate::time::Estimate;
 use crate::{
-    Clocks, ClusterClock, Moment, Replies, ReplyMemory, RequestBatch, Results, Settings, Table,
+    Clocks, ClusterClock, Replies, ReplyMemory, Request, RequestBatch, Results, Settings, Table,
     Tasks, Usage,
 };
 
@@ -71,24 +71,22 @@ pub struct Shard<T: Table> {
     pressure: Pressure,
     memory: ReplyMemory,
     now: Nanos,
-    clock: ClusterClock,
-    /// Those of this pass.
-    estimate: Estimate,
-    time: Moment,
-    /// Most members were asked the time after the requests that arrived before this.
-    fresh_before: Millis,
+    time: ShardTime,
 
-    pass: Pass<T>,
-    backlog: Backlog,
+    flows: Flows,
+    lanes: Lanes,
+    turns: VecDeque<Turn>,
+    swept_at: Millis,
     sweep_due: Millis,
+    /// The slots whose next task has yet to have its turn.
+    with_tasks: VecDeque<usize>,
+    prefers_tasks: bool,
     expiry: Expiry,
     compaction: Compaction,
-    clients: Clients,
-    running: VecDeque<Running>,
+    running: Vec<Running>,
 
     results: Results,
-    /// When the oldest report in `results` was made.
-    results_since: Nanos,
+    flushed_at: Nanos,
     replies: Replies,
     usage: Usage,
     weight_done: u64,
@@ -99,7 +97,10 @@ pub struct Shard<T: Table> {
 #[derive(Clone, Copy)]
 struct Running {
     partition: PartitionId,
+    lane: Lane,
     client: Option<ClientId>,
+    /// Its request and when that arrived, unless the job has taken so long that it was given up.
+    unanswered: Option<(Request, Millis)>,
     started: Nanos,
     /// Another thread has asked for a job since.
     was_overtaken: bool,
@@ -121,21 +122,21 @@ impl<T: Table> Shard<T> {
             settings,
             expiry: Expiry::new(slots.len(), &settings),
             compaction: Compaction::default(),
+            flows: Flows::new(slots.len()),
             slots,
             pressure: Pressure::default(),
             memory,
             now: 0,
-            clock,
-            estimate: Estimate::default(),
-            time: 0.into(),
-            fresh_before: 0,
-            pass: Pass::default(),
-            backlog: Backlog::default(),
+            time: ShardTime::new(clock),
+            lanes: Lanes::default(),
+            turns: VecDeque::new(),
+            swept_at: 0,
             sweep_due: 0,
-            clients: Clients::default(),
-            running: VecDeque::new(),
+            with_tasks: VecDeque::new(),
+            prefers_tasks: false,
+            running: Vec::new(),
             results: Results::default(),
-            results_since: 0,
+            flushed_at: 0,
             replies: Replies::default(),
             usage: Usage::default(),
             weight_done: 0,
@@ -145,11 +146,12 @@ impl<T: Table> Shard<T> {
 
     /// When to ask for a job again after there was none, if no input comes and no job finishes.
     pub fn next_deadline(&self) -> Millis {
-        if self.compaction.is_under_way() {
-            return self.millis();
-        }
-        let sweep = if self.backlog.is_empty() { Millis::MAX } else { self.sweep_due };
+        let sweep = if self.has_requests() { self.sweep_due } else { Millis::MAX };
         sweep.min(self.expiry.next_deadline())
+    }
+
+    fn has_requests(&self) -> bool {
+        self.flows.len() > 0 || self.running.iter().any(|job| job.unanswered.is_some())
     }
 
     /// The table, unless it is loading or a job has it.
@@ -173,6 +175,7 @@ impl<T: Table> Shard<T> {
 
     /// Sends what others are waiting for.
     fn flush(&mut self, host: &mut impl ShardHost<T>) {
+        self.flushed_at = self.now;
         host.send_replies(&mut self.replies);
         let unreported = self.weight_done - self.weight_reported;
         let is_worth_reporting =

@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 
 use braidstream_replication::{Fullness, Millis, Seqno};
 
-use super::account::Account;
 use super::expiry::Readiness;
 use super::job::{Tables, TaskWithBytes};
 use super::load::Load;
@@ -25,12 +24,14 @@ pub(super) struct Slot<T: Table> {
     pub applied: Seqno,
     /// The weight of the changes between those.
     pub staged_weight: u64,
-    /// Tasks that wait for the table, or for their turn. Requests wait for them.
+    /// Tasks that wait for the table, or for their turn.
     pub tasks: VecDeque<TaskWithBytes<T>>,
+    /// How many of those came before the gate. Requests wait for them, and may pass the others.
+    pub tasks_before_gate: usize,
+    pub has_offered_tasks: bool,
     /// The weight of the tasks that are done, and how much of that the node knows of.
     pub weight_done: u64,
     pub weight_reported: u64,
-    pub account: Account,
     pub load: Load,
     /// Its part of the shard's usage.
     pub memory_bytes: u64,
@@ -58,9 +59,10 @@ impl<T: Table> Slot<T> {
             applied: 0,
             staged_weight: 0,
             tasks: VecDeque::new(),
+            tasks_before_gate: 0,
+            has_offered_tasks: false,
             weight_done: 0,
             weight_reported: 0,
-            account: Account::default(),
             load: Load::default(),
             memory_bytes: 0,
             tombstone_bytes: 0,
@@ -68,16 +70,10 @@ impl<T: Table> Slot<T> {
         }
     }
 
-    /// Whether the table is at hand, and has had all that the node has sent for it.
+    /// Whether the table is at hand, and has had all that the node sent for it before its gate.
     #[inline]
     pub fn is_current(&self) -> bool {
-        self.tables.is_some() && self.tasks.is_empty()
-    }
-
-    /// Whether a task that has just arrived can be done at once.
-    #[inline]
-    pub fn takes_work(&self, pass: u32) -> bool {
-        self.is_current() && !self.account.has_had_its_slice(pass)
+        self.tables.is_some() && self.tasks_before_gate == 0
     }
 
     /// Where the next change would go, if the partition is open.

@@ -172,9 +172,7 @@ impl<S: State> Replicator<S> {
                     copy.is_readable = true;
                     self.unreported.insert(partition);
                 }
-                if log.applied() == log.commit() {
-                    self.unapplied.push_back(partition);
-                }
+                self.advanced.push_back(partition);
                 log.commit_to(commit);
                 for stream in active.streams.iter_mut().filter(|stream| !stream.is_notice_queued) {
                     let link = self.links.get_mut(&stream.link).expect("a stream has a link");
@@ -187,5 +185,6 @@ impl<S: State> Replicator<S> {
             }
         }
         active.trim(log);
+        self.apply_or_gather(partition);
     }
 }

@@ -146,7 +146,6 @@ impl<S: State> Replicator<S> {
             if let Err(reason) = self.take_data(partition, data, log_end, next.wire_bytes) {
                 self.close_inbound(partition, reason);
             }
-            self.apply_commits();
         }
     }
 
@@ -169,11 +168,7 @@ impl<S: State> Replicator<S> {
         let copy = &mut self.copies[usize::from(partition)];
         let log = &mut copy.stored.log;
         let is_catch_up = log.last() < log_end || !matches!(data, Data::Changes { .. });
-        let was_applied = log.applied() == log.commit();
         let replaced = log.receive(&data, copy.stored.promised)?;
-        if was_applied && log.applied() < log.commit() {
-            self.unapplied.push_back(partition);
-        }
         if is_catch_up {
             copy.catch_up_bytes += wire_bytes;
             self.counters.catch_up_bytes_received += wire_bytes;
@@ -198,6 +193,7 @@ impl<S: State> Replicator<S> {
         }
         self.retire(replaced);
         self.note_received(partition, !is_notice);
+        self.apply_or_gather(partition);
         Ok(())
     }
 

@@ -124,6 +124,7 @@ impl<S: State> Replicator<S> {
     }
 
     fn freeze(&mut self, partition: PartitionId, is_whole: bool) -> Checkpoint<S> {
+        self.apply(partition);
         let copy = &mut self.copies[usize::from(partition)];
         let is_between_batches = !self.journal.has_open_batch() && self.proposed.is_empty();
         if !self.is_loaded || !is_between_batches || copy.stored.log.is_receiving_snapshot() {
@@ -209,7 +210,6 @@ impl<S: State> Replicator<S> {
                 }
             }
         }
-        self.apply_commits();
     }
 
     fn count_own_records(&mut self, partition: PartitionId, epoch: Epoch, seqno: Seqno) {

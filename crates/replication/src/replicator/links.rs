@@ -56,7 +56,6 @@ impl<S: State> Replicator<S> {
         let received_before = link.receive.received;
         let mut rest = bytes;
         let handled = self.handle_frames(id, &mut rest);
-        self.apply_commits();
         if let Err(cause) = handled {
             self.end_link(id, cause);
             return bytes.len();

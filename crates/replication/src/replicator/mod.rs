@@ -75,8 +75,8 @@ pub struct Replicator<S: State> {
 
     /// Actives with records that are not yet journaled or offered to their streams.
     proposed: Vec<PartitionId>,
-    /// Copies with commits to apply. It is empty between calls.
-    unapplied: VecDeque<PartitionId>,
+    /// Copies with commits to apply, each with when.
+    gathering: VecDeque<(Millis, PartitionId)>,
     advanced: VecDeque<PartitionId>,
     became_readable: BTreeSet<PartitionId>,
     /// Actives whose progress may have changed since they last reported it.
@@ -120,7 +120,7 @@ impl<S: State> Replicator<S> {
             round: 0,
             is_round_sent: true,
             proposed: Vec::new(),
-            unapplied: VecDeque::new(),
+            gathering: VecDeque::new(),
             advanced: VecDeque::new(),
             became_readable: BTreeSet::new(),
             unreported: BTreeSet::new(),

@@ -127,7 +127,6 @@ impl<S: State> Replicator<S> {
         });
         self.note_streams_changed(partition);
         self.advance_commit(partition);
-        self.apply_commits();
     }
 
     pub(super) fn delete_copy(&mut self, partition: PartitionId) {

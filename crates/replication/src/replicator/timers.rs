@@ -27,6 +27,7 @@ impl<S: State> Replicator<S> {
             self.open_stream(partition);
         }
         self.wake_due_notices();
+        self.apply_gathered();
         let may_be_over_budget = self.proposed_bytes_since_sweep > self.settings.retained_bytes / 2;
         if self.now >= self.sweep_due || may_be_over_budget {
             self.sweep();
@@ -39,8 +40,8 @@ impl<S: State> Replicator<S> {
             return self.now;
         }
         let owing_notices = self.links.values().filter(|link| !link.notices.is_empty());
-        let reopen = self.reopens.first().map(|&(due, _)| due);
-        owing_notices.map(|link| link.notices_due).chain(reopen).fold(self.sweep_due, Millis::min)
+        let queued = self.reopens.first().into_iter().chain(self.gathering.front()).map(|it| it.0);
+        owing_notices.map(|link| link.notices_due).chain(queued).fold(self.sweep_due, Millis::min)
     }
 
     fn wake_due_notices(&mut self) {

@@ -130,6 +130,7 @@ impl<S: State> Replicator<S> {
                 link.catching_up.pop_front();
                 continue;
             };
+            copy.stored.log.apply();
             let log = &copy.stored.log;
             let window = match stream.is_outrun() {
                 true => self.settings.catch_up_window_bytes,

@@ -1,0 +1,167 @@
+//! Takes in what the port and the node have sent, and refuses the requests that are overdue.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use braidstream_replication::{Millis, PartitionId};
+
+use super::flows::{Flow, FlowId};
+use super::job::{Tables, TaskWithBytes};
+use super::slot::Verdict;
+use super::{Shard, ShardHost, ShardInput};
+use crate::messages::{Admission, Gate, Order, Queued, Report};
+use crate::{Refusal, Table, Tasks};
+
+/// No further input is taken past this many requests and tasks, until some jobs have run.
+const MAX_ITEMS: usize = 2048;
+/// How often waiting requests are checked for being overdue, or for being able to go on.
+const SWEEP_INTERVAL: Millis = 10;
+/// That is a millisecond longer for each this many flows, so it takes a small part of the time...
+const FLOWS_PER_MILLI: usize = 500;
+/// ...but never so long that a refusal is late.
+const MAX_SWEEP_INTERVAL: Millis = 100;
+
+impl<T: Table> Shard<T> {
+    pub(super) fn take_inputs(&mut self, host: &mut impl ShardHost<T>) {
+        let mut items = 0;
+        while items < MAX_ITEMS
+            && let Some(input) = host.poll_input()
+        {
+            match input {
+                ShardInput::Requests(batch) => {
+                    items += batch.len();
+                    let batch = Arc::new(batch);
+                    for index in 0..batch.len() {
+                        self.enqueue(Queued { batch: Arc::clone(&batch), index });
+                    }
+                }
+                ShardInput::Tasks(tasks) => {
+                    items += 1 + tasks.orders.len();
+                    self.take_tasks(tasks);
+                }
+            }
+        }
+        // Read after the requests arrived. By an older time an expired hold would still refuse a
+        // buyer, and a new one would end early.
+        if items > 0 || self.millis() > self.time.read_at {
+            self.time.read(self.millis(), host.clocks());
+        }
+        if self.millis() >= self.sweep_due && self.has_requests() {
+            self.sweep();
+        }
+    }
+
+    #[inline]
+    pub(super) fn enqueue(&mut self, queued: Queued) -> &mut Flow {
+        let request = queued.request();
+        let lane = self.lanes.lane_of(request.ticket.client());
+        self.flows.add(queued, self.slot_of(request.partition), lane)
+    }
+
+    fn take_tasks(&mut self, tasks: Tasks<T>) {
+        self.results.answers_ping |= tasks.is_ping;
+        if std::mem::replace(&mut self.pressure, tasks.pressure) != tasks.pressure {
+            self.sweep_soon();
+        }
+        self.compaction.request(tasks.pressure.compaction, self.slots.len());
+        let buffer = Arc::new(tasks.bytes);
+        for (partition, order, bytes) in tasks.orders {
+            self.take_order(partition, order, &buffer, bytes);
+        }
+    }
+
+    fn take_order(
+        &mut self,
+        partition: PartitionId,
+        order: Order<T>,
+        buffer: &Arc<Vec<u8>>,
+        bytes: Range<usize>,
+    ) {
+        let index = self.slot_of(partition);
+        let slot = &mut self.slots[index];
+        match order {
+            Order::Work(task) => {
+                // A slow table gets a copy, so as not to keep whole batches alive.
+                let (buffer, bytes) = match slot.tables {
+                    Some(_) => (Arc::clone(buffer), bytes),
+                    None => (Arc::new(buffer[bytes.clone()].to_vec()), 0..bytes.len()),
+                };
+                slot.tasks.push_back(TaskWithBytes { task, buffer, bytes });
+                self.offer_tasks(index);
+            }
+            Order::Load(current) => {
+                slot.tables = Some(Box::new(Tables { current, successor: None }));
+                slot.is_loaded = true;
+                self.count_usage(index);
+                self.offer_tasks(index);
+            }
+            Order::Gate { gate, ends_term } => self.set_gate(partition, gate, ends_term),
+            Order::FullestPeer(fullness) => slot.fullest_peer = fullness,
+            Order::Throttle(is_throttled) => {
+                slot.is_throttled = is_throttled;
+                self.unblock(index);
+            }
+            Order::Redo(queued) => drop(self.enqueue(queued)),
+        }
+    }
+
+    /// It takes effect at once. No request is run until the tasks before it are done.
+    fn set_gate(&mut self, partition: PartitionId, gate: Gate, ends_term: bool) {
+        let index = self.slot_of(partition);
+        let slot = &mut self.slots[index];
+        assert!(ends_term || slot.gate.term().is_none(), "a term would end unconfirmed");
+        (slot.gate, slot.tasks_before_gate) = (gate, slot.tasks.len());
+        if let Admission::Open { after, .. } = gate.admission {
+            (slot.staged, slot.applied, slot.staged_weight) = (after, after, 0);
+        }
+        if ends_term {
+            self.results.reports.push((partition, Report::Closed));
+        }
+        self.count_usage(index);
+        self.unblock(index);
+    }
+
+    /// Has the blocked flows tried again as soon as that is cheap.
+    pub(super) fn sweep_soon(&mut self) {
+        self.sweep_due = self.sweep_due.min(self.swept_at + 1 + self.sweep_cost());
+    }
+
+    fn sweep_cost(&self) -> Millis {
+        (self.flows.ids().len() / FLOWS_PER_MILLI) as Millis
+    }
+
+    /// A request is answered on time, even if its turn does not come or its job does not end.
+    fn sweep(&mut self) {
+        self.swept_at = self.millis();
+        self.sweep_due = self.swept_at + MAX_SWEEP_INTERVAL.min(SWEEP_INTERVAL + self.sweep_cost());
+        for job in &mut self.running {
+            let is_overdue =
+                |it: &mut (_, Millis)| self.swept_at >= it.1 + self.settings.hold_limit;
+            if let Some((request, _)) = job.unanswered.take_if(is_overdue) {
+                let refusal =
+                    if request.may_write { Refusal::Ambiguous } else { Refusal::Overloaded };
+                self.replies.push(request, Err(refusal));
+            }
+        }
+        for id in self.flows.ids() {
+            self.judge_first(id);
+        }
+        (0..self.slots.len()).for_each(|index| self.unblock(index));
+    }
+
+    /// Refuses a flow's first requests for as long as that is the verdict, and returns the next.
+    #[inline]
+    pub(super) fn judge_first(&mut self, id: FlowId) -> Option<Verdict> {
+        loop {
+            let first = self.flows[id].requests.front()?;
+            let (request, arrived_at) = (first.request(), first.batch.arrived_at);
+            let slot = &self.slots[self.slot_of(request.partition)];
+            match slot.judge(request, arrived_at, self.pressure, &self.settings, self.millis()) {
+                Verdict::Refuse(refusal) => self.replies.push(request, Err(refusal)),
+                verdict => return Some(verdict),
+            }
+            self.flows[id].requests.pop_front();
+            self.flows[id].awaits = None;
+        }
+    }
+}
