@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use anyhow::{Context, Result};
 use braidstream_node::{
     Answer, Clocks, ClusterClock, Job, Nanos, Replies, ReplyMemory, Results, Shard, ShardHost,
-    ShardInput, Ticket, Workspace,
+    ShardInput, Workspace,
 };
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
@@ -34,8 +34,6 @@ pub struct ShardThreads<const DURABLE: bool> {
 struct SlowJob<const DURABLE: bool> {
     job: Job<WatchedTable<DURABLE>>,
     ends_at: Millis,
-    /// It is a fault, which excuses the late answer to its own request, but no other.
-    is_stuck: bool,
 }
 
 /// Each message has the time when it arrives. Those of one sender stay in order.
@@ -65,10 +63,6 @@ impl<const DURABLE: bool> ShardThreads<DURABLE> {
 
     pub fn poll_results(&mut self, now: Millis) -> Option<Results> {
         self.queues.results.pop_front_if(|(at, _)| *at <= now).map(|(_, results)| results)
-    }
-
-    pub fn is_stuck_in(&self, partition: PartitionId) -> bool {
-        self.slow_jobs.iter().any(|it| it.is_stuck && it.job.partition() == partition)
     }
 
     /// No request or task waits in its backlog.
@@ -151,11 +145,9 @@ impl<const DURABLE: bool> World<DURABLE> {
         }
         threads.clock = threads.clock.max(uptime * NANOS_PER_MILLI);
         while let Some(index) = threads.slow_jobs.iter().position(|it| it.ends_at <= now) {
-            let SlowJob { job, is_stuck, .. } = threads.slow_jobs.remove(index);
+            let SlowJob { job, .. } = threads.slow_jobs.remove(index);
             self.coverage.count_if(threads.busy_until < now, Reached::OvertakenJobs);
-            if let Some(ticket) = self.finish_job(threads, job)?.filter(|_| is_stuck) {
-                self.history.extend_deadline(ticket, now);
-            }
+            self.finish_job(threads, job)?;
         }
         let (clocks, mut answers) = (self.read_clocks(node), Vec::new());
         let last_nano = threads.clock - threads.clock % NANOS_PER_MILLI + NANOS_PER_MILLI - 1;
@@ -167,9 +159,9 @@ impl<const DURABLE: bool> World<DURABLE> {
                 deadline = now.saturating_add(threads.shard.next_deadline().saturating_sub(uptime));
                 break;
             };
-            if let Some((time, is_stuck)) = self.draw_slow_job(node, job.partition()) {
+            if let Some(time) = self.draw_slow_job(node, job.partition()) {
                 threads.busy_until = now + time.min(self.dice.up_to(TAKEOVER_AFTER));
-                threads.slow_jobs.push(SlowJob { job, ends_at: now + time, is_stuck });
+                threads.slow_jobs.push(SlowJob { job, ends_at: now + time });
                 continue;
             }
             let time = self.dice.spread(&[1_000, 20_000, self.shape.quick_job_nanos]);
@@ -189,35 +181,32 @@ impl<const DURABLE: bool> World<DURABLE> {
         self.take_answers(process, answers)
     }
 
-    /// How long the next job takes, if that is a millisecond or more, and whether it is stuck.
-    fn draw_slow_job(&mut self, node: NodeId, partition: PartitionId) -> Option<(Millis, bool)> {
+    /// How long the next job takes, if that is a millisecond or more.
+    fn draw_slow_job(&mut self, node: NodeId, partition: PartitionId) -> Option<Millis> {
         let (now, stuck) = (self.now, &mut self.machine(node).sickness.stuck_job);
         if stuck.0 == partition && stuck.1 > now {
-            return Some((std::mem::take(&mut stuck.1) - now, true));
+            return Some(std::mem::take(&mut stuck.1) - now);
         }
         (self.is_storming && self.dice.percent(self.shape.slow_job_percent))
-            .then(|| (1 + self.dice.spread(&[3, self.shape.slow_job_time]), false))
+            .then(|| 1 + self.dice.spread(&[3, self.shape.slow_job_time]))
     }
 
-    /// Runs the job, holds the table that it leaves against the true history, and returns the
-    /// request that it evaluated.
+    /// Runs the job, and holds the table that it leaves against the true history.
     fn finish_job(
         &mut self,
         threads: &mut ShardThreads<DURABLE>,
         job: Job<WatchedTable<DURABLE>>,
-    ) -> Result<Option<Ticket>> {
+    ) -> Result<()> {
         let partition = job.partition();
         threads.shard.finish(job.run(&mut threads.workspace), threads.clock);
         let table = threads.shard.table(partition).context("a job kept its table")?;
-        let evaluated = table.evaluated.take();
-        if let Some(ticket) = evaluated {
+        if let Some(ticket) = table.evaluated.take() {
             let is_redone = self.history.note_evaluation(ticket)?;
             self.coverage.count_if(is_redone, Reached::RedoneRequests);
         }
         let ledger = &self.ledgers[usize::from(partition)];
         (table.visited_at.take().into_iter().chain([table.applied]))
             .try_for_each(|seqno| ledger.check_keys(&table.seats, seqno))
-            .with_context(|| format!("partition {partition}"))?;
-        Ok(evaluated)
+            .with_context(|| format!("partition {partition}"))
     }
 }

@@ -175,8 +175,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         self.check_copies(wiring, node.replicator())?;
         self.wake_storage(process);
         self.take_answers(process, answers)?;
-        let is_in_a_job = |partition| process.shards.iter().any(|it| it.is_stuck_in(partition));
-        self.history.check_deadlines(process.id.node, now, is_in_a_job)?;
+        self.history.check_deadlines(process.id.node, now)?;
         self.check_refusals(wiring, node.replicator())?;
         self.check_links(wiring, node.replicator())?;
         for (partition, before) in (0..).zip(commits_before) {

@@ -45,10 +45,6 @@ pub struct Operation {
 }
 
 impl Operation {
-    fn extend_deadline(&mut self, stopped_until: Millis) {
-        self.deadline = self.deadline.max(stopped_until + CATCH_UP_TIME);
-    }
-
     /// Whether, at some time in `window`, running it on `before` passes `test`.
     fn can(
         &self,
@@ -191,23 +187,12 @@ impl History {
         is_stopped: impl Fn(PartitionId) -> bool,
     ) {
         for operation in self.in_flight_at(node).filter(|it| is_stopped(it.partition)) {
-            operation.extend_deadline(stopped_until);
+            operation.deadline = operation.deadline.max(stopped_until + CATCH_UP_TIME);
         }
     }
 
-    pub fn extend_deadline(&mut self, ticket: Ticket, stopped_until: Millis) {
-        let serial = self.serial_of(ticket);
-        self.in_flight.entry(serial).and_modify(|it| it.extend_deadline(stopped_until));
-    }
-
-    /// The requests of a partition that `is_in_a_job` are checked only when they are answered.
-    pub fn check_deadlines(
-        &mut self,
-        node: NodeId,
-        now: Millis,
-        is_in_a_job: impl Fn(PartitionId) -> bool,
-    ) -> Result<()> {
-        match self.in_flight_at(node).find(|it| it.deadline < now && !is_in_a_job(it.partition)) {
+    pub fn check_deadlines(&mut self, node: NodeId, now: Millis) -> Result<()> {
+        match self.in_flight_at(node).find(|it| it.deadline < now) {
             Some(operation) => bail!("no reply came in time to {operation:?}"),
             None => Ok(()),
         }
