@@ -159,6 +159,10 @@ impl<const DURABLE: bool> World<DURABLE> {
                 deadline = now.saturating_add(threads.shard.next_deadline().saturating_sub(uptime));
                 break;
             };
+            if let Some(request) = job.request() {
+                let is_redone = self.history.note_evaluation(request.ticket)?;
+                self.coverage.count_if(is_redone, Reached::RedoneRequests);
+            }
             if let Some(time) = self.draw_slow_job(node, job.partition()) {
                 threads.busy_until = now + time.min(self.dice.up_to(TAKEOVER_AFTER));
                 threads.slow_jobs.push(SlowJob { job, ends_at: now + time });
@@ -200,10 +204,6 @@ impl<const DURABLE: bool> World<DURABLE> {
         let partition = job.partition();
         threads.shard.finish(job.run(&mut threads.workspace), threads.clock);
         let table = threads.shard.table(partition).context("a job kept its table")?;
-        if let Some(ticket) = table.evaluated.take() {
-            let is_redone = self.history.note_evaluation(ticket)?;
-            self.coverage.count_if(is_redone, Reached::RedoneRequests);
-        }
         let ledger = &self.ledgers[usize::from(partition)];
         (table.visited_at.take().into_iter().chain([table.applied]))
             .try_for_each(|seqno| ledger.check_keys(&table.seats, seqno))

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::io;
 use std::sync::Arc;
 
-use braidstream_node::{Application, Call, Expired, Table, Ticket, UnixMillis, Upcoming};
+use braidstream_node::{Application, Call, Expired, Table, UnixMillis, Upcoming};
 use braidstream_replication::{PartitionId, Seqno};
 use braidstream_seats::table::Table as SeatTable;
 use parking_lot::Mutex;
@@ -17,8 +17,6 @@ pub struct WatchedTable<const DURABLE: bool> {
     pub applied: Seqno,
     /// The commit point at which the latest job, if it was a visit, was asked for.
     pub visited_at: Cell<Option<Seqno>>,
-    /// The request that the latest job evaluated.
-    pub evaluated: Cell<Option<Ticket>>,
     file: TableFile,
 }
 
@@ -64,8 +62,7 @@ impl<const DURABLE: bool> Application for TableDisk<DURABLE> {
 
 impl<const DURABLE: bool> WatchedTable<DURABLE> {
     fn new(seats: SeatTable, applied: Seqno, file: &TableFile) -> Self {
-        let (visited_at, evaluated) = Default::default();
-        Self { seats, applied, visited_at, evaluated, file: Arc::clone(file) }
+        Self { seats, applied, visited_at: Cell::default(), file: Arc::clone(file) }
     }
 
     fn write(&mut self, seqno: Seqno, is_synced: bool) {
@@ -93,7 +90,6 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
         workspace: &'w mut Self::Workspace,
         reply: &mut Vec<u8>,
     ) -> io::Result<&'w [u8]> {
-        self.evaluated.set(Some(call.request.ticket));
         self.seats.evaluate(call, workspace, reply)
     }
 

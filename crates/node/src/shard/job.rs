@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use crate::messages::{Generation, Queued, Task, Term, weight};
 use crate::time::Time;
-use crate::{Call, Moment, Reply, ReplyMemory, Settings, Table};
+use crate::{Call, Moment, Reply, ReplyMemory, Request, Settings, Table};
 
 /// A reply buffer that a large reply grew past this is given back.
 const KEPT_BYTES: usize = 64 << 10;
@@ -118,6 +118,14 @@ pub(super) enum Effect {
 impl<T: Table> Job<T> {
     pub fn partition(&self) -> PartitionId {
         self.partition
+    }
+
+    /// The request that it evaluates, if it does.
+    pub fn request(&self) -> Option<Request> {
+        match &self.work {
+            Work::Request { queued, .. } => Some(queued.request()),
+            _ => None,
+        }
     }
 
     #[inline]

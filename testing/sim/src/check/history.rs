@@ -167,7 +167,7 @@ impl History {
     /// Returns whether the request was evaluated before.
     pub fn note_evaluation(&mut self, ticket: Ticket) -> Result<bool> {
         let operation = self.in_flight.get_mut(&self.serial_of(ticket));
-        let operation = operation.context("a request was evaluated after its answer")?;
+        let operation = operation.context("a request began to be evaluated after its answer")?;
         Ok(std::mem::replace(&mut operation.was_evaluated, true))
     }
 
