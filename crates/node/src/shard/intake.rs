@@ -32,7 +32,13 @@ impl<T: Table> Shard<T> {
                     items += batch.len();
                     let batch = Arc::new(batch);
                     for index in 0..batch.len() {
-                        self.enqueue(Queued { batch: Arc::clone(&batch), index });
+                        let queued = Queued { batch: Arc::clone(&batch), index };
+                        match self.judge(&queued) {
+                            Verdict::Refuse(refusal) => {
+                                self.replies.push(queued.request(), Err(refusal))
+                            }
+                            _ => drop(self.enqueue(queued)),
+                        }
                     }
                 }
                 ShardInput::Tasks(tasks) => {
@@ -149,15 +155,20 @@ impl<T: Table> Shard<T> {
         (0..self.slots.len()).for_each(|index| self.unblock(index));
     }
 
+    #[inline]
+    fn judge(&self, queued: &Queued) -> Verdict {
+        let (request, arrived_at) = (queued.request(), queued.batch.arrived_at);
+        let slot = &self.slots[self.slot_of(request.partition)];
+        slot.judge(request, arrived_at, self.pressure, &self.settings, self.millis())
+    }
+
     /// Refuses a flow's first requests for as long as that is the verdict, and returns the next.
     #[inline]
     pub(super) fn judge_first(&mut self, id: FlowId) -> Option<Verdict> {
         loop {
             let first = self.flows[id].requests.front()?;
-            let (request, arrived_at) = (first.request(), first.batch.arrived_at);
-            let slot = &self.slots[self.slot_of(request.partition)];
-            match slot.judge(request, arrived_at, self.pressure, &self.settings, self.millis()) {
-                Verdict::Refuse(refusal) => self.replies.push(request, Err(refusal)),
+            match self.judge(first) {
+                Verdict::Refuse(refusal) => self.replies.push(first.request(), Err(refusal)),
                 verdict => return Some(verdict),
             }
             self.flows[id].requests.pop_front();
