@@ -22,6 +22,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [control-plane](control-plane.md) | Raft elections, and the map's way to the nodes |
 | | [forgetful-voters](forgetful-voters.md) | Raft voters with old or empty disks |
 | | [identity](identity.md) | Founding by command, and telling a node from its copy |
+| | [lost-site](lost-site.md) | Survivors take over by a snapshot from a later era |
 | | [cluster-time](cluster-time.md) | Nodes take the time from each other, and only slew toward their wall clocks |
 | Speed | [node](node.md) | One owner for each table, spare threads for slow jobs, and sends that are held back |
 | | [threads](threads.md), [pacing](pacing.md) | What that replaced: lent tables, and pauses between turns |

@@ -1,7 +1,8 @@
-//! Rules N1 and N2 on real nodes: who may found a cluster, and who may speak for a node.
+//! Rules N1 to N3 on real nodes: who may found a cluster or go on with it, and who may speak for a node.
 
 mod copies;
 mod founding;
+mod lost_site;
 mod racks;
 mod site;
 mod surroundings;

@@ -117,6 +117,10 @@ impl Site {
         }
     }
 
+    pub fn start_each(&mut self, nodes: impl IntoIterator<Item = u32>) {
+        nodes.into_iter().for_each(|node| self.start(node).unwrap());
+    }
+
     pub fn wipe(&mut self, node: u32) {
         self.kill(node).unwrap();
         fs::remove_dir_all(self.data_dir(node)).unwrap();

@@ -24,6 +24,7 @@ mod voters;
 pub use command::{Command, CommandError, PartitionStep};
 pub use coordinator::{
     Coordinator, ForcePlan, Health, PossibleLoss, WaitReason, Waiting, name_nodes,
+    nothing_is_lost_unless,
 };
 pub use heartbeat::{Delays, Heartbeat, HeartbeatReply, Reporter, Vitals};
 pub use map::{COPIES, MAX_PARTITIONS, Map, MoveCounts};

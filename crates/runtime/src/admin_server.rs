@@ -65,10 +65,16 @@ impl<T: Table> Admin<T> {
             }
             Request::Map => Response::Map(self.control.maps().borrow().clone()),
             Request::Found { dry_run } => Response::Founded(self.control.found(dry_run).await?),
+            Request::TakeOver { confirmed } => {
+                Response::Takeover(self.control.take_over(confirmed).await?)
+            }
             Request::Operate(Operation::Rebalance {
                 request: Rebalance::EvenOut { add, .. },
                 ..
-            }) if !add.is_empty() && self.control.maps().borrow().members().count() == 1 => {
+            }) if !add.is_empty()
+                && self.blank_status.founders.len() == 1
+                && self.control.maps().borrow().members().count() == 1 =>
+            {
                 anyhow::bail!(SOLE_FOUNDER)
             }
             Request::Operate(operation) => self.operate(operation).await?,

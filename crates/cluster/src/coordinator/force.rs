@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::health::{WaitReason, name_nodes, wait_cause};
 use super::view::View;
 use super::votes::Votes;
-use crate::partition::majority_of;
+use crate::partition::{majority_of, nodes_where};
 use crate::{Command, Partition, PartitionStep, Step};
 
 /// The dry run of a forced election, and the command that carries it out.
@@ -27,6 +27,10 @@ pub struct PossibleLoss {
     pub survivor: Option<(NodeId, Position)>,
     /// The copies that are down, empty or damaged.
     pub missing: Vec<NodeId>,
+    /// Set if the copies left have every acknowledged write, unless one of these nodes has come back
+    /// with another disk, or an older state of its own. No node can tell that of itself.
+    #[serde(default)]
+    pub safe_unless: Option<Vec<NodeId>>,
 }
 
 pub(super) fn plan_force(view: &View) -> ForcePlan {
@@ -50,7 +54,8 @@ pub(super) fn plan_force(view: &View) -> ForcePlan {
         let mut missing: Vec<NodeId> = votes.silent().into_iter().chain(votes.lost()).collect();
         missing.sort_unstable();
         let survivor = present.first().copied().filter(|(_, position)| position.branch_epoch != 0);
-        losses.push(PossibleLoss { partition: id, survivor, missing });
+        let safe_unless = votes.doubted().map(|nodes| nodes.to_vec());
+        losses.push(PossibleLoss { partition: id, survivor, missing, safe_unless });
         steps.push(PartitionStep { partition: id, epoch, step: Step::Force { copies } });
     }
     ForcePlan { losses, command: Command::Steps(steps) }
@@ -77,15 +82,28 @@ fn forced_copies(
         copies.extend(spare.into_iter().take(old.len() - copies.len()));
     }
     if copies.len() >= majority_of(old) {
-        let absent: NodeList = old.iter().copied().filter(|node| !copies.contains(node)).collect();
+        let absent =
+            nodes_where(old, |node| !copies.contains(&node) && !view.map.was_given_up(node));
         copies.extend(absent.into_iter().take(old.len() - copies.len()));
     }
     copies
 }
 
+pub fn nothing_is_lost_unless(doubted: &[NodeId]) -> String {
+    let disk = match doubted {
+        [] => return "nothing is lost".into(),
+        [_] => "the disk of",
+        _ => "a disk of",
+    };
+    format!("nothing is lost unless {disk} {} was replaced or restored", name_nodes(doubted))
+}
+
 impl fmt::Display for PossibleLoss {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "partition {} goes on without {}: ", self.partition, name_nodes(&self.missing))?;
+        if let Some(doubted) = &self.safe_unless {
+            return f.write_str(&nothing_is_lost_unless(doubted));
+        }
         match self.survivor {
             Some((node, Position { seqno, .. })) => {
                 write!(f, "writes after seqno {seqno}, the last on node {node}, may be lost")

@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
 use clocks::WallClocks;
-pub use force::{ForcePlan, PossibleLoss};
+pub use force::{ForcePlan, PossibleLoss, nothing_is_lost_unless};
 pub use health::{Health, WaitReason, Waiting, name_nodes};
 use moves::Throttle;
 use outliers::OutlierDetector;

@@ -55,6 +55,17 @@ impl<'a> Votes<'a> {
                 || (self.holds_witnessed_branch() && self.covers(&self.partition.witnesses.nodes)))
     }
 
+    /// The unproven copies, if the answers would hold every committed write were those sure to
+    /// have forgotten nothing. `None` if a write may be only on copies that are silent or lost.
+    pub fn doubted(&self) -> Option<NodeList> {
+        let (copies, lost) = (&self.partition.assignment.copies, self.lost());
+        let seems_whole = |node| self.answer_is(node, |it| !it.damaged) && !lost.contains(&node);
+        let covers = |nodes| nodes_where(nodes, |it| !seems_whole(it)).len() < majority_of(copies);
+        let witnesses = &self.partition.witnesses.nodes;
+        (covers(copies) || (self.holds_witnessed_branch() && covers(witnesses)))
+            .then(|| nodes_where(copies, |node| seems_whole(node) && !self.is_proven(node)))
+    }
+
     pub fn is_forced(&self) -> bool {
         self.partition.forcing == Some(self.partition.assignment.epoch)
     }

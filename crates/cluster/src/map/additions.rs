@@ -15,6 +15,8 @@ pub struct Additions {
     pub removed: Arc<BTreeSet<NodeId>>,
     /// Unix time minus cluster time, in milliseconds.
     pub clock_lag: u64,
+    /// The survivors took the cluster over without them. They never come back.
+    pub given_up: Arc<BTreeSet<NodeId>>,
 }
 
 /// Version 0.1.0 stored `share_owed` here. Its `false` and `true` read as the first two variants.
@@ -62,6 +64,9 @@ mod tests {
             assert_eq!(read(&[share_owed.into()]), Additions { share_owed, ..Default::default() });
         }
         let removed = Arc::new([7].into());
-        assert_eq!(read(&[2, 1, 1, 7]), Additions { share_owed: true, removed, clock_lag: 0 });
+        assert_eq!(
+            read(&[2, 1, 1, 7]),
+            Additions { share_owed: true, removed, ..Default::default() }
+        );
     }
 }

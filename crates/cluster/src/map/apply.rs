@@ -239,20 +239,28 @@ impl Map {
         if plan_id != self.plan_id {
             return Err(CommandError::Stale);
         }
+        self.drop_moves();
+        Ok(())
+    }
+
+    pub(super) fn drop_moves(&mut self) {
         let done = self.move_counts().done();
         self.change_where(|partition| partition.movement.is_some(), Partition::cancel_move);
         for member in Arc::make_mut(&mut self.members).values_mut() {
-            member.removing = false;
+            member.removing = self.additions.given_up.contains(&member.info.id);
         }
         self.planned_moves = done + self.move_counts().remaining();
         self.additions.share_owed = false;
         self.plan_id += 1;
-        Ok(())
     }
 
-    fn change_where(&mut self, test: impl Fn(&Partition) -> bool, change: fn(&mut Partition)) {
+    pub(super) fn change_where(
+        &mut self,
+        test: impl Fn(&Partition) -> bool,
+        change: impl Fn(&mut Partition),
+    ) {
         for chunk in self.chunks.iter_mut().filter(|chunk| chunk.iter().any(&test)) {
-            Arc::make_mut(chunk).iter_mut().filter(|partition| test(partition)).for_each(change);
+            Arc::make_mut(chunk).iter_mut().filter(|partition| test(partition)).for_each(&change);
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod additions;
 mod apply;
+mod takeover;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -79,7 +80,19 @@ impl Map {
 
     /// Whether an operator has removed `node`, and has not added it again.
     pub fn was_removed(&self, node: NodeId) -> bool {
-        self.additions.removed.contains(&node)
+        self.additions.removed.contains(&node) || self.was_given_up(node)
+    }
+
+    /// Whether the survivors of a lost Raft group took the cluster over without `node` (N3).
+    pub fn was_given_up(&self, node: NodeId) -> bool {
+        self.additions.given_up.contains(&node)
+    }
+
+    /// The dead members whose clocks still count, if they are so many that no hold can start (T2).
+    pub fn dead_that_stop_holds(&self) -> Vec<&Member> {
+        let counted = self.members().filter(|member| member.state != MemberState::Lost);
+        let (alive, dead): (Vec<_>, Vec<_>) = counted.partition(|member| member.state.is_alive());
+        if dead.len() >= alive.len() { dead } else { Vec::new() }
     }
 
     /// How far cluster time is behind Unix time, in milliseconds (T3).

@@ -217,6 +217,15 @@ impl Draft {
         }
     }
 
+    /// Makes do with fewer copies, unless that leaves none.
+    pub fn drop_copies(&mut self, partition: usize, is_gone: impl Fn(NodeId) -> bool) {
+        let mut team = self.teams[partition].clone();
+        team.retain(|slot| !is_gone(self.nodes[*slot].info.id));
+        if !team.is_empty() && team != self.teams[partition] {
+            self.set_team(partition, team);
+        }
+    }
+
     fn new_peers(&self, partition: usize, index: usize, node: Slot) -> usize {
         let is_new = |&other: &Slot| other != node && self.nodes[node].shared_with[other] == 0;
         self.others(partition, index).filter(is_new).count()

@@ -139,6 +139,7 @@ pub(crate) fn plan_repair(map: &Map) -> Option<Plan> {
     draft.avoid(|node| map.member(node).is_none_or(|member| member.state != MemberState::Up));
     for (id, partition) in map.partitions().filter(|(_, partition)| !partition.is_joint()) {
         draft.replace_leavers(id.into(), partition.last_active);
+        draft.drop_copies(id.into(), |node| map.was_given_up(node));
     }
     Some(plan_for(map, draft.into_placements())).filter(|plan| !plan.moves.is_empty())
 }

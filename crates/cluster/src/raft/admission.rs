@@ -32,6 +32,8 @@ pub struct Admission {
     pub superseded: CancellationToken,
     /// Cancelled when a peer says that this process's node has been removed.
     pub removed: CancellationToken,
+    /// Cancelled when a peer says that the cluster was taken over without this node (N3).
+    pub given_up: CancellationToken,
     config: Arc<Config>,
     application: &'static str,
     transport: Transport,
@@ -67,6 +69,7 @@ impl Admission {
             directory: Directory::new(&config),
             superseded: CancellationToken::new(),
             removed: CancellationToken::new(),
+            given_up: CancellationToken::new(),
             config,
             application,
             transport,
@@ -110,6 +113,7 @@ impl Admission {
         match &verdict {
             Ok(()) => drop(self.denial.lock().take_if(|(by, _)| *by == node)),
             Err(Denial::Superseded) => self.superseded.cancel(),
+            Err(Denial::GivenUp) => self.given_up.cancel(),
             Err(Denial::Removed { map_version }) if self.registered_before(*map_version) => {
                 self.removed.cancel()
             }
@@ -160,7 +164,10 @@ impl Admission {
 
     fn check_not_removed(&self, node: NodeId) -> Result<(), Denial> {
         let map = self.feed.latest().map;
-        if map.was_removed(node) {
+        // The disk knows before there is a feed, which the lost side could otherwise supply.
+        if map.was_given_up(node) || self.store.state().was_given_up(node) {
+            Err(Denial::GivenUp)
+        } else if map.was_removed(node) {
             Err(Denial::Removed { map_version: map.version() })
         } else {
             Ok(())

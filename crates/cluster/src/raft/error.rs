@@ -29,6 +29,11 @@ pub enum Error {
     /// The planned end of a node that an operator removed.
     #[error("this node has been removed from the cluster")]
     Removed,
+    #[error(
+        "this node was given up as lost, and the cluster went on without it, as {0} records; \
+         delete its folder, and add the machine as a new node with `braidstream init --add`"
+    )]
+    GivenUp(PathBuf),
     #[error("Raft has stopped: {0}")]
     Raft(String),
     /// [`Control::stop`](crate::raft::Control::stop) was called.
@@ -60,4 +65,10 @@ pub enum RequestError {
     Refused(#[from] CommandError),
     #[error(transparent)]
     Plan(#[from] PlanError),
+    #[error("the Raft group has a leader again, so nothing was taken over")]
+    HasLeader,
+    #[error("other nodes answer than a moment ago, so nothing was changed; try again")]
+    SurvivorsChanged,
+    #[error("node {0} did not confirm the takeover; check `status`, and try again")]
+    Unconfirmed(NodeId),
 }

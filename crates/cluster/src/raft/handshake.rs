@@ -60,6 +60,8 @@ pub enum Denial {
     Superseded,
     #[error("it was removed from the cluster; `braidstream init --add` writes a new node")]
     Removed { map_version: u64 },
+    #[error("it was given up as lost when an operator forced the cluster to go on without it")]
+    GivenUp,
 }
 
 impl From<Denial> for io::Error {

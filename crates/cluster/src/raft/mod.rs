@@ -26,6 +26,7 @@ mod registration;
 mod route;
 mod server;
 mod storage;
+mod takeover;
 #[cfg(test)]
 mod tests;
 mod types;
@@ -43,6 +44,7 @@ use tokio::sync::watch;
 
 pub use crate::raft::error::{Error, RequestError};
 use crate::raft::node::Node;
+pub use crate::raft::takeover::Takeover;
 use crate::raft::wire::{Answer, Question};
 
 /// A node's control plane. Clones share it, and its plain functions may be called from any thread.
@@ -158,6 +160,15 @@ impl Control {
             Answer::Losses(losses) => Ok(losses),
             _ => Err(RequestError::NoAnswer),
         }
+    }
+
+    /// Plans how the nodes that answer would go on without a Raft group that is lost (N3). Given
+    /// the survivors of that plan as `confirmed`, carries it out.
+    pub async fn take_over(
+        &self,
+        confirmed: Option<Vec<NodeId>>,
+    ) -> Result<Takeover, RequestError> {
+        takeover::run(&self.node, confirmed).await
     }
 
     /// Returns when the control plane has stopped for good, and the process must too.

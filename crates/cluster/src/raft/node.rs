@@ -23,7 +23,7 @@ use crate::raft::route::Route;
 use crate::raft::storage::{Store, Stored};
 use crate::raft::voter::{self, Voter};
 use crate::raft::wire::{Answer, Question, Reply, Request};
-use crate::raft::{Error, RequestError, registration, server, waiting};
+use crate::raft::{Error, RequestError, registration, server, takeover, waiting};
 
 /// Long enough for an election after a silent failure.
 const LEADER_SEARCH: Duration = Duration::from_millis(1200);
@@ -60,8 +60,11 @@ impl Node {
         let listener = braidstream_net::listen(config.control_listen());
         let listener = listener.map_err(|cause| Error::Port(cause.to_string()))?;
         let (folder, blank) = (config.data_dir.join("raft"), Stored::blank(config));
-        let opened = tokio::task::spawn_blocking(move || Store::open(&folder, blank)).await;
-        let (store, writer) = opened.map_err(Error::raft)??;
+        let opened = tokio::task::spawn_blocking(move || {
+            takeover::check_not_given_up(&folder)?;
+            Store::open(&folder, blank)
+        });
+        let (store, writer) = opened.await.map_err(Error::raft)??;
 
         let node = Arc::new(Self::new(config, application, store, transport.clone()));
         for (id, voter) in node.store.state().membership().nodes() {
@@ -71,6 +74,7 @@ impl Node {
         node.spawn_vital(registration::track_members(node.clone()));
         node.spawn_vital(registration::register_and_publish(node.clone()));
         node.spawn_vital(registration::until_turned_away(node.clone()));
+        node.spawn_vital(takeover::keep_map(node.clone()));
         node.spawn_vital(voter::run(node.clone()));
         node.spawn(server::serve(node.clone(), listener, transport));
         node.spawn(heartbeats::send(node.clone()));

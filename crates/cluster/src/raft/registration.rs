@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use crate::raft::node::Node;
 use crate::raft::storage::Change;
 use crate::raft::wire::Question;
-use crate::raft::{Error, RequestError, voter};
+use crate::raft::{Error, RequestError, takeover, voter};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 const VOTER_CHECK_INTERVAL: Duration = Duration::from_millis(10);
@@ -49,6 +49,7 @@ pub async fn until_turned_away(node: Arc<Node>) -> Result<Infallible, Error> {
     tokio::select! {
         () = node.admission.superseded.cancelled() => Err(Error::Superseded),
         () = node.admission.removed.cancelled() => Err(Error::Removed),
+        () = node.admission.given_up.cancelled() => Err(takeover::stay_out(&node.config).await),
     }
 }
 

@@ -18,7 +18,7 @@ use crate::raft::handshake::Introduction;
 use crate::raft::node::Node;
 use crate::raft::route::Path;
 use crate::raft::wire::{HOLD, Reply, Request};
-use crate::raft::{founding, voter};
+use crate::raft::{founding, takeover, voter};
 
 /// From processes that have shown themselves to be of this cluster.
 const MAX_CONNECTIONS: usize = 4096;
@@ -103,7 +103,7 @@ async fn write_replies(
     }
 }
 
-async fn handle(node: &Node, request: Request) -> Reply {
+pub async fn handle(node: &Node, request: Request) -> Reply {
     match request {
         Request::Recovery(run) => voter::answer_recovery(node, run),
         Request::Raft(request) => voter::handle(node, request).await,
@@ -115,6 +115,8 @@ async fn handle(node: &Node, request: Request) -> Reply {
             Reply::Nothing
         }
         Request::Found(founding) => founding::answer(node, founding).await,
+        Request::Remains => takeover::remains(node),
+        Request::TakeOver(start) => takeover::accept(node, start).await,
         Request::Ping => Reply::Nothing,
         Request::Feed(from) => node.feed.serve(from).await,
         Request::Leader { question, may_relay } => node.answer(question, may_relay).await,

@@ -43,6 +43,9 @@ pub enum Request {
     /// Asks a founder whether it is blank. Given an id, a blank one may then found the cluster.
     Found(Option<FoundingId>),
     Ping,
+    /// Asks for the newest map that the node has, for a takeover (N3).
+    Remains,
+    TakeOver(Applied),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -71,6 +74,14 @@ pub enum Reply {
     RelayFailed,
     /// From a founder that knows of no cluster.
     Blank(RunId),
+    Remains {
+        newest: Applied,
+        has_leader: bool,
+    },
+    /// `is_news` is false if the node already had this takeover, or another in its place.
+    TakenOver {
+        is_news: bool,
+    },
 }
 
 #[derive(Clone, Serialize, Deserialize)]

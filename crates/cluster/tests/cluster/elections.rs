@@ -241,6 +241,20 @@ fn a_forced_election_with_no_spare_node_regains_its_copies_later() {
 }
 
 #[test]
+fn a_dry_run_tells_a_doubted_disk_from_a_real_loss() {
+    let dry_run_without = |dead: &[NodeId]| {
+        let mut world = World::running(5, 1);
+        (0..5).for_each(|node| world.kill(node));
+        (0..5).filter(|node| !dead.contains(node)).for_each(|node| world.start(node));
+        world.run(1500);
+        world.coordinator.plan_force().losses.remove(0)
+    };
+    let words = "nothing is lost unless a disk of nodes 1, 2 was replaced or restored";
+    assert!(dry_run_without(&[0]).to_string().ends_with(words));
+    assert_eq!(dry_run_without(&[0, 1]).safe_unless, None);
+}
+
+#[test]
 fn forcing_says_so_when_no_copy_is_left() {
     let mut world = World::running(6, 1);
     (0..3).for_each(|node| world.kill(node));

@@ -181,7 +181,7 @@ impl ClusterStatus {
         if self.raft_leader.is_none() {
             self.problems.push(
                 "the Raft group has no leader, so nothing can fail over or move; \
-                 a majority of its voters must be up"
+                 start its voters, or if they are gone for good, see `braidstream force-election`"
                     .into(),
             );
         }

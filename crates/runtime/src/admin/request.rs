@@ -1,5 +1,6 @@
 //! The requests and their answers.
 
+use braidstream_cluster::raft::Takeover;
 use braidstream_cluster::{Health, Map, Plan, PossibleLoss, Rebalance};
 use braidstream_replication::{NodeId, PartitionId, Seqno};
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,8 @@ pub enum Request {
     Map,
     /// Gives [`Response::Founded`]: false if the cluster exists already.
     Found { dry_run: bool },
+    /// Gives [`Response::Takeover`]. It only plans, unless `confirmed` has that plan's survivors.
+    TakeOver { confirmed: Option<Vec<NodeId>> },
     /// Forwarded to the Raft leader.
     Operate(Operation),
     /// Logs a digest mark in those of the partitions that are active here. Gives
@@ -54,6 +57,7 @@ pub enum Response {
     Status(Box<NodeStatus>),
     Map(Map),
     Founded(bool),
+    Takeover(Takeover),
     Plan(Plan),
     Health(Health),
     Losses(Vec<PossibleLoss>),
@@ -77,6 +81,7 @@ impl Request {
             self,
             Self::Status { .. }
                 | Self::Map
+                | Self::TakeOver { confirmed: None }
                 | Self::Mark { .. }
                 | Self::Digests { .. }
                 | Self::Operate(

@@ -123,7 +123,7 @@ fn converse(id: NodeId, socket: TcpStream, world: &Mutex<World>) {
 impl World {
     fn answer(&mut self, id: NodeId, request: Request) -> Option<Response> {
         Some(match request {
-            Request::Found { .. } => Response::Founded(false),
+            Request::Found { .. } | Request::TakeOver { .. } => Response::Founded(false),
             Request::Status { .. } => Response::Status(Box::new(self.statuses[&id].clone())),
             Request::Map => Response::Map(self.map.clone()),
             Request::Operate(_) => return None,

@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use crate::raft::node_info;
 use crate::{
-    Command, CommandError, Coordinator, Map, NodeInfo, PlanError, Rebalance, plan_rebalance,
+    Command, CommandError, Coordinator, Map, MemberState, NodeInfo, PlanError, Rebalance,
+    plan_rebalance,
 };
 use braidstream_replication::{Millis, NodeId};
 use parking_lot::Mutex;
@@ -105,7 +106,9 @@ fn evicts_voter(node: &Node, command: &Command) -> bool {
 /// A certificate names its node's id, so to take a removed id back would revive that node's key.
 fn check_keys_are_valid(node: &Node, map: &Map, request: &Rebalance) -> Result<(), PlanError> {
     let Rebalance::EvenOut { add, .. } = request else { return Ok(()) };
-    let revoked = add.iter().find(|new| node.config.tls.is_some() && map.was_removed(new.id));
+    let is_revoked =
+        |id| map.was_given_up(id) || (node.config.tls.is_some() && map.was_removed(id));
+    let revoked = add.iter().find(|new| is_revoked(new.id));
     revoked.map_or(Ok(()), |new| Err(PlanError::Removed(new.id)))
 }
 
@@ -193,14 +196,23 @@ impl Leader {
                 (Some(Command::SetDrained { node, drained }), Answer::Done)
             }
             Question::Force { dry_run } => {
-                let plan = self.coordinator.lock().plan_force();
+                let (plan, map) = (self.coordinator.lock().plan_force(), node.feed.latest().map);
+                for dead in map.dead_that_stop_holds().into_iter().filter(|_| !dry_run) {
+                    let (node, revision) = (dead.info.id, dead.revision);
+                    self.commit(Command::SetState { node, revision, state: MemberState::Lost })
+                        .await?;
+                }
                 ((!dry_run).then_some(plan.command), Answer::Losses(plan.losses))
             }
         };
         if let Some(command) = command {
-            let response = self.raft.client_write(command.into()).await;
-            response.map_err(|_| RequestError::NoAnswer)?.data?;
+            self.commit(command).await?;
         }
         Ok(answer)
+    }
+
+    async fn commit(&self, command: Command) -> Result<(), RequestError> {
+        let response = self.raft.client_write(command.into()).await;
+        Ok(response.map_err(|_| RequestError::NoAnswer)?.data?)
     }
 }

@@ -87,7 +87,7 @@ impl Store {
         let mut state = self.state();
         state.apply(change.clone());
         let write = match change {
-            Change::Purge(_) | Change::Snapshot(_) | Change::Founding(_) => {
+            Change::Purge(_) | Change::Snapshot(_) | Change::Founding(_) | Change::Heard(_) => {
                 Write::Replace(Box::new(state.clone()))
             }
             change => Write::Append(change),
@@ -182,19 +182,30 @@ fn load(path: &Path) -> Result<Option<Stored>, Error> {
 
 fn replay(frames: &[&[u8]]) -> Option<Stored> {
     let (first, rest) = frames.split_first()?;
-    let (mut stored, founding): (Stored, _) = postcard::take_from_bytes(first).ok()?;
+    let (mut stored, mut tail): (Stored, _) = postcard::take_from_bytes(first).ok()?;
     for frame in rest {
         let changes: Vec<Change> = postcard::from_bytes(frame).ok()?;
         changes.into_iter().for_each(|change| stored.apply(change));
     }
-    let founding = if founding.is_empty() { None } else { postcard::from_bytes(founding).ok()? };
+    let founding: Option<_> = take_addition(&mut tail)?;
+    stored.heard = take_addition(&mut tail)?;
     // A founding that left nothing here may have failed. Clusters of the first release have id 0.
     stored.founding = stored.has_history().then(|| founding.unwrap_or(0));
     Some(stored)
 }
 
+/// Each release may add a field at the end. An earlier one's file has none there.
+fn take_addition<T: Default + serde::de::DeserializeOwned>(tail: &mut &[u8]) -> Option<T> {
+    if tail.is_empty() {
+        return Some(T::default());
+    }
+    let (value, rest) = postcard::take_from_bytes(tail).ok()?;
+    *tail = rest;
+    Some(value)
+}
+
 fn encode_whole(stored: &Stored) -> io::Result<Vec<u8>> {
-    encode(&(stored, stored.founding))
+    encode(&(stored, stored.founding, &stored.heard))
 }
 
 fn encode(value: &impl serde::Serialize) -> io::Result<Vec<u8>> {

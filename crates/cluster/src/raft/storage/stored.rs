@@ -29,6 +29,9 @@ pub struct Stored {
     /// Follows the rest in the file, since the first release wrote none.
     #[serde(skip)]
     pub founding: Option<FoundingId>,
+    /// The map as a non-voter last heard it, in case all the voters are lost. Follows `founding`.
+    #[serde(skip)]
+    pub heard: Applied,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -42,6 +45,7 @@ pub enum Change {
     Snapshot(Applied),
     Membership(StoredMembership),
     Founding(FoundingId),
+    Heard(Applied),
 }
 
 impl Stored {
@@ -60,6 +64,7 @@ impl Stored {
                 .into(),
             heard_membership: StoredMembership::default(),
             founding: None,
+            heard: Applied::default(),
         }
     }
 
@@ -75,6 +80,7 @@ impl Stored {
             Change::Snapshot(snapshot) => self.keep_snapshot(snapshot),
             Change::Membership(membership) => self.heard_membership = membership,
             Change::Founding(founding) => self.founding = Some(founding),
+            Change::Heard(applied) => self.heard = applied,
         }
     }
 
@@ -86,6 +92,22 @@ impl Stored {
 
     pub fn last_log(&self) -> Option<LogId> {
         self.entries.back().map(|entry| entry.log_id).or(self.purged)
+    }
+
+    /// The newest map on this disk. The log's last entries may not have been committed.
+    pub fn newest(&self) -> Applied {
+        let mut applied = self.snapshot.clone();
+        for entry in &self.entries {
+            if entry.log_id.index == applied.next_index() {
+                applied.apply(entry).ok();
+            }
+        }
+        if applied.log_id > self.heard.log_id { applied } else { self.heard.clone() }
+    }
+
+    /// A takeover reaches a voter as a snapshot, and never as an entry.
+    pub fn was_given_up(&self, node: NodeId) -> bool {
+        self.snapshot.map.was_given_up(node) || self.heard.map.was_given_up(node)
     }
 
     /// Whether a leader's entries have ever reached this disk.

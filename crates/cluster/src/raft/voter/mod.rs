@@ -22,7 +22,7 @@ pub use self::recovery::{answer as answer_recovery, missing as missing_voters};
 use crate::raft::guard::{RunId, Stamp};
 use crate::raft::node::Node;
 use crate::raft::storage::{Change, FOUNDING, Machine};
-use crate::raft::types::{LogId, Raft, Recovery, Vote};
+use crate::raft::types::{Applied, LogId, Raft, Recovery, Vote};
 use crate::raft::wire::{RaftReply, RaftRequest, Reply};
 use crate::raft::{Error, leader};
 
@@ -41,6 +41,8 @@ pub struct Voter {
     offered: Notify,
     /// When this node last helped another candidate, which then gets time to finish.
     yielded_at: Mutex<Option<Instant>>,
+    /// Held while Raft reads the store to start.
+    starting: tokio::sync::Mutex<()>,
     is_retiring: AtomicBool,
     may_found: AtomicBool,
 }
@@ -54,6 +56,7 @@ impl Voter {
             stamp: Mutex::new(Stamp::new(run)),
             offered: Notify::new(),
             yielded_at: Mutex::new(None),
+            starting: tokio::sync::Mutex::default(),
             is_retiring: AtomicBool::new(false),
             may_found: AtomicBool::new(false),
         }
@@ -97,11 +100,13 @@ pub async fn run(node: Arc<Node>) -> Result<Infallible, Error> {
         node.voter.offered.notified().await;
     }
     let ballot = recovery::hold(&node).await;
+    let starting = node.voter.starting.lock().await;
     if ballot > node.store.state().vote.leader_id {
         let promise = Change::Vote(Vote::new(ballot.term, ballot.node_id));
         node.store.change_and_sync(promise).await.map_err(Error::raft)?;
     }
     let raft = start_raft(&node).await?;
+    drop(starting);
     node.spawn(recovery::complete(node.clone()));
     node.spawn(election::campaign(node.clone(), raft.clone()));
     let mut server = raft.server_metrics();
@@ -117,6 +122,30 @@ pub async fn run(node: Arc<Node>) -> Result<Infallible, Error> {
             return Err(stopped.map_or(Error::Stopped, Error::raft));
         }
     }
+}
+
+/// Replaces the log with a snapshot that no leader has sent, whether or not Raft is running.
+/// Returns whether it did so, which `is_news` decides for one caller at a time.
+pub async fn install(
+    node: &Node,
+    snapshot: Applied,
+    is_news: impl FnOnce(&Applied) -> bool,
+) -> Result<bool, Error> {
+    let _starting = node.voter.starting.lock().await;
+    let Some(log_id) = snapshot.log_id.filter(|_| is_news(&snapshot)) else { return Ok(false) };
+    let vote = Vote::new_committed(log_id.leader_id.term, log_id.leader_id.node_id);
+    if let Some(raft) = node.voter.raft.get() {
+        raft.install_full_snapshot(vote, snapshot.into()).await.map_err(Error::raft)?;
+        return Ok(true);
+    }
+    for change in [Change::Vote(vote), Change::Snapshot(snapshot.clone()), Change::Purge(log_id)] {
+        node.store.change_and_sync(change).await.map_err(Error::raft)?;
+    }
+    if snapshot.membership.get_node(&node.id).is_some() {
+        node.voter.offered.notify_one();
+    }
+    node.feed.advance(snapshot, Vec::new());
+    Ok(true)
 }
 
 async fn start_raft(node: &Node) -> Result<Raft, Error> {

@@ -1,0 +1,195 @@
+//! Rule N3: the way back from losing a site, as docs/operations.md gives it.
+
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::sleep;
+use std::time::Duration;
+
+use braidstream_seats::resp::{Connection, OwnedReply, key_slot};
+
+use crate::site::{PATIENCE, Site, eventually};
+
+const EAST: Range<u32> = 0..3;
+const WEST: Range<u32> = 3..6;
+
+/// The first has three of the five voters.
+fn two_sites() -> Site {
+    let site = Site::in_racks("eeewww");
+    assert_eq!(site.admin().status().unwrap().nodes[0].raft_voters, [0, 1, 2, 3, 4]);
+    site
+}
+
+fn partition_of(key: &str) -> u16 {
+    key_slot(key.as_bytes()) / (16_384 / 32)
+}
+
+/// Makes sure that each seat is on all its copies, so that none may be lost.
+fn verify(site: &Site) {
+    site.run(0, "verify");
+}
+
+/// Returns what the dry run said.
+fn force(site: &Site, via: u32) -> String {
+    eventually("the node answers", || site.attempt(via, "status").0);
+    let (succeeded, dry_run) = site.attempt(via, "force-election");
+    assert!(!succeeded && dry_run.contains("nothing was changed"), "{dry_run}");
+    site.run(via, "force-election --accept-data-loss");
+    dry_run
+}
+
+fn await_members(site: &mut Site, members: usize) {
+    site.wait_until(PATIENCE, |it| it.is_settled() && it.map.members().count() == members).unwrap();
+}
+
+fn assert_stays_out(site: &mut Site, nodes: Range<u32>) {
+    for node in nodes.clone() {
+        site.wait_for_log(node, "was given up as lost");
+        eventually("it stops", || !site.is_running(node));
+    }
+    assert!(site.take_exits().unwrap().iter().all(|(id, it)| nodes.contains(id) && !it.success()));
+}
+
+#[test]
+fn the_survivors_take_over_and_the_lost_site_never_comes_back() {
+    let mut site = two_sites();
+    verify(&site);
+    EAST.for_each(|node| site.pause(node).unwrap());
+    let dry_run = force(&site, 5);
+    assert!(dry_run.contains("given up for good: nodes 0, 1, 2"), "{dry_run}");
+    assert!(dry_run.contains("nothing is lost unless") && dry_run.contains("may be lost"));
+    await_members(&mut site, 3);
+    site.await_seats(3);
+
+    // It wakes with its leader and its majority, beside survivors that have no feed yet.
+    WEST.for_each(|node| site.kill(node).unwrap());
+    site.start(3).unwrap();
+    EAST.for_each(|node| site.resume(node).unwrap());
+    assert_stays_out(&mut site, EAST);
+    site.kill(3).unwrap();
+    for node in EAST {
+        std::fs::write(site.folder().log_path(node), "").unwrap();
+        site.start(node).unwrap();
+    }
+    assert_stays_out(&mut site, EAST);
+
+    site.start_each(WEST);
+    await_members(&mut site, 3);
+    site.await_seats(4);
+}
+
+/// Counts up at each node that will answer for `key`, and returns the last count acknowledged.
+fn count_up(addresses: &[String], key: &str, is_over: &AtomicBool) -> i64 {
+    let mut acknowledged = 0;
+    for address in addresses.iter().cycle().take_while(|_| !is_over.load(Relaxed)) {
+        let Ok(mut client) = Connection::connect(address, PATIENCE) else { continue };
+        while let Ok(OwnedReply::Integer(count)) = client.call(&["INCR", key]) {
+            assert!(count > acknowledged, "{key} went from {acknowledged} to {count}");
+            acknowledged = count;
+            if is_over.load(Relaxed) {
+                break;
+            }
+        }
+        sleep(Duration::from_millis(10));
+    }
+    acknowledged
+}
+
+#[test]
+fn under_load_a_partition_with_two_surviving_copies_loses_no_write() {
+    let mut site = two_sites();
+    let (map, is_over) = (site.settle().map, AtomicBool::new(false));
+    let keys = (0..).map(|number| format!("count{number}")).filter(|key| {
+        let copies = &map.assignment(partition_of(key)).unwrap().copies;
+        copies.iter().filter(|node| WEST.contains(node)).count() == 2
+    });
+    let (keys, addresses) =
+        (Vec::from_iter(keys.take(8)), Vec::from_iter((0..6).map(|id| site.client_address(id))));
+    let count = |site: &Site, key: &str| {
+        site.call(3, &["GET", key]).as_str().map_or(0, |it| it.parse().unwrap_or(0))
+    };
+    std::thread::scope(|scope| {
+        let writers = Vec::from_iter(
+            keys.iter().map(|key| scope.spawn(|| count_up(&addresses, key, &is_over))),
+        );
+        let outcome = catch_unwind(AssertUnwindSafe(|| {
+            eventually("all write", || keys.iter().all(|key| count(&site, key) > 10));
+            EAST.for_each(|node| site.kill(node).unwrap());
+            site.run(3, "force-election --accept-data-loss");
+            await_members(&mut site, 3);
+        }));
+        is_over.store(true, Relaxed);
+        outcome.unwrap();
+        for (key, writer) in keys.iter().zip(writers) {
+            assert!(writer.join().unwrap() <= count(&site, key), "{key}");
+        }
+    });
+    site.run(3, "verify");
+}
+
+#[test]
+fn one_restarted_node_takes_over_and_grows_again() {
+    let mut site = Site::in_racks("eew");
+    verify(&site);
+    site.kill_all().unwrap();
+    site.start(2).unwrap();
+    force(&site, 2);
+    await_members(&mut site, 1);
+    site.await_seats(2);
+    let added = [(); 2].map(|()| site.add_node().unwrap());
+    site.start_each(added);
+    let [first, second] = added.map(|id| site.client_address(id));
+    site.run(2, &format!("rebalance --add {first},{second}"));
+    await_members(&mut site, 3);
+    site.await_seats(3);
+}
+
+#[test]
+fn nodes_that_never_voted_take_over_after_a_restart() {
+    let mut site = Site::running(7, 0);
+    verify(&site);
+    let map = site.settle().map;
+    site.kill_all().unwrap();
+    site.start_each(5..7);
+    assert!(force(&site, 6).contains("keep no copy"));
+    await_members(&mut site, 2);
+    let is_kept =
+        |partition| [5, 6].iter().any(|&id| map.assignment(partition).unwrap().is_held_by(id));
+    for seat in (0..64).map(|seat| format!("seat{seat}")) {
+        assert_eq!(
+            site.call(5, &["GET", &seat]).as_str(),
+            is_kept(partition_of(&seat)).then_some("first")
+        );
+    }
+}
+
+#[test]
+fn after_a_power_cut_one_dead_machine_of_three_costs_nothing() {
+    let mut site = Site::running(3, 0);
+    site.kill_all().unwrap();
+    site.start_each(0..2);
+    let dry_run = force(&site, 0);
+    let words =
+        "32 partitions keep most of their copies: nothing is lost unless a disk of nodes 0, 1";
+    assert!(dry_run.contains(words) && !dry_run.contains("may be lost"), "{dry_run}");
+    await_members(&mut site, 2);
+    site.await_seats(0);
+}
+
+#[test]
+fn the_site_with_the_leader_goes_on_and_the_other_may_return() {
+    let mut site = two_sites();
+    verify(&site);
+    WEST.for_each(|node| site.kill(node).unwrap());
+    site.wait_until(PATIENCE, |it| {
+        it.map.dead_that_stop_holds().len() == 3 && it.raft_leader.is_some()
+    })
+    .unwrap();
+    assert!(force(&site, 0).contains("without the clocks of nodes 3, 4, 5"));
+    site.wait_healthy(PATIENCE).unwrap();
+    site.await_seats(0);
+    site.start_each(WEST);
+    site.wait_until(PATIENCE, |it| it.is_settled() && it.nodes.iter().all(|it| it.actives > 0))
+        .unwrap();
+    site.await_seats(3);
+}
