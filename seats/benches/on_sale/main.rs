@@ -1,0 +1,212 @@
+//! One shard's CPU time for an on-sale write, with tables that fit no cache:
+//! `cargo bench -p braidstream-seats --bench on_sale -- [SECONDS] [lua]`.
+//!
+//! The shard holds all three copies of its partitions, which is as much work as a real one's share
+//! of actives and replicas.
+
+mod buyers;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use braidstream_node::{Call, Request, Table, Ticket, Upcoming};
+use braidstream_replication::Seqno;
+use braidstream_seats::commands::{Script, Transaction, encode, lookup};
+use braidstream_seats::resp::RequestParser;
+use braidstream_seats::table::Table as Seats;
+use buyers::{Buyers, HOLD_SCRIPT, PARTITIONS, partition_of};
+use rustix::time::{ClockId, clock_gettime};
+
+#[global_allocator]
+static ALLOCATOR: braidstream_runtime::memory::Allocator = braidstream_runtime::memory::Allocator;
+
+const START_MS: u64 = 1_800_000_000_000;
+const WRITES_PER_MS: usize = 66;
+const TURN_MS: usize = 4;
+const PREFETCHED_REQUESTS: usize = 32;
+/// A partition's changes are applied when there are this many, or at this interval.
+const GROUP_CHANGES: usize = 64;
+const GROUP_MS: usize = 100;
+const EXPIRY_INTERVAL_MS: usize = 1_000;
+/// A third of a node's, so that a short run purges too.
+const TOMBSTONE_AGE_MS: usize = 10_000;
+
+#[derive(Default)]
+struct Programs {
+    bytes: Vec<u8>,
+    list: Vec<(usize, Range<usize>)>,
+}
+
+/// Turns requests into programs, as a port thread does.
+#[inline(never)]
+fn parse(mut input: &[u8], script: Option<&Script>, port: &mut Port, out: &mut Programs) {
+    let ((parser, transaction), mut is_queuing) = (port, false);
+    out.bytes.clear();
+    out.list.clear();
+    while let Some(request) = parser.parse(input).unwrap() {
+        let (args, start) = (request.args, out.bytes.len());
+        input = &input[request.consumed..];
+        let route = match lookup(&args[0]) {
+            Some(spec) if is_queuing => transaction.queue(spec, args, script).map(|()| None),
+            Some(spec) => encode::command(spec, args, script, &mut out.bytes).map(Some),
+            None => {
+                is_queuing = !is_queuing;
+                (!is_queuing).then(|| transaction.finish(&mut out.bytes)).transpose()
+            }
+        };
+        if let Some(route) = route.unwrap() {
+            out.list.push((partition_of(route.slot.unwrap()), start..out.bytes.len()));
+        }
+    }
+}
+
+type Port = (RequestParser, Transaction);
+
+#[derive(Default)]
+struct Partition {
+    /// The first is the active.
+    copies: [Seats; 3],
+    seqno: Seqno,
+    /// The changes that wait to be applied.
+    bytes: Vec<u8>,
+    changes: Vec<(Seqno, Range<usize>)>,
+    /// The seqnos at the last two samples of the tombstones' age.
+    samples: [Seqno; 2],
+}
+
+impl Partition {
+    fn propose(&mut self, change: &[u8]) {
+        if !change.is_empty() {
+            self.seqno += 1;
+            Table::stage(&mut self.copies[0], self.seqno, change).unwrap();
+            self.changes.push((self.seqno, self.bytes.len()..self.bytes.len() + change.len()));
+            self.bytes.extend_from_slice(change);
+        }
+    }
+
+    #[inline(never)]
+    fn check(&self) {
+        assert!(self.changes.iter().all(|(_, at)| Seats::is_valid_change(&self.bytes[at.clone()])));
+    }
+
+    #[inline(never)]
+    fn apply(&mut self, copy: usize) {
+        let changes = self.changes.iter().map(|(seqno, at)| (*seqno, &self.bytes[at.clone()]));
+        let table = &mut self.copies[copy];
+        Seats::prefetch(changes.clone().map(|(_, change)| (&*table, Upcoming::Change(change))));
+        changes.for_each(|(seqno, change)| Table::apply(table, seqno, change).unwrap());
+    }
+}
+
+struct Shard {
+    partitions: Vec<Partition>,
+    workspace: <Seats as Table>::Workspace,
+    reply: Vec<u8>,
+}
+
+impl Shard {
+    #[inline(never)]
+    fn evaluate(&mut self, programs: &Programs, now: u64) {
+        let (ticket, time) = (Ticket { thread: 0, connection: 0, sequence: 0 }, &now.into());
+        let request =
+            Request { ticket, partition: 0, may_write: true, allows_stale: false, tag: 0 };
+        for group in programs.list.chunks(PREFETCHED_REQUESTS) {
+            let group = group.iter().map(|(index, at)| (*index, &programs.bytes[at.clone()]));
+            Seats::prefetch(
+                group.clone().map(|(index, body)| {
+                    (&self.partitions[index].copies[0], Upcoming::Request(body))
+                }),
+            );
+            for (index, body) in group {
+                let call =
+                    Call { request, body, now, time, is_stale_read: false, is_memory_full: false };
+                let partition = &mut self.partitions[index];
+                self.reply.clear();
+                let change =
+                    partition.copies[0].evaluate(call, &mut self.workspace, &mut self.reply);
+                partition.propose(change.unwrap());
+                assert!(!self.reply.starts_with(b"-"), "{}", self.reply.escape_ascii());
+            }
+        }
+    }
+
+    #[inline(never)]
+    fn tidy(&mut self, elapsed: usize) {
+        for (index, partition) in self.partitions.iter_mut().enumerate() {
+            if is_due(index, elapsed, TOMBSTONE_AGE_MS) {
+                partition.samples = [partition.samples[1], partition.seqno];
+            }
+            let mut more = is_due(index, elapsed, EXPIRY_INTERVAL_MS);
+            for copy in partition.copies.iter_mut().filter(|_| more) {
+                copy.forget_before(partition.samples[0], false);
+            }
+            while more {
+                let now = START_MS + elapsed as u64;
+                let expired = partition.copies[0].expire(now, &mut self.workspace);
+                more = expired.more;
+                partition.propose(expired.change);
+            }
+        }
+    }
+}
+
+/// Spreads the partitions' turns over the interval.
+fn is_due(partition: usize, elapsed: usize, interval: usize) -> bool {
+    (elapsed + partition * interval / PARTITIONS) % interval < TURN_MS
+}
+
+fn timed(total: &mut Duration, work: impl FnOnce()) {
+    let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let start = now();
+    work();
+    *total += now() - start;
+}
+
+fn main() {
+    braidstream_runtime::memory::keep_headroom_ready(u64::MAX).unwrap();
+    let seconds = std::env::args().find_map(|word| word.parse().ok()).unwrap_or(30);
+    let script = std::env::args().any(|word| word == "lua").then_some(HOLD_SCRIPT);
+    let script = script.map(|body| Script::new(body.as_bytes()).unwrap());
+    let mut buyers = Buyers::new(script.as_ref());
+    let partitions = (0..PARTITIONS).map(|_| Partition::default()).collect();
+    let mut shard = Shard { partitions, workspace: Default::default(), reply: Vec::new() };
+    let (mut input, mut port, mut programs) = (Vec::new(), Port::default(), Programs::default());
+    let [mut parsing, mut checks, mut requests, mut tidying, mut active, mut replicas] =
+        [Duration::ZERO; _];
+
+    for elapsed in (0..seconds * 1_000).step_by(TURN_MS) {
+        input.clear();
+        (elapsed..elapsed + TURN_MS).for_each(|now| buyers.send(now, WRITES_PER_MS, &mut input));
+        timed(&mut parsing, || parse(&input, script.as_ref(), &mut port, &mut programs));
+        timed(&mut requests, || shard.evaluate(&programs, START_MS + elapsed as u64));
+        timed(&mut tidying, || shard.tidy(elapsed));
+        let mut ready = Vec::from_iter(shard.partitions.iter_mut().enumerate());
+        ready
+            .retain(|(at, it)| it.changes.len() >= GROUP_CHANGES || is_due(*at, elapsed, GROUP_MS));
+        timed(&mut checks, || (0..2).for_each(|_| ready.iter().for_each(|(_, it)| it.check())));
+        timed(&mut active, || ready.iter_mut().for_each(|(_, it)| it.apply(0)));
+        timed(&mut replicas, || {
+            (1..3).for_each(|copy| ready.iter_mut().for_each(|(_, it)| it.apply(copy)));
+        });
+        for (_, partition) in ready {
+            partition.bytes.clear();
+            partition.changes.clear();
+        }
+    }
+
+    let ns = |time: Duration| time.as_nanos() as usize / (seconds * 1_000 * WRITES_PER_MS);
+    let keys: usize = shard.partitions.iter().flat_map(|it| &it.copies).map(Seats::len).sum();
+    println!(
+        "ns a write: tables {} = requests {} + expiry {} + active {} + replicas {}; \
+         parsing {}, checks {}; {keys} keys",
+        ns(requests + tidying + active + replicas),
+        ns(requests),
+        ns(tidying),
+        ns(active),
+        ns(replicas),
+        ns(parsing),
+        ns(checks),
+    );
+    // Freeing the tables would take seconds.
+    std::mem::forget(shard);
+}
