@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use braidstream_node::{Application, Call, Digest, Expired, UnixMillis, Upcoming};
 use braidstream_replication::{PartitionId, Seqno, State};
 
-use crate::commands::{Executor, program_keys};
+use crate::commands::{Executor, for_each_key};
 use crate::resp::Protocol;
 use crate::table::{Prefetcher, Scratch, Table, TableSnapshot, decode_change, digest_mark};
 
@@ -103,7 +103,7 @@ impl braidstream_node::Table for Table {
         for (table, upcoming) in work {
             match upcoming {
                 Upcoming::Request(program) => {
-                    program_keys(program).for_each(|key| prefetcher.add(table, key))
+                    for_each_key(program, |key| prefetcher.add(table, key))
                 }
                 Upcoming::Change(change) => prefetcher.add_change(table, change),
             }

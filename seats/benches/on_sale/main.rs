@@ -6,7 +6,9 @@
 
 mod buyers;
 
+use std::iter::StepBy;
 use std::ops::Range;
+use std::sync::mpsc::{Receiver, sync_channel};
 use std::time::Duration;
 
 use braidstream_node::{Call, Request, Table, Ticket, Upcoming};
@@ -92,9 +94,7 @@ impl Partition {
     #[inline(never)]
     fn apply(&mut self, copy: usize) {
         let changes = self.changes.iter().map(|(seqno, at)| (*seqno, &self.bytes[at.clone()]));
-        let table = &mut self.copies[copy];
-        Seats::prefetch(changes.clone().map(|(_, change)| (&*table, Upcoming::Change(change))));
-        changes.for_each(|(seqno, change)| Table::apply(table, seqno, change).unwrap());
+        Seats::apply_all(&mut self.copies[copy], changes);
     }
 }
 
@@ -155,6 +155,18 @@ fn is_due(partition: usize, elapsed: usize, interval: usize) -> bool {
     (elapsed + partition * interval / PARTITIONS) % interval < TURN_MS
 }
 
+/// Their own thread keeps their allocations out of the tables' heap.
+fn spawn_buyers(mut buyers: Buyers, turns: StepBy<Range<usize>>) -> Receiver<Vec<u8>> {
+    let (sender, inputs) = sync_channel(64);
+    let send = move |elapsed| {
+        let mut input = Vec::new();
+        (elapsed..elapsed + TURN_MS).for_each(|now| buyers.send(now, WRITES_PER_MS, &mut input));
+        sender.send(input).unwrap();
+    };
+    std::thread::Builder::new().name("buyers".into()).spawn(|| turns.for_each(send)).unwrap();
+    inputs
+}
+
 fn timed(total: &mut Duration, work: impl FnOnce()) {
     let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
     let start = now();
@@ -167,16 +179,17 @@ fn main() {
     let seconds = std::env::args().find_map(|word| word.parse().ok()).unwrap_or(30);
     let script = std::env::args().any(|word| word == "lua").then_some(HOLD_SCRIPT);
     let script = script.map(|body| Script::new(body.as_bytes()).unwrap());
-    let mut buyers = Buyers::new(script.as_ref());
+    let turns = (0..seconds * 1_000).step_by(TURN_MS);
+    let inputs = spawn_buyers(Buyers::new(script.as_ref()), turns.clone());
     let partitions = (0..PARTITIONS).map(|_| Partition::default()).collect();
     let mut shard = Shard { partitions, workspace: Default::default(), reply: Vec::new() };
     let (mut input, mut port, mut programs) = (Vec::new(), Port::default(), Programs::default());
     let [mut parsing, mut checks, mut requests, mut tidying, mut active, mut replicas] =
         [Duration::ZERO; _];
 
-    for elapsed in (0..seconds * 1_000).step_by(TURN_MS) {
-        input.clear();
-        (elapsed..elapsed + TURN_MS).for_each(|now| buyers.send(now, WRITES_PER_MS, &mut input));
+    for (elapsed, sent) in turns.zip(inputs) {
+        // As a read from a socket would, this brings it into the cache.
+        input.clone_from(&sent);
         timed(&mut parsing, || parse(&input, script.as_ref(), &mut port, &mut programs));
         timed(&mut requests, || shard.evaluate(&programs, START_MS + elapsed as u64));
         timed(&mut tidying, || shard.tidy(elapsed));

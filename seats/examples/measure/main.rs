@@ -70,7 +70,7 @@ impl Active {
                 let mut prefetcher = Prefetcher::default();
                 for later in requests[at..].iter().take(GROUP) {
                     let table = &self.tables[later.table].0;
-                    later.keys.iter().for_each(|key| prefetcher.add(table, key));
+                    later.keys.iter().for_each(|key| _ = prefetcher.add(table, key));
                 }
                 prefetcher.load();
             }

@@ -24,7 +24,7 @@ pub use call::MAX_REPLY_BYTES;
 pub use encode::Route;
 pub use executor::Executor;
 pub use info::{CommandInfo, Keys};
-pub use program::program_keys;
+pub use program::for_each_key;
 pub use refusal::Refusal;
 pub use script::{MAX_SCRIPT_BYTES, Script, Sha};
 pub use spec::{COMMANDS, ScriptSource, Spec, lookup};

@@ -10,6 +10,8 @@
 //!
 //! The words of a step leave out the command's name and, for a script, its source and key count.
 
+use std::ops::ControlFlow;
+
 use crate::resp::{Args, Span};
 use braidstream_replication::Malformed;
 use braidstream_replication::codec::Reader;
@@ -71,26 +73,34 @@ pub(crate) fn read_words<'a: 's, 's>(
     Ok(Args::new(bytes, spans))
 }
 
-/// The keys of a program's first command, for prefetching.
+/// Visits the keys that a program's commands name, for prefetching.
 #[inline]
-pub fn program_keys(program: &[u8]) -> impl Iterator<Item = &[u8]> {
+pub fn for_each_key<'a>(program: &'a [u8], mut visit: impl FnMut(&'a [u8]) -> ControlFlow<()>) {
     let mut reader = Reader(program);
-    let (skip, step, count) = locate_keys(&mut reader).unwrap_or((0, 1, 0));
-    std::iter::from_fn(move || reader.bytes().ok()).skip(skip).step_by(step).take(count)
-}
-
-/// Moves to the first word. Returns the first key's position, the keys' distance and their number.
-#[inline]
-fn locate_keys(reader: &mut Reader<'_>) -> Result<(usize, usize, usize), Malformed> {
-    let mut tag = reader.byte()?;
-    if tag == EXEC {
-        reader.bytes()?;
-        reader.varint()?;
-        tag = reader.byte()?;
-    }
-    let head = Head::read(tag, reader)?;
-    reader.varint()?;
-    let (start, step) = head.spec.info.keys.start_and_step();
-    let skip = if head.spec.script.is_some() { 0 } else { start - 1 };
-    Ok((skip, step, head.key_count))
+    let mut walk = || -> Result<(), Malformed> {
+        loop {
+            let head = match reader.byte()? {
+                EXEC => {
+                    reader.bytes()?;
+                    reader.varint()?;
+                    continue;
+                }
+                tag => Head::read(tag, &mut reader)?,
+            };
+            let (start, step) = head.spec.info.keys.start_and_step();
+            let mut next_key = if head.script.is_some() { 0 } else { start - 1 };
+            let end = next_key + head.key_count * step;
+            for index in 0..reader.narrow()? {
+                let word = reader.bytes()?;
+                if index == next_key && index < end {
+                    next_key += step;
+                    if visit(word).is_break() {
+                        return Ok(());
+                    }
+                }
+            }
+        }
+    };
+    // It also ends at the first step that is no command.
+    let (Ok(()) | Err(Malformed)) = walk();
 }

@@ -8,6 +8,7 @@
 
 use arrayvec::ArrayVec;
 use braidstream_replication::codec::{Reader, put_varint};
+use braidstream_replication::prefetch::prefetch_bytes;
 use braidstream_replication::{Malformed, Seqno};
 use triomphe::Arc;
 
@@ -226,6 +227,13 @@ impl Item {
     #[inline]
     pub fn prefetch(&self) {
         self.0.prefetch();
+    }
+
+    /// Waits for the first line, which has the length. A request may compare the value, and the next
+    /// item of this size may take over the memory.
+    #[inline]
+    pub fn prefetch_rest(&self) {
+        prefetch_bytes(self.head().bytes());
     }
 }
 

@@ -106,15 +106,15 @@ impl Items {
     }
 
     #[inline]
-    pub fn put(&mut self, key: Key, seqno: Seqno, slot: Slot) {
+    pub fn put(&mut self, seqno: Seqno, slot: Slot) {
         let item = slot.item().expect("a full slot");
         let is_tombstone = item.is_tombstone();
         let tally = self.tally_of(item);
         tally.count += 1;
         tally.bytes += weight(item);
         self.first_due = self.first_due.min(slot.due());
-        let index = self.page_index(key.hash);
-        match self.pages[index].put(key, seqno, slot).item() {
+        let index = self.page_index(slot.hash());
+        match self.pages[index].put(seqno, slot).item() {
             Some(old) => self.forget(old),
             None if self.is_crowded() => self.split(),
             None => {}
@@ -128,7 +128,7 @@ impl Items {
     /// The key has an empty value until its next [`Self::put`].
     pub fn take_large(&mut self, key: Key) -> Option<Arc<Large>> {
         let item = self.get(key).filter(|item| item.as_large().is_some())?.clone();
-        self.put(key, 0, Slot::new(key.hash, Item::small(item.head().clone())));
+        self.put(0, Slot::new(key.hash, Item::small(item.head().clone())));
         item.into_large()
     }
 

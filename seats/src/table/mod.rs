@@ -38,6 +38,7 @@ mod slot;
 mod snapshot;
 mod state;
 mod txn;
+mod writer;
 
 pub use change::{Effect, change_time, decode_change, decode_change_with_expiries, digest_mark};
 pub use fields::{FieldEdits, Fields};

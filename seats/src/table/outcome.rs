@@ -13,6 +13,7 @@ use crate::table::large::{Body, Large};
 use crate::table::pending::Pending;
 use crate::table::raw::SharedBytes;
 use crate::table::slot::Slot;
+use crate::table::writer::Writer;
 use crate::table::{Effect, Entry, FieldEdits, Fields, MAX_VALUE_BYTES, Record, UnixMillis, Value};
 
 /// A hash is kept packed up to this size, and is packed again when it has shrunk to half of it.
@@ -51,17 +52,20 @@ fn as_update(effect: Effect<'_>) -> Result<Update<'_>, Option<Entry<'_>>> {
 }
 
 impl Outcome<'_> {
-    /// The pending slot. The caller puts it there.
+    /// The pending slot. `superseded` is the key's last one.
     #[inline]
-    pub fn staged(self, effect: Effect, pending: &mut Pending, items: &Items) -> Slot {
-        as_update(effect).map_or_else(|it| self.replaced(it), |it| self.stage(it, pending, items))
+    pub fn staged(self, effect: Effect, superseded: Option<Item>, items: &Items) -> Slot {
+        match as_update(effect) {
+            Ok(update) => self.stage(update, superseded, items),
+            Err(entry) => self.replaced(entry),
+        }
     }
 
-    /// The committed slot. The caller puts it there.
+    /// The committed slot. The caller pushes it.
     #[inline]
-    pub fn committed(self, effect: Effect, pending: &mut Pending, items: &mut Items) -> Slot {
-        match (as_update(effect), pending.retire(self.key, self.seqno)) {
-            (Ok(update), staged) => self.commit(update, staged, pending, items),
+    pub fn committed(self, effect: Effect, pending: &mut Pending, writer: &mut Writer) -> Slot {
+        match (as_update(effect), pending.retire(self.seqno).filter(|slot| !slot.is_empty())) {
+            (Ok(update), staged) => self.commit(update, staged, pending, writer.flush()),
             (Err(entry), staged) => staged.unwrap_or_else(|| self.replaced(entry)),
         }
     }
@@ -78,10 +82,9 @@ impl Outcome<'_> {
         }
     }
 
-    #[inline]
-    fn stage(self, update: Update, pending: &mut Pending, items: &Items) -> Slot {
+    fn stage(self, update: Update, superseded: Option<Item>, items: &Items) -> Slot {
         let committed = items.get(self.key);
-        let large = match pending.take(self.key).and_then(|(_, slot)| slot.into_item()) {
+        let large = match superseded {
             Some(staged) if is_large_hash(&staged) => staged.into_large().expect("just seen"),
             Some(staged) => return self.update_copy(Some(&staged), update),
             None => match committed {
@@ -95,7 +98,6 @@ impl Outcome<'_> {
         self.update_in_place(large, update, fields_of(committed))
     }
 
-    #[inline]
     fn commit(
         self,
         update: Update,
@@ -120,13 +122,13 @@ impl Outcome<'_> {
     /// If later edits are pending on top of the committed hash, these are at the start of their log.
     fn retire_edits(self, update: Update, pending: &mut Pending) {
         if let Some(edits) = update.edits
-            && matches!(body_of(pending.get(self.key)), Some(Body::Edits(_)))
-            && let Some((seqno, slot)) = pending.take(self.key)
-            && let Some(mut large) = slot.into_item().and_then(Item::into_large)
+            && let Some(slot) = pending.slot_mut(self.key)
+            && matches!(body_of(slot.item()), Some(Body::Edits(_)))
+            && let Some(mut large) = std::mem::take(slot).into_item().and_then(Item::into_large)
             && let Body::Edits(log) = &mut Arc::make_mut(&mut large).body
         {
             log.retire(edits);
-            pending.put(self.key, seqno, Slot::new(self.key.hash, Item::large(large)));
+            *slot = Slot::new(self.key.hash, Item::large(large));
         }
     }
 

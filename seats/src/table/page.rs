@@ -4,20 +4,22 @@
 //! writes wait in a short list beside them, and most pages are never copied.
 
 use braidstream_replication::Seqno;
-use triomphe::{Arc, UniqueArc};
+use triomphe::Arc;
 
 use crate::table::hasher::Key;
 use crate::table::item::Item;
-use crate::table::raw::prefetch;
+use crate::table::raw::{SharedSlice, prefetch};
 use crate::table::slot::{NEVER, Slot, Tick};
 
 /// With this many deferred writes, a shared page is copied after all.
 const MAX_DEFERRED: usize = 48;
 
+/// It fills one cache line.
 #[derive(Clone)]
+#[repr(align(64))]
 pub struct Page {
     /// At least one is empty, which ends every probe.
-    slots: Arc<[Slot]>,
+    slots: SharedSlice<Slot>,
     /// How many of `slots` are full.
     len: usize,
     /// Written while `slots` was shared. Each hides the slot with its key.
@@ -53,8 +55,8 @@ fn probe(slots: &[Slot], hash: u32, wanted: impl Fn(&Slot) -> bool) -> usize {
 impl Page {
     /// An empty page with room for `len` items.
     pub fn with_room(len: usize, newest: Seqno) -> Self {
-        let slots: UniqueArc<[Slot]> = (0..capacity_for(len)).map(|_| Slot::default()).collect();
-        Self { slots: slots.shareable(), len: 0, deferred: None, newest, first_due: NEVER }
+        let slots = (0..capacity_for(len)).map(|_| Slot::default()).collect();
+        Self { slots, len: 0, deferred: None, newest, first_due: NEVER }
     }
 
     #[inline]
@@ -71,10 +73,7 @@ impl Page {
     #[inline]
     pub fn select(&self, wanted: impl Fn(&Slot) -> bool + Copy) -> impl Iterator<Item = &Slot> {
         let deferred = self.deferred();
-        let is_hidden = move |slot: &Slot| {
-            let is_same_key = |newer: &Slot| newer.key().is_some_and(|key| slot.holds(key));
-            deferred.iter().any(|newer| newer.hash() == slot.hash() && is_same_key(newer))
-        };
+        let is_hidden = move |slot: &Slot| deferred.iter().any(|newer| newer.has_key_of(slot));
         (self.slots.iter().filter(move |slot| wanted(slot) && !slot.is_empty() && !is_hidden(slot)))
             .chain(deferred.iter().filter(move |slot| wanted(slot)))
     }
@@ -93,22 +92,23 @@ impl Page {
         (!slot.is_empty()).then_some(slot)
     }
 
-    /// Stores the key's slot, and returns the one that it replaces, which may be empty.
+    /// Stores a full slot, and returns the one that it replaces, which may be empty.
     #[inline]
-    pub fn put(&mut self, key: Key, seqno: Seqno, slot: Slot) -> Slot {
+    pub fn put(&mut self, seqno: Seqno, slot: Slot) -> Slot {
         self.newest = self.newest.max(seqno);
         self.first_due = self.first_due.min(slot.due());
-        if !self.slots.is_unique() && self.deferred().len() < MAX_DEFERRED {
-            return self.defer(key, slot);
+        if self.slots.get_mut().is_none() && self.deferred().len() < MAX_DEFERRED {
+            return self.defer(slot);
         }
         if self.deferred.is_some() {
             self.settle();
         }
-        self.store(key, slot)
+        self.store(slot)
     }
 
     #[cold]
-    fn defer(&mut self, key: Key, slot: Slot) -> Slot {
+    fn defer(&mut self, slot: Slot) -> Slot {
+        let key = slot.key().expect("a full slot");
         let old = self.get(key).cloned().unwrap_or_default();
         let deferred = Arc::make_mut(self.deferred.get_or_insert_default());
         deferred.retain(|older| !older.holds(key));
@@ -120,16 +120,16 @@ impl Page {
     #[cold]
     fn settle(&mut self) {
         for slot in self.deferred.take().map(Arc::unwrap_or_clone).unwrap_or_default() {
-            self.store(slot.key().expect("a full slot"), slot.clone());
+            self.store(slot);
         }
     }
 
     #[inline]
-    fn store(&mut self, key: Key, slot: Slot) -> Slot {
+    fn store(&mut self, slot: Slot) -> Slot {
         if (self.len + 1) * 5 > self.slots.len() * 4 {
             self.grow();
         }
-        let index = probe(&self.slots, key.hash, |slot| slot.holds(key));
+        let index = probe(&self.slots, slot.hash(), |old| old.has_key_of(&slot));
         let old = std::mem::replace(&mut self.slots_mut()[index], slot);
         self.len += usize::from(old.is_empty());
         old
@@ -169,10 +169,10 @@ impl Page {
 
     #[inline]
     fn slots_mut(&mut self) -> &mut [Slot] {
-        if !self.slots.is_unique() {
+        if self.slots.get_mut().is_none() {
             self.unshare();
         }
-        Arc::get_mut(&mut self.slots).expect("just made unique")
+        self.slots.get_mut().expect("just made unique")
     }
 
     #[cold]
@@ -186,23 +186,28 @@ impl Page {
         self.slots.iter().filter_map(Slot::item).for_each(Item::prefetch);
     }
 
-    /// Starts to load the count of owners, which a write or a clone needs.
+    /// Starts to load the count of owners, which a clone needs.
     #[inline]
     pub fn prefetch_owners(&self) {
-        prefetch(self.slots.heap_ptr());
+        self.slots.prefetch_owners();
     }
 
+    /// The first item with this hash, which is not read.
     #[inline]
-    pub fn prefetch_item(&self, hash: u32) {
-        let slot = &self.slots[probe(&self.slots, hash, |slot| slot.hash() == hash)];
-        slot.item().inspect(|item| item.prefetch());
+    pub fn likely_item(&self, hash: u32) -> Option<&Item> {
+        self.slots[probe(&self.slots, hash, |slot| slot.hash() == hash)].item()
     }
 
     #[inline]
     pub fn prefetch_probe(&self, hash: u32) {
         let first = self.slots.as_ptr().cast::<Slot>().wrapping_add(home(hash, self.slots.len()));
-        prefetch(first);
-        prefetch(first.wrapping_add(4));
-        self.prefetch_owners();
+        [0, 4, 8].into_iter().for_each(|slots| prefetch(first.wrapping_add(slots)));
+    }
+
+    #[inline]
+    pub fn prefetch_owners_if_shared(&self) {
+        if self.slots.may_be_shared() {
+            self.prefetch_owners();
+        }
     }
 }

@@ -1,75 +1,142 @@
 //! The active's overlay: each key as its newest uncommitted change leaves it.
 //!
-//! A slot staged here is the one that the table keeps at commit, so staging allocates nothing
-//! that committing would not. A superseded slot is dropped, and made again from its change.
-//! A large hash is not copied: its slot here has only the edits to the committed one.
+//! Slots queue up in the order of their effects, and the table keeps those very slots at commit.
+//! So a commit neither decodes nor allocates. A superseded slot is dropped, and made again from its
+//! change. A large hash is not copied: its slot here has only the edits to the committed one.
+
+use std::collections::VecDeque;
+use std::mem::{replace, take};
 
 use braidstream_replication::Seqno;
-use hashbrown::HashTable;
-use hashbrown::hash_table::Entry;
 
-use crate::table::hasher::{Key, spread};
+use crate::table::hasher::Key;
 use crate::table::item::Item;
+use crate::table::raw::prefetch;
 use crate::table::slot::Slot;
 
 /// An overlay that a burst grew beyond this gives its memory back once it is empty.
 const MAX_IDLE_CAPACITY: usize = 4096;
 
+/// Counts the effects staged, from 1. A link to a retired one ends its chain, so retiring need not
+/// touch the index.
+type Position = u64;
+
+struct Staged {
+    seqno: Seqno,
+    /// Empty, and in no chain, once it is superseded.
+    slot: Slot,
+    /// The next in its chain.
+    older: Position,
+}
+
 #[derive(Default)]
 pub struct Pending {
-    slots: HashTable<(Seqno, Slot)>,
+    queue: VecDeque<Staged>,
+    /// The position before the queue's first.
+    retired: Position,
+    /// Where each chain starts, by the low bits of a hash. There are at least two for each effect.
+    chains: Vec<Position>,
     /// The seqno of the last change staged.
     pub newest: Seqno,
 }
 
 impl Pending {
     #[inline]
+    fn chain(&self, hash: u32) -> usize {
+        hash as usize & self.chains.len().wrapping_sub(1)
+    }
+
+    /// The key's index in the queue, and that of the one before it in its chain.
+    #[inline]
+    fn find(&self, key: Key) -> Option<(usize, Option<usize>)> {
+        let (mut position, mut newer) = (*self.chains.get(self.chain(key.hash))?, None);
+        loop {
+            let index = position.checked_sub(self.retired + 1)? as usize;
+            if self.queue[index].slot.holds(key) {
+                return Some((index, newer));
+            }
+            (position, newer) = (self.queue[index].older, Some(index));
+        }
+    }
+
+    #[inline]
     pub fn get(&self, key: Key) -> Option<&Item> {
-        if self.slots.is_empty() {
-            return None;
-        }
-        self.slots.find(spread(key.hash), |(_, slot)| slot.holds(key))?.1.item()
+        self.queue[self.find(key)?.0].slot.item()
     }
 
-    /// Waits for the table's own lines, but a loop of these overlaps the waits.
-    #[inline]
-    pub fn prefetch_item(&self, hash: u32) {
-        if !self.slots.is_empty() {
-            let staged = self.slots.find(spread(hash), |(_, slot)| slot.hash() == hash);
-            staged.and_then(|(_, slot)| slot.item()).inspect(|item| item.prefetch());
-        }
+    /// The caller must leave the same key there.
+    pub fn slot_mut(&mut self, key: Key) -> Option<&mut Slot> {
+        self.find(key).map(|(index, _)| &mut self.queue[index].slot)
     }
 
     #[inline]
-    pub fn put(&mut self, key: Key, seqno: Seqno, slot: Slot) {
-        let is_key = |(_, slot): &(Seqno, Slot)| slot.holds(key);
-        match self.slots.entry(spread(key.hash), is_key, |(_, slot)| spread(slot.hash())) {
-            Entry::Occupied(mut entry) => *entry.get_mut() = (seqno, slot),
-            Entry::Vacant(entry) => drop(entry.insert((seqno, slot))),
+    pub fn prefetch_chain(&self, hash: u32) {
+        prefetch(self.chains.as_ptr().wrapping_add(self.chain(hash)));
+    }
+
+    /// Takes the key's slot out, for a later effect to replace it.
+    #[inline]
+    pub fn supersede(&mut self, key: Key) -> Option<Item> {
+        let ((index, newer), chain) = (self.find(key)?, self.chain(key.hash));
+        let older = self.queue[index].older;
+        match newer {
+            Some(newer) => self.queue[newer].older = older,
+            None => self.chains[chain] = older,
+        }
+        take(&mut self.queue[index].slot).into_item()
+    }
+
+    /// The slot's key must have been superseded.
+    #[inline]
+    pub fn push(&mut self, seqno: Seqno, slot: Slot) {
+        if self.queue.len() * 2 >= self.chains.len() {
+            self.grow_index();
+        }
+        let older = self.link(slot.hash(), self.queue.len());
+        self.queue.push_back(Staged { seqno, slot, older });
+    }
+
+    /// Starts the hash's chain at this index, and returns its old start.
+    #[inline]
+    fn link(&mut self, hash: u32, index: usize) -> Position {
+        let chain = self.chain(hash);
+        replace(&mut self.chains[chain], self.retired + 1 + index as Position)
+    }
+
+    #[cold]
+    fn grow_index(&mut self) {
+        self.chains = vec![0; (self.chains.len() * 2).max(8)];
+        for index in 0..self.queue.len() {
+            if !self.queue[index].slot.is_empty() {
+                self.queue[index].older = self.link(self.queue[index].slot.hash(), index);
+            }
         }
     }
 
-    /// Removes the key's slot, if it was staged at this seqno and has not been superseded.
+    /// Whether the oldest change has this seqno, and all its slots can be committed as they are.
     #[inline]
-    pub fn retire(&mut self, key: Key, seqno: Seqno) -> Option<Slot> {
-        if self.slots.is_empty() {
-            return None;
-        }
-        let is_it = |(staged, slot): &(Seqno, Slot)| *staged == seqno && slot.holds(key);
-        let ((_, slot), _) = self.slots.find_entry(spread(key.hash), is_it).ok()?.remove();
-        if self.slots.is_empty() && self.slots.capacity() > MAX_IDLE_CAPACITY {
-            self.slots = HashTable::new();
-        }
-        Some(slot)
+    pub fn is_ready(&self, seqno: Seqno) -> bool {
+        let mut effects = self.queue.iter().take_while(|staged| staged.seqno == seqno).peekable();
+        effects.peek().is_some()
+            && effects.all(|staged| staged.slot.item().is_some_and(|it| it.as_large().is_none()))
     }
 
-    /// Removes the key's slot, with the seqno at which it was staged.
+    /// Removes the oldest effect if it has this seqno. Its slot is empty if it was superseded.
     #[inline]
-    pub fn take(&mut self, key: Key) -> Option<(Seqno, Slot)> {
-        Some(self.slots.find_entry(spread(key.hash), |(_, slot)| slot.holds(key)).ok()?.remove().0)
+    pub fn retire(&mut self, seqno: Seqno) -> Option<Slot> {
+        debug_assert!(
+            self.queue.front().is_none_or(|staged| staged.seqno >= seqno),
+            "one was skipped"
+        );
+        let staged = self.queue.pop_front_if(|staged| staged.seqno == seqno)?;
+        self.retired += 1;
+        if self.queue.is_empty() && self.queue.capacity() > MAX_IDLE_CAPACITY {
+            (self.queue, self.chains) = Default::default();
+        }
+        Some(staged.slot)
     }
 
     pub fn keys(&self) -> impl Iterator<Item = Key<'_>> {
-        self.slots.iter().filter_map(|(_, slot)| slot.key())
+        self.queue.iter().filter_map(|staged| staged.slot.key())
     }
 }

@@ -1,5 +1,5 @@
-//! The crate's only unsafe code: a shared byte string with a 4-byte header, a pointer to either
-//! that or something else, and a prefetch.
+//! The table's unsafe code: a shared byte string with a 4-byte header, a pointer to either that or
+//! something else, and a shared slice that knows when it is not shared.
 //!
 //! `Arc<[u8]>` would cost 20 more bytes an item, between its counts and its wide pointer.
 
@@ -7,8 +7,9 @@ use std::alloc::{Layout, alloc, dealloc, handle_alloc_error};
 use std::cell::RefCell;
 use std::marker::PhantomData;
 use std::mem::ManuallyDrop;
+use std::ops::Deref;
 use std::ptr::NonNull;
-use std::sync::atomic::{AtomicU16, Ordering, fence};
+use std::sync::atomic::{AtomicBool, AtomicU16, Ordering, fence};
 
 use arrayvec::ArrayVec;
 pub use braidstream_replication::prefetch::prefetch;
@@ -263,6 +264,62 @@ impl<T> Drop for BytesOr<T> {
     fn drop(&mut self) {
         // SAFETY: `self` is not used again.
         drop(unsafe { self.read() });
+    }
+}
+
+/// An `Arc<[T]>` that remembers being the only owner, which saves a write the count's cache miss.
+pub struct SharedSlice<T> {
+    slice: Arc<[T]>,
+    /// Clear only if there is no other owner.
+    may_be_shared: AtomicBool,
+}
+
+impl<T> SharedSlice<T> {
+    #[inline]
+    pub fn may_be_shared(&self) -> bool {
+        self.may_be_shared.load(Ordering::Relaxed)
+    }
+
+    #[inline]
+    pub fn is_unique(&self) -> bool {
+        !self.may_be_shared() || self.slice.is_unique()
+    }
+
+    #[inline]
+    pub fn get_mut(&mut self) -> Option<&mut [T]> {
+        let may_be_shared = self.may_be_shared.get_mut();
+        *may_be_shared = *may_be_shared && !self.slice.is_unique();
+        // SAFETY: only `clone` makes another owner. It sets the flag, during a borrow that ended
+        // before this one began.
+        (!*may_be_shared).then(|| unsafe { &mut *Arc::as_ptr(&self.slice).cast_mut() })
+    }
+
+    #[inline]
+    pub fn prefetch_owners(&self) {
+        prefetch(self.slice.heap_ptr());
+    }
+}
+
+impl<T> Clone for SharedSlice<T> {
+    #[inline]
+    fn clone(&self) -> Self {
+        self.may_be_shared.store(true, Ordering::Relaxed);
+        Self { slice: self.slice.clone(), may_be_shared: true.into() }
+    }
+}
+
+impl<T> FromIterator<T> for SharedSlice<T> {
+    fn from_iter<I: IntoIterator<Item = T>>(items: I) -> Self {
+        Self { slice: items.into_iter().collect(), may_be_shared: false.into() }
+    }
+}
+
+impl<T> Deref for SharedSlice<T> {
+    type Target = [T];
+
+    #[inline]
+    fn deref(&self) -> &[T] {
+        &self.slice
     }
 }
 

@@ -85,6 +85,12 @@ impl Slot {
         self.hash() == key.hash && self.item().is_some_and(|item| item.key() == key.bytes)
     }
 
+    /// Reads neither item unless the hashes are equal.
+    #[inline]
+    pub fn has_key_of(&self, other: &Self) -> bool {
+        self.hash() == other.hash() && other.key().is_some_and(|key| self.holds(key))
+    }
+
     #[inline]
     pub fn due(&self) -> Tick {
         // The tombstone bit lifts a stamp above NEVER.

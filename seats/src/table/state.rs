@@ -8,8 +8,10 @@ use crate::table::hasher::KeyHasher;
 use crate::table::items::Items;
 use crate::table::outcome::Outcome;
 use crate::table::pending::Pending;
+use crate::table::writer::Writer;
 use crate::table::{
-    Effect, Prefetcher, Scratch, TableSnapshot, Txn, UnixMillis, decode_change, decode_chunk,
+    Effect, Prefetcher, Record, Scratch, TableSnapshot, Txn, UnixMillis, decode_change,
+    decode_chunk,
 };
 
 /// Pages that one call of [`Table::purge_tombstones`] sweeps.
@@ -18,8 +20,6 @@ const SWEEP_STEPS_PER_PURGE: usize = 16;
 const MAX_EXPIRY_BUDGET: usize = 16 << 10;
 /// A long key counts as one more key for each this many bytes.
 const KEY_BYTES_PER_WORK_UNIT: usize = 256;
-/// A snapshot's records are prefetched, and then stored, this many at a time.
-const ABSORB_GROUP_RECORDS: usize = 64;
 
 /// One partition's keys.
 #[derive(Default)]
@@ -67,9 +67,35 @@ impl Table {
             let Some(key) = effect.key() else { return };
             let key = self.hasher.key(key);
             let outcome = Outcome { key, seqno, hasher: &self.hasher.0 };
-            let slot = outcome.staged(effect, &mut self.pending, &self.items);
-            self.pending.put(key, seqno, slot);
+            let slot = outcome.staged(effect, self.pending.supersede(key), &self.items);
+            self.pending.push(seqno, slot);
         });
+    }
+
+    /// Applies committed changes, whose cache misses then overlap. Any that were staged must come
+    /// in that order.
+    pub fn apply_all<'a>(&mut self, changes: impl Iterator<Item = (Seqno, &'a [u8])>) {
+        let Self { hasher, items, pending, mark } = self;
+        let mut writer = Writer::new(items);
+        for (seqno, change) in changes {
+            writer.reach(seqno);
+            if pending.is_ready(seqno) {
+                while let Some(slot) = pending.retire(seqno) {
+                    writer.push(seqno, slot);
+                }
+                continue;
+            }
+            for_each_effect(change, |effect| {
+                if let Effect::DigestMark { token } = effect {
+                    let snapshot = TableSnapshot::new(writer.flush(), 0);
+                    *mark = Some(Box::new(Mark { token, seqno, snapshot }));
+                }
+                let Some(key) = effect.key() else { return };
+                let outcome = Outcome { key: hasher.key(key), seqno, hasher: &hasher.0 };
+                let slot = outcome.committed(effect, pending, &mut writer);
+                writer.push(seqno, slot);
+            });
+        }
     }
 
     /// Forgets every staged change, after an abort or a demotion.
@@ -153,17 +179,7 @@ impl State for Table {
     }
 
     fn apply(&mut self, seqno: Seqno, change: &[u8]) {
-        self.items.seqno = self.items.seqno.max(seqno);
-        for_each_effect(change, |effect| {
-            if let Effect::DigestMark { token } = effect {
-                self.mark = Some(Box::new(Mark { token, seqno, snapshot: self.snapshot(0) }));
-            }
-            let Some(key) = effect.key() else { return };
-            let key = self.hasher.key(key);
-            let outcome = Outcome { key, seqno, hasher: &self.hasher.0 };
-            let slot = outcome.committed(effect, &mut self.pending, &mut self.items);
-            self.items.put(key, seqno, slot);
-        });
+        self.apply_all(std::iter::once((seqno, change)));
     }
 
     fn prefetch<'a>(changes: impl Iterator<Item = (&'a Self, &'a [u8])>) {
@@ -186,15 +202,10 @@ impl State for Table {
         let header = decode_chunk(chunk, |record| records.push(record))?;
         self.items.seqno = self.items.seqno.max(header.seqno);
         self.items.purge(header.purged);
-        for group in records.chunks(ABSORB_GROUP_RECORDS) {
-            let mut prefetcher = Prefetcher::default();
-            group.iter().for_each(|record| prefetcher.add(self, record.key));
-            prefetcher.load();
-            for &record in group {
-                let key = self.hasher.key(record.key);
-                let outcome = Outcome { key, seqno: record.seqno, hasher: &self.hasher.0 };
-                self.items.put(key, record.seqno, outcome.replaced(record.entry));
-            }
+        let mut writer = Writer::new(&mut self.items);
+        for Record { key, seqno, entry } in records {
+            let outcome = Outcome { key: self.hasher.key(key), seqno, hasher: &self.hasher.0 };
+            writer.push(seqno, outcome.replaced(entry));
         }
         Ok(())
     }

@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use braidstream_seats::commands::{
-    COMMANDS, Route, Script, Transaction, encode, lookup, program_keys,
+    COMMANDS, Route, Script, Transaction, encode, for_each_key, lookup,
 };
 use braidstream_seats::resp::{ArgsBuf, Protocol, key_slot};
 use rand::seq::IndexedRandom;
@@ -41,9 +41,15 @@ fn a_program_names_its_slot_and_its_keys() {
         let route = Ok(Route { slot: Some(key_slot(b"s")), writes });
         assert_eq!(encode::command(spec, args, Some(&script), &mut single), route);
         transaction.queue(spec, args, Some(&script)).unwrap();
+        transaction.queue(spec, args, Some(&script)).unwrap();
         assert_eq!(transaction.finish(&mut queued), route);
-        for program in [single, queued] {
-            assert_eq!(Vec::from_iter(program_keys(&program)).join(&b' '), keys.as_bytes());
+        for (program, keys) in [(single, keys), (queued, &format!("{keys} {keys}"))] {
+            let mut found = Vec::new();
+            for_each_key(&program, |key| {
+                found.push(key);
+                std::ops::ControlFlow::Continue(())
+            });
+            assert_eq!(found.join(&b' '), keys.as_bytes());
         }
     }
 }

@@ -288,9 +288,11 @@ impl World {
     }
 
     fn commit(&mut self, count: usize) {
-        for (seqno, change, model) in self.pending.drain(..count.min(self.pending.len())) {
-            self.active.apply(seqno, &change);
-            self.replica.apply(seqno, &change);
+        let group = Vec::from_iter(self.pending.drain(..count.min(self.pending.len())));
+        for table in [&mut self.active, &mut self.replica] {
+            table.apply_all(group.iter().map(|(seqno, change, _)| (*seqno, &change[..])));
+        }
+        if let Some((seqno, _, model)) = group.into_iter().next_back() {
             (self.applied, self.committed) = (seqno, model);
         }
         assert_eq!(contents(&self.active), self.committed);

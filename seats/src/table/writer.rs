@@ -1,0 +1,61 @@
+//! Stores slots in order, a batch at a time, so that their cache misses overlap.
+
+use arrayvec::ArrayVec;
+use braidstream_replication::Seqno;
+
+use crate::table::items::Items;
+use crate::table::prefetch::load_items;
+use crate::table::raw::prefetch;
+use crate::table::slot::Slot;
+
+const BATCH_SLOTS: usize = 64;
+
+/// Dropping it stores the rest.
+pub struct Writer<'a> {
+    items: &'a mut Items,
+    batch: ArrayVec<(Seqno, Slot), BATCH_SLOTS>,
+}
+
+impl<'a> Writer<'a> {
+    #[inline]
+    pub fn new(items: &'a mut Items) -> Self {
+        Self { items, batch: ArrayVec::new() }
+    }
+
+    #[inline]
+    pub fn push(&mut self, seqno: Seqno, slot: Slot) {
+        self.batch.push((seqno, slot));
+        if self.batch.is_full() {
+            self.flush();
+        }
+    }
+
+    /// Records that the changes up to here are applied, once their slots are stored.
+    #[inline]
+    pub fn reach(&mut self, seqno: Seqno) {
+        self.items.seqno = self.items.seqno.max(seqno);
+    }
+
+    /// The items, with every slot stored.
+    pub fn flush(&mut self) -> &mut Items {
+        let mut lookups = ArrayVec::<_, BATCH_SLOTS>::new();
+        for (_, slot) in &self.batch {
+            let page = self.items.page(slot.hash());
+            prefetch(page);
+            lookups.push((page, slot.hash()));
+            // One that was staged has left the cache since.
+            slot.item().inspect(|item| item.prefetch());
+        }
+        lookups.iter().for_each(|(page, _)| page.prefetch_owners_if_shared());
+        load_items(&lookups);
+        drop(lookups);
+        self.batch.drain(..).for_each(|(seqno, slot)| self.items.put(seqno, slot));
+        self.items
+    }
+}
+
+impl Drop for Writer<'_> {
+    fn drop(&mut self) {
+        self.flush();
+    }
+}
