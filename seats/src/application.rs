@@ -86,6 +86,14 @@ impl braidstream_node::Table for Table {
         Ok(())
     }
 
+    fn apply_all<'a>(
+        &mut self,
+        changes: impl Iterator<Item = (Seqno, &'a [u8])> + Clone,
+    ) -> io::Result<()> {
+        Table::apply_all(self, changes);
+        Ok(())
+    }
+
     fn snapshot(&self, since: Seqno) -> io::Result<TableSnapshot> {
         Ok(State::snapshot(self, since))
     }
