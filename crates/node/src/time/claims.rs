@@ -90,6 +90,18 @@ mod tests {
         Reading { steady, wall: steady, asked_at: at, answered_at: at }
     }
 
+    /// The machine may have been frozen in between.
+    #[test]
+    fn an_answer_to_an_earlier_question_confirms_no_start() {
+        let mut claims = Claims::default();
+        claims.make(2, 0, 1_000);
+        for (round, outcome) in [(1, Outcome::Pending), (2, Outcome::Committed)] {
+            claims.note_answer(7, round, &reading(1_000, 1_000));
+            claims.confirm(2, 0);
+            assert_eq!(claims.outcome(2), outcome);
+        }
+    }
+
     #[test]
     fn a_leap_does_not_win_over_a_peer_that_has_objected() {
         let mut claims = Claims::default();

@@ -252,3 +252,46 @@ impl Timekeeper {
 fn seconds(millis: Time) -> String {
     format!("{:.1} s", millis.abs() as f64 / 1e3)
 }
+
+#[cfg(test)]
+mod tests {
+    use braidstream_cluster::{Command, NodeInfo};
+
+    use super::*;
+    use crate::Moment;
+
+    const NOW: Time = 1_000_000;
+
+    /// Node 0 of a new cluster. Its monotonic clock stays at 0.
+    fn founder(founders: NodeId) -> Timekeeper {
+        let info = |id| NodeInfo { id, client_address: format!("node:{id}"), ..Default::default() };
+        let (mut map, members) = (Map::default(), (0..founders).map(info).collect());
+        map.apply(&Command::Bootstrap { members, partitions: 1 }).unwrap();
+        let clocks = Clocks { monotonic: 0, wall: NOW };
+        let mut keeper = Timekeeper::new(0, ClusterClock::default(), &Settings::default(), clocks);
+        keeper.handle_map(&map);
+        keeper
+    }
+
+    fn hear(keeper: &mut Timekeeper, peer: NodeId, wall: Time) -> Moment {
+        let reading = Reading { steady: NOW, wall, asked_at: 0, answered_at: 0 };
+        keeper.readings.latest.insert(peer, reading);
+        keeper.review();
+        keeper.estimate.at(0)
+    }
+
+    #[test]
+    fn the_first_founders_to_run_start_no_hold_alone() {
+        let mut keeper = founder(5);
+        assert_eq!(hear(&mut keeper, 1, NOW).start, None);
+        assert_eq!(hear(&mut keeper, 2, NOW).start, Some(NOW as u64));
+    }
+
+    /// The node that is down may have been set back too.
+    #[test]
+    fn a_wall_clock_that_went_back_holds_ends_back_until_it_is_outvoted() {
+        let (mut keeper, deadline) = (founder(3), NOW as u64 - 1_000);
+        assert!(!hear(&mut keeper, 1, NOW - 60_000).is_after(deadline));
+        assert!(hear(&mut keeper, 2, NOW).is_after(deadline));
+    }
+}

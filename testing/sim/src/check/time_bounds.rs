@@ -4,6 +4,7 @@
 
 use std::ops::RangeInclusive;
 
+use anyhow::{Result, ensure};
 use braidstream_replication::Millis;
 use braidstream_seats::table::UnixMillis;
 
@@ -48,10 +49,12 @@ impl TimeBounds {
         self.slowest_question = self.slowest_question.max(took);
     }
 
-    pub fn note_lag(&mut self, lag: Millis) {
+    pub fn check_lag(&mut self, lag: Millis) -> Result<()> {
         if self.lags.last().unwrap_or(&0) != &lag {
+            ensure!(self.was_outvoted, "a minority of the clocks raised the lag to {lag} (T1)");
             self.lags.push(lag);
         }
+        Ok(())
     }
 
     /// No hold with a later deadline can have ended by `now`.
