@@ -1,5 +1,6 @@
 //! `backup` and `restore`, against real node processes.
 
+mod clocks;
 mod fixture;
 mod moments;
 mod refusals;

@@ -1,10 +1,12 @@
 //! What every file of a backup is: a name for the format, its version, and one zstd frame with a
 //! checksum.
 
+use std::io::{Cursor, Write};
+
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use zstd::zstd_safe::get_frame_content_size;
+use zstd::zstd_safe::{compress_bound, get_frame_content_size};
 
 const MAGIC: &[u8] = b"braidstream backup\n";
 const VERSION: u8 = 1;
@@ -16,7 +18,10 @@ pub fn seal(content: &[u8]) -> Result<Vec<u8>> {
     ensure!(content.len() <= MAX_CONTENT_BYTES, "a file of the backup would be too large to read");
     let mut compressor = zstd::bulk::Compressor::new(LEVEL)?;
     compressor.include_checksum(true)?;
-    Ok([MAGIC, &[VERSION], &compressor.compress(content)?].concat())
+    let mut file = Cursor::new(Vec::with_capacity(MAGIC.len() + 1 + compress_bound(content.len())));
+    file.write_all(&[MAGIC, &[VERSION]].concat())?;
+    compressor.compress_to_buffer(content, &mut file)?;
+    Ok(file.into_inner())
 }
 
 pub fn open(name: &str, file: &[u8]) -> Result<Vec<u8>> {

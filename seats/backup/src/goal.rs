@@ -50,11 +50,11 @@ impl Surveyor {
     }
 
     pub fn survey(&mut self) -> Result<Goal> {
-        let (time, clock_lag) = (self.cluster_time(), self.status.map.clock_lag());
+        let (time, clock_lag) = (self.cluster_time(), self.status.clock_lag_ms());
         self.status = self.admin.status_with_partitions()?;
         let ClusterStatus { nodes, map, .. } = &self.status;
         ensure!(map.is_bootstrapped(), "the cluster has not been founded");
-        ensure!(map.clock_lag() == clock_lag, "the cluster's time has just been moved");
+        ensure!(self.status.clock_lag_ms() == clock_lag, "the cluster's time has just been moved");
         let mut copies = vec![BTreeMap::new(); map.partition_count()];
         for node in nodes.iter().filter(|node| node.state != NodeState::Loading) {
             for copy in &node.partitions {
@@ -77,6 +77,7 @@ impl Surveyor {
 
     fn cluster_time(&self) -> Result<Time> {
         let up = self.status.nodes.iter().filter(|node| node.state == NodeState::Up);
+        let up = up.filter(|node| node.clock_lag_ms == self.status.clock_lag_ms());
         let ask = |address: String| {
             parse_time(&connect(&self.admin, &address, TIMEOUT).ok()?.call(&["TIME"]).ok()?)
         };

@@ -70,7 +70,7 @@ impl Builder {
             Raw::Chunk(bytes) => (CHUNK, bytes),
         };
         if self.0.is_empty() {
-            self.0.reserve(2 * FULL_BYTES);
+            self.0.reserve(FULL_BYTES + FULL_BYTES / 16);
         }
         self.0.push(kind);
         put_varint(&mut self.0, partition.into());

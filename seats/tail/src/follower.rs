@@ -29,7 +29,7 @@ const TROUBLE_LIMIT: Millis = 5_000;
 
 /// The queue needs no bound: each sender paces itself, and the follower never blocks.
 pub enum Message {
-    Map(Map),
+    Map { map: Map, clock_lag: u64 },
     Connected(Connection),
     Trouble(String),
     Consumed,
@@ -53,6 +53,7 @@ pub struct Follower {
     sockets: Sockets,
     reach: Reach,
     map: Map,
+    clock_lag: u64,
     deliveries: Sender<Result<Delivery>>,
     started: Instant,
     now: Millis,
@@ -99,6 +100,7 @@ impl Follower {
             sockets: Sockets::default(),
             reach: Reach::new(admin, transport, outbox.clone())?,
             map: Map::default(),
+            clock_lag: 0,
             deliveries,
             started: Instant::now(),
             now: 0,
@@ -128,7 +130,10 @@ impl Follower {
             self.replicator.handle_time(self.now);
             while let Some(message) = self.poller.inbox().receive() {
                 match message {
-                    Message::Map(map) => self.follow_map(map),
+                    Message::Map { map, clock_lag } => {
+                        self.clock_lag = self.clock_lag.max(clock_lag);
+                        self.follow_map(map);
+                    }
                     Message::Connected(connection) => {
                         self.sockets.add(connection, self.poller.registry(), &mut self.replicator);
                     }
@@ -225,7 +230,7 @@ impl Follower {
         }
         (self.delivered, self.catch_up_bytes_delivered) = (self.journaled, catch_up_bytes);
         self.delivery_due = self.now + BATCH_INTERVAL;
-        let batch = Batch::new(Vec::new(), self.map.clock_lag());
+        let batch = Batch::new(Vec::new(), self.clock_lag);
         let mut delivery = Delivery { batch, places: Vec::new() };
         for partition in (0..self.identity.partitions).map(|index| index as PartitionId) {
             let pieces = self.replicator.state(partition).take();

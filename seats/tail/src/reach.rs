@@ -38,7 +38,9 @@ impl Reach {
             let mut last_failure = None;
             loop {
                 maps.send(match admin.status() {
-                    Ok(status) => Message::Map(status.map),
+                    Ok(status) => {
+                        Message::Map { clock_lag: status.clock_lag_ms(), map: status.map }
+                    }
                     Err(error) => Message::Trouble(format!("{error:#}")),
                 });
                 let failure = certificates.reload().err().map(|error| error.to_string());

@@ -47,6 +47,11 @@ pub struct ClusterStatus {
 }
 
 impl ClusterStatus {
+    /// Unix time minus cluster time. It only grows. A map that came as JSON does not have it.
+    pub fn clock_lag_ms(&self) -> u64 {
+        self.nodes.iter().map(|node| node.clock_lag_ms).max().unwrap_or(0)
+    }
+
     /// `answers` has each member's status, or why there is none.
     pub fn judge(map: Map, answers: BTreeMap<NodeId, Result<NodeStatus, String>>) -> Self {
         let mut status = Self {

@@ -1,0 +1,57 @@
+//! After the wall clocks were set forward, cluster time trails Unix time for good.
+
+use std::fs;
+
+use braidstream_chaos::lab::{Knob, Lab};
+use braidstream_local::Plan;
+use serde_json::Value;
+
+use crate::rig::{BINARY, PATIENCE, Site, node, now, say, wait_for};
+
+const STEP_MS: u64 = 2_000;
+const DEADLINE: i64 = 99_999_999_999_999;
+
+#[test]
+fn backup_and_tail_give_unix_times_while_cluster_time_lags() {
+    let site = Site::new();
+    let plan = Plan { nodes: Some(1), partitions: Some(2), ..Plan::new(BINARY, site.path("lab")) };
+    let mut lab = Lab::without_proxies(plan).unwrap();
+    lab.cluster.start_all().unwrap();
+    lab.cluster.wait_healthy(PATIENCE).unwrap();
+    let source = node(&lab.cluster);
+    let _follower = site.spawn(&format!("backup --to b --follow {source}"));
+    site.wait_for_backup("b");
+    lab.turn(0, Knob::ClockSeconds, STEP_MS as i64 / 1_000).unwrap();
+    lab.cluster.wait_until(PATIENCE, |status| status.clock_lag_ms() > 0).unwrap();
+    let wall = || now().0 + STEP_MS;
+    let wait_for_backup = || {
+        let wanted = wall();
+        wait_for(|| site.spans("b").pop().filter(|(_, to)| to.0 > wanted)).1
+    };
+    let _tail = site.spawn(&format!("tail --output lines --prefix seat {source}"));
+    let lines = |count: usize| {
+        wait_for(|| {
+            let text = fs::read_to_string(site.path("lines")).ok()?;
+            let lines = text.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
+            Some(Vec::from_iter(lines.filter(|line| line["type"] == "change")))
+                .filter(|changes| changes.len() >= count)
+        })
+    };
+    say(&lab.cluster, ["SET seat 0"]);
+    wait_for(|| fs::read_to_string(site.path("lines")).ok().filter(|it| it.contains("seat")));
+    let earlier = lines(0).len();
+
+    let sent = wall();
+    say(&lab.cluster, ["SET cart 1".into(), format!("SET seat ada PXAT {DEADLINE}")]);
+    let (answered, moment) = (wall(), wait_for_backup());
+    std::thread::sleep(std::time::Duration::from_millis(100));
+    say(&lab.cluster, ["SET seat bob PX 1"]);
+    let [held, _, expired] = &lines(earlier + 3)[earlier..] else { panic!("cart was printed") };
+    assert_eq!(held["effects"][0]["expires_at"], DEADLINE);
+    assert!((sent - 100..answered + 100).contains(&held["time"].as_u64().unwrap()), "{held}");
+    assert_eq!(expired["effects"].to_string(), r#"[{"expired":true,"key":"seat","op":"delete"}]"#);
+
+    wait_for_backup();
+    let restored = site.restored(&format!("--from b --until {moment}"));
+    assert_eq!(restored["seat"], (vec!["ada".to_owned()], DEADLINE));
+}
