@@ -23,9 +23,10 @@ impl Load {
 impl<T: Table> Shard<T> {
     /// The partitions that have evaluated requests since the last call.
     pub fn take_loads(&mut self) -> Vec<(PartitionId, Load)> {
-        let partitions = (self.index..).step_by(self.settings.shards).map(|it| it as PartitionId);
-        let loads = self.slots.iter_mut().map(|slot| std::mem::take(&mut slot.load));
-        partitions.zip(loads).filter(|(_, load)| load.requests > 0).collect()
+        let loads =
+            Vec::from_iter(self.slots.iter_mut().map(|slot| std::mem::take(&mut slot.load)));
+        let busy = loads.into_iter().enumerate().filter(|(_, load)| load.requests > 0);
+        busy.map(|(index, load)| (self.partition_in(index), load)).collect()
     }
 }
 

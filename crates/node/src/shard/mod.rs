@@ -46,7 +46,16 @@ const MAX_LARGE_TABLES: u64 = 128;
 /// The shard that owns a partition's table.
 #[inline]
 pub fn shard_of(partition: PartitionId, shards: usize) -> usize {
-    usize::from(partition) % shards
+    let (partition, shards) = (u32::from(partition), shards as u32);
+    ((partition + rotation(partition / shards)) % shards) as usize
+}
+
+/// Each run of partitions is dealt out from another shard. A slot is a checksum, which is linear, so
+/// tags that are alike would otherwise crowd into a few shards.
+#[inline]
+fn rotation(run: u32) -> u32 {
+    let mixed = run.wrapping_mul(0x9e37_79b9);
+    (mixed ^ mixed >> 15).wrapping_mul(0x85eb_ca6b) >> 16
 }
 
 /// Whatever drives a [`Shard`]. None of these may wait.
@@ -115,7 +124,8 @@ impl<T: Table> Shard<T> {
         memory: ReplyMemory,
         clock: ClusterClock,
     ) -> Self {
-        let slots = (index..partitions).step_by(settings.shards).map(|_| Slot::new(&settings));
+        // The last may stand for no partition. It is then never loaded.
+        let slots = (0..partitions.div_ceil(settings.shards)).map(|_| Slot::new(&settings));
         let slots: Vec<_> = slots.collect();
         Self {
             index,
@@ -165,7 +175,9 @@ impl<T: Table> Shard<T> {
     }
 
     fn partition_in(&self, slot: usize) -> PartitionId {
-        (slot * self.settings.shards + self.index) as PartitionId
+        let shards = self.settings.shards;
+        let place = (self.index + shards - rotation(slot as u32) as usize % shards) % shards;
+        (slot * shards + place) as PartitionId
     }
 
     #[inline]

@@ -1,7 +1,7 @@
 //! Which job comes next.
 
-use braidstream_replication::Fullness;
 use braidstream_replication::prefetch::prefetch_all;
+use braidstream_replication::{Fullness, PartitionId};
 
 use super::flows::{Awaited, FlowId};
 use super::job::{Job, TaskWithBytes, Work};
@@ -112,7 +112,7 @@ impl<T: Table> Shard<T> {
                     _ => self.turns.push_front(Turn { requests: requests - 1, ..turn }),
                 }
                 let work = Work::Request { queued, is_stale_read };
-                return Some(self.begin(self.slot_of(partition), lane, work));
+                return Some(self.begin(partition, lane, work));
             }
             Some(_) if lane_now == lane => self.flows.block(id),
             _ => self.flows.requeue(id, lane_now),
@@ -145,7 +145,7 @@ impl<T: Table> Shard<T> {
             true => self.next_task().or_else(|| self.next_chore()),
             false => self.next_chore().or_else(|| self.next_task()),
         }?;
-        Some(self.begin(index, Lane::Upkeep, work))
+        Some(self.begin(self.partition_in(index), Lane::Upkeep, work))
     }
 
     fn next_chore(&mut self) -> Option<(usize, Work<T>)> {
@@ -184,8 +184,8 @@ impl<T: Table> Shard<T> {
     }
 
     #[inline]
-    fn begin(&mut self, index: usize, lane: Lane, work: Work<T>) -> Job<T> {
-        let (partition, taken_at) = (self.partition_in(index), self.millis());
+    fn begin(&mut self, partition: PartitionId, lane: Lane, work: Work<T>) -> Job<T> {
+        let (index, taken_at) = (self.slot_of(partition), self.millis());
         let slot = &mut self.slots[index];
         let tables = slot.tables.take().expect("the table is at hand");
         slot.taken_at = taken_at;
