@@ -4,7 +4,7 @@ use anyhow::Result;
 use braidstream_config::ByteSize;
 use braidstream_replication::codec::varint_len;
 use braidstream_seats::bulk::BulkWriter;
-use braidstream_seats::resp::Value;
+use braidstream_seats::resp::{Value, key_slot};
 use braidstream_seats::table::{MAX_KEY_BYTES, MAX_VALUE_BYTES, UnixMillis};
 
 use super::server::Server;
@@ -126,9 +126,18 @@ impl<'a> Reader<'a> {
     }
 
     fn copy_strings(&mut self, keys: &[&[u8]], writer: &mut BulkWriter) -> Result<()> {
-        keys.iter().for_each(|key| self.server.queue(&[b"GET", key]));
+        // A cluster's `MGET` takes one slot, and Valkey scans slot by slot.
+        let is_single = !self.primary.is_in_cluster;
+        let runs = Vec::from_iter(keys.chunk_by(|a, b| is_single || key_slot(a) == key_slot(b)));
+        runs.iter().for_each(|&run| self.server.queue(&[&[b"MGET".as_slice()], run].concat()));
         self.ask_expiries(keys);
-        let values = keys.iter().map(|_| self.server.reply()).collect::<Result<Vec<_>>>()?;
+        let mut values = Vec::new();
+        for run in runs {
+            match self.server.reply()? {
+                Value::Array(items) if items.len() == run.len() => values.extend(items),
+                _ => return Err(self.server.malformed()),
+            }
+        }
         for ((key, value), expiry) in keys.iter().zip(values).zip(self.expiries(keys.len())?) {
             if let (Value::Bulk(value), Expiry::At(time)) = (value, expiry) {
                 writer.set(key, &value, time)?;

@@ -18,6 +18,7 @@ pub struct Source {
 
 pub struct Primary {
     pub address: Address,
+    pub is_in_cluster: bool,
     /// In database 0.
     pub keys: u64,
     /// The name of each other database that is in use, and its count of keys.
@@ -86,6 +87,7 @@ impl Primary {
         let unsaved_changes = field(&info, "rdb_changes_since_last_save");
         Ok(Self {
             address,
+            is_in_cluster,
             keys: count(own, "keys"),
             other_databases: others.filter(|&(_, keys)| keys > 0).collect(),
             has_expiring_fields: count(own, "keys_with_volatile_items") + count(own, "subexpiry")
