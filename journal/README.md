@@ -41,6 +41,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [backup](backup.md) | Store the stream, ask the nodes what is acknowledged, and restore as a client |
 | | [monitoring](monitoring.md) | Time requests by the turn, and sample keys by the second |
 | | [access](access.md) | Two passwords, certificates that name a node, reloading, and full ports |
+| | [import](import.md) | Plain scans of the source, and a check before anything is written |
 | | [tls-provider](tls-provider.md) | aws-lc-rs |
 | Checking | [simulator](simulator.md) | How the simulator judges a run |
 | | [scripted-peer](scripted-peer.md) | The stream promises on real nodes |
