@@ -28,7 +28,7 @@ const TURN_MS: usize = 4;
 const PREFETCHED_REQUESTS: usize = 32;
 /// A partition's changes are applied when there are this many, or at this interval.
 const GROUP_CHANGES: usize = 64;
-const GROUP_MS: usize = 100;
+const GROUP_MS: usize = 50;
 const EXPIRY_INTERVAL_MS: usize = 1_000;
 /// A third of a node's, so that a short run purges too.
 const TOMBSTONE_AGE_MS: usize = 10_000;

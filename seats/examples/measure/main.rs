@@ -17,7 +17,7 @@ const USAGE: &str =
 const REQUESTS: usize = 6_000_000;
 /// Requests in one turn of a node's loop.
 const TURN: usize = 500;
-/// Requests or changes that are prefetched together.
+/// Requests that are prefetched together.
 const GROUP: usize = 32;
 
 /// Changes, end to end in one buffer.
@@ -129,12 +129,9 @@ fn record(requests: impl Iterator<Item = Request>) -> Active {
 
 fn replay(tables: &mut [Table], changes: &[(usize, Seqno, &[u8])]) -> Vec<Duration> {
     let mut apply = |turn: &[(usize, Seqno, &[u8])]| {
-        for group in turn.chunks(GROUP) {
-            Table::prefetch(group.iter().map(|&(table, _, change)| (&tables[table], change)));
-            for &(table, seqno, change) in group {
-                assert!(Table::is_valid_change(change));
-                tables[table].apply(seqno, change);
-            }
+        for run in turn.chunk_by(|one, next| one.0 == next.0) {
+            assert!(run.iter().all(|&(_, _, change)| Table::is_valid_change(change)));
+            tables[run[0].0].apply_all(run.iter().map(|&(_, seqno, change)| (seqno, change)));
         }
     };
     changes.chunks(TURN).map(|turn| timed(|| apply(turn)).1).collect()

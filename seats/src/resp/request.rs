@@ -163,15 +163,22 @@ fn bulk(
 }
 
 /// The number in a line such as `$12\r\n`, and the line's length.
-#[inline]
+#[inline(always)]
 fn header(input: &[u8], invalid: RequestError) -> Result<Option<(i64, usize)>, RequestError> {
+    let digit = |byte: u8| i64::from(byte - b'0');
     match *input {
-        [_, ones @ b'0'..=b'9', b'\r', b'\n', ..] => return Ok(Some((i64::from(ones - b'0'), 4))),
-        [_, tens @ b'1'..=b'9', ones @ b'0'..=b'9', b'\r', b'\n', ..] => {
-            return Ok(Some((i64::from((tens - b'0') * 10 + (ones - b'0')), 5)));
+        [_, c @ b'0'..=b'9', b'\r', b'\n', ..] => Ok(Some((digit(c), 4))),
+        [_, b @ b'1'..=b'9', c @ b'0'..=b'9', b'\r', b'\n', ..] => {
+            Ok(Some((digit(b) * 10 + digit(c), 5)))
         }
-        _ => {}
+        [_, a @ b'1'..=b'9', b @ b'0'..=b'9', c @ b'0'..=b'9', b'\r', b'\n', ..] => {
+            Ok(Some((digit(a) * 100 + digit(b) * 10 + digit(c), 6)))
+        }
+        _ => any_header(input, invalid),
     }
+}
+
+fn any_header(input: &[u8], invalid: RequestError) -> Result<Option<(i64, usize)>, RequestError> {
     let line = &input[..input.len().min(MAX_HEADER_BYTES)];
     match line.iter().position(|&byte| byte == b'\n') {
         Some(end) => {

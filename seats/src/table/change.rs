@@ -186,6 +186,22 @@ pub fn change_time(change: &[u8]) -> Option<UnixMillis> {
 #[inline]
 pub fn decode_change_with_expiries(
     change: &[u8],
+    visit: impl FnMut(Effect, bool),
+) -> Result<(), Malformed> {
+    decode(change, Some(&mut ArrayVec::new()), visit)
+}
+
+/// Whether the change decodes.
+#[inline]
+pub fn is_valid(change: &[u8]) -> bool {
+    decode(change, None, |_, _| {}).is_ok()
+}
+
+/// Without room to join it in, a key that shares a prefix is visited as empty.
+#[inline(always)]
+fn decode(
+    change: &[u8],
+    joined_key: Option<&mut JoinedKey>,
     mut visit: impl FnMut(Effect, bool),
 ) -> Result<(), Malformed> {
     let time = change_time(change);
@@ -193,7 +209,8 @@ pub fn decode_change_with_expiries(
         reader: Reader(if time.is_some() { &change[TIME_BYTES..] } else { change }),
         time,
         whole_key: Some(&[]),
-        joined_key: ArrayVec::new(),
+        joined_key,
+        key_len: 0,
         body: None,
         expires_at: None,
         expanded_bytes: 0,
@@ -208,12 +225,15 @@ pub fn decode_change_with_expiries(
     }
 }
 
+type JoinedKey = ArrayVec<u8, MAX_SHARING_KEY_BYTES>;
+
 struct Decoder<'a> {
     reader: Reader<'a>,
     time: Option<UnixMillis>,
     /// The latest key, unless it is in `joined_key`.
     whole_key: Option<&'a [u8]>,
-    joined_key: ArrayVec<u8, MAX_SHARING_KEY_BYTES>,
+    joined_key: Option<&'a mut JoinedKey>,
+    key_len: usize,
     body: Option<&'a [u8]>,
     expires_at: Option<UnixMillis>,
     /// The size without sharing. It is bounded too, or a small change could fill all memory.
@@ -221,7 +241,7 @@ struct Decoder<'a> {
 }
 
 impl Decoder<'_> {
-    #[inline]
+    #[inline(always)]
     fn next(&mut self, tag: u8) -> Result<Effect<'_>, Malformed> {
         if tag == DIGEST_MARK {
             // A mark stands alone, because each one costs a snapshot.
@@ -246,9 +266,9 @@ impl Decoder<'_> {
             (_, false) => *self.body.insert(self.reader.bytes()?),
             (_, true) => self.body.ok_or(Malformed)?,
         };
-        let key = self.whole_key.unwrap_or(&self.joined_key);
-        self.expanded_bytes += key.len() + body.len() + EFFECT_OVERHEAD_BYTES;
-        if key.len() > MAX_KEY_BYTES
+        let key = self.whole_key.or(self.joined_key.as_deref().map(|key| &key[..])).unwrap_or(&[]);
+        self.expanded_bytes += self.key_len + body.len() + EFFECT_OVERHEAD_BYTES;
+        if self.key_len > MAX_KEY_BYTES
             || body.len() > MAX_VALUE_BYTES
             || self.expanded_bytes > MAX_CHANGE_BYTES
         {
@@ -267,22 +287,24 @@ impl Decoder<'_> {
         })
     }
 
-    #[inline]
+    #[inline(always)]
     fn read_key(&mut self, tag: u8) -> Result<(), Malformed> {
         if tag & SHARED_PREFIX == 0 {
-            self.whole_key = Some(self.reader.bytes()?);
+            self.key_len = self.whole_key.insert(self.reader.bytes()?).len();
             return Ok(());
         }
-        if let Some(previous) = self.whole_key.take() {
-            self.joined_key.clear();
-            self.joined_key.try_extend_from_slice(previous).map_err(|_| Malformed)?;
-        }
-        let shared = usize::from(self.reader.byte()?);
-        if shared > self.joined_key.len() {
+        let (shared, rest) = (usize::from(self.reader.byte()?), self.reader.bytes()?);
+        let previous_len = std::mem::replace(&mut self.key_len, shared + rest.len());
+        if shared > previous_len || previous_len.max(self.key_len) > MAX_SHARING_KEY_BYTES {
             return Err(Malformed);
         }
-        self.joined_key.truncate(shared);
-        self.joined_key.try_extend_from_slice(self.reader.bytes()?).map_err(|_| Malformed)
+        if let (previous, Some(joined)) = (self.whole_key.take(), &mut self.joined_key) {
+            joined.truncate(if previous.is_some() { 0 } else { shared });
+            let prefix =
+                previous.map_or(Ok(()), |key| joined.try_extend_from_slice(&key[..shared]));
+            prefix.and(joined.try_extend_from_slice(rest)).expect("its length was checked");
+        }
+        Ok(())
     }
 }
 

@@ -6,14 +6,12 @@
 //! The numbers are varints. The tag has the kind in bits 0-1, "has an expiry" in bit 2, and the
 //! key's length in the rest, where 31 means that the length follows.
 
-use arrayvec::ArrayVec;
-use braidstream_replication::codec::{Reader, put_varint};
-use braidstream_replication::prefetch::prefetch_bytes;
+use braidstream_replication::codec::{Reader, put_varint, varint_len};
 use braidstream_replication::{Malformed, Seqno};
 use triomphe::Arc;
 
 use crate::table::large::Large;
-use crate::table::raw::{BytesOr, SharedBytes};
+use crate::table::raw::{BytesOr, SharedBytes, Unwritten};
 use crate::table::{Fields, MAX_KEY_BYTES, MAX_VALUE_BYTES, UnixMillis};
 
 const TOMBSTONE: u8 = 0;
@@ -71,7 +69,7 @@ pub struct Record<'a> {
 }
 
 impl<'a> Record<'a> {
-    #[inline]
+    #[inline(always)]
     fn parse(bytes: &'a [u8]) -> Result<Self, Malformed> {
         let mut reader = Reader(bytes);
         let (tag, key) = read_tag_and_key(&mut reader)?;
@@ -86,7 +84,7 @@ impl<'a> Record<'a> {
         Ok(Self { key, seqno, entry: value.map(|value| Entry { value, expires_at }) })
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn of(bytes: &'a SharedBytes) -> Self {
         Self::parse(bytes.bytes()).expect("written by Record::encode")
     }
@@ -119,20 +117,17 @@ fn read_tag_and_key<'a>(reader: &mut Reader<'a>) -> Result<(u8, &'a [u8]), Malfo
     Ok((tag, key))
 }
 
-/// Room for two varints, on the stack.
-type Numbers = ArrayVec<u8, 20>;
-
-#[inline]
-fn push_varint(out: &mut Numbers, mut value: u64) {
+#[inline(always)]
+fn push_varint(out: &mut Unwritten, mut value: u64) {
     while value >= 0x80 {
-        out.push(value as u8 | 0x80);
+        out.push(&[value as u8 | 0x80]);
         value >>= 7;
     }
-    out.push(value as u8);
+    out.push(&[value as u8]);
 }
 
 impl Record<'_> {
-    #[inline]
+    #[inline(always)]
     pub(crate) fn encode(self) -> SharedBytes {
         let Self { key, seqno, entry } = self;
         let (kind, value) = match entry.map(|entry| entry.value) {
@@ -140,17 +135,21 @@ impl Record<'_> {
             Some(Value::String(bytes)) => (STRING, bytes),
             Some(value @ Value::Hash(_)) => (HASH, value.bytes()),
         };
-        let (mut head, mut middle) = (Numbers::new(), Numbers::new());
-        head.push(kind | (key.len().min(LONG_KEY) as u8) << KEY_LEN_SHIFT);
-        if key.len() >= LONG_KEY {
-            push_varint(&mut head, key.len() as u64);
-        }
-        push_varint(&mut middle, seqno);
-        if let Some(expires_at) = entry.and_then(|entry| entry.expires_at) {
-            head[0] |= HAS_EXPIRY;
-            push_varint(&mut middle, expires_at);
-        }
-        SharedBytes::concat([&head, key, &middle, value])
+        let expires_at = entry.and_then(|entry| entry.expires_at);
+        let key_len = (key.len() >= LONG_KEY).then_some(key.len() as u64);
+        let tag = kind
+            | expires_at.map_or(0, |_| HAS_EXPIRY)
+            | (key.len().min(LONG_KEY) as u8) << KEY_LEN_SHIFT;
+        let numbers =
+            key_len.map_or(0, varint_len) + varint_len(seqno) + expires_at.map_or(0, varint_len);
+        SharedBytes::new(1 + numbers + key.len() + value.len(), |out| {
+            out.push(&[tag]);
+            key_len.inspect(|&len| push_varint(out, len));
+            out.push(key);
+            push_varint(out, seqno);
+            expires_at.inspect(|&time| push_varint(out, time));
+            out.push(value);
+        })
     }
 }
 
@@ -229,11 +228,11 @@ impl Item {
         self.0.prefetch();
     }
 
-    /// Waits for the first line, which has the length. A request may compare the value, and the next
+    /// Reads the length, and starts to load the rest. A request may compare the value, and the next
     /// item of this size may take over the memory.
     #[inline]
-    pub fn prefetch_rest(&self) {
-        prefetch_bytes(self.head().bytes());
+    pub fn load(&self) {
+        self.head().prefetch_all();
     }
 }
 

@@ -9,7 +9,7 @@ use crate::table::UnixMillis;
 use crate::table::hasher::Key;
 use crate::table::item::Item;
 use crate::table::large::Large;
-use crate::table::page::Page;
+use crate::table::page::{Page, Place};
 use crate::table::slot::{NEVER, Slot, Tick, tick};
 
 /// The average of items per page above which a page is split. Below a quarter, two are merged.
@@ -24,7 +24,7 @@ const TOMBSTONE_ALLOWANCE_BYTES: usize = 64 << 10;
 /// to send than the deletions.
 const SPARED_TOMBSTONE_FACTOR: usize = 8;
 /// New tombstones pay for sweeping old ones, so that the sweep keeps up with any churn.
-const TOMBSTONES_PER_SWEEP_STEP: u8 = 8;
+const TOMBSTONES_PER_SWEEP_STEP: usize = 8;
 /// Looking at this many pages' summaries costs about as much as expiring one key.
 const SUMMARIES_PER_WORK_UNIT: usize = 64;
 /// Reading one page's slots costs about as much as expiring this many keys.
@@ -53,7 +53,7 @@ pub struct Items {
     sweep_at: Option<usize>,
     /// The purge point when the latest sweep began.
     swept: Seqno,
-    tombstones_since_sweep_step: u8,
+    unpaid_tombstones: usize,
     /// The next page of the search for overdue keys, or 0 between searches.
     expiry_at: usize,
     /// No item is due earlier, apart from those that the search has yet to reach.
@@ -65,7 +65,7 @@ pub struct Items {
 impl Default for Items {
     fn default() -> Self {
         Self {
-            pages: vec![Page::with_room(0, 0)],
+            pages: vec![Page::holding(Vec::new(), 0)],
             live: Tally::default(),
             tombstones: Tally::default(),
             seqno: 0,
@@ -73,7 +73,7 @@ impl Default for Items {
             spares_tombstones: false,
             sweep_at: None,
             swept: 0,
-            tombstones_since_sweep_step: 0,
+            unpaid_tombstones: 0,
             expiry_at: 0,
             first_due: NEVER,
             compaction_at: 0,
@@ -100,27 +100,33 @@ impl Items {
         &self.pages[self.page_index(hash)]
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, key: Key) -> Option<&Item> {
         self.page(key.hash).get(key)?.item()
     }
 
-    #[inline]
-    pub fn put(&mut self, seqno: Seqno, slot: Slot) {
-        let item = slot.item().expect("a full slot");
-        let is_tombstone = item.is_tombstone();
-        let tally = self.tally_of(item);
+    /// Call [`Self::rearrange`] after a few of these. That voids every place.
+    #[inline(always)]
+    pub fn put(&mut self, seqno: Seqno, slot: Slot, place: Place) {
+        let tally = self.tally_of(&slot);
         tally.count += 1;
-        tally.bytes += weight(item);
+        tally.bytes += weight(slot.item().expect("a full slot"));
+        self.unpaid_tombstones += usize::from(slot.is_tombstone());
         self.first_due = self.first_due.min(slot.due());
         let index = self.page_index(slot.hash());
-        match self.pages[index].put(seqno, slot).item() {
-            Some(old) => self.forget(old),
-            None if self.is_crowded() => self.split(),
-            None => {}
+        let old = self.pages[index].put(seqno, slot, place);
+        self.forget(&old);
+    }
+
+    /// Splits and sweeps as many pages as the latest puts call for.
+    #[inline]
+    pub fn rearrange(&mut self) {
+        while self.is_crowded() {
+            self.split();
         }
-        if is_tombstone {
-            self.pay_for_tombstone();
+        while let Some(left) = self.unpaid_tombstones.checked_sub(TOMBSTONES_PER_SWEEP_STEP) {
+            self.unpaid_tombstones = left;
+            self.sweep_step();
         }
     }
 
@@ -128,20 +134,22 @@ impl Items {
     /// The key has an empty value until its next [`Self::put`].
     pub fn take_large(&mut self, key: Key) -> Option<Arc<Large>> {
         let item = self.get(key).filter(|item| item.as_large().is_some())?.clone();
-        self.put(0, Slot::new(key.hash, Item::small(item.head().clone())));
+        self.put(0, Slot::new(key.hash, Item::small(item.head().clone())), Place::default());
         item.into_large()
     }
 
     #[inline]
-    fn tally_of(&mut self, item: &Item) -> &mut Tally {
-        if item.is_tombstone() { &mut self.tombstones } else { &mut self.live }
+    fn tally_of(&mut self, slot: &Slot) -> &mut Tally {
+        if slot.is_tombstone() { &mut self.tombstones } else { &mut self.live }
     }
 
     #[inline]
-    fn forget(&mut self, item: &Item) {
-        let tally = self.tally_of(item);
-        tally.count -= 1;
-        tally.bytes -= weight(item);
+    fn forget(&mut self, slot: &Slot) {
+        if let Some(item) = slot.item() {
+            let tally = self.tally_of(slot);
+            tally.count -= 1;
+            tally.bytes -= weight(item);
+        }
     }
 
     #[inline]
@@ -159,24 +167,22 @@ impl Items {
         let bit = 1 << self.pages.len().ilog2();
         let index = self.pages.len() - bit;
         let page = &mut self.pages[index];
-        let moves = |slot: &Slot| slot.hash() as usize & bit != 0;
-        let lens = [page.select(|slot| !moves(slot)).count(), page.select(moves).count()];
-        let mut halves = lens.map(|len| Page::with_room(len, page.newest));
-        page.drain().for_each(|slot| halves[usize::from(moves(&slot))].adopt(slot));
-        let [low, high] = halves;
-        *page = low;
-        self.pages.push(high);
+        let (newest, mut moved) = (page.newest, Vec::with_capacity(2 * ITEMS_PER_PAGE));
+        let mut kept = Vec::with_capacity(2 * ITEMS_PER_PAGE);
+        let halves = [&mut kept, &mut moved];
+        page.drain()
+            .for_each(|slot| halves[usize::from(slot.hash() as usize & bit != 0)].push(slot));
+        *page = Page::holding(kept, newest);
+        self.pages.push(Page::holding(moved, newest));
     }
 
     fn merge(&mut self) {
         let mut high = self.pages.pop().expect("a sparse table has several pages");
         let index = self.pages.len() - (1 << self.pages.len().ilog2());
         let low = &mut self.pages[index];
-        let len = low.slots().chain(high.slots()).count();
-        let mut merged = Page::with_room(len, low.newest.max(high.newest));
-        low.drain().chain(high.drain()).for_each(|slot| merged.adopt(slot));
-        self.first_due = self.first_due.min(merged.first_due);
-        *low = merged;
+        let newest = low.newest.max(high.newest);
+        *low = Page::holding(low.drain().chain(high.drain()).collect(), newest);
+        self.first_due = self.first_due.min(low.first_due);
     }
 
     /// About what the live items take in a snapshot.
@@ -187,14 +193,6 @@ impl Items {
     /// Raises the purge point, but never past the last change.
     pub fn purge(&mut self, up_to: Seqno) {
         self.purged = self.purged.max(up_to.min(self.seqno));
-    }
-
-    fn pay_for_tombstone(&mut self) {
-        self.tombstones_since_sweep_step += 1;
-        if self.tombstones_since_sweep_step == TOMBSTONES_PER_SWEEP_STEP {
-            self.tombstones_since_sweep_step = 0;
-            self.sweep_step();
-        }
     }
 
     /// Frees one page's purged tombstones, or merges two pages. Returns whether it found work.
@@ -224,31 +222,21 @@ impl Items {
     }
 
     fn sweep_page(&mut self, index: usize) {
-        let (page, purged) = (&mut self.pages[index], self.purged);
-        let gone = page.select(|slot| slot.is_purged(purged)).count();
-        if gone > 0 {
-            self.rebuild_page(index, gone, |_, slot| slot);
+        if self.pages[index].select(|slot| slot.is_purged(self.purged)).next().is_some() {
+            self.rebuild_page(index, |_, slot| slot);
         }
     }
 
-    /// Leaves out the page's purged tombstones, of which there are `gone`.
-    fn rebuild_page(
-        &mut self,
-        index: usize,
-        gone: usize,
-        mut keep: impl FnMut(&mut Self, Slot) -> Slot,
-    ) {
-        let (page, purged) = (&mut self.pages[index], self.purged);
-        let swept = Page::with_room(page.slots().count() - gone, page.newest);
-        for slot in std::mem::replace(page, swept).drain() {
-            match slot.item() {
-                Some(item) if slot.is_purged(purged) => self.forget(item),
-                _ => {
-                    let slot = keep(self, slot);
-                    self.pages[index].adopt(slot);
-                }
+    /// Leaves out the page's purged tombstones.
+    fn rebuild_page(&mut self, index: usize, mut keep: impl FnMut(&mut Self, Slot) -> Slot) {
+        let slots = Vec::from_iter(self.pages[index].drain()).into_iter().filter_map(|slot| {
+            if !slot.is_purged(self.purged) {
+                return Some(keep(self, slot));
             }
-        }
+            self.forget(&slot);
+            None
+        });
+        self.pages[index] = Page::holding(slots.collect(), self.pages[index].newest);
     }
 
     /// Returns whether pages are left. What a snapshot shares stays, since a copy would free nothing.
@@ -261,13 +249,12 @@ impl Items {
             done += ITEM_OVERHEAD_BYTES;
             if !page.is_shared() {
                 page.prefetch_items();
-                let gone = page.select(|slot| slot.is_purged(self.purged)).count();
-                self.rebuild_page(self.compaction_at, gone, |items, slot| {
+                self.rebuild_page(self.compaction_at, |items, slot| {
                     let old = slot.item().expect("a full slot");
                     done += weight(old);
                     let Some(new) = old.relocated() else { return slot };
                     // A large hash leaves its spare capacity behind.
-                    let tally = items.tally_of(old);
+                    let tally = items.tally_of(&slot);
                     tally.bytes = tally.bytes + weight(&new) - weight(old);
                     Slot::new(slot.hash(), new)
                 });

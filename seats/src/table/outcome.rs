@@ -53,7 +53,7 @@ fn as_update(effect: Effect<'_>) -> Result<Update<'_>, Option<Entry<'_>>> {
 
 impl Outcome<'_> {
     /// The pending slot. `superseded` is the key's last one.
-    #[inline]
+    #[inline(always)]
     pub fn staged(self, effect: Effect, superseded: Option<Item>, items: &Items) -> Slot {
         match as_update(effect) {
             Ok(update) => self.stage(update, superseded, items),
@@ -62,7 +62,7 @@ impl Outcome<'_> {
     }
 
     /// The committed slot. The caller pushes it.
-    #[inline]
+    #[inline(always)]
     pub fn committed(self, effect: Effect, pending: &mut Pending, writer: &mut Writer) -> Slot {
         match (as_update(effect), pending.retire(self.seqno).filter(|slot| !slot.is_empty())) {
             (Ok(update), staged) => self.commit(update, staged, pending, writer.flush()),
@@ -70,7 +70,7 @@ impl Outcome<'_> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn replaced(self, entry: Option<Entry>) -> Slot {
         match entry {
             Some(Entry { value: Value::Hash(fields), expires_at })
@@ -82,6 +82,7 @@ impl Outcome<'_> {
         }
     }
 
+    #[inline(never)]
     fn stage(self, update: Update, superseded: Option<Item>, items: &Items) -> Slot {
         let committed = items.get(self.key);
         let large = match superseded {
@@ -98,6 +99,7 @@ impl Outcome<'_> {
         self.update_in_place(large, update, fields_of(committed))
     }
 
+    #[inline(never)]
     fn commit(
         self,
         update: Update,

@@ -3,6 +3,8 @@
 //! Copying a page touches every item's count of owners. So while a snapshot shares the slots,
 //! writes wait in a short list beside them, and most pages are never copied.
 
+use std::mem::{replace, take};
+
 use braidstream_replication::Seqno;
 use triomphe::Arc;
 
@@ -13,6 +15,7 @@ use crate::table::slot::{NEVER, Slot, Tick};
 
 /// With this many deferred writes, a shared page is copied after all.
 const MAX_DEFERRED: usize = 48;
+const SLOTS_PER_LINE: usize = 64 / size_of::<Slot>();
 
 /// It fills one cache line.
 #[derive(Clone)]
@@ -42,21 +45,42 @@ fn home(hash: u32, capacity: usize) -> usize {
     ((u64::from(hash.wrapping_mul(0x9e37_79b9)) * capacity as u64) >> 32) as usize
 }
 
-/// The first slot on the probe for `hash` that is empty or `wanted`.
-#[inline]
-fn probe(slots: &[Slot], hash: u32, wanted: impl Fn(&Slot) -> bool) -> usize {
-    let mut index = home(hash, slots.len());
-    while !slots[index].is_empty() && !wanted(&slots[index]) {
-        index = if index + 1 == slots.len() { 0 } else { index + 1 };
+/// The first slot from `index` on that is empty or `wanted`.
+#[inline(always)]
+fn probe(slots: &[Slot], mut index: usize, wanted: impl Fn(&Slot) -> bool) -> usize {
+    loop {
+        match slots[index..].iter().position(|slot| slot.is_empty() || wanted(slot)) {
+            Some(distance) => return index + distance,
+            None => index = 0,
+        }
     }
-    index
+}
+
+/// How far the probe for a hash has come. It can go on from there until the page is rebuilt, and
+/// growth, the only rebuilding that a put does, changes the capacity.
+#[derive(Clone, Copy, Default)]
+pub struct Place {
+    capacity: u32,
+    index: u32,
 }
 
 impl Page {
-    /// An empty page with room for `len` items.
-    pub fn with_room(len: usize, newest: Seqno) -> Self {
-        let slots = (0..capacity_for(len)).map(|_| Slot::default()).collect();
-        Self { slots, len: 0, deferred: None, newest, first_due: NEVER }
+    /// The slots must be full, and their keys must differ.
+    pub fn holding(slots: Vec<Slot>, newest: Seqno) -> Self {
+        let len = slots.len();
+        Self::with_room(slots.into_iter(), len, newest)
+    }
+
+    #[inline]
+    fn with_room(slots: impl Iterator<Item = Slot>, len: usize, newest: Seqno) -> Self {
+        let mut room: SharedSlice<_> = (0..capacity_for(len)).map(|_| Slot::default()).collect();
+        let (places, mut len, mut first_due) = (room.get_mut().expect("it is new"), 0, NEVER);
+        slots.for_each(|slot| {
+            (len, first_due) = (len + 1, slot.due().min(first_due));
+            let index = probe(places, home(slot.hash(), places.len()), |_| false);
+            places[index] = slot;
+        });
+        Self { slots: room, len, deferred: None, newest, first_due }
     }
 
     #[inline]
@@ -84,17 +108,22 @@ impl Page {
     }
 
     #[inline]
+    fn home(&self, hash: u32) -> usize {
+        home(hash, self.slots.len())
+    }
+
+    #[inline(always)]
     pub fn get(&self, key: Key) -> Option<&Slot> {
         if let Some(slot) = self.deferred().iter().find(|slot| slot.holds(key)) {
             return Some(slot);
         }
-        let slot = &self.slots[probe(&self.slots, key.hash, |slot| slot.holds(key))];
+        let slot = &self.slots[probe(&self.slots, self.home(key.hash), |slot| slot.holds(key))];
         (!slot.is_empty()).then_some(slot)
     }
 
     /// Stores a full slot, and returns the one that it replaces, which may be empty.
     #[inline]
-    pub fn put(&mut self, seqno: Seqno, slot: Slot) -> Slot {
+    pub fn put(&mut self, seqno: Seqno, slot: Slot, place: Place) -> Slot {
         self.newest = self.newest.max(seqno);
         self.first_due = self.first_due.min(slot.due());
         if self.slots.get_mut().is_none() && self.deferred().len() < MAX_DEFERRED {
@@ -103,7 +132,7 @@ impl Page {
         if self.deferred.is_some() {
             self.settle();
         }
-        self.store(slot)
+        self.store(slot, place)
     }
 
     #[cold]
@@ -120,42 +149,35 @@ impl Page {
     #[cold]
     fn settle(&mut self) {
         for slot in self.deferred.take().map(Arc::unwrap_or_clone).unwrap_or_default() {
-            self.store(slot);
+            self.store(slot, Place::default());
         }
     }
 
-    #[inline]
-    fn store(&mut self, slot: Slot) -> Slot {
+    #[inline(always)]
+    fn store(&mut self, slot: Slot, place: Place) -> Slot {
         if (self.len + 1) * 5 > self.slots.len() * 4 {
             self.grow();
         }
-        let index = probe(&self.slots, slot.hash(), |old| old.has_key_of(&slot));
-        let old = std::mem::replace(&mut self.slots_mut()[index], slot);
+        let is_current = place.capacity as usize == self.slots.len();
+        let start = if is_current { place.index as usize } else { self.home(slot.hash()) };
+        let index = probe(&self.slots, start, |old| old.has_key_of(&slot));
+        let old = replace(&mut self.slots_mut()[index], slot);
         self.len += usize::from(old.is_empty());
         old
     }
 
     #[cold]
     fn grow(&mut self) {
-        let mut grown = Self::with_room(self.len + 1, self.newest);
-        self.drain().for_each(|slot| grown.adopt(slot));
-        self.slots = grown.slots;
-    }
-
-    /// Stores a slot whose key is not here, in room reserved by [`Self::with_room`].
-    #[inline]
-    pub fn adopt(&mut self, slot: Slot) {
-        self.first_due = self.first_due.min(slot.due());
-        self.len += 1;
-        let slots = self.slots_mut();
-        let index = probe(slots, slot.hash(), |_| false);
-        slots[index] = slot;
+        let (len, newest) = (self.len + 1, self.newest);
+        self.slots = Self::with_room(self.drain(), len, newest).slots;
     }
 
     /// Takes the full slots out of a page that is about to be replaced.
     pub fn drain(&mut self) -> impl Iterator<Item = Slot> {
         self.settle();
-        self.slots_mut().iter_mut().filter(|slot| !slot.is_empty()).map(std::mem::take)
+        let slots = self.slots_mut();
+        slots.iter().step_by(SLOTS_PER_LINE).for_each(|slot| prefetch(slot));
+        slots.iter_mut().filter(|slot| !slot.is_empty()).map(take)
     }
 
     /// Raises `first_due` past the items that have been replaced.
@@ -193,15 +215,18 @@ impl Page {
     }
 
     /// The first item with this hash, which is not read.
-    #[inline]
-    pub fn likely_item(&self, hash: u32) -> Option<&Item> {
-        self.slots[probe(&self.slots, hash, |slot| slot.hash() == hash)].item()
+    #[inline(always)]
+    pub fn locate(&self, hash: u32) -> (Place, Option<&Item>) {
+        let index = probe(&self.slots, self.home(hash), |slot| slot.hash() == hash);
+        (Place { capacity: self.slots.len() as u32, index: index as u32 }, self.slots[index].item())
     }
 
-    #[inline]
-    pub fn prefetch_probe(&self, hash: u32) {
-        let first = self.slots.as_ptr().cast::<Slot>().wrapping_add(home(hash, self.slots.len()));
-        [0, 4, 8].into_iter().for_each(|slots| prefetch(first.wrapping_add(slots)));
+    /// Brings the start of the hash's probe into the cache.
+    #[inline(always)]
+    pub fn touch(&self, hash: u32) -> u64 {
+        let (home, last) = (self.home(hash), self.slots.len() - 1);
+        prefetch(self.slots.as_ptr().wrapping_add(home + 2 * SLOTS_PER_LINE));
+        (self.slots[home].hash() ^ self.slots[last.min(home + SLOTS_PER_LINE)].hash()).into()
     }
 
     #[inline]

@@ -11,7 +11,6 @@ use braidstream_replication::Seqno;
 
 use crate::table::hasher::Key;
 use crate::table::item::Item;
-use crate::table::raw::prefetch;
 use crate::table::slot::Slot;
 
 /// An overlay that a burst grew beyond this gives its memory back once it is empty.
@@ -47,7 +46,7 @@ impl Pending {
     }
 
     /// The key's index in the queue, and that of the one before it in its chain.
-    #[inline]
+    #[inline(always)]
     fn find(&self, key: Key) -> Option<(usize, Option<usize>)> {
         let (mut position, mut newer) = (*self.chains.get(self.chain(key.hash))?, None);
         loop {
@@ -59,7 +58,7 @@ impl Pending {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, key: Key) -> Option<&Item> {
         self.queue[self.find(key)?.0].slot.item()
     }
@@ -69,9 +68,10 @@ impl Pending {
         self.find(key).map(|(index, _)| &mut self.queue[index].slot)
     }
 
+    /// Brings the start of the hash's chain into the cache.
     #[inline]
-    pub fn prefetch_chain(&self, hash: u32) {
-        prefetch(self.chains.as_ptr().wrapping_add(self.chain(hash)));
+    pub fn touch(&self, hash: u32) -> u64 {
+        self.chains.get(self.chain(hash)).copied().unwrap_or(0)
     }
 
     /// Takes the key's slot out, for a later effect to replace it.
@@ -122,7 +122,7 @@ impl Pending {
     }
 
     /// Removes the oldest effect if it has this seqno. Its slot is empty if it was superseded.
-    #[inline]
+    #[inline(always)]
     pub fn retire(&mut self, seqno: Seqno) -> Option<Slot> {
         debug_assert!(
             self.queue.front().is_none_or(|staged| staged.seqno >= seqno),
@@ -131,9 +131,14 @@ impl Pending {
         let staged = self.queue.pop_front_if(|staged| staged.seqno == seqno)?;
         self.retired += 1;
         if self.queue.is_empty() && self.queue.capacity() > MAX_IDLE_CAPACITY {
-            (self.queue, self.chains) = Default::default();
+            self.shrink();
         }
         Some(staged.slot)
+    }
+
+    #[cold]
+    fn shrink(&mut self) {
+        (self.queue, self.chains) = Default::default();
     }
 
     pub fn keys(&self) -> impl Iterator<Item = Key<'_>> {

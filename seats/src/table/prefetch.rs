@@ -1,13 +1,16 @@
-//! Hints that overlap cache misses. A lookup has three in a row: page, slot and item.
+//! Overlaps the cache misses of many lookups. Each has three in a row: page, slot and item.
+//!
+//! Every step has a short loop of its own, since the processor overlaps only the misses that it
+//! sees at once. The loops really read, because a hint may be dropped when many are outstanding.
 
+use std::hint::black_box;
 use std::ops::ControlFlow;
 
 use arrayvec::ArrayVec;
 
 use crate::table::Table;
-use crate::table::page::Page;
-use crate::table::raw::prefetch;
-use crate::table::state::for_each_effect;
+use crate::table::page::{Page, Place};
+use crate::table::pending::Pending;
 
 /// Keys beyond this many are ignored: their lines would be evicted before they are used.
 const MAX_KEYS: usize = 128;
@@ -16,6 +19,7 @@ const MAX_KEYS: usize = 128;
 #[derive(Default)]
 pub struct Prefetcher<'a> {
     lookups: ArrayVec<(&'a Page, u32), MAX_KEYS>,
+    overlays: ArrayVec<&'a Pending, MAX_KEYS>,
 }
 
 impl<'a> Prefetcher<'a> {
@@ -26,37 +30,33 @@ impl<'a> Prefetcher<'a> {
             return ControlFlow::Break(());
         }
         let hash = table.hasher.key(key).hash;
-        let page = table.items.page(hash);
-        prefetch(page);
-        table.pending.prefetch_chain(hash);
-        self.lookups.push((page, hash));
+        self.lookups.push((table.items.page(hash), hash));
+        self.overlays.push(&table.pending);
         ControlFlow::Continue(())
     }
 
-    /// Names the keys of a change that will be applied.
     #[inline]
-    pub fn add_change(&mut self, table: &'a Table, change: &[u8]) {
-        for_each_effect(change, |effect| {
-            effect.key().inspect(|key| _ = self.add(table, key));
-        });
-    }
-
-    #[inline]
-    pub fn load(self) {
-        load_items(&self.lookups);
+    pub fn load(&self) {
+        let both = self.lookups.iter().zip(&self.overlays);
+        touch(both.map(|((page, hash), overlay)| page.newest ^ overlay.touch(*hash)));
+        load_items(&self.lookups, |_| {});
     }
 }
 
-/// Starts to load the items that have these hashes in these pages.
-///
-/// A prefetch does not retire until its address is translated, and in a virtual machine that is the
-/// slowest part. Translations overlap only in a short loop with no hard branch, so each step has
-/// its own.
-#[inline]
-pub(super) fn load_items(lookups: &[(&Page, u32)]) {
-    lookups.iter().for_each(|(page, hash)| page.prefetch_probe(*hash));
-    let items: ArrayVec<_, MAX_KEYS> =
-        lookups.iter().filter_map(|(page, hash)| page.likely_item(*hash)).collect();
-    items.iter().for_each(|item| item.prefetch());
-    items.iter().for_each(|item| item.prefetch_rest());
+/// Loads the items that have these hashes in these pages, and tells each one's place in turn.
+#[inline(always)]
+pub(super) fn load_items(lookups: &[(&Page, u32)], mut found: impl FnMut(Place)) {
+    touch(lookups.iter().map(|(page, hash)| page.touch(*hash)));
+    let mut items = ArrayVec::<_, MAX_KEYS>::new();
+    for (page, hash) in lookups {
+        let (place, item) = page.locate(*hash);
+        found(place);
+        items.extend(item);
+    }
+    items.iter().for_each(|item| item.load());
+}
+
+#[inline(always)]
+fn touch(reads: impl Iterator<Item = u64>) {
+    black_box(reads.fold(0, |all, read| all ^ read));
 }

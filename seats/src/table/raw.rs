@@ -6,7 +6,7 @@
 use std::alloc::{Layout, alloc, dealloc, handle_alloc_error};
 use std::cell::RefCell;
 use std::marker::PhantomData;
-use std::mem::ManuallyDrop;
+use std::mem::{ManuallyDrop, MaybeUninit};
 use std::ops::Deref;
 use std::ptr::NonNull;
 use std::sync::atomic::{AtomicBool, AtomicU16, Ordering, fence};
@@ -30,7 +30,7 @@ const MAX_OWNERS: u16 = u16::MAX / 2;
 #[repr(transparent)]
 pub struct SharedBytes(NonNull<Header>);
 
-// SAFETY: the bytes never change after `concat`, and the count is atomic.
+// SAFETY: the bytes never change after `new`, and the count is atomic.
 unsafe impl Send for SharedBytes {}
 // SAFETY: as above.
 unsafe impl Sync for SharedBytes {}
@@ -50,7 +50,8 @@ fn layout(len: usize) -> Layout {
 const SIZE_STEP: usize = 16;
 /// Blocks up to this many steps long are recycled, and this many of each size.
 const RECYCLED_SIZES: usize = 32;
-const RECYCLED_BLOCKS: usize = 64;
+const RECYCLED_BLOCKS: usize = 128;
+const BLOCKS_AHEAD: usize = 5;
 
 /// Blocks that this thread freed last, by size. They are still in the cache, while the block and
 /// the bookkeeping that the allocator would pick, in a heap full of scattered holes, are not.
@@ -81,15 +82,31 @@ fn with_recycled<T>(
     RECYCLED.try_with(|recycled| use_blocks(recycled.borrow_mut().0.get_mut(index)?)).ok()?
 }
 
+/// Also starts to load a block that will be handed out soon.
 #[inline]
 fn allocate(layout: Layout) -> NonNull<u8> {
-    with_recycled(layout, ArrayVec::pop).unwrap_or_else(|| allocate_fresh(layout))
+    let recycled = with_recycled(layout, |blocks| {
+        if let Some(later) = blocks.get(blocks.len().wrapping_sub(BLOCKS_AHEAD)) {
+            prefetch_block(later.as_ptr(), layout.size());
+        }
+        blocks.pop()
+    });
+    recycled.unwrap_or_else(|| allocate_fresh(layout))
+}
+
+fn allocate_fresh(layout: Layout) -> NonNull<u8> {
+    // SAFETY: no layout here is empty.
+    let block =
+        NonNull::new(unsafe { alloc(layout) }).unwrap_or_else(|| handle_alloc_error(layout));
+    // In a growing heap, blocks of one size follow each other.
+    prefetch_block(block.as_ptr().wrapping_add(BLOCKS_AHEAD * layout.size()), layout.size());
+    block
 }
 
 #[inline]
-fn allocate_fresh(layout: Layout) -> NonNull<u8> {
-    // SAFETY: no layout here is empty.
-    NonNull::new(unsafe { alloc(layout) }).unwrap_or_else(|| handle_alloc_error(layout))
+fn prefetch_block(block: *const u8, size: usize) {
+    // A fixed number of hints costs less than a loop whose length is hard to predict.
+    (0..5).for_each(|step| prefetch(block.wrapping_add((step * 64).min(size - 1))));
 }
 
 /// # Safety
@@ -102,41 +119,50 @@ unsafe fn release(block: NonNull<u8>, layout: Layout) {
     }
 }
 
+/// The part of new [`SharedBytes`] that is still to be written.
+pub struct Unwritten<'a>(&'a mut [MaybeUninit<u8>]);
+
+impl Unwritten<'_> {
+    #[inline(always)]
+    pub fn push(&mut self, bytes: &[u8]) {
+        self.0.split_off_mut(..bytes.len()).expect("room").write_copy_of_slice(bytes);
+    }
+}
+
 impl SharedBytes {
-    #[inline]
-    pub fn concat<const N: usize>(parts: [&[u8]; N]) -> Self {
-        Self::concat_in(parts, allocate)
+    /// `write` must push exactly `len` bytes.
+    #[inline(always)]
+    pub fn new(len: usize, write: impl FnOnce(&mut Unwritten)) -> Self {
+        Self::new_in(allocate, len, write)
     }
 
     /// A copy where the allocator chooses. A recycled block would be one that was just vacated.
     pub fn relocated(&self) -> Self {
-        Self::concat_in([self.bytes()], allocate_fresh)
+        Self::new_in(allocate_fresh, self.bytes().len(), |out| out.push(self.bytes()))
     }
 
-    #[inline]
-    fn concat_in<const N: usize>(
-        parts: [&[u8]; N],
+    #[inline(always)]
+    fn new_in(
         allocate: impl FnOnce(Layout) -> NonNull<u8>,
+        len: usize,
+        write: impl FnOnce(&mut Unwritten),
     ) -> Self {
-        let len = parts.iter().fold(0, |len: usize, part| len.saturating_add(part.len()));
         let long_len = u32::try_from(len).expect("under 4 GiB");
         let short_len = u16::try_from(len).unwrap_or(LONG);
-        // SAFETY: the layout is not empty, and has aligned room for the header, the long length
-        // if there is one, and exactly the parts.
-        unsafe {
-            let start = allocate(layout(len));
-            let header = start.cast::<Header>();
+        let start = allocate(layout(len));
+        let header = start.cast::<Header>();
+        // SAFETY: the block is ours alone, and has aligned room for the header, the long length if
+        // there is one, and `len` bytes.
+        let mut unwritten = Unwritten(unsafe {
             header.write(Header { owners: AtomicU16::new(1), short_len });
             if short_len == LONG {
                 header.add(1).cast::<u32>().write(long_len);
             }
-            let mut next = start.add(bytes_offset(len)).as_ptr();
-            for part in parts {
-                next.copy_from_nonoverlapping(part.as_ptr(), part.len());
-                next = next.add(part.len());
-            }
-            Self(header)
-        }
+            std::slice::from_raw_parts_mut(start.add(bytes_offset(len)).as_ptr().cast(), len)
+        });
+        write(&mut unwritten);
+        assert!(unwritten.0.is_empty(), "every byte is written");
+        Self(header)
     }
 
     #[inline]
@@ -146,8 +172,16 @@ impl SharedBytes {
     }
 
     #[inline]
+    pub fn prefetch_all(&self) {
+        prefetch_block(
+            self.0.as_ptr().cast(),
+            bytes_offset(0) + usize::from(self.header().short_len),
+        );
+    }
+
+    #[inline]
     pub fn bytes(&self) -> &[u8] {
-        // SAFETY: this reads what `concat` wrote, while `self` keeps it alive.
+        // SAFETY: this reads what `new` wrote, while `self` keeps it alive.
         unsafe {
             let len = match self.header().short_len {
                 LONG => self.0.add(1).cast::<u32>().read() as usize,
@@ -176,7 +210,7 @@ impl Drop for SharedBytes {
         if owners.load(Ordering::Relaxed) == 1 || owners.fetch_sub(1, Ordering::Release) == 1 {
             fence(Ordering::Acquire);
             let layout = layout(self.bytes().len());
-            // SAFETY: this was the last owner, and `concat` allocated with the same layout.
+            // SAFETY: this was the last owner, and `new` allocated with the same layout.
             unsafe { release(self.0.cast(), layout) }
         }
     }
@@ -260,7 +294,8 @@ impl<T> Clone for BytesOr<T> {
 }
 
 impl<T> Drop for BytesOr<T> {
-    #[inline]
+    // Out of line, so that the check for an empty slot is inlined.
+    #[inline(never)]
     fn drop(&mut self) {
         // SAFETY: `self` is not used again.
         drop(unsafe { self.read() });
@@ -331,7 +366,7 @@ mod tests {
     fn bytes_outlive_their_first_owner_on_both_sides_of_the_long_form() {
         for len in [0, 1, 65_533, 65_534, 65_535, 65_536, 1 << 20] {
             let body = vec![7; len];
-            let first = SharedBytes::concat([b"a", &body]);
+            let first = SharedBytes::new(1 + len, |out| out.push(&[b"a", &body[..]].concat()));
             let second = first.clone();
             std::thread::spawn(move || drop(first)).join().unwrap();
             assert_eq!(second.bytes(), [b"a", &body[..]].concat());

@@ -11,12 +11,16 @@ use crate::table::{Effect, Entry, Fields, UnixMillis, Value};
 /// Beyond these sizes, buffers are freed and not reused.
 const MAX_KEPT_WRITES: usize = 128;
 const MAX_KEPT_BYTES: usize = 64 << 10;
+/// This many writes are found sooner by looking at each.
+const UNINDEXED_WRITES: usize = 8;
 
 /// Buffers for transactions. One serves any number of tables.
 #[derive(Default)]
 pub struct Scratch {
-    /// The first `index.len()` are in use, in the order of each key's first write.
+    /// The first `len` are in use, in the order of each key's first write.
     writes: Vec<Write>,
+    len: usize,
+    /// Of the writes after the first [`UNINDEXED_WRITES`].
     index: HashTable<usize>,
     /// An upper bound of the change's size.
     pub(crate) bytes: usize,
@@ -124,6 +128,7 @@ impl Scratch {
         if self.writes.len() > MAX_KEPT_WRITES || self.bytes > MAX_KEPT_BYTES {
             *self = Self::default();
         }
+        self.len = 0;
         self.index.clear();
         self.change.clear();
         self.bytes = 0;
@@ -131,12 +136,17 @@ impl Scratch {
 
     #[inline]
     pub(crate) fn writes(&self) -> &[Write] {
-        &self.writes[..self.index.len()]
+        &self.writes[..self.len]
     }
 
     #[inline]
     pub(crate) fn position(&self, key: Key) -> Option<usize> {
-        self.index.find(spread(key.hash), |&at| self.writes[at].key == key.bytes).copied()
+        let is_key =
+            |&at: &usize| self.writes[at].hash == key.hash && self.writes[at].key == key.bytes;
+        match (0..self.len.min(UNINDEXED_WRITES)).find(is_key) {
+            None if !self.index.is_empty() => self.index.find(spread(key.hash), is_key).copied(),
+            found => found,
+        }
     }
 
     /// The key's write. A new one leaves the value unchanged.
@@ -145,11 +155,14 @@ impl Scratch {
         if let Some(at) = self.position(key) {
             return &mut self.writes[at];
         }
-        let at = self.index.len();
+        let at = self.len;
+        self.len += 1;
         if at == self.writes.len() {
             self.writes.push(Write::default());
         }
-        self.index.insert_unique(spread(key.hash), at, |&at| spread(self.writes[at].hash));
+        if at >= UNINDEXED_WRITES {
+            self.index.insert_unique(spread(key.hash), at, |&at| spread(self.writes[at].hash));
+        }
         self.bytes += key.bytes.len() + EFFECT_OVERHEAD_BYTES;
         let write = &mut self.writes[at];
         (write.hash, write.content, write.had_expired) = (key.hash, Content::Unchanged, false);
@@ -201,7 +214,7 @@ impl Scratch {
         time: UnixMillis,
         before: impl Fn(Key) -> Option<Entry<'a>>,
     ) -> &[u8] {
-        let writes = &mut self.writes[..self.index.len()];
+        let writes = &mut self.writes[..self.len];
         writes.iter_mut().for_each(|write| write.pack(&before));
         let mut encoder = Encoder::new(time);
         for write in writes.iter() {

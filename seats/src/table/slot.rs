@@ -42,7 +42,7 @@ impl Slot {
     }
 
     /// Keeps the record in one piece, whatever its size.
-    #[inline]
+    #[inline(always)]
     pub fn small(hash: u32, record: Record) -> Self {
         Self { word: Self::word(hash, record), item: Some(Item::small(record.encode())) }
     }
@@ -80,15 +80,20 @@ impl Slot {
         self.item.is_none()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn holds(&self, key: Key) -> bool {
         self.hash() == key.hash && self.item().is_some_and(|item| item.key() == key.bytes)
     }
 
     /// Reads neither item unless the hashes are equal.
-    #[inline]
+    #[inline(always)]
     pub fn has_key_of(&self, other: &Self) -> bool {
         self.hash() == other.hash() && other.key().is_some_and(|key| self.holds(key))
+    }
+
+    #[inline]
+    pub fn is_tombstone(&self) -> bool {
+        self.word & TOMBSTONE != 0
     }
 
     #[inline]
@@ -100,7 +105,7 @@ impl Slot {
     #[inline]
     pub fn is_purged(&self, up_to: Seqno) -> bool {
         let looks_old = up_to.wrapping_sub(self.word) & STAMP_MASK <= STAMP_MASK / 2;
-        self.word & TOMBSTONE != 0
+        self.is_tombstone()
             && looks_old
             && self.item().is_some_and(|item| item.record().seqno <= up_to)
     }

@@ -3,15 +3,14 @@
 use braidstream_node::Moment;
 use braidstream_replication::{Malformed, Seqno, State};
 
-use crate::table::change::Encoder;
+use crate::table::change::{Encoder, is_valid};
 use crate::table::hasher::KeyHasher;
 use crate::table::items::Items;
 use crate::table::outcome::Outcome;
 use crate::table::pending::Pending;
 use crate::table::writer::Writer;
 use crate::table::{
-    Effect, Prefetcher, Record, Scratch, TableSnapshot, Txn, UnixMillis, decode_change,
-    decode_chunk,
+    Effect, Record, Scratch, TableSnapshot, Txn, UnixMillis, decode_change, decode_chunk,
 };
 
 /// Pages that one call of [`Table::purge_tombstones`] sweeps.
@@ -175,17 +174,11 @@ impl State for Table {
     type Snapshot = TableSnapshot;
 
     fn is_valid_change(change: &[u8]) -> bool {
-        decode_change(change, |_| {}).is_ok()
+        is_valid(change)
     }
 
     fn apply(&mut self, seqno: Seqno, change: &[u8]) {
         self.apply_all(std::iter::once((seqno, change)));
-    }
-
-    fn prefetch<'a>(changes: impl Iterator<Item = (&'a Self, &'a [u8])>) {
-        let mut prefetcher = Prefetcher::default();
-        changes.for_each(|(table, change)| prefetcher.add_change(table, change));
-        prefetcher.load();
     }
 
     fn snapshot(&self, since: Seqno) -> TableSnapshot {

@@ -52,13 +52,15 @@ struct Base<'a> {
 }
 
 impl<'a> Base<'a> {
-    #[inline]
+    #[inline(always)]
     fn record(self, key: Key) -> Option<Record<'a>> {
-        let committed = || self.table.items.get(key);
-        let item = self.pending.and_then(|pending| pending.get(key)).or_else(committed)?;
+        let item = match self.pending.and_then(|pending| pending.get(key)) {
+            Some(staged) => staged,
+            None => self.table.items.get(key)?,
+        };
         Some(match item.as_large() {
-            Some(large) => large.record_over(|| fields_of(committed())),
-            None => item.record(),
+            Some(large) => large.record_over(|| fields_of(self.table.items.get(key))),
+            None => Record::of(item.head()),
         })
     }
 
@@ -283,7 +285,7 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
     }
 
     /// Reads a key, and on the active deletes it if it is overdue.
-    #[inline]
+    #[inline(always)]
     fn touch(&mut self, key: Key) -> Option<Entry<'_>> {
         let base = self.base;
         if let Some(at) = self.scratch.position(key) {

@@ -4,8 +4,8 @@ use arrayvec::ArrayVec;
 use braidstream_replication::Seqno;
 
 use crate::table::items::Items;
+use crate::table::page::Place;
 use crate::table::prefetch::load_items;
-use crate::table::raw::prefetch;
 use crate::table::slot::Slot;
 
 const BATCH_SLOTS: usize = 64;
@@ -38,19 +38,26 @@ impl<'a> Writer<'a> {
 
     /// The items, with every slot stored.
     pub fn flush(&mut self) -> &mut Items {
-        let mut lookups = ArrayVec::<_, BATCH_SLOTS>::new();
+        let places = self.locate();
+        for ((seqno, slot), place) in self.batch.drain(..).zip(places) {
+            self.items.put(seqno, slot, place);
+        }
+        self.items.rearrange();
+        self.items
+    }
+
+    #[inline(always)]
+    fn locate(&self) -> ArrayVec<Place, BATCH_SLOTS> {
+        let (mut lookups, mut places) = (ArrayVec::<_, BATCH_SLOTS>::new(), ArrayVec::new());
         for (_, slot) in &self.batch {
             let page = self.items.page(slot.hash());
-            prefetch(page);
+            page.prefetch_owners_if_shared();
             lookups.push((page, slot.hash()));
             // One that was staged has left the cache since.
             slot.item().inspect(|item| item.prefetch());
         }
-        lookups.iter().for_each(|(page, _)| page.prefetch_owners_if_shared());
-        load_items(&lookups);
-        drop(lookups);
-        self.batch.drain(..).for_each(|(seqno, slot)| self.items.put(seqno, slot));
-        self.items
+        load_items(&lookups, |place| places.push(place));
+        places
     }
 }
 
