@@ -84,7 +84,8 @@ fn tar(action: &str, archive: &Path, folder: &Path, names: &[&str]) {
 #[test]
 fn every_saved_data_folder_opens_with_its_contents() {
     let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures");
-    let archives = Vec::from_iter(fs::read_dir(fixtures).unwrap().map(|it| it.unwrap().path()));
+    let saved = fs::read_dir(fixtures).unwrap().map(|it| it.unwrap().path());
+    let archives = Vec::from_iter(saved.filter(|path| path.is_file()));
     assert!(!archives.is_empty());
     for archive in archives {
         let folder = tempfile::tempdir().unwrap();
