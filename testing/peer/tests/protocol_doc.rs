@@ -129,6 +129,25 @@ fn the_example_frames_decode_and_show_every_documented_kind() {
     assert_eq!(Vec::from_iter(rows.map(|row| &row[..2])), kinds);
 }
 
+/// So no message is without an example that pins its bytes.
+#[test]
+fn no_kind_decodes_but_the_documented_ones() {
+    let is_documented = |kind| DOC.contains(&format!("\n| `0x{kind:02x}` |"));
+    for kind in (0..=u8::MAX).filter(|&kind| !is_documented(kind)) {
+        for length in 0..16 {
+            let payload = [vec![kind, 0, 0, length], vec![0; length.into()]].concat();
+            let (part, _) = parts(&payload).next().unwrap();
+            let is_unknown = match part.direction() {
+                Direction::Link => LinkMessage::read(part) == Ok(None),
+                Direction::ToProducer => ToProducer::read(part).is_err(),
+                Direction::ToConsumer => ToConsumer::read(part).is_err(),
+                Direction::Data => Data::read(part.kind, part.body).is_err(),
+            };
+            assert!(is_unknown, "{kind:#04x}");
+        }
+    }
+}
+
 #[test]
 fn every_end_reason_and_link_error_is_listed() {
     for &reason in EndReason::ALL {

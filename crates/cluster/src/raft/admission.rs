@@ -20,7 +20,7 @@ use crate::raft::directory::Directory;
 use crate::raft::feed::Feed;
 use crate::raft::framing::{self, invalid};
 use crate::raft::guard::RunId;
-use crate::raft::handshake::{self, Denial, Introduction};
+use crate::raft::handshake::{self, Denial, Introduction, OtherProtocol};
 use crate::raft::route::Route;
 use crate::raft::storage::{Change, Store};
 use crate::raft::types::FoundingId;
@@ -92,6 +92,8 @@ impl Admission {
                 connected => return connected,
             }
         }
+        let mut causes = errors.iter().filter_map(io::Error::get_ref);
+        self.directory.set_incompatible(node, causes.any(|cause| cause.is::<OtherProtocol>()));
         // A wrong answer says more than none.
         errors.sort_by_key(|error| error.kind() != io::ErrorKind::InvalidData);
         Err(errors.into_iter().next().unwrap_or(io::ErrorKind::NotFound.into()))

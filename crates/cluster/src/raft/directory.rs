@@ -19,6 +19,8 @@ struct Entry {
     /// Where a peer has found it. Two nodes that moved at once have no other way to meet.
     reported: Option<String>,
     admitted: Option<RunId>,
+    /// Set if the last dial found a build that this one cannot talk to.
+    is_incompatible: bool,
 }
 
 impl Directory {
@@ -69,6 +71,15 @@ impl Directory {
         let mut entries = self.0.lock();
         let entry = entries.entry(node).or_default();
         (entry.admitted, entry.address, entry.reported) = (Some(run), Some(address.into()), None);
+        entry.is_incompatible = false;
+    }
+
+    pub fn set_incompatible(&self, node: NodeId, is_incompatible: bool) {
+        self.0.lock().entry(node).and_modify(|entry| entry.is_incompatible = is_incompatible);
+    }
+
+    pub fn incompatible(&self) -> Vec<NodeId> {
+        self.0.lock().iter().filter(|(_, entry)| entry.is_incompatible).map(|(id, _)| *id).collect()
     }
 
     pub fn admitted(&self, node: NodeId) -> Option<RunId> {

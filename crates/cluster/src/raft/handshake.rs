@@ -19,7 +19,8 @@ use crate::raft::guard::RunId;
 use crate::raft::types::FoundingId;
 
 const MAGIC: [u8; 8] = *b"BRAIDCTL";
-const WIRE_VERSION: u32 = 3;
+/// Nodes with different numbers here refuse each other.
+const PROTOCOL: u32 = 3;
 /// Room for the addresses of a thousand founders.
 const MAX_INTRODUCTION_BYTES: usize = 256 << 10;
 
@@ -70,13 +71,17 @@ impl From<Denial> for io::Error {
     }
 }
 
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("it speaks control protocol {0}, and this build speaks {PROTOCOL}")]
+pub struct OtherProtocol(u32);
+
 /// Sends `own`, and returns the other side's.
 pub async fn exchange(
     stream: &mut AsyncStream,
     cluster: ClusterId,
     own: &Introduction,
 ) -> io::Result<Introduction> {
-    let header = [&MAGIC[..], &WIRE_VERSION.to_le_bytes(), &cluster.0.to_le_bytes()].concat();
+    let header = [&MAGIC[..], &PROTOCOL.to_le_bytes(), &cluster.0.to_le_bytes()].concat();
     stream.write_all(&header).await?;
     framing::write(stream, own).await?;
     read_header(stream, cluster).await?;
@@ -93,10 +98,8 @@ async fn read_header(
         return Err(invalid("it is not a control port, or only one side uses TLS".into()));
     }
     let version = stream.read_u32_le().await?;
-    if version != WIRE_VERSION {
-        return Err(invalid(format!(
-            "it speaks control protocol {version}, and this build speaks {WIRE_VERSION}"
-        )));
+    if version != PROTOCOL {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, OtherProtocol(version)));
     }
     let cluster = ClusterId(stream.read_u128_le().await?);
     if cluster != own_cluster {
@@ -118,7 +121,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_peer_from_another_cluster_or_version_is_refused_with_the_reason() {
-        assert!(refusal(WIRE_VERSION, 2).await.contains("belongs to cluster 000"));
+        assert!(refusal(PROTOCOL, 2).await.contains("belongs to cluster 000"));
         assert!(refusal(1, 1).await.contains("control protocol 1"));
         assert!(refusal(99, 1).await.contains("control protocol 99"));
     }

@@ -59,6 +59,8 @@ pub struct RaftStatus {
     /// `None` unless this node has heard from a leader lately.
     pub leader: Option<NodeId>,
     pub voters: Vec<NodeId>,
+    /// The peers that were last found to run a version with another control protocol.
+    pub incompatible_peers: Vec<NodeId>,
 }
 
 impl Control {
@@ -124,7 +126,8 @@ impl Control {
 
     pub fn raft_status(&self) -> RaftStatus {
         let voters = self.node.store.state().membership().voter_ids().collect();
-        RaftStatus { leader: self.node.route.fresh_leader(), voters }
+        let incompatible_peers = self.node.admission.directory.incompatible();
+        RaftStatus { leader: self.node.route.fresh_leader(), voters, incompatible_peers }
     }
 
     /// The coordinator's view of the partitions. When this or any other request to the leader

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::raft::admission::Admission;
-use crate::raft::framing;
+use crate::raft::framing::{self, invalid};
 use crate::raft::guard::RunId;
 use crate::raft::handshake::Introduction;
 use crate::raft::wire::{Reply, Request};
@@ -160,11 +160,22 @@ impl Dialer {
     ) -> io::Result<Infallible> {
         let mut reader = BufReader::new(reader);
         loop {
-            let (id, reply) = self.admission.open(peer, framing::read(&mut reader).await?).await?;
+            let envelope = framing::read_envelope(&mut reader).await?;
+            let (id, reply) = self.admission.open(peer, envelope).await?;
+            let reply = reply.and_then(|reply| match reply {
+                Reply::NotUnderstood => {
+                    Err(invalid("its version lacks a request of this one".into()))
+                }
+                reply => Ok(reply),
+            });
+            let reply = reply.map_err(|cause| {
+                self.complaints.note(&format!("node {}", peer.node), &cause);
+                CallError::NoAnswer
+            });
             let mut unanswered = unanswered.lock();
             unanswered.silent_since = None;
             if let Some(answer) = unanswered.calls.remove(&id) {
-                answer.send(Ok(reply)).ok();
+                answer.send(reply).ok();
             }
         }
     }

@@ -74,11 +74,11 @@ async fn read_requests(
     node: &Node,
     caller: &Introduction,
     reader: ReadHalf<AsyncStream>,
-    requests: mpsc::Sender<(u64, Request)>,
+    requests: mpsc::Sender<(u64, io::Result<Request>)>,
 ) -> io::Result<Infallible> {
     let mut reader = BufReader::new(reader);
     loop {
-        let request = timeout(MAX_IDLE, framing::read(&mut reader)).await??;
+        let request = timeout(MAX_IDLE, framing::read_envelope(&mut reader)).await??;
         let request = node.admission.open(caller, request).await?;
         requests.send(request).await.map_err(|_| io::ErrorKind::Interrupted)?;
     }
@@ -87,13 +87,19 @@ async fn read_requests(
 async fn write_replies(
     node: &Node,
     mut writer: WriteHalf<AsyncStream>,
-    mut requests: mpsc::Receiver<(u64, Request)>,
+    mut requests: mpsc::Receiver<(u64, io::Result<Request>)>,
 ) -> io::Result<Infallible> {
     let mut calls = FuturesUnordered::new();
     loop {
         tokio::select! {
             Some((id, request)) = requests.recv(), if calls.len() < MAX_CALLS_IN_PROGRESS => {
-                calls.push(async move { node.admission.seal(id, handle(node, request).await) });
+                calls.push(async move {
+                    let reply = match request {
+                        Ok(request) => handle(node, request).await,
+                        Err(_) => Reply::NotUnderstood,
+                    };
+                    node.admission.seal(id, reply)
+                });
             }
             Some(reply) = calls.next() => {
                 timeout(MAX_IDLE, framing::write(&mut writer, &reply)).await??;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 
+use crate::name_nodes;
 use crate::raft::node::Node;
 use crate::raft::voter;
 
@@ -18,8 +19,16 @@ pub fn reason(node: &Node) -> Option<String> {
     }
     let map = node.feed.latest().map;
     let missing = voter::missing_voters(node);
+    let mut other_versions = node.admission.directory.incompatible();
+    other_versions.retain(|_| node.route.fresh_leader().is_none());
     Some(if let Some((peer, denial)) = node.admission.denial() {
         format!("is not admitted by node {peer}: {denial}")
+    } else if !other_versions.is_empty() {
+        format!(
+            "waits because of its version, which cannot run beside that of {}; \
+             start all the nodes with the same version",
+            name_nodes(&other_versions)
+        )
     } else if map.is_bootstrapped() && map.member(node.id).is_none() {
         let address = &node.config.me().client;
         format!("is not a member, and waits for `braidstream rebalance --add {address}`")

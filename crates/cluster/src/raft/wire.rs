@@ -1,4 +1,15 @@
-//! The messages between nodes. Any change here, or to a type inside, needs a new wire version.
+//! The messages between nodes. `tests/pinned.txt` has the bytes of each.
+//!
+//! Versions with the same protocol number run side by side, so a change here, or to a type inside,
+//! must keep to these rules or raise that number:
+//!
+//! - A new field has a default. Earlier versions skip it.
+//! - A new request or reply may meet [`Reply::NotUnderstood`], which its caller sees as no answer.
+//! - Every node applies every command, and passes the map on. So the leader may use a new command,
+//!   or a new field of a command or of the map, only once all members have said that they know it,
+//!   in a new field of their heartbeats.
+//! - The Raft file has commands and the map by position: a new variant goes last, and a new field of
+//!   the map goes in its additions.
 
 use std::time::Duration;
 
@@ -82,6 +93,8 @@ pub enum Reply {
     TakenOver {
         is_news: bool,
     },
+    /// The request is from a later version.
+    NotUnderstood,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

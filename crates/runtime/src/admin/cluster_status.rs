@@ -80,6 +80,7 @@ impl ClusterStatus {
             status.nodes.push(answer.unwrap_or_else(|_| down()));
         }
         status.judge_conditions();
+        status.judge_versions();
         status.judge_partitions();
         status.sum_up_nodes();
         status.judge_racks();
@@ -132,6 +133,20 @@ impl ClusterStatus {
         self.healthy &= self.conditions.is_empty();
         let sentences = self.conditions.iter().map(|it| format!("node {} {}", it.node, it.detail));
         self.problems.splice(..0, sentences);
+    }
+
+    /// An earlier version's node cannot say this of itself.
+    fn judge_versions(&mut self) {
+        let peers = self.nodes.iter().flat_map(|node| &node.incompatible_peers);
+        let mut others = Vec::from_iter(BTreeSet::from_iter(peers.copied()));
+        others.retain(|&id| self.node(id).is_some_and(|node| node.state != NodeState::Down));
+        if !others.is_empty() {
+            let nodes = name_nodes(&others);
+            let problem = format!(
+                "the version on {nodes} cannot run beside the others'; start all the nodes with the same version"
+            );
+            self.problems.insert(0, problem);
+        }
     }
 
     fn judge_partitions(&mut self) {

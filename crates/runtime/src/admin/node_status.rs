@@ -36,6 +36,8 @@ pub struct NodeStatus {
     pub map_version: u64,
     pub raft_leader: Option<NodeId>,
     pub raft_voters: Vec<NodeId>,
+    /// The peers whose version cannot run beside this node's.
+    pub incompatible_peers: Vec<NodeId>,
     /// The wall clock minus cluster time.
     pub clock_skew_ms: i64,
     /// What to add to a stored deadline to get a Unix time.

@@ -4,3 +4,5 @@ mod cluster;
 mod forgetting;
 mod leadership;
 mod membership;
+mod pinned;
+mod versions;
