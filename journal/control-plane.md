@@ -60,3 +60,10 @@ stalled disk is only a guess.
   test with 600 ms syncs caught in 2 of 18 runs; after the fix it passed 300 of 300.
 - A removed node could be forgotten, and exit, while it still had a seat. Removing three voters at once
   could have ended the group. The leader now holds that command back until the seat is gone.
+
+## Messages that later versions can extend
+
+Messages were postcard, which has no names, so each new field took a new protocol number and a stop of the whole cluster.
+They are now MessagePack with names, and unknown fields are skipped. That makes them several times as long: the pinned
+map of one member and one partition takes 737 bytes, against 161. Protobuf would be as short, but needs a second definition of every
+type, openraft's too. The Raft file keeps postcard, since released files must open. A test pins the bytes of both.

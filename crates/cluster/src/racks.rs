@@ -25,7 +25,8 @@ pub struct RackRisk {
 
 pub fn rack_risks(map: &Map, voters: &[NodeId]) -> Vec<RackRisk> {
     let members = map.members().filter(|member| member.state != MemberState::Lost);
-    let (ids, racks): (Vec<_>, Vec<_>) = members.map(|it| (it.info.id, &it.info.rack)).unzip();
+    let ids = Vec::from_iter(members.map(|member| member.info.id));
+    let racks = Vec::from_iter(map.members().filter(|it| it.is_staying()).map(|it| &it.info.rack));
     let named: BTreeSet<&String> = racks.iter().copied().flatten().collect();
     let too_few_racks = named.len() + racks.iter().filter(|rack| rack.is_none()).count() < COPIES;
     let risk_of = |&rack: &&String| {
