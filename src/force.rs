@@ -50,11 +50,15 @@ pub fn run(args: Args) -> Result<()> {
     Ok(print(&format!("forced the elections of {} partitions", losses.len()))?)
 }
 
+/// Just after a loss, the leader has yet to declare the deaths, or to find that it has no majority.
 fn await_leader(admin: &Admin) -> Result<ClusterStatus> {
     let started = Instant::now();
     loop {
         let status = admin.status()?;
-        if status.raft_leader.is_some() || started.elapsed() > LEADER_PATIENCE {
+        let is_unnoticed =
+            |it: &NodeStatus| it.state == NodeState::Down && status.map.is_alive(it.id);
+        let is_current = status.raft_leader.is_some() && !status.nodes.iter().any(is_unnoticed);
+        if is_current || started.elapsed() > LEADER_PATIENCE {
             return Ok(status);
         }
         sleep(POLL_INTERVAL);
