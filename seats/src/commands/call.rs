@@ -13,7 +13,7 @@ use crate::commands::{Refusal, Spec};
 
 /// The longest reply to one command, transaction or script.
 pub const MAX_REPLY_BYTES: usize = 16 << 20;
-/// How many bytes of hashes and `MATCH` patterns one program may go through.
+/// How many bytes of strings, hashes and `MATCH` patterns one program may go through.
 const MAX_WORK_BYTES: usize = 64 << 20;
 
 /// Takes the words after the command's name, whose number has been checked against its arity.

@@ -3,7 +3,7 @@
 use crate::resp::{Args, Protocol, key_slot, write};
 use crate::table::Txn;
 
-use crate::commands::call::{Call, Failure, Limits, Outcome, is_option};
+use crate::commands::call::{Call, Failure, Limits, Outcome, is_option, quoted};
 use crate::commands::lua::Host;
 use crate::commands::{Spec, lookup};
 
@@ -27,7 +27,7 @@ impl<'a, 'table, 'scratch> ScriptHost<'a, 'table, 'scratch> {
     fn try_call(&mut self, args: Args<'_>, may_write: bool, out: &mut Vec<u8>) -> Outcome {
         let name = args.get(0).ok_or(NO_ARGUMENTS)?;
         let Some(spec) = lookup(name) else {
-            return if is_option(name, "time") { self.time(out) } else { Err(UNKNOWN) };
+            return if is_option(name, "time") { self.time(out) } else { Err(unknown(name)) };
         };
         self.check(spec, args, may_write)?;
         let (txn, limits) = (&mut *self.txn, &mut *self.limits);
@@ -66,9 +66,12 @@ impl Host for ScriptHost<'_, '_, '_> {
     }
 }
 
+fn unknown(name: &[u8]) -> Failure {
+    Failure::Command(format!("ERR Unknown command called from script: '{}'", quoted(name)).into())
+}
+
 const NO_ARGUMENTS: Failure =
     Failure::text("ERR Please specify at least one argument for this call");
-const UNKNOWN: Failure = Failure::text("ERR Unknown command called from script");
 const WRONG_ARITY: Failure = Failure::text("ERR Wrong number of args calling command from script");
 const NOT_ALLOWED: Failure = Failure::text("ERR This Valkey command is not allowed from script");
 const READ_ONLY: Failure =

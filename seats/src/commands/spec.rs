@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use crate::commands::call::Handler;
-use crate::commands::handlers::{expiry, hashes, keys, strings};
+use crate::commands::handlers::{bits, expiry, hashes, keys, ranges, strings};
 use crate::commands::{CommandInfo, Keys};
 
 /// What word 1 of a script command holds.
@@ -88,6 +88,13 @@ pub static COMMANDS: &[Spec] = &[
     grow("decr", 2, KEY, strings::decr),
     grow("incrby", 3, KEY, strings::incrby),
     grow("decrby", 3, KEY, strings::decrby),
+    read("getrange", 4, KEY, ranges::getrange),
+    grow("setrange", 4, KEY, ranges::setrange),
+    grow("append", 3, KEY, ranges::append),
+    read("getbit", 3, KEY, bits::getbit),
+    grow("setbit", 4, KEY, bits::setbit),
+    read("bitcount", -2, KEY, bits::bitcount),
+    read("bitpos", -3, KEY, bits::bitpos),
     change("del", -2, KEYS, keys::del),
     change("unlink", -2, KEYS, keys::del),
     read("exists", -2, KEYS, keys::exists),

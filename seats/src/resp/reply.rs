@@ -17,7 +17,7 @@ pub enum Value<B> {
     Null,
     Boolean(bool),
     Double(f64),
-    /// An array or a set.
+    /// An array, a set or a push.
     Array(Vec<Value<B>>),
     Map(Vec<(Value<B>, Value<B>)>),
 }
@@ -115,7 +115,7 @@ impl<'a> Reader<'a> {
             }
             [b'$', len @ ..] => Value::Bulk(self.blob(length(len)?)?),
             [b'=', len @ ..] => Value::Bulk(self.blob(length(len)?)?.get(4..).ok_or(MALFORMED)?),
-            [b'*' | b'~', len @ ..] => {
+            [b'*' | b'~' | b'>', len @ ..] => {
                 let items = (0..length(len)?).map(|_| self.value(depth + 1));
                 Value::Array(items.collect::<Result<_, _>>()?)
             }

@@ -77,6 +77,14 @@ pub fn set(out: &mut Vec<u8>, protocol: Protocol, len: usize) {
     }
 }
 
+/// The header of a value that answers no request, or an array's in RESP2.
+pub fn push(out: &mut Vec<u8>, protocol: Protocol, len: usize) {
+    match protocol {
+        Protocol::Resp2 => array(out, len),
+        Protocol::Resp3 => number(out, b'>', len as i64),
+    }
+}
+
 /// A boolean, or 0 or 1 in RESP2.
 pub fn boolean(out: &mut Vec<u8>, protocol: Protocol, value: bool) {
     match protocol {

@@ -92,3 +92,16 @@ fn reading_more_overdue_keys_than_one_change_can_delete_is_refused_and_then_work
     assert_error(&session.say(&exists), "may write at most");
     assert_eq!(session.say(&exists), "0");
 }
+
+#[test]
+fn a_string_grows_in_parts_only_up_to_the_limit() {
+    let mut session = Session::default();
+    let last = MAX_VALUE_BYTES - 1;
+    assert_eq!(session.say(&format!("SETRANGE k {last} v")), MAX_VALUE_BYTES.to_string());
+    assert_error(&session.say("APPEND k v"), "exceeds maximum allowed size");
+    assert_error(&session.say(&format!("SETRANGE k {last} vv")), "exceeds maximum allowed size");
+    assert_error(&session.say(&format!("SETBIT k {} 1", 8 * MAX_VALUE_BYTES)), "out of range");
+    let rewrites = "for bit = 1, 99 do redis.call('SETBIT', KEYS[1], bit, 1) end";
+    assert_error(&session.eval(rewrites, "1 k"), "ERR");
+    assert_eq!(session.seqno, 1);
+}

@@ -81,3 +81,9 @@ fn scripts_still_run_after_the_cache_has_overflowed() {
         assert_eq!(session.eval(&format!("return {number}"), "0"), number.to_string());
     }
 }
+
+#[test]
+fn an_unknown_command_is_named() {
+    let reply = Session::default().eval("return redis.call('zadd')", "0");
+    assert_error(&reply, "ERR Unknown command called from script: 'zadd'");
+}

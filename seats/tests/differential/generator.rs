@@ -27,6 +27,10 @@ const TEMPLATES: &[&str] = &[
     "HMGET key field field field field field field field field field", "HEXISTS key field",
     "HSTRLEN key field", "HLEN key", "HKEYS key", "HVALS key", "HGETALL key", "HSCAN key 0",
     "HSCAN key 0 MATCH glob", "HSCAN key count scan-option scan-option",
+    "GETRANGE key index index", "SETRANGE key offset value", "APPEND key value", "GETBIT key offset",
+    "SETBIT key offset bit", "BITCOUNT key", "BITCOUNT key index", "BITCOUNT key index index",
+    "BITCOUNT key index index unit", "BITPOS key bit", "BITPOS key bit index",
+    "BITPOS key bit index index", "BITPOS key bit index index unit",
 ];
 
 /// Their answers depend on the moment at which they run.
@@ -134,6 +138,11 @@ impl Generator {
             "field" => self.pick(&["a", "b", "ab", "ba-", "]"]).into(),
             "count" => self.pick(&["1", "1", "0", "-1", "9", "x"]).into(),
             "when" => self.pick(&["NX", "XX", "GT", "LT", "gt", "lt", "BOGUS"]).into(),
+            "index" | "offset" if self.rng.random_ratio(1, 8) => self.pick(BAD_TIMES).into(),
+            "index" => (self.rng.random_range(-5..5) * self.rng.random_range(1..6)).to_string(),
+            "offset" => self.rng.random_range(0..24).to_string(),
+            "bit" => self.pick(&["0", "0", "0", "1", "1", "1", "2", "x"]).into(),
+            "unit" => self.pick(&["BIT", "bit", "BYTE", "BOGUS"]).into(),
             "glob" => self.pieces(GLOB_PIECES, 4),
             "seconds" => self.time(0, 1),
             "millis" => self.time(0, 1_000),

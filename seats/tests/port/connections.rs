@@ -207,5 +207,24 @@ fn tls_carries_large_values_and_the_refusal_at_the_limit() {
     client.0.send(&["set", "k", &value]).unwrap();
     assert_eq!(client.receive(), "OK");
     assert!(client.call("get k\nget k\nping") == format!("{value} | {value} | PONG"));
+    let shards = client.call("cluster shards");
+    assert!(shards.contains(" tls-port 7000 ") && !shards.contains(" port "), "{shards}");
     assert_eq!(connect().call("ping"), "-ERR max number of clients reached");
+}
+
+#[test]
+fn a_reply_that_the_client_caches_is_invalidated_right_behind_it() {
+    let node = Node::start();
+    let mut client = node.connect();
+    assert!(client.call("client tracking on optin").starts_with("-ERR only"));
+    client.call("hello 3");
+    for refused in ["tracking on", "tracking on bcast", "tracking on optout", "caching yes"] {
+        assert!(client.call(&format!("client {refused}")).starts_with("-ERR only"), "{refused}");
+    }
+    assert_eq!(client.call("client tracking on optin\nset k v\nget k"), "OK | OK | v");
+    assert_eq!(client.call("client caching yes\nget k"), "OK | v");
+    assert_eq!(client.receive(), "[invalidate Null]");
+    assert_eq!(client.call("client caching yes\nmulti\nget k\nexec"), "OK | OK | QUEUED | [v]");
+    assert_eq!(client.receive(), "[invalidate Null]");
+    assert_eq!(client.call("get k\nclient tracking off\nping"), "v | OK | PONG");
 }

@@ -1,8 +1,10 @@
 //! One function per command. Each checks everything that can fail before it writes.
 
+pub(crate) mod bits;
 pub(crate) mod expiry;
 pub(crate) mod hashes;
 pub(crate) mod keys;
+pub(crate) mod ranges;
 mod scan_options;
 mod set_options;
 pub(crate) mod strings;

@@ -9,7 +9,7 @@ use super::{OVERFLOW, pairs};
 use crate::commands::call::{Call, Failure, Outcome, WRONG_TYPE, check_reply_size, integer};
 
 #[inline]
-fn string(entry: Option<Entry<'_>>) -> Outcome<Option<&[u8]>> {
+pub(super) fn string(entry: Option<Entry<'_>>) -> Outcome<Option<&[u8]>> {
     match entry.map(|entry| entry.value) {
         None => Ok(None),
         Some(Value::String(bytes)) => Ok(Some(bytes)),

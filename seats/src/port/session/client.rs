@@ -225,9 +225,20 @@ pub(super) fn client(session: &mut Session, args: Args, sink: &mut Sink) -> Resu
             let line = session.describe(&sink.dispatch.shared.config.access, sink.dispatch.now);
             output.push_with(|out| write::verbatim(out, protocol, line));
         }
+        ("tracking", 3..) => {
+            session.set_tracking(args.skip(2))?;
+            output.push_with(write::ok);
+        }
+        ("caching", 3) => {
+            session.ask_to_cache(&args[2])?;
+            output.push_with(write::ok);
+        }
         ("list", _) => return client_list::list(session, args, sink),
         ("kill", 3..) => return client_list::kill(session, args, sink),
-        ("id" | "getname" | "setname" | "setinfo" | "info" | "kill", _) => {
+        (
+            "id" | "getname" | "setname" | "setinfo" | "info" | "kill" | "tracking" | "caching",
+            _,
+        ) => {
             return Err(subcommand.wrong_arity());
         }
         _ => return Err(subcommand.unknown()),

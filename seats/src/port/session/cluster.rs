@@ -17,11 +17,14 @@ pub(super) fn cluster(
 ) -> Result<(), Failure> {
     let (view, protocol) = (&*dispatch.shared.view(), session.protocol);
     let subcommand = Subcommand::of(args);
+    let port_field =
+        if dispatch.shared.config.access.tls().is_some() { "tls-port" } else { "port" };
+    let list = |listing, out: &mut Vec<u8>| list(view, listing, protocol, port_field, out);
     match (subcommand.name(), args.len()) {
-        ("slots", 2) => list(view, Listing::Slots, protocol, out),
-        ("copies", 2) => list(view, Listing::Copies, protocol, out),
-        ("shards", 2) => list(view, Listing::Shards, protocol, out),
-        ("nodes", 2) => list(view, Listing::Nodes, protocol, out),
+        ("slots", 2) => list(Listing::Slots, out),
+        ("copies", 2) => list(Listing::Copies, out),
+        ("shards", 2) => list(Listing::Shards, out),
+        ("nodes", 2) => list(Listing::Nodes, out),
         ("info", 2) => write::verbatim(out, protocol, info(view)),
         ("myid" | "myshardid", 2) => write::bulk(out, node_name(view.topology.myself)),
         ("keyslot", 3) => write::integer(out, key_slot(&args[2]).into()),
@@ -41,13 +44,13 @@ fn node_name(id: u32) -> String {
     format!("{id:08x}").repeat(5)
 }
 
-fn list(view: &View, listing: Listing, protocol: Protocol, out: &mut Vec<u8>) {
+fn list(view: &View, listing: Listing, protocol: Protocol, port_field: &str, out: &mut Vec<u8>) {
     out.extend_from_slice(view.cached(listing, protocol, || {
         let mut encoded = Vec::new();
         match listing {
             Listing::Slots => slots(&view.runs(false), protocol, &mut encoded),
             Listing::Copies => slots(&view.runs(true), protocol, &mut encoded),
-            Listing::Shards => shards(view, protocol, &mut encoded),
+            Listing::Shards => shards(view, protocol, port_field, &mut encoded),
             Listing::Nodes => write::verbatim(&mut encoded, protocol, nodes(view)),
         }
         encoded
@@ -78,7 +81,7 @@ fn ranges_of<'a>(member: &Member, runs: &'a [Run]) -> Vec<&'a RangeInclusive<u16
     runs.iter().filter(|run| run.active.id == member.id).map(|run| &run.slots).collect()
 }
 
-fn shards(view: &View, protocol: Protocol, out: &mut Vec<u8>) {
+fn shards(view: &View, protocol: Protocol, port_field: &str, out: &mut Vec<u8>) {
     let runs = view.runs(false);
     write::array(out, view.topology.members.len());
     for member in &view.topology.members {
@@ -96,7 +99,7 @@ fn shards(view: &View, protocol: Protocol, out: &mut Vec<u8>) {
         {
             write::bulk(out, text);
         }
-        for (field, number) in [("port", member.port.into()), ("replication-offset", 0)] {
+        for (field, number) in [(port_field, member.port.into()), ("replication-offset", 0)] {
             write::bulk(out, field);
             write::integer(out, number);
         }

@@ -11,6 +11,7 @@ mod reminder;
 mod script;
 mod server;
 mod slow_log;
+mod tracking;
 
 use std::io;
 use std::net::SocketAddr;
@@ -30,6 +31,7 @@ use self::gather::Gather;
 use self::own::{Action, Own};
 use self::reminder::Reminders;
 pub(crate) use self::slow_log::SlowLog;
+use self::tracking::Tracking;
 use crate::port::dispatch::Sink;
 use crate::port::shared::Shared;
 
@@ -82,6 +84,7 @@ pub(crate) struct Session {
     /// The command that is waiting for partitions. No later one starts meanwhile.
     gather: Option<Box<Gather>>,
     reminders: Reminders,
+    tracking: Tracking,
 }
 
 impl Session {
@@ -106,6 +109,7 @@ impl Session {
             transaction_bytes: 0,
             gather: None,
             reminders: Reminders::new(shared.failovers(), now),
+            tracking: Tracking::Off,
         };
         session.show();
         Ok(session)
@@ -159,13 +163,17 @@ impl Session {
             }
             _ => self.own_command(args, sink),
         };
-        outcome.unwrap_or_else(|Failure(text)| {
+        let flow = outcome.unwrap_or_else(|Failure(text)| {
             if self.is_queueing {
                 self.transaction.abort();
             }
             sink.fail(text);
             Flow::Continue
-        })
+        });
+        if self.tracking != Tracking::Off {
+            self.invalidate_if_cached(sink.output);
+        }
+        flow
     }
 
     pub fn end_transaction(&mut self) {
