@@ -25,6 +25,8 @@ pub(crate) struct View {
     listed: Vec<Option<u32>>,
     /// Counts the changes that a client may miss because the node that it asks is dead.
     pub failovers: u64,
+    /// Counts the changes to the partitions for which this node is listed.
+    pub reshuffles: u64,
     pub certainly_synced: Synced,
     encoded: [[OnceLock<Vec<u8>>; 2]; LISTINGS],
 }
@@ -69,6 +71,8 @@ impl View {
             .collect();
         next.certainly_synced = Synced::in_every_partition(&next.topology);
         next.failovers = self.failovers + u64::from(next.is_failover_from(self));
+        next.reshuffles =
+            self.reshuffles + u64::from(next.my_partitions().ne(self.my_partitions()));
         next
     }
 

@@ -48,7 +48,7 @@ pub use prefetch::Prefetcher;
 pub use scratch::Scratch;
 pub use snapshot::{ChunkHeader, TableSnapshot, decode_chunk};
 pub use state::{Expired, Mark, Table};
-pub use txn::{SCAN_CURSOR_BITS, Txn, WriteError};
+pub use txn::{SCAN_CURSOR_BITS, SCAN_POSITION_BITS, Txn, WriteError, scan_cursor_at};
 
 /// The longest key.
 pub const MAX_KEY_BYTES: usize = 64 << 10;

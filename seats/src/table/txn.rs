@@ -9,7 +9,7 @@ use foldhash::quality::SeedableRandomState;
 use crate::table::change::EFFECT_OVERHEAD_BYTES;
 use crate::table::edit_log::EditLog;
 use crate::table::fields::{Edit, Layer, edit_size};
-use crate::table::hasher::Key;
+use crate::table::hasher::{Key, KeyHasher};
 use crate::table::item::fields_of;
 use crate::table::items::PAGE_BITS;
 use crate::table::pending::Pending;
@@ -21,6 +21,14 @@ use crate::table::{
 
 /// A cursor of [`Txn::scan`] fits in this many bits.
 pub const SCAN_CURSOR_BITS: u32 = PAGE_BITS + u16::BITS;
+
+/// The low bits of a cursor, which are a position among the keys. The rest names the process.
+pub const SCAN_POSITION_BITS: u32 = PAGE_BITS;
+
+/// This process's cursor for a position.
+pub fn scan_cursor_at(position: u64) -> u64 {
+    u64::from(KeyHasher::default().fingerprint()) << PAGE_BITS | position
+}
 
 /// Why a write was refused. It has had no effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

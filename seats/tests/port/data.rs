@@ -171,15 +171,15 @@ fn scan_and_dbsize_cover_exactly_this_nodes_partitions() {
 
     let odd_ones_leave: Vec<_> = (0..PARTITIONS as u32).map(|partition| partition % 2).collect();
     node.port.set_topology(topology(&odd_ones_leave));
-    node.engine.refusing.lock().unwrap().push((0, braidstream_node::Refusal::Moved(1)));
-    keys.retain(|key| {
-        let partition = partition_of(key_slot(key.as_bytes()), PARTITIONS);
-        partition != 0 && partition.is_multiple_of(2)
-    });
+    let partition = |key: &String| partition_of(key_slot(key.as_bytes()), PARTITIONS);
+    keys.retain(|key| partition(key).is_multiple_of(2));
     assert_eq!(scan_all(&mut client, "count 3"), keys);
+    node.engine.refusing.lock().unwrap().push((0, braidstream_node::Refusal::Moved(1)));
+    keys.retain(|key| partition(key) != 0);
+    assert!(client.call("scan 0").starts_with("-ERR partitions have moved"));
     assert_eq!(client.call("dbsize"), keys.len().to_string());
 
-    node.engine.refusing.lock().unwrap().push((2, braidstream_node::Refusal::Loading));
+    *node.engine.refusing.lock().unwrap() = vec![(0, braidstream_node::Refusal::Loading)];
     assert_eq!(
         client.call("dbsize\nscan 0"),
         ["-LOADING this copy has not caught up yet"; 2].join(" | ")

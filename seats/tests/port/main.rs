@@ -4,4 +4,5 @@ mod connections;
 mod data;
 mod flow_control;
 mod node;
+mod scans;
 mod topology;

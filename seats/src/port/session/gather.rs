@@ -1,18 +1,12 @@
 //! Commands whose reply the port makes from what one or more partitions answer.
 
 use crate::commands::{Route, encode};
-use crate::resp::{Args, Reply, Value, parse_integer, parse_reply, write};
+use crate::resp::{Args, Reply, Value, parse_reply, write};
 
+use super::scan::Step;
 use super::{Failure, Session};
 use crate::port::dispatch::Sink;
 use crate::port::topology::slots_of;
-
-/// A `SCAN` cursor is a partition's own cursor, above this many bits that name the partition. So it
-/// is small enough for clients that keep it in a double.
-const PARTITION_BITS: u32 = 14;
-/// How many partitions one `SCAN` asks at once. One at a time, a sparse node takes 512 calls.
-const SCAN_PARTITIONS: usize = 16;
-const DEFAULT_SCAN_COUNT: usize = 10;
 
 pub(super) struct Gather {
     purpose: Purpose,
@@ -22,18 +16,14 @@ pub(super) struct Gather {
     missing: usize,
 }
 
-enum Purpose {
+pub(super) enum Purpose {
     Watch {
         slot: u16,
     },
     CountKeys,
     /// The one part is the reply.
     Relay,
-    /// `partitions` are those asked and, unless they are this node's last, the next one.
-    Scan {
-        partitions: Vec<u16>,
-        count: usize,
-    },
+    Scan(Step),
 }
 
 impl Session {
@@ -61,7 +51,7 @@ impl Session {
     }
 
     /// Waits for the replies to the last `parts` programs.
-    fn await_parts(&mut self, purpose: Purpose, parts: usize, sink: &mut Sink) {
+    pub(super) fn await_parts(&mut self, purpose: Purpose, parts: usize, sink: &mut Sink) {
         let first = sink.output.next_sequence().wrapping_sub(parts as u32);
         let gather = Gather { purpose, first, parts: vec![Vec::new(); parts], missing: parts };
         self.gather = Some(Box::new(gather));
@@ -75,9 +65,7 @@ impl Session {
                 Purpose::Watch { slot } => self.finish_watch(*slot, &gather.parts[0], out),
                 Purpose::Relay => return out.extend_from_slice(&gather.parts[0]),
                 Purpose::CountKeys => finish_count(&gather.parts, out),
-                Purpose::Scan { partitions, count } => {
-                    finish_scan(partitions, *count, &gather.parts, out)
-                }
+                Purpose::Scan(step) => step.finish(&gather.parts, out),
             };
             if let Err(Failure(text)) = outcome {
                 sink.dispatch.counters.errors.count(&text);
@@ -96,7 +84,7 @@ impl Session {
     }
 }
 
-const UNEXPECTED: &str = "ERR a partition gave an unexpected reply";
+pub(super) const UNEXPECTED: &str = "ERR a partition gave an unexpected reply";
 
 pub(super) fn watch(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
     let route = encode::watch(args, &mut sink.dispatch.program)?;
@@ -118,38 +106,11 @@ pub(super) fn count_keys(session: &mut Session, _: Args, sink: &mut Sink) -> Res
     Ok(())
 }
 
-pub(super) fn scan(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
-    let cursor = str::from_utf8(&args[1]).ok().and_then(|text| text.parse::<u64>().ok());
-    let cursor = cursor.ok_or("ERR invalid cursor")?;
-    let start = (cursor % (1 << PARTITION_BITS)) as u16;
-    let view = sink.dispatch.shared.view();
-    let later = view.my_partitions().filter(|partition| *partition >= start);
-    let mut partitions: Vec<_> = later.take(SCAN_PARTITIONS + 1).collect();
-    let inner = if partitions.first() == Some(&start) { cursor >> PARTITION_BITS } else { 0 };
-    // A partition that did not fit one reply is likely to fill the next one too.
-    let asked = partitions.len().min(if inner == 0 { SCAN_PARTITIONS } else { 1 });
-    partitions.truncate(asked + 1);
-    for partition in &partitions[..asked] {
-        encode::scan(inner, args, &mut sink.dispatch.program);
-        session.submit(read_of(*partition, view.partitions()), sink);
-    }
-    session.await_parts(Purpose::Scan { partitions, count: scan_count(args) }, asked, sink);
-    Ok(())
-}
-
 fn read_of(partition: u16, partitions: usize) -> Route {
     Route { slot: Some(*slots_of(partition, partitions).start()), writes: false }
 }
 
-/// The partitions check the options. This only finds the hint among valid ones.
-fn scan_count(args: Args) -> usize {
-    let mut options = args.skip(2).iter().step_by(2).zip(args.skip(3).iter().step_by(2));
-    let count = options.find(|(name, _)| name.eq_ignore_ascii_case(b"count"));
-    let count = count.and_then(|(_, value)| usize::try_from(parse_integer(value)?).ok());
-    count.unwrap_or(DEFAULT_SCAN_COUNT)
-}
-
-fn decode(part: &[u8]) -> Result<Reply<'_>, Failure> {
+pub(super) fn decode(part: &[u8]) -> Result<Reply<'_>, Failure> {
     match parse_reply(part) {
         Ok(Some((Value::Error(text), _))) => Err(Failure(String::from_utf8_lossy(text).into())),
         Ok(Some((reply, _))) => Ok(reply),
@@ -158,7 +119,7 @@ fn decode(part: &[u8]) -> Result<Reply<'_>, Failure> {
 }
 
 /// A partition that has just left is no longer this node's to report.
-fn has_moved(part: &[u8]) -> bool {
+pub(super) fn has_moved(part: &[u8]) -> bool {
     part.starts_with(b"-MOVED ")
 }
 
@@ -169,41 +130,4 @@ fn finish_count(parts: &[Vec<u8>], out: &mut Vec<u8>) -> Result<(), Failure> {
     }
     write::integer(out, total);
     Ok(())
-}
-
-fn finish_scan(
-    partitions: &[u16],
-    count: usize,
-    parts: &[Vec<u8>],
-    out: &mut Vec<u8>,
-) -> Result<(), Failure> {
-    let (mut keys, mut cursor) = (Vec::new(), 0);
-    for (index, part) in parts.iter().enumerate() {
-        let inner = if has_moved(part) { 0 } else { read_scan_step(part, &mut keys)? };
-        cursor = match inner {
-            0 => partitions.get(index + 1).map_or(0, |next| u64::from(*next)),
-            _ => inner << PARTITION_BITS | u64::from(partitions[index]),
-        };
-        if inner != 0 || keys.len() >= count {
-            break;
-        }
-    }
-    write::array(out, 2);
-    write::bulk(out, cursor.to_string());
-    write::array(out, keys.len());
-    keys.iter().for_each(|key| write::bulk(out, key));
-    Ok(())
-}
-
-/// Adds one partition's keys to `keys`, and returns its cursor.
-fn read_scan_step<'a>(part: &'a [u8], keys: &mut Vec<&'a [u8]>) -> Result<u64, Failure> {
-    let reply = decode(part)?;
-    let Some([cursor, Value::Array(found)]) = reply.as_array() else {
-        return Err(UNEXPECTED.into());
-    };
-    for key in found {
-        let Value::Bulk(key) = key else { return Err(UNEXPECTED.into()) };
-        keys.push(key);
-    }
-    Ok(cursor.as_str().and_then(|text| text.parse().ok()).ok_or(UNEXPECTED)?)
 }

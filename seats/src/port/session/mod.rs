@@ -8,6 +8,7 @@ mod data;
 mod gather;
 mod own;
 mod reminder;
+mod scan;
 mod script;
 mod server;
 mod slow_log;

@@ -4,7 +4,7 @@ use crate::commands::{COMMANDS, CommandInfo, Keys};
 use crate::resp::{Args, write};
 
 use super::{
-    Failure, Session, Subcommand, client, cluster, data, gather, script, server, slow_log,
+    Failure, Session, Subcommand, client, cluster, data, gather, scan, script, server, slow_log,
 };
 use crate::port::dispatch::{Dispatch, Sink};
 
@@ -47,19 +47,16 @@ const fn own(name: &'static str, arity: i8, flags: Flags, action: Action) -> Own
     Own { info: CommandInfo { name, arity, flags, keys: Keys::None }, action }
 }
 
+/// A command that clients must route by some of its words.
+const fn keyed(name: &'static str, arity: i8, flags: Flags, keys: Keys, control: Control) -> Own {
+    Own { info: CommandInfo { name, arity, flags, keys }, action: Action::Control(control) }
+}
+
 static OWN: &[Own] = &[
     own("multi", 1, NO_MULTI, Action::Control(data::multi)),
     own("exec", 1, ANYWHERE, Action::Control(data::exec)),
     own("discard", 1, ANYWHERE, Action::Control(data::discard)),
-    Own {
-        info: CommandInfo {
-            name: "watch",
-            arity: -2,
-            flags: NO_MULTI,
-            keys: Keys::All { step: 1 },
-        },
-        action: Action::Control(gather::watch),
-    },
+    keyed("watch", -2, NO_MULTI, Keys::All { step: 1 }, gather::watch),
     own("unwatch", 1, ANYWHERE, Action::Reply(data::unwatch)),
     own("wait", 3, ANYWHERE, Action::Reply(server::wait)),
     own("waitaof", 4, ANYWHERE, Action::Reply(server::wait_aof)),
@@ -81,7 +78,8 @@ static OWN: &[Own] = &[
     own("time", 1, ANYWHERE, Action::Reply(server::time)),
     own("script", -2, NO_MULTI, Action::Reply(script::script)),
     own("slowlog", -2, NO_MULTI, Action::Reply(slow_log::slow_log)),
-    own("scan", -2, KEYSPACE, Action::Control(gather::scan)),
+    own("scan", -2, KEYSPACE, Action::Control(scan::scan)),
+    keyed("clusterscan", -2, KEYSPACE, Keys::One, scan::cluster_scan),
     own("dbsize", 1, KEYSPACE, Action::Control(gather::count_keys)),
     own("braid", 2, &["admin", "no_multi"], Action::Control(server::admin)),
 ];
