@@ -48,12 +48,10 @@ fn home(hash: u32, capacity: usize) -> usize {
 /// The first slot from `index` on that is empty or `wanted`.
 #[inline(always)]
 fn probe(slots: &[Slot], mut index: usize, wanted: impl Fn(&Slot) -> bool) -> usize {
-    loop {
-        match slots[index..].iter().position(|slot| slot.is_empty() || wanted(slot)) {
-            Some(distance) => return index + distance,
-            None => index = 0,
-        }
+    while !slots[index].is_empty() && !wanted(&slots[index]) {
+        index = if index + 1 == slots.len() { 0 } else { index + 1 };
     }
+    index
 }
 
 /// How far the probe for a hash has come. It can go on from there until the page is rebuilt, and
@@ -122,7 +120,7 @@ impl Page {
     }
 
     /// Stores a full slot, and returns the one that it replaces, which may be empty.
-    #[inline]
+    #[inline(always)]
     pub fn put(&mut self, seqno: Seqno, slot: Slot, place: Place) -> Slot {
         self.newest = self.newest.max(seqno);
         self.first_due = self.first_due.min(slot.due());
@@ -175,9 +173,8 @@ impl Page {
     /// Takes the full slots out of a page that is about to be replaced.
     pub fn drain(&mut self) -> impl Iterator<Item = Slot> {
         self.settle();
-        let slots = self.slots_mut();
-        slots.iter().step_by(SLOTS_PER_LINE).for_each(|slot| prefetch(slot));
-        slots.iter_mut().filter(|slot| !slot.is_empty()).map(take)
+        self.prefetch_slots();
+        self.slots_mut().iter_mut().filter(|slot| !slot.is_empty()).map(take)
     }
 
     /// Raises `first_due` past the items that have been replaced.
@@ -185,6 +182,7 @@ impl Page {
         if self.deferred.is_some() && self.slots.is_unique() {
             self.settle();
         }
+        self.prefetch_slots();
         let slots = self.slots.iter().chain(self.deferred());
         self.first_due = slots.map(Slot::due).fold(NEVER, Tick::min);
     }
@@ -201,6 +199,10 @@ impl Page {
     fn unshare(&mut self) {
         self.prefetch_items();
         self.slots = self.slots.iter().cloned().collect();
+    }
+
+    pub fn prefetch_slots(&self) {
+        self.slots.iter().step_by(SLOTS_PER_LINE).for_each(|slot| prefetch(slot));
     }
 
     /// Overlaps the cache misses of a walk over all the items.

@@ -14,12 +14,13 @@ use crate::table::item::Item;
 use crate::table::slot::Slot;
 
 /// An overlay that a burst grew beyond this gives its memory back once it is empty.
-const MAX_IDLE_CAPACITY: usize = 4096;
+const MAX_IDLE_CAPACITY: usize = 2048;
 
 /// Counts the effects staged, from 1. A link to a retired one ends its chain, so retiring need not
 /// touch the index.
 type Position = u64;
 
+#[derive(Default)]
 struct Staged {
     seqno: Seqno,
     /// Empty, and in no chain, once it is superseded.
@@ -93,7 +94,9 @@ impl Pending {
             self.grow_index();
         }
         let older = self.link(slot.hash(), self.queue.len());
-        self.queue.push_back(Staged { seqno, slot, older });
+        // Copied from the stack, it would wait for the item's bytes to reach the cache.
+        let staged = self.queue.push_back_mut(Staged::default());
+        (staged.seqno, staged.slot, staged.older) = (seqno, slot, older);
     }
 
     /// Starts the hash's chain at this index, and returns its old start.

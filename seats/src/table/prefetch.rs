@@ -51,7 +51,7 @@ pub(super) fn load_items(lookups: &[(&Page, u32)], mut found: impl FnMut(Place))
     for (page, hash) in lookups {
         let (place, item) = page.locate(*hash);
         found(place);
-        items.extend(item);
+        items.extend(item.inspect(|item| item.prefetch()));
     }
     items.iter().for_each(|item| item.load());
 }

@@ -363,6 +363,16 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_slice_is_writable_only_while_nobody_shares_it() {
+        let mut first: SharedSlice<u8> = (0..3).collect();
+        first.get_mut().unwrap()[0] = 7;
+        let mut second = first.clone();
+        assert!(first.get_mut().is_none() && second.get_mut().is_none());
+        std::thread::spawn(move || drop(first)).join().unwrap();
+        assert_eq!(second.get_mut().unwrap(), [7, 1, 2]);
+    }
+
+    #[test]
     fn bytes_outlive_their_first_owner_on_both_sides_of_the_long_form() {
         for len in [0, 1, 65_533, 65_534, 65_535, 65_536, 1 << 20] {
             let body = vec![7; len];

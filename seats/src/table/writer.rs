@@ -6,6 +6,7 @@ use braidstream_replication::Seqno;
 use crate::table::items::Items;
 use crate::table::page::Place;
 use crate::table::prefetch::load_items;
+use crate::table::raw::prefetch;
 use crate::table::slot::Slot;
 
 const BATCH_SLOTS: usize = 64;
@@ -24,6 +25,7 @@ impl<'a> Writer<'a> {
 
     #[inline]
     pub fn push(&mut self, seqno: Seqno, slot: Slot) {
+        prefetch(self.items.page(slot.hash()));
         self.batch.push((seqno, slot));
         if self.batch.is_full() {
             self.flush();
@@ -50,13 +52,12 @@ impl<'a> Writer<'a> {
     fn locate(&self) -> ArrayVec<Place, BATCH_SLOTS> {
         let (mut lookups, mut places) = (ArrayVec::<_, BATCH_SLOTS>::new(), ArrayVec::new());
         for (_, slot) in &self.batch {
-            let page = self.items.page(slot.hash());
-            page.prefetch_owners_if_shared();
-            lookups.push((page, slot.hash()));
+            lookups.push((self.items.page(slot.hash()), slot.hash()));
             // One that was staged has left the cache since.
             slot.item().inspect(|item| item.prefetch());
         }
         load_items(&lookups, |place| places.push(place));
+        lookups.iter().for_each(|(page, _)| page.prefetch_owners_if_shared());
         places
     }
 }

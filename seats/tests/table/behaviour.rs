@@ -291,3 +291,36 @@ proptest! {
         assert_eq!(loaded.snapshot(0).digest(), active.digest());
     }
 }
+
+#[test]
+fn one_group_may_grow_pages_and_rewrite_its_own_keys_under_a_snapshot() {
+    let (mut active, mut replica, mut single): (Table, Table, Table) = Default::default();
+    let (mut scratch, mut seqno) = (Scratch::default(), 0);
+    for round in 0..6u64 {
+        let held =
+            [active.snapshot(0), replica.snapshot(0)].map(|it| (round % 2 == 1).then_some(it));
+        let before = single.snapshot(0).digest();
+        let group = Vec::from_iter((0..3_000).map(|step: u64| {
+            let mut txn = active.begin(NOW, &mut scratch);
+            txn.set(&(round * 2_000 + step).to_be_bytes(), &[1; 40], Some(NOW + step)).unwrap();
+            let recent = (round * 2_000 + step).saturating_sub(step % 7).to_be_bytes();
+            match step % 5 {
+                0 => _ = txn.delete(&recent),
+                1 => txn.set(&recent, b"sold", None).unwrap(),
+                2 if step % 200 == 2 => _ = txn.set_expiry(&recent, None),
+                _ => {}
+            }
+            let change = txn.finish().unwrap().to_vec();
+            seqno += 1;
+            active.stage(seqno, &change);
+            single.apply(seqno, &change);
+            (seqno, change)
+        }));
+        for table in [&mut active, &mut replica] {
+            table.apply_all(group.iter().map(|(seqno, change)| (*seqno, &change[..])));
+            assert_eq!(table.len(), single.len());
+            assert_eq!(table.snapshot(0).digest(), single.snapshot(0).digest());
+        }
+        held.into_iter().flatten().for_each(|snapshot| assert_eq!(snapshot.digest(), before));
+    }
+}
