@@ -8,6 +8,7 @@ use braidstream_seats::bulk::{BulkWriter, count_keys};
 use braidstream_seats::resp::{Value as Reply, key_slot};
 use braidstream_seats::table::{Entry, Table, Value, decode_chunk};
 use indicatif::ProgressBar;
+use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Catalog;
@@ -67,7 +68,9 @@ pub fn restore(
     let total = Mutex::new(Restored { time: point.time, ..Restored::default() });
     thread_pool()?.install(|| {
         for (index, pass) in replay.passes().enumerate() {
-            let tables = pass?.tables;
+            let mut tables = pass?.tables;
+            // Neighbouring partitions share their nodes, which would then work one at a time.
+            tables.shuffle(&mut rand::rng());
             if index == 0 && earlier.is_none() {
                 mark(admin, &mut writer, &wanted)?;
             }
