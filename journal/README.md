@@ -62,6 +62,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | The runs beside Valkey, and [other traffic](../docs/traffic.md) | `82ae3aa` and `27557b1` |
 | The `lua` workload, and the cost of [tail](../docs/tail.md) | `f5652e4` |
 | Many nodes on one machine | `27557b1`; the rest of that page is from builds before it |
+| [Backup and restore](../docs/backup.md#speed) | The commit "Restore partitions in a random order" |
 | [The million seeds](../docs/simulator.md#the-long-run) | `4d3a899` |
 
 ## Targets still missed
@@ -78,6 +79,8 @@ The figures are in [performance](../docs/performance.md), [traffic](../docs/traf
 | Twice Valkey with large values | 1.7 to 2 times | Both meet the disk's limit | The same |
 | An idle write under 2 ms | Met at p50; p99 was 1.8 to 3.8 ms | Probably the nine wake-ups of idle cores on its way | Trace one; skipping two of them did not help |
 | No client error while growing to 12 nodes and back | Met on 32 cores. With all 12 on 8 overloaded cores, 4 runs of 36 had a few `AMBIGUOUS` replies, and growing is three times slower than in 0.1.0. | [Not confirmed](slow-requests.md#a-rebalance); the lower limit on moves is suspected | Let lag halve only the upper limit |
+| A restore at 500 MB/s | [170 to 340 MB/s](../docs/backup.md#speed), on a machine that was more than half busy | Four fifths of the CPU time is the nodes' | Measure on an idle machine |
+| A backup stays within 2 s at 700,000 writes/s for five minutes, through a kill and a rebalance, and raises p99 by at most a quarter | Within 1.2 s for 16 s with no fault. The rest is not shown, and a kill under load leaves a gap of a few seconds in the moments. | The machine could not hold the rate. Replicas keep no committed records, so a new active must send a snapshot. | Separate machines; let replicas keep a second of records while an observer is linked |
 | `tail` keeps up with 700,000 writes/s, and costs nothing when stuck | Fell behind in one run of three; write p99 was 32 to 38 ms with a stuck one, and 19 to 28 without | Not profiled; a stuck one makes nodes keep records up to their bound | Format on several threads; drop a stuck observer's records sooner |
 | Loading at 1 GB/s on 8 cores | Met up to 20 GB from a memory file system; 0.86 GB/s for 2 GB on a disk, after an on-sale | Replay inserts small changes one by one, with no prefetching | Replay in prefetched groups, as live commits are |
 | Catching up within 15 s, with at most 1.5 times the missed log | Met on the standard loads; missed in bytes for one very hot partition, for small edits of large items, and on a saturated machine | Snapshots send whole items, and a hot partition needs several | Field-level deltas; resuming within a partition |

@@ -35,7 +35,15 @@ Writing the nodes' folders would be faster, but would tie the backup to the stor
 partition count. Replaying every change through the cluster would take as long as the history. So the history is replayed
 into tables in memory, and only the result is written, with `MSET` for keys that share a slot.
 
+The first version wrote partitions in order. Neighbours share their active's node, so all 32 writers met at one node at a
+time. They are now shuffled. The machine was too busy to say how much that gained.
+
 Dropping the past uses the same replay. The rival, a new full backup every day, loads the cluster and leaves a gap.
+
+## The lag of cluster time
+
+A wrong guess: that an observer's map has the lag. The map's JSON leaves it out, and unit tests passed with a lag of 0 in
+every real run. It now comes from the nodes' status, and a test sets a real node's clock forward.
 
 ## S3
 
