@@ -128,14 +128,65 @@ value. Sending less needs a second version of the chunk:
   the item gives each edit's seqno, and the receiver skips those up to its own item's.
 - Chunks can then no longer be absorbed without their base, which delta checkpoints must respect.
 
+## The cost of an on-sale write
+
+`cargo bench -p braidstream-seats --bench on_sale -- 60` runs one shard's share of 2.1 million writes
+a second: 384 tables, real requests, expiry and purging, ending at 7.3 million keys. Figures are a
+thread's CPU nanoseconds for a write. Old and new ran at the same time, three times, at a load of 35
+to 85. The old is the parent of "Benchmark one shard's share of an on-sale", with this benchmark.
+
+| | Old | New |
+|---|---|---|
+| Evaluate and stage | 1,973, 1,701, 1,747 | 1,609, 1,290, 1,238 |
+| Expiry and purging | 163, 143, 146 | 134, 113, 110 |
+| Apply on the active | 923, 795, 825 | 591, 485, 466 |
+| Apply on two replicas | 1,927, 1,694, 1,758 | 1,322, 1,080, 1,048 |
+| **All of a table thread's work** | 4,987, 4,335, 4,476 | 3,658, 2,970, 2,863 |
+| The same with Lua holds, 10 s | 6,978, 6,683, 6,424 | 4,664, 5,455, 4,810 |
+| Parse and encode on the port | 419, 351, 364 | 389, 314, 301 |
+| Check the change twice | 169, 146, 152 | 134, 113, 109 |
+
+The goal was a half, and this is a third less. Under `callgrind` (5 s, all of the above) a write went
+from 19,400 instructions to 16,300, so about half of the gain is in cache misses. Memory is within
+2 bytes an item of the old in `measure memory`; a page's header grew from 48 to 64 bytes. Changes that
+come one to a table lose the old prefetch across tables: plain SETs then took 413 ns on a replica,
+against 356, and on-sale changes 915, against 1,180 (one run).
+
+The steps below are ranked by short runs whose noise is about 5%, so the small ones are uncertain.
+
+| Kept | Gain |
+|---|---|
+| The overlay is a queue with a chained index, so a commit decodes and hashes nothing. A replica decodes once. Every key of a `MULTI` is prefetched. A page remembers that no snapshot shares it. | 15% |
+| Slots are stored 64 at a time, with a short loop for each level of misses. | 7% |
+| Those loops read, where they used to hint. Lines that had been hinted at still missed, so we think that hints are dropped when many are outstanding. | 5% |
+| A put goes on from where its prefetch probed, and splits wait for the batch's end. | 5% |
+| Blocks are prefetched before they are handed out, items are written in one go, and a transaction's first 8 writes have no index. | 3%, with the branchless probe and rebuild below |
+| Checking a change joins no keys. | 25% of the check |
+
+| Lost | Why |
+|---|---|
+| A ring that spreads the prefetches between other work | 7% slower than batches. The samples fell on the prefetches themselves, probably waiting for address translation, which overlaps only in a short loop. |
+| Probing four slots with no branch | No gain that we could tell, for more instructions. |
+| Rebuilding a page through a bitmap of free slots | Hardly a mispredicted branch, but no less time. |
+| A bitmap of a page's lines that hold expiring keys | Expiry took 178 to 211 ns, against 155 to 166. Scattered lines cost more than streaming the page. |
+| 256 recycled blocks of each size, for 64 | No gain. It is 128 now, since blocks are prefetched five ahead. |
+| Fat LTO and one codegen unit | Within the noise for tables; parsing took 252 to 268 ns, against 289 to 374. |
+
+Not built:
+
+- Staging into the table itself, with an undo log. A commit on the active would only free the old
+  item, which we estimate at 14% of what is left. But every snapshot and stale read would have to
+  undo, and large hashes would still need the overlay.
+- Tombstones or expiries written in place. A tombstone would keep its value's memory, and the
+  on-sale changes no expiry without its value.
+- One copy of a value for all the seats of a hold. It would cut the heap's growth by about a third.
+- Lua. A scripted hold's profile is flat: no function of the interpreter's has over 2%.
+
 ## Smaller choices
 
 - A transaction emits one effect per key.
 - The overlay keeps only a key's newest pending state, in the very allocation that commit installs.
 - `WATCH` asks whether a key changed after a seqno. With a version per key, every purge of
   tombstones would have failed all watches on absent keys.
-- Prefetching in groups of 32 took an on-sale change on a replica from 1.13–1.14 µs to 0.77–0.91 µs.
-  Prefetching one key a few changes ahead gave 0.76–1.20 µs, too noisy to rank; the groups stayed
-  because they also fetch the item.
 - Five faults planted on purpose, in deferred writes, the purge point, the overlay, `WATCH` and
   expiry, each failed the model test.
