@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use braidstream_replication::prefetch::prefetch_slice;
 use braidstream_replication::{Millis, NodeId, PartitionId};
 use smallvec::SmallVec;
 
@@ -85,6 +86,12 @@ impl RequestBatch {
 
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
+    }
+
+    /// For the thread that takes it over.
+    pub(crate) fn prefetch(&self) {
+        prefetch_slice(&self.entries);
+        prefetch_slice(&self.bodies);
     }
 
     pub(crate) fn body_bytes(&self) -> usize {

@@ -1,12 +1,16 @@
 //! Replies that are ready, and wait for a commit or a confirmation.
 
-use braidstream_replication::prefetch::prefetch_all;
+use std::collections::VecDeque;
+
+use braidstream_replication::prefetch::{prefetch_all, prefetch_at};
 use braidstream_replication::{Epoch, Millis, PartitionId, ReadTicket, Seqno};
-use slab::Slab;
 
 use crate::{Reply, Request};
 
-const NONE: u32 = u32::MAX;
+/// An empty queue keeps room for this many.
+const KEPT_WAITERS: usize = 64;
+/// One acknowledgement seldom releases more of a partition's waiters.
+const PREFETCHED_WAITERS: usize = 3;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Awaited {
@@ -24,19 +28,17 @@ pub(crate) struct Waiter {
     pub reply: Reply,
 }
 
-/// A queue for each partition. They share one slab, whose few live entries stay in the cache
-/// while thousands of separate buffers would not. The port bounds the requests in flight.
+/// A queue for each partition. The port bounds the requests in flight.
 pub(crate) struct Waiters {
-    slab: Slab<(Waiter, u32)>,
     queues: Vec<Queue>,
+    count: usize,
     /// Partitions whose first waiter may be released by something other than a commit here.
     watched: Vec<PartitionId>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Default)]
 struct Queue {
-    first: u32,
-    last: u32,
+    waiters: VecDeque<Waiter>,
     is_watched: bool,
     /// No waiter in the queue arrived before this.
     oldest: Millis,
@@ -44,39 +46,52 @@ struct Queue {
 
 impl Waiters {
     pub fn new(partitions: usize) -> Self {
-        let empty = Queue { first: NONE, last: NONE, is_watched: false, oldest: Millis::MAX };
-        Self { slab: Slab::new(), queues: vec![empty; partitions], watched: Vec::new() }
+        let queues = (0..partitions).map(|_| Queue::default()).collect();
+        Self { queues, count: 0, watched: Vec::new() }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.slab.is_empty()
+        self.count == 0
     }
 
+    #[inline]
     pub fn push(&mut self, partition: PartitionId, waiter: Waiter) {
-        let arrived_at = waiter.arrived_at;
-        let index = self.slab.insert((waiter, NONE)) as u32;
         let queue = &mut self.queues[usize::from(partition)];
-        match queue.first {
-            NONE => (queue.first, queue.oldest) = (index, arrived_at),
-            _ => self.slab[queue.last as usize].1 = index,
-        }
-        (queue.last, queue.oldest) = (index, queue.oldest.min(arrived_at));
+        let oldest = if queue.waiters.is_empty() { Millis::MAX } else { queue.oldest };
+        queue.oldest = oldest.min(waiter.arrived_at);
+        queue.waiters.push_back(waiter);
+        self.count += 1;
     }
 
+    #[inline]
     pub fn first(&self, partition: PartitionId) -> Option<&Waiter> {
-        let index = self.queues[usize::from(partition)].first;
-        self.slab.get(index as usize).map(|(waiter, _)| waiter)
+        self.queues[usize::from(partition)].waiters.front()
     }
 
-    /// A hint that these partitions' first waiters are looked at next.
-    pub fn prefetch(&self, partitions: &[PartitionId]) {
-        partitions.iter().filter_map(|&partition| self.first(partition)).for_each(prefetch_all);
+    /// A hint that the partition's first waiters are looked at soon.
+    #[inline]
+    pub fn prefetch_first(&self, partition: PartitionId) {
+        let waiters = &self.queues[usize::from(partition)].waiters;
+        waiters.iter().take(PREFETCHED_WAITERS).for_each(prefetch_all);
     }
 
+    /// A hint that the partition gets another waiter soon.
+    #[inline]
+    pub fn prefetch_end(&self, partition: PartitionId) {
+        let (first, second) = self.queues[usize::from(partition)].waiters.as_slices();
+        prefetch_at(if second.is_empty() { first } else { second }.as_ptr_range().end);
+    }
+
+    #[inline]
     pub fn pop(&mut self, partition: PartitionId) -> Option<Waiter> {
-        let queue = &mut self.queues[usize::from(partition)];
-        let (waiter, next) = self.slab.try_remove(queue.first as usize)?;
-        queue.first = next;
+        let waiters = &mut self.queues[usize::from(partition)].waiters;
+        let waiter = waiters.pop_front()?;
+        if waiters.is_empty() {
+            // Clearing goes back to the buffer's start, which is the likeliest to stay in the cache.
+            waiters.clear();
+            waiters.shrink_to(KEPT_WAITERS);
+        }
+        self.count -= 1;
         Some(waiter)
     }
 
@@ -84,24 +99,18 @@ impl Waiters {
     /// port can be older than those before it.
     pub fn count_through(&mut self, partition: PartitionId, time: Millis) -> usize {
         let queue = &mut self.queues[usize::from(partition)];
-        if queue.first == NONE || queue.oldest > time {
+        if queue.oldest > time {
             return 0;
         }
-        let first = self.slab.get(queue.first as usize);
-        let waiters = std::iter::successors(first, |(_, next)| self.slab.get(*next as usize));
-        let mut through = 0;
-        queue.oldest = Millis::MAX;
-        for (count, (waiter, _)) in (1..).zip(waiters) {
-            queue.oldest = queue.oldest.min(waiter.arrived_at);
-            through = if waiter.arrived_at <= time { count } else { through };
-        }
-        through
+        let arrivals = queue.waiters.iter().map(|waiter| waiter.arrived_at);
+        queue.oldest = arrivals.clone().min().unwrap_or(Millis::MAX);
+        arrivals.into_iter().rposition(|arrived_at| arrived_at <= time).map_or(0, |last| last + 1)
     }
 
     /// Has the partition's waiters, if it has any, looked at in the next step.
     pub fn watch(&mut self, partition: PartitionId) {
         let queue = &mut self.queues[usize::from(partition)];
-        if queue.first != NONE && !std::mem::replace(&mut queue.is_watched, true) {
+        if !queue.waiters.is_empty() && !std::mem::replace(&mut queue.is_watched, true) {
             self.watched.push(partition);
         }
     }

@@ -17,13 +17,25 @@ pub fn prefetch<T>(target: *const T) {
 /// Starts to load every cache line of `target`.
 #[inline]
 pub fn prefetch_all<T>(target: &T) {
-    prefetch_lines(std::ptr::from_ref(target).cast(), size_of::<T>());
+    prefetch_at(target);
+}
+
+/// The same for a place that may hold no value yet.
+#[inline]
+pub fn prefetch_at<T>(target: *const T) {
+    prefetch_lines(target.cast(), size_of::<T>());
 }
 
 /// The same for the start of some bytes. The processor foresees the rest of a long run.
 #[inline]
 pub fn prefetch_bytes(bytes: &[u8]) {
     prefetch_lines(bytes.as_ptr(), bytes.len().min(6 * LINE_BYTES));
+}
+
+/// The same for a run that is read in steps too irregular to foresee, as far as the cache has room.
+#[inline]
+pub fn prefetch_slice<T>(items: &[T]) {
+    prefetch_lines(items.as_ptr().cast(), size_of_val(items).min(32 << 10));
 }
 
 #[inline]

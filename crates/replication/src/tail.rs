@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use crate::Seqno;
-use crate::prefetch::prefetch;
+use crate::prefetch::{prefetch_all, prefetch_at};
 use crate::record::Record;
 
 /// A buffer up to this size is kept for reuse, however little it holds.
@@ -44,14 +44,11 @@ impl Tail {
         self.bytes.capacity() + self.ends.capacity() * size_of::<usize>()
     }
 
-    /// The oldest and the newest record, which the next trim and the next push or send touch.
+    /// Where the next push writes a record of a usual size.
     #[inline]
     pub fn prefetch(&self) {
-        let end = self.bytes.as_ptr_range().end;
-        [self.bytes.as_ptr().wrapping_add(self.start), end, end.wrapping_add(64)]
-            .into_iter()
-            .for_each(prefetch);
-        prefetch(self.ends.as_slices().0.as_ptr());
+        prefetch_at(self.bytes.as_ptr_range().end.cast::<[u8; 256]>());
+        self.ends.back().inspect(|&end| prefetch_all(end));
     }
 
     pub fn push(&mut self, record: Record) {

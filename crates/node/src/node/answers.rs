@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use arrayvec::ArrayVec;
+use braidstream_replication::prefetch::prefetch_slice;
 use braidstream_replication::{Admission, Millis, Outcome, PartitionId};
 
 use super::Node;
@@ -36,11 +37,17 @@ impl<T: Table> Node<T> {
             self.meter.note_pong(shard, self.now);
             self.sizes[shard] = sizes;
         }
+        // Another core has just written these.
+        prefetch_slice(&reports);
+        prefetch_slice(&changes);
         let mut reports = reports.into_iter();
-        while let Some((partition, report)) = reports.next() {
-            if reports.len() % PREFETCHED == 0 {
-                self.replicator.prefetch(reports.as_slice().iter().take(PREFETCHED).map(|it| it.0));
+        for done in 0.. {
+            if done % PREFETCHED == 0 {
+                let next = reports.as_slice().iter().take(PREFETCHED).map(|it| it.0);
+                self.replicator.prefetch(next.clone());
+                next.for_each(|partition| self.waiters.prefetch_end(partition));
             }
+            let Some((partition, report)) = reports.next() else { break };
             match report {
                 // Rule I2. An expiry or a mark needs no redoing: it is found, or asked for, again.
                 Report::Evaluated { term, request, .. }
@@ -119,7 +126,7 @@ impl<T: Table> Node<T> {
             if group.is_empty() {
                 break;
             }
-            self.waiters.prefetch(&group);
+            group.iter().for_each(|&partition| self.waiters.prefetch_first(partition));
             group.into_iter().for_each(|partition| self.release(partition));
         }
         for partition in self.waiters.take_watched() {
@@ -189,14 +196,8 @@ impl<T: Table> Node<T> {
     /// "outcome unknown" leaves no ghost hold. Every reply that rested on them is dropped (W4).
     fn time_out(&mut self, partition: PartitionId) {
         let limit = self.settings.answer_limit;
-        let has_waited =
-            |first: &Waiter| self.now >= first.arrived_at + limit.min(TIMEOUT_CHECK_INTERVAL);
-        let overdue = match self.now.checked_sub(limit) {
-            Some(time) if self.waiters.first(partition).is_some_and(has_waited) => {
-                self.waiters.count_through(partition, time)
-            }
-            _ => 0,
-        };
+        let due = self.now.checked_sub(limit);
+        let overdue = due.map_or(0, |time| self.waiters.count_through(partition, time));
         if overdue == 0 {
             return;
         }

@@ -30,6 +30,7 @@ impl<T: Table> Shard<T> {
             match input {
                 ShardInput::Requests(batch) => {
                     items += batch.len();
+                    batch.prefetch();
                     let batch = Arc::new(batch);
                     for index in 0..batch.len() {
                         let queued = Queued { batch: Arc::clone(&batch), index };

@@ -4,6 +4,7 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
 
+use braidstream_replication::prefetch::prefetch_slice;
 use braidstream_replication::{Changes, PartitionId, Seqno};
 use smallvec::SmallVec;
 
@@ -198,6 +199,7 @@ impl<T: Table> Tables<T> {
         let table = &mut self.current;
         match task {
             Task::Apply(after) => {
+                prefetch_slice(bytes);
                 let changes = Changes { after, records: bytes };
                 table.apply_all(changes.clone())?;
                 let add =

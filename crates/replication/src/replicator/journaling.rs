@@ -190,7 +190,7 @@ impl<S: State> Replicator<S> {
             if done % PREFETCHED == 0 {
                 let next =
                     self.journal.waiting.iter().take(PREFETCHED).take_while(|it| it.0 <= synced);
-                self.prefetch(next.filter_map(|(_, work)| work.partition()));
+                self.prefetch_copies(next.filter_map(|(_, work)| work.partition()));
             }
             let Some((_, work)) = self.journal.waiting.pop_front_if(|next| next.0 <= synced) else {
                 break;

@@ -91,7 +91,9 @@ impl<S: State> Replicator<S> {
                     let part = Part::read(&mut reader).or(Err(LinkError::Framing))?;
                     parts.push((part, (length_before - reader.0.len()) as u64));
                 }
-                self.prefetch(parts.iter().map(|(part, _)| part.partition));
+                self.prefetch_copies(parts.iter().map(|(part, _)| part.partition));
+                let data = parts.iter().filter(|(part, _)| part.direction() == Direction::Data);
+                self.prefetch_tails(data.map(|(part, _)| part.partition));
                 for &(part, wire_bytes) in &parts {
                     match part.direction() {
                         Direction::Link => self.handle_link_message(id, part)?,

@@ -162,13 +162,24 @@ impl<S: State> Replicator<S> {
     /// time, so without it each would wait for memory several times in a row.
     #[inline]
     pub fn prefetch(&self, partitions: impl Iterator<Item = PartitionId> + Clone) {
+        self.prefetch_copies(partitions.clone());
+        self.prefetch_tails(partitions);
+    }
+
+    #[inline]
+    fn prefetch_tails(&self, partitions: impl Iterator<Item = PartitionId>) {
+        let copies = partitions.filter_map(|partition| self.copies.get(usize::from(partition)));
+        copies.for_each(|copy| copy.stored.log.tail.prefetch());
+    }
+
+    #[inline]
+    fn prefetch_copies(&self, partitions: impl Iterator<Item = PartitionId> + Clone) {
         let copies = partitions.filter_map(|partition| self.copies.get(usize::from(partition)));
         for copy in copies.clone() {
             prefetch_all(&copy.role);
             prefetch_all(&copy.stored);
         }
         for copy in copies {
-            copy.stored.log.tail.prefetch();
             if let Some(active) = copy.active() {
                 prefetch_all(&copy.assignment);
                 active.streams.iter().for_each(prefetch_all);
