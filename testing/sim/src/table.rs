@@ -65,6 +65,22 @@ impl<const DURABLE: bool> WatchedTable<DURABLE> {
         Self { seats, applied, visited_at: Cell::default(), file: Arc::clone(file) }
     }
 
+    fn apply_run<'a>(
+        &mut self,
+        changes: impl Iterator<Item = (Seqno, &'a [u8])> + Clone,
+    ) -> io::Result<()> {
+        let mut last = self.applied;
+        for (seqno, _) in changes.clone() {
+            if seqno <= last {
+                return Err(io::Error::other(format!("{seqno} is applied after {last}")));
+            }
+            last = seqno;
+        }
+        Table::apply_all(&mut self.seats, changes)?;
+        self.write(last, false);
+        Ok(())
+    }
+
     fn write(&mut self, seqno: Seqno, is_synced: bool) {
         self.applied = seqno;
         if DURABLE {
@@ -102,12 +118,18 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
     }
 
     fn apply(&mut self, seqno: Seqno, change: &[u8]) -> io::Result<()> {
-        if seqno <= self.applied {
-            return Err(io::Error::other(format!("{seqno} is applied after {}", self.applied)));
+        self.apply_run([(seqno, change)].into_iter())
+    }
+
+    fn apply_all<'a>(
+        &mut self,
+        mut changes: impl Iterator<Item = (Seqno, &'a [u8])> + Clone,
+    ) -> io::Result<()> {
+        match DURABLE {
+            // A crash may leave the state after any one of them.
+            true => changes.try_for_each(|(seqno, change)| self.apply(seqno, change)),
+            false => self.apply_run(changes),
         }
-        self.seats.apply(seqno, change)?;
-        self.write(seqno, false);
-        Ok(())
     }
 
     fn snapshot(&self, since: Seqno) -> io::Result<Self::Snapshot> {
