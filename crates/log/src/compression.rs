@@ -49,11 +49,16 @@ pub(crate) fn unpack<'a>(
     if !is_compressed {
         return Some(stored);
     }
-    let length = zstd::zstd_safe::get_frame_content_size(stored).ok()??;
     buffer.clear();
-    buffer.reserve(usize::try_from(length).ok().filter(|&length| length <= MAX_PAYLOAD_BYTES)?);
+    buffer.reserve(unpacked_length(stored)?);
     zstd::zstd_safe::decompress(buffer, stored).ok()?;
     Some(buffer)
+}
+
+/// How long a compressed payload says that it was.
+pub(crate) fn unpacked_length(stored: &[u8]) -> Option<usize> {
+    let length = zstd::zstd_safe::get_frame_content_size(stored).ok()??;
+    usize::try_from(length).ok().filter(|&length| length <= MAX_PAYLOAD_BYTES)
 }
 
 #[cfg(test)]

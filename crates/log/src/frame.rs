@@ -6,7 +6,7 @@ use std::ops::Range;
 use crc_fast::crc32_iscsi as crc32c;
 use rustix::mm::{Advice, madvise};
 
-use crate::compression::unpack;
+use crate::compression::{unpack, unpacked_length};
 use crate::disk::is_media_error;
 use crate::{Disk, FakeDisk, File, FileName, Options, Position};
 
@@ -147,13 +147,28 @@ pub(crate) struct Frame<'a> {
     pub payload: &'a [u8],
 }
 
+/// The same, before it is decompressed.
+pub(crate) struct Stored<B> {
+    pub position: Position,
+    /// Of the payload once it is decompressed.
+    pub length: usize,
+    pub is_compressed: bool,
+    pub bytes: B,
+}
+
+impl<B: AsRef<[u8]>> Stored<B> {
+    pub fn unpack<'a>(&'a self, buffer: &'a mut Vec<u8>) -> Option<Frame<'a>> {
+        let payload = unpack(self.bytes.as_ref(), self.is_compressed, buffer)?;
+        (payload.len() == self.length).then_some(Frame { position: self.position, payload })
+    }
+}
+
 /// Finds frames in files. It keeps its buffer from one file to the next.
 pub(crate) struct Scanner {
     window: Blocks,
     /// The part of the file that the front of the window holds.
     held: Range<u64>,
     transfer_bytes: usize,
-    unpacked: Vec<u8>,
     /// Whether the last scan passed over blocks that the device could not read.
     pub hit_media_error: bool,
 }
@@ -161,7 +176,7 @@ pub(crate) struct Scanner {
 impl Scanner {
     pub fn new(options: &Options) -> Self {
         let (window, transfer_bytes) = (Blocks::new(options.block_bytes), options.transfer_bytes);
-        Self { window, held: 0..0, transfer_bytes, unpacked: Vec::new(), hit_media_error: false }
+        Self { window, held: 0..0, transfer_bytes, hit_media_error: false }
     }
 
     /// Visits every intact frame with this tag in part of a file, passing over anything else.
@@ -169,54 +184,62 @@ impl Scanner {
     pub fn scan(
         &mut self,
         file: &dyn File,
-        Range { start: mut offset, end }: Range<u64>,
+        part: Range<u64>,
         tag: u64,
         mut visit: impl FnMut(Frame<'_>, u64),
     ) -> io::Result<()> {
+        let mut buffer = Vec::new();
+        self.scan_stored(file, part, tag, |stored, length| {
+            stored.unpack(&mut buffer).into_iter().for_each(|frame| visit(frame, length));
+        })
+    }
+
+    /// The same, but leaves the frames as they are stored.
+    pub fn scan_stored(
+        &mut self,
+        file: &dyn File,
+        Range { start: mut offset, end }: Range<u64>,
+        tag: u64,
+        mut visit: impl FnMut(Stored<&[u8]>, u64),
+    ) -> io::Result<()> {
         (self.held, self.hit_media_error) = (offset..offset, false);
+        let block_bytes = self.window.block_bytes as u64;
         while offset < end {
-            offset += self.visit_at(file, offset..end, tag, &mut visit)?;
+            let found = self.frame_at(file, offset..end, tag)?;
+            offset += found.as_ref().map_or(block_bytes, |(_, length)| *length);
+            found.into_iter().for_each(|(stored, length)| visit(stored, length));
         }
         Ok(())
     }
 
-    /// The same, for the frame at the start of that part.
-    pub fn scan_one(
+    /// The frame at the start of a part of a file, if it is intact.
+    pub fn first_frame(
         &mut self,
         file: &dyn File,
         part: Range<u64>,
         tag: u64,
-        visit: impl FnMut(Frame<'_>, u64),
-    ) -> io::Result<()> {
+    ) -> io::Result<Option<(Stored<&[u8]>, u64)>> {
         self.held = part.start..part.start;
-        self.visit_at(file, part, tag, visit).map(drop)
+        self.frame_at(file, part, tag)
     }
 
-    /// Returns how far on the next frame can start.
-    fn visit_at(
+    fn frame_at(
         &mut self,
         file: &dyn File,
-        Range { start: offset, end }: Range<u64>,
+        Range { start, end }: Range<u64>,
         tag: u64,
-        mut visit: impl FnMut(Frame<'_>, u64),
-    ) -> io::Result<u64> {
-        let block_bytes = self.window.block_bytes;
-        let header = Header::decode(self.view(file, offset, HEADER_BYTES, end)?);
-        let Some(header) = header.filter(|header| header.tag == tag) else {
-            return Ok(block_bytes as u64);
-        };
-        let (length, mut unpacked) = (header.length as usize, std::mem::take(&mut self.unpacked));
-        let mut step = block_bytes;
-        let bytes = self.view(file, offset, HEADER_BYTES + length, end)?;
-        if let Some(payload) = bytes.get(HEADER_BYTES..HEADER_BYTES + length)
-            && crc32c(payload) == header.checksum
-            && let Some(payload) = unpack(payload, header.is_compressed, &mut unpacked)
-        {
-            step = frame_bytes(length, block_bytes);
-            visit(Frame { position: header.position, payload }, step as u64);
-        }
-        self.unpacked = unpacked;
-        Ok(step as u64)
+    ) -> io::Result<Option<(Stored<&[u8]>, u64)>> {
+        let header = Header::decode(self.view(file, start, HEADER_BYTES, end)?);
+        let Some(header) = header.filter(|header| header.tag == tag) else { return Ok(None) };
+        let Header { is_compressed, position, checksum, .. } = header;
+        let stored_bytes = header.length as usize;
+        let taken = frame_bytes(stored_bytes, self.window.block_bytes) as u64;
+        let view = self.view(file, start, HEADER_BYTES + stored_bytes, end)?;
+        let bytes = view.get(HEADER_BYTES..HEADER_BYTES + stored_bytes);
+        Ok(bytes.filter(|bytes| crc32c(bytes) == checksum).and_then(|bytes| {
+            let length = if is_compressed { unpacked_length(bytes)? } else { stored_bytes };
+            Some((Stored { position, length, is_compressed, bytes }, taken))
+        }))
     }
 
     /// The file from `offset` on: at least `length` bytes, unless that would pass `end`.

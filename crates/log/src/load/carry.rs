@@ -8,9 +8,8 @@ use braidstream_replication::journal::{Replay, put_entry};
 use braidstream_replication::{Malformed, PartitionId};
 
 use super::rebuild::Rebuild;
-use super::segments::{Cursor, Stretch};
-use super::workers::Share;
-use crate::frame::{Frame, Scanner};
+use super::segments::{Cursor, Step, Stretch};
+use crate::frame::Scanner;
 use crate::image_file::replay_frame;
 use crate::manifest::{Layer, Manifest, Mark, Slot};
 use crate::{Disk, FileName, IsStart, Options};
@@ -32,7 +31,7 @@ pub(crate) struct Carry {
     scope: Scope,
     /// The first segment and the first position that are left out.
     end: Mark,
-    share: Share<Recorder>,
+    rebuild: Rebuild<Recorder>,
     scanner: Scanner,
     cursor: Cursor,
     /// What is left to read, last first.
@@ -111,7 +110,7 @@ impl Carry {
             partition,
             scope,
             end,
-            share: Share::of_one(partition, Rebuild::new(recorder, slot), options),
+            rebuild: Rebuild::new(recorder, slot),
             scanner: Scanner::new(options),
             cursor: Cursor { reached: manifest.log_start },
             unread_layers: layers.iter().rev().copied().collect(),
@@ -121,7 +120,7 @@ impl Carry {
 
     /// Gives a frame, or reads a frame of a layer, or a segment.
     pub fn step(&mut self, disk: &dyn Disk, manifest: &Manifest) -> io::Result<Carried> {
-        let rebuild = &mut self.share.rebuilds[0];
+        let rebuild = &mut self.rebuild;
         if rebuild.cause().is_some() {
             return Ok(Carried::Failed);
         }
@@ -134,8 +133,8 @@ impl Carry {
         if let Some(segment) = self.unread_segments.pop() {
             return self.read_segment(disk, manifest, segment).map(|()| Carried::Pending);
         }
-        self.cursor.skip_to(self.end.position, |stretch| self.share.take(stretch));
-        let rebuild = &mut self.share.rebuilds[0];
+        self.cursor.skip_to(self.end.position, feed(&mut self.rebuild, &self.options, self.end));
+        let rebuild = &mut self.rebuild;
         let (position, lost) = rebuild.stop_at(self.end.position);
         if rebuild.cause().is_some() || !rebuild.copy.frames.is_empty() {
             return Ok(Carried::Pending);
@@ -146,7 +145,7 @@ impl Carry {
         // Only now is it known which start is the last.
         let starts = rebuild.copy.starts;
         *self = Self::new(disk, &self.options, manifest, (self.partition, self.scope), self.end)?;
-        self.share.rebuilds[0].copy.first_start = Some(starts);
+        self.rebuild.copy.first_start = Some(starts);
         Ok(if starts == 0 { Carried::Failed } else { Carried::Pending })
     }
 
@@ -154,13 +153,17 @@ impl Carry {
     fn read_frame(&mut self, disk: &dyn Disk, layer: Layer) -> io::Result<Carried> {
         let (file, end) =
             (disk.open(FileName::Checkpoint(layer.file))?, layer.offset + layer.length);
-        let (recorder, mut taken) = (&mut self.share.rebuilds[0].copy, None);
-        self.scanner.scan_one(&*file, layer.offset..end, layer.file, |frame, length| {
-            let is_good = frame.position == layer.offset
-                && replay_frame(recorder, self.partition, frame.payload);
-            taken = is_good.then_some(length);
-        })?;
-        let Some(taken) = taken else { return Ok(Carried::Failed) };
+        let Some((stored, taken)) =
+            self.scanner.first_frame(&*file, layer.offset..end, layer.file)?
+        else {
+            return Ok(Carried::Failed);
+        };
+        let mut buffer = Vec::new();
+        let frame = stored.unpack(&mut buffer).filter(|frame| frame.position == layer.offset);
+        if !frame.is_some_and(|it| replay_frame(&mut self.rebuild.copy, self.partition, it.payload))
+        {
+            return Ok(Carried::Failed);
+        }
         let rest = Layer { offset: layer.offset + taken, length: layer.length - taken, ..layer };
         self.unread_layers.extend((rest.length > 0).then_some(rest));
         Ok(Carried::Pending)
@@ -174,17 +177,27 @@ impl Carry {
     ) -> io::Result<()> {
         let file = disk.open(FileName::Segment(segment))?;
         let run = manifest.runs.partition_point(|run| run.start.segment <= segment) - 1;
-        let (share, end) = (&mut self.share, self.end.position);
-        let take = |stretch: Stretch| match stretch {
-            Stretch::Frame(Frame { position, payload }) if position < end => {
-                let payload = &payload[..payload.len().min((end - position) as usize)];
-                share.take(Stretch::Frame(Frame { position, payload }));
-            }
-            Stretch::Gap(ref gap, _) if gap.start < end => share.take(stretch),
-            _ => {}
-        };
+        let feed = feed(&mut self.rebuild, &self.options, self.end);
         self.cursor
-            .read_segment(&mut self.scanner, &*file, manifest, (run, segment), take)
+            .read_segment(&mut self.scanner, &*file, manifest, (run, segment), feed)
             .map(drop)
+    }
+}
+
+/// Gives a recorder what there is for it before `until`.
+fn feed(
+    rebuild: &mut Rebuild<Recorder>,
+    options: &Options,
+    until: Mark,
+) -> impl FnMut(Stretch<&[u8]>) {
+    let (own, mut buffer) = (usize::from(rebuild.copy.partition), Vec::new());
+    move |stretch| {
+        stretch.split(options.partitions, &mut buffer, |step| match step {
+            Step::Entry { partition, entry, end } if partition == own && end <= until.position => {
+                rebuild.entry(entry, end);
+            }
+            Step::Gap(gap, cause) if gap.start < until.position => rebuild.gap(&gap, cause),
+            _ => {}
+        });
     }
 }

@@ -107,7 +107,7 @@ struct Source<'a> {
     checkpoints: BTreeMap<u64, u64>,
 }
 
-/// Rebuilds every copy on `threads` threads, or on the caller's if that is 1, and opens the store.
+/// Rebuilds every copy on about `threads` cores, or on the caller's thread if that is 1, and opens the store.
 ///
 /// Damage is not an error. It is on disk before this returns, so every later load calls
 /// [`Replay::mark_damaged`] at the same point, until the partition has a newer image.

@@ -4,15 +4,47 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 
+use braidstream_replication::journal::entries;
+
 use super::{Cause, Source};
-use crate::frame::{Frame, Scanner};
+use crate::frame::{Scanner, Stored};
 use crate::manifest::{Manifest, Mark};
-use crate::{File, FileName, Position};
+use crate::{File, FileName, Options, Position};
+
+/// One read at a time keeps a disk busy only if it is large.
+const TRANSFERS_PER_READ: usize = 8;
 
 /// The next stretch of the log.
-pub(super) enum Stretch<'a> {
-    Frame(Frame<'a>),
+pub(super) enum Stretch<B> {
+    Frame(Stored<B>),
     Gap(Range<Position>, Cause),
+}
+
+/// What replay meets in a stretch.
+pub(super) enum Step<'a> {
+    Entry { partition: usize, entry: &'a [u8], end: Position },
+    Gap(Range<Position>, Cause),
+}
+
+impl<B: AsRef<[u8]>> Stretch<B> {
+    /// What does not decode, in a frame with a good checksum, is a gap.
+    pub fn split(&self, partitions: usize, buffer: &mut Vec<u8>, mut visit: impl FnMut(Step)) {
+        let stored = match self {
+            Self::Frame(stored) => stored,
+            Self::Gap(gap, cause) => return visit(Step::Gap(gap.clone(), *cause)),
+        };
+        let payload = stored.unpack(buffer).map_or(&[][..], |frame| frame.payload);
+        let (mut end, frame_end) = (stored.position, stored.position + stored.length as u64);
+        let decoded = entries(payload).map_while(Result::ok).map(|(id, it)| (usize::from(id), it));
+        for (partition, entry) in decoded.take_while(|(partition, _)| *partition < partitions) {
+            let offset = entry.as_ptr_range().end.addr() - payload.as_ptr().addr();
+            end = stored.position + offset as u64;
+            visit(Step::Entry { partition, entry, end });
+        }
+        if end < frame_end {
+            visit(Step::Gap(end..frame_end, Cause::Refused));
+        }
+    }
 }
 
 /// A place in the log, which is read forward from there.
@@ -29,12 +61,12 @@ impl Cursor {
         file: &dyn File,
         manifest: &Manifest,
         (run, segment): (usize, u64),
-        mut visit: impl FnMut(Stretch),
+        mut visit: impl FnMut(Stretch<&[u8]>),
     ) -> io::Result<u64> {
         let (tag, end) = (manifest.runs[run].tag(segment), manifest.end_of_run(run));
         let mut used_bytes = 0;
-        scanner.scan(file, 0..file.length()?, tag, |frame, length| {
-            let frame_end = frame.position + frame.payload.len() as u64;
+        scanner.scan_stored(file, 0..file.length()?, tag, |frame, length| {
+            let frame_end = frame.position + frame.length as u64;
             if frame.position >= self.reached.position && frame_end <= end.position {
                 self.skip_to(frame.position, &mut visit);
                 visit(Stretch::Frame(frame));
@@ -45,7 +77,7 @@ impl Cursor {
         Ok(used_bytes)
     }
 
-    pub fn skip_to(&mut self, position: Position, mut visit: impl FnMut(Stretch)) {
+    pub fn skip_to(&mut self, position: Position, mut visit: impl FnMut(Stretch<&[u8]>)) {
         if position > self.reached.position {
             let cause = Cause::File(FileName::Segment(self.reached.segment));
             visit(Stretch::Gap(self.reached.position..position, cause));
@@ -72,8 +104,9 @@ struct LogReader<'a, V> {
 }
 
 /// Visits the whole log.
-pub(super) fn read_log(source: &Source, visit: impl FnMut(Stretch)) -> io::Result<Extent> {
-    let mut scanner = Scanner::new(source.options);
+pub(super) fn read_log(source: &Source, visit: impl FnMut(Stretch<&[u8]>)) -> io::Result<Extent> {
+    let transfer_bytes = TRANSFERS_PER_READ * source.options.transfer_bytes;
+    let mut scanner = Scanner::new(&Options { transfer_bytes, ..*source.options });
     let cursor = Cursor { reached: source.manifest.log_start };
     let mut reader =
         LogReader { source, visit, cursor, used_bytes: BTreeMap::new(), tail_is_unreadable: false };
@@ -83,7 +116,7 @@ pub(super) fn read_log(source: &Source, visit: impl FnMut(Stretch)) -> io::Resul
     reader.finish()
 }
 
-impl<V: FnMut(Stretch)> LogReader<'_, V> {
+impl<V: FnMut(Stretch<&[u8]>)> LogReader<'_, V> {
     fn read_run(&mut self, scanner: &mut Scanner, run: usize) -> io::Result<()> {
         let (Source { disk, manifest, segments, progress, .. }, cursor) =
             (self.source, &mut self.cursor);

@@ -1,143 +1,215 @@
-//! Spreads loading over threads. Each rebuilds every nth partition, while the caller's thread
-//! reads the log once and shows it to all of them.
+//! Spreads loading over threads: first the layers, a partition at a time, and then the log.
+//!
+//! The caller's thread only reads the log. Other threads decompress it and sort its entries into
+//! lanes, one for each of the threads that replay every nth partition.
 
-use std::sync::Arc;
+use std::ops::Range;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::{Arc, OnceLock};
+use std::thread::{Scope, ScopedJoinHandle};
 use std::{io, thread};
 
-use braidstream_replication::PartitionId;
-use braidstream_replication::journal::{Replay, entries};
+use braidstream_replication::journal::Replay;
 
 use super::rebuild::Rebuild;
-use super::segments::{Extent, Stretch, read_log};
+use super::segments::{Extent, Step, Stretch, read_log};
 use super::{Cause, Open, Source};
-use crate::frame::{Frame, Scanner};
-use crate::{Options, Position};
+use crate::Position;
+use crate::frame::{Scanner, Stored};
 
-/// How many pieces of log, each about one transfer, the reader may be ahead of a worker.
-const MAX_QUEUED_PIECES: usize = 16;
+/// Nothing reads ahead in direct I/O. So while a thread works on a layer, up to two others wait
+/// for theirs. This many in all keep a disk busy, and each costs some MiB.
+const MAX_WAITING_THREADS: usize = 16;
+/// Replaying an entry takes several times as long as decompressing it.
+const REPLAYERS_PER_UNPACKER: usize = 4;
+/// How many pieces of log, each about one transfer, the reader may be ahead of a replayer.
+const MAX_QUEUED_PIECES: usize = 32;
 
-/// Returns every partition in order, and the position at which the next run starts.
+/// Returns every partition in order.
 pub(super) fn rebuild_all<R: Replay>(
     source: &Source,
     threads: usize,
     open: Open<R>,
 ) -> io::Result<(Vec<Rebuild<R>>, Extent)> {
+    let (next, partitions) = (AtomicUsize::new(0), source.options.partitions);
+    let load_layers = || {
+        let mut scanner = Scanner::new(source.options);
+        std::iter::repeat_with(|| next.fetch_add(1, Relaxed))
+            .take_while(|&index| index < partitions)
+            .map(|index| Ok((index, Rebuild::from_layers(source, &mut scanner, index, open)?)))
+            .collect::<io::Result<Vec<_>>>()
+    };
     if threads <= 1 {
-        let mut share = Share::from_layers(source, 0, 1, open)?;
-        let end = read_log(source, |stretch| share.take(stretch))?;
-        return Ok((share.rebuilds, end));
+        return replay_alone(source, load_layers()?.into_iter().map(|(_, it)| it).collect());
     }
     thread::scope(|scope| {
-        let (mut senders, mut workers) = (Vec::new(), Vec::new());
-        for first in 0..threads {
-            let (sender, pieces) = sync_channel(MAX_QUEUED_PIECES);
-            let work = move || Ok(Share::from_layers(source, first, threads, open)?.follow(pieces));
-            workers.push(thread::Builder::new().name("load".into()).spawn_scoped(scope, work)?);
-            senders.push(sender);
+        let count = partitions.min(threads + MAX_WAITING_THREADS.min(2 * threads));
+        let loaders: io::Result<Vec<_>> = (0..count).map(|_| spawn(scope, load_layers)).collect();
+        let mut rebuilds = Vec::new();
+        for loader in loaders? {
+            rebuilds.extend(join(loader)?);
         }
-        let end = broadcast_log(source, senders)?;
-        let mut shares = Vec::new();
-        for worker in workers {
-            let share: io::Result<_> = worker.join().expect("a loading thread panicked");
-            shares.push(share?.into_iter());
-        }
-        let partitions = 0..source.options.partitions;
-        Ok((partitions.filter_map(|index| shares[index % threads].next()).collect(), end))
+        rebuilds.sort_by_key(|(index, _)| *index);
+        let mut shares: Vec<_> = (0..threads).map(|_| Vec::new()).collect();
+        rebuilds.into_iter().for_each(|(index, rebuild)| shares[index % threads].push(rebuild));
+        replay_in_lanes(scope, source, shares)
     })
 }
 
-/// A [`Stretch`] that owns its bytes, which may be those of several consecutive frames.
-enum Piece {
-    Frames(Position, Vec<u8>),
-    Gap(std::ops::Range<Position>, Cause),
+fn spawn<'s, T: Send + 's>(
+    scope: &'s Scope<'s, '_>,
+    work: impl FnOnce() -> T + Send + 's,
+) -> io::Result<ScopedJoinHandle<'s, T>> {
+    thread::Builder::new().name("load".into()).spawn_scoped(scope, work)
 }
 
-fn broadcast_log(source: &Source, workers: Vec<SyncSender<Arc<Piece>>>) -> io::Result<Extent> {
-    let send = |piece| {
+fn join<T>(thread: ScopedJoinHandle<T>) -> T {
+    thread.join().expect("a loading thread panicked")
+}
+
+fn replay_alone<R: Replay>(
+    source: &Source,
+    mut rebuilds: Vec<Rebuild<R>>,
+) -> io::Result<(Vec<Rebuild<R>>, Extent)> {
+    let mut buffer = Vec::new();
+    let extent = read_log(source, |stretch| {
+        stretch.split(rebuilds.len(), &mut buffer, |step| match step {
+            Step::Entry { partition, entry, end } => rebuilds[partition].entry(entry, end),
+            Step::Gap(gap, cause) => rebuilds.iter_mut().for_each(|it| it.gap(&gap, cause)),
+        });
+    })?;
+    Ok((rebuilds, extent))
+}
+
+fn replay_in_lanes<'s, R: Replay>(
+    scope: &'s Scope<'s, '_>,
+    source: &Source,
+    shares: Vec<Vec<Rebuild<R>>>,
+) -> io::Result<(Vec<Rebuild<R>>, Extent)> {
+    let layout = Layout { lanes: shares.len(), partitions: source.options.partitions };
+    let (mut to_replayers, mut replayers, mut to_unpackers) = (Vec::new(), Vec::new(), Vec::new());
+    for (lane, share) in shares.into_iter().enumerate() {
+        let (sender, pieces) = sync_channel(MAX_QUEUED_PIECES);
+        replayers.push(spawn(scope, move || follow(share, lane, layout, pieces))?);
+        to_replayers.push(sender);
+    }
+    for _ in 0..layout.lanes.div_ceil(REPLAYERS_PER_UNPACKER) {
+        let (sender, pieces) = sync_channel::<Arc<Piece>>(MAX_QUEUED_PIECES);
+        spawn(scope, move || {
+            let mut buffer = Vec::new();
+            pieces.iter().for_each(|piece| _ = piece.lanes(layout, &mut buffer));
+        })?;
+        to_unpackers.push(sender);
+    }
+    let extent = send_log(source, to_unpackers, to_replayers)?;
+    let mut shares: Vec<_> = replayers.into_iter().map(|it| join(it).into_iter()).collect();
+    let rebuilds = (0..layout.partitions).filter_map(|index| shares[index % layout.lanes].next());
+    Ok((rebuilds.collect(), extent))
+}
+
+fn send_log(
+    source: &Source,
+    unpackers: Vec<SyncSender<Arc<Piece>>>,
+    replayers: Vec<SyncSender<Arc<Piece>>>,
+) -> io::Result<Extent> {
+    let mut unpackers = unpackers.iter().cycle();
+    let mut send = |piece| {
         let piece = Arc::new(piece);
-        // A worker hangs up only after an error, which joining it returns.
-        workers.iter().for_each(|worker| drop(worker.send(Arc::clone(&piece))));
+        // A thread hangs up only in a panic, which joining it passes on.
+        let receivers = unpackers.next().into_iter().chain(&replayers);
+        receivers.for_each(|receiver| drop(receiver.send(Arc::clone(&piece))));
     };
-    let (mut start, mut bytes) = (0, Vec::new());
-    let transfer_bytes = source.options.transfer_bytes;
-    let end = read_log(source, |stretch| match stretch {
-        Stretch::Frame(Frame { position, payload }) => {
-            if bytes.len() + payload.len() > bytes.capacity() || bytes.is_empty() {
-                let next = Vec::with_capacity(transfer_bytes.max(payload.len()));
-                send(Piece::Frames(start, std::mem::replace(&mut bytes, next)));
-                start = position;
-            }
-            bytes.extend_from_slice(payload);
-        }
-        Stretch::Gap(gap, cause) => {
-            send(Piece::Frames(start, std::mem::take(&mut bytes)));
-            send(Piece::Gap(gap, cause));
+    let mut piece = Piece::default();
+    let extent = read_log(source, |stretch| {
+        piece.push(stretch);
+        if piece.payload_bytes >= source.options.transfer_bytes {
+            send(std::mem::take(&mut piece));
         }
     })?;
-    send(Piece::Frames(start, bytes));
-    Ok(end)
+    send(piece);
+    Ok(extent)
 }
 
-/// One thread's partitions.
-pub(super) struct Share<R> {
-    pub rebuilds: Vec<Rebuild<R>>,
-    /// For each partition, its place in `rebuilds` if it is ours. It saves a division per entry.
-    places: Vec<Option<u32>>,
+fn follow<R: Replay>(
+    mut share: Vec<Rebuild<R>>,
+    lane: usize,
+    layout: Layout,
+    pieces: Receiver<Arc<Piece>>,
+) -> Vec<Rebuild<R>> {
+    let mut buffer = Vec::new();
+    for piece in pieces {
+        let Lane { steps, entries } = &piece.lanes(layout, &mut buffer)[lane];
+        for step in steps {
+            match step {
+                LaneStep::Entry { place, bytes, end } => {
+                    share[*place].entry(&entries[bytes.clone()], *end);
+                }
+                LaneStep::Gap(gap, cause) => share.iter_mut().for_each(|it| it.gap(gap, *cause)),
+            }
+        }
+    }
+    share
 }
 
-impl<R: Replay> Share<R> {
-    pub fn of_one(partition: PartitionId, rebuild: Rebuild<R>, options: &Options) -> Self {
-        let mut places = vec![None; options.partitions];
-        places[usize::from(partition)] = Some(0);
-        Self { rebuilds: vec![rebuild], places }
-    }
+#[derive(Clone, Copy)]
+struct Layout {
+    lanes: usize,
+    partitions: usize,
+}
 
-    fn from_layers(
-        source: &Source,
-        first: usize,
-        stride: usize,
-        open: Open<R>,
-    ) -> io::Result<Self> {
-        let mut scanner = Scanner::new(source.options);
-        let mut share = Self { rebuilds: vec![], places: vec![None; source.options.partitions] };
-        for index in (first..source.options.partitions).step_by(stride) {
-            share.places[index] = Some(share.rebuilds.len() as u32);
-            share.rebuilds.push(Rebuild::from_layers(source, &mut scanner, index, open)?);
-        }
-        Ok(share)
-    }
+/// Consecutive stretches of the log.
+#[derive(Default)]
+struct Piece {
+    stretches: Vec<Stretch<Vec<u8>>>,
+    payload_bytes: usize,
+    /// Filled by the first thread that asks, which is usually an unpacker.
+    lanes: OnceLock<Vec<Lane>>,
+}
 
-    fn follow(mut self, pieces: Receiver<Arc<Piece>>) -> Vec<Rebuild<R>> {
-        for piece in pieces {
-            self.take(match *piece {
-                Piece::Frames(position, ref payload) => Stretch::Frame(Frame { position, payload }),
-                Piece::Gap(ref gap, cause) => Stretch::Gap(gap.clone(), cause),
-            });
-        }
-        self.rebuilds
-    }
+/// One replayer's part of a piece.
+#[derive(Default)]
+struct Lane {
+    steps: Vec<LaneStep>,
+    entries: Vec<u8>,
+}
 
-    pub fn take(&mut self, stretch: Stretch) {
-        let Frame { position, payload } = match stretch {
-            Stretch::Frame(frame) => frame,
-            Stretch::Gap(gap, cause) => {
-                return self.rebuilds.iter_mut().for_each(|rebuild| rebuild.gap(&gap, cause));
+enum LaneStep {
+    Entry { place: usize, bytes: Range<usize>, end: Position },
+    Gap(Range<Position>, Cause),
+}
+
+impl Piece {
+    fn push(&mut self, stretch: Stretch<&[u8]>) {
+        self.stretches.push(match stretch {
+            Stretch::Frame(Stored { position, length, is_compressed, bytes }) => {
+                self.payload_bytes += length;
+                Stretch::Frame(Stored { position, length, is_compressed, bytes: bytes.to_vec() })
             }
-        };
-        let mut reached = position;
-        for entry in entries(payload) {
-            let placed = entry
-                .ok()
-                .and_then(|(id, entry)| Some((*self.places.get(usize::from(id))?, entry)));
-            let Some((place, entry)) = placed else {
-                let rest = reached..position + payload.len() as u64;
-                return self.take(Stretch::Gap(rest, Cause::Refused));
-            };
-            reached = position + (entry.as_ptr_range().end.addr() - payload.as_ptr().addr()) as u64;
-            if let Some(place) = place {
-                self.rebuilds[place as usize].entry(entry, reached);
+            Stretch::Gap(gap, cause) => Stretch::Gap(gap, cause),
+        });
+    }
+
+    fn lanes(&self, Layout { lanes: count, partitions }: Layout, buffer: &mut Vec<u8>) -> &[Lane] {
+        self.lanes.get_or_init(|| {
+            let mut lanes: Vec<_> = (0..count).map(|_| Lane::default()).collect();
+            for stretch in &self.stretches {
+                stretch.split(partitions, buffer, |step| match step {
+                    Step::Entry { partition, entry, end } => {
+                        let Lane { steps, entries } = &mut lanes[partition % count];
+                        let bytes = entries.len()..entries.len() + entry.len();
+                        entries.extend_from_slice(entry);
+                        steps.push(LaneStep::Entry { place: partition / count, bytes, end });
+                    }
+                    Step::Gap(gap, cause) => {
+                        lanes
+                            .iter_mut()
+                            .for_each(|it| it.steps.push(LaneStep::Gap(gap.clone(), cause)));
+                    }
+                });
             }
-        }
+            lanes
+        })
     }
 }
