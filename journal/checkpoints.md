@@ -66,6 +66,30 @@ and built the last.
 | Write an image of the half-built table | Every application would have to allow that, and one that is on disk cannot. |
 | Copy the partition's entries out of the log, as a layer | Needs nothing of the application. It reads the log back, so it is done only after a wait. |
 
+A hung table is treated alike: its image is dropped after the same wait, and its next one is whole. Each carried layer
+keeps a checkpoint file alive, so a stack that is due to be replaced is copied into one layer instead. That bounds the
+layers, but not the bytes of a copy that takes one snapshot after another. For that the store takes an image of the state
+beneath the arriving snapshot, and carries only the entries from its start on (`Offer::Beneath`). We rejected holding the
+next snapshot back until an image is taken, since a stream would then wait for a checkpoint.
+
+## Loading
+
+We blamed the one thread that read and decompressed the log. A profile gave it 0.5 s of 19 s of CPU. The cores were idle
+because each thread waited for its own direct reads.
+
+A folder of 4.4 GB on a disk, with 4.9 GB of data in memory, from an on-sale on a base of 3 GB that was killed with its
+longest log. Other work kept the 32-core machine at load averages of 45 to 74, so the times only compare with each other.
+
+| | Cores | Threads ready to run, on average | User CPU, s | The log's reader, s of CPU | Time, s |
+|---|---|---|---|---|---|
+| Before | 8 | 3.8 to 3.9 | 13 to 18 | 0.5 | 6.9 to 9.9 |
+| Spare threads for layers, and the log in lanes | 8 | 5.6 to 7.4 | 13 to 17 | 0.1 | 3.6 to 8.5, median 5.1 |
+| Before, one run | 32 | 9.6 | 17 | 0.7 | 4.0 |
+| After, three runs | 32 | 10 to 25 | 14 to 16 | 0.1 | 2.8 to 3.4 |
+
+The kernel took 2 to 20 s more, nearly all in first touches of the virtual machine's memory. Mapping the heap before loading
+saved some of that in some runs, but left 0.4 to 0.7 GB more resident, and was dropped.
+
 ## A partition that outruns its snapshots
 
 A partition of 64 MiB, rewritten at 100 MiB/s, with a copy whose syncs took 50 ms longer, was neither in step nor moved after
@@ -83,7 +107,7 @@ We expected the plain move to fail without the throttle, as it had in 0.1.0. Wit
 ## What remains
 
 - A snapshot does not resume inside a partition.
-- A table whose thread never returns gives no image, and the round waits for it.
+- A node does not yet offer the image beneath an arriving snapshot.
 - A catch-up brings the active's purge point along. If that is past the copy's last layer, its next image is whole.
 - One thread writes the checkpoints. At 200 MB/s of random overwrites on 8 GB, the log reached 3 GB.
-- One thread reads and decompresses the log, and replay does not prefetch.
+- Replay does not prefetch, and a table grows page by page while it loads.

@@ -71,6 +71,25 @@ Prefaulting keeps its place, with a [switch](../docs/configuration.md#tuning). A
 it, and 89 and 41 ms without, for about 240 MiB more on each node. Those runs shared their machine, and came before that
 fix. For staying off the interrupts' core we have only the [earlier figures](slow-requests.md).
 
+## Huge pages that came back
+
+An idle node at 80% of its limit reached its ceiling in 23 minutes. The kernel makes a huge page whole if any 4 KiB of it
+is resident, and mimalloc releases nothing twice. After the short waves, with 415 MiB resident, it could add 421 MiB.
+
+| Option | Verdict |
+|---|---|
+| No huge pages | The tables are slower, and each 4 KiB is a fault. |
+| Turn them off at the first release | One large deletion would slow every later on-sale. |
+| Release only whole huge pages | Waves keep a few blocks in nearly all of them. |
+| Turn them off in the 32 MiB regions that have holes (kept) | It can then add under 1 MiB. A heap that has only grown is never looked at. |
+
+## Clients' buffers
+
+Each client thread could hold 1 GiB, and only replies over 4 KiB had a budget. Closing the largest connection at a lower
+limit would also close clients that merely read slowly. So a connection is charged for the replies that it expects, and
+is held back first. Sixty clients that do not read now take a node to 219 MiB. A half-read request cannot be held back
+without risking that none ends, so those are still closed.
+
 ## Not done
 
 The waves reach the ceiling (three more runs peaked at 2,312 to 2,359 MiB), so they pass because a compaction takes under 750 ms at this size. On a node of 200 GB one
