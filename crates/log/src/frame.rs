@@ -163,6 +163,9 @@ impl<B: AsRef<[u8]>> Stored<B> {
     }
 }
 
+/// With how much of the file it takes.
+type Found<'a> = (Stored<&'a [u8]>, u64);
+
 /// Finds frames in files. It keeps its buffer from one file to the next.
 pub(crate) struct Scanner {
     window: Blocks,
@@ -218,7 +221,7 @@ impl Scanner {
         file: &dyn File,
         part: Range<u64>,
         tag: u64,
-    ) -> io::Result<Option<(Stored<&[u8]>, u64)>> {
+    ) -> io::Result<Option<Found<'_>>> {
         self.held = part.start..part.start;
         self.frame_at(file, part, tag)
     }
@@ -228,7 +231,7 @@ impl Scanner {
         file: &dyn File,
         Range { start, end }: Range<u64>,
         tag: u64,
-    ) -> io::Result<Option<(Stored<&[u8]>, u64)>> {
+    ) -> io::Result<Option<Found<'_>>> {
         let header = Header::decode(self.view(file, start, HEADER_BYTES, end)?);
         let Some(header) = header.filter(|header| header.tag == tag) else { return Ok(None) };
         let Header { is_compressed, position, checksum, .. } = header;
