@@ -108,5 +108,31 @@ average of 45 to 85. The last column shows how little they say about p99.
 | Stutter again, unchanged, at 65 | 1,373 ms | 1 | 5 |
 
 No trial named a wrong node, and the actives were home 12 to 16 s after each fault. The long gaps led to
-[the stalling leader](#a-stalling-leader). [Node health](../docs/health.md#results) has the later trials. One
-more there, of hung syncs on a real disk, missed with a p99 of 57 ms, from 29 to 37 before the fault.
+[the stalling leader](#a-stalling-leader). The later trials are below. One
+more of those, of hung syncs on a real disk, missed with a p99 of 57 ms, from 29 to 37 before the fault.
+
+## The later trials
+
+These are from a release build on one virtual machine with 32 cores, which also ran the load. The data was in
+`/dev/shm`, because on the nodes' one shared disk p99 was 29 to 37 ms before any fault. Each fault lasted 5 s,
+or 6 s for the stutter. The last column is the time that the machine's cores spent waiting for its host.
+
+| Fault | Writes/s | Longest gap | Trials with p99 under 20 ms after 3 s | Worst p99 after 3 s | Host wait |
+|---|---|---|---|---|---|
+| Hung syncs | 700,000 | 422 ms | 7 of 10 | 82 ms | 7% |
+| Throttled disk | 700,000 | 343 ms | 7 of 7 | 15 ms | 0.2% |
+| Late packets, through proxies | 400,000 | 238 ms | 7 of 10 | 37 ms | 18% |
+| Stutter | 700,000 | **1,603 ms**; the next was 1,037 | 7 of 10 | 177 ms | 9% |
+
+So the limit on p99 is not shown to hold in the worst trial, and one stutter trial missed the limit on gaps. Five of
+the nine trials that missed on p99 were over 20 ms before the fault too. The stutter row predates
+[two later changes](#a-stalling-leader). In every trial, `status` named the right node
+within 2 s, and the actives were home 12 to 17 s after the fault.
+
+| Other case | Result |
+|---|---|
+| Each fault for every other 5 s, for 60 s, at 50,000 writes/s on a busy machine | No active came back in between, and the longest gap was 335 ms. p99 passed 20 ms with late packets (23) and the stutter (158), as other work grew. |
+| The stutter after those changes: 10 trials of a debug build at 50,000 writes/s, at a load average of up to 100 | The longest gap was 1,492 ms. Only 2 trials kept p99 under 20 ms, from 11 to 59 ms before the fault. |
+| Ten minutes flat out, and ten with all disks throttled under 100,000 plain writes/s, on one 8-core machine | No election, and `status` was not healthy from 2 s on. The throttled disks could not carry that load, and most writes were refused. |
+| A slow disk and late packets on separate machines | See [scale.md](../docs/scale.md#with-a-sick-node). |
+| Two of 8 nodes dead, at 300,000 writes/s | From 3 s on, writes that shared connections with the stuck partitions had a p99 of 9.8 ms, and none was refused. Run `cargo test --release --test isolation -- --ignored stuck_partitions`. |

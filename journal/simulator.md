@@ -129,3 +129,28 @@ The controller's random test forces an election when two copies are empty. Its e
 committed, so the two could not be compared. As it stands, it forces only after asserting that every
 missing copy is really empty, fails on any other wait, and keeps checking for loss. It does not assert
 that a disk was wiped, which the simulator does.
+
+## What 100,000 seeds reach
+
+Seeds 0 to 99,999, at `bd2d09f`:
+
+| Reached | Count |
+|---|---|
+| Commits | 15,101,054 |
+| Elections | 2,207,588 |
+| Forced elections | 499 |
+| Rollbacks | 47,366 |
+| Aborts | 119,574 |
+| Partial snapshots | 543,278 |
+| Full images | 414,374 |
+| Moves finished | 174,424 |
+| Moves undone | 15,624 |
+| Requests redone | 3,529,752 |
+| Jobs overtaken | 2,281,587 |
+| Durable tables loaded | 687,893 |
+| Sick nodes that got their actives back | 4,244 |
+| Freezes | 177,106 |
+| Leaps | 268,667 |
+| Steps of most wall clocks | 91,306 |
+| Holds that lasted their time | 1,372,676 |
+| The same, with an absolute expiry | 534,987 |
