@@ -1,7 +1,8 @@
 //! Data folders that earlier versions wrote must still open. Never replace one: add another.
 //!
-//! `cargo test --test old_data -- --ignored --nocapture` makes one with this version. The one
-//! named `compressed-log` has a single filler, which is in a compressed frame, and no checkpoint.
+//! `cargo test --test old_data -- --ignored --nocapture` makes one with this version, or with the
+//! program that `WRITER` names. The one named `compressed-log` has a single filler, which is in a
+//! compressed frame, and no checkpoint.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -12,17 +13,19 @@ use braidstream_config::ClusterId;
 use braidstream_local::{Cluster, Plan};
 use braidstream_seats::resp::{Connection, OwnedReply, Value};
 
+const PROGRAM: &str = env!("CARGO_BIN_EXE_braidstream");
 const PATIENCE: Duration = Duration::from_secs(60);
-const BEFORE_THE_CHECKPOINT: &str = "
+const IN_THE_FIRST_CHECKPOINT: &str = "
     SET seat:1 ada
     SET seat:2 Zoë PXAT 99999999999999
     SET seat:3 bob
     SET seat:4 cy
-    SET seat:5 di
+    SET seat:5 di";
+const IN_THE_SECOND_CHECKPOINT: &str = "
     DEL seat:3
     HSET order:1 buyer ada seat 1 note first-of-the-day state held
     INCRBY sold 41";
-const AFTER_THE_CHECKPOINT: &str = "
+const AFTER_THE_CHECKPOINTS: &str = "
     DEL filler
     DEL seat:4
     PEXPIREAT seat:5 88888888888888
@@ -48,8 +51,8 @@ const CONTENTS: &str = "
     DBSIZE => 8
     INCR sold => 43";
 
-fn open(folder: &Path) -> Cluster {
-    let plan = Plan::new(env!("CARGO_BIN_EXE_braidstream"), folder);
+fn open(program: &str, folder: &Path) -> Cluster {
+    let plan = Plan::new(program, folder);
     let mut cluster = Cluster::open(Plan { nodes: Some(1), partitions: Some(4), ..plan }).unwrap();
     cluster.edit_config(0, |config| config.cluster_id = ClusterId(1)).unwrap();
     cluster
@@ -89,7 +92,7 @@ fn every_saved_data_folder_opens_with_its_contents() {
     assert!(!archives.is_empty());
     for archive in archives {
         let folder = tempfile::tempdir().unwrap();
-        let mut cluster = open(folder.path());
+        let mut cluster = open(PROGRAM, folder.path());
         tar("-xzf", &archive, &cluster.folder().node_dir(0), &[]);
         let mut client = start(&mut cluster);
         for line in CONTENTS.trim().lines() {
@@ -102,21 +105,23 @@ fn every_saved_data_folder_opens_with_its_contents() {
 }
 
 #[test]
-#[ignore = "makes a fixture, and logs for minutes to get a checkpoint"]
+#[ignore = "makes a fixture, and logs for minutes to get checkpoints"]
 fn save_a_data_folder() {
     let folder = tempfile::tempdir().unwrap();
-    let mut cluster = open(folder.path());
+    let mut cluster = open(&std::env::var("WRITER").unwrap_or(PROGRAM.into()), folder.path());
     let mut client = start(&mut cluster);
-    BEFORE_THE_CHECKPOINT.trim().lines().for_each(|line| drop(say(&mut client, line)));
     let filler = format!("SET filler {}", "x".repeat(256 << 10));
     let usage = || cluster.admin().status().unwrap().nodes[0].usage.clone();
-    let mut longest_log = 0;
-    while usage().log_bytes >= longest_log {
-        longest_log = longest_log.max(usage().log_bytes);
-        say(&mut client, &filler);
+    for requests in [IN_THE_FIRST_CHECKPOINT, IN_THE_SECOND_CHECKPOINT] {
+        requests.trim().lines().for_each(|line| drop(say(&mut client, line)));
+        let mut longest_log = 0;
+        while usage().log_bytes >= longest_log {
+            longest_log = longest_log.max(usage().log_bytes);
+            say(&mut client, &filler);
+        }
     }
     assert!(usage().checkpoint_bytes > 0);
-    AFTER_THE_CHECKPOINT.trim().lines().for_each(|line| drop(say(&mut client, line)));
+    AFTER_THE_CHECKPOINTS.trim().lines().for_each(|line| drop(say(&mut client, line)));
     cluster.kill(0).unwrap();
 
     // All but the segment in use and its empty successor are only kept for reuse.
