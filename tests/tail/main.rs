@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use braidstream_config::NodeTls;
 use braidstream_local::{Cluster, Plan, Process, Signal};
+use braidstream_tail::{Consumer, Event};
 use serde_json::{Value, json};
 
 use load::Client;
@@ -19,6 +20,8 @@ use replay::Replay;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_braidstream");
 const PATIENCE: Duration = Duration::from_secs(60);
+/// Nodes end a silent link after 3 s, and keep its observer's records for another 10.
+const FORGETTING: Duration = Duration::from_secs(15);
 
 fn open(folder: &Path, nodes: u32) -> Cluster {
     let plan = Plan::new(BINARY, folder.join("cluster"));
@@ -100,16 +103,65 @@ fn the_output_replays_to_the_clusters_contents_after_every_kind_of_fault() {
 
     // While it is stopped, partitions change hands twice, and their records leave memory.
     tail.signal(Signal::STOP).unwrap();
+    let forgotten_at = Instant::now() + FORGETTING;
     cluster.pause(2).unwrap();
     cluster.wait_until(PATIENCE, |it| !it.map.is_alive(2) && it.without_active == 0).unwrap();
     cluster.resume(2).unwrap();
     cluster.wait_until(PATIENCE, |it| it.map.is_alive(2) && it.is_settled()).unwrap();
+    std::thread::sleep(forgotten_at.saturating_duration_since(Instant::now()));
     tail.signal(Signal::CONT).unwrap();
     wait_for_more_changes(folder);
 
     is_done.store(true, Relaxed);
     writers.into_iter().for_each(|writer| writer.join().unwrap());
     assert!(wait_for_exact_contents(folder, &node).partial_snapshots > 0);
+}
+
+#[test]
+fn a_consumer_that_is_behind_when_a_node_is_killed_misses_no_change() {
+    let temporary = tempfile::tempdir().unwrap();
+    let mut cluster = start(open(temporary.path(), 3));
+    let mut consumer = Consumer::start(cluster.admin(), Default::default(), None).unwrap();
+    // Each change's partition, or `None` for a snapshot.
+    let mut take = || {
+        let mut taken = Vec::new();
+        let note = |event: Event| {
+            match event {
+                Event::Change { partition, .. } => taken.push(Some(partition)),
+                Event::SnapshotStart { .. } => taken.push(None),
+                _ => {}
+            }
+            Ok(())
+        };
+        if let Some(batch) = consumer.next_batch(Duration::from_millis(50)).unwrap() {
+            batch.for_each(note).unwrap();
+        }
+        taken
+    };
+    let seed = cluster.client_address(0);
+    let mut client = braidstream_bench::client::Client::new(None, PATIENCE);
+    let mut set = |value: &str| {
+        let reply = client.call_via(&seed, &["SET", "seat", value]).unwrap();
+        assert_eq!(reply.as_str(), Some("OK"));
+    };
+    set("first");
+    wait_for(|| take().pop());
+    // A node notices an observer within a sweep.
+    std::thread::sleep(Duration::from_secs(1));
+    set("second");
+    let partition = wait_for(|| take().into_iter().flatten().next());
+
+    // The consumer takes nothing meanwhile, and this is half as much again as a stream's credit.
+    let writes = 96;
+    (0..writes).for_each(|index| set(&format!("{index:08}").repeat(8 << 10)));
+    let map = cluster.admin().status().unwrap().map;
+    cluster.kill(map.assignment(partition).unwrap().active.unwrap().node).unwrap();
+    let mut taken = Vec::new();
+    wait_for(|| {
+        taken.extend(take());
+        (taken.len() >= writes || taken.contains(&None)).then_some(())
+    });
+    assert_eq!(taken, vec![Some(partition); writes]);
 }
 
 #[test]

@@ -29,6 +29,8 @@ pub(crate) struct Copy<S: State> {
     /// The commit point at the last sweep, and the last one that was journaled by itself.
     pub swept_commit: Seqno,
     pub idle_commit: Seqno,
+    /// Where the older of the two generations ends that a replica keeps for observers.
+    pub generation_end: Seqno,
 }
 
 #[derive(Default)]

@@ -143,7 +143,8 @@ impl<S: State> Log<S> {
     }
 
     pub fn has_a_full_group(&self) -> bool {
-        self.commit - self.applied >= GROUP_RECORDS || self.tail.len_bytes() >= GROUP_BYTES
+        self.commit - self.applied >= GROUP_RECORDS
+            || self.tail.bytes_after(self.applied) >= GROUP_BYTES
     }
 
     /// Applies the committed records, in runs that hold no aborted one.
@@ -163,7 +164,12 @@ impl<S: State> Log<S> {
 
     /// The size of the committed records that are still in memory.
     pub fn retained_bytes(&self) -> usize {
-        self.tail.range(self.tail.base(), self.commit).len()
+        self.retained_bytes_after(0)
+    }
+
+    /// The size of those among them that follow `seqno`.
+    pub fn retained_bytes_after(&self, seqno: Seqno) -> usize {
+        self.tail.range(seqno.clamp(self.tail.base(), self.commit), self.commit).len()
     }
 
     /// Frees the applied records up to `seqno`.

@@ -36,8 +36,8 @@ impl Tail {
         self.base + self.ends.len() as u64
     }
 
-    pub fn len_bytes(&self) -> usize {
-        self.bytes.len() - self.start
+    pub fn bytes_after(&self, seqno: Seqno) -> usize {
+        self.bytes.len() - self.end_of(seqno)
     }
 
     pub fn capacity_bytes(&self) -> usize {

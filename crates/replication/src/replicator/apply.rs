@@ -19,7 +19,9 @@ impl<S: State> Replicator<S> {
         log.apply();
         match &copy.role {
             Role::Active(active) => active.trim(log),
-            _ => log.trim(log.commit()),
+            _ if self.expected_observers == 0 => log.trim(log.commit()),
+            // It may become the active of an observer that is behind. A sweep trims it.
+            _ => {}
         }
         if S::IS_DURABLE {
             self.journal_commit(partition);

@@ -79,7 +79,7 @@ impl<S: State> Replicator<S> {
     pub fn propose(&mut self, partition: PartitionId, change: &[u8]) -> Seqno {
         assert!(self.copy(partition).takes_prepares());
         assert!(change.len() <= MAX_CHANGE_BYTES);
-        self.proposed_bytes_since_sweep += change.len();
+        self.kept_bytes_since_sweep += change.len();
         self.append_own(partition, Record::Prepare(change))
     }
 

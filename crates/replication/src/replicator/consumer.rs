@@ -169,6 +169,9 @@ impl<S: State> Replicator<S> {
         let log = &mut copy.stored.log;
         let is_catch_up = log.last() < log_end || !matches!(data, Data::Changes { .. });
         let replaced = log.receive(&data, copy.stored.promised)?;
+        if self.expected_observers > 0 {
+            self.kept_bytes_since_sweep += wire_bytes as usize;
+        }
         if is_catch_up {
             copy.catch_up_bytes += wire_bytes;
             self.counters.catch_up_bytes_received += wire_bytes;

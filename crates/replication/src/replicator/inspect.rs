@@ -174,6 +174,11 @@ impl<S: State> Replicator<S> {
         statuses.collect()
     }
 
+    /// The size of the committed records that are still in memory.
+    pub fn retained_bytes(&self) -> usize {
+        self.copies.iter().map(|copy| copy.stored.log.retained_bytes()).sum()
+    }
+
     /// The memory held for records, unsynced journal and queued messages.
     pub fn buffer_bytes(&self) -> usize {
         let tails: usize = self.copies.iter().map(|c| c.stored.log.tail.capacity_bytes()).sum();

@@ -87,7 +87,8 @@ pub struct Replicator<S: State> {
 
     snapshot_steps_left: u32,
     sweep_due: Millis,
-    proposed_bytes_since_sweep: usize,
+    /// The size of the new records that may stay in memory once they are committed.
+    kept_bytes_since_sweep: usize,
     counters: Counters,
 }
 
@@ -128,7 +129,7 @@ impl<S: State> Replicator<S> {
             events: VecDeque::new(),
             snapshot_steps_left: timers::SNAPSHOT_STEPS_PER_TURN,
             sweep_due: now,
-            proposed_bytes_since_sweep: 0,
+            kept_bytes_since_sweep: 0,
             counters: Counters::default(),
         }
     }

@@ -21,16 +21,24 @@ impl<S: State> Replicator<S> {
         for partition in self.partitions() {
             self.note_streams_changed(partition);
             let copy = &mut self.copies[usize::from(partition)];
-            if let Role::Active(active) = &copy.role {
-                active.trim(&mut copy.stored.log);
+            match &copy.role {
+                Role::Active(active) => active.trim(&mut copy.stored.log),
+                _ if linked == 0 => copy.stored.log.trim(Seqno::MAX),
+                _ => {}
             }
         }
     }
 
-    /// Takes the actives that retain records, with how many bytes. Observers lose their place
+    /// Takes the copies that retain records: the actives and those that wait for one, with how many
+    /// bytes, and the `replicas`, which get the room that is left. Observers lose their place
     /// before any copy does, and those furthest behind lose it first.
-    pub(super) fn enforce_retention_budget(&mut self, mut retained: Vec<(usize, PartitionId)>) {
+    pub(super) fn enforce_retention_budget(
+        &mut self,
+        mut retained: Vec<(usize, PartitionId)>,
+        replicas: &[PartitionId],
+    ) {
         let mut total: usize = retained.iter().map(|&(bytes, _)| bytes).sum();
+        self.age_replicas(replicas, self.settings.retained_bytes.saturating_sub(total));
         for spares_copies in [true, false] {
             if total <= self.settings.retained_bytes {
                 return;
@@ -45,6 +53,28 @@ impl<S: State> Replicator<S> {
                 let log = &mut self.copies[usize::from(*partition)].stored.log;
                 log.trim(kept_after);
                 total -= std::mem::replace(bytes, log.retained_bytes()) - *bytes;
+            }
+        }
+    }
+
+    /// Replicas do not know how far observers have got, so they keep their newest records, in two
+    /// generations. All of them drop the older at once, so that a busy partition keeps as long a
+    /// stretch of time as a quiet one.
+    fn age_replicas(&mut self, replicas: &[PartitionId], room: usize) {
+        // The second round drops both generations, if the newer alone is too large.
+        for _ in 0..2 {
+            let (mut total, mut newer) = (0, 0);
+            for copy in replicas.iter().map(|&partition| self.copy(partition)) {
+                total += copy.stored.log.retained_bytes();
+                newer += copy.stored.log.retained_bytes_after(copy.generation_end);
+            }
+            if total <= room && newer <= room / 2 {
+                return;
+            }
+            for &partition in replicas {
+                let copy = &mut self.copies[usize::from(partition)];
+                let log = &mut copy.stored.log;
+                log.trim(std::mem::replace(&mut copy.generation_end, log.commit()));
             }
         }
     }

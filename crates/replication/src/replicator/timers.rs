@@ -28,7 +28,7 @@ impl<S: State> Replicator<S> {
         }
         self.wake_due_notices();
         self.apply_gathered();
-        let may_be_over_budget = self.proposed_bytes_since_sweep > self.settings.retained_bytes / 2;
+        let may_be_over_budget = self.kept_bytes_since_sweep > self.settings.retained_bytes / 2;
         if self.now >= self.sweep_due || may_be_over_budget {
             self.sweep();
         }
@@ -59,7 +59,7 @@ impl<S: State> Replicator<S> {
 
     fn sweep(&mut self) {
         self.sweep_due = self.now + SWEEP_INTERVAL;
-        self.proposed_bytes_since_sweep = 0;
+        self.kept_bytes_since_sweep = 0;
         while let Some((&silent, _)) = (self.links.iter())
             .find(|(_, link)| self.now - link.heard_at > self.settings.silence_limit)
         {
@@ -67,15 +67,22 @@ impl<S: State> Replicator<S> {
         }
         self.count_observers();
         self.outrun.clear();
-        let mut retained = Vec::new();
+        let (mut retained, mut replicas) = (Vec::new(), Vec::new());
         for partition in self.partitions() {
             self.journal_idle_commit(partition);
             let copy = &mut self.copies[usize::from(partition)];
             let log = &mut copy.stored.log;
             match &copy.role {
-                Role::Idle => continue,
+                Role::Idle => {
+                    if self.expected_observers > 0 && log.tail.base() < log.commit() {
+                        retained.push((log.retained_bytes(), partition));
+                    }
+                }
                 Role::Consumer(inbound) => {
                     log.tail.shrink();
+                    if self.expected_observers > 0 && log.tail.base() < log.commit() {
+                        replicas.push(partition);
+                    }
                     let expects_more = inbound.log_end.is_none() || log.is_receiving_snapshot();
                     if expects_more && self.now - inbound.heard_at > self.settings.stall_limit {
                         self.close_inbound(partition, EndReason::Stalled);
@@ -90,7 +97,7 @@ impl<S: State> Replicator<S> {
                 }
             }
         }
-        self.enforce_retention_budget(retained);
+        self.enforce_retention_budget(retained, &replicas);
     }
 
     fn sweep_active(&mut self, partition: PartitionId) {

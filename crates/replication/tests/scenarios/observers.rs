@@ -2,7 +2,7 @@
 
 use braidstream_replication::{FIRST_OBSERVER_ID as OBSERVER, Outcome};
 
-use crate::harness::{Cluster, Message};
+use crate::harness::{Cluster, Message, small_settings};
 
 fn observed(partitions: usize) -> Cluster {
     let mut cluster = Cluster::new(partitions);
@@ -78,4 +78,68 @@ fn a_stuck_observer_does_not_cost_a_slow_replica_its_place_in_memory() {
     cluster.node(OBSERVER).is_disk_stalled = false;
     cluster.run_until(|it| it.text(OBSERVER, 0) == it.text(0, 0));
     assert_eq!(snapshots_sent(&cluster), 1);
+}
+
+#[test]
+fn an_observer_that_is_behind_when_the_active_dies_gets_the_records_from_its_successor() {
+    let mut cluster = observed(1);
+    cluster.wire(0, OBSERVER).is_blocked = true;
+    cluster.commit(0, "seat=ada");
+    cluster.run(500);
+    cluster.crash(0);
+    cluster.run(2_000);
+    cluster.elect(0, &[1, 2]);
+    cluster.run(200);
+    assert_eq!((&*cluster.text(OBSERVER, 0), snapshots_sent(&cluster)), ("seat=ada", 0));
+}
+
+#[test]
+fn other_partitions_writes_do_not_push_out_the_records_of_one_that_has_lost_its_active() {
+    let mut cluster = observed(2);
+    cluster.elect(1, &[2, 1]);
+    cluster.run(200);
+    cluster.wire(0, OBSERVER).is_blocked = true;
+    cluster.commit(0, "seat=ada");
+    cluster.run(100);
+    cluster.crash(0);
+    cluster.overflow_memory(1);
+    assert_eq!(cluster.elect(0, &[1, 2]), 1);
+    cluster.run(200);
+    assert_eq!((&*cluster.text(OBSERVER, 0), snapshots_sent(&cluster)), ("seat=ada", 0));
+}
+
+#[test]
+fn a_replica_keeps_the_newest_records_and_stays_within_its_budget() {
+    let mut cluster = observed(1);
+    for round in 0..10 {
+        for key in 0..40 {
+            cluster.commit(0, &format!("k{key}={}", round.to_string().repeat(100)));
+            // The commit notice arrives, and a sweep follows it.
+            cluster.run(200);
+            assert!(cluster.on(1).retained_bytes() <= small_settings().retained_bytes);
+        }
+    }
+    cluster.wire(0, OBSERVER).is_blocked = true;
+    for key in 0..5 {
+        cluster.commit(0, &format!("k{key}={}", "v".repeat(100)));
+        cluster.run(100);
+    }
+    cluster.crash(0);
+    let active = cluster.elect(0, &[1, 2]);
+    cluster.run_until(|it| it.text(OBSERVER, 0) == it.text(active, 0));
+    assert_eq!(snapshots_sent(&cluster), 0);
+}
+
+#[test]
+fn a_replica_keeps_no_records_once_observers_have_gone() {
+    let mut cluster = observed(1);
+    cluster.commit(0, "seat=ada");
+    cluster.crash(OBSERVER);
+    cluster.run(5_000);
+    assert!(cluster.on(1).retained_bytes() > 0);
+    cluster.run(6_000);
+    assert_eq!(cluster.on(1).retained_bytes(), 0);
+    cluster.commit(0, "seat=bob");
+    cluster.settle();
+    assert_eq!(cluster.on(1).retained_bytes(), 0);
 }
