@@ -49,8 +49,8 @@ slow inside one step, or charged wrongly. CPU milliseconds of one request, from 
 | Compiling a 64 KiB chain of `or` | 246 | 59 |
 | The worst of the 38 cases | 19,990 | 85 |
 
-Now only time counts. A ticker thread sets Lua's hook every 2 ms while scripts run, and the hook
-reads the thread's CPU clock and removes itself. Wall time would fail harmless scripts on a paused
+Now only time counts. A ticker thread raises a flag every 2 ms while scripts run. The interpreter then
+[sets its own hook](unsafe-code.md), which reads the thread's CPU clock and removes itself. Wall time would fail harmless scripts on a paused
 process. Once the time is up, the hook fails every further instruction, so `pcall` gains nothing.
 `xpcall` is rewritten, because Lua runs its handler inside the hook, where hooks are off.
 

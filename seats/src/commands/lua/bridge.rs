@@ -7,6 +7,8 @@ use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::mem::ManuallyDrop;
 use std::ptr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use crate::resp::{Args, ArgsBuf, Reply, parse_integer, parse_reply, write};
 use mlua::ffi::{self, lua_State};
@@ -79,6 +81,9 @@ impl Bridge {
         };
         native.raw_set("call", closure(command::<true>)?)?;
         native.raw_set("pcall", closure(command::<false>)?)?;
+        let flag = Arc::as_ptr(&shared.budget.is_check_due);
+        // SAFETY: `shared` keeps the flag, and the hook now finds `shared` in the registry.
+        lua.exec_raw_lua(|raw| unsafe { due_flag(raw.state()).write(flag) });
         Ok(Self {
             enter: lua.create_registry_value(closure(enter)?)?,
             error_handler: lua.create_registry_value(handler)?,
@@ -113,6 +118,12 @@ fn shared_key() -> *const c_void {
     (&raw const SHARED_KEY).cast()
 }
 
+/// Where `patches.h` keeps the address of the flag that a tick sets. It is never null.
+#[inline]
+fn due_flag(state: *mut lua_State) -> *mut *const AtomicBool {
+    state.cast::<*const AtomicBool>().wrapping_sub(1)
+}
+
 /// For a closure made by [`Bridge::new`]. Those only run within [`Bridge::run`].
 #[inline]
 unsafe fn current_run<'a>(state: *mut lua_State) -> *mut Run<'a> {
@@ -135,7 +146,7 @@ unsafe extern "C-unwind" fn enter(state: *mut lua_State) -> c_int {
     1
 }
 
-/// Set by a tick, to run before the next instruction. It removes itself unless the time is up.
+/// Set after a tick, to run before the next instruction. It removes itself unless the time is up.
 /// From then on every instruction fails, so `pcall` cannot help the script.
 #[cold]
 pub(super) unsafe extern "C-unwind" fn hook(state: *mut lua_State, _: *mut ffi::lua_Debug) {
@@ -152,12 +163,12 @@ pub(super) unsafe extern "C-unwind" fn hook(state: *mut lua_State, _: *mut ffi::
     }
 }
 
-/// Runs the hook if it is set, for loops that execute no instruction. It may raise an error.
+/// Runs the hook after a tick, for loops that execute no instruction. It may raise an error.
 #[inline]
 pub(super) unsafe fn check_time(state: *mut lua_State) {
     // SAFETY: the caller promises what the hook needs.
     unsafe {
-        if ffi::lua_gethookmask(state) != 0 {
+        if (**due_flag(state)).load(Ordering::Relaxed) {
             hook(state, ptr::null_mut());
         }
     }

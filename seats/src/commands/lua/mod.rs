@@ -140,7 +140,7 @@ impl Interpreter {
             environment: lua.load(include_str!("prelude.lua")).set_name("=library").call(native)?,
             bridge,
             buffers: Buffers::default(),
-            ticker: Ticker::start(&lua, &shared.budget)?,
+            ticker: Ticker::start(&shared.budget)?,
             lua,
             shared,
             scripts: HashMap::default(),

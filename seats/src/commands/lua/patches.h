@@ -3,6 +3,16 @@
  * lua.h includes this as LUA_USER_H. Each of Lua's files defines its own name first, so a macro
  * here reaches only that file. The functions are in patches.rs. */
 
+/* Just before each state is the address of the flag that asks it to look at the time. */
+#define is_check_due(L) (((const _Bool **)(L))[-1])
+static const _Bool never_due __attribute__((unused));
+#undef LUAI_EXTRASPACE
+#undef luai_userstateopen
+#undef luai_userstatethread
+#define LUAI_EXTRASPACE 16
+#define luai_userstateopen(L) (is_check_due(L) = &never_due)
+#define luai_userstatethread(L, L1) (is_check_due(L1) = is_check_due(L))
+
 #if defined(lstrlib_c) || defined(ltablib_c)
 /* string.rep, string.format, table.concat and the like look at the time as their result grows. */
 #define luaL_addlstring braidstream_add_bytes
@@ -19,6 +29,12 @@ unsigned long long braidstream_scramble(double number);
 #endif
 
 #ifdef lvm_c
+/* A switch picks each instruction, and all of the file's have the state `L`. So the script's own
+ * thread sets the hook, whose fields are not atomic. */
+void braidstream_set_hook(lua_State *L) __attribute__((cold));
+#define switch(value) \
+  switch (__atomic_load_n(is_check_due(L), __ATOMIC_RELAXED) ? braidstream_set_hook(L) : (void)0, value)
+
 /* The file's only strcoll is in l_strcmp, whose loop would call it once for each zero byte of the
  * strings `l` and `r`. Their lengths are `ll` and `lr`. */
 size_t braidstream_common_prefix(const char *left, const char *right, size_t length);

@@ -4,9 +4,9 @@ use std::ffi::{c_char, c_int};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::LazyLock;
 
-use mlua::ffi::lua_State;
+use mlua::ffi::{LUA_MASKCOUNT, lua_State, lua_sethook};
 
-use super::bridge::check_time;
+use super::bridge::{check_time, hook};
 
 /// Lua copies into a buffer a byte at a time, so long texts are added in pieces of this size.
 const PIECE_BYTES: usize = 64 << 10;
@@ -23,6 +23,12 @@ unsafe extern "C-unwind" {
     fn luaL_addlstring(buffer: *mut Buffer, bytes: *const c_char, length: usize);
     fn luaL_addvalue(buffer: *mut Buffer);
     fn luaL_prepbuffer(buffer: *mut Buffer) -> *mut c_char;
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn braidstream_set_hook(state: *mut lua_State) {
+    // SAFETY: Lua passes the state that this thread is running.
+    unsafe { lua_sethook(state, Some(hook), LUA_MASKCOUNT, 1) };
 }
 
 #[unsafe(no_mangle)]

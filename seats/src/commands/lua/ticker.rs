@@ -1,18 +1,14 @@
 //! A thread that makes running scripts look at the clock.
 //!
 //! A count of instructions cannot do that: one may take a nanosecond, and the next may copy
-//! megabytes. Without a count, Lua also runs with no hook until a tick sets one.
+//! megabytes. Without a count, Lua also runs with no hook until it sees a tick.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
-use mlua::Lua;
-use mlua::ffi::{self, lua_State};
-
-use super::bridge::hook;
 use super::budget::Budget;
 
 const TICK: Duration = Duration::from_millis(2);
@@ -26,33 +22,25 @@ const ENDED: u8 = 2;
 pub(super) struct Ticker {
     target: Arc<Target>,
     thread: Thread,
-    /// Keeps the state alive for as long as the thread may reach it.
-    _lua: Lua,
 }
 
 struct Target {
     activity: AtomicU8,
     is_check_due: Arc<AtomicBool>,
-    /// `None` ends the thread.
-    state: Mutex<Option<State>>,
+    is_dropped: AtomicBool,
 }
 
-struct State(*mut lua_State);
-
-// SAFETY: the other thread only calls `lua_sethook`, which Lua allows while the state runs.
-unsafe impl Send for State {}
-
 impl Ticker {
-    pub fn start(lua: &Lua, budget: &Budget) -> io::Result<Self> {
+    pub fn start(budget: &Budget) -> io::Result<Self> {
         let target = Arc::new(Target {
             activity: AtomicU8::new(IDLE),
             is_check_due: budget.is_check_due.clone(),
-            state: Mutex::new(Some(State(lua.exec_raw_lua(|raw| raw.state())))),
+            is_dropped: AtomicBool::new(false),
         });
         let ticked = target.clone();
         let thread = thread::Builder::new().name("script-ticker".into());
         let thread = thread.spawn(move || ticked.tick_until_dropped())?.thread().clone();
-        Ok(Self { target, thread, _lua: lua.clone() })
+        Ok(Self { target, thread })
     }
 
     #[inline]
@@ -70,7 +58,7 @@ impl Ticker {
 
 impl Drop for Ticker {
     fn drop(&mut self) {
-        *self.target.state.lock().expect("no holder panics") = None;
+        self.target.is_dropped.store(true, Relaxed);
         self.script_started();
     }
 }
@@ -82,12 +70,10 @@ impl Target {
                 thread::park();
             }
             thread::sleep(TICK);
-            let lock = self.state.lock().expect("no holder panics");
-            let Some(State(state)) = *lock else { return };
+            if self.is_dropped.load(Relaxed) {
+                return;
+            }
             self.is_check_due.store(true, Relaxed);
-            // SAFETY: the state lives while the lock is held. If the script clears the hook at
-            // the same moment, the next tick sets it again.
-            unsafe { ffi::lua_sethook(state, Some(hook), ffi::LUA_MASKCOUNT, 1) };
             let _ = self.activity.compare_exchange(ENDED, IDLE, Relaxed, Relaxed);
         }
     }
