@@ -35,6 +35,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | Storage | [store-recovery](store-recovery.md) | Telling a torn log from a damaged one |
 | Clients | [client-port](client-port.md) | Batches, order and push-back |
 | | [dead-node-reminders](dead-node-reminders.md) | Telling libraries about a dead node |
+| | [events](events.md) | Messages ride on replies, and the copy that staged a change tells of it |
 | | [lua](lua.md) | Sandboxed, bounded scripts |
 | | [noisy-clients](noisy-clients.md) | What costly clients do to the others, before and after the rebuilt node |
 | Operations | [status-and-verify](status-and-verify.md) | Status and verify run in the client |

@@ -6,6 +6,7 @@ use braidstream_node::{Application, Call, Digest, Expired, UnixMillis, Upcoming}
 use braidstream_replication::{PartitionId, Seqno, State};
 
 use crate::commands::{Executor, for_each_key};
+use crate::pubsub::{courier, messages};
 use crate::resp::Protocol;
 use crate::table::{Prefetcher, Scratch, Table, TableSnapshot, decode_change, digest_mark};
 
@@ -65,7 +66,11 @@ impl braidstream_node::Table for Table {
             false => self.begin(call.time.clone(), scratch),
         };
         executor.set_memory_full(call.is_memory_full);
-        executor.execute(call.body, &mut txn, Tag::from(call.request.tag).protocol, reply);
+        let (protocol, reply_start) = (Tag::from(call.request.tag).protocol, reply.len());
+        let published = executor.execute(call.body, &mut txn, protocol, reply);
+        if !published.is_empty() {
+            messages::attach(&published, reply, reply_start);
+        }
         call.time.merge(txn.time());
         Ok(txn.finish().expect("the executor undoes a change that is too large"))
     }
@@ -90,7 +95,9 @@ impl braidstream_node::Table for Table {
         &mut self,
         changes: impl Iterator<Item = (Seqno, &'a [u8])> + Clone,
     ) -> io::Result<()> {
-        Table::apply_all(self, changes);
+        Table::apply_all(self, changes.clone());
+        let own = changes.take_while(|(seqno, _)| *seqno <= self.last_staged);
+        courier::send_changes(own.map(|(_, change)| change));
         Ok(())
     }
 

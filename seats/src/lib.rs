@@ -5,6 +5,7 @@ pub mod bulk;
 pub mod commands;
 mod cpu_timer;
 pub mod port;
+mod pubsub;
 pub mod resp;
 pub mod table;
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use braidstream_cluster::raft::Control;
 use braidstream_net::Login;
 use braidstream_node::{ClusterClock, RequestBatch, ShardInput, Table, UnixMillis};
 use braidstream_replication::Millis;
@@ -16,6 +17,7 @@ use crate::{AdminAnswer, Gateway};
 pub struct NodeGateway<T: Table> {
     pub shards: Vec<Arc<ShardQueue<T>>>,
     pub commands: mpsc::Sender<Command>,
+    pub control: Control,
     pub timing: Arc<Timing>,
     pub clock: ClusterClock,
 }
@@ -34,6 +36,10 @@ impl<T: Table> Gateway for NodeGateway<T> {
             Ok(place) => place.send((json.to_vec(), login.clone(), answer)),
             Err(_) => answer.send(Err("too many admin requests are in progress".into())),
         }
+    }
+
+    fn broadcast(&self, note: Vec<u8>) {
+        self.control.broadcast(note);
     }
 
     fn millis(&self, instant: Instant) -> Millis {

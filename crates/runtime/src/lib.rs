@@ -95,12 +95,15 @@ async fn serve<A: Application, P: ClientPort>(
     let gateway = Arc::new(NodeGateway {
         shards: shards.clone(),
         commands: command_sender,
+        control: control.clone(),
         timing: timing.clone(),
         clock: clock.clone(),
     });
     let listener = braidstream_net::bind(config.client_listen())?;
     let port: Arc<dyn ClientPort> =
         Arc::new(open_port(PortContext { config: &config, listener, access, gateway })?);
+    let hearer = port.clone();
+    control.on_broadcast(move |note| hearer.hear(note));
     let memory = ReplyMemory::new(&settings);
     let mut table_threads = Vec::new();
     for (index, queue) in shards.iter().cloned().enumerate() {

@@ -27,6 +27,8 @@ pub trait ClientPort: Send + Sync + 'static {
     }
     /// Hears of a [slow request](SLOW_REQUEST), on its table thread, before it is answered.
     fn note_slow(&self, _request: Request, _body: &[u8], _time: Duration) {}
+    /// Takes what another node gave to [`Gateway::broadcast`].
+    fn hear(&self, _note: &[u8]) {}
     /// Stops reading, and sends the replies that are owed. The node goes on answering meanwhile.
     fn stop(&self);
 }
@@ -39,6 +41,8 @@ pub trait Gateway: Send + Sync + 'static {
     fn submit(&self, shard: usize, batch: RequestBatch);
     /// Takes the JSON of an admin request.
     fn ask_admin(&self, json: &[u8], login: &Login, answer: AdminAnswer);
+    /// Sends a note of up to about 1 MiB to the other live nodes' ports, in order and at most once.
+    fn broadcast(&self, _note: Vec<u8>) {}
     /// The reading to date a batch with.
     fn millis(&self, instant: Instant) -> Millis;
     /// Cluster time, or 0 while it is not known.

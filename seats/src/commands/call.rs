@@ -71,11 +71,13 @@ pub(crate) struct Limits {
     memory_full: bool,
     /// Set by the first script.
     pub script_budget: Option<Rc<Budget>>,
+    /// What they have published.
+    pub messages: Vec<u8>,
 }
 
 impl Limits {
     pub fn new(memory_full: bool) -> Self {
-        Self { work_left: MAX_WORK_BYTES, memory_full, script_budget: None }
+        Self { work_left: MAX_WORK_BYTES, memory_full, script_budget: None, messages: Vec::new() }
     }
 
     #[inline]

@@ -28,7 +28,8 @@ impl Executor {
         self.memory_full = memory_full;
     }
 
-    /// Evaluates one program in a fresh transaction, and appends exactly one reply.
+    /// Evaluates one program in a fresh transaction, and appends exactly one reply. Returns the
+    /// messages that it published.
     ///
     /// Afterwards [`Txn::finish`] succeeds. Call it whatever the reply and the route said: a read
     /// or a failure still deletes the overdue keys that it touched.
@@ -39,14 +40,16 @@ impl Executor {
         txn: &mut Txn<'_, '_>,
         protocol: Protocol,
         reply: &mut Vec<u8>,
-    ) {
+    ) -> Vec<u8> {
         let (reply_start, mut limits) = (reply.len(), Limits::new(self.memory_full));
         let mut call = Call { txn, out: reply, reply_start, protocol, limits: &mut limits };
         if let Err(failure) = self.program(&mut call, Reader(program)) {
             txn.rollback();
             reply.truncate(reply_start);
             write::error(reply, failure.as_bytes());
+            return Vec::new();
         }
+        limits.messages
     }
 
     fn program(&mut self, call: &mut Call, mut reader: Reader) -> Outcome {

@@ -2,7 +2,12 @@
 
 use crate::commands::call::{Limits, Outcome};
 
-pub(crate) fn matches(mut pattern: &[u8], mut text: &[u8], limits: &mut Limits) -> Outcome<bool> {
+/// For a pattern and a text too short to reach the limit on work.
+pub(crate) fn is_match(pattern: &[u8], text: &[u8]) -> bool {
+    matches(pattern, text, &mut Limits::new(false)).unwrap_or(false)
+}
+
+pub(super) fn matches(mut pattern: &[u8], mut text: &[u8], limits: &mut Limits) -> Outcome<bool> {
     // Only the last star ever needs to take more.
     let mut retry: Option<(&[u8], &[u8])> = None;
     loop {

@@ -7,7 +7,7 @@
 mod call;
 pub mod encode;
 mod executor;
-mod glob;
+pub(crate) mod glob;
 mod handlers;
 mod info;
 mod lua;

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use crate::commands::call::Handler;
-use crate::commands::handlers::{bits, expiry, hashes, keys, ranges, strings};
+use crate::commands::handlers::{bits, expiry, hashes, keys, publish, ranges, strings};
 use crate::commands::{CommandInfo, Keys};
 
 /// What word 1 of a script command holds.
@@ -52,6 +52,12 @@ const fn grow(name: &'static str, arity: i8, keys: Keys, handler: Handler) -> Sp
     };
     let info = CommandInfo { name, arity, flags, keys };
     Spec { info, writes: true, script: None, grows: true, handler: Some(handler) }
+}
+
+/// It counts as a write, so that no read-only script or stale replica sends it.
+const fn message(name: &'static str, keys: Keys, handler: Handler) -> Spec {
+    let info = CommandInfo { name, arity: 3, flags: &["pubsub"], keys };
+    Spec { info, writes: true, script: None, grows: false, handler: Some(handler) }
 }
 
 const fn script(name: &'static str, source: ScriptSource, writes: bool) -> Spec {
@@ -122,6 +128,8 @@ pub static COMMANDS: &[Spec] = &[
     read("hvals", 2, KEY, hashes::hvals),
     read("hgetall", 2, KEY, hashes::hgetall),
     read("hscan", -3, KEY, hashes::hscan),
+    message("publish", Keys::None, publish::publish),
+    message("spublish", KEY, publish::spublish),
     script("eval", ScriptSource::Body, true),
     script("evalsha", ScriptSource::Sha, true),
     script("eval_ro", ScriptSource::Body, false),

@@ -4,6 +4,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::net::Shutdown;
 use std::time::{Duration, Instant};
 
+use crate::pubsub::messages;
 use crate::resp::RequestParser;
 use braidstream_net::{Holdback, LastSend, Stream};
 use braidstream_node::{Reply, Ticket};
@@ -13,6 +14,7 @@ use crate::port::acceptor::Admission;
 use crate::port::dispatch::{Dispatch, Sink};
 use crate::port::limits::*;
 use crate::port::output::Output;
+use crate::port::publications::Publications;
 use crate::port::session::{Buffers, Flow, Session};
 use crate::port::stopwatch::Stopwatch;
 
@@ -65,6 +67,7 @@ pub(crate) struct Connection {
     backlog: Option<Backlog>,
     last_send: LastSend,
     stopwatch: Stopwatch,
+    publications: Publications,
 }
 
 /// Input that has had to wait. Its requests count as having arrived when the wait began, or each
@@ -94,6 +97,7 @@ impl Connection {
             backlog: None,
             last_send: LastSend::default(),
             stopwatch: Stopwatch::default(),
+            publications: Publications::default(),
         }
     }
 
@@ -120,6 +124,10 @@ impl Connection {
         let (connection, sequence) = (ticket.connection as usize, ticket.sequence);
         let (Reply { bytes: mut reply, reservation }, is_open) = (reply, self.socket.is_some());
         let (is_part, length) = (self.session.is_gathering(sequence), reply.len());
+        if let Some((messages, rest)) = messages::detach(&reply) {
+            self.publications.add(sequence, messages);
+            reply = rest.into();
+        }
         let passed_on = if is_open && !is_part { &reply[..] } else { &[] };
         dispatch.counters.errors.count_reply(passed_on);
         let reservation = reservation.filter(|_| !passed_on.is_empty());
@@ -133,12 +141,23 @@ impl Connection {
         if let Some(reservation) = reservation {
             self.output.keep(sequence, *reservation, length);
         }
+        self.publications.send_due(&self.output, &dispatch.shared);
         dispatch.mark_answered(request_bytes);
         self.reply_estimate -= self.reply_estimate / ESTIMATE_STEP;
         self.reply_estimate += length / ESTIMATE_STEP;
         if is_open && is_part {
             let mut sink = Sink { dispatch, output: &mut self.output, connection };
             self.session.gather(sequence, &reply, &mut sink);
+        }
+    }
+
+    pub fn collect_mail(&mut self, dispatch: &mut Dispatch) {
+        if self.phase != Phase::Serving {
+            self.session.unsubscribe_all();
+        } else if self.session.is_subscriber() && self.is_output_full() {
+            self.evict("it does not read its messages", dispatch);
+        } else if !self.session.collect_mail(&mut self.output) {
+            self.evict("some of its messages were lost", dispatch);
         }
     }
 
@@ -227,10 +246,14 @@ impl Connection {
     /// Applies the timeouts, and frees memory that a large request or reply left behind.
     pub fn sweep(&mut self, linger: Duration, dispatch: &mut Dispatch) {
         self.show();
+        if self.phase == Phase::Serving {
+            self.session.leave_moved_channels(&dispatch.shared, &mut self.output);
+        }
         let Some(socket) = &self.socket else { return };
         let is_stalled = socket.full_since.is_some_and(|at| dispatch.now - at > STALL_TIMEOUT);
-        let is_unused =
-            self.is_idle() && dispatch.now - self.session.usage.last_request > IDLE_WHEN_FULL;
+        let is_unused = self.is_idle()
+            && !self.session.is_subscriber()
+            && dispatch.now - self.session.usage.last_request > IDLE_WHEN_FULL;
         match self.phase {
             Phase::Lingering(since) if dispatch.now - since >= linger => self.close(),
             _ if is_stalled

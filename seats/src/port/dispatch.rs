@@ -168,6 +168,13 @@ impl Sink<'_> {
         move |reply| outbox.send(Message::Reply(ticket, reply))
     }
 
+    /// A function that has this connection collect its mail.
+    pub fn waker(&self) -> impl Fn() + Send + Sync + use<> {
+        let outbox = self.dispatch.shared.threads[self.dispatch.thread].outbox.clone();
+        let connection = self.connection;
+        move || outbox.send(Message::Mail(connection))
+    }
+
     /// Replies with an error.
     pub fn fail(&mut self, text: impl AsRef<[u8]>) {
         self.dispatch.counters.errors.count(&text);

@@ -47,6 +47,9 @@ pub const KEPT_BUFFER_BYTES: usize = 16 << 10;
 pub const UNAUTHENTICATED_BYTES: usize = 16 << 10;
 /// The longest name of a client, of its library or of its version.
 pub const NAME_BYTES: usize = 1024;
+/// What one connection's subscriptions may take, with this much for each beside its name.
+pub const SUBSCRIPTION_BYTES: usize = 4 << 20;
+pub const SUBSCRIPTION_OVERHEAD_BYTES: usize = 256;
 /// Admin requests of one thread that may be unanswered.
 pub const THREAD_ADMIN_REQUESTS: usize = 256;
 /// The script cache forgets its oldest scripts past either of these.

@@ -12,6 +12,7 @@ mod dispatch;
 mod hot_keys;
 mod limits;
 mod output;
+mod publications;
 mod refusal;
 mod scripts;
 mod server;

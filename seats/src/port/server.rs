@@ -111,6 +111,10 @@ impl ClientPort for Port {
         outbox.send(Message::SlowRequest(ticket, summarise(program), time));
     }
 
+    fn hear(&self, messages: &[u8]) {
+        crate::pubsub::courier::send_messages(messages);
+    }
+
     /// Waits at most 3 s.
     fn stop(&self) {
         let (door, threads) = std::mem::take(&mut *self.running.lock().expect("a panic aborts"));

@@ -98,8 +98,11 @@ impl View {
 
     /// This node, if it is the one listed for `slot`.
     pub fn myself_if_serving(&self, slot: u16) -> Option<&Member> {
-        let listed = self.listed.get(usize::from(partition_of(slot, self.partitions())))?;
-        self.member(listed.filter(|id| *id == self.topology.myself)?)
+        self.listed_for(slot).filter(|member| member.id == self.topology.myself)
+    }
+
+    pub fn listed_for(&self, slot: u16) -> Option<&Member> {
+        self.member((*self.listed.get(usize::from(partition_of(slot, self.partitions())))?)?)
     }
 
     /// The partitions for which this node is listed, in order.

@@ -31,6 +31,8 @@ pub(crate) enum Message {
     Reply(Ticket, Vec<u8>),
     /// It comes before the request's answer, with the words for the slow log.
     SlowRequest(Ticket, Vec<Vec<u8>>, Duration),
+    /// The connection with this index may have messages to collect.
+    Mail(usize),
     Stop,
 }
 
@@ -209,6 +211,12 @@ impl Worker {
                 Message::Accepted(socket, admission) => {
                     if let Err(error) = self.adopt(socket, admission) {
                         tracing::debug!(%error, "a client left before it was served");
+                    }
+                }
+                Message::Mail(index) => {
+                    if let Some(entry) = self.entries.get_mut(index) {
+                        entry.connection.collect_mail(&mut self.dispatch);
+                        self.touch(index);
                     }
                 }
                 Message::Stop => {

@@ -27,6 +27,9 @@ pub struct Table {
     pub(crate) items: Items,
     pub(crate) pending: Pending,
     mark: Option<Box<Mark>>,
+    /// Changes up to here were evaluated on this copy. It outlasts `pending`, which a handover
+    /// discards before the last ones are applied.
+    pub(crate) last_staged: Seqno,
 }
 
 /// The state at which a [`digest_mark`](crate::table::digest_mark) was applied.
@@ -61,7 +64,7 @@ impl Table {
     /// Shows a proposed or inherited change to later transactions, until it is applied or
     /// discarded. Changes are staged in the order of their seqnos.
     pub fn stage(&mut self, seqno: Seqno, change: &[u8]) {
-        self.pending.newest = seqno;
+        (self.pending.newest, self.last_staged) = (seqno, seqno);
         for_each_effect(change, |effect| {
             let Some(key) = effect.key() else { return };
             let key = self.hasher.key(key);
@@ -74,7 +77,7 @@ impl Table {
     /// Applies committed changes, whose cache misses then overlap. Any that were staged must come
     /// in that order.
     pub fn apply_all<'a>(&mut self, changes: impl Iterator<Item = (Seqno, &'a [u8])>) {
-        let Self { hasher, items, pending, mark } = self;
+        let Self { hasher, items, pending, mark, .. } = self;
         let mut writer = Writer::new(items);
         for (seqno, change) in changes {
             writer.reach(seqno);
@@ -187,7 +190,7 @@ impl State for Table {
 
     fn fork(&self) -> Self {
         let (hasher, items) = (self.hasher.clone(), self.items.clone());
-        Self { hasher, items, pending: Pending::default(), mark: None }
+        Self { hasher, items, pending: Pending::default(), mark: None, last_staged: 0 }
     }
 
     fn absorb(&mut self, chunk: &[u8]) -> Result<(), Malformed> {

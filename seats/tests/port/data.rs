@@ -68,8 +68,12 @@ fn every_command_survives_any_short_list_of_arguments() {
             continue;
         }
         for (word, count) in words.iter().flat_map(|word| (0..5).map(move |count| (word, count))) {
-            let replies =
+            let mut replies =
                 client.call(&format!("{name}{}\nreset", format!(" {word}").repeat(count)));
+            // These confirm each of their words.
+            if name.ends_with("subscribe") {
+                (1..count).for_each(|_| replies += &format!(" | {}", client.receive()));
+            }
             assert!(replies.ends_with("| RESET"), "{name}: {replies}");
         }
     }

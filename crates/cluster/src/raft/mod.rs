@@ -11,6 +11,7 @@
 //! crate logs what an operator needs.
 
 mod admission;
+mod broadcasts;
 mod directory;
 mod error;
 mod feed;
@@ -117,6 +118,17 @@ impl Control {
     /// one at least every 100 ms: heartbeats stop 400 ms after the last. Never waits for the network.
     pub fn set_vitals(&self, vitals: Vitals) {
         self.node.outbox.set_vitals(vitals);
+    }
+
+    /// Sends an application's note to the other live members, in order and at most once. Never
+    /// waits for the network.
+    pub fn broadcast(&self, note: Vec<u8>) {
+        broadcasts::send(&self.node, &note.into());
+    }
+
+    /// Names the one function that takes the other members' notes. It must not wait.
+    pub fn on_broadcast(&self, listener: impl Fn(&[u8]) + Send + Sync + 'static) {
+        self.node.broadcasts.listener.get_or_init(|| Box::new(listener));
     }
 
     /// The delay that has lasted in this node's vitals, if any.

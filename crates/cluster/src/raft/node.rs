@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::raft::admission::Admission;
+use crate::raft::broadcasts::Broadcasts;
 use crate::raft::feed::{self, Feed};
 use crate::raft::guard::RunId;
 use crate::raft::heartbeats::{self, Outbox};
@@ -41,6 +42,7 @@ pub struct Node {
     pub route: Arc<Route>,
     pub feed: Feed,
     pub outbox: Outbox,
+    pub broadcasts: Broadcasts,
     pub voter: Voter,
     /// Set while this node acts as the leader.
     pub leader: Mutex<Option<Arc<Leader>>>,
@@ -99,6 +101,7 @@ impl Node {
             route,
             feed,
             outbox: Outbox::default(),
+            broadcasts: Broadcasts::new(),
             voter: Voter::new(run),
             leader: Mutex::new(None),
             incarnation: watch::Sender::new(0),

@@ -123,6 +123,7 @@ pub async fn handle(node: &Node, request: Request) -> Reply {
         Request::Found(founding) => founding::answer(node, founding).await,
         Request::Remains => takeover::remains(node),
         Request::TakeOver(start) => takeover::accept(node, start).await,
+        Request::Broadcast(notes) => node.broadcasts.receive(&notes),
         Request::Ping => Reply::Nothing,
         Request::Feed(from) => node.feed.serve(from).await,
         Request::Leader { question, may_relay } => node.answer(question, may_relay).await,

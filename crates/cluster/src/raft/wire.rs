@@ -57,6 +57,8 @@ pub enum Request {
     /// Asks for the newest map that the node has, for a takeover (N3).
     Remains,
     TakeOver(Applied),
+    /// Notes for the application.
+    Broadcast(Vec<bytes::Bytes>),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -4,6 +4,7 @@ pub(crate) mod bits;
 pub(crate) mod expiry;
 pub(crate) mod hashes;
 pub(crate) mod keys;
+pub(crate) mod publish;
 pub(crate) mod ranges;
 mod scan_options;
 mod set_options;

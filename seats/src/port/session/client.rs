@@ -21,12 +21,15 @@ pub(super) struct Identity {
 }
 
 pub(super) fn ping(
-    _: &mut Session,
+    session: &mut Session,
     args: Args,
     _: &mut Dispatch,
     out: &mut Vec<u8>,
 ) -> Result<(), Failure> {
     match args.len() {
+        1 | 2 if session.only_listens() => {
+            write::request(out, &[b"pong", args.get(1).unwrap_or_default()])
+        }
         1 => write::simple(out, "PONG"),
         2 => write::bulk(out, &args[1]),
         _ => return Err(Refusal::Arity("ping").into()),
@@ -97,6 +100,7 @@ pub(super) fn read_write(
 
 pub(super) fn reset(session: &mut Session, _: Args, sink: &mut Sink) -> Result<(), Failure> {
     session.end_transaction();
+    session.unsubscribe_all();
     Arc::make_mut(&mut session.identity).name.clear();
     session.protocol = Protocol::default();
     session.reads_stale = false;
@@ -153,6 +157,9 @@ pub(super) fn hello(
         Some(Some(_)) => return Err("NOPROTO unsupported protocol version".into()),
         Some(None) => return Err("ERR Protocol version is not an integer or out of range".into()),
     };
+    if session.is_subscriber() && protocol != session.protocol {
+        return Err("ERR a subscriber cannot change its protocol".into());
+    }
     let (mut options, mut login, mut name) = (args.skip(2), None, None);
     while let Some(option) = options.get(0) {
         if option.eq_ignore_ascii_case(b"auth") && options.len() >= 3 {

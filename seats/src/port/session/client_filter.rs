@@ -22,6 +22,7 @@ enum Test {
     LocalAddress(String),
     Name(String),
     MinAgeSeconds(u64),
+    IsSubscriber(bool),
     Password(PasswordAge),
 }
 
@@ -57,8 +58,11 @@ impl Filter {
                         age.ok_or("ERR PASSWORD takes current, old, withdrawn or none")?,
                     ));
                 }
-                ("type", "normal") | ("user", "default") => {}
-                ("type", "master" | "primary" | "replica" | "slave" | "pubsub") => {
+                ("user", "default") => {}
+                ("type", kind @ ("normal" | "pubsub")) => {
+                    tests.push(Test::IsSubscriber(kind == "pubsub"))
+                }
+                ("type", "master" | "primary" | "replica" | "slave") => {
                     tests.push(Test::Ids(BTreeSet::new()));
                 }
                 ("type", _) => {
@@ -89,6 +93,7 @@ impl Filter {
                 Test::LocalAddress(address) => *address == client.local_address.to_string(),
                 Test::Name(name) => client.has_name(name),
                 Test::MinAgeSeconds(seconds) => (now - client.opened).as_secs() >= *seconds,
+                Test::IsSubscriber(wanted) => client.is_subscriber() == *wanted,
                 Test::Password(age) => client.password_age(access) == *age,
             })
     }

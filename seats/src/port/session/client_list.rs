@@ -51,6 +51,7 @@ pub(super) struct Shown {
     /// The commands of an open transaction.
     queued: Option<u64>,
     transaction_bytes: usize,
+    subscriptions: [usize; 3],
     usage: Usage,
 }
 
@@ -113,6 +114,7 @@ impl Session {
             reads_stale: self.reads_stale,
             queued: self.is_queueing.then(|| self.transaction.step_count()),
             transaction_bytes: self.transaction_bytes,
+            subscriptions: self.subscription_counts(),
             usage: self.usage,
         });
     }
@@ -150,6 +152,10 @@ impl Client {
 
     pub fn has_name(&self, name: &str) -> bool {
         lock(&self.shown).as_ref().is_some_and(|shown| shown.identity.name == name)
+    }
+
+    pub fn is_subscriber(&self) -> bool {
+        lock(&self.shown).as_ref().is_some_and(|shown| shown.subscriptions != [0; 3])
     }
 
     pub fn password_age(&self, access: &ClientAccess) -> PasswordAge {
@@ -192,10 +198,12 @@ impl Client {
         let (multi, multi_bytes) =
             (shown.queued.map_or(-1, |it| it as i64), shown.transaction_bytes);
         let (resp, password) = (protocol_number(shown.protocol), self.password_age(access).name());
+        let [channels, patterns, sharded] = shown.subscriptions;
         let _ = writeln!(
             text,
             "id={id} addr={address} laddr={local_address} fd={descriptor} name={name} age={age} \
-             idle={idle} flags={flags} db=0 sub=0 psub=0 ssub=0 multi={multi} qbuf={input_bytes} \
+             idle={idle} flags={flags} db=0 sub={channels} psub={patterns} ssub={sharded} \
+             multi={multi} qbuf={input_bytes} \
              qbuf-free={free_input_bytes} argv-mem=0 multi-mem={multi_bytes} obl=0 \
              oll={open_requests} omem={unsent_bytes} tot-mem={allocated_bytes} events=r \
              cmd={last_command} user=default redir=-1 resp={resp} lib-name={library} \

@@ -12,6 +12,7 @@ mod scan;
 mod script;
 mod server;
 mod slow_log;
+mod subscriptions;
 mod tracking;
 
 use std::io;
@@ -32,6 +33,7 @@ use self::gather::Gather;
 use self::own::{Action, Own};
 use self::reminder::Reminders;
 pub(crate) use self::slow_log::SlowLog;
+use self::subscriptions::Subscriptions;
 use self::tracking::Tracking;
 use crate::port::dispatch::Sink;
 use crate::port::shared::Shared;
@@ -86,6 +88,7 @@ pub(crate) struct Session {
     gather: Option<Box<Gather>>,
     reminders: Reminders,
     tracking: Tracking,
+    subscriptions: Option<Box<Subscriptions>>,
 }
 
 impl Session {
@@ -111,6 +114,7 @@ impl Session {
             gather: None,
             reminders: Reminders::new(shared.failovers(), now),
             tracking: Tracking::Off,
+            subscriptions: None,
         };
         session.show();
         Ok(session)
@@ -118,6 +122,7 @@ impl Session {
 
     pub fn close(&mut self) {
         self.listing = None;
+        self.unsubscribe_all();
         self.end_transaction();
     }
 
@@ -126,7 +131,7 @@ impl Session {
     }
 
     pub fn allocated_bytes(&self) -> usize {
-        self.transaction_bytes
+        self.transaction_bytes + self.subscriptions.as_ref().map_or(0, |it| it.bytes)
     }
 
     /// Acts on a request of at least one word. `is_alone` says that it is not part of a pipeline.
@@ -158,7 +163,7 @@ impl Session {
 
     fn execute(&mut self, args: Args, is_alone: bool, sink: &mut Sink) -> Flow {
         let outcome = match lookup(&args[0]) {
-            Some(spec) if self.is_authenticated() => {
+            Some(spec) if self.is_authenticated() && !self.only_listens() => {
                 self.usage.last_command = spec.info.name;
                 self.data_command(spec, args, is_alone, sink).map(|()| Flow::Continue)
             }
@@ -194,6 +199,9 @@ impl Session {
         }
         if !self.is_authenticated() && !own.is_some_and(|own| own.has_flag("no_auth")) {
             return Err(NO_AUTH.into());
+        }
+        if self.only_listens() {
+            Self::check_listener_command(&args[0])?;
         }
         let own = own.ok_or_else(|| unknown_command(args))?;
         self.usage.last_command = own.info.name;

@@ -5,6 +5,7 @@ use crate::resp::{Args, write};
 
 use super::{
     Failure, Session, Subcommand, client, cluster, data, gather, scan, script, server, slow_log,
+    subscriptions,
 };
 use crate::port::dispatch::{Dispatch, Sink};
 
@@ -31,6 +32,7 @@ impl Own {
 
     pub fn changes_connection(&self) -> bool {
         matches!(self.info.name, "client" | "auth" | "hello" | "reset" | "readonly" | "readwrite")
+            || self.has_flag("pubsub")
     }
 }
 
@@ -41,6 +43,7 @@ const ANYWHERE: Flags = &[];
 const NO_MULTI: Flags = &["no_multi"];
 const NO_AUTH: Flags = &["no_auth"];
 const LOGIN: Flags = &["no_auth", "no_multi"];
+const PUBSUB: Flags = &["pubsub", "no_multi"];
 const KEYSPACE: Flags = &["readonly", "no_multi"];
 
 const fn own(name: &'static str, arity: i8, flags: Flags, action: Action) -> Own {
@@ -81,6 +84,12 @@ static OWN: &[Own] = &[
     own("scan", -2, KEYSPACE, Action::Control(scan::scan)),
     keyed("clusterscan", -2, KEYSPACE, Keys::One, scan::cluster_scan),
     own("dbsize", 1, KEYSPACE, Action::Control(gather::count_keys)),
+    own("subscribe", -2, PUBSUB, Action::Control(subscriptions::subscribe)),
+    own("psubscribe", -2, PUBSUB, Action::Control(subscriptions::subscribe)),
+    keyed("ssubscribe", -2, PUBSUB, Keys::All { step: 1 }, subscriptions::subscribe),
+    own("unsubscribe", -1, PUBSUB, Action::Control(subscriptions::unsubscribe)),
+    own("punsubscribe", -1, PUBSUB, Action::Control(subscriptions::unsubscribe)),
+    keyed("sunsubscribe", -1, PUBSUB, Keys::All { step: 1 }, subscriptions::unsubscribe),
     own("braid", 2, &["admin", "no_multi"], Action::Control(server::admin)),
 ];
 

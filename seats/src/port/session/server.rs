@@ -13,6 +13,7 @@ use crate::port::dispatch::{Dispatch, Sink};
 
 /// The Redis version that clients should assume, as Valkey also reports it.
 pub(super) const COMPATIBLE_VERSION: &str = "7.2.4";
+const KEY_EVENTS_SETTING: &str = "notify-keyspace-events";
 
 pub(super) fn integer(word: &[u8]) -> Result<i64, Failure> {
     Ok(parse_integer(word).ok_or("ERR value is not an integer or out of range")?)
@@ -87,6 +88,11 @@ pub(super) fn config(
     let subcommand = Subcommand::of(args);
     match (subcommand.name(), args.len()) {
         ("get", 3..) => {}
+        // Libraries ask for the events that they need. All are sent anyway.
+        ("set", 4) if args[2].eq_ignore_ascii_case(KEY_EVENTS_SETTING.as_bytes()) => {
+            write::ok(out);
+            return Ok(());
+        }
         ("get", _) => return Err(subcommand.wrong_arity()),
         _ => return Err(subcommand.unknown()),
     }
@@ -102,6 +108,7 @@ pub(super) fn config(
         ("databases", "1"),
         ("maxclients", &max_connections),
         ("maxmemory-policy", "noeviction"),
+        (KEY_EVENTS_SETTING, "g$hxKE"),
         ("proto-max-bulk-len", &max_value_bytes),
         ("save", ""),
         ("slowlog-log-slower-than", &slow_micros),

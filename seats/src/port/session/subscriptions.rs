@@ -1,0 +1,187 @@
+//! `SUBSCRIBE` and its relatives.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use super::{Failure, Session, quoted};
+use crate::commands::Refusal;
+use crate::port::dispatch::Sink;
+use crate::port::limits::{SUBSCRIPTION_BYTES, SUBSCRIPTION_OVERHEAD_BYTES};
+use crate::port::output::Output;
+use crate::port::shared::Shared;
+use crate::pubsub::mailbox::Mailbox;
+use crate::pubsub::{Kind, board};
+use crate::resp::{Args, Protocol, key_slot, write};
+
+/// A connection has this only while it has at least one.
+pub(super) struct Subscriptions {
+    mailbox: Arc<Mailbox>,
+    /// For each kind.
+    names: [BTreeSet<Vec<u8>>; 3],
+    pub bytes: usize,
+    /// The view's count when the sharded channels were last checked.
+    reshuffles: Option<u64>,
+}
+
+impl Subscriptions {
+    fn add(&mut self, kind: Kind, name: &[u8]) -> Result<(), Failure> {
+        if self.names[kind as usize].contains(name) {
+            return Ok(());
+        }
+        if self.bytes + weight(name) > SUBSCRIPTION_BYTES {
+            return Err("ERR this connection has too many subscriptions".into());
+        }
+        board::subscribe(kind, name, &self.mailbox).map_err(|it| Failure(format!("ERR {it}")))?;
+        self.names[kind as usize].insert(name.to_vec());
+        self.bytes += weight(name);
+        Ok(())
+    }
+
+    fn remove(&mut self, kind: Kind, name: &[u8]) {
+        if self.names[kind as usize].remove(name) {
+            board::unsubscribe(kind, name, &self.mailbox);
+            self.bytes -= weight(name);
+        }
+    }
+}
+
+impl Drop for Subscriptions {
+    fn drop(&mut self) {
+        self.mailbox.close();
+        for (kind, names) in Kind::ALL.into_iter().zip(&self.names) {
+            names.iter().for_each(|name| board::unsubscribe(kind, name, &self.mailbox));
+        }
+    }
+}
+
+fn weight(name: &[u8]) -> usize {
+    name.len() + SUBSCRIPTION_OVERHEAD_BYTES
+}
+
+/// Its name says which kind a command is for.
+fn kind_of(command: &[u8], verb: &str) -> Kind {
+    let prefix = &command[..command.len() - verb.len()];
+    let is_named = |kind: &Kind| prefix.eq_ignore_ascii_case(kind.prefix().as_bytes());
+    Kind::ALL.into_iter().find(is_named).expect("the table has only these names")
+}
+
+pub(super) fn subscribe(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
+    let kind = kind_of(&args[0], "subscribe");
+    if kind == Kind::Shard {
+        check_slot(args.skip(1), &sink.dispatch.shared)?;
+    }
+    let outcome = args.skip(1).iter().try_for_each(|name| {
+        let subscriptions = session.subscriptions.get_or_insert_with(|| {
+            let mailbox = Arc::new(Mailbox::new(session.protocol, sink.waker()));
+            Box::new(Subscriptions { mailbox, names: <_>::default(), bytes: 0, reshuffles: None })
+        });
+        subscriptions.add(kind, name)?;
+        session.confirm(kind, "subscribe", Some(name), sink.output);
+        Ok(())
+    });
+    session.subscriptions.take_if(|it| it.bytes == 0);
+    outcome
+}
+
+fn check_slot(channels: Args, shared: &Shared) -> Result<(), Failure> {
+    let (slot, view) = (key_slot(&channels[0]), shared.view());
+    if channels.iter().any(|channel| key_slot(channel) != slot) {
+        return Err(Refusal::CrossSlot.into());
+    }
+    match view.listed_for(slot) {
+        Some(member) if member.id == view.topology.myself => Ok(()),
+        Some(member) => Err(Failure(format!("MOVED {slot} {}:{}", member.host, member.port))),
+        None => Err("CLUSTERDOWN Hash slot not served".into()),
+    }
+}
+
+pub(super) fn unsubscribe(
+    session: &mut Session,
+    args: Args,
+    sink: &mut Sink,
+) -> Result<(), Failure> {
+    let kind = kind_of(&args[0], "unsubscribe");
+    let names: Vec<_> = match &session.subscriptions {
+        Some(it) if args.len() == 1 => it.names[kind as usize].iter().cloned().collect(),
+        _ => args.skip(1).iter().map(<[u8]>::to_vec).collect(),
+    };
+    if names.is_empty() {
+        session.confirm(kind, "unsubscribe", None, sink.output);
+    }
+    session.leave(kind, &names, sink.output);
+    Ok(())
+}
+
+impl Session {
+    pub fn is_subscriber(&self) -> bool {
+        self.subscriptions.is_some()
+    }
+
+    pub fn unsubscribe_all(&mut self) {
+        self.subscriptions = None;
+    }
+
+    /// In RESP2 a message looks like a reply, so a subscriber may not ask for others.
+    #[inline]
+    pub(super) fn only_listens(&self) -> bool {
+        self.is_subscriber() && self.protocol == Protocol::Resp2
+    }
+
+    pub(super) fn check_listener_command(name: &[u8]) -> Result<(), Failure> {
+        let name = quoted(name).to_ascii_lowercase();
+        if name.ends_with("subscribe") || ["ping", "quit", "reset"].contains(&name.as_str()) {
+            return Ok(());
+        }
+        Err(Failure(format!(
+            "ERR Can't execute '{name}': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / \
+             RESET are allowed in this context"
+        )))
+    }
+
+    /// For each kind.
+    pub(super) fn subscription_counts(&self) -> [usize; 3] {
+        self.subscriptions.as_ref().map_or([0; 3], |it| it.names.each_ref().map(BTreeSet::len))
+    }
+
+    /// Passes on the messages that have come. Returns false if some were lost.
+    pub fn collect_mail(&self, output: &mut Output) -> bool {
+        let Some(subscriptions) = &self.subscriptions else { return true };
+        let Some(mail) = subscriptions.mailbox.take() else { return false };
+        if !mail.is_empty() {
+            output.push_with(|out| out.extend_from_slice(&mail));
+        }
+        true
+    }
+
+    /// Ends the subscriptions to channels whose slots have left. Libraries then follow them.
+    pub fn leave_moved_channels(&mut self, shared: &Shared, output: &mut Output) {
+        let Some(subscriptions) = &mut self.subscriptions else { return };
+        let view = shared.view();
+        if subscriptions.reshuffles.replace(view.reshuffles) != Some(view.reshuffles) {
+            let channels = subscriptions.names[Kind::Shard as usize].iter();
+            let moved = channels.filter(|name| view.myself_if_serving(key_slot(name)).is_none());
+            let moved = Vec::from_iter(moved.cloned());
+            self.leave(Kind::Shard, &moved, output);
+        }
+    }
+
+    fn leave(&mut self, kind: Kind, names: &[Vec<u8>], output: &mut Output) {
+        self.collect_mail(output);
+        for name in names {
+            self.subscriptions.iter_mut().for_each(|it| it.remove(kind, name));
+            self.confirm(kind, "unsubscribe", Some(name), output);
+        }
+        self.subscriptions.take_if(|it| it.bytes == 0);
+    }
+
+    fn confirm(&self, kind: Kind, verb: &str, name: Option<&[u8]>, output: &mut Output) {
+        let [channels, patterns, sharded] = self.subscription_counts();
+        let count = if kind == Kind::Shard { sharded } else { channels + patterns };
+        output.push_with(|out| {
+            write::push(out, self.protocol, 3);
+            write::bulk(out, [kind.prefix(), verb].concat());
+            write::bulk_or_null(out, self.protocol, name);
+            write::integer(out, count as i64);
+        });
+    }
+}

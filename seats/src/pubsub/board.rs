@@ -1,0 +1,124 @@
+//! Who has subscribed to what, on this node.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock, RwLock};
+
+use super::mailbox::Mailbox;
+use super::messages::Message;
+use super::{Kind, key_events};
+
+/// Different patterns on one node.
+pub const MAX_PATTERNS: usize = 4096;
+pub const MAX_PATTERN_BYTES: usize = 256;
+
+/// It is held only to look things up. Patterns are matched and mailboxes filled without it.
+static BOARD: LazyLock<RwLock<Board>> = LazyLock::new(RwLock::default);
+static TOPICS: AtomicUsize = AtomicUsize::new(0);
+/// Those of them that keyspace events can reach.
+static KEY_TOPICS: AtomicUsize = AtomicUsize::new(0);
+
+/// A channel or a pattern, with its subscribers.
+#[derive(Clone)]
+pub struct Topic {
+    pub kind: Kind,
+    pub name: Vec<u8>,
+    pub mailboxes: Vec<Arc<Mailbox>>,
+}
+
+#[derive(Default)]
+struct Board {
+    /// For each kind, by [`fixed_start`]. So a message meets only the patterns that begin as it does.
+    topics: [HashMap<Vec<u8>, Vec<Arc<Topic>>>; 3],
+    /// How many patterns have a fixed start of each length.
+    start_lengths: BTreeMap<usize, usize>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("a node takes {MAX_PATTERNS} different patterns, of up to {MAX_PATTERN_BYTES} bytes")]
+pub struct PatternRefused;
+
+#[inline]
+pub fn has_subscribers() -> bool {
+    TOPICS.load(Relaxed) > 0
+}
+
+#[inline]
+pub fn wants_key_events() -> bool {
+    KEY_TOPICS.load(Relaxed) > 0
+}
+
+/// The mailbox must not have this subscription yet.
+pub fn subscribe(kind: Kind, name: &[u8], mailbox: &Arc<Mailbox>) -> Result<(), PatternRefused> {
+    let Board { topics, start_lengths } = &mut *BOARD.write().expect("no holder panics");
+    let (topics, start) = (&mut topics[kind as usize], fixed_start(kind, name));
+    if let Some(topic) = topics.get_mut(start).into_iter().flatten().find(|it| it.name == name) {
+        Arc::make_mut(topic).mailboxes.push(mailbox.clone());
+        return Ok(());
+    }
+    if kind == Kind::Pattern {
+        if name.len() > MAX_PATTERN_BYTES || start_lengths.values().sum::<usize>() >= MAX_PATTERNS {
+            return Err(PatternRefused);
+        }
+        *start_lengths.entry(start.len()).or_default() += 1;
+    }
+    let topic = Topic { kind, name: name.to_vec(), mailboxes: vec![mailbox.clone()] };
+    topics.entry(start.to_vec()).or_default().push(Arc::new(topic));
+    counters(kind, start).for_each(|count| _ = count.fetch_add(1, Relaxed));
+    Ok(())
+}
+
+pub fn unsubscribe(kind: Kind, name: &[u8], mailbox: &Arc<Mailbox>) {
+    let Board { topics, start_lengths } = &mut *BOARD.write().expect("no holder panics");
+    let (topics, start) = (&mut topics[kind as usize], fixed_start(kind, name));
+    let Some(alike) = topics.get_mut(start) else { return };
+    let Some(at) = alike.iter().position(|topic| topic.name == name) else { return };
+    let mailboxes = &mut Arc::make_mut(&mut alike[at]).mailboxes;
+    mailboxes.retain(|other| !Arc::ptr_eq(other, mailbox));
+    if !mailboxes.is_empty() {
+        return;
+    }
+    alike.swap_remove(at);
+    if alike.is_empty() {
+        topics.remove(start);
+    }
+    if kind == Kind::Pattern {
+        start_lengths.entry(start.len()).and_modify(|patterns| *patterns -= 1);
+        start_lengths.retain(|_, patterns| *patterns > 0);
+    }
+    counters(kind, start).for_each(|count| _ = count.fetch_sub(1, Relaxed));
+}
+
+/// Replaces `found` with the message's topics. `matches` judges a pattern.
+pub fn find(message: Message, found: &mut Vec<Arc<Topic>>, mut matches: impl FnMut(&[u8]) -> bool) {
+    found.clear();
+    let board = BOARD.read().expect("no holder panics");
+    let mut add = |kind: Kind, start: &[u8]| {
+        found.extend(board.topics[kind as usize].get(start).into_iter().flatten().cloned());
+    };
+    if message.is_sharded {
+        return add(Kind::Shard, message.channel);
+    }
+    add(Kind::Channel, message.channel);
+    for (length, _) in board.start_lengths.range(..=message.channel.len()) {
+        add(Kind::Pattern, &message.channel[..*length]);
+    }
+    drop(board);
+    found.retain(|topic| topic.kind != Kind::Pattern || matches(&topic.name));
+}
+
+pub fn all_topics() -> Vec<Arc<Topic>> {
+    let board = BOARD.read().expect("no holder panics");
+    board.topics.iter().flat_map(HashMap::values).flatten().cloned().collect()
+}
+
+/// What every channel of a topic starts with.
+fn fixed_start(kind: Kind, name: &[u8]) -> &[u8] {
+    let is_special = |byte| kind == Kind::Pattern && b"*?[\\".contains(byte);
+    &name[..name.iter().position(is_special).unwrap_or(name.len())]
+}
+
+fn counters(kind: Kind, start: &[u8]) -> impl Iterator<Item = &'static AtomicUsize> {
+    let is_about_keys = kind != Kind::Shard && key_events::may_start_with(start);
+    [&TOPICS].into_iter().chain(is_about_keys.then_some(&KEY_TOPICS))
+}

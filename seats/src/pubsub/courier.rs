@@ -1,0 +1,147 @@
+//! The thread that takes messages and changes to their subscribers. Nobody waits for it.
+
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock, mpsc};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use braidstream_replication::codec::{Reader, put_bytes};
+
+use super::board::{self, Topic};
+use super::key_events;
+use super::mailbox::{Mailbox, waiting_bytes};
+use super::messages::{self, Message};
+use crate::commands::glob;
+
+/// Past this much work in its queue, messages are lost, and every subscriber is dropped.
+const MAX_QUEUED_BYTES: usize = 64 << 20;
+/// With this much in mailboxes, it waits for the port's threads.
+const MAX_WAITING_BYTES: usize = 4 << 20;
+/// How long it fills mailboxes before it wakes their owners.
+const ROUND: Duration = Duration::from_millis(5);
+/// Each subscriber that is woken costs a write. So the more there were, the longer the next
+/// messages gather.
+const PAUSE_PER_SUBSCRIBER: Duration = Duration::from_micros(50);
+const MAX_PAUSE: Duration = Duration::from_millis(50);
+
+enum Parcel {
+    Messages(Vec<u8>),
+    /// Each after its length.
+    Changes(Vec<u8>),
+}
+
+static QUEUE: LazyLock<mpsc::Sender<Parcel>> = LazyLock::new(|| {
+    let (queue, parcels) = mpsc::channel();
+    let thread = thread::Builder::new().name("courier".into());
+    thread.spawn(move || run(&parcels)).expect("cannot start a thread");
+    queue
+});
+static QUEUED_BYTES: AtomicUsize = AtomicUsize::new(0);
+static HAS_OVERFLOWED: AtomicBool = AtomicBool::new(false);
+
+pub fn send_messages(messages: &[u8]) {
+    if board::has_subscribers() {
+        send(Parcel::Messages(messages.to_vec()));
+    }
+}
+
+/// Tells of committed changes.
+#[inline]
+pub fn send_changes<'a>(changes: impl Iterator<Item = &'a [u8]>) {
+    if board::wants_key_events() {
+        let mut bytes = Vec::new();
+        changes.for_each(|change| put_bytes(&mut bytes, change));
+        if !bytes.is_empty() {
+            send(Parcel::Changes(bytes));
+        }
+    }
+}
+
+fn send(parcel: Parcel) {
+    if QUEUED_BYTES.load(Relaxed) > MAX_QUEUED_BYTES {
+        return HAS_OVERFLOWED.store(true, Relaxed);
+    }
+    QUEUED_BYTES.fetch_add(parcel.bytes(), Relaxed);
+    QUEUE.send(parcel).expect("the courier never ends");
+}
+
+impl Parcel {
+    fn bytes(&self) -> usize {
+        let (Self::Messages(bytes) | Self::Changes(bytes)) = self;
+        size_of::<Self>() + bytes.capacity()
+    }
+
+    fn for_each(&self, channel: &mut Vec<u8>, mut visit: impl FnMut(Message)) {
+        match self {
+            Self::Messages(bytes) => messages::read(bytes).for_each(visit),
+            Self::Changes(bytes) => {
+                let mut reader = Reader(bytes);
+                while let Ok(change) = reader.bytes() {
+                    key_events::for_each(change, channel, &mut visit);
+                }
+            }
+        }
+    }
+}
+
+fn run(parcels: &mpsc::Receiver<Parcel>) {
+    let (mut round, mut channel) = (Round::default(), Vec::new());
+    while let Ok(first) = parcels.recv() {
+        let started = Instant::now();
+        for parcel in [first].into_iter().chain(parcels.try_iter()) {
+            if HAS_OVERFLOWED.load(Relaxed) {
+                QUEUED_BYTES.fetch_sub(parcel.bytes(), Relaxed);
+                give_up(parcels);
+                break;
+            }
+            parcel.for_each(&mut channel, |message| round.deliver(message));
+            QUEUED_BYTES.fetch_sub(parcel.bytes(), Relaxed);
+            if started.elapsed() > ROUND {
+                break;
+            }
+        }
+        let pause = MAX_PAUSE.min(PAUSE_PER_SUBSCRIBER * round.filled.len() as u32);
+        round.topics.clear();
+        wake(&mut round.filled);
+        thread::sleep(pause.saturating_sub(started.elapsed()));
+    }
+}
+
+/// A closed connection tells a subscriber that it has missed something.
+fn give_up(parcels: &mpsc::Receiver<Parcel>) {
+    tracing::warn!("messages come faster than they can be delivered; dropping all subscribers");
+    parcels.try_iter().for_each(|parcel| _ = QUEUED_BYTES.fetch_sub(parcel.bytes(), Relaxed));
+    HAS_OVERFLOWED.store(false, Relaxed);
+    for mailbox in board::all_topics().iter().flat_map(|topic| &topic.mailboxes) {
+        mailbox.close();
+        mailbox.wake();
+    }
+}
+
+#[derive(Default)]
+struct Round {
+    topics: Vec<Arc<Topic>>,
+    /// Those whose owners have yet to be woken.
+    filled: Vec<Arc<Mailbox>>,
+}
+
+impl Round {
+    fn deliver(&mut self, message: Message) {
+        board::find(message, &mut self.topics, |pattern| glob::is_match(pattern, message.channel));
+        for topic in &self.topics {
+            for mailbox in &topic.mailboxes {
+                while waiting_bytes() > MAX_WAITING_BYTES {
+                    wake(&mut self.filled);
+                    thread::sleep(Duration::from_millis(1));
+                }
+                if mailbox.put(topic, message) {
+                    self.filled.push(mailbox.clone());
+                }
+            }
+        }
+    }
+}
+
+fn wake(filled: &mut Vec<Arc<Mailbox>>) {
+    filled.drain(..).for_each(|mailbox| mailbox.wake());
+}

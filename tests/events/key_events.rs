@@ -1,0 +1,63 @@
+use std::collections::HashMap;
+use std::sync::mpsc;
+use std::thread;
+
+use crate::rig::{PATIENCE, Rig, SHUFFLE, Wire, run};
+
+/// What all the connections hear, until their nodes stop.
+fn merge(wires: Vec<Wire>) -> mpsc::Receiver<String> {
+    let (sender, heard) = mpsc::channel();
+    for Wire(mut connection) in wires {
+        let sender = sender.clone();
+        thread::spawn(move || {
+            while let Ok(message) = connection.receive() {
+                let payload = message.as_array().unwrap().last().unwrap().as_str().unwrap();
+                sender.send(payload.to_owned()).ok();
+            }
+        });
+    }
+    heard
+}
+
+#[test]
+fn holds_that_lapse_while_partitions_move_are_each_told_once() {
+    const HOLDS: usize = 3_000;
+    let mut rig = Rig::start(4);
+    let [held, lapsed] = ["set", "expired"]
+        .map(|event| merge(rig.on_each_node(&format!("SUBSCRIBE __keyevent@0__:{event}"))));
+    let node = rig.cluster.client_address(0);
+    let mover = thread::spawn(move || (0..4).for_each(|_| run(&node, SHUFFLE)));
+    let mut seats = 0;
+    while seats < HOLDS || !mover.is_finished() {
+        let keys = Vec::from_iter((0..20).map(|n| format!("{{{seats}}}{n} buyer")));
+        assert_eq!(rig.say(&format!("MSETEX 20 {} PX 300", keys.join(" "))), "1");
+        seats += 20;
+    }
+    mover.join().unwrap();
+    for heard in [held, lapsed] {
+        let mut times = HashMap::<_, usize>::new();
+        while times.len() < seats {
+            let key = heard.recv_timeout(PATIENCE / 2);
+            let key = key.unwrap_or_else(|_| panic!("heard of {} of {seats}", times.len()));
+            *times.entry(key).or_default() += 1;
+        }
+        assert!(times.values().all(|times| *times == 1) && heard.try_recv().is_err());
+    }
+}
+
+#[test]
+fn a_seat_that_is_taken_again_has_still_expired_and_a_restart_repeats_nothing() {
+    let mut rig = Rig::start(3);
+    let pattern = "PSUBSCRIBE __keyspace@0__:seat:*";
+    let heard = merge(rig.on_each_node(pattern));
+    rig.say("SET seat:1 ada PX 100");
+    while rig.say("SET seat:1 bo NX") != "OK" {}
+    let events = [(); 4].map(|()| heard.recv_timeout(PATIENCE).unwrap());
+    assert_eq!(events, ["set", "expire", "expired", "set"]);
+
+    rig.kill_and_start_all();
+    let heard = merge(rig.on_each_node(pattern));
+    rig.cluster.wait_healthy(PATIENCE).unwrap();
+    assert_eq!(rig.say("DEL seat:1"), "1");
+    assert_eq!(heard.recv_timeout(PATIENCE).unwrap(), "del");
+}

@@ -1,0 +1,10 @@
+//! Publish/subscribe, keyspace events and cluster scans, on real node processes.
+
+mod differential;
+mod key_events;
+mod messages;
+mod rig;
+mod scans;
+#[path = "../import/valkey.rs"]
+#[allow(dead_code, reason = "the import's tests use the rest")]
+mod valkey;
