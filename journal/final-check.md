@@ -6,6 +6,27 @@ Each check was made by readers who wrote none of the system, so the judgements a
 was wrong, but the 8-machine run failed its check of the 2 s limit. `6dd35c6` changed that check, and not the node. The change
 proved less strict, and was taken back.
 
+## On `ad59d41`, with the new cluster time
+
+`chaos --faults 40 --rate 40000 --seed 24`, with only the kinds that upset clocks, **failed**. A node that had been frozen for 1 s
+answered a hold of 2,031 ms with `AMBIGUOUS`, since the members refuted its start. The hold was committed all the same. A read
+showed it, and it was gone at least 156 ms before its time. After a restart of all nodes, answers also took up to 2,348 ms,
+while the 32 cores had a load average of up to 188.
+
+Losing a site was tried 11 times on 6 nodes in two racks, under load: killed, paused and returning, and with a survivor that missed the
+takeover. No partition with two surviving copies lost a write. Only those with no copy left lost their keys, as announced. When the
+lost site woke while no node that knew of the takeover ran, it served, and those writes were lost, as the guarantees say.
+The ledger was refused in a seat store's place, and no answer of the others was wrong.
+
+| Changed test | Judgement |
+|---|---|
+| `chaos`: stale reads may show overdue holds | Needed, but it also passed one whose holder had been told that it was over. That fails again. |
+| The HTTP tests always closed their side first | Weaker. They now do both. |
+| The deleted model of cluster time | Replaced by the simulator, except for a clock that runs fast. That now has a test on real nodes. |
+| The simulator's bounds on time; `chaos`'s time in doubt | Looser only after a clock fault, and never for early ends while most clocks are right. The one excuse is the freeze and leap in docs/time.md. |
+| The ledger's checkpoints and trims, the idle image, the hot move, limits on moves, stuck jobs, a removed key | As strict as at first, or stricter. |
+| Tests side by side, `--deaths`, two nodes' restart, the frozen node, the model's founding, when evaluations are noted | As strict. |
+
 ## On the rebuilt node
 
 Each run was `chaos --faults 50 --rate 80000 --seed N` in a release build, with 8 nodes and 4,096 partitions, on one 32-core

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use crate::rig::Rig;
+use crate::rig::{Rig, delete_in_use};
 
 /// It takes half a second on an idle machine.
 const LIMIT: Duration = Duration::from_secs(5);
@@ -42,7 +42,7 @@ fn replace(path: &Path) {
 
 #[test]
 fn the_folder_is_deleted() {
-    assert_node_stops(|data| fs::remove_dir_all(data).unwrap(), "data", "was deleted or moved");
+    assert_node_stops(delete_in_use, "data", "was deleted or moved");
 }
 
 #[test]
@@ -78,7 +78,7 @@ fn the_manifest_is_written_over() {
 
 #[test]
 fn the_raft_folder_is_deleted() {
-    let harm = |data: &Path| fs::remove_dir_all(data.join("raft")).unwrap();
+    let harm = |data: &Path| delete_in_use(&data.join("raft"));
     assert_node_stops(harm, "raft/log", "was deleted or moved");
 }
 

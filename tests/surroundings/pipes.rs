@@ -7,7 +7,7 @@ use std::process::Stdio;
 
 use braidstream_local::{Process, Signal};
 
-use crate::rig::{Rig, command, eventually};
+use crate::rig::{Rig, command, delete_in_use, eventually};
 
 const PANIC: i32 = 101;
 const COMPARE: &str = "compare --contenders braidstream --rates 100 --p99-ms 5000 --repeats 1 \
@@ -47,7 +47,7 @@ fn assert_node_serves_stops_and_fails(stderr: impl Fn() -> Stdio) {
 
     let mut node = restart_node(&mut rig, stderr());
     rig.assert_filled();
-    fs::remove_dir_all(rig.lab.cluster.data_dir(0)).unwrap();
+    delete_in_use(&rig.lab.cluster.data_dir(0));
     assert_eq!(exit_code(&mut node), Some(1));
 
     fs::write(rig.lab.cluster.folder().config_path(0), "no config").unwrap();

@@ -1,6 +1,7 @@
 //! A small cluster under the chaos shim, and a patient client.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::path::Path;
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
@@ -93,6 +94,13 @@ impl Rig {
         let exit = eventually("the node stops", || self.lab.cluster.take_exits().unwrap().pop());
         assert_eq!((exit.0, exit.1.code()), (node, Some(1)), "{}", self.log(exit.0));
         self.log(node)
+    }
+}
+
+/// A running node may make a file between the listing of a folder and its removal.
+pub fn delete_in_use(folder: &Path) {
+    while let Err(error) = fs::remove_dir_all(folder) {
+        assert_eq!(error.kind(), ErrorKind::DirectoryNotEmpty, "{error}");
     }
 }
 

@@ -3,15 +3,17 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
 async fn get(status: Option<NodeStatus>, path: &str) -> String {
-    ask(status, &format!("GET {path} HTTP/1.0\r\n\r\n")).await
+    ask(status, &format!("GET {path} HTTP/1.0\r\n\r\n"), false).await
 }
 
-async fn ask(status: Option<NodeStatus>, request: &str) -> String {
+async fn ask(status: Option<NodeStatus>, request: &str, half_closes: bool) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
     tokio::spawn(serve_http(listener, move || std::future::ready(status.clone())));
     client.write_all(request.as_bytes()).await.unwrap();
-    client.shutdown().await.unwrap();
+    if half_closes {
+        client.shutdown().await.unwrap();
+    }
     let mut response = String::new();
     client.read_to_string(&mut response).await.unwrap();
     response
@@ -62,7 +64,10 @@ async fn load_balancers_default_checks_tell_readiness() {
         "HEAD /ready HTTP/1.1\r\nHost: node\r\n\r\n",
         "GET / HTTP/1.1\r\nHost: node\r\nConnection: keep-alive\r\n\r\n",
     ] {
-        assert!(ask(Some(ready_node()), request).await.contains("200 OK"), "{request}");
-        assert!(ask(Some(NodeStatus::default()), request).await.contains(" 503 "), "{request}");
+        for half_closes in [false, true] {
+            let answer = |status| ask(Some(status), request, half_closes);
+            assert!(answer(ready_node()).await.contains("200 OK"), "{request}");
+            assert!(answer(NodeStatus::default()).await.contains(" 503 "), "{request}");
+        }
     }
 }

@@ -174,6 +174,23 @@ fn only_a_stale_read_may_show_an_overdue_hold() {
     assert_eq!(judge(Read), [Promise::Expiry]);
 }
 
+#[test]
+fn a_stale_read_does_not_show_a_hold_whose_holder_was_told_that_it_is_over() {
+    for request in [Confirm { seat: 0, holder: 1 }, Release { seat: 0, holder: 1 }] {
+        let judge = |seats| {
+            let mut steps = after_a_timed_hold(2 * SECOND, request, Applied(false));
+            let later = |request, reply, sent_at| Operation { request, reply, sent_at, ..steps[1] };
+            steps.extend([
+                later(Count, Counted(1), 3 * SECOND),
+                Operation { connection: 3, ..later(StaleRead, seen(seats, 1), 4 * SECOND) },
+            ]);
+            broken(steps, seen([0, 0], 1))
+        };
+        assert_eq!(judge([0, 0]), PASS);
+        assert_eq!(judge([1, 0]), [Promise::StaleReads]);
+    }
+}
+
 /// As when a node that was frozen dates a request by its stopped clock.
 #[test]
 fn a_hold_is_not_acknowledged_when_it_has_already_ended() {

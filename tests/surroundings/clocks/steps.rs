@@ -177,8 +177,23 @@ fn a_node_that_was_frozen_with_its_clocks_catches_up_before_it_serves() {
     holds.check(&rig);
 }
 
+/// A twelfth is the fastest that chrony slews.
 #[test]
-fn when_most_clocks_step_only_a_restart_of_every_node_follows_them() {
+fn a_clock_that_runs_fast_moves_no_hold() {
+    let (rig, mut holds) = (Rig::running(3), Holds::default());
+    holds.check(&rig);
+    for _ in 0..100 {
+        std::thread::sleep(Duration::from_millis(60));
+        rig.lab.leap(1, Duration::from_millis(5)).unwrap();
+    }
+    let_clocks_act();
+    holds.check(&rig);
+    holds.check(&rig);
+    (0..3).for_each(|node| assert_time(0, || rig.ask(node, &["TIME"]).unwrap()));
+}
+
+#[test]
+fn when_most_clocks_step_far_ahead_no_hold_moves_until_every_node_restarts() {
     for nodes in [1, 2, 3] {
         let (mut rig, mut holds) = (Rig::running(nodes), Holds::default());
         holds.check(&rig);

@@ -177,7 +177,8 @@ impl State {
                 self.put_if(are_free, &[0, 1], me, start.expiry(life)) || reply.is_none()
             }
             Request::Confirm { seat, holder } | Request::Release { seat, holder } if refused => {
-                self.holder(seat) != holder || self.expire(seat, time)
+                // Its holder is told that a hold is over only once that is logged.
+                self.contents.seats[usize::from(seat & 1)] != holder || self.expire(seat, time)
             }
             Request::Confirm { seat, holder } => {
                 self.put_if(self.holder(seat) == holder, &[seat], me, Span::NEVER)
