@@ -43,6 +43,14 @@ A wrong guess: that a time which most members had reached stays passed. For 200 
 PXAT` still took a right deadline for a past one, and an independent test sold 12 of 24 seats twice. A deadline that a request
 names now counts as past only by readings taken after the request arrived.
 
+Another wrong guess: that answering `AMBIGUOUS` was enough for a refuted start. The hold still committed, and the independent
+check saw one end 156 ms early (`chaos --faults 40 --rate 40000 --seed 24`, clock faults only). A buyer who asks again finds such a
+hold to be theirs. The prepare now travels at once but commits only when its start is confirmed, and is aborted otherwise. That
+costs nothing, since the answers about time come before the replicas have synced. A later active still commits what it inherits.
+
+Asking the members *before* evaluating would close that gap and the one below, and would delete the claims. It adds a round trip to
+every hold, and to whatever is behind it on the connection: 2 to 8 ms under load on separate machines, of a budget of 20. Not built.
+
 ## What cannot be told
 
 A freeze, a request, and a leap of the same size, all within one round trip, give every clock the same readings as a process

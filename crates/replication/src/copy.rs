@@ -7,7 +7,8 @@ use crate::log::Log;
 use crate::outbound::Outbound;
 use crate::wire::StreamId;
 use crate::{
-    Assignment, Epoch, LinkId, Millis, NodeId, Position, Progress, Seqno, State, StoredCopy,
+    Assignment, Condition, Epoch, LinkId, Millis, NodeId, Position, Progress, Seqno, State,
+    StoredCopy,
 };
 
 /// A node has one of these for every partition. Those that it does not hold are empty and idle.
@@ -75,6 +76,8 @@ pub(crate) struct Active<S: State> {
     pub misses_a_stream: bool,
     /// When a handover's pause ends by itself.
     pub paused_until: Option<Millis>,
+    /// The first prepare that rests on each condition, in order.
+    pub conditional: VecDeque<(Seqno, Condition)>,
 }
 
 impl<S: State> Active<S> {

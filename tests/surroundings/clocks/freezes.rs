@@ -4,11 +4,12 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use braidstream_chaos::lab::Lab;
+use braidstream_seats::resp::{Connection, write};
 
 use super::mending::assert_mends;
 use super::sale::{FIVE_MINUTES, Order, Sale, Terms};
-use super::{delay_control, lose, wait_for_time};
-use crate::rig::Rig;
+use super::{TOLERANCE_MS, delay_control, lose, unix_millis, wait_for_time};
+use crate::rig::{PATIENCE, Rig};
 
 /// Each node wakes to requests that were sent just before, and that it dates by its stopped clock.
 fn freeze(rig: &mut Rig, sale: &Sale, nodes: &[u32], time: Duration, terms: Terms) {
@@ -46,6 +47,32 @@ fn a_node_that_was_frozen_while_another_is_down_grants_no_expired_hold() {
 #[test]
 fn a_freeze_too_short_for_a_failover_cuts_no_hold_short() {
     freeze_a_minority(Rig::running(3), &[1], Duration::from_millis(300), 1_000);
+}
+
+/// A buyer who is told `AMBIGUOUS` asks again, and may find the hold to be theirs.
+#[test]
+fn a_hold_that_a_frozen_node_could_not_acknowledge_is_whole_or_absent() {
+    const LIFE_MS: i64 = 60_000;
+    let mut rig = Rig::running(3);
+    let keys = Vec::from_iter((0..100).map(|seat| format!("seat{seat}")));
+    let mut pipeline = Vec::new();
+    for key in &keys {
+        write::request(&mut pipeline, &["SET", key, "ada", "PX", &LIFE_MS.to_string()]);
+    }
+    let mut connection = Connection::connect(rig.lab.cluster.client_address(1), PATIENCE).unwrap();
+    connection.call(&["PING"]).unwrap();
+
+    rig.lab.freeze(1).unwrap();
+    sleep(Duration::from_millis(300));
+    let sent_at = unix_millis();
+    connection.send_raw(&pipeline).unwrap();
+    rig.lab.thaw(1).unwrap();
+    keys.iter().for_each(|_| drop(connection.receive().unwrap()));
+
+    for key in &keys {
+        let ends_at = rig.call(&["PEXPIRETIME", key]).as_integer().unwrap();
+        assert!(ends_at == -2 || ends_at >= sent_at + LIFE_MS - TOLERANCE_MS, "{key} is short");
+    }
 }
 
 /// Together they have most of the copies of some partitions.

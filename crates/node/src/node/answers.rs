@@ -70,6 +70,9 @@ impl<T: Table> Node<T> {
                         continue;
                     };
                     let time_round = start_offset.map(|offset| self.time.claim(offset));
+                    if let Some(round) = time_round.filter(|_| is_change) {
+                        self.replicator.make_conditional(partition, round);
+                    }
                     // A reply waits for its own change, or else for all that it may have seen (W5).
                     let awaited = match is_change {
                         true => Awaited::Commit { epoch: self.replicator.epoch(partition), seqno },
@@ -116,6 +119,21 @@ impl<T: Table> Node<T> {
             }
         }
         Ok(())
+    }
+
+    /// A hold commits once its start is confirmed, and is aborted otherwise (rule T2).
+    pub(super) fn settle_starts(&mut self) {
+        while let Some(round) = self.time.poll_decided() {
+            match self.time.outcome(round) {
+                Outcome::Pending => continue,
+                Outcome::Committed => {}
+                Outcome::Unknown => {
+                    let resting = self.replicator.resting_on(round);
+                    resting.into_iter().for_each(|partition| self.give_up(partition, 0));
+                }
+            }
+            self.replicator.settle(round);
+        }
     }
 
     /// Releases the replies that have become safe to send, and gives up those that are overdue.
@@ -192,15 +210,18 @@ impl<T: Table> Node<T> {
         self.replies.push(request, outcome);
     }
 
-    /// An overdue request aborts the partition's pending prepares, so that a buyer who is told
-    /// "outcome unknown" leaves no ghost hold. Every reply that rested on them is dropped (W4).
     fn time_out(&mut self, partition: PartitionId) {
         let limit = self.settings.answer_limit;
         let due = self.now.checked_sub(limit);
         let overdue = due.map_or(0, |time| self.waiters.count_through(partition, time));
-        if overdue == 0 {
-            return;
+        if overdue > 0 {
+            self.give_up(partition, overdue);
         }
+    }
+
+    /// Aborts the partition's pending prepares, so that a buyer who is told "outcome unknown" leaves
+    /// no ghost hold. Every reply that rested on them is dropped (W4), and the first `overdue` anyway.
+    fn give_up(&mut self, partition: PartitionId, overdue: usize) {
         let is_aborted = self.replicator.abort_pending(partition);
         let given_up = if is_aborted { usize::MAX } else { overdue };
         for _ in 0..given_up {

@@ -164,6 +164,7 @@ impl<T: Table> Node<T> {
         }
         host.receive(&mut self.replicator);
         self.time.exchange(&mut self.replicator, host.clocks());
+        self.settle_starts();
         self.share_fullness();
         self.answer();
         host.send_replies(&mut self.replies);

@@ -30,6 +30,8 @@ pub(super) struct Claims {
     open: BTreeMap<u64, Claim>,
     /// Nothing is known any more of the rounds up to this.
     forgotten: u64,
+    /// The rounds whose outcome is no longer pending, until the node has acted on that.
+    pub decided: Vec<u64>,
 }
 
 impl Claims {
@@ -41,6 +43,9 @@ impl Claims {
         let claim = Claim { offset, made_at: now, ..Claim::default() };
         let claim = self.open.entry(round).or_insert(claim);
         claim.offset = claim.offset.min(offset);
+        if claim.is_refuted {
+            self.decided.push(round);
+        }
     }
 
     pub fn note_answer(&mut self, peer: NodeId, round: u64, reading: &Reading) {
@@ -59,15 +64,21 @@ impl Claims {
 
     /// Closes the claims that have enough witnesses, of which this node is one.
     pub fn confirm(&mut self, witnesses: usize, own_offset: Time) {
-        self.open.retain(|_, claim| {
+        self.open.retain(|&round, claim| {
+            let was_refuted = claim.is_refuted;
             claim.is_refuted |= own_offset > claim.offset + START_TOLERANCE;
-            claim.is_refuted || claim.witnesses.len() + 1 < witnesses
+            let stays = claim.is_refuted || claim.witnesses.len() + 1 < witnesses;
+            if !stays || claim.is_refuted != was_refuted {
+                self.decided.push(round);
+            }
+            stays
         });
     }
 
     pub fn forget_before(&mut self, time: Time) {
         while let Some(oldest) = self.open.first_entry().filter(|it| it.get().made_at < time) {
             self.forgotten = oldest.remove_entry().0;
+            self.decided.push(self.forgotten);
         }
     }
 

@@ -104,6 +104,11 @@ impl Timekeeper {
         self.claims.outcome(round)
     }
 
+    /// A round whose [`outcome`](Self::outcome) has been decided since it was last claimed.
+    pub fn poll_decided(&mut self) -> Option<u64> {
+        self.claims.decided.pop()
+    }
+
     /// Deals with the peers' messages, and asks what is due. `clocks` must be read after they came.
     pub fn exchange<S: State>(&mut self, replicator: &mut Replicator<S>, clocks: Clocks) {
         self.clocks = clocks;

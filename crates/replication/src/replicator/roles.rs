@@ -107,6 +107,7 @@ impl<S: State> Replicator<S> {
             synced: 0,
             misses_a_stream: true,
             paused_until: None,
+            conditional: Default::default(),
         });
         self.proposed.push(partition);
         copy.is_proven |= !copy.stored.damaged;
