@@ -1,0 +1,61 @@
+# Speed: shards, or one replicator
+
+## The problem
+
+On 8 separate 8-core servers, `3d89793` had a p99 of 25 to 29 ms at 700,000 on-sale writes/s, 131 to 144 ms at 1.4 million, and did not
+hold 2.1 million. Its one link thread was about 70% busy at 1.4 million, with a third of the machine idle. The aim was three
+times the rate at the same p99. [scale.md](../docs/scale.md) has the result, which misses that.
+
+The figures here are from runs of 7 to 15 s on one set of machines, with TLS on the links. CPU is the node process's, as a
+percentage of one core. One server's host was noisy, and p99 varied by a factor of 2 between like runs.
+
+## The two designs
+
+**Shards that share nothing** is commit `5cb1b32`. Each table thread steps a whole node of its own partitions, and the link thread
+passes their frames as lanes of one connection. **One replicator** keeps the link thread, and takes work off it.
+
+Three turns each, for 10 s at 1.4 million writes/s, with five table threads:
+
+| | p50 (ms) | p99 (ms) | Mean CPU | Link thread |
+|---|---|---|---|---|
+| One replicator | 20 to 22 | 72 to 80, 80 to 116, 67 to 77 | 300, 307, 310% | 55 to 69% |
+| Shards | 19 to 24 | 232 to 261, 88 to 121, 57 to 105 | 327, 324, 324% | 16 to 22% |
+
+The ranges are over the load machines. One run at 2.1 million gave 82 and 301 ms at 419% for the replicator, and 62 and 594 ms at 463%
+for shards. With 16 connections from each load machine at 700,000 they were alike: 17 ms, and 28 to 44 ms.
+
+Shards did free the link thread, and that bought nothing. Each shard's batches are a fifth the size, so the work grows, and a
+connection's replies wait for the slowest of five. The prototype also lacked nodes of unequal size, observers, the takeover from a slow
+job, shared link credit and the simulator. So we kept one replicator. With far more cores a node, shards should win.
+
+## The wrong guess: the link thread was not full
+
+It looked full, but it takes whatever has gathered at each turn, so it was 70% busy at both 1.4 and 2.1 million. What was full was one
+**table** thread. Partitions went to shards by remainder, a slot is a linear checksum, and the on-sale's tags are alike. The four
+shards had 8, 11, 31 and 50% of the load. Dealing each run of partitions from another shard was the largest single gain, and is 10 lines.
+
+## What was tried
+
+| Change | Result | Kept |
+|---|---|---|
+| Deal partitions evenly to shards | 2.1 million is held, where p99 had grown to 3.7 s | Yes |
+| A [scheduler](scheduler.md) that takes constant time | Ends the collapses | Yes |
+| Apply changes in groups, every 50 ms | Little alone. It let the [table](tables.md) overlap its cache misses, for a third less table CPU. 200 ms gave no more. | Yes |
+| Waiting replies in one queue for each partition, and batches fetched ahead | With the table's gains, p99 at 1.4 million fell from 61 to 114 ms to 44 to 49 | Yes |
+| Whole-program link-time optimisation | p99 44 and 51 ms against 47 and 49, no less CPU, and several times the build time | No |
+| Three table threads and one client thread | p99 46 and 37 ms, CPU 4% lower: within the noise | No |
+| Two table threads, or five | p99 185 ms with two; five were worse than four | No |
+| Longer send periods, for fuller packets | No clear change | No |
+| No compression of the log | A quarter of a core less, and no clear change in p99 | See [disk-bandwidth](disk-bandwidth.md) |
+| Release replies as whole blocks | Not built: one slow partition would hold back the others' replies | No |
+
+## Where the tail comes from
+
+- **The machines.** The tunnels between them take about 1.8 of a server's 8 cores, a kernel worker holds a core for 5 to 11 ms at a time,
+  and one host stalled its server for 30 to 130 ms. A connection's replies keep their order and every client talks to every server, so
+  the slowest server sets p99. Plain writes at 1.4 million had 12 and 33 ms.
+- **New memory.** An on-sale's tables grow, and the first touch of a page is dear in a virtual machine. The thread that takes those faults
+  in advance used 20 to 55% of a core.
+- **Uneven load.** The busiest server had 130% of the mean, from the hot sections.
+
+Next: move actives by load, stage changes in place, and profile-guided optimisation. None of them was built.
