@@ -197,7 +197,10 @@ impl Writer {
         state.synced = self.written;
         state.move_head(self.head, self.offset);
         state.stats.syncs += u64::from(length > 0);
-        for Batch { bytes, .. } in &mut self.unsynced {
+        for Batch { bytes, token, lane } in &mut self.unsynced {
+            if let Some(synced) = state.synced_tokens.get_mut(*lane) {
+                *synced = *token;
+            }
             if state.spare_buffers.len() < MAX_SPARE_BUFFERS
                 && (1..=MAX_SPARE_BUFFER_BYTES).contains(&bytes.capacity())
             {

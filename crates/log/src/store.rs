@@ -63,6 +63,7 @@ pub struct Stats {
 pub(crate) struct Batch {
     pub bytes: Vec<u8>,
     pub token: u64,
+    pub lane: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -89,6 +90,10 @@ pub(crate) struct State {
     pub batches: VecDeque<Batch>,
     pub spare_buffers: Vec<Vec<u8>>,
     pub synced: Position,
+    /// What the lanes have appended since the store was loaded.
+    pub appended: Position,
+    /// For each lane of a split store, its last token that is synced.
+    pub synced_tokens: Vec<u64>,
     /// The segment being written, and how much of it is.
     pub head: Mark,
     pub head_bytes: u64,
@@ -167,17 +172,29 @@ impl Shared {
 /// Takes batches and images from the link thread. No call waits for the disk.
 pub struct Store {
     pub(crate) shared: Arc<Shared>,
-    pub(crate) appended: Position,
+    /// Where the log ended when it was loaded.
+    pub(crate) start: Position,
+    /// It has the partitions that leave this remainder, when divided by `lanes`.
+    pub(crate) lane: usize,
+    pub(crate) lanes: usize,
 }
 
 impl Store {
+    /// One store for each lane, each with tokens of its own. They share the log and its syncs.
+    pub fn split(self, lanes: usize) -> Vec<Self> {
+        self.shared.state.lock().synced_tokens = vec![0; lanes];
+        (0..lanes)
+            .map(|lane| Self { shared: Arc::clone(&self.shared), lane, lanes, ..self })
+            .collect()
+    }
+
     /// Queues a batch for the log, and returns an empty buffer for the next one.
     /// Tokens must rise. An empty batch costs no write, and its token is reported in its turn.
     pub fn append(&mut self, batch: Vec<u8>, token: u64) -> Vec<u8> {
-        self.appended += batch.len() as u64;
         self.shared.queued_bytes.fetch_add(batch.len(), Relaxed);
         let mut state = self.shared.state.lock();
-        state.batches.push_back(Batch { bytes: batch, token });
+        state.appended += batch.len() as u64;
+        state.batches.push_back(Batch { bytes: batch, token, lane: self.lane });
         let spare = state.spare_buffers.pop();
         drop(state);
         self.shared.log_has_work.notify_one();
@@ -191,7 +208,8 @@ impl Store {
 
     /// The image that the store wants now, until [`Store::supply_image`] answers.
     pub fn wanted_image(&self) -> Option<Wanted> {
-        self.shared.state.lock().wanted_image()
+        let wanted = self.shared.state.lock().wanted_image();
+        wanted.filter(|wanted| usize::from(wanted.partition) % self.lanes == self.lane)
     }
 
     /// Whether [`Offer::Beneath`] is the answer, if the wanted copy is receiving a snapshot.
@@ -212,7 +230,7 @@ impl Store {
             Offer::Image(image) => (Some(image), None),
             Offer::Beneath(image, is_start) => (Some(image), Some(is_start)),
         };
-        let (position, segment) = (self.appended, state.head.segment);
+        let (position, segment) = (self.start + state.appended, state.head.segment);
         state.supplied.push_back(Supplied { request, image, is_start, position, segment });
         drop(state);
         self.shared.checkpointer_has_work.notify_one();
@@ -228,6 +246,11 @@ impl Store {
 pub struct Monitor(pub(crate) Arc<Shared>);
 
 impl Monitor {
+    /// For each lane of a split store, its last token that is synced.
+    pub fn synced_tokens(&self) -> Vec<u64> {
+        self.0.state.lock().synced_tokens.clone()
+    }
+
     pub fn stats(&self) -> Stats {
         self.0.stats(&self.0.state.lock())
     }

@@ -13,6 +13,7 @@ mod complaints;
 mod door;
 mod holdback;
 mod holder;
+pub mod lanes;
 pub mod links;
 mod logins;
 mod lookup;

@@ -40,6 +40,22 @@ pub struct Settings {
     pub client_reply_bytes: usize,
 }
 
+impl Settings {
+    /// For a node that has only one shard's partitions, and that shard's part of the buffers.
+    pub fn for_lane(mut self, lane: usize) -> Self {
+        (self.replication.lane, self.replication.lanes) = (lane, self.shards);
+        self.replication.retained_bytes /= self.shards;
+        self.replication.journal_backlog_bytes /= self.shards;
+        self.backlog_bytes /= self.shards as u64;
+        self
+    }
+
+    /// Whether the node has the partition, or the shard, with this number.
+    pub fn owns(&self, index: usize) -> bool {
+        index % self.replication.lanes == self.replication.lane
+    }
+}
+
 impl Default for Settings {
     fn default() -> Self {
         Self {

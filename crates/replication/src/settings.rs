@@ -48,6 +48,10 @@ pub struct Settings {
     pub stall_limit: Millis,
     /// A handover's pause ends by itself after this long.
     pub pause_limit: Millis,
+    /// The replicator has only the partitions that leave this remainder...
+    pub lane: usize,
+    /// ...when divided by this.
+    pub lanes: usize,
 }
 
 impl Default for Settings {
@@ -66,6 +70,8 @@ impl Default for Settings {
             silence_limit: 3_000,
             stall_limit: 10_000,
             pause_limit: 500,
+            lane: 0,
+            lanes: 1,
         }
     }
 }

@@ -8,16 +8,16 @@ use anyhow::Context;
 use braidstream_cluster::Rebalance;
 use braidstream_cluster::raft::{Control, RequestError};
 use braidstream_net::Login;
-use braidstream_net::mailbox::Outbox;
-use braidstream_node::Table;
+use braidstream_node::{Table, shard_of};
 use braidstream_replication::PartitionId;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
 use crate::gauges::Gauges;
-use crate::link_thread::{Message, call};
+use crate::shard_thread::Shards;
 use crate::status::fill_status;
 use crate::storage::Storage;
+use crate::vitals::VitalsBoard;
 use crate::{AdminAnswer, ClientPort, Credentials};
 
 /// Commands that wait to be started. Further ones get an error.
@@ -33,7 +33,8 @@ pub struct Admin<T: Table> {
     /// What the config says about the node.
     pub blank_status: NodeStatus,
     pub credentials: Arc<Credentials>,
-    pub outbox: Outbox<Message<T>>,
+    pub shards: Shards<T>,
+    pub vitals: Arc<VitalsBoard>,
     pub control: Control,
     pub port: Arc<dyn ClientPort>,
     pub storage: Arc<Storage>,
@@ -75,11 +76,11 @@ impl<T: Table> Admin<T> {
             Request::Mark { token, partitions } => {
                 T::digest_mark(token).context("its application has no digests to compare")?;
                 let mut partitions = self.checked(partitions)?;
-                let marked = call(&self.outbox, move |node, _| {
+                let marked = self.shards.call_all(move |node, _| {
                     partitions.retain(|&partition| node.mark_for_digest(partition, token));
                     partitions
                 });
-                Response::Marked(marked.await.unwrap_or_default())
+                Response::Marked(marked.await.concat())
             }
             Request::Digests { token, partitions } => {
                 let partitions = self.checked(partitions)?;
@@ -112,11 +113,15 @@ impl<T: Table> Admin<T> {
 
     pub async fn status(&self, with_partitions: bool) -> NodeStatus {
         let mut status = self.blank_status.clone();
-        let filled = call(&self.outbox, move |node, wiring| {
-            fill_status(node, wiring, &mut status, with_partitions);
-            status
-        });
-        let mut status = filled.await.unwrap_or_else(|| self.blank_status.clone());
+        for shard in 0..self.shards.count() {
+            let filled = self.shards.call(shard, move |node, wiring| {
+                fill_status(node, wiring, &mut status, with_partitions);
+                status
+            });
+            status = filled.await.unwrap_or_else(|| self.blank_status.clone());
+        }
+        status.partitions.sort_by_key(|copy| copy.partition);
+        status.delays = self.vitals.delays.lock().worst();
         status.waiting_reason = self.control.waiting_reason();
         let raft = self.control.raft_status();
         (status.raft_leader, status.raft_voters) = (raft.leader, raft.voters);
@@ -150,8 +155,9 @@ impl<T: Table> Admin<T> {
     /// Starts to digest the marks that have been applied, and returns the digests that are done.
     async fn digests(self: Arc<Self>, token: u64, partitions: Vec<PartitionId>) -> Vec<Digest> {
         let (asked, this, runtime) = (partitions.clone(), Arc::clone(&self), Handle::current());
-        let visit_all = call(&self.outbox, move |node, _| {
-            for partition in asked {
+        let count = self.shards.count();
+        let visit_all = self.shards.call_all(move |node, wiring| {
+            for partition in asked.into_iter().filter(|&it| shard_of(it, count) == wiring.index) {
                 let (this, runtime) = (Arc::clone(&this), runtime.clone());
                 node.visit(partition, move |table| {
                     let Some(digest) = table.take_digest() else { return };

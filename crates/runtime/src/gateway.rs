@@ -4,17 +4,17 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use braidstream_net::Login;
-use braidstream_node::{ClusterClock, RequestBatch, ShardInput, Table, UnixMillis};
+use braidstream_node::{ClusterClock, RequestBatch, Table, UnixMillis};
 use braidstream_replication::Millis;
 use tokio::sync::mpsc;
 
 use crate::admin_server::Command;
-use crate::table_threads::ShardQueue;
+use crate::shard_thread::{Message, Shards};
 use crate::timing::{Timing, read_clocks};
 use crate::{AdminAnswer, Gateway};
 
 pub struct NodeGateway<T: Table> {
-    pub shards: Vec<Arc<ShardQueue<T>>>,
+    pub shards: Shards<T>,
     pub commands: mpsc::Sender<Command>,
     pub timing: Arc<Timing>,
     pub clock: ClusterClock,
@@ -22,11 +22,11 @@ pub struct NodeGateway<T: Table> {
 
 impl<T: Table> Gateway for NodeGateway<T> {
     fn shards(&self) -> usize {
-        self.shards.len()
+        self.shards.count()
     }
 
     fn submit(&self, shard: usize, batch: RequestBatch) {
-        self.shards[shard].send(ShardInput::Requests(batch));
+        self.shards.send(shard, Message::Requests(batch));
     }
 
     fn ask_admin(&self, json: &[u8], login: &Login, answer: AdminAnswer) {

@@ -10,7 +10,7 @@ use braidstream_replication::{Millis, NodeId};
 use parking_lot::Mutex;
 
 use crate::admin::{HotPartition, NodeStatus, WorstDelays};
-use crate::table_threads::TableThreads;
+use crate::shard_thread::Shards;
 
 const READING_INTERVAL: Duration = Duration::from_secs(1);
 /// A usual scrape interval, so that no spike falls between two scrapes.
@@ -31,14 +31,16 @@ impl Gauges {
     /// Starts the thread that reads them, so that any number of askers cost the shards the same.
     pub fn start<T: Table>(
         node: NodeId,
-        shards: Vec<Arc<TableThreads<T>>>,
+        shards: Shards<T>,
         reply_memory: ReplyMemory,
     ) -> anyhow::Result<Arc<Self>> {
         let gauges = Arc::new(Self { reply_memory, latest: Mutex::default() });
         let (this, mut since) = (Arc::clone(&gauges), Instant::now());
+        let runtime = tokio::runtime::Handle::current();
         std::thread::Builder::new().name("gauges".into()).spawn(move || {
             loop {
-                let loads = shards.iter().flat_map(|shard| shard.take_loads());
+                let loads = shards.call_all(|_, wiring| wiring.tables.take_loads());
+                let loads = runtime.block_on(loads).into_iter().flatten();
                 let period = std::mem::replace(&mut since, Instant::now()).elapsed();
                 let hot_partitions = HotPartition::hottest(loads.map(|(partition, load)| {
                     let (requests_per_second, busy_percent) = rates(load, period);

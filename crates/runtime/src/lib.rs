@@ -1,7 +1,8 @@
 //! The threads, sockets and files that drive one node.
 //!
-//! The link thread steps the node. The shards, the store and the application's client port have
-//! threads of their own. Everything that is not on a request's path runs on a small tokio runtime.
+//! Each shard's thread steps a node of its own, which has only that shard's partitions. The links,
+//! the store and the application's client port have threads of their own.
+//! Everything that is not on a request's path runs on a small tokio runtime.
 
 pub mod admin;
 mod admin_server;
@@ -18,12 +19,13 @@ pub mod memory;
 mod owner;
 mod port;
 mod process;
+mod shard_thread;
 mod simple_port;
 mod status;
 mod stopping;
 mod storage;
-mod table_threads;
 mod timing;
+mod vitals;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -33,7 +35,7 @@ use anyhow::Context;
 use braidstream_cluster::raft::Control;
 use braidstream_config::Config;
 use braidstream_net::Poller;
-use braidstream_node::{Application, ClusterClock, Input, ReplyMemory, Settings, Shard, Table};
+use braidstream_node::{Application, ClusterClock, Input, ReplyMemory, Settings, Table};
 use braidstream_replication::Identity;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -43,14 +45,15 @@ pub use crate::credentials::Credentials;
 use crate::dialer::Dialer;
 use crate::gateway::NodeGateway;
 use crate::gauges::Gauges;
-use crate::link_thread::{Message, Wiring};
+use crate::link_thread::Links;
 pub use crate::port::{AdminAnswer, ClientPort, Gateway, PortContext, SLOW_REQUEST};
 pub use crate::process::{NodeArgs, exit_code};
+use crate::shard_thread::{Message, Shards, Surroundings};
 pub use crate::simple_port::{Route, Router, SimplePort};
 use crate::stopping::Signals;
 use crate::storage::Storage;
-use crate::table_threads::{ShardQueue, Surroundings, TableThreads};
 use crate::timing::Timing;
+use crate::vitals::VitalsBoard;
 
 /// Runs a node until SIGTERM or SIGINT has stopped it cleanly, or it fails. The process must then
 /// exit: threads that may be stuck on the disk are left behind. `path` is the config's file.
@@ -90,7 +93,7 @@ async fn serve<A: Application, P: ClientPort>(
     // This waits for the disk, and a client that was let in meanwhile would get no answer.
     let control = Control::start(&config, A::NAME, transport.clone()).await?;
     let (settings, timing) = (settings::<A::Table>(&config), Arc::new(Timing::new()));
-    let shards: Vec<_> = (0..settings.shards).map(|_| ShardQueue::new(timing.clone())).collect();
+    let (shards, links) = (Shards::new(settings.shards), Links::new(outbox));
     let clock = ClusterClock::default();
     let gateway = Arc::new(NodeGateway {
         shards: shards.clone(),
@@ -102,49 +105,55 @@ async fn serve<A: Application, P: ClientPort>(
     let port: Arc<dyn ClientPort> =
         Arc::new(open_port(PortContext { config: &config, listener, access, gateway })?);
     let memory = ReplyMemory::new(&settings);
-    let mut table_threads = Vec::new();
-    for (index, queue) in shards.iter().cloned().enumerate() {
-        let shard =
-            Shard::new(index, config.partitions as usize, settings, memory.clone(), clock.clone());
-        let surroundings = Surroundings { queue, node: outbox.clone(), port: port.clone() };
-        table_threads.push(TableThreads::start(shard, surroundings, memory.clone(), settings)?);
-    }
+    let vitals = Arc::new(VitalsBoard::new(settings.shards));
+    let around = Arc::new(Surroundings {
+        shards: shards.clone(),
+        links: links.clone(),
+        port: port.clone(),
+        control: control.clone(),
+        timing,
+        vitals: vitals.clone(),
+        memory: memory.clone(),
+    });
     let admin = Arc::new(Admin {
         blank_status: NodeStatus::new(&config, A::NAME),
         credentials,
-        outbox: outbox.clone(),
+        shards: shards.clone(),
+        vitals,
         control: control.clone(),
         port: Arc::clone(&port),
         storage: Arc::new(Storage::default()),
-        gauges: Gauges::start(config.node_id, table_threads, memory)?,
+        gauges: Gauges::start(config.node_id, shards.clone(), memory)?,
         digests: Default::default(),
         digesting: Default::default(),
     });
 
     let mut tasks = Tasks::new();
-    let wiring = Wiring::new(poller, shards, port.clone(), control.clone(), timing);
-    let (sender, result) = tokio::sync::oneshot::channel();
-    std::thread::Builder::new()
-        .name("link".into())
-        .spawn(move || sender.send(wiring.run(settings, clock)))?;
-    tasks.spawn(async { result.await?.context("the node must stop") });
+    for index in 0..settings.shards {
+        let clock = if index == 0 { clock.clone() } else { ClusterClock::default() };
+        let (partitions, around) = (config.partitions as usize, around.clone());
+        let run = move || shard_thread::run(index, partitions, settings, clock, around);
+        spawn_thread(&mut tasks, "table", run)?;
+    }
+    spawn_thread(&mut tasks, "link", move || {
+        around.links.run(poller, &around.shards, &around.timing)
+    })?;
     tasks.spawn(Arc::clone(&admin.storage).run(
         folder,
         Arc::clone(&config),
         application,
-        outbox.clone(),
+        shards.clone(),
     ));
-    memory::watch_resident(outbox.clone(), config.memory_limit())?;
+    memory::watch_resident(shards.clone(), config.memory_limit())?;
     tokio::spawn(Arc::clone(&admin).serve(commands));
     if let Some(address) = config.listen.http {
         tasks.spawn(serve_status(braidstream_net::listen(address)?, Arc::clone(&admin)));
     }
-    let links = outbox.clone();
     let dialer = Dialer {
         config: Arc::clone(&config),
         transport,
         control: control.clone(),
-        hand_over: Arc::new(move |connection| links.send(Message::Connected(connection))),
+        hand_over: Arc::new(move |connection| links.add(connection)),
     };
     tokio::spawn(follow_maps(Arc::clone(&admin), dialer, link_listener));
 
@@ -158,8 +167,19 @@ async fn serve<A: Application, P: ClientPort>(
     }
     tokio::task::spawn_blocking(move || port.stop()).await?;
     control.stop().await;
-    outbox.send(Message::Exit);
+    shards.send_all(|| Message::Exit);
     tracing::info!("stopped");
+    Ok(())
+}
+
+fn spawn_thread(
+    tasks: &mut Tasks,
+    name: &str,
+    run: impl FnOnce() -> std::io::Result<()> + Send + 'static,
+) -> std::io::Result<()> {
+    let (sender, result) = tokio::sync::oneshot::channel();
+    std::thread::Builder::new().name(name.into()).spawn(move || sender.send(run()))?;
+    tasks.spawn(async { result.await?.context("the node must stop") });
     Ok(())
 }
 
@@ -206,13 +226,13 @@ async fn follow_maps<T: Table>(
         let map = maps.borrow_and_update().clone();
         // Clients must find the new map when a redirection sends them to look.
         admin.port.publish(&map);
-        admin.outbox.send(match last_map.replace(map.clone()) {
-            None => Message::Start(identity, map),
+        match last_map.replace(map.clone()) {
+            None => admin.shards.send_all(|| Message::Start(identity, map.clone())),
             Some(older) => {
                 event_log::log_member_changes(&map, &older);
-                Message::Input(Input::Map(map))
+                admin.shards.send_all(|| Message::Input(Input::Map(map.clone())));
             }
-        });
+        }
         if maps.changed().await.is_err() {
             return;
         }

@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind};
 use braidstream_cluster::Map;
 use braidstream_config::Config;
 use braidstream_net::AsyncStream;
+use braidstream_net::lanes::CHUNK_HEADER_BYTES;
 use braidstream_replication::FIRST_OBSERVER_ID;
 use braidstream_replication::wire::{
     self, FRAME_HEADER_BYTES, Hello, LinkMessage, MAX_HELLO_FRAME_BYTES,
@@ -31,10 +32,13 @@ pub async fn admit(
         let why = format!("its certificate is that of node {node}, which was removed");
         return Err(io::Error::new(ErrorKind::InvalidData, why));
     }
-    let bytes = read_first_frame(stream).await?;
+    // Whichever lane comes first begins with its hello.
+    let mut bytes = vec![0; CHUNK_HEADER_BYTES];
+    stream.read_exact(&mut bytes).await?;
+    bytes.extend(read_first_frame(stream).await?);
     let is_from_node =
         |hello: &Hello| hello.cluster == config.cluster_id.0 && hello.node < FIRST_OBSERVER_ID;
-    let Some(hello) = decode(&bytes).filter(is_from_node) else {
+    let Some(hello) = decode(&bytes[CHUNK_HEADER_BYTES..]).filter(is_from_node) else {
         return Ok(Admitted { bytes, is_member: false });
     };
     holder.check_claim(hello.node)?;

@@ -1,179 +1,78 @@
-//! The thread that carries the links: it waits for something to happen, and steps the node.
+//! The thread that carries the links. It encrypts and passes the shards' frames, and reads none.
 
-use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::time::Instant;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::{Duration, Instant};
 
-use braidstream_cluster::Vitals;
-use braidstream_cluster::raft::Control;
 use braidstream_net::Poller;
-use braidstream_net::links::{Connection, Sockets};
+use braidstream_net::lanes::Carrier;
+use braidstream_net::links::Connection;
 use braidstream_net::mailbox::Outbox;
-use braidstream_node::{
-    Clocks, ClusterClock, Host, Input, Node, RemoteTable, Replies, Settings, ShardInput, Table,
-    Tasks,
-};
-use braidstream_replication::{Event, Identity, PartitionId, Replicator, Report};
+use braidstream_node::Table;
 
-use crate::event_log::EventLog;
-use crate::gauges::RecentDelays;
-use crate::port::{ClientPort, deliver};
-use crate::table_threads::ShardQueue;
-use crate::timing::{Timing, read_clocks};
+use crate::shard_thread::{Message, Shards};
+use crate::timing::Timing;
 
-type Work<T> = Box<dyn FnOnce(&mut Node<T>, &Wiring<T>) + Send>;
+const IDLE_WAIT: Duration = Duration::from_secs(1);
 
-/// The queue needs no bound of its own: each sender bounds what it has outstanding.
-pub enum Message<T: Table> {
-    /// The node is registered, as this, in that map.
-    Start(Identity, braidstream_cluster::Map),
-    Input(Input<T>),
-    Connected(Connection),
-    Call(Work<T>),
-    /// The store wants an image. Every step looks for that.
-    Wake,
-    Exit,
+/// How other threads reach the link thread.
+pub struct Links {
+    /// `None` only wakes it.
+    outbox: Outbox<Option<Connection>>,
+    /// It will look at the lanes when this period ends, so it needs no wake-up.
+    is_holding: AtomicBool,
 }
 
-/// Runs `work` on the link thread, between two steps. `None` if there is no node, yet or any more.
-pub async fn call<T: Table, R: Send + 'static>(
-    outbox: &Outbox<Message<T>>,
-    work: impl FnOnce(&mut Node<T>, &Wiring<T>) -> R + Send + 'static,
-) -> Option<R> {
-    let (sender, receiver) = tokio::sync::oneshot::channel();
-    outbox.send(Message::Call(Box::new(|node, wiring| drop(sender.send(work(node, wiring))))));
-    receiver.await.ok()
-}
+impl Links {
+    pub fn new(outbox: Outbox<Option<Connection>>) -> Arc<Self> {
+        Arc::new(Self { outbox, is_holding: AtomicBool::new(false) })
+    }
 
-/// What the node is connected to.
-pub struct Wiring<T: Table> {
-    pub sockets: Sockets,
-    pub event_log: EventLog,
-    pub delays: RecentDelays,
-    poller: Poller<Message<T>>,
-    shards: Vec<Arc<ShardQueue<T>>>,
-    port: Arc<dyn ClientPort>,
-    control: Control,
-    timing: Arc<Timing>,
-    inputs: VecDeque<Input<T>>,
-    connections: Vec<Connection>,
-    reports: Vec<(PartitionId, Report)>,
-}
+    pub fn add(&self, connection: Connection) {
+        self.outbox.send(Some(connection));
+    }
 
-impl<T: Table> Wiring<T> {
-    pub fn new(
-        poller: Poller<Message<T>>,
-        shards: Vec<Arc<ShardQueue<T>>>,
-        port: Arc<dyn ClientPort>,
-        control: Control,
-        timing: Arc<Timing>,
-    ) -> Self {
-        let (sockets, event_log, inputs, connections, reports) = Default::default();
-        Self {
-            sockets,
-            event_log,
-            delays: RecentDelays::default(),
-            poller,
-            shards,
-            port,
-            control,
-            timing,
-            inputs,
-            connections,
-            reports,
+    /// A lane has bytes to send, or has ended.
+    pub fn notify(&self) {
+        if !self.is_holding.load(SeqCst) {
+            self.outbox.send(None);
         }
     }
 
-    /// Runs until [`Message::Exit`].
-    pub fn run(mut self, settings: Settings, clock: ClusterClock) -> io::Result<()> {
-        let mut node: Option<Node<T>> = None;
+    /// A quiet node sends at once, and a busy one once in a period.
+    pub fn run<T: Table>(
+        &self,
+        mut poller: Poller<Option<Connection>>,
+        shards: &Shards<T>,
+        timing: &Timing,
+    ) -> io::Result<()> {
+        let (mut carrier, mut release) = (Carrier::new(shards.count()), None);
         loop {
-            let now = self.timing.millis(Instant::now());
-            let deadline = match &node {
-                Some(node) if self.sockets.has_work(node.replicator()) => now,
-                Some(node) => node.next_deadline(),
-                None => now + settings.vitals_interval,
-            };
-            self.poller.wait(self.timing.instant(deadline), self.sockets.release())?;
-            self.poller.events().for_each(|event| self.sockets.handle_event(event));
-            while let Some(message) = self.poller.inbox().receive() {
-                match message {
-                    Message::Start(identity, map) => {
-                        node = Some(Node::new(
-                            identity,
-                            settings,
-                            &map,
-                            self.timing.millis(Instant::now()),
-                            (clock.clone(), read_clocks()),
-                        ));
-                    }
-                    Message::Input(input) => self.inputs.push_back(input),
-                    Message::Connected(connection) => self.connections.push(connection),
-                    Message::Call(work) => drop(node.as_mut().map(|node| work(node, &self))),
-                    Message::Wake => {}
-                    Message::Exit => return Ok(()),
+            let wait = if carrier.has_work() { Duration::ZERO } else { IDLE_WAIT };
+            poller.wait(Instant::now() + wait, release)?;
+            poller.events().for_each(|event| carrier.handle_event(event));
+            while let Some(message) = poller.inbox().receive() {
+                if let Some(wire) = message.and_then(|it| carrier.add(it, poller.registry())) {
+                    shards.send_all(|| Message::Connected(Arc::clone(&wire)));
                 }
             }
-            if let Some(node) = &mut node {
-                self.step(node)?;
+            let is_due = release.is_none_or(|release| Instant::now() >= release);
+            if is_due {
+                self.is_holding.store(true, SeqCst);
             }
+            let mut has_sent = carrier.transmit(is_due);
+            if is_due && !has_sent {
+                // What came during that look has sent no wake-up.
+                self.is_holding.store(false, SeqCst);
+                has_sent = carrier.transmit(true);
+                self.is_holding.store(has_sent, SeqCst);
+            }
+            if is_due {
+                release = has_sent.then(|| timing.next_send());
+            }
+            carrier.receive();
+            carrier.take_news().for_each(|lane| shards.ring(lane));
         }
-    }
-
-    fn step(&mut self, node: &mut Node<T>) -> io::Result<()> {
-        let now = self.timing.millis(Instant::now());
-        node.step(now, self)?;
-        self.timing.set_confirmation_time(node.confirmation_time());
-        self.shards.iter().for_each(|shard| shard.replace_stuck_leader());
-        self.event_log.summarise(now);
-        self.event_log.watch_clock(now, || node.clock_status().problem);
-        if !self.reports.is_empty() {
-            self.control.report(self.reports.drain(..));
-        }
-        Ok(())
-    }
-}
-
-impl<T: Table> Host<T> for Wiring<T> {
-    fn poll_input(&mut self) -> Option<Input<T>> {
-        self.inputs.pop_front()
-    }
-
-    fn clocks(&mut self) -> Clocks {
-        read_clocks()
-    }
-
-    fn receive(&mut self, replicator: &mut Replicator<RemoteTable<T>>) {
-        for connection in self.connections.drain(..) {
-            self.sockets.add(connection, self.poller.registry(), replicator);
-        }
-        self.sockets.receive(replicator);
-    }
-
-    fn transmit(&mut self, replicator: &mut Replicator<RemoteTable<T>>) {
-        self.sockets.transmit(replicator, self.timing.send_period());
-    }
-
-    fn send_tasks(&mut self, shard: usize, tasks: Tasks<T>) {
-        self.shards[shard].send(ShardInput::Tasks(tasks));
-    }
-
-    fn send_replies(&mut self, replies: &mut Replies) {
-        deliver(&*self.port, replies);
-    }
-
-    fn handle_event(&mut self, _: &Replicator<RemoteTable<T>>, event: Event) {
-        self.event_log.record(&event);
-        match event {
-            Event::Report(partition, report) => self.reports.push((partition, report)),
-            Event::LinkDown { link, .. } => self.sockets.remove(link),
-            _ => {}
-        }
-    }
-
-    fn set_vitals(&mut self, vitals: Vitals) {
-        self.delays.record(&vitals.delays, self.timing.millis(Instant::now()));
-        self.control.set_vitals(vitals);
     }
 }

@@ -10,13 +10,12 @@ use std::io;
 use std::ops::Range;
 use std::time::Duration;
 
-use braidstream_net::mailbox::Outbox;
 use braidstream_node::Table;
 pub use mimalloc::MiMalloc as Allocator;
 use mimalloc::sys;
 
 use crate::holes::Holes;
-use crate::link_thread::{Message, call};
+use crate::shard_thread::Shards;
 
 /// mimalloc hands out address space in 32 MiB chunks. A smaller probe would find only gaps in them.
 const PROBE_BYTES: usize = 64 << 20;
@@ -34,17 +33,22 @@ const READING_INTERVAL: Duration = Duration::from_millis(20);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Tells the node what the process holds, and gives free memory back when it says so (rule D2).
-pub(crate) fn watch_resident<T: Table>(node: Outbox<Message<T>>, limit: u64) -> io::Result<()> {
+pub(crate) fn watch_resident<T: Table>(shards: Shards<T>, limit: u64) -> io::Result<()> {
     // Only a page's owner can fill or free it, and a table thread that was replaced sleeps.
     mimalloc::option_set(sys::mi_option_page_max_reclaim, PAGES_PER_THREAD);
     let runtime = tokio::runtime::Handle::current();
     let mut holes = Holes::new(limit);
     let watch = move || {
+        let mut usage = Vec::new();
         loop {
-            let resident = resident_bytes();
-            if runtime.block_on(call(&node, move |node, _| node.note_resident(resident)))
-                == Some(true)
-            {
+            let (resident, known) = (resident_bytes(), usage);
+            let answers = runtime.block_on(shards.call_all(move |node, wiring| {
+                node.note_other_lanes(&known);
+                (node.usage_of(wiring.index), node.note_resident(resident))
+            }));
+            let is_whole = answers.len() == shards.count();
+            usage = answers.iter().filter(|_| is_whole).map(|(usage, _)| *usage).collect();
+            if answers.iter().any(|(_, should_release)| *should_release) {
                 release_free_memory();
                 holes.note_release();
             }

@@ -6,8 +6,9 @@ use braidstream_replication::{FIRST_OBSERVER_ID, PartitionId};
 
 use braidstream_node::{Node, Table};
 
-use crate::link_thread::Wiring;
+use crate::shard_thread::Wiring;
 
+/// Adds one shard's part. Call it for each, in order.
 pub fn fill_status<T: Table>(
     node: &Node<T>,
     wiring: &Wiring<T>,
@@ -15,14 +16,14 @@ pub fn fill_status<T: Table>(
     with_partitions: bool,
 ) {
     let replicator = node.replicator();
-    status.state = match (node.is_stopping(), replicator.is_loaded()) {
+    let is_loaded = replicator.is_loaded() && (wiring.index == 0 || status.state == NodeState::Up);
+    status.state = match (node.is_stopping(), is_loaded) {
         (true, _) => NodeState::Stopping,
         (false, true) => NodeState::Up,
         (false, false) => NodeState::Loading,
     };
     status.incarnation = node.identity().incarnation;
     status.map_version = node.map().version();
-    status.delays = wiring.delays.worst();
     let clock = node.clock_status();
     (status.clock_skew_ms, status.clock_problem) = (clock.skew_ms, clock.problem);
     status.clock_lag_ms = node.map().clock_lag();
@@ -89,31 +90,41 @@ fn fill_links<T: Table>(node: &Node<T>, status: &mut NodeStatus) {
             lag_ms: link.lag,
         })
     });
-    status.links = statuses.collect();
+    let mut links: Vec<_> = statuses.collect();
+    for link in &mut links {
+        let Some(other) = status.links.iter().find(|it| it.peer == link.peer) else { continue };
+        link.up &= other.up;
+        link.streams_in += other.streams_in;
+        link.streams_out += other.streams_out;
+        link.bytes_received += other.bytes_received;
+        link.bytes_sent += other.bytes_sent;
+        link.credit_available += other.credit_available;
+        link.lag_ms = link.lag_ms.max(other.lag_ms);
+    }
+    status.links = links;
 }
 
 fn fill_counters<T: Table>(node: &Node<T>, wiring: &Wiring<T>, status: &mut NodeStatus) {
     let (requests, streams) = (node.counters(), node.replicator().counters());
     let ends = |reason| wiring.event_log.stream_ends.get(reason).copied().unwrap_or(0);
-    status.counters = crate::admin::Counters {
-        links_opened: streams.links_opened,
-        catch_up_bytes_received: streams.catch_up_bytes_received,
-        catch_up_bytes_sent: streams.catch_up_bytes_sent,
-        wire_bytes_received: streams.wire_bytes_received,
-        wire_bytes_sent: streams.wire_bytes_sent,
-        record_bytes_logged: streams.record_bytes_logged,
-        writes: requests.writes,
-        reads: requests.reads,
-        expiries: requests.expiries,
-        aborts: streams.aborts,
-        rollbacks: wiring.event_log.rollbacks,
-        snapshots: wiring.event_log.snapshots,
-        stream_ends: EndReason::ALL.iter().map(|it| (it.to_string(), ends(it))).collect(),
-        ..Default::default()
-    };
-    let buffer_bytes = node.replicator().buffer_bytes() + wiring.sockets.buffer_bytes();
-    status.usage.replication_buffer_bytes = buffer_bytes as u64;
-    status.usage.keys = node.usage().keys;
-    status.usage.memory_bytes = node.usage().memory_bytes;
+    let counters = &mut status.counters;
+    counters.links_opened = streams.links_opened;
+    counters.catch_up_bytes_received += streams.catch_up_bytes_received;
+    counters.catch_up_bytes_sent += streams.catch_up_bytes_sent;
+    counters.wire_bytes_received += streams.wire_bytes_received;
+    counters.wire_bytes_sent += streams.wire_bytes_sent;
+    counters.record_bytes_logged += streams.record_bytes_logged;
+    counters.aborts += streams.aborts;
+    counters.writes += requests.writes;
+    counters.reads += requests.reads;
+    counters.expiries += requests.expiries;
+    counters.rollbacks += wiring.event_log.rollbacks;
+    counters.snapshots += wiring.event_log.snapshots;
+    for reason in EndReason::ALL.iter() {
+        *counters.stream_ends.entry(reason.to_string()).or_default() += ends(reason);
+    }
+    status.usage.replication_buffer_bytes += node.replicator().buffer_bytes() as u64;
+    status.usage.keys += node.usage_of(wiring.index).keys;
+    status.usage.memory_bytes += node.usage_of(wiring.index).memory_bytes;
     status.usage.is_full = node.is_full();
 }

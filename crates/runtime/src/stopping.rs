@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use crate::admin::NodeStatus;
 use crate::admin_server::Admin;
-use crate::link_thread::{Message, call};
+use crate::shard_thread::Message;
 
 /// A stopping node waits this long for its actives to be handed over, which needs a Raft leader.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(20);
@@ -49,10 +49,10 @@ impl Signals {
 
 async fn hand_over<T: Table>(admin: &Admin<T>) {
     tracing::info!("handing over the actives before stopping");
-    if call(&admin.outbox, |_, _| ()).await.is_none() {
+    if admin.shards.call(0, |_, _| ()).await.is_none() {
         return;
     }
-    admin.outbox.send(Message::Input(Input::Stop));
+    admin.shards.send_all(|| Message::Input(Input::Stop));
     let mut maps = admin.control.maps();
     let handed_over =
         async { maps.wait_for(|map| map.may_exit(admin.blank_status.id)).await.is_ok() };

@@ -8,13 +8,12 @@ use braidstream_config::{Config, cores};
 use braidstream_log::{
     Event, Folder, Identity, LoadProgress, Monitor, Options, Threads, Watch, load_with,
 };
-use braidstream_net::mailbox::Outbox;
-use braidstream_node::{Application, Input, Restored};
+use braidstream_node::{Application, Input, Restored, shard_of};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use crate::admin::Histogram;
-use crate::link_thread::Message;
+use crate::shard_thread::{Message, Shards};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 /// Nodes that share a machine have fewer table threads, and so leave their neighbours some cores.
@@ -45,11 +44,11 @@ impl Storage {
         folder: Folder,
         config: Arc<Config>,
         application: A,
-        outbox: Outbox<Message<A::Table>>,
+        shards: Shards<A::Table>,
     ) -> anyhow::Result<()> {
         tokio::select! {
             lost = watch_files(folder.watch()) => lost,
-            failed = self.load_and_write(folder, config, application, outbox) => failed,
+            failed = self.load_and_write(folder, config, application, shards) => failed,
         }
     }
 
@@ -58,7 +57,7 @@ impl Storage {
         folder: Folder,
         config: Arc<Config>,
         application: A,
-        outbox: Outbox<Message<A::Table>>,
+        shards: Shards<A::Table>,
     ) -> anyhow::Result<()> {
         let (started, this) = (Instant::now(), Arc::clone(&self));
         let options = Options::new(config.partitions as usize, rand::random());
@@ -66,7 +65,8 @@ impl Storage {
         let mut loading = tokio::task::spawn_blocking(move || {
             let open = |partition| Restored::open(&application, partition);
             let mut loaded = load_with(folder, options, threads, &this.progress, &open)?;
-            let copies = loaded.copies.drain(..).map(Restored::finish).collect::<Result<_, _>>()?;
+            let copies =
+                loaded.copies.drain(..).map(Restored::finish).collect::<Result<Vec<_>, _>>()?;
             anyhow::Ok((copies, loaded))
         });
         let (copies, loaded) = loop {
@@ -83,14 +83,24 @@ impl Storage {
         }
         let (bytes, millis) = (self.progress.bytes_total(), started.elapsed().as_millis() as u64);
         tracing::info!(bytes, millis, "loaded");
-        self.monitor.get_or_init(|| loaded.store.monitor());
-        outbox.send(Message::Input(Input::Loaded(copies, loaded.store)));
+        let monitor = self.monitor.get_or_init(|| loaded.store.monitor()).clone();
+        let mut lanes: Vec<_> = (0..shards.count()).map(|_| Vec::new()).collect();
+        for (partition, copy) in (0..=u16::MAX).zip(copies) {
+            lanes[shard_of(partition, shards.count())].push(copy);
+        }
+        for (shard, store) in loaded.store.split(shards.count()).into_iter().enumerate() {
+            let copies = std::mem::take(&mut lanes[shard]);
+            shards.send(shard, Message::Input(Input::Loaded(copies, store)));
+        }
 
         let (fail, mut failure) = mpsc::channel(1);
         let threads = Threads::spawn(loaded.log, loaded.checkpointer, move |event| match event {
-            Event::Synced(batch) => outbox.send(Message::Input(Input::Synced(batch))),
+            Event::Synced(_) => {
+                let tokens = monitor.synced_tokens().into_iter().enumerate();
+                tokens.for_each(|(shard, batch)| shards.note_synced(shard, batch));
+            }
             Event::CommitTook(time) => self.sync_times.lock().record(time, 1),
-            Event::ImageWanted => outbox.send(Message::Wake),
+            Event::ImageWanted => (0..shards.count()).for_each(|shard| shards.ring(shard)),
             Event::Failed(error) => drop(fail.try_send(error)),
         })?;
         // Joining them could wait for ever on a stuck disk, and nothing unsynced was promised.

@@ -19,15 +19,47 @@ pub fn read_clocks() -> Clocks {
 pub struct Timing {
     started: Instant,
     send_period_nanos: AtomicU64,
+    sends_per_confirmation: u32,
+    /// With 0, a shard begins a turn whenever it has news.
+    turns_per_send: u32,
 }
 
 const SENDS_PER_CONFIRMATION: u32 = 8;
+const TURNS_PER_SEND: u32 = 2;
 /// Past this, a longer period saves little more.
 const MAX_SEND_PERIOD: Duration = Duration::from_millis(2);
 
 impl Timing {
     pub fn new() -> Self {
-        Self { started: Instant::now(), send_period_nanos: AtomicU64::new(0) }
+        let setting = |name| std::env::var(name).ok().and_then(|value| value.parse().ok());
+        Self {
+            started: Instant::now(),
+            send_period_nanos: AtomicU64::new(0),
+            sends_per_confirmation: setting("BRAIDSTREAM_SENDS")
+                .unwrap_or(SENDS_PER_CONFIRMATION)
+                .max(1),
+            turns_per_send: setting("BRAIDSTREAM_TURNS").unwrap_or(TURNS_PER_SEND),
+        }
+    }
+
+    /// The next beat, on which all busy shards begin a turn.
+    pub fn next_turn(&self, now: u64) -> u64 {
+        (now + 1).next_multiple_of(self.turn_nanos())
+    }
+
+    /// Half a turn after a beat, when the shards have mostly stepped.
+    pub fn next_send(&self) -> Instant {
+        let (turn, now) = (self.turn_nanos(), self.nanos());
+        let nanos = match u64::from(self.turns_per_send) {
+            0 => now + self.send_period_nanos.load(Relaxed),
+            turns => (now.saturating_sub(turn / 2) + 1).next_multiple_of(turn * turns) + turn / 2,
+        };
+        self.started + Duration::from_nanos(nanos)
+    }
+
+    fn turn_nanos(&self) -> u64 {
+        let period = self.send_period_nanos.load(Relaxed);
+        period.checked_div(self.turns_per_send.into()).unwrap_or(0).max(1)
     }
 
     pub fn nanos(&self) -> u64 {
@@ -38,10 +70,6 @@ impl Timing {
         instant.saturating_duration_since(self.started).as_millis() as Millis
     }
 
-    pub fn instant(&self, millis: Millis) -> Instant {
-        self.started + Duration::from_millis(millis)
-    }
-
     pub fn send_period(&self) -> Duration {
         Duration::from_nanos(self.send_period_nanos.load(Relaxed))
     }
@@ -49,7 +77,7 @@ impl Timing {
     /// A fraction of the time that replies wait for the other copies. So it follows the network and
     /// the load, and never delays a client that waits for each reply.
     pub fn set_confirmation_time(&self, time: Duration) {
-        let period = (time / SENDS_PER_CONFIRMATION).min(MAX_SEND_PERIOD);
+        let period = (time / self.sends_per_confirmation).min(MAX_SEND_PERIOD);
         self.send_period_nanos.store(period.as_nanos() as u64, Relaxed);
     }
 }

@@ -162,7 +162,7 @@ pub fn load_with<R: Replay, D: Disk>(
             .into_iter()
             .map(|(cause, partitions)| Damage { cause, partitions })
             .collect(),
-        store: Store { shared: Arc::clone(&shared), appended: end },
+        store: Store { shared: Arc::clone(&shared), start: end, lane: 0, lanes: 1 },
         log: Log::open(Arc::clone(&disk), options, Arc::clone(&shared), run)?,
         checkpointer: Checkpointer::open(disk, options, shared, random, manifest, checkpoints)?,
     })

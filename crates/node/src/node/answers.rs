@@ -127,7 +127,7 @@ impl<T: Table> Node<T> {
         }
         if self.now >= self.timeouts_due && !self.waiters.is_empty() {
             self.timeouts_due = self.now + TIMEOUT_CHECK_INTERVAL;
-            (0..self.identity.partitions).for_each(|index| self.time_out(index as PartitionId));
+            self.replicator.partitions().for_each(|partition| self.time_out(partition));
         }
     }
 

@@ -209,6 +209,9 @@ impl<T: Table> Node<T> {
         let older = std::mem::replace(&mut self.map, map.clone());
         self.time.handle_map(map);
         for (partition, entry) in map.changed_since(&older) {
+            if !self.settings.owns(partition.into()) {
+                continue;
+            }
             self.replicator.assign(partition, &entry.assignment);
             self.review_fullness(partition);
             self.review_gate(partition);
@@ -217,7 +220,7 @@ impl<T: Table> Node<T> {
     }
 
     fn handle_loaded(&mut self, loaded: Vec<(StoredCopy<()>, T)>, store: Store) {
-        let copies = (0..=PartitionId::MAX).zip(loaded).map(|(partition, (copy, table))| {
+        let copies = self.replicator.partitions().zip(loaded).map(|(partition, (copy, table))| {
             self.outbox.lock().queue(partition, Order::Load(table), &[]);
             copy.map_state(|()| RemoteTable::new(&self.outbox, partition))
         });
@@ -307,9 +310,11 @@ impl<T: Table> Node<T> {
         links.sort_by_key(|link| link.peer);
         let links_up: Vec<_> = links.iter().map(|link| link.peer).collect();
         if self.gates.note_links(&links_up, &self.map, now) {
-            (0..self.identity.partitions).for_each(|index| self.review_gate(index as PartitionId));
+            self.replicator.partitions().for_each(|partition| self.review_gate(partition));
         }
-        for shard in (0..settings.shards).filter(|&shard| self.meter.begin_ping(shard, now)) {
+        for shard in (0..settings.shards)
+            .filter(|&shard| settings.owns(shard) && self.meter.begin_ping(shard, now))
+        {
             self.outbox.lock().ping(shard);
         }
         let supply = self.memory.supply(self.usage());
@@ -386,6 +391,18 @@ impl<T: Table> Node<T> {
     pub fn counters(&self) -> Counters {
         let Usage { stale_reads, expiries, .. } = self.usage();
         Counters { reads: self.counters.reads + stale_reads, expiries, ..self.counters }
+    }
+
+    /// What one shard last said.
+    pub fn usage_of(&self, shard: usize) -> Usage {
+        self.usage[shard]
+    }
+
+    /// Takes what each shard holds, since the memory limit is on the whole process.
+    pub fn note_other_lanes(&mut self, usage: &[Usage]) {
+        for (shard, usage) in usage.iter().enumerate().filter(|it| !self.settings.owns(it.0)) {
+            self.usage[shard] = Usage { stale_reads: 0, expiries: 0, ..*usage };
+        }
     }
 
     /// What the shards last said, added up.

@@ -174,7 +174,7 @@ impl<T: Table> Shard<T> {
     }
 
     /// Sends what others are waiting for.
-    fn flush(&mut self, host: &mut impl ShardHost<T>) {
+    pub fn flush(&mut self, host: &mut impl ShardHost<T>) {
         self.flushed_at = self.now;
         host.send_replies(&mut self.replies);
         let unreported = self.weight_done - self.weight_reported;

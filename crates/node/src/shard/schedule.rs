@@ -57,6 +57,11 @@ impl<T: Table> Shard<T> {
         }
     }
 
+    /// Whether quick requests are waiting for their turn.
+    pub fn has_ready_requests(&self) -> bool {
+        !self.turns.is_empty() || self.flows.has_ready(Lane::Quick)
+    }
+
     /// Finds the least used lane that has work. Returns its job, or else lines up its turns.
     fn choose(&mut self) -> Option<Job<T>> {
         let stuck_after = self.settings.stuck_after * NANOS_PER_MILLI;

@@ -180,8 +180,11 @@ impl<S: State> Replicator<S> {
         &self.copies[usize::from(partition)]
     }
 
-    fn partitions(&self) -> impl Iterator<Item = PartitionId> + use<S> {
-        (0..self.copies.len()).map(|index| index as PartitionId)
+    /// Those of its lane.
+    pub fn partitions(&self) -> impl Iterator<Item = PartitionId> + use<S> {
+        (self.settings.lane..self.copies.len())
+            .step_by(self.settings.lanes)
+            .map(|index| index as PartitionId)
     }
 
     fn retire(&mut self, garbage: Option<impl Send + 'static>) {

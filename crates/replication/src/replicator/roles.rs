@@ -29,7 +29,7 @@ impl<S: State> Replicator<S> {
 
     /// Ends loading, with one copy for each partition, in order. All of them are unproven.
     pub fn handle_loaded(&mut self, stored: Vec<StoredCopy<S>>) {
-        assert!(!self.is_loaded && stored.len() == self.copies.len());
+        assert!(!self.is_loaded && stored.len() == self.partitions().count());
         self.is_loaded = true;
         for (partition, mut stored) in self.partitions().zip(stored) {
             self.retire(stored.log.abandon_snapshot());
