@@ -30,3 +30,8 @@ fn a_seed_replays_exactly() {
 fn a_late_refusal_of_a_chunk_spares_the_next_stream() {
     run(495_929, false).unwrap();
 }
+
+#[test]
+fn a_share_is_not_planned_while_every_member_is_lost_or_leaving() {
+    run(18_235, false).unwrap();
+}

@@ -90,7 +90,7 @@ fn plan_even_out(map: &Map, add: &[NodeInfo], remove: &[NodeId]) -> Result<Plan,
     let members = map.members_with(&added)?;
     let stays = |member: &Member| member.is_staying() && !remove.contains(&member.info.id);
     let left = members.values().filter(|member| stays(member)).count();
-    let copies = COPIES.min(map.members().filter(|member| !member.removing).count());
+    let copies = map.members().filter(|member| !member.removing).count().clamp(1, COPIES);
     if left < copies {
         return Err(PlanError::TooFewNodes { left, copies });
     }
@@ -111,6 +111,8 @@ pub(crate) fn plan_share(map: &Map, is_full: impl Fn(NodeId) -> bool) -> Option<
         return None;
     }
     let mut draft = Draft::new(destinations(map), map.members(), Member::is_staying);
+    // Every member may be lost or leaving.
+    draft.receivers().next()?;
     draft.nodes.iter_mut().for_each(|node| node.is_full = is_full(node.info.id));
     Some(Plan { evens_out: true, ..plan_for(map, even_out::even_out(draft)) })
 }
