@@ -27,6 +27,8 @@ pub enum WorkloadName {
     MostlyReads,
     /// On-sale, with holds made by a Lua script
     Lua,
+    /// Lua over 10,000 connections a node, without pipelining
+    Crowd,
     /// Plain at 20 writes/s, for the latency of one write on an idle cluster
     Idle,
 }

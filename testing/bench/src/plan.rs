@@ -13,6 +13,8 @@ const WRITES_PER_THREAD: u64 = 200_000;
 const UNPIPELINED_WRITES_PER_THREAD: u64 = 12_500;
 /// Arrivals are shed while this many requests, over all threads, are waiting or in flight.
 const MAX_BACKLOG: usize = 1 << 20;
+/// For the threads' pollers, the slot map and the lag probes.
+const SPARE_FILES: u64 = 128;
 pub(crate) const IDLE_RATE: u64 = 20;
 const SECONDS_BEFORE_JUMP: u32 = 3;
 /// On the run's clock, which starts before the holds are placed.
@@ -40,6 +42,7 @@ impl Plan {
         let rate = options.rate.or((workload == WorkloadName::Idle).then_some(IDLE_RATE));
         let (connections, pipeline) = match workload {
             WorkloadName::ManyConnections => (512, 1),
+            WorkloadName::Crowd => (10_000, 1),
             _ if options.waitaof => (64, 1024),
             _ => (16, 1024),
         };
@@ -68,6 +71,17 @@ impl Plan {
 
     pub fn unmeasured_seconds(&self) -> u32 {
         self.idle_seconds + self.options.warmup
+    }
+
+    /// Fails if the load could open only some of its connections, and so would measure another.
+    pub fn check_open_files(&self, nodes: usize, limit: u64) -> Result<()> {
+        let needed = (nodes * self.threads * self.connections) as u64 + SPARE_FILES;
+        ensure!(
+            needed <= limit,
+            "this load needs {needed} open files, and the limit is {limit}; raise it, or divide \
+             --connections among several runs and --merge their reports"
+        );
+        Ok(())
     }
 
     /// Fails if a load that starts at `start_us` would not measure its mass expiry.

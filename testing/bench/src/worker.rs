@@ -99,11 +99,14 @@ impl<'a, W: Workload> Worker<'a, W> {
 
     /// A node that is down does not stop the run, but the others get time to accept.
     fn connect(&mut self) -> Result<()> {
-        let deadline_us = self.plan.now_us() + CONNECT_PATIENCE_US;
+        let (mut most, mut progressed_us) = (0, self.plan.now_us());
         loop {
             self.turn(0)?;
             let (connected, wanted) = self.pool.connected();
-            if connected == wanted || self.plan.now_us() > deadline_us {
+            if connected > most {
+                (most, progressed_us) = (connected, self.plan.now_us());
+            }
+            if connected == wanted || self.plan.now_us() > progressed_us + CONNECT_PATIENCE_US {
                 let cause = self.pool.last_failure.as_deref().unwrap_or("no answer");
                 ensure!(connected > 0, "cannot use any node of the cluster: {cause}");
                 return Ok(());

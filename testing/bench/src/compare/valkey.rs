@@ -35,6 +35,7 @@ repl-diskless-sync-delay 0
 repl-backlog-size 64mb
 client-output-buffer-limit replica 0 0 0
 tcp-backlog 4096
+maxclients 20000
 latency-tracking no
 ";
 

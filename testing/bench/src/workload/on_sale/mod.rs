@@ -98,7 +98,8 @@ pub(crate) struct OnSale {
 impl OnSale {
     pub fn new(plan: &Plan, thread: usize) -> Self {
         let workload = plan.options.workload;
-        let tickets = Tickets::new(plan.seed, thread, workload == WorkloadName::Lua);
+        let has_script = matches!(workload, WorkloadName::Lua | WorkloadName::Crowd);
+        let tickets = Tickets::new(plan.seed, thread, has_script);
         let zipf = |items| {
             WeightedAliasIndex::new((0..items).map(zipf_weight).collect())
                 .expect("the weights are positive")
