@@ -8,21 +8,25 @@
 //! 3. The shard confirms the close. Only then can a new term open, so no request passes one that
 //!    is still to be redone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use braidstream_cluster::Map;
 use braidstream_replication::{self as replication, Millis, NodeId, PartitionId, Replicator};
 
 use crate::messages::{Admission, Gate, StaleReads, Task, Term};
 use crate::remote::{RemoteTable, SharedOutbox};
+use crate::stalls::{Progress, Stalls};
 use crate::{Settings, Table};
 
 pub(crate) struct Gates {
     node: NodeId,
     settings: Settings,
     entries: Vec<Entry>,
-    /// The members with no working link, each with since when, and whether it is given up on.
-    unreachable: BTreeMap<NodeId, (Millis, bool)>,
+    /// The members with no working link, each with since when.
+    unreachable: BTreeMap<NodeId, Millis>,
+    stalls: Stalls,
+    /// The nodes that no commit or election can count on now. This one may be among them.
+    gone: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Copy)]
@@ -47,7 +51,8 @@ impl Gates {
     pub fn new(node: NodeId, partitions: usize, settings: Settings) -> Self {
         let gate = Gate::closed(settings.hold_limit);
         let entry = Entry { gate, last_term: 0, awaits_close: false, hold_until: None };
-        Self { node, settings, entries: vec![entry; partitions], unreachable: BTreeMap::new() }
+        let (unreachable, stalls, gone) = Default::default();
+        Self { node, settings, entries: vec![entry; partitions], unreachable, stalls, gone }
     }
 
     #[inline]
@@ -64,26 +69,28 @@ impl Gates {
         self.entries[usize::from(partition)].hold_until = Some(now + self.settings.stuck_after / 4);
     }
 
-    /// Takes the peers that have a working link. Returns whether every gate needs a review.
-    pub fn note_links(&mut self, linked: &[NodeId], map: &Map, now: Millis) -> bool {
+    /// Takes this node and the peers that have a working link. Returns whether every gate needs a
+    /// review.
+    pub fn note_reachable(&mut self, reachable: &[Progress], map: &Map, now: Millis) -> bool {
         let before = std::mem::take(&mut self.unreachable);
+        let mut gone =
+            BTreeSet::from_iter(self.stalls.review(reachable, self.settings.stuck_after, now));
         for member in map.members() {
             let id = member.info.id;
-            if id != self.node && !linked.contains(&id) {
-                let since = before.get(&id).map_or(now, |(since, _)| *since);
+            if reachable.iter().all(|it| it.node != id) {
+                let since = before.get(&id).copied().unwrap_or(now);
+                self.unreachable.insert(id, since);
                 // One that has only just registered is not up yet, and is about to be.
                 let is_dead = !member.state.is_alive() && since < now;
-                self.unreachable
-                    .insert(id, (since, is_dead || now >= since + self.settings.gone_after));
+                gone.extend((is_dead || now >= since + self.settings.gone_after).then_some(id));
             }
         }
-        let gone = |(id, (_, is_gone)): (&NodeId, &(Millis, bool))| is_gone.then_some(*id);
-        !before.iter().filter_map(gone).eq(self.unreachable.iter().filter_map(gone))
+        std::mem::replace(&mut self.gone, gone) != self.gone
     }
 
     /// Whether so many copies are gone that no commit or election is on its way (rule H3).
     fn lacks_majority(&self, copies: &[NodeId]) -> bool {
-        let is_gone = |id: &&NodeId| self.unreachable.get(id).is_some_and(|(_, is_gone)| *is_gone);
+        let is_gone = |id: &&NodeId| self.gone.contains(id);
         !copies.is_empty() && 2 * copies.iter().filter(is_gone).count() >= copies.len()
     }
 

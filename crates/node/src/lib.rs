@@ -23,6 +23,7 @@ mod request;
 mod restore;
 mod settings;
 mod shard;
+mod stalls;
 mod time;
 mod tombstones;
 mod waiters;

@@ -14,6 +14,7 @@ pub struct Settings {
     pub answer_limit: Millis,
     /// A partition whose table has been in one job for this long is stuck, and refuses requests at
     /// once (rule H3). It is well above what a script takes on a machine that is short of cores.
+    /// A node that has synced nothing for this long is not waited for either.
     pub stuck_after: Millis,
     /// A link that has been silent for this long counts as down, before it is ended.
     pub unresponsive_after: Millis,

@@ -18,6 +18,7 @@ use crate::memory::{Memory, Supply};
 use crate::messages::{Order, Pressure, Task};
 use crate::meter::Meter;
 use crate::remote::{Outbox, SharedOutbox};
+use crate::stalls::Progress;
 use crate::time::Timekeeper;
 use crate::tombstones::Tombstones;
 use crate::waiters::Waiters;
@@ -307,7 +308,10 @@ impl<T: Table> Node<T> {
         });
         links.sort_by_key(|link| link.peer);
         let links_up: Vec<_> = links.iter().map(|link| link.peer).collect();
-        if self.gates.note_links(&links_up, &self.map, now) {
+        let peers = links.iter().map(|it| (it.peer, it.credit_spent, it.credit_returned));
+        let reachable = peers.chain([(self.identity.node, self.last_issued, self.last_synced)]);
+        let reachable = reachable.map(|(node, given, synced)| Progress { node, given, synced });
+        if self.gates.note_reachable(&Vec::from_iter(reachable), &self.map, now) {
             (0..self.identity.partitions).for_each(|index| self.review_gate(index as PartitionId));
         }
         for shard in (0..settings.shards).filter(|&shard| self.meter.begin_ping(shard, now)) {

@@ -59,6 +59,8 @@ pub struct LinkStatus {
     /// Data bytes sent, and the limit that the peer has set for them.
     pub credit_spent: u64,
     pub credit_limit: u64,
+    /// How many of those bytes the peer has synced or dropped.
+    pub credit_returned: u64,
     /// Data bytes received, and how many of those are synced or dropped.
     pub credit_received: u64,
     pub credit_freed: u64,
@@ -165,6 +167,7 @@ impl<S: State> Replicator<S> {
                 bytes_received: link.bytes_received,
                 credit_spent: link.send.sent,
                 credit_limit: link.send.limit,
+                credit_returned: link.send.limit - hello.credit,
                 credit_received: link.receive.received,
                 credit_freed: link.receive.freed,
                 lag,
