@@ -35,6 +35,7 @@ pub trait Table: Sized + Send + 'static {
 
     /// Appends the request's reply, and returns its change, which is empty if it makes none. It sees
     /// the staged changes unless it is a stale read. The result may be dropped, and the call repeated.
+    /// A change over 16 MiB is dropped, and the request [refused](crate::Refusal::TooLarge).
     fn evaluate<'w>(
         &self,
         call: Call,
@@ -90,7 +91,8 @@ pub trait Table: Sized + Send + 'static {
     /// A hint that this work comes next, so that its cache misses can overlap.
     fn prefetch<'a>(_work: impl Iterator<Item = (&'a Self, Upcoming<'a>)>) {}
 
-    /// Builds a change that deletes some of what is overdue and not staged (rule W7).
+    /// Builds a change that deletes some of what is overdue and not staged (rule W7). One over 16 MiB
+    /// is dropped.
     fn expire<'w>(&mut self, _now: UnixMillis, _workspace: &'w mut Self::Workspace) -> Expired<'w> {
         Expired::default()
     }

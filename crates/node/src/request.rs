@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use braidstream_replication::prefetch::prefetch_slice;
+use braidstream_replication::prefetch::{prefetch_all, prefetch_slice};
 use braidstream_replication::{Millis, NodeId, PartitionId};
 use smallvec::SmallVec;
 
@@ -94,6 +94,11 @@ impl RequestBatch {
         prefetch_slice(&self.bodies);
     }
 
+    #[inline]
+    pub(crate) fn prefetch_entry(&self, index: usize) {
+        prefetch_all(&self.entries[index]);
+    }
+
     pub(crate) fn body_bytes(&self) -> usize {
         self.bodies.len()
     }
@@ -124,6 +129,8 @@ pub enum Refusal {
     Overloaded,
     /// This copy has not caught up.
     Loading,
+    /// Its change is over [`MAX_CHANGE_BYTES`](braidstream_replication::MAX_CHANGE_BYTES).
+    TooLarge,
     /// No majority confirmed the write in time. It may still apply.
     Ambiguous,
 }
@@ -139,6 +146,7 @@ impl Refusal {
                 "TRYAGAIN slow requests or large replies are in the way; nothing was applied"
             }
             Self::Loading => "LOADING this copy has not caught up yet",
+            Self::TooLarge => "ERR a request may change at most 16 MiB; nothing was applied",
             Self::Ambiguous => "AMBIGUOUS no majority confirmed the write; it may still apply",
         }
     }

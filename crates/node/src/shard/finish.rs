@@ -5,8 +5,8 @@ use braidstream_replication::{PartitionId, Seqno};
 use super::flows::Awaited;
 use super::job::{Effect, Finished, Outcome};
 use super::{Nanos, Running, Shard};
-use crate::Table;
 use crate::messages::{Evaluation, Report, Term, weight};
+use crate::{Refusal, Table};
 
 impl<T: Table> Shard<T> {
     /// Takes the table back. Ask for the next job afterwards, which also sends the result.
@@ -54,6 +54,7 @@ impl<T: Table> Shard<T> {
             Ok(Outcome::NoRoomForReply { queued, bytes }) => {
                 self.enqueue(queued).awaits = Some(Awaited::Memory(bytes));
             }
+            Ok(Outcome::TooLarge(request)) => self.replies.push(request, Err(Refusal::TooLarge)),
             Ok(Outcome::Expired { keys, more }) => {
                 self.expiry.note_expired(index, keys, more);
                 if let Some(position) = position.filter(|_| !change.is_empty()) {
@@ -81,19 +82,19 @@ impl<T: Table> Shard<T> {
     #[inline]
     fn charge(&mut self, partition: PartitionId) -> bool {
         let place = self.running.iter().rposition(|job| job.partition == partition);
-        let Running { lane, client, unanswered, started, was_overtaken, .. } =
+        let Running { lane, ticket, unanswered, started, was_overtaken, .. } =
             self.running.swap_remove(place.expect("it began"));
         let (time, index) = (self.now - started, self.slot_of(partition));
         self.lanes.charge(lane, time);
-        if let Some(client) = client {
-            self.lanes.note_cost(client, time);
+        if let Some(ticket) = ticket {
+            self.lanes.note_cost(ticket, time);
             self.slots[index].load.count(time);
         }
         // Another thread has gone on meanwhile, and may have blocked flows for this job's sake.
         if was_overtaken {
             self.sweep_soon();
         }
-        client.is_some() && unanswered.is_none()
+        ticket.is_some() && unanswered.is_none()
     }
 
     #[inline]

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use braidstream_replication::PartitionId;
+use braidstream_replication::{Millis, PartitionId};
 use foldhash::HashMap;
 
 use super::lanes::Lane;
@@ -26,7 +26,9 @@ pub(super) type FlowId = usize;
 pub(super) struct Flow {
     pub partition: PartitionId,
     pub client: ClientId,
-    slot: usize,
+    pub slot: usize,
+    /// None of its requests arrived before this.
+    pub since: Millis,
     pub requests: VecDeque<Queued>,
     pub awaits: Option<Awaited>,
 }
@@ -89,9 +91,11 @@ impl Flows {
             }
             let flow = &mut self.flows[id];
             (flow.partition, flow.client, flow.slot, flow.awaits) = (partition, client, slot, None);
+            flow.since = Millis::MAX;
             self.enter(id, lane);
         }
         let flow = &mut self.flows[id];
+        flow.since = flow.since.min(queued.batch.arrived_at);
         let is_earlier = |other: &Queued| other.request().ticket.precedes(request.ticket);
         match flow.requests.back() {
             Some(last) if !is_earlier(last) => {

@@ -34,6 +34,7 @@ impl<T: Table> Shard<T> {
                     let batch = Arc::new(batch);
                     for index in 0..batch.len() {
                         let queued = Queued { batch: Arc::clone(&batch), index };
+                        self.lanes.note_arrival(queued.request().ticket);
                         match self.judge(&queued) {
                             Verdict::Refuse(refusal) => {
                                 self.replies.push(queued.request(), Err(refusal))
@@ -151,7 +152,12 @@ impl<T: Table> Shard<T> {
             }
         }
         for id in self.flows.ids() {
-            self.judge_first(id);
+            // Reading every flow's first request would cost more than the requests themselves.
+            let Flow { slot, since, .. } = self.flows[id];
+            let is_young = self.swept_at < since.saturating_add(self.settings.hold_limit);
+            if !(is_young && self.slots[slot].is_serving(self.pressure)) {
+                self.judge_first(id);
+            }
         }
         (0..self.slots.len()).for_each(|index| self.unblock(index));
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use braidstream_replication::prefetch::prefetch_slice;
-use braidstream_replication::{Changes, PartitionId, Seqno};
+use braidstream_replication::{Changes, MAX_CHANGE_BYTES, PartitionId, Seqno};
 use smallvec::SmallVec;
 
 use crate::messages::{Generation, Queued, Task, Term, weight};
@@ -88,6 +88,8 @@ pub(super) enum Outcome {
         queued: Queued,
         bytes: usize,
     },
+    /// Nor here, since no copy would take the change.
+    TooLarge(Request),
     Expired {
         keys: u64,
         more: bool,
@@ -154,12 +156,26 @@ impl<T: Table> Job<T> {
             }
         };
         let (outcome, change) = match (done, position) {
+            (Ok((outcome, change)), _) if change.len() > MAX_CHANGE_BYTES => {
+                (Ok(outcome.without_its_change()), &[][..])
+            }
             (Ok((outcome, change @ [_, ..])), Some((_, seqno))) => {
                 (tables.current.stage(seqno, change).map(|()| outcome), change)
             }
             (done, _) => (done.map(|(outcome, _)| outcome), &[][..]),
         };
         Finished { partition, tables, position, change, outcome }
+    }
+}
+
+impl Outcome {
+    fn without_its_change(self) -> Self {
+        match self {
+            Self::Evaluated { queued, .. } => Self::TooLarge(queued.request()),
+            // Another search would find the same. The next round may, too.
+            Self::Expired { .. } => Self::Expired { keys: 0, more: false },
+            other => other,
+        }
     }
 }
 

@@ -4,35 +4,59 @@
 //! alike enough to take turns by count, and only the few lanes need to be shared by time.
 
 use super::Nanos;
+use crate::Ticket;
 use crate::request::ClientId;
 
+/// The mean costs that end each lane.
 const QUICK: Nanos = 100_000;
-const COSTLY: Nanos = 10 * QUICK;
+const MIDDLING: Nanos = 8 * QUICK;
+const SLOW: Nanos = 8 * MIDDLING;
+/// A connection that has sent this many requests more by the time that one is run has a pipeline.
+const PIPELINED: f32 = 32.0;
 /// A longer job has been left to its own thread, and takes no more of the shard.
-const MAX_CHARGE: Nanos = 10 * COSTLY;
+const MAX_CHARGE: Nanos = 10_000_000;
+/// A mean is of about this many jobs. A job is also long when its thread loses its core, and a few
+/// of those must not put a cheap connection behind a costly crowd.
+const REMEMBERED_JOBS: u32 = 32;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Lane {
     Quick,
+    /// As quick, but with many requests waiting. A client that sends a few does not wait behind them.
+    Pipelined,
     Middling,
     /// Connections of which nothing is known. A crowd of them may be costly.
     New,
     /// The node's tasks, expiry and compaction.
     Upkeep,
+    Slow,
     Costly,
 }
 
 impl Lane {
     /// In the order that breaks a tie.
-    pub const ALL: [Self; 5] = [Self::Quick, Self::Middling, Self::New, Self::Upkeep, Self::Costly];
+    pub const ALL: [Self; 7] = [
+        Self::Quick,
+        Self::Pipelined,
+        Self::Middling,
+        Self::New,
+        Self::Upkeep,
+        Self::Slow,
+        Self::Costly,
+    ];
+
+    #[inline]
+    pub fn is_quick(self) -> bool {
+        matches!(self, Self::Quick | Self::Pipelined)
+    }
 
     /// It starts no job while this many slow ones have threads of their own, so that those leave
     /// the cores to the rest of the node (rule P4).
     pub fn max_running(self) -> usize {
         match self {
             Self::Costly => 1,
-            Self::New => 2,
-            Self::Quick | Self::Middling => 8,
+            Self::New | Self::Slow => 2,
+            Self::Quick | Self::Pipelined | Self::Middling => 8,
             Self::Upkeep => usize::MAX,
         }
     }
@@ -41,20 +65,38 @@ impl Lane {
 #[derive(Default)]
 pub(super) struct Lanes {
     used: [Nanos; Lane::ALL.len()],
-    /// What each connection's requests have lately cost, by port thread. 0 if it has had none.
-    costs: Vec<Vec<Nanos>>,
+    /// By port thread, and then by connection.
+    costs: Vec<Vec<Cost>>,
+}
+
+/// What a connection's requests have lately cost.
+#[derive(Clone, Copy, Default)]
+struct Cost {
+    mean: Nanos,
+    mean_depth: f32,
+    jobs: u32,
+    last_sequence: u32,
+}
+
+impl Cost {
+    #[inline]
+    fn lane(self) -> Lane {
+        match self.mean {
+            _ if self.jobs == 0 => Lane::New,
+            ..QUICK if self.mean_depth < PIPELINED => Lane::Quick,
+            ..QUICK => Lane::Pipelined,
+            QUICK..MIDDLING => Lane::Middling,
+            MIDDLING..SLOW => Lane::Slow,
+            SLOW.. => Lane::Costly,
+        }
+    }
 }
 
 impl Lanes {
     #[inline]
     pub fn lane_of(&self, (thread, connection): ClientId) -> Lane {
         let costs = self.costs.get(usize::from(thread));
-        match costs.and_then(|costs| costs.get(connection as usize)) {
-            None | Some(0) => Lane::New,
-            Some(..QUICK) => Lane::Quick,
-            Some(..COSTLY) => Lane::Middling,
-            Some(_) => Lane::Costly,
-        }
+        costs.and_then(|costs| costs.get(connection as usize)).map_or(Lane::New, |it| it.lane())
     }
 
     /// The least used first.
@@ -76,15 +118,88 @@ impl Lanes {
         self.used[lane as usize] += time.clamp(1, MAX_CHARGE) << u8::from(lane == Lane::Upkeep);
     }
 
+    /// Ports reuse a connection's number. The next one counts its requests from the start again, and
+    /// must not inherit the cost. A short past, which this can miss, is soon outweighed.
     #[inline]
-    pub fn note_cost(&mut self, (thread, connection): ClientId, time: Nanos) {
+    pub fn note_arrival(&mut self, ticket: Ticket) {
+        let cost = self.cost_of(ticket.client());
+        if ticket.precedes(Ticket { sequence: cost.last_sequence, ..ticket }) {
+            *cost = Cost::default();
+        }
+        cost.last_sequence = ticket.sequence;
+    }
+
+    #[inline]
+    pub fn note_cost(&mut self, ticket: Ticket, time: Nanos) {
+        let cost = self.cost_of(ticket.client());
+        cost.jobs = REMEMBERED_JOBS.min(cost.jobs + 1);
+        let jobs = u64::from(cost.jobs);
+        cost.mean = (cost.mean * (jobs - 1) + time.min(MAX_CHARGE)) / jobs;
+        let depth = cost.last_sequence.wrapping_sub(ticket.sequence).cast_signed().max(0);
+        cost.mean_depth += (depth as f32 - cost.mean_depth) / jobs as f32;
+    }
+
+    #[inline]
+    fn cost_of(&mut self, (thread, connection): ClientId) -> &mut Cost {
         fn grown_to<T: Default>(items: &mut Vec<T>, index: usize) -> &mut T {
             if index >= items.len() {
                 items.resize_with(index + 1, T::default);
             }
             &mut items[index]
         }
-        let cost = grown_to(grown_to(&mut self.costs, thread.into()), connection as usize);
-        *cost = time.clamp(1, MAX_CHARGE).max(*cost / 2);
+        grown_to(grown_to(&mut self.costs, thread.into()), connection as usize)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CHEAP: Nanos = 5_000;
+    const LONG: Nanos = 20_000_000;
+
+    fn ticket(sequence: u32) -> Ticket {
+        Ticket { thread: 0, connection: 0, sequence }
+    }
+
+    fn after(times: impl IntoIterator<Item = Nanos>) -> Lanes {
+        let mut lanes = Lanes::default();
+        for (sequence, time) in (0..).zip(times) {
+            lanes.note_arrival(ticket(sequence));
+            lanes.note_cost(ticket(sequence), time);
+        }
+        lanes
+    }
+
+    #[test]
+    fn a_lost_core_does_not_make_a_connection_costly() {
+        assert_eq!(after([LONG]).lane_of((0, 0)), Lane::Costly);
+        assert_eq!(after([CHEAP, LONG]).lane_of((0, 0)), Lane::Slow);
+        assert_eq!(
+            after([CHEAP; 100].into_iter().chain([LONG; 2])).lane_of((0, 0)),
+            Lane::Middling
+        );
+    }
+
+    #[test]
+    fn cheap_requests_in_between_do_not_hide_costly_ones() {
+        let mixed = [LONG, CHEAP, CHEAP, CHEAP, CHEAP].into_iter().cycle().take(100);
+        assert_eq!(after(mixed).lane_of((0, 0)), Lane::Slow);
+    }
+
+    #[test]
+    fn a_deep_pipeline_leaves_the_quick_lane() {
+        let mut lanes = after([CHEAP; 100]);
+        assert_eq!(lanes.lane_of((0, 0)), Lane::Quick);
+        (100..1_100).for_each(|sequence| lanes.note_arrival(ticket(sequence)));
+        (100..104).for_each(|sequence| lanes.note_cost(ticket(sequence), CHEAP));
+        assert_eq!(lanes.lane_of((0, 0)), Lane::Pipelined);
+    }
+
+    #[test]
+    fn a_connection_does_not_inherit_the_cost_of_its_number() {
+        let mut lanes = after([LONG; 10]);
+        lanes.note_arrival(ticket(2));
+        assert_eq!(lanes.lane_of((0, 0)), Lane::New);
     }
 }

@@ -31,10 +31,9 @@ use self::{
     time::ShardTime,
 };
 use crate::messages::Pressure;
-use crate::request::ClientId;
 use crate::{
     Clocks, ClusterClock, Replies, ReplyMemory, Request, RequestBatch, Results, Settings, Table,
-    Tasks, Usage,
+    Tasks, Ticket, Usage,
 };
 
 /// A reading of the node's monotonic clock, which [`Millis`] are read from too.
@@ -107,7 +106,7 @@ pub struct Shard<T: Table> {
 struct Running {
     partition: PartitionId,
     lane: Lane,
-    client: Option<ClientId>,
+    ticket: Option<Ticket>,
     /// Its request and when that arrived, unless the job has taken so long that it was given up.
     unanswered: Option<(Request, Millis)>,
     started: Nanos,

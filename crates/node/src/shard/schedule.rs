@@ -46,8 +46,10 @@ impl<T: Table> Shard<T> {
             }
             self.take_inputs(host);
             let job = self.choose();
-            let is_quick = self.turns.front().is_none_or(|turn| turn.lane == Lane::Quick);
-            let has_more = !self.turns.is_empty() || self.flows.has_ready(Lane::Quick);
+            let is_quick = self.turns.front().is_none_or(|turn| turn.lane.is_quick());
+            let has_more = !self.turns.is_empty()
+                || self.flows.has_ready(Lane::Quick)
+                || self.flows.has_ready(Lane::Pipelined);
             if !(is_quick && has_more) || self.now >= self.flushed_at + FLUSH_INTERVAL {
                 self.flush(host);
             }
@@ -77,15 +79,20 @@ impl<T: Table> Shard<T> {
     }
 
     fn line_up(&mut self, lane: Lane) -> Option<Job<T>> {
-        let mut room = if lane == Lane::Quick { QUICK_REQUESTS } else { 1 };
-        while room > 0
-            && let Some(flow) = self.flows.pop(lane)
-        {
-            let requests =
-                self.flows[flow].requests.len().clamp(1, room.min(QUICK_REQUESTS_PER_TURN));
-            self.turns.push_back(Turn { flow, lane, requests });
-            room -= requests;
+        let room = if lane.is_quick() { QUICK_REQUESTS } else { 1 };
+        let flows = std::iter::from_fn(|| self.flows.pop(lane)).take(room);
+        self.turns.extend(flows.map(|flow| Turn { flow, lane, requests: 1 }));
+        // A long queue is out of the cache. Each step towards the requests is taken for all at once.
+        let share = (room / self.turns.len().max(1)).min(QUICK_REQUESTS_PER_TURN);
+        for turn in &mut self.turns {
+            let requests = &self.flows[turn.flow].requests;
+            turn.requests = requests.len().clamp(1, share);
+            requests.front().into_iter().for_each(prefetch_all);
         }
+        let firsts = self.turns.iter().filter_map(|turn| self.flows[turn.flow].requests.front());
+        firsts.clone().for_each(|queued| prefetch_all(&*queued.batch));
+        firsts.clone().for_each(|queued| queued.batch.prefetch_entry(queued.index));
+        firsts.filter_map(|queued| queued.batch.get(queued.index).1.first()).for_each(prefetch_all);
         let chosen = self.turns.iter().map(|turn| (&self.flows[turn.flow], turn.requests));
         let slots = chosen.clone().map(|(flow, _)| &self.slots[self.slot_of(flow.partition)]);
         slots.filter_map(|slot| slot.tables.as_deref()).for_each(|it| prefetch_all(&it.current));
@@ -102,19 +109,21 @@ impl<T: Table> Shard<T> {
         let Turn { flow: id, lane, requests } = turn;
         let (client, verdict) = (self.flows[id].client, self.judge_first(id));
         let lane_now = self.lanes.lane_of(client);
+        // A quick flow has waited for this turn, and takes it though its depth has changed.
+        let is_in_lane = lane_now == lane || (lane_now.is_quick() && lane.is_quick());
         match verdict {
-            Some(Verdict::Run { is_stale_read }) if lane_now == lane && self.may_run(id) => {
+            Some(Verdict::Run { is_stale_read }) if is_in_lane && self.may_run(id) => {
                 let flow = &mut self.flows[id];
                 let (partition, queued) = (flow.partition, flow.requests.pop_front()?);
                 flow.awaits = None;
                 match requests {
-                    1 => self.flows.requeue(id, lane),
+                    1 => self.flows.requeue(id, lane_now),
                     _ => self.turns.push_front(Turn { requests: requests - 1, ..turn }),
                 }
                 let work = Work::Request { queued, is_stale_read };
                 return Some(self.begin(partition, lane, work));
             }
-            Some(_) if lane_now == lane => self.flows.block(id),
+            Some(_) if is_in_lane => self.flows.block(id),
             _ => self.flows.requeue(id, lane_now),
         }
         None
@@ -131,7 +140,8 @@ impl<T: Table> Shard<T> {
             }
             Some(Awaited::Time(version)) => version != self.time.version(),
         };
-        let is_running = self.running.iter().any(|job| job.client == Some(flow.client));
+        let is_running =
+            self.running.iter().any(|job| job.ticket.is_some_and(|it| it.client() == flow.client));
         if matches!(flow.awaits, Some(Awaited::Time(_))) {
             self.sweep_soon();
         }
@@ -199,9 +209,9 @@ impl<T: Table> Shard<T> {
             }
             _ => {}
         }
-        let client = unanswered.map(|(request, _)| request.ticket.client());
+        let ticket = unanswered.map(|(request, _)| request.ticket);
         let (started, was_overtaken) = (self.now, false);
-        self.running.push(Running { partition, lane, client, unanswered, started, was_overtaken });
+        self.running.push(Running { partition, lane, ticket, unanswered, started, was_overtaken });
         let is_memory_full = slot.fullness(self.pressure) == Fullness::Full;
         let (time, start_offset) = self.time.moment(unanswered.map(|(_, arrived_at)| arrived_at));
         Job { partition, tables, work, position, time, start_offset, is_memory_full }

@@ -247,6 +247,7 @@ impl History {
             Err(Refusal::Unavailable) => coverage.count(Reached::UnavailableReplies),
             Err(Refusal::Overloaded) => coverage.count(Reached::OverloadedReplies),
             Err(Refusal::Loading) => coverage.count(Reached::LoadingReplies),
+            Err(Refusal::TooLarge) => bail!("a small change was refused as too large"),
             Err(Refusal::Ambiguous) => self.give_up(serial, operation, now),
             Ok(reply) => {
                 let window = self.times.window(operation.sent_at, now);

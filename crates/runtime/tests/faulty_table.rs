@@ -1,0 +1,173 @@
+//! A table with bugs, in a program that is built to unwind, as tests are.
+
+use std::os::unix::process::ExitStatusExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+use std::{env, fs, io};
+
+use braidstream_config::{Address, ClusterId, Config, Member};
+use braidstream_local::{PortBlock, Process};
+use braidstream_node::{Application, Call, Expired, Table, TableSnapshot, UnixMillis};
+use braidstream_replication::{MAX_CHANGE_BYTES, PartitionId, Seqno};
+use braidstream_runtime::admin::Admin;
+use braidstream_runtime::{Route, SimplePort};
+use braidstream_seats::resp::{Connection, Value};
+use tempfile::TempDir;
+
+/// Set for the copy of this program that is the node.
+const CONFIG_VARIABLE: &str = "FAULTY_NODE_CONFIG";
+const PATIENCE: Duration = Duration::from_secs(60);
+
+static EXPIRIES: AtomicUsize = AtomicUsize::new(0);
+
+/// Holds nothing. It makes a change of the size that a request names, and panics at any other
+/// request. Its expiries are too large. A reply says how many of those there have been.
+struct Faulty;
+
+impl Application for Faulty {
+    type Table = Self;
+    const NAME: &str = "faulty";
+
+    fn open(&self, _: PartitionId) -> io::Result<Self> {
+        Ok(Self)
+    }
+}
+
+impl Table for Faulty {
+    type Snapshot = Self;
+    type Workspace = Vec<u8>;
+
+    fn evaluate<'w>(
+        &self,
+        call: Call,
+        change: &'w mut Vec<u8>,
+        reply: &mut Vec<u8>,
+    ) -> io::Result<&'w [u8]> {
+        let last_word = str::from_utf8(call.body).unwrap().lines().last().unwrap();
+        change.resize(last_word.parse().expect("a bug in the table"), 1);
+        reply.extend(format!("+{}\r\n", EXPIRIES.load(Relaxed)).bytes());
+        Ok(change)
+    }
+
+    fn expire<'w>(&mut self, _: UnixMillis, change: &'w mut Vec<u8>) -> Expired<'w> {
+        EXPIRIES.fetch_add(1, Relaxed);
+        change.resize(MAX_CHANGE_BYTES + 1, 1);
+        Expired { change, keys: 1, more: true }
+    }
+
+    fn is_valid_change(_: &[u8]) -> bool {
+        false
+    }
+
+    fn stage(&mut self, _: Seqno, _: &[u8]) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn discard_staged(&mut self) {}
+
+    fn apply(&mut self, _: Seqno, _: &[u8]) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn snapshot(&self, _: Seqno) -> io::Result<Self> {
+        Ok(Self)
+    }
+
+    fn successor(&self, _: bool) -> io::Result<Self> {
+        Ok(Self)
+    }
+
+    fn absorb(&mut self, _: &[u8]) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl TableSnapshot for Faulty {
+    fn since(&self) -> Seqno {
+        0
+    }
+
+    fn read_chunk(&mut self, _: &mut Vec<u8>) -> io::Result<bool> {
+        Ok(false)
+    }
+}
+
+fn run_node(path: &Path) {
+    let config = Config::load(path).unwrap();
+    braidstream_runtime::run(path, config, Faulty, |context| {
+        SimplePort::open(context, |_, _| Ok(Route::Write(0)))
+    })
+    .unwrap();
+}
+
+struct Node {
+    process: Process,
+    address: String,
+    log: PathBuf,
+    started: Instant,
+    _held: (TempDir, PortBlock),
+}
+
+impl Node {
+    /// Runs the calling test again as the node. In that copy it does not return.
+    fn start() -> Self {
+        if let Some(path) = env::var_os(CONFIG_VARIABLE) {
+            run_node(path.as_ref());
+            std::process::exit(0);
+        }
+        let (folder, mut ports) = (tempfile::tempdir().unwrap(), PortBlock::find(1).unwrap());
+        let (path, log) = (folder.path().join("config.toml"), folder.path().join("log"));
+        let address = Address::loopback(ports.hand_over());
+        let members = vec![Member::at(0, address.clone()).unwrap()];
+        Config { partitions: 1, ..Config::new(ClusterId(1), 0, members) }.save(&path).unwrap();
+        let mut node = Command::new(env::current_exe().unwrap());
+        node.args(["--nocapture", "--test-threads=1"]);
+        node.env(CONFIG_VARIABLE, &path).current_dir(&folder);
+        node.stderr(fs::File::create(&log).unwrap());
+        let (process, address) = (Process::spawn(node).unwrap(), address.to_string());
+        Self { process, address, log, started: Instant::now(), _held: (folder, ports) }
+    }
+
+    /// Founds the cluster if need be. Gives the reply, or the error's text, or nothing.
+    fn ask(&self, word: &str) -> String {
+        assert!(self.started.elapsed() < PATIENCE, "the node is still running");
+        std::thread::sleep(Duration::from_millis(50));
+        Admin::new([self.address.clone()]).found(false).ok();
+        let client = Connection::connect(&self.address, Duration::from_secs(3));
+        match client.and_then(|mut client| client.call(&[word])) {
+            Ok(Value::Simple(text) | Value::Error(text)) => String::from_utf8_lossy(&text).into(),
+            _ => String::new(),
+        }
+    }
+
+    /// Asks until the answer is the `wanted` one. The node must not stop.
+    fn insist(&mut self, size: usize, wanted: impl Fn(&str) -> bool) {
+        while !wanted(&self.ask(&size.to_string())) {
+            let exit = self.process.try_wait().unwrap();
+            assert!(exit.is_none(), "{}", fs::read_to_string(&self.log).unwrap());
+        }
+    }
+}
+
+#[test]
+fn a_panic_in_a_table_stops_the_node() {
+    let mut node = Node::start();
+    let exit = loop {
+        if let Some(exit) = node.process.try_wait().unwrap() {
+            break exit;
+        }
+        node.ask("ANYTHING");
+    };
+    assert_eq!(exit.signal(), Some(libc::SIGABRT));
+    assert!(fs::read_to_string(node.log).unwrap().contains("a bug in the table"));
+}
+
+#[test]
+fn a_change_that_is_too_large_is_dropped_and_the_node_goes_on() {
+    let mut node = Node::start();
+    node.insist(MAX_CHANGE_BYTES + 1, |it| it.starts_with("ERR a request may change at most 16"));
+    node.insist(MAX_CHANGE_BYTES, |it| it.parse::<usize>().is_ok());
+    node.insist(1, |it| it.parse().is_ok_and(|expiries: usize| expiries > 1));
+}
