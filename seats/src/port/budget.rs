@@ -29,6 +29,11 @@ impl Budget {
         is_short.then(|| (last_quarter / connections().max(1)).max(1))
     }
 
+    /// Whether memory may be used for what is merely useful. That never brings on rations.
+    pub fn has_plenty(&self) -> bool {
+        self.charged.load(Ordering::Relaxed) < self.limit / 2
+    }
+
     /// Whether a thread whose connections hold this much must close one.
     pub fn is_overdrawn_by(&self, held: usize, threads: usize) -> bool {
         held > self.limit / threads && self.charged.load(Ordering::Relaxed) > self.limit

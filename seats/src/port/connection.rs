@@ -11,6 +11,7 @@ use braidstream_node::{Reply, Ticket};
 use mio::event::Event;
 
 use crate::port::acceptor::Admission;
+use crate::port::arrivals::Arrivals;
 use crate::port::dispatch::{Dispatch, Sink};
 use crate::port::limits::*;
 use crate::port::output::Output;
@@ -64,19 +65,10 @@ pub(crate) struct Connection {
     window: usize,
     /// How many bytes it may have outstanding, while the port is short of memory.
     ration: Option<usize>,
-    backlog: Option<Backlog>,
+    arrivals: Arrivals,
     last_send: LastSend,
     stopwatch: Stopwatch,
     publications: Publications,
-}
-
-/// Input that has had to wait. Its requests count as having arrived when the wait began, or each
-/// window of a pipeline would be given the node's whole time limit afresh.
-#[derive(Clone, Copy)]
-struct Backlog {
-    since: Instant,
-    /// Read and written since then.
-    moved_bytes: usize,
 }
 
 impl Connection {
@@ -94,7 +86,7 @@ impl Connection {
             reply_estimate: FIRST_REPLY_ESTIMATE,
             window: CONNECTION_REQUESTS,
             ration: None,
-            backlog: None,
+            arrivals: Arrivals::default(),
             last_send: LastSend::default(),
             stopwatch: Stopwatch::default(),
             publications: Publications::default(),
@@ -184,21 +176,9 @@ impl Connection {
         scratch: &mut [u8],
         dispatch: &mut Dispatch,
     ) {
-        let Some(socket) = &mut self.socket else { return };
-        let is_serving = self.phase == Phase::Serving;
-        if socket.readable && (self.needs_input || !is_serving) {
-            let Ok(count) = socket.read(scratch) else { return self.close() };
-            dispatch.counters.bytes_read += count as u64;
-            self.session.usage.buffers.bytes_read += count as u64;
-            Backlog::count(&mut self.backlog, count);
-            if is_serving && count > 0 {
-                self.input.drain(..std::mem::take(&mut self.consumed));
-                self.input.extend_from_slice(&scratch[..count]);
-                self.needs_input = false;
-            }
+        if self.is_readable() && (self.needs_input || self.phase != Phase::Serving) {
+            self.read(scratch, dispatch);
         }
-        let since = self.backlog.map(|backlog| backlog.since);
-        dispatch.set_arrival(since.filter(|&since| dispatch.now - since >= NEGLIGIBLE_WAIT));
         for count in 1..=TURN_REQUESTS {
             if self.phase != Phase::Serving || self.needs_input || !self.may_start_request() {
                 break;
@@ -211,6 +191,39 @@ impl Connection {
             }
         }
         self.stopwatch.start(std::mem::take(&mut self.session.untimed), &self.output, dispatch.now);
+    }
+
+    fn is_readable(&self) -> bool {
+        self.socket.as_ref().is_some_and(|socket| socket.readable)
+    }
+
+    fn read(&mut self, scratch: &mut [u8], dispatch: &mut Dispatch) {
+        let Some(socket) = &mut self.socket else { return };
+        let Ok(count) = socket.read(scratch) else { return self.close() };
+        dispatch.counters.bytes_read += count as u64;
+        self.session.usage.buffers.bytes_read += count as u64;
+        if self.phase == Phase::Serving && count > 0 {
+            self.arrivals.note_read(count, self.needs_input, dispatch.now);
+            // Moving what is left costs no more than reading what has gone.
+            if self.consumed >= self.input.len() / 2 {
+                self.input.drain(..std::mem::take(&mut self.consumed));
+            }
+            self.input.extend_from_slice(&scratch[..count]);
+            self.needs_input = false;
+        }
+    }
+
+    /// Takes in what its turn has left in the socket, to know [when that arrived](Arrivals).
+    pub fn read_ahead(&mut self, scratch: &mut [u8], dispatch: &mut Dispatch) {
+        while self.is_readable()
+            && self.phase == Phase::Serving
+            && self.session.is_authenticated()
+            && !self.arrivals.has_backlog()
+            && self.input.len() - self.consumed < READ_AHEAD_BYTES
+            && dispatch.shared.budget.has_plenty()
+        {
+            self.read(scratch, dispatch);
+        }
     }
 
     /// Whether its replies should wait for more, which are on their way, to leave in one write.
@@ -227,9 +240,8 @@ impl Connection {
         let Ok(count) = socket.send(&mut self.output, dispatch.now) else { return self.close() };
         dispatch.counters.bytes_written += count as u64;
         self.session.usage.buffers.bytes_written += count as u64;
-        Backlog::count(&mut self.backlog, count);
-        let backlog = self.backlog.unwrap_or(Backlog { since: dispatch.now, moved_bytes: 0 });
-        self.backlog = (socket.readable || !self.needs_input).then_some(backlog);
+        self.arrivals.note_moved(count);
+        self.arrivals.note_left(socket.readable, !self.needs_input, dispatch.now);
         if self.phase == Phase::Serving && self.needs_input && (socket.ended || is_stopping) {
             self.phase = Phase::Closing;
         }
@@ -355,6 +367,7 @@ impl Connection {
         if !request.args.is_empty()
             && let Some(socket) = &mut self.socket
         {
+            dispatch.set_arrival(self.arrivals.date(self.input.len() - self.consumed));
             dispatch.counters.requests += 1;
             self.session.usage.requests += 1;
             self.session.usage.last_request = dispatch.now;
@@ -378,6 +391,7 @@ impl Connection {
 
     fn forget_input(&mut self) {
         (self.input, self.consumed, self.parser) = (Vec::new(), 0, RequestParser::default());
+        self.needs_input = true;
     }
 
     fn close(&mut self) {
@@ -385,16 +399,6 @@ impl Connection {
         self.forget_input();
         self.output.discard();
         self.session.close();
-    }
-}
-
-impl Backlog {
-    /// A long pipeline that flows is not waiting, though its input never runs out.
-    fn count(backlog: &mut Option<Self>, moved_bytes: usize) {
-        backlog.take_if(|backlog| {
-            backlog.moved_bytes += moved_bytes;
-            backlog.moved_bytes >= BACKLOG_BYTES
-        });
     }
 }
 

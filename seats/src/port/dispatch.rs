@@ -14,8 +14,8 @@ use crate::Tag;
 use crate::port::counters::Counters;
 use crate::port::hot_keys::KeySampler;
 use crate::port::limits::{
-    BATCH_REQUESTS, KEPT_BUFFER_BYTES, RESERVE_SHARES, THREAD_ADMIN_REQUESTS, THREAD_REQUEST_BYTES,
-    THREAD_REQUESTS,
+    BATCH_REQUESTS, KEPT_BUFFER_BYTES, NEGLIGIBLE_WAIT, RESERVE_SHARES, THREAD_ADMIN_REQUESTS,
+    THREAD_REQUEST_BYTES, THREAD_REQUESTS,
 };
 use crate::port::output::Output;
 use crate::port::partition_of;
@@ -85,7 +85,9 @@ impl Dispatch {
     }
 
     /// Dates the requests that follow. `None` means now.
+    #[inline]
     pub fn set_arrival(&mut self, arrival: Option<Instant>) {
+        let arrival = arrival.filter(|&it| it != self.now && self.now - it >= NEGLIGIBLE_WAIT);
         if arrival != self.arrival {
             self.send_batches();
             self.arrival = arrival;

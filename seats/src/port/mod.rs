@@ -5,6 +5,7 @@
 //! The node answers in any order, and the port restores each connection's.
 
 mod acceptor;
+mod arrivals;
 mod budget;
 mod connection;
 mod counters;

@@ -335,6 +335,7 @@ impl Worker {
             if entry.connection.hold_back(&mut self.dispatch.holdback) {
                 self.held.extend((!std::mem::replace(&mut entry.is_held, true)).then_some(index));
             } else {
+                entry.connection.read_ahead(&mut self.scratch, &mut self.dispatch);
                 entry.connection.settle(self.stop_by.is_some(), &mut self.dispatch);
             }
             self.review(index);
