@@ -25,6 +25,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [lost-site](lost-site.md) | Survivors take over by a snapshot from a later era |
 | | [cluster-time](cluster-time.md) | Nodes take the time from each other, and only slew toward their wall clocks |
 | Speed | [node](node.md) | One owner for each table, spare threads for slow jobs, and sends that are held back |
+| | [scheduler](scheduler.md) | Lanes by a connection's mean cost, and what crowds did to the old and the new order |
 | | [threads](threads.md), [pacing](pacing.md) | What that replaced: lent tables, and pauses between turns |
 | | [slow-requests](slow-requests.md) | Interrupts, page faults and handbacks: where the tail came from |
 | | [tables](tables.md) | Shared items in copy-on-write pages, and the allocator |

@@ -1,14 +1,17 @@
 //! Partitions that have lost their majority hold up neither their own clients nor the others.
 
 use std::io::Write;
+use std::ops::Range;
 use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use braidstream_chaos::lab::Sickness;
 use braidstream_local::Turn;
+use braidstream_runtime::admin::ClusterStatus;
 use braidstream_seats::resp::{Value, write};
 
-use crate::rig::{Partition, Rig, Size, connect};
+use crate::rig::{PATIENCE, Partition, Rig, Size, connect};
 
 const PIPELINE_REQUESTS: usize = 75_000;
 /// How long the cluster may take to learn which partitions are stuck.
@@ -31,7 +34,7 @@ fn a_long_pipeline_is_refused_within_2_s_when_the_majority_is_gone() {
 fn check_long_pipeline(limit: Duration) {
     let slowest = [false, true].map(|pauses| {
         let mut rig = Rig::start(3, Turn::shared());
-        let survivor = rig.cluster.client_address(0);
+        let survivor = rig.lab.cluster.client_address(0);
         let here = rig.partitions.iter().filter(|partition| partition.active == survivor);
         let tags = Vec::from_iter(here.map(|partition| partition.tag.clone()));
         let mut pipeline = Vec::new();
@@ -39,7 +42,7 @@ fn check_long_pipeline(limit: Duration) {
             write::request(&mut pipeline, &["GET", tag]);
         }
         for id in [1, 2] {
-            if pauses { rig.cluster.pause(id) } else { rig.cluster.kill(id) }.unwrap();
+            if pauses { rig.lab.cluster.pause(id) } else { rig.lab.cluster.kill(id) }.unwrap();
         }
         let mut connection = connect(&survivor);
         let (mut stream, sent) = (connection.stream().try_clone().unwrap(), Instant::now());
@@ -61,25 +64,42 @@ fn check_long_pipeline(limit: Duration) {
 #[test]
 fn stuck_partitions_do_not_hold_up_a_shared_connection() {
     // Holding the stuck partitions' requests until their time limit would cost the others 1.5 s.
-    check_shared_connections(Size { nodes: 5, ..Size::SHORT }, Duration::from_millis(750));
+    check_shared_connections(Size { nodes: 5, ..Size::SHORT }, Duration::from_millis(750), None);
+}
+
+#[test]
+fn partitions_stuck_on_a_hung_disk_do_not_hold_up_a_shared_connection() {
+    let size = Size { nodes: 5, ..Size::SHORT };
+    check_shared_connections(size, Duration::from_millis(750), Some(Sickness::HungSyncs));
 }
 
 #[test]
 #[ignore = "needs 32 cores"]
 fn stuck_partitions_barely_delay_a_shared_connection_in_a_full_on_sale() {
-    check_shared_connections(Size::FULL, Duration::from_millis(50));
+    check_shared_connections(Size::FULL, Duration::from_millis(50), None);
 }
 
-fn check_shared_connections(size: Size, max_p99: Duration) {
+/// One node is killed. So is a second, unless it gets a sickness instead.
+fn check_shared_connections(size: Size, max_p99: Duration, sickness: Option<Sickness>) {
     let mut rig = Rig::start(size.nodes, Turn::shared());
     let victims = [size.nodes - 2, size.nodes - 1];
-    let dead = victims.map(|id| rig.cluster.client_address(id));
+    let dead = victims.map(|id| rig.lab.cluster.client_address(id));
     let is_stuck =
         |partition: &Partition| partition.copies().filter(|it| dead.contains(it)).count() == 2;
     let (partitions, addresses) = (rig.partitions.clone(), rig.addresses());
+    if sickness.is_some() {
+        // The elections that follow a death would stop the stuck partitions too, so they come first.
+        rig.lab.cluster.kill(victims[1]).unwrap();
+        let has_moved = |status: &ClusterStatus| {
+            status.map.partitions().all(|(_, it)| it.active().is_some_and(|id| id != victims[1]))
+        };
+        rig.lab.cluster.wait_until(PATIENCE, has_moved).unwrap();
+    }
     let on_sale = rig.start_on_sale(size.on_sale_rate, 0);
     let killed_at = Instant::now() + Duration::from_secs(1);
     let watched = killed_at + GRACE..killed_at + GRACE + size.duration;
+    // A partition that has been written to finds out by itself. The others must be told.
+    let writes_from = if sickness.is_some() { watched.start } else { Instant::now() };
     let writes = thread::scope(|scope| {
         let survivors = addresses.iter().filter(|address| !dead.contains(address));
         let clients = Vec::from_iter(survivors.map(|address| {
@@ -87,10 +107,13 @@ fn check_shared_connections(size: Size, max_p99: Duration) {
                 it.active == *address || (is_stuck(it) && it.replicas.contains(address))
             };
             let here = Vec::from_iter(partitions.iter().filter(is_here));
-            scope.spawn(move || write_steadily(address, here, watched.end))
+            scope.spawn(move || write_steadily(address, here, writes_from..watched.end))
         }));
         thread::sleep(killed_at.saturating_duration_since(Instant::now()));
-        victims.into_iter().for_each(|id| rig.cluster.kill(id).unwrap());
+        match sickness {
+            Some(sickness) => rig.lab.sicken(victims[0], sickness).unwrap(),
+            None => victims.into_iter().for_each(|id| rig.lab.cluster.kill(id).unwrap()),
+        }
         Vec::from_iter(clients.into_iter().flat_map(|client| client.join().unwrap()))
     });
     on_sale.stop();
@@ -125,15 +148,14 @@ struct Written<'a> {
 fn write_steadily<'a>(
     address: &str,
     partitions: Vec<&'a Partition>,
-    end: Instant,
+    Range { start, end }: Range<Instant>,
 ) -> Vec<Written<'a>> {
     let mut connection = connect(address);
     let mut stream = connection.stream().try_clone().unwrap();
     let (sender, sent) = mpsc::channel();
     thread::scope(|scope| {
         scope.spawn(move || {
-            let times =
-                std::iter::successors(Some(Instant::now()), |&due| Some(due + WRITE_INTERVAL));
+            let times = std::iter::successors(Some(start), |&due| Some(due + WRITE_INTERVAL));
             for (due, &partition) in
                 times.take_while(|&due| due < end).zip(partitions.iter().cycle())
             {

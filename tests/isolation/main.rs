@@ -7,11 +7,13 @@
 //! cargo test --release --test isolation -- --ignored --nocapture
 //! ```
 //!
-//! `NOISE` picks the noisy clients whose names contain it.
+//! `NOISE` picks the noisy clients whose names contain it. `PROGRAM` names another build to run.
 
 mod bystanders;
 mod client;
+mod crowd;
 mod dead_nodes;
 mod noise;
 mod noisy_clients;
+mod overload;
 mod rig;

@@ -76,7 +76,7 @@ fn run(size: Size, name: &str, noise: Noise) -> Seen {
     let on_sale = rig.start_on_sale(size.on_sale_rate, 5);
     thread::sleep(Duration::from_secs(1));
     let (resident_before, admin, stop) =
-        (rig.peak_resident_mib(), rig.cluster.admin(), &AtomicBool::new(false));
+        (rig.peak_resident_mib(), rig.lab.cluster.admin(), &AtomicBool::new(false));
     let (noisy_requests, probes, complaints) = thread::scope(|scope| {
         let complaints = scope.spawn(|| complaints(&admin, stop));
         let probes = Vec::from_iter(rig.addresses().iter().map(|address| {
@@ -96,7 +96,7 @@ fn run(size: Size, name: &str, noise: Noise) -> Seen {
         )
     });
     let report = on_sale.finish().unwrap();
-    rig.cluster.check_running().unwrap();
+    rig.lab.cluster.check_running().unwrap();
     let growth = rig.peak_resident_mib().into_iter().zip(resident_before);
     let probe_errors = Vec::from_iter(probes.iter().flat_map(|probe| &probe.errors));
     let slowest_answer = Duration::from_secs_f64(report.total.max_ms / 1e3);

@@ -1,16 +1,21 @@
 //! A running cluster, and where its partitions are.
 
-use std::fs;
 use std::time::Duration;
+use std::{env, fs};
 
 use braidstream_bench::client::hash_tags;
 use braidstream_bench::{Load, Options};
-use braidstream_config::DEFAULT_PARTITIONS;
-use braidstream_local::{Cluster, Plan, Turn};
+use braidstream_chaos::lab::{Knob, Lab};
+use braidstream_config::{Config, DEFAULT_PARTITIONS};
+use braidstream_local::{Plan, Turn};
 use braidstream_seats::resp::{Connection, SLOT_COUNT, key_slot};
 use tempfile::TempDir;
 
 pub const PATIENCE: Duration = Duration::from_secs(60);
+const MEMORY_FOLDER: &str = "/dev/shm";
+const MEMORY_NEEDED: u64 = 4 << 30;
+/// A modest disk, which one client can saturate.
+const DISK_BYTES_PER_SECOND: i64 = 200 << 20;
 
 #[derive(Clone, Copy)]
 pub struct Size {
@@ -44,7 +49,7 @@ impl Partition {
 }
 
 pub struct Rig {
-    pub cluster: Cluster,
+    pub lab: Lab,
     pub partitions: Vec<Partition>,
     _folder: TempDir,
     _turn: Turn,
@@ -52,10 +57,26 @@ pub struct Rig {
 
 impl Rig {
     pub fn start(nodes: u32, turn: Turn) -> Self {
-        let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-        let binary = env!("CARGO_BIN_EXE_braidstream");
+        Self::start_with(nodes, turn, |_| {})
+    }
+
+    /// Each node gets a disk that other programs cannot slow: memory, at a disk's speed. The full
+    /// sizes have the machine to themselves, and use its real disk.
+    pub fn start_with(nodes: u32, turn: Turn, edit: fn(&mut Config)) -> Self {
+        let room = rustix::fs::statvfs(MEMORY_FOLDER).map_or(0, |it| it.f_bavail * it.f_frsize);
+        let is_in_memory = cfg!(debug_assertions) && room >= MEMORY_NEEDED;
+        let parent = if is_in_memory { MEMORY_FOLDER } else { env!("CARGO_TARGET_TMPDIR") };
+        let folder = tempfile::tempdir_in(parent).unwrap();
+        let binary = env::var_os("PROGRAM").unwrap_or(env!("CARGO_BIN_EXE_braidstream").into());
         let plan = Plan { nodes: Some(nodes), ..Plan::new(binary, folder.path()) };
-        let mut cluster = Cluster::open(plan).unwrap();
+        let mut lab = Lab::without_proxies(plan).unwrap();
+        for node in 0..nodes {
+            lab.cluster.edit_config(node, edit).unwrap();
+            if is_in_memory {
+                lab.turn(node, Knob::BytesPerSecond, DISK_BYTES_PER_SECOND).unwrap();
+            }
+        }
+        let cluster = &mut lab.cluster;
         cluster.start_all().unwrap();
         let map = cluster.wait_until(PATIENCE, |status| status.is_settled()).unwrap().map;
         let tags = hash_tags(map.partition_count());
@@ -69,11 +90,11 @@ impl Rig {
                 replicas: replicas.map(|&node| cluster.client_address(node)).collect(),
             }
         });
-        Self { partitions: partitions.collect(), cluster, _folder: folder, _turn: turn }
+        Self { partitions: partitions.collect(), lab, _folder: folder, _turn: turn }
     }
 
     pub fn addresses(&self) -> Vec<String> {
-        self.cluster.ids().into_iter().map(|id| self.cluster.client_address(id)).collect()
+        self.lab.cluster.ids().into_iter().map(|id| self.lab.cluster.client_address(id)).collect()
     }
 
     /// The few dozen partitions that have none of the on-sale's sections.
@@ -87,7 +108,7 @@ impl Rig {
 
     /// Runs until it is stopped. Its first second is not measured.
     pub fn start_on_sale(&self, rate: u64, read_back: u32) -> Load {
-        let (node, rate) = (self.cluster.client_address(0), Some(rate));
+        let (node, rate) = (self.lab.cluster.client_address(0), Some(rate));
         let options = Options { node, rate, read_back, warmup: 1, duration: 600, ..<_>::default() };
         Load::start(options, |_| {}).unwrap()
     }
@@ -95,12 +116,12 @@ impl Rig {
     /// For each node, the most memory that it has had resident.
     pub fn peak_resident_mib(&self) -> Vec<u64> {
         let peak = |id| {
-            let pid = self.cluster.pid(id).unwrap();
+            let pid = self.lab.cluster.pid(id).unwrap();
             let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
             let mut words = status.split_whitespace().skip_while(|&word| word != "VmHWM:");
             words.nth(1).map_or(0, |kib| kib.parse::<u64>().unwrap() >> 10)
         };
-        self.cluster.ids().into_iter().map(peak).collect()
+        self.lab.cluster.ids().into_iter().map(peak).collect()
     }
 }
 
