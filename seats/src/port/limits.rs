@@ -28,7 +28,7 @@ pub const FIRST_REPLY_ESTIMATE: usize = 128 << 10;
 /// How long a connection that is closing, or past [`CONNECTION_UNSENT_BYTES`], may read nothing.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Input that has to wait for its turn is read this far, while memory is plentiful.
-pub const READ_AHEAD_BYTES: usize = 1 << 20;
+pub const READ_AHEAD_BYTES: usize = 96 << 10;
 /// The wait of any further input counts against its time limit until this much has moved.
 pub const BACKLOG_BYTES: usize = 2 << 20;
 /// A shorter wait is not worth a batch of its own.

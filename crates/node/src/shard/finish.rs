@@ -92,6 +92,7 @@ impl<T: Table> Shard<T> {
         }
         // Another thread has gone on meanwhile, and may have blocked flows for this job's sake.
         if was_overtaken {
+            self.unblock(index);
             self.sweep_soon();
         }
         ticket.is_some() && unanswered.is_none()
