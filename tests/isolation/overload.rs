@@ -93,6 +93,9 @@ impl Trial {
         let crowd = Crowd::connect(&self.address, (32, 8), move |serial, out| {
             write::request(out, &["INCR", &tags[serial % tags.len()]]);
         });
+        // Until it has been served once, a connection waits its turn among a crowd's new ones.
+        crowd.burst();
+        crowd.drain_to(0, PATIENCE);
         crowd.set_pace(Pace::PerSecond(1_000.0));
         crowd
     }
@@ -209,9 +212,6 @@ fn slow_scripts_on_many_partitions(trial: &mut Trial) {
     let (script, tags) = (hold_after(20_000), &trial.tags[..400]);
     let best = trial.best(&trial.scripts((4, 1), &script, tags));
     let (crowd, bystander) = (trial.scripts((1_000, 1), &script, tags), trial.bystander());
-    // Until it has been served once, a connection waits its turn among the crowd's.
-    bystander.burst();
-    bystander.drain_to(0, PATIENCE);
     crowd.set_pace(Pace::FlatOut);
     let seen = trial.while_nothing_moves(|trial| crowd.watch(2 * trial.bounds.period));
     trial.expect_rate(best, seen);
