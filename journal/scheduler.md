@@ -1,0 +1,64 @@
+# The scheduler
+
+A shard must keep a costly client from slowing the others (rule I3), and must not get slower as its queue grows (P3).
+The scheduler of `3d89793` met only the first. It ranked every waiting flow again each 10 ms, so with 10,000 of them
+ranking took the thread, the queue never shrank, and refused clients kept it full.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Fair queueing of flows, by the greater of their partition's and their connection's use | Rejected on paper. Each job changes the rank of every flow of a hot partition. |
+| Deficit round robin in two stages, connections and then partitions | Rejected on paper. A noisy connection escapes its account by parking requests in partitions. |
+| A few lanes by a connection's cost, shared by time, with plain turns inside each | Chosen. Requests in a lane are alike enough to take turns by count, so nothing is ranked. [The manual](../docs/architecture.md#sharing-a-node) has the lanes. |
+
+## What crowds changed
+
+| Seen | Cause | Change |
+|---|---|---|
+| On two shared cores, cheap clients waited 12 s beside 1,000 slow scripts | One job that lost its core put its connection in the costly lane, behind the crowd | A lane follows the mean of 32 jobs, and a lane lies between middling and costly. The longest wait became 42 ms. |
+| Eight unpipelined clients got 50 to 110 writes/s beside 256 deep pipelines | They waited behind some 60,000 flows of their own lane | Pipelines have a lane |
+| At three times its capacity a node kept 65 to 69% of its rate, and refused 14 million requests | The port dated all input by the start of its backlog. A client that replaces each refused request never lets that end. | The port reads ahead, and dates input by its read |
+| With deep pipelines, about half of the table thread's time was in the scheduler | Cache misses on the way from a flow to its request, in each turn and in each sweep | Turns fetch each step for 32 flows at once, and a sweep skips young flows |
+
+Holding a backlog's refusals until its input ran dry also cut them ninefold. It still refused requests that were not old,
+so it went. Reading 1 MiB ahead would cover deeper pipelines than the 96 KiB that it is, but the port's tests bound what it
+reads from a client that has to wait at 200 KB.
+
+## Figures
+
+Release builds, three nodes with one table thread each, and data in memory. Other work kept the machine's 32 cores at a load
+of 35 to 105, so the best rate itself varied by a third or more between runs. Each cell is the best rate and then the rate
+in the overload, in requests a second, from one run unless it lists several.
+
+```sh
+cargo test --release --test isolation -- --ignored --nocapture overload    # PROGRAM=... for another build
+```
+
+| Load | `3d89793` | The first lanes | Now |
+|---|---|---|---|
+| 10,000 connections send a 0.4 ms script to one section at once | 1,940; **41**, and 21 a minute later | 2,612; 3,198 | 3,036; 2,445 |
+| 10,000 connections of Lua holds, after a pause of 0.6 s | 83,204 with 1,000 connections; **19,889**, and **893** in another run | 76,963; 70,245 | 45,904; 84,683 |
+| 256 pipelines, from 100 deep to 1,000 | 211,000 to 579,000 in four runs, which is 38 to 113% of the best, with up to 3.2 million refusals | 307,006; 235,179, with 4.9 million refusals | 486,088; 392,457, with none |
+| 1,000 connections, a 20 ms script on 400 partitions | 33; **12**. The map changed, and **other clients got no write** in 20 s | 41; 62. Others waited 12 s on two cores | 35; 58. Others' p99 was 7 ms |
+| Three times the capacity for 10 s | 12,032; 10,343 | 28,761; **18,749** | 21,256; 29,360 |
+
+In the last column nothing moved. After the first and the last load, p99 was back at or under its calm value within 3 s of the
+backlog's end. The first and third rows are only just over 80%. Runs of nearly the same build at a load of 55 to 105 missed
+it: 52% and 62% in the first two rows, and 64 and 74% in the third. They want repeating on a quiet machine.
+
+`bench --workload crowd` ran flat out for 8 s, once each, as two processes with 5,000 connections a node. There were three
+nodes, or three Valkey 9.1 shards of three copies with `--waitaof`, on one shared disk and at a load of 55 to 75.
+
+| | Writes/s | p99 (ms) |
+|---|---|---|
+| Lanes | 136,378 | 522 |
+| `3d89793` | 89,338 | 823 |
+| Valkey | 42,830 | 1,417 |
+
+## Not solved
+
+- A new connection is unknown until it has run once. While a crowd of slow ones has its first runs, other newcomers wait
+  among them, and can be refused. A cost for each script, and not each connection, would know after one run.
+- With over 96 KiB of a pipeline waiting in the port, the rest is still dated by the start of its wait.
+- The health judgement needed no change in these runs.
