@@ -30,6 +30,14 @@ Only to a request that is alone on its connection. A library that gets `MOVED` i
 pipeline either resends all of it, applying the rest twice, or resends that one command out of order.
 The cost is that a connection that only ever pipelines gets no reminder.
 
+## One at a time for go-redis
+
+go-redis 9 handed `MOVED` to an application. By its source (`isBadConn`), it closes a connection whose
+`MOVED` points back at the same address. Its next try then takes another from the pool, which had a
+reminder of its own waiting, and by default it tries four times. So a node now reminds a host's go-redis
+connections 100 ms apart. The gap is for each host, since one for the node would take minutes to reach
+thousands of processes. This was not run against go-redis.
+
 ## A failure that was not ours
 
 Three more runs stopped at the rebalance, because redis-rs's blocking `cluster_pipe` returned `MOVED`

@@ -14,7 +14,7 @@ use crate::port::counters::Counters;
 use crate::port::hot_keys::{self, HotKeys};
 use crate::port::scripts::ScriptCache;
 use crate::port::server::Config;
-use crate::port::session::{ClientList, SlowLog};
+use crate::port::session::{ClientList, RemindedHosts, SlowLog};
 use crate::port::topology::Topology;
 use crate::port::view::View;
 use crate::port::worker::Message;
@@ -26,6 +26,7 @@ pub(crate) struct Shared {
     pub started: Instant,
     pub clients: ClientList,
     pub budget: Budget,
+    pub reminded_hosts: RemindedHosts,
     slow_log: Mutex<SlowLog>,
     scripts: Mutex<ScriptCache>,
     view: Mutex<Arc<View>>,
@@ -74,6 +75,7 @@ impl Shared {
             threads,
             started: Instant::now(),
             clients: ClientList::start()?,
+            reminded_hosts: RemindedHosts::default(),
             slow_log: Mutex::default(),
             scripts: Mutex::default(),
             view: Mutex::default(),

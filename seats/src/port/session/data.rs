@@ -62,7 +62,8 @@ impl Session {
     fn remind_of_failover(&mut self, route: Route, dispatch: &Dispatch) -> Option<Failure> {
         let slot = route.slot.filter(|_| !self.is_watching)?;
         let (failovers, library) = (dispatch.shared.failovers(), &self.identity.library);
-        let is_due = self.reminders.take_due(failovers, library, dispatch.now);
+        let admit_host = || dispatch.shared.reminded_hosts.admit(self.address.ip(), dispatch.now);
+        let is_due = self.reminders.take_due(failovers, library, dispatch.now, admit_host);
         let view = is_due.then(|| dispatch.shared.view())?;
         let myself = view.myself_if_serving(slot)?;
         Some(Failure(format!("MOVED {slot} {}:{}", myself.host, myself.port)))

@@ -31,6 +31,7 @@ pub(crate) use self::client_list::{Buffers, ClientList};
 use self::client_list::{Client, Listing, Usage};
 use self::gather::Gather;
 use self::own::{Action, Own};
+pub(crate) use self::reminder::RemindedHosts;
 use self::reminder::Reminders;
 pub(crate) use self::slow_log::SlowLog;
 use self::subscriptions::Subscriptions;
