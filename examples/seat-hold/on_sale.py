@@ -1,4 +1,4 @@
-"""Fifty buyers race for twenty seats, in pairs: python on_sale.py [HOST:PORT]"""
+"""Fifty buyers race for twenty seats, in pairs: python on_sale.py [HOST:PORT [SHOW]]"""
 
 import random
 import sys
@@ -27,7 +27,8 @@ def buy(seats: Seats) -> list[str]:
 
 def main() -> None:
     address = sys.argv[1] if len(sys.argv) > 1 else "127.0.0.1:7000"
-    seats = Seats(RedisCluster.from_url(f"redis://{address}"), show=f"show:{uuid.uuid4().hex}")
+    show = sys.argv[2] if len(sys.argv) > 2 else f"show:{uuid.uuid4().hex}"
+    seats = Seats(RedisCluster.from_url(f"redis://{address}"), show)
     with ThreadPoolExecutor(BUYERS) as pool:
         sold = [seat for pair in pool.map(buy, [seats] * BUYERS) for seat in pair]
     print(f"sold {len(sold)} of {SEATS} seats: {' '.join(sorted(sold))}")

@@ -52,9 +52,9 @@ class Seats:
         self._client = client
         self._show = show
 
-    def hold(self, seats: Sequence[str], token: str) -> bool:
+    def hold(self, seats: Sequence[str], token: str, hold_ms: int = HOLD_MS) -> bool:
         """Holds all the seats, or none if someone else has one."""
-        return self._run(HOLD, seats, token)
+        return self._run(HOLD, seats, token, hold_ms)
 
     def confirm(self, seats: Sequence[str], token: str) -> bool:
         """Turns the hold into a sale. False if it has expired."""
@@ -64,22 +64,26 @@ class Seats:
         """Frees those of the seats that this token holds."""
         self._run(RELEASE, seats, token)
 
-    def _run(self, script: str, seats: Sequence[str], token: str) -> bool:
-        # The braces put a show's seats in one slot, so that one script can take several.
-        keys = [f"{{{self._show}}}:seat:{seat}" for seat in seats]
+    def _run(self, script: str, seats: Sequence[str], token: str, *more: int) -> bool:
+        keys = [seat_key(self._show, seat) for seat in seats]
         deadline = time.monotonic() + PATIENCE_S
         while True:
             try:
-                return bool(self._client.eval(script, len(keys), *keys, token, HOLD_MS))
+                return bool(self._client.eval(script, len(keys), *keys, token, *more))
             except (exceptions.RedisError, exceptions.RedisClusterException) as error:
-                if not _is_passing(error):
+                if not is_passing(error):
                     raise
                 if time.monotonic() > deadline:
                     raise OutcomeUnknownError(token) from error
             time.sleep(RETRY_PAUSE_S)
 
 
-def _is_passing(error: Exception) -> bool:
+def seat_key(show: str, seat: str) -> str:
+    """The braces put a show's seats in one slot, so that one script can take several."""
+    return f"{{{show}}}:seat:{seat}"
+
+
+def is_passing(error: Exception) -> bool:
     """Whether the error comes from a failover, and not from the request itself."""
     passing = (
         exceptions.ClusterError,  # CLUSTERDOWN, or TRYAGAIN for longer than redis-py waits

@@ -19,6 +19,7 @@ from redis import RedisCluster
 from redis.crc import key_slot
 
 from ledger import Event, audit, errors, holders, recovered_at
+from live_map import LiveMap
 
 HERE = Path(__file__).resolve().parent
 HOST = "127.0.0.1"
@@ -28,6 +29,8 @@ PATIENCE_S = 60
 QUIET_S = 3
 FLOWS = {
     "redis-py": [sys.executable, str(HERE / "flow_redis_py.py")],
+    "valkey-glide": [sys.executable, str(HERE / "flow_glide.py")],
+    "phpredis": ["php", str(HERE / "flow_phpredis.php")],
     "ioredis": ["node", str(HERE / "node/ioredis.js")],
     "node-redis": ["node", str(HERE / "node/node-redis.js")],
     "redis-rs": [str(HERE / "redis-rs/target/debug/seat-hold-redis-rs")],
@@ -157,6 +160,31 @@ def check_failover(folder: Path, port: int, flows: list[Flow]) -> None:
             print(f"  {count} x {detail}")
 
 
+def map_on_node(port: int, node: int, name: str, recheck_s: float) -> LiveMap:
+    """A seat map of a new show on that node."""
+    ports = ports_by_slot(port)
+    shows = (f"{name}[{number}]" for number in range(10_000))
+    show = next(show for show in shows if ports[key_slot(show.encode())] == port + node)
+    live_map = LiveMap(lambda: connect(port), show, recheck_s)
+    live_map.exercise(wait_until)
+    return live_map
+
+
+def check_seat_maps(binary: str, port: int) -> None:
+    # This one would wait too long to pass by reading again, so it needs the events.
+    map_on_node(port, 0, "steady", recheck_s=10 * PATIENCE_S)
+    live_map = map_on_node(port, 0, "moved", recheck_s=1)
+    node = ("--node", f"{HOST}:{port}")
+    run(binary, "drain", 0, *node)
+    slot = key_slot(live_map.show.encode())
+    require(["the show did not move"] if ports_by_slot(port)[slot] == port else [])
+    live_map.exercise(wait_until)
+    run(binary, "drain", "--undo", 0, *node)
+    wait_until("the show to move back", lambda: ports_by_slot(port)[slot] == port)
+    live_map.exercise(wait_until)
+    print("the example's seat map follows holds, sales, lapses and a move")
+
+
 def check_holds(port: int, flows: list[Flow]) -> None:
     events = [event for flow in flows for event in flow.events]
     keys = list(holders(events))
@@ -195,6 +223,7 @@ def main() -> None:
         if not any(line.startswith("ready") for line in dev.stdout or []):
             sys.exit("FAILED: the cluster did not start")
         check_tools(port)
+        check_seat_maps(binary, port)
         flows = [
             Flow(library, stack.enter_context(process([*command, HOST, str(port)])))
             for library, command in FLOWS.items()
@@ -202,7 +231,9 @@ def main() -> None:
         for flow in flows:
             flow.wait_for_sales()
         check_rebalance(binary, port, flows)
+        live_map = map_on_node(port, KILLED_NODE, "killed", recheck_s=1)
         check_failover(folder, port, flows)
+        live_map.exercise(wait_until)
         for flow in flows:
             flow.stop()
         check_holds(port, flows)
