@@ -26,6 +26,9 @@ changes of a handover are applied, which would lose events or double them, and a
 repeat its log. Nor can the overlay of staged changes, which a handover discards first. So a table
 remembers the last seqno that it staged.
 
+In one run on four nodes of a debug build, a million holds with the same expiry each reached a subscriber
+once, the last after 6.3 s. What subscribers cost the on-sale has not been measured.
+
 ## Reaching the other nodes
 
 `PUBLISH` uses the control connections, which exist between all members and are already authenticated.
