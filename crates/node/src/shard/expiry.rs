@@ -66,7 +66,7 @@ impl Expiry {
         }
     }
 
-    fn come_back_to(&mut self, slot: usize) {
+    pub fn come_back_to(&mut self, slot: usize) {
         if !self.unfinished.contains(&slot) {
             self.unfinished.push_back(slot);
         }

@@ -121,6 +121,8 @@ impl<T: Table> Shard<T> {
         (slot.gate, slot.tasks_before_gate) = (gate, slot.tasks.len());
         if let Admission::Open { after, .. } = gate.admission {
             (slot.staged, slot.applied, slot.staged_weight) = (after, after, 0);
+            // Its turn may have come while the gate was shut.
+            self.expiry.come_back_to(index);
         }
         if ends_term {
             self.results.reports.push((partition, Report::Closed));
