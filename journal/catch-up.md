@@ -87,7 +87,7 @@ did not pay for a walk of the queue in every frame, and it was not kept.
 
 The target is met on plain writes. A 60 s outage of on-sale traffic did not fit the free disk at first,
 and a machine that could not carry the load took 31 s. It was run later, once, on a quiet machine and at
-`f5652e4`, and met the target too: [scale.md](../docs/scale.md#catching-up) has the figures.
+`f5652e4`, and met the target too: [earlier-scale](earlier-scale.md#catching-up) has the figures.
 
 ## Interruptions
 

@@ -68,7 +68,7 @@ On one 32-core machine at 700,000, an eighth had a p50 of 4.4 to 4.8 ms and a qu
 saved no CPU at 1,000,000. Not holding the shards' batches about doubled the table threads' wake-ups. So: an eighth, and held.
 
 The second set's runs of this node had a bug that we found later: the memory thread gave back the pages that had been
-touched in advance. A third set, on `1493f1c`, took turns with `d611409` for 15 s each; [scale.md](../docs/scale.md#the-on-sale)
+touched in advance. A third set, on `1493f1c`, took turns with `d611409` for 15 s each; [earlier-scale](earlier-scale.md#the-on-sale)
 has it. Those machines were as slow as the second set's, and the fix changed little.
 
 At 1,400,000 on the second set, `d611409` had 32 / 71 and this node 21 / 104 and 23 / 455. At 2,000,000 neither held on

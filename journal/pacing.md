@@ -2,7 +2,7 @@
 
 On separate 2-core machines the servers were about 80% busy at 200,000 writes/s and at 700,000
 alike. The data thread turned as fast as it could, and every turn sent small packets to all its peers
-and clients. [docs/scale.md](../docs/scale.md) has the method. `7bf842a` sends at once, everywhere.
+and clients. [earlier-scale](earlier-scale.md) has the method. `7bf842a` sends at once, everywhere.
 
 ## A fixed least time between turns
 

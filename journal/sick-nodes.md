@@ -134,5 +134,5 @@ within 2 s, and the actives were home 12 to 17 s after the fault.
 | Each fault for every other 5 s, for 60 s, at 50,000 writes/s on a busy machine | No active came back in between, and the longest gap was 335 ms. p99 passed 20 ms with late packets (23) and the stutter (158), as other work grew. |
 | The stutter after those changes: 10 trials of a debug build at 50,000 writes/s, at a load average of up to 100 | The longest gap was 1,492 ms. Only 2 trials kept p99 under 20 ms, from 11 to 59 ms before the fault. |
 | Ten minutes flat out, and ten with all disks throttled under 100,000 plain writes/s, on one 8-core machine | No election, and `status` was not healthy from 2 s on. The throttled disks could not carry that load, and most writes were refused. |
-| A slow disk and late packets on separate machines | See [scale.md](../docs/scale.md#with-a-sick-node). |
+| A slow disk and late packets on separate machines | See [earlier-scale](earlier-scale.md#with-a-sick-node). |
 | Two of 8 nodes dead, at 300,000 writes/s | From 3 s on, writes that shared connections with the stuck partitions had a p99 of 9.8 ms, and none was refused. Run `cargo test --release --test isolation -- --ignored stuck_partitions`. |
