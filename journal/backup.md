@@ -29,6 +29,24 @@ and a change's own time counts only within them.
 A follower acknowledges changes before they are stored. Waiting would cap a link at its 8 MiB of credit for each upload. The price is
 that a crash costs a snapshot, and so a gap of a few seconds.
 
+## A node's crash
+
+A crash left a gap whenever the follower was behind that node at all. Replicas dropped each record once they had applied it, so the
+new active could only send a snapshot. They now keep records while the node expects an observer.
+
+| Option | Why not |
+|---|---|
+| The active tells its replicas how far observers have got | It would keep far less, but adds to the protocol. |
+| Read the records back from the log | It would need an index by partition, and checkpoints reclaim the log. |
+| Trim the largest replicas first, as with actives | The busiest partition would keep the least time, and one snapshot breaks the whole stretch. |
+| **Two generations, dropped by all replicas at once** | Chosen. It takes one seqno for each copy. |
+
+A copy that has lost its active leaves the generations, or the other partitions' writes would push its records out during the election.
+
+`scripts/costs --faults` does not show the fault on a machine with cores to spare, since the follower is then not behind. Pausing
+the follower for 0.5 s before the kill does: at 400,000 writes/s, three of three runs had a gap before the change, and none of three after.
+The buffers then stay near 100 MiB a node, where they were 7 to 34 MiB.
+
 ## Restoring as a client
 
 Writing the nodes' folders would be faster, but would tie the backup to the storage format, the placement and the
