@@ -51,6 +51,11 @@ costs nothing, since the answers about time come before the replicas have synced
 Asking the members *before* evaluating would close that gap and the one below, and would delete the claims. It adds a round trip to
 every hold, and to whatever is behind it on the connection: 2 to 8 ms under load on separate machines, of a budget of 20. Not built.
 
+The repeat of that check found holds that lasted too long, in two ways. After a restart of all nodes, the first majority to be heard
+could include a slow clock, and overdue holds refused buyers until the rest answered; such keys are now in doubt. And peers that
+woke from a pause of 2.5 s answered old questions, which passed for a slow network, so holds began up to 2.1 s late; a delay now counts
+only when a later question meets it too.
+
 ## What cannot be told
 
 A freeze, a request, and a leap of the same size, all within one round trip, give every clock the same readings as a process

@@ -98,7 +98,7 @@ mod tests {
 
     /// An answer that came at once, when this node's monotonic clock showed `at`.
     fn reading(steady: Time, at: Time) -> Reading {
-        Reading { steady, wall: steady, asked_at: at, answered_at: at }
+        Reading { steady, wall: steady, asked_at: at, answered_at: at, ..Reading::default() }
     }
 
     /// The machine may have been frozen in between.

@@ -29,6 +29,8 @@ pub(crate) struct Estimate {
     pub start_offset: Option<Time>,
     /// Of the time that most members may have reached, if this node's clock has run true since.
     pub likely_offset: Time,
+    /// What that could become, while some members have yet to answer for the first time.
+    pub awaited_offset: Option<Time>,
     /// The time that most members have said they reached. No clock of this node's moves it.
     pub passed: Time,
     /// Most members have answered a question from this time or later.
@@ -54,9 +56,12 @@ impl Estimate {
     pub fn at(&self, monotonic: Time) -> Moment {
         let own = monotonic + self.own_offset;
         let within_own = |time: Time| own.min(time.saturating_add(END_TOLERANCE)).max(0) as u64;
+        let likely = within_own(self.passed.max(monotonic.saturating_add(self.likely_offset)));
+        let awaited = self.awaited_offset.map_or(0, |offset| monotonic.saturating_add(offset));
         Moment {
             passed: within_own(self.passed),
-            likely: within_own(self.passed.max(monotonic.saturating_add(self.likely_offset))),
+            likely,
+            possible: likely.max(awaited.max(0) as u64),
             start: self.start_offset.map(|offset| (monotonic + offset).max(0) as u64),
             lag: self.lag,
             ..Moment::from(0)

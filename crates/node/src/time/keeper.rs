@@ -25,6 +25,8 @@ pub(crate) struct Timekeeper {
     clocks: Clocks,
     /// No reply waits longer than this.
     patience: Time,
+    /// When it got its first map.
+    started_at: Time,
     /// The other members whose clocks count.
     peers: Vec<NodeId>,
     readings: Readings,
@@ -64,6 +66,7 @@ impl Timekeeper {
             },
             clocks,
             patience: 2 * settings.answer_limit as Time,
+            started_at: clocks.monotonic,
             peers: Vec::new(),
             readings: Readings::default(),
             claims: Claims::default(),
@@ -77,6 +80,7 @@ impl Timekeeper {
     pub fn handle_map(&mut self, map: &Map) {
         if self.estimate.version == 0 {
             self.estimate.own_offset -= map.clock_lag() as Time;
+            self.started_at = self.clocks.monotonic;
         }
         self.estimate.lag = map.clock_lag();
         // A founder counts before it runs, so that the first few cannot agree on a time alone.
@@ -123,7 +127,7 @@ impl Timekeeper {
                 TimeMessage::Answer(answer) if self.peers.contains(&peer) => {
                     let (reading, round) = (Reading::new(answer, now), answer.question.round);
                     self.claims.note_answer(peer, round.min(self.round), &reading);
-                    self.readings.latest.insert(peer, reading);
+                    self.readings.insert(peer, reading);
                     has_news = true;
                 }
                 TimeMessage::Answer(_) => {}
@@ -179,12 +183,19 @@ impl Timekeeper {
         let (readings, witnesses) = (&self.readings, majority.min(MAX_WITNESSES));
         self.claims.confirm(witnesses, own);
         // On a slow network, or while nobody can be outvoted, holds start later than now.
-        let confirmable = readings.ceiling(witnesses, own, Reading::greatest_offset);
+        let confirmable = readings.ceiling(witnesses, own, |it| it.expected_offset);
         // A wall clock that is behind may be one of most that were set back, so it holds ends back.
         let (Clocks { monotonic, wall }, lag) = (self.clocks, self.estimate.lag as Time);
         let own_wall = if wall - lag + SLACK < monotonic + own { wall - lag } else { Time::MAX };
         let own_end = own.min(own_wall.saturating_sub(monotonic));
-        let likely_offset = readings.floor(majority, own_end, |it| it.reached(lag) - it.asked_at);
+        let reached_by = |count| readings.floor(count, own_end, |it| it.reached(lag) - it.asked_at);
+        // Those whose first answers are still to come may outvote a clock that is behind.
+        let unheard = self.peers.len() - readings.latest.len();
+        let awaited_offset = match majority.saturating_sub(unheard) {
+            _ if unheard == 0 || self.started_at < oldest => None,
+            0 => Some(Time::MAX),
+            heard => reached_by(heard),
+        };
         self.estimate = Estimate {
             version: self.estimate.version + 1,
             own_offset: own,
@@ -192,7 +203,8 @@ impl Timekeeper {
             asked_at: readings
                 .floor(majority, self.clocks.monotonic, |it| it.asked_at)
                 .unwrap_or(0),
-            likely_offset: likely_offset.unwrap_or(own),
+            likely_offset: reached_by(majority).unwrap_or(own),
+            awaited_offset,
             passed: readings.floor(majority, own_wall, |it| it.reached(lag)).unwrap_or(0),
             lag: self.estimate.lag,
         };
@@ -279,8 +291,7 @@ mod tests {
     }
 
     fn hear(keeper: &mut Timekeeper, peer: NodeId, wall: Time) -> Moment {
-        let reading = Reading { steady: NOW, wall, asked_at: 0, answered_at: 0 };
-        keeper.readings.latest.insert(peer, reading);
+        keeper.readings.insert(peer, Reading { steady: NOW, wall, ..Reading::default() });
         keeper.review();
         keeper.estimate.at(0)
     }
@@ -290,6 +301,33 @@ mod tests {
         let mut keeper = founder(5);
         assert_eq!(hear(&mut keeper, 1, NOW).start, None);
         assert_eq!(hear(&mut keeper, 2, NOW).start, Some(NOW as u64));
+    }
+
+    #[test]
+    fn a_key_is_in_doubt_while_first_answers_could_outvote_a_slow_clock() {
+        let is_in_doubt =
+            |time: Moment| !time.is_after(NOW as u64 - 1_000) && time.is_in_doubt.get();
+        let mut keeper = founder(3);
+        assert!(is_in_doubt(hear(&mut keeper, 1, NOW - 60_000)));
+        keeper.started_at -= keeper.patience + 1;
+        assert!(!is_in_doubt(hear(&mut keeper, 1, NOW - 60_000)));
+    }
+
+    #[test]
+    fn holds_start_later_on_a_slow_network_but_not_after_a_pause() {
+        let mut keeper = founder(2);
+        hear(&mut keeper, 1, NOW);
+        let mut delay_after = |asked_at, answered_at| {
+            let (steady, wall) = (NOW + answered_at, NOW + answered_at);
+            keeper.clocks = Clocks { monotonic: answered_at, wall };
+            let reading = Reading { steady, wall, asked_at, answered_at, ..Reading::default() };
+            keeper.readings.insert(1, reading);
+            keeper.review();
+            keeper.estimate.start_offset.unwrap() - NOW
+        };
+        let paused = [delay_after(100, 101), delay_after(200, 2_500), delay_after(400, 2_501)];
+        assert_eq!(paused, [0; 3]);
+        assert_eq!(delay_after(2_600, 2_730), 100);
     }
 
     /// The node that is down may have been set back too.

@@ -16,6 +16,8 @@ pub struct Moment {
     pub(super) passed: UnixMillis,
     /// They have probably reached this.
     pub(super) likely: UnixMillis,
+    /// They may turn out to have reached this.
+    pub(super) possible: UnixMillis,
     /// `None` if too few members answer to confirm any.
     pub(super) start: Option<UnixMillis>,
     pub(super) lag: u64,
@@ -32,6 +34,7 @@ impl From<UnixMillis> for Moment {
         Self {
             passed: now,
             likely: now,
+            possible: now,
             start: Some(now),
             lag: 0,
             is_fresh: true,
@@ -57,7 +60,7 @@ impl Moment {
     /// Whether a hold whose last millisecond is `deadline` has ended.
     #[inline]
     pub fn is_after(&self, deadline: UnixMillis) -> bool {
-        if (self.passed..self.likely).contains(&deadline) {
+        if (self.passed..self.possible).contains(&deadline) {
             self.is_in_doubt.set(true);
         }
         deadline < self.passed
