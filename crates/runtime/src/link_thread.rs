@@ -127,7 +127,7 @@ impl<T: Table> Wiring<T> {
         self.timing.set_confirmation_time(node.confirmation_time());
         self.shards.iter().for_each(|shard| shard.replace_stuck_leader());
         self.event_log.summarise(now);
-        self.event_log.watch_clock(now, || node.clock_status().problem);
+        self.event_log.watch_clock(now, || node.clock_status(read_clocks()).problem);
         if !self.reports.is_empty() {
             self.control.report(self.reports.drain(..));
         }

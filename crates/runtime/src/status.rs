@@ -7,6 +7,7 @@ use braidstream_replication::{FIRST_OBSERVER_ID, PartitionId};
 use braidstream_node::{Node, Table};
 
 use crate::link_thread::Wiring;
+use crate::timing::read_clocks;
 
 pub fn fill_status<T: Table>(
     node: &Node<T>,
@@ -23,7 +24,7 @@ pub fn fill_status<T: Table>(
     status.incarnation = node.identity().incarnation;
     status.map_version = node.map().version();
     status.delays = wiring.delays.worst();
-    let clock = node.clock_status();
+    let clock = node.clock_status(read_clocks());
     (status.clock_skew_ms, status.clock_problem) = (clock.skew_ms, clock.problem);
     status.clock_lag_ms = node.map().clock_lag();
     fill_links(node, status);

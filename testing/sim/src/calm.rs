@@ -53,7 +53,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         for id in self.control.map.members().map(|member| member.info.id) {
             let machine = &self.machines[id as usize];
             let (Some(process), Some(node)) = (&machine.process, machine.node()) else { continue };
-            let problem = node.clock_status().problem;
+            let problem = node.clock_status(self.read_clocks(id)).problem;
             ensure!(problem.is_none(), "node {id} {problem:?}");
             let time = process.clock.unix_time(self.read_clocks(id));
             let is_right = (unix_time - MAX_LATENESS..=unix_time + MAX_LEAD).contains(&time);

@@ -368,8 +368,8 @@ impl<T: Table> Node<T> {
         self.meter.confirmation_time
     }
 
-    pub fn clock_status(&self) -> ClockStatus {
-        self.time.status()
+    pub fn clock_status(&self, clocks: Clocks) -> ClockStatus {
+        self.time.status(clocks)
     }
 
     pub fn replicator(&self) -> &Replicator<RemoteTable<T>> {

@@ -233,19 +233,20 @@ impl Timekeeper {
         let (own, readings) = (self.estimate.own_offset, &self.readings);
         let earlier_half = (readings.floor(self.majority(), own, Reading::greatest_offset))
             .filter(|_| readings.latest.len() == self.peers.len());
-        self.own_lead() + earlier_half.map_or(0, |offset| (own - offset).max(0))
+        self.own_lead(self.clocks) + earlier_half.map_or(0, |offset| (own - offset).max(0))
     }
 
-    fn own_lead(&self) -> Time {
-        self.clocks.wall - self.clocks.monotonic - self.estimate.own_offset
+    fn own_lead(&self, clocks: Clocks) -> Time {
+        clocks.wall - clocks.monotonic - self.estimate.own_offset
     }
 
-    pub fn status(&self) -> ClockStatus {
+    pub fn status(&self, clocks: Clocks) -> ClockStatus {
         let (readings, lag) = (&self.readings, self.estimate.lag as Time);
-        let (own, skew_ms) = (self.estimate.own_offset, self.own_lead() - lag);
+        let (own, own_lead) = (self.estimate.own_offset, self.own_lead(clocks));
+        let skew_ms = own_lead - lag;
         let latest = readings.ceiling(self.majority(), own, Reading::least_offset);
         let gap = latest.map_or(0, |latest| latest - self.estimate.likely_offset);
-        let most_lead = readings.floor(self.majority(), self.own_lead(), |it| it.wall - it.steady);
+        let most_lead = readings.floor(self.majority(), own_lead, |it| it.wall - it.steady);
         let side = if skew_ms > 0 { "ahead of" } else { "behind" };
         let skewed = format!("has a clock {} {side} cluster time", seconds(skew_ms));
         let problem = if gap > MAX_SKEW {
