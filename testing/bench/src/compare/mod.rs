@@ -90,7 +90,11 @@ pub struct CompareArgs {
     #[arg(long, value_name = "LINE")]
     valkey_config: Vec<String>,
 
-    /// Connections to each Valkey node [default: as `bench --waitaof`]
+    /// Connections to each node [default: as `bench`]
+    #[arg(long, value_parser = value_parser!(u32).range(1..=10_000))]
+    connections: Option<u32>,
+
+    /// Connections to each Valkey node, in place of --connections [default: as `bench --waitaof`]
     #[arg(long, value_parser = value_parser!(u32).range(1..=10_000))]
     valkey_connections: Option<u32>,
 

@@ -61,6 +61,7 @@ impl Trial<'_> {
             password: None,
             workload: args.workload,
             rate: Some(self.rate),
+            connections: args.connections,
             duration: args.duration,
             warmup: if args.workload == WorkloadName::Jump { 0 } else { args.warmup },
             read_back: args.read_back,
@@ -68,7 +69,7 @@ impl Trial<'_> {
         };
         if self.contender == Contender::Valkey {
             options.waitaof = true;
-            options.connections = args.valkey_connections;
+            options.connections = args.valkey_connections.or(args.connections);
             options.pace_us = args.valkey_pace_us.unwrap_or(options.pace_us);
         }
         options
