@@ -56,6 +56,9 @@ could include a slow clock, and overdue holds refused buyers until the rest answ
 woke from a pause of 2.5 s answered old questions, which passed for a slow network, so holds began up to 2.1 s late; a delay now counts
 only when a later question meets it too.
 
+On separate machines, a sudden delay of 80 ms on one node stopped its slots for 2.5 s: the starts in flight could never be confirmed,
+and waited for the answer limit. They are now given up after 300 ms of trips that are too slow.
+
 ## What cannot be told
 
 A freeze, a request, and a leap of the same size, all within one round trip, give every clock the same readings as a process

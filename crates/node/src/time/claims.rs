@@ -21,7 +21,7 @@ struct Claim {
     witnesses: ArrayVec<NodeId, MAX_WITNESSES>,
     /// Peers that have shown a later one. A leap of this node's clock must not win them over.
     objectors: Vec<NodeId>,
-    /// This node has caught up since, which it does only as far as most members support.
+    /// This node has since caught up with most members, or the way to them has become too slow.
     is_refuted: bool,
 }
 
@@ -75,6 +75,16 @@ impl Claims {
         });
     }
 
+    /// Gives up the claims from before `time` that answers with this offset cannot confirm.
+    pub fn give_up_before(&mut self, time: Time, expected_offset: Time) {
+        for (&round, claim) in self.open.iter_mut().filter(|(_, it)| !it.is_refuted) {
+            if claim.made_at < time && expected_offset > claim.offset + START_TOLERANCE {
+                claim.is_refuted = true;
+                self.decided.push(round);
+            }
+        }
+    }
+
     pub fn forget_before(&mut self, time: Time) {
         while let Some(oldest) = self.open.first_entry().filter(|it| it.get().made_at < time) {
             self.forgotten = oldest.remove_entry().0;
@@ -124,6 +134,17 @@ mod tests {
         claims.note_answer(8, 2, &reading(1_530, 1_530));
         claims.confirm(2, 0);
         assert_eq!(claims.outcome(1), Outcome::Committed);
+    }
+
+    #[test]
+    fn a_start_is_given_up_once_the_network_has_stayed_too_slow_for_it() {
+        let mut claims = Claims::default();
+        claims.make(1, 0, 1_000);
+        claims.give_up_before(1_000, 80);
+        claims.give_up_before(1_001, 50);
+        assert_eq!(claims.outcome(1), Outcome::Pending);
+        claims.give_up_before(1_001, 80);
+        assert_eq!((claims.outcome(1), claims.decided), (Outcome::Unknown, vec![1]));
     }
 
     #[test]

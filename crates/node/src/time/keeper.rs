@@ -17,6 +17,8 @@ const MAX_SKEW: Time = 500;
 const PAUSE_PER_MEMBER: Time = 25;
 /// How soon a round is repeated while a start is unconfirmed. A quicker trip may confirm it.
 const RETRY_AFTER: Time = START_TOLERANCE / 2;
+/// How long a quicker trip is hoped for. The hold's partition commits nothing meanwhile.
+const GIVE_UP_AFTER: Time = 10 * RETRY_AFTER;
 
 pub(crate) struct Timekeeper {
     node: NodeId,
@@ -184,6 +186,9 @@ impl Timekeeper {
         self.claims.confirm(witnesses, own);
         // On a slow network, or while nobody can be outvoted, holds start later than now.
         let confirmable = readings.ceiling(witnesses, own, |it| it.expected_offset);
+        if let Some(offset) = confirmable {
+            self.claims.give_up_before(self.clocks.monotonic - GIVE_UP_AFTER, offset);
+        }
         // A wall clock that is behind may be one of most that were set back, so it holds ends back.
         let (Clocks { monotonic, wall }, lag) = (self.clocks, self.estimate.lag as Time);
         let own_wall = if wall - lag + SLACK < monotonic + own { wall - lag } else { Time::MAX };
