@@ -124,5 +124,6 @@ clients until each has run once.
 - **A pause was not yet a pause.** `SIGSTOP` takes effect when a thread next runs. On a busy machine a "paused" node still
   confirmed a read, which the test took for a lone node's answer. `Cluster::pause` now waits until the node has stopped.
 - **A saturated disk.** With other programs writing hundreds of MB/s, syncs took 270 to 550 ms on the nodes, and `status`
-  rightly called them overloaded. Excusing that complaint would also excuse a noisy client that causes it. So in the short tests
-  each node now has its own disk: a folder in memory, which the shim holds to 200 MiB/s. The noise can still saturate that.
+  rightly called them overloaded. Excusing that complaint would also excuse a noisy client that causes it. So with `PRIVATE_DISKS` set,
+  each node has its own disk: a folder in memory, which the shim holds to 200 MiB/s. The noise can still saturate that. Without it,
+  as in CI, the tests use the real disk, whose syncs take time.

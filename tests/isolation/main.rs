@@ -8,6 +8,7 @@
 //! ```
 //!
 //! `NOISE` picks the noisy clients whose names contain it. `PROGRAM` names another build to run.
+//! Set `PRIVATE_DISKS` where other programs saturate the disk, which `status` rightly reports.
 
 mod bystanders;
 mod client;

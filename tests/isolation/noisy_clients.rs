@@ -109,7 +109,8 @@ fn run(size: Size, name: &str, noise: Noise) -> Seen {
         gap: probes.iter().map(|probe| probe.longest_write).fold(slowest_answer, Duration::max),
         lag: probes.iter().map(|probe| probe.longest_lag).max().unwrap(),
         complaints,
-        growth_mib: growth.map(|(after, before)| after - before).max().unwrap(),
+        // Linux records the peak lazily, so it can fall when pages are reclaimed.
+        growth_mib: growth.map(|(after, before)| after.saturating_sub(before)).max().unwrap(),
     }
 }
 

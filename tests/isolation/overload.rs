@@ -11,7 +11,7 @@ use braidstream_seats::resp::write;
 
 use crate::bystanders::complaints;
 use crate::crowd::{Crowd, Pace, Period};
-use crate::rig::{PATIENCE, Rig, connect};
+use crate::rig::{Disk, PATIENCE, Rig, connect};
 
 const CROWD: (usize, usize) = (10_000, 1);
 /// It is short, so that the best rate bears the cost of expiry too.
@@ -65,7 +65,8 @@ struct Trial {
 }
 
 fn check(bounds: Bounds, case: fn(&mut Trial)) {
-    let rig = Rig::start_with(3, Turn::alone(), |config| config.table_threads = Some(1));
+    let rig =
+        Rig::start_with(3, Turn::alone(), Disk::Private, |config| config.table_threads = Some(1));
     let address = rig.lab.cluster.client_address(0);
     let here = rig.partitions.iter().filter(|partition| partition.active == address);
     let tags = here.map(|partition| partition.tag.clone()).collect();
@@ -93,9 +94,6 @@ impl Trial {
         let crowd = Crowd::connect(&self.address, (32, 8), move |serial, out| {
             write::request(out, &["INCR", &tags[serial % tags.len()]]);
         });
-        // Until it has been served once, a connection waits its turn among a crowd's new ones.
-        crowd.burst();
-        crowd.drain_to(0, PATIENCE);
         crowd.set_pace(Pace::PerSecond(1_000.0));
         crowd
     }
@@ -212,6 +210,9 @@ fn slow_scripts_on_many_partitions(trial: &mut Trial) {
     let (script, tags) = (hold_after(20_000), &trial.tags[..400]);
     let best = trial.best(&trial.scripts((4, 1), &script, tags));
     let (crowd, bystander) = (trial.scripts((1_000, 1), &script, tags), trial.bystander());
+    // Until it has been served once, a connection waits its turn among the crowd's.
+    bystander.burst();
+    bystander.drain_to(0, PATIENCE);
     crowd.set_pace(Pace::FlatOut);
     let seen = trial.while_nothing_moves(|trial| crowd.watch(2 * trial.bounds.period));
     trial.expect_rate(best, seen);

@@ -48,6 +48,14 @@ impl Partition {
     }
 }
 
+/// What the short tests keep their data on. The full sizes always use the machine's disk.
+#[derive(PartialEq)]
+pub enum Disk {
+    Real,
+    /// One for each node, which other programs cannot slow: memory, at a disk's speed.
+    Private,
+}
+
 pub struct Rig {
     pub lab: Lab,
     pub partitions: Vec<Partition>,
@@ -57,14 +65,13 @@ pub struct Rig {
 
 impl Rig {
     pub fn start(nodes: u32, turn: Turn) -> Self {
-        Self::start_with(nodes, turn, |_| {})
+        let disk = if env::var_os("PRIVATE_DISKS").is_some() { Disk::Private } else { Disk::Real };
+        Self::start_with(nodes, turn, disk, |_| {})
     }
 
-    /// Each node gets a disk that other programs cannot slow: memory, at a disk's speed. The full
-    /// sizes have the machine to themselves, and use its real disk.
-    pub fn start_with(nodes: u32, turn: Turn, edit: fn(&mut Config)) -> Self {
+    pub fn start_with(nodes: u32, turn: Turn, disk: Disk, edit: fn(&mut Config)) -> Self {
         let room = rustix::fs::statvfs(MEMORY_FOLDER).map_or(0, |it| it.f_bavail * it.f_frsize);
-        let is_in_memory = cfg!(debug_assertions) && room >= MEMORY_NEEDED;
+        let is_in_memory = disk == Disk::Private && cfg!(debug_assertions) && room >= MEMORY_NEEDED;
         let parent = if is_in_memory { MEMORY_FOLDER } else { env!("CARGO_TARGET_TMPDIR") };
         let folder = tempfile::tempdir_in(parent).unwrap();
         let binary = env::var_os("PROGRAM").unwrap_or(env!("CARGO_BIN_EXE_braidstream").into());
