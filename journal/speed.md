@@ -59,3 +59,25 @@ shards had 8, 11, 31 and 50% of the load. Dealing each run of partitions from an
 - **Uneven load.** The busiest server had 130% of the mean, from the hot sections.
 
 Next: move actives by load, stage changes in place, and profile-guided optimisation. None of them was built.
+
+## Small machines
+
+Only 33 of 48 two-core servers could be had, and their hosts took 7 to 40% of a core from each. Single runs of 5 to 8 s on 32 of them,
+as p50 and p99 in ms:
+
+| Writes/s | `d611409` | `3d89793` | `392aaa5` |
+|---|---|---|---|
+| 350,000 | 37, 75 | | 34, 147 |
+| 700,000 | 46, 211 and 45, 177 | 68, 4,817, with refusals | 55, 971 |
+
+So the rebuilt node is still worse there than the first one. The tunnels and the kernel take about a core and go first, and the one
+table thread waits four times as long as it runs. Jobs are timed by the wall clock, so we suspect that starved ones pass for slow ones, and bring in
+spare threads. Send periods of up to 16 ms did not help. Eight such servers did not hold 300,000, nor three 150,000. Three
+8-core servers held 600,000 at a p99 of 127 ms.
+
+## Faults on separate machines
+
+`chaos record` ran at 40,000 requests/s for 75 s beside 200,000 on-sale writes/s, through two power losses (one with a restart within a
+second), a pause of 3 s, a cut of 4 s, a disk of 20 operations a second, and 80 ms of delay. Its author ran it, and no clock was
+upset. It passed on `ec18bbc` and on `4978bbd`, with 3.0 million requests each and the 2 s limit included. The longest gap in a slot's
+writes was 2.5 s on the first, [from the delay](cluster-time.md), and 0.96 s on the second.
