@@ -6,6 +6,76 @@ Each check was made by readers who wrote none of the system, so the judgements a
 was wrong, but the 8-machine run failed its check of the 2 s limit. `6dd35c6` changed that check, and not the node. The change
 proved less strict, and was taken back.
 
+## On `4978bbd`
+
+**One run of seven failed: some holds lasted too long after a restart of all nodes.** No run lost a write, held a seat twice,
+ended a hold early, or had a late answer from a running node.
+
+Each run was `chaos --faults F --rate 40000 --seed N` in a release build, with 8 nodes and 4,096 partitions, at about 24,000
+changes/s. That is half of the rate in the guarantees. Up to four clusters shared one 32-core machine, at a load average of 23 to 77.
+Seed 24 had `--kinds clock-forward,clock-back,clock-restart-all,freeze-one,freeze-two,leap-one,leap-two`, and seed 25
+`clock-restart` too. Seeds 21 to 25 also ran before the last fix, on `ec18bbc`.
+
+| Seed | F | Faults | Requests | Result | On `ec18bbc` |
+|---|---|---|---|---|---|
+| 21 | 50 | 51 | 9,163,364 | Passed | Passed: 52 faults, 9,521,568 requests |
+| 22 | 50 | 50 | 9,359,920 | Passed | Passed: 50, 9,292,364 |
+| 23 | 40 | 40 | 7,651,548 | Passed | Passed: 40, 7,647,404 |
+| 24 | 40 | 40 | 6,008,520 | Passed | Passed: 40, 6,016,948 |
+| 25 | 40 | 40 | 6,312,960 | Passed | Passed: 40, 6,397,812 |
+| 26 | 60 | 61 | 11,044,512 | Passed | |
+| 27 | 60 | 61 | 10,806,432 | **Failed** | |
+
+`chaos trials --seed 11 --partitions 1024 --rate 80000` passed, with 49 faults and 16,654,996 requests. The longest gaps were
+118 ms after 20 kills, 971 ms after 20 silent failures, 112 ms in a rolling restart, and 87 ms with no Raft leader.
+
+### The failure
+
+Seed 27 broke "a hold lasts its time" 14 times. In the three that were read, one node granted the hold 0.6 s after
+`clock-restart-all` had restarted every node, one of them 6 hours ahead. Holds of 40 and 152 ms still stood at least 129 and 162 ms after
+their ends. The load then replaced them, so the record does not show how long they would have lasted.
+
+The likely cause is the rule for too few answers. A hold starts by the latest of the four earliest clocks that the node has heard.
+While it has heard just four, the fast one may be among them, and the hold then lasts 6 hours too long. `2451a27` made ends
+wait for the members' first answers, but not starts.
+
+### Failures on earlier commits
+
+| Commit | Failure | Since |
+|---|---|---|
+| `22178c0` | Seed 24 broke "a hold lasts its time" 24 times. The three that were read lasted too long after `clock-restart-all`. | `2451a27` fixed it, and the seed passed twice. |
+| `22178c0` | Pausing 2 of 4 nodes for 2.5 s made holds end up to 2.1 s late, and `bench` saw 96 free seats refused. | The same commit. In four repeats, none of 57,801 holds started 100 ms late, and no answer was wrong. |
+| `ad59d41` | Seed 23 had 60 answers of up to 2,036 ms after `power-loss-all`, at a load average of up to 188. | Not diagnosed. It did not recur. |
+| `afe9bb1` | The simulator's seed 57 broke H3. A cut-off node's clock leapt by 2.1 s. The node took that for a pause of its own, gave its peers time again, and held requests for up to its hold limit. | The check was wrong, since a process cannot tell a leap from a pause. `cad41ea` allows the same time after both. With that line alone, the seed passes on `afe9bb1`. |
+
+On `22178c0`, a run of seed 31 with freezes, leaps and clock restarts was cut short after 41 faults. Its 8,011,736 requests broke
+nothing, but it has no final reads. Three runs on `ad59d41`, seed 23 among them, also have none.
+
+### Each promise
+
+| Promise | Evidence |
+|---|---|
+| An acknowledged write stays; requests are linearizable and in order; errors mean what they say; answers come within 2 s | The record |
+| Replicas apply changes in order and show whole states; an old, empty or damaged disk catches up before it counts | The record's stale and final reads, and `verify` |
+| No hold ends early or returns, whatever a minority of the clocks does | The record |
+| Impostors and blank founders change nothing; nodes are added and removed | The record |
+| Failover takes under 1 s, or 2 s if the failure is silent | The trials |
+| An error ends only its stream, and others lag under 2 s; a loading node refuses; rollback is exact; a stream ends once | The 17 short stream tests. Clients cannot see streams. |
+| Messages and keyspace events tell only of committed changes | On `22178c0`, 59,418 requests through rebalances, a pause and a kill |
+| Most wall clocks being stepped; 1.5 s beside a sick node; `CLUSTERSCAN`, `WAIT`, lost sites, backups, the peak rate | Not part of this check. Each has its own tests. |
+
+### Changed tests
+
+| Change | Judgement |
+|---|---|
+| The overload tests served every bystander once before the crowd came | Weaker, and restored, except beside costly scripts, where waiting is a documented limit. New bystanders saw no error in over 40 runs, 32 of them on two cores. |
+| The short isolation tests kept their data in memory | Weaker, and restored for noisy clients and dead nodes. Four runs of five passed on the real disk. The other overflowed a subtraction in the test, which is fixed. The overload tests never used the disk. |
+| The comparison with Valkey left out an uncaught error for an unknown command | Weaker, and restored. It allows only for the name that Braidstream adds. |
+| `tail` stays stopped for 15 s in the test of every fault | As strict. It has the same faults and assertions, and the wait outlasts the documented 10 s. A new test covers the shorter absence. |
+
+On two cores that other work also used, `overload::short::deep_pipelines` kept under a third of its best rate in 5 runs of 24,
+and in 2 of 24 with bystanders served first. The lowest share was 20%. It passed every run on four cores or more.
+
 ## On `ad59d41`, with the new cluster time
 
 `chaos --faults 40 --rate 40000 --seed 24`, with only the kinds that upset clocks, **failed**. A node that had been frozen for 1 s
