@@ -52,7 +52,7 @@ Asking the members *before* evaluating would close that gap and the one below, a
 every hold, and to whatever is behind it on the connection: 2 to 8 ms under load on separate machines, of a budget of 20. Not built.
 
 The repeat of that check found holds that lasted too long, in two ways. After a restart of all nodes, the first majority to be heard
-could include a slow clock, and overdue holds refused buyers until the rest answered; such keys are now in doubt. And peers that
+could include a slow clock, and overdue holds refused buyers until the rest answered; such keys are now in doubt. That mended only ends: seed 27 then started holds by a fast clock in the same way, so starts wait too. And peers that
 woke from a pause of 2.5 s answered old questions, which passed for a slow network, so holds began up to 2.1 s late; a delay now counts
 only when a later question meets it too.
 

@@ -194,17 +194,23 @@ impl Timekeeper {
         let own_wall = if wall - lag + SLACK < monotonic + own { wall - lag } else { Time::MAX };
         let own_end = own.min(own_wall.saturating_sub(monotonic));
         let reached_by = |count| readings.floor(count, own_end, |it| it.reached(lag) - it.asked_at);
-        // Those whose first answers are still to come may outvote a clock that is behind.
-        let unheard = self.peers.len() - readings.latest.len();
+        // Those whose first answers are still to come may outvote a wrong clock, either way.
+        let is_new = self.started_at >= oldest;
+        let unheard = if is_new { self.peers.len() - readings.latest.len() } else { 0 };
+        let earliest = readings
+            .ceiling(witnesses.saturating_sub(unheard).max(1), own, |it| it.expected_offset);
+        let is_settled = |&start: &Time| unheard == 0 || Some(start - START_TOLERANCE) <= earliest;
         let awaited_offset = match majority.saturating_sub(unheard) {
-            _ if unheard == 0 || self.started_at < oldest => None,
+            _ if unheard == 0 => None,
             0 => Some(Time::MAX),
             heard => reached_by(heard),
         };
         self.estimate = Estimate {
             version: self.estimate.version + 1,
             own_offset: own,
-            start_offset: confirmable.map(|offset| own.max(offset - START_TOLERANCE / 2)),
+            start_offset: confirmable
+                .map(|offset| own.max(offset - START_TOLERANCE / 2))
+                .filter(is_settled),
             asked_at: readings
                 .floor(majority, self.clocks.monotonic, |it| it.asked_at)
                 .unwrap_or(0),
@@ -317,6 +323,20 @@ mod tests {
         assert!(is_in_doubt(hear(&mut keeper, 1, NOW - 60_000)));
         keeper.started_at -= keeper.patience + 1;
         assert!(!is_in_doubt(hear(&mut keeper, 1, NOW - 60_000)));
+    }
+
+    #[test]
+    fn no_hold_starts_while_first_answers_could_outvote_a_fast_clock() {
+        for (own_lead, peer_lead) in [(0, 60_000), (60_000, 0)] {
+            let mut keeper = founder(3);
+            keeper.estimate.own_offset += own_lead;
+            keeper.clocks.wall += own_lead;
+            let time = NOW + peer_lead;
+            keeper.readings.insert(1, Reading { steady: time, wall: time, ..Reading::default() });
+            keeper.review();
+            assert_eq!(keeper.estimate.start_offset, None);
+            assert_eq!(hear(&mut keeper, 2, NOW).start, Some(NOW as u64));
+        }
     }
 
     #[test]
