@@ -11,9 +11,14 @@ use nix::time::ClockId;
 pub fn read_clocks() -> Clocks {
     let read = |clock: ClockId| {
         let time = clock.now().expect("Linux has this clock");
-        time.tv_sec() * 1_000 + time.tv_nsec() / 1_000_000
+        time.tv_sec() * 1_000_000 + time.tv_nsec() / 1_000
     };
-    Clocks { monotonic: read(ClockId::CLOCK_BOOTTIME), wall: read(ClockId::CLOCK_REALTIME) }
+    let (monotonic_micros, wall_micros) =
+        (read(ClockId::CLOCK_BOOTTIME), read(ClockId::CLOCK_REALTIME));
+    // Their difference is rounded up, or a hold could start a millisecond before it was sent.
+    let (monotonic, offset) =
+        (monotonic_micros / 1_000, (wall_micros - monotonic_micros) / 1_000 + 1);
+    Clocks { monotonic, wall: monotonic + offset }
 }
 
 pub struct Timing {
