@@ -81,10 +81,10 @@ The first version took 3 to 7% more CPU a write than `d611409` on one machine. E
 reference count, and we suspect that each of those waits for the job's stores. Monitoring, and checkpoints that really run,
 then added more.
 
-In the end [p99 on one machine](../docs/performance.md#the-present-node) is two to six times that of `d611409`, and the cause
+In the end p99 on one machine was two to six times that of `d611409`, and the cause
 is not found. The first suspect is checkpoints, which now finish rounds during a run on the disk that all 8 nodes share: in
 22 s runs they took p99 from 8.2, 8.7 and 24 ms to 10.1, 11.9 and 12.6. The next experiment is the same 60 s with no rounds,
-and then on a memory file system.
+and then on a memory file system. [one-machine](one-machine.md) has what followed.
 
 Three nodes on one 8-core machine at 250,000 writes/s, µs of CPU a write, single runs. This node's rows have the bug with
 pages touched in advance:

@@ -1,0 +1,91 @@
+# Eight nodes on one machine
+
+The goal was twice `3d89793`'s on-sale rate at a p99 of 20 ms, 6 times Valkey's, and no workload slower than on `d611409`.
+All three are missed. [performance.md](../docs/performance.md) has the method. Cells are single runs, and each table is from
+another machine unless it says otherwise.
+
+## The result
+
+`679ad22`, in turns with the older builds on one machine. p99 in ms.
+
+| On-sale for 60 s | `679ad22` | `3d89793` |
+|---|---|---|
+| 700,000 writes/s | 11, 55, 50 | 8.8, 21, 4,900 (busy host) |
+| 800,000 | 4,800, 2,200 (busy host), 156 | 244, 20.5, 39 |
+| CPU a write at 700,000 (µs) | 27 to 29 | 26 to 29 |
+
+So the new build was worse in five pairs of six. We did not find out why. The two changes below are among the suspects: each
+was chosen on a few noisy runs, and neither was tried against its absence at these rates for 60 s.
+
+| For 8 s, at the rates of [traffic.md](../docs/traffic.md) | Busy host: `679ad22` | `d611409` | Quiet host: `679ad22` | `d611409` |
+|---|---|---|---|---|
+| `hot-partitions` | 8.6 | 7.1 | 5.2 | 5.7 |
+| `counter` | 692 | 6.3 | 44 | 5.6 |
+| `many-connections` | 255 | 1,417 | 64 | 9.6 |
+| `large-values` | 40 | 11 | 7.7 | 6.7 |
+| `jump` | 23 | 70 | | |
+| `mostly-reads` | 62 | 10 | | |
+| `lua` | 77 | 56 | | |
+| `mass-expiry` | 129 | 44 | | |
+| `idle`, p50 / p99 | 1.7 / 2.8 | 1.7 / 2.4 | 1.4 / 2.2 (`7073356`, another machine) | 1.5 / 4.5 |
+
+`counter` is a real loss: it takes 3.5 to 3.7 µs a write where it took 2.6 to 3.0, and one key's work cannot be divided.
+With 20 writes a second the nodes take 1.8 times `d611409`'s CPU.
+
+## The disk sets the limit
+
+Eight `dd` writers with direct, synced writes got 1,390, 1,420, 1,420, 480 and 390 MB/s for successive 4 GiB. Overwriting
+the same 24 GiB slowed down at the same point. The log alone writes 440 MB/s at 850,000 writes/s, and checkpoints add half
+as much again or more. Twice 700,000 needs 620 MB/s for the log alone, so no tuning reaches it here.
+
+| For 40 to 45 s, on three machines | Writes/s | p99 (ms) |
+|---|---|---|
+| Rounds pause while commits take over 2 ms, as they did | 750,000; 850,000; 900,000 | 39; shed load; shed load |
+| The same, pausing for 500 ms each time | 900,000 | shed load |
+| The same, with 32 images in flight instead of 3, and four shards | 900,000 | 59 |
+| No checkpoints | 850,000 | 13 |
+| Pauses so long that no round ended | 900,000 | 20, 12 |
+| The same, compressing only commits of 256 KiB | 900,000 | 606 |
+| **Rounds never pause**, and four shards | 850,000; 900,000 | 16; 176 |
+| The same, with 32 images in flight | 750,000; 900,000 | 14; 201 |
+
+A paused round fell behind data that grew: in one run the first had not ended after 48 s. The log reused no segments, the
+folder passed its bound, and the round went to full pace on a disk that was still busy. So the pause is gone. The final
+runs show that the cluster can still fall behind without it. Putting checkpoints off gives the best figures, but gives up the
+bounds on disk use and restart time. More images in flight deserves another try.
+
+## Short runs: waiting for cores
+
+At 1,200,000 writes/s, threads waited for a core for a third as long as they ran, while 9 cores were idle. This virtual machine's
+kernel seems to pack threads onto few cores, so we did not tune for it. Runs of 9 s without checkpoints, on one machine:
+
+| Changed | p50 / p99 (ms) |
+|---|---|
+| Nothing | 18 / 140, 13 / 93, 14 / 99 |
+| Time slices of 0.3 ms for link, log and port; for all threads | 15 / 88; 17 / 100 |
+| Table threads at nice 10 | 15 / 74 |
+| Each node pinned to 4 cores; each pair to 7; each link thread to its own | 9.7 / 72; 9.3 / 42; 10 / 174 |
+| Takeover after 50 ms | 13 / 104 |
+| Applies gathered for 10 ms, not 50 | 15 / 60 |
+| Sends held for at least 1 ms | 23 / 95 |
+| Four load threads that send every 1 ms; also sends held for 2 ms | 16 / 153; 14 / 39 |
+| Batches to the shards not held | 14 / 55 |
+| Four shards, not two | 15 / 43 |
+| No compression | 8.1 / 22 |
+
+The best of those, with checkpoints, twice each:
+
+| Shards | Compression from | Also | p99 (ms) |
+|---|---|---|---|
+| 2 | 16 KiB | | 52, 24 |
+| 2 | 96 KiB | | 33, 21 |
+| 2 | 256 KiB | | 33, 112 |
+| 2 | 256 KiB | Batches to the shards not held | 26, 26 |
+| 3 | 256 KiB | | 24, 26 |
+| 4 | 256 KiB | | 25, 20 |
+| 4 | 256 KiB | A send period of a quarter | 25, 17 |
+| **4** | **16 KiB** | | 26, 21 |
+
+Nodes that share a machine now get twice their cores' shards. That doubles the table threads' wake-ups at 700,000. Compression
+stays as it was: its gain in short runs did not repeat, and the long ones need it. The send period stays, because a quarter was
+[slower between machines](node.md#holding-sends-back).
