@@ -63,7 +63,8 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 
 | Figures | Commit |
 |---|---|
-| [Separate machines](../docs/scale.md), and [the simulator's long run](../docs/simulator.md#the-long-run) | `4978bbd` |
+| [Separate machines](../docs/scale.md) | `4978bbd`; later commits change only a node's first 4 s, and the rounding of its clock |
+| [The simulator's long run](../docs/simulator.md#the-long-run) | `1f4735d` |
 | [One machine](../docs/performance.md), but for import, and [other traffic](../docs/traffic.md) | `679ad22` |
 | The cost of [tail](../docs/tail.md) | `f5652e4` |
 | [Sick nodes](../docs/health.md#results) | `1493f1c` |
@@ -86,11 +87,11 @@ The figures are in [scale](../docs/scale.md), [performance](../docs/performance.
 
 | Target | Result | Cause | What to try next |
 |---|---|---|---|
-| On separate machines, 3 times `3d89793`'s rate at its p99; then 4 million writes/s at 20 ms | RATIO | [The slowest server's stalls, new memory and uneven load](speed.md#where-the-tail-comes-from) | Move actives by load; stage in place; profile-guided optimisation |
-| Half of `3d89793`'s CPU a write at 1.4 million | CPU | The link and port threads take a turn whenever there is work, so savings become smaller batches | Measure at saturation; fewer turns |
+| On separate machines, 3 times `3d89793`'s rate at its p99; then 4 million writes/s at 20 ms | [About the same rate at a lower p99](speed.md#the-result), and 1.4 million is held where it was not | [The slowest server's stalls, new memory and uneven load](speed.md#where-the-tail-comes-from) | Move actives by load; stage in place; profile-guided optimisation |
+| Half of `3d89793`'s CPU a write at 1.4 million | 6% less | The link and port threads take a turn whenever there is work, so savings become smaller batches | Measure at saturation; fewer turns |
 | 48 small servers: p99 two thirds of `d611409`'s | [Five times as high](speed.md#small-machines), on the 32 that could be had | A starved table thread, on machines whose tunnels took half their cores | Time jobs by their thread's CPU clock |
 | A server at half its CPU gives up load; a power loss at 1.4 million costs two seconds | Not built; not measured | | Move actives by load |
-| 80% of the best rate in each overload | [81% or more in single runs](scheduler.md#figures), and 52 to 74% on a busier machine | Not separated from the machine's noise | Repeat on an idle machine |
+| 80% of the best rate in each overload | [81% or more in single runs](scheduler.md#figures), and 52 to 74% on a busier machine | Not separated from the machine's noise. On two contended cores the short `deep_pipelines` test missed its rate in 5 runs of 24. | Repeat on an idle machine |
 | On one machine, twice `3d89793`'s rate at 20 ms, and 6 times Valkey's | [700,000 writes/s held in one run of three](one-machine.md#the-result), and p99 was above `3d89793`'s in five pairs of six | The shared disk sets the limit. The loss against `3d89793` is not explained. | Undo the two changes there, one at a time; more images in flight |
 | No workload slower than on `d611409` | [`counter` is slower](one-machine.md#the-result), and probably four more | Not profiled | Profile one key's path; repeat on a quiet host |
 | No client error while growing to 12 nodes and back | Met on 32 cores. With all 12 on 8 overloaded cores, 4 runs of 36 had a few `AMBIGUOUS` replies, and growing is three times slower than in 0.1.0. | [The lower limit on moves](slow-requests.md#a-rebalance) was suspected, and is gone | Measure again |

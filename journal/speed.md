@@ -6,8 +6,21 @@ On 8 separate 8-core servers, `3d89793` had a p99 of 25 to 29 ms at 700,000 on-s
 hold 2.1 million. Its one link thread was about 70% busy at 1.4 million, with a third of the machine idle. The aim was three
 times the rate at the same p99. [scale.md](../docs/scale.md) has the result, which misses that.
 
-The figures here are from runs of 7 to 15 s on one set of machines, with TLS on the links. CPU is the node process's, as a
+The figures after the next section are from runs of 7 to 15 s on one set of machines, with TLS on the links. CPU is the node process's, as a
 percentage of one core. One server's host was noisy, and p99 varied by a factor of 2 between like runs.
+
+## The result
+
+`4978bbd` took turns with `3d89793` for 60 s, three times. [scale.md](../docs/scale.md#the-on-sale) has its other figures.
+
+| Writes/s | | `3d89793` | `4978bbd` |
+|---|---|---|---|
+| 700,000 | p99 (ms) | 32, 45, 29 | 22, 27, 20 |
+| | CPU a write (µs) | 26.8, 26.2, 26.2 | 25.7, 25.2, 24.9 |
+| 1,400,000 | p99 (ms) | Fell ever further behind, in all three | 90, 77, 116 |
+| | CPU a write offered (µs) | 17.7, 18.1, 18.6 | 16.6, 16.9, 17.4 |
+
+So p99 at 700,000 is 0.60 to 0.69 of what it was. Long runs are worse than short ones for both, as tables grow and checkpoints begin.
 
 ## The two designs
 
@@ -46,7 +59,7 @@ shards had 8, 11, 31 and 50% of the load. Dealing each run of partitions from an
 | Three table threads and one client thread | p99 46 and 37 ms, CPU 4% lower: within the noise | No |
 | Two table threads, or five | p99 185 ms with two; five were worse than four | No |
 | Longer send periods, for fuller packets | No clear change | No |
-| No compression of the log | A quarter of a core less, and no clear change in p99 | See [disk-bandwidth](disk-bandwidth.md) |
+| No compression of the log | A quarter of a core less, and no clear change in p99 | No: [one disk needs it](one-machine.md) |
 | Release replies as whole blocks | Not built: one slow partition would hold back the others' replies | No |
 
 ## Where the tail comes from
