@@ -92,5 +92,5 @@ spare threads. Send periods of up to 16 ms did not help. Eight such servers did 
 
 `chaos record` ran at 40,000 requests/s for 75 s beside 200,000 on-sale writes/s, through two power losses (one with a restart within a
 second), a pause of 3 s, a cut of 4 s, a disk of 20 operations a second, and 80 ms of delay. Its author ran it, and no clock was
-upset. It passed on `ec18bbc` and on `4978bbd`, with 3.0 million requests each and the 2 s limit included. The longest gap in a slot's
-writes was 2.5 s on the first, [from the delay](cluster-time.md), and 0.96 s on the second.
+upset. It passed on `ec18bbc`, `4978bbd` and `1f4735d`, with 3.0 million requests each and the 2 s limit included. The longest gap in a slot's
+writes was 2.5 s on the first, [from the delay](cluster-time.md), and 0.96 s on the others.
