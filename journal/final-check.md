@@ -6,6 +6,30 @@ Each check was made by readers who wrote none of the system, so the judgements a
 was wrong, but the 8-machine run failed its check of the 2 s limit. `6dd35c6` changed that check, and not the node. The change
 proved less strict, and was taken back.
 
+## On `1f4735d`
+
+**All five runs finished and passed**, with 233 faults and 44,145,668 requests. The author of the fix built the program and
+started the runs. A reader who wrote none of it read their logs.
+
+Each was `chaos --faults F --rate 40000 --seed N`, with 8 nodes and 4,096 partitions, at about 24,000 changes/s. That is half of
+the rate in the guarantees. Seeds 24 and 25 had the same `--kinds` as below, and seed 29 `clock-restart-all,clock-restart`.
+
+| Seed | F | Faults | Of them `clock-restart-all` | Requests | Result |
+|---|---|---|---|---|---|
+| 24 | 40 | 40 | 5 | 6,077,320 | Passed |
+| 25 | 40 | 40 | 4 | 6,350,528 | Passed |
+| 27 | 60 | 61 | 1 | 10,990,344 | Passed |
+| 28 | 60 | 62 | 1 | 11,213,272 | Passed |
+| 29 | 30 | 30 | 12 | 9,514,204 | Passed |
+
+Seed 27 had failed on `4978bbd`, and ran once after the fix, `3adbe74`. That failure depends on the order of first answers, and
+seeds 24 and 25 passed without the fix too. So these runs support the fix, but do not prove it. Its unit test sets up that order.
+`chaos trials`, the stream tests and the full check of 200 faults were not part of this repeat.
+
+Reading `3adbe74`, `1f4735d` and `7073356` found no way to a wrong answer or a lost write. `7073356` deleted a unit test with the
+pause that it tested, and the other tests of the pacer expect the same numbers. The saturating subtraction of `6326f1a` is as
+strict: it counts a peak of memory that fell as no growth, and leaves the limit alone.
+
 ## On `4978bbd`
 
 **One run of seven failed: some holds lasted too long after a restart of all nodes.** No run lost a write, held a seat twice,
