@@ -32,6 +32,18 @@ was chosen on a few noisy runs, and neither was tried against its absence at the
 `counter` is a real loss: it takes 3.5 to 3.7 µs a write where it took 2.6 to 3.0, and one key's work cannot be divided.
 With 20 writes a second the nodes take 1.8 times `d611409`'s CPU.
 
+### Two shards again
+
+A later run on another machine took turns among three, at 700,000 writes/s for 60 s. The new build was `b638d7d`.
+
+| | p50 (ms) | p99 (ms) | CPU a write (µs) |
+|---|---|---|---|
+| `3d89793` | 7.4, 5.2, 4.2 | 27, 13, 9.2 | 26.8, 28.7, 28.8 |
+| Two shards a node | 4.5, 4.3, 3.8 | 10, 9.2, 8.2 | 27.7, 28.2, 28.4 |
+| Four | 5.5, 4.8, 4.9 | 12, 10, 11 | 29.0, 29.2, 29.0 |
+
+Two won every turn, so the doubling was taken back. Higher rates were not run again.
+
 ## The disk sets the limit
 
 Eight `dd` writers with direct, synced writes got 1,390, 1,420, 1,420, 480 and 390 MB/s for successive 4 GiB. Overwriting
@@ -86,6 +98,6 @@ The best of those, with checkpoints, twice each:
 | 4 | 256 KiB | A send period of a quarter | 25, 17 |
 | **4** | **16 KiB** | | 26, 21 |
 
-Nodes that share a machine now get twice their cores' shards. That doubles the table threads' wake-ups at 700,000. Compression
+Nodes that share a machine were given twice their cores' shards, [until it lost](#two-shards-again). That doubles the table threads' wake-ups at 700,000. Compression
 stays as it was: its gain in short runs did not repeat, and the long ones need it. The send period stays, because a quarter was
 [slower between machines](node.md#holding-sends-back).

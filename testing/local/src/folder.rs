@@ -82,8 +82,7 @@ pub(crate) fn founding_configs(nodes: u32, partitions: u32, base_port: u16) -> R
     shared.pid_file = Some("pid".into());
     shared.memory_limit = Some(ByteSize::b(default_memory_limit() / u64::from(nodes)));
     let cores_each = (cores() as f64 / f64::from(nodes)).round() as usize;
-    // A node here can borrow its neighbours' idle cores, if it has the shards to run on them.
-    shared.table_threads = Some(default_table_threads(cores().min(2 * cores_each)));
+    shared.table_threads = Some(default_table_threads(cores_each));
     shared.client_threads = Some(default_client_threads(cores_each));
     Ok(members.iter().map(|member| on_loopback(shared.clone(), member)).collect())
 }
