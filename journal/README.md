@@ -92,7 +92,7 @@ The figures are in [scale](../docs/scale.md), [performance](../docs/performance.
 | 48 small servers: p99 two thirds of `d611409`'s | [Five times as high](speed.md#small-machines), on the 32 that could be had | A starved table thread, on machines whose tunnels took half their cores | Time jobs by their thread's CPU clock |
 | A server at half its CPU gives up load; a power loss at 1.4 million costs two seconds | Not built; not measured | | Move actives by load |
 | 80% of the best rate in each overload | [81% or more in single runs](scheduler.md#figures), and 52 to 74% on a busier machine | Not separated from the machine's noise. On two contended cores the short `deep_pipelines` test missed its rate in 5 runs of 24. | Repeat on an idle machine |
-| On one machine, twice `3d89793`'s rate at 20 ms, and 6 times Valkey's | [700,000 writes/s is held](one-machine.md#two-shards-again), a little better than by `3d89793`. With four shards, on another machine, it lost five pairs of six | The shared disk sets the limit. The loss against `3d89793` is not explained. | Undo the two changes there, one at a time; more images in flight |
+| On one machine, twice `3d89793`'s rate at 20 ms, and 6 times Valkey's | [700,000 writes/s is held](one-machine.md#two-shards-again), a little better than by `3d89793`. With four shards, on another machine, it lost five pairs of six | The shared disk sets the limit. The loss against `3d89793` is not explained. | Repeat 800,000 with two shards, with and without the pause in checkpoints; more images in flight |
 | No workload slower than on `d611409` | [`counter` is slower](one-machine.md#the-result), and probably four more | Not profiled | Profile one key's path; repeat on a quiet host |
 | No client error while growing to 12 nodes and back | Met on 32 cores. With all 12 on 8 overloaded cores, 4 runs of 36 had a few `AMBIGUOUS` replies, and growing is three times slower than in 0.1.0. | [The lower limit on moves](slow-requests.md#a-rebalance) was suspected, and is gone | Measure again |
 | Beside a sick node, no gap of 1.5 s, and p99 back within 3 s in the worst trial | [Missed](../docs/health.md#results): one stutter trial had a gap of 1.6 s, and 9 trials of 37 had a slow second | Not found. Slow seconds come without a fault too. | Find those first, on a machine with no neighbours |
