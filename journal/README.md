@@ -111,6 +111,13 @@ The figures are in [scale](../docs/scale.md), [performance](../docs/performance.
 | `tail` keeps up with 700,000 writes/s, and costs nothing when stuck | Fell behind in one run of three; write p99 was 32 to 38 ms with a stuck one, and 19 to 28 without | Not profiled; a stuck one makes nodes keep records up to their bound | Format on several threads; drop a stuck observer's records sooner |
 | Publish/subscribe and bitmaps in `chaos`; the on-sale's p99 with 1,000 subscribers; settings for Java and Go libraries through a freeze | Not done | | |
 
+### Code to simplify
+
+- `Timekeeper::review` treats a node's first 4 s twice, once for starts and once for ends. Counting an unheard member as a reading
+  with wide bounds, in `Readings`, should serve both.
+- The rigs of `tests/backup`, `tail`, `events`, `import` and `surroundings` each have their own polling loop. One in `testing/local` would do.
+- The hold script is in both of the seat store's benchmarks, and in `testing/bench`.
+
 ### Not explained
 
 On a heavily overloaded machine, handing actives back to a returned
