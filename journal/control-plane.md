@@ -35,7 +35,7 @@ Idle CPU of the leader of 8 nodes, in percent of a core, three rounds with the v
 
 ## Measurements
 
-`cargo run --release -p braidstream-cluster --example timing -- NODES 20 PORT` runs the control plane
+`cargo run --release -p braidstream-control --example timing -- NODES 20 PORT` runs the control plane
 alone, one process for each node. A leader counts as replaced when another node has committed an entry.
 The machine had 32 cores and other work on it (load average 30 to 70). Times are median / worst.
 

@@ -4,12 +4,12 @@
 
 A voter can come back with an empty disk or an old copy of it, and cannot tell. Raft assumes that
 this never happens, and openraft has no guard. With the guard switched off, the socket tests in
-`crates/cluster/src/raft/tests/forgetting.rs` elect a leader that lacks a committed entry, with three
+`crates/control/src/tests/forgetting.rs` elect a leader that lacks a committed entry, with three
 voters and with five.
 
 ## The rule
 
-It is in `crates/cluster/src/raft/guard`, and assumes that one disk at a time has forgotten.
+It is in `crates/control/src/guard`, and assumes that one disk at a time has forgotten.
 
 **The recovery.** Every start is treated as forgetful. The voter takes no part until the voters it
 has not heard, itself included, are no majority: 3 of the other 4, 2 of 3, 2 of 2, 1 of 1. It
@@ -38,7 +38,7 @@ no bootstrap step, though a blank group [waits for an operator](identity.md).
 
 ## The model
 
-`cargo test -p braidstream-cluster model` runs stateright on the real `Recovery` and `Tally` inside
+`cargo test -p braidstream-control model` runs stateright on the real `Recovery` and `Tally` inside
 a small Raft. It checks that later leaders hold every committed entry and that no ballot is won
 twice. In openraft a ballot is a term and a candidate, so it is the ballot that has one leader.
 

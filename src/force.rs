@@ -5,8 +5,8 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use braidstream_cluster::raft::Takeover;
 use braidstream_cluster::{PossibleLoss, WaitReason, name_nodes, nothing_is_lost_unless};
+use braidstream_control::Takeover;
 use braidstream_runtime::admin::{Admin, ClusterStatus, NodeState, NodeStatus};
 
 use crate::target::Target;

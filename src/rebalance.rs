@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use braidstream_cluster::raft::node_info;
 use braidstream_cluster::{Map, NodeInfo, Partition, Plan, Rebalance, name_nodes};
 use braidstream_config::Address;
+use braidstream_control::node_info;
 use braidstream_runtime::admin::{Admin, ClusterStatus};
 
 use crate::racks::warn_of_risks;

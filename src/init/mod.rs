@@ -6,11 +6,11 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use braidstream_cluster::raft::node_info;
 use braidstream_config::{
     Address, ClientTls, ClusterId, Config, DEFAULT_CLIENT_PORT, DEFAULT_PARTITIONS,
     HTTP_PORT_OFFSET, Listen, Member, read_text,
 };
+use braidstream_control::node_info;
 use braidstream_local::{Folder, create_private_dir, joining_config};
 use rand::distr::{Alphanumeric, SampleString};
 

@@ -4,8 +4,8 @@ use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
-use braidstream_cluster::raft::Control;
 use braidstream_config::Config;
+use braidstream_control::Control;
 use braidstream_net::{NODE_NAME, Transport, certificates, private_key};
 use braidstream_peer::{frame, parts};
 use braidstream_replication::FIRST_OBSERVER_ID;

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use braidstream_bench::client::Client;
 use braidstream_cluster::Rebalance;
-use braidstream_cluster::raft::node_info;
 use braidstream_config::Config;
+use braidstream_control::node_info;
 use braidstream_seats::resp::Value;
 
 use crate::huge_pages;

@@ -78,7 +78,7 @@ pub(crate) fn majority_of(nodes: &[NodeId]) -> usize {
     nodes.len() / 2 + 1
 }
 
-pub(crate) fn is_majority(nodes: &[NodeId], test: impl Fn(NodeId) -> bool) -> bool {
+pub fn is_majority(nodes: &[NodeId], test: impl Fn(NodeId) -> bool) -> bool {
     nodes.iter().filter(|&&node| test(node)).count() >= majority_of(nodes)
 }
 

@@ -78,7 +78,7 @@ impl Delays {
 
 /// Says whether a node's delays have been long for most of the last while.
 #[derive(Default)]
-pub(crate) struct OverloadMeter {
+pub struct OverloadMeter {
     /// Rises while they are long, and falls while they are not.
     level_ms: Millis,
     latest: Option<Overload>,

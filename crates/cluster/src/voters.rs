@@ -17,7 +17,7 @@ pub fn voters(map: &Map, current: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
 }
 
 /// The same, if the `unfit` nodes cannot be voters.
-pub(crate) fn voters_without(
+pub fn voters_without(
     map: &Map,
     current: &BTreeSet<NodeId>,
     unfit: &BTreeSet<NodeId>,

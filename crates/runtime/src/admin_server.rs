@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use crate::admin::{Digest, NodeStatus, Operation, Request, Response};
 use anyhow::Context;
 use braidstream_cluster::Rebalance;
-use braidstream_cluster::raft::{Control, RequestError};
+use braidstream_control::{Control, RequestError};
 use braidstream_net::Login;
 use braidstream_net::mailbox::Outbox;
 use braidstream_node::Table;

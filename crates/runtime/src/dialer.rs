@@ -5,9 +5,9 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use braidstream_cluster::raft::Control;
 use braidstream_cluster::{Map, Member};
 use braidstream_config::Config;
+use braidstream_control::Control;
 use braidstream_net::links::Connection;
 use braidstream_net::{Acceptor, Complaints, Incoming, Stream, Transport};
 use braidstream_replication::{NodeId, dials};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use braidstream_cluster::raft::Control;
+use braidstream_control::Control;
 use braidstream_net::Login;
 use braidstream_node::{ClusterClock, RequestBatch, ShardInput, Table, UnixMillis};
 use braidstream_replication::Millis;

@@ -30,8 +30,8 @@ use std::sync::Arc;
 
 use crate::admin::{NodeStatus, serve_http};
 use anyhow::Context;
-use braidstream_cluster::raft::Control;
 use braidstream_config::Config;
+use braidstream_control::Control;
 use braidstream_net::Poller;
 use braidstream_node::{Application, ClusterClock, Input, ReplyMemory, Settings, Shard, Table};
 use braidstream_replication::Identity;
@@ -154,7 +154,7 @@ async fn serve<A: Application, P: ClientPort>(
     tokio::select! {
         () = signals.stop_cleanly(&admin) => {}
         error = control.failed() => match error {
-            braidstream_cluster::raft::Error::Removed => tracing::info!("{error}"),
+            braidstream_control::Error::Removed => tracing::info!("{error}"),
             error => return Err(error.into()),
         },
         Some(failed) = tasks.join_next() => return failed?,

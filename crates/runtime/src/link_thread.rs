@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use braidstream_cluster::Vitals;
-use braidstream_cluster::raft::Control;
+use braidstream_control::Control;
 use braidstream_net::Poller;
 use braidstream_net::links::{Connection, Sockets};
 use braidstream_net::mailbox::Outbox;

@@ -14,7 +14,7 @@ impl Map {
     ///
     /// The lost nodes may have changed the map further than any survivor knows. So the version, the
     /// incarnations and the epochs all jump to `start`, which must be beyond their reach.
-    pub(crate) fn take_over(&mut self, survivors: &BTreeSet<NodeId>, start: u64) {
+    pub fn take_over(&mut self, survivors: &BTreeSet<NodeId>, start: u64) {
         self.drop_moves();
         (self.version, self.last_incarnation) = (start, start);
         for (id, member) in Arc::make_mut(&mut self.members) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use braidstream_cluster::raft::Takeover;
+use braidstream_control::Takeover;
 use braidstream_replication::NodeId;
 use serde::de::DeserializeOwned;
 

@@ -1,7 +1,7 @@
 //! The requests and their answers.
 
-use braidstream_cluster::raft::Takeover;
 use braidstream_cluster::{Health, Map, Plan, PossibleLoss, Rebalance};
+use braidstream_control::Takeover;
 use braidstream_replication::{NodeId, PartitionId, Seqno};
 use serde::{Deserialize, Serialize};
 

@@ -4,8 +4,8 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use braidstream_cluster::raft::node_info;
 use braidstream_cluster::{NodeInfo, Rebalance};
+use braidstream_control::node_info;
 use braidstream_local::Process;
 
 use super::Nemesis;

@@ -1,0 +1,325 @@
+//! Rule N2 on the control port: which process may speak for a node.
+//!
+//! A copy of a node has its id, its certificate and its disk, so none of those tells it from the
+//! original. Both ends of a connection therefore check that the other belongs to the same
+//! deployment, and that no other process still answers under its name.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use braidstream_config::Config;
+use braidstream_net::{AsyncStream, HANDSHAKE_TIMEOUT, Transport};
+use braidstream_replication::NodeId;
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use crate::directory::Directory;
+use crate::feed::Feed;
+use crate::framing::{self, invalid};
+use crate::guard::RunId;
+use crate::handshake::{self, Denial, Introduction, OtherProtocol};
+use crate::route::Route;
+use crate::storage::{Change, Store};
+use crate::types::FoundingId;
+use crate::wire::Envelope;
+
+pub struct Admission {
+    pub directory: Directory,
+    /// Cancelled when a peer says that a newer process has registered as this node.
+    pub superseded: CancellationToken,
+    /// Cancelled when a peer says that this process's node has been removed.
+    pub removed: CancellationToken,
+    /// Cancelled when a peer says that the cluster was taken over without this node (N3).
+    pub given_up: CancellationToken,
+    config: Arc<Config>,
+    application: &'static str,
+    transport: Transport,
+    run: RunId,
+    store: Store,
+    feed: Feed,
+    route: Arc<Route>,
+    has_heard_of_cluster: AtomicBool,
+    /// Held while the founding id is being set.
+    founding_lock: tokio::sync::Mutex<()>,
+    /// The peer that last turned this process away, until that peer admits it.
+    denial: Mutex<Option<(NodeId, Denial)>>,
+}
+
+/// What listens at an address.
+enum Occupant {
+    /// No process of this deployment runs there as the node in question.
+    None,
+    Run(RunId),
+    /// Takes connections but says nothing, as a paused process does.
+    Silent,
+}
+
+impl Admission {
+    pub fn new(
+        config: Arc<Config>,
+        application: &'static str,
+        transport: Transport,
+        run: RunId,
+        (store, feed, route): (Store, Feed, Arc<Route>),
+    ) -> Self {
+        Self {
+            directory: Directory::new(&config),
+            superseded: CancellationToken::new(),
+            removed: CancellationToken::new(),
+            given_up: CancellationToken::new(),
+            config,
+            application,
+            transport,
+            run,
+            store,
+            feed,
+            route,
+            has_heard_of_cluster: AtomicBool::new(false),
+            founding_lock: tokio::sync::Mutex::default(),
+            denial: Mutex::default(),
+        }
+    }
+
+    /// Connects to `node` at the first of its addresses where each side admits the other.
+    pub async fn dial(&self, node: NodeId) -> io::Result<(AsyncStream, Introduction)> {
+        let mut errors = Vec::new();
+        for address in self.routes(node, self.directory.addresses(node)) {
+            match self.dial_at(node, &address).await {
+                Err(error) => errors.push(error),
+                connected => return connected,
+            }
+        }
+        let mut causes = errors.iter().filter_map(io::Error::get_ref);
+        self.directory.set_incompatible(node, causes.any(|cause| cause.is::<OtherProtocol>()));
+        // A wrong answer says more than none.
+        errors.sort_by_key(|error| error.kind() != io::ErrorKind::InvalidData);
+        Err(errors.into_iter().next().unwrap_or(io::ErrorKind::NotFound.into()))
+    }
+
+    async fn dial_at(&self, node: NodeId, at: &str) -> io::Result<(AsyncStream, Introduction)> {
+        let mut stream = self.transport.dial(at).await?;
+        let peer = timeout(HANDSHAKE_TIMEOUT, self.introduce(&mut stream, false)).await??;
+        if peer.node != node {
+            return Err(invalid(format!("{at} belongs to node {}", peer.node)));
+        }
+        if let Err(denial) = self.check_deployment(&peer) {
+            *self.denial.lock() = Some((node, denial.clone()));
+            return Err(denial.into());
+        }
+        self.admit(&peer, Some(at)).await?;
+        let verdict: Result<(), Denial> =
+            timeout(HANDSHAKE_TIMEOUT, framing::read(&mut stream)).await??;
+        match &verdict {
+            Ok(()) => drop(self.denial.lock().take_if(|(by, _)| *by == node)),
+            Err(Denial::Superseded) => self.superseded.cancel(),
+            Err(Denial::GivenUp) => self.given_up.cancel(),
+            Err(Denial::Removed { map_version }) if self.registered_before(*map_version) => {
+                self.removed.cancel()
+            }
+            Err(denial) => *self.denial.lock() = Some((node, denial.clone())),
+        }
+        Ok(verdict.map(|()| (stream, peer))?)
+    }
+
+    /// Tells a caller whether it is admitted.
+    pub async fn answer(&self, stream: &mut AsyncStream, caller: &Introduction) -> io::Result<()> {
+        let verdict = self.admit(caller, None).await;
+        timeout(HANDSHAKE_TIMEOUT, framing::write(stream, &verdict)).await??;
+        Ok(verdict?)
+    }
+
+    pub async fn introduce(
+        &self,
+        stream: &mut AsyncStream,
+        is_probe: bool,
+    ) -> io::Result<Introduction> {
+        let (node, run) = (self.config.node_id, self.run);
+        let own = Introduction {
+            node,
+            run,
+            application: self.application.into(),
+            incarnation: self.feed.latest().map.incarnation_of(node, run).unwrap_or(0),
+            address: self.config.me().control.to_string(),
+            founders: self.founders().collect(),
+            founding: self.founding_to_send(),
+            is_probe,
+        };
+        handshake::exchange(stream, self.config.cluster_id, &own).await
+    }
+
+    /// `dialed` is where this node found the peer, unless the peer called.
+    async fn admit(&self, peer: &Introduction, dialed: Option<&str>) -> Result<(), Denial> {
+        self.check_deployment(peer)?;
+        self.check_not_removed(peer.node)?;
+        if self.directory.admitted(peer.node) == Some(peer.run) {
+            return Ok(());
+        }
+        if !self.is_named_by_map(peer)? {
+            self.check_name_is_free(peer, dialed).await?;
+        }
+        self.directory.admit(peer.node, peer.run, &peer.address);
+        Ok(())
+    }
+
+    fn check_not_removed(&self, node: NodeId) -> Result<(), Denial> {
+        let map = self.feed.latest().map;
+        // The disk knows before there is a feed, which the lost side could otherwise supply.
+        if map.was_given_up(node) || self.store.state().was_given_up(node) {
+            Err(Denial::GivenUp)
+        } else if map.was_removed(node) {
+            Err(Denial::Removed { map_version: map.version() })
+        } else {
+            Ok(())
+        }
+    }
+
+    /// A node that was added again may meet a peer whose map still shows the removal.
+    fn registered_before(&self, map_version: u64) -> bool {
+        let map = self.feed.latest().map;
+        map.incarnation_of(self.config.node_id, self.run).is_some() && map.version() < map_version
+    }
+
+    fn check_deployment(&self, peer: &Introduction) -> Result<(), Denial> {
+        if peer.application != self.application {
+            let (theirs, own) = (peer.application.clone(), self.application.into());
+            return Err(Denial::OtherApplication { theirs, own });
+        }
+        // A cluster's configs list the same founders, give or take a few that have moved.
+        if !self.founders().any(|address| peer.founders.contains(&address)) {
+            return Err(Denial::OtherDeployment);
+        }
+        self.check_founding(peer.founding)
+    }
+
+    fn check_founding(&self, theirs: Option<FoundingId>) -> Result<(), Denial> {
+        match (self.store.state().founding, theirs) {
+            (Some(own), Some(theirs)) if own != theirs => Err(Denial::OtherFounding),
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether the map shows this very process as alive. Fails if the map rules it out.
+    fn is_named_by_map(&self, peer: &Introduction) -> Result<bool, Denial> {
+        let in_use = |address: String| Denial::NameInUse { node: peer.node, address };
+        if peer.node == self.config.node_id {
+            return Err(in_use(self.config.me().control.to_string()));
+        }
+        let map = self.feed.latest().map;
+        let Some(member) = map.member(peer.node) else { return Ok(false) };
+        if (1..member.incarnation).contains(&peer.incarnation) {
+            return Err(Denial::Superseded);
+        }
+        // The leader may hear a holder that this node cannot reach. It declares deaths only while
+        // some registered node is heard, so until this one is, the map may be long out of date.
+        let is_current = map.incarnation_of(self.config.node_id, self.run).is_some()
+            && self.route.fresh_leader().is_some();
+        let is_alive = is_current && member.state.is_alive();
+        if is_alive && member.token != peer.run && member.info.control_address != peer.address {
+            return Err(in_use(member.info.control_address.clone()));
+        }
+        Ok(is_alive && member.token == peer.run)
+    }
+
+    /// The peer must answer at its own address, and no other process at any that its node has had.
+    async fn check_name_is_free(
+        &self,
+        peer: &Introduction,
+        dialed: Option<&str>,
+    ) -> Result<(), Denial> {
+        let mut addresses = self.directory.addresses(peer.node);
+        addresses.extend(dialed.is_none().then(|| peer.address.clone()));
+        let mut addresses = self.routes(peer.node, addresses);
+        addresses.retain(|address| Some(address.as_str()) != dialed);
+        let occupants = join_all(addresses.iter().map(|at| self.probe(peer.node, at))).await;
+        let mut is_reachable = dialed.is_some();
+        for (address, occupant) in addresses.into_iter().zip(occupants) {
+            match occupant {
+                Occupant::None => {}
+                Occupant::Run(run) if run == peer.run => is_reachable = true,
+                _ => return Err(Denial::NameInUse { node: peer.node, address }),
+            }
+        }
+        if is_reachable { Ok(()) } else { Err(Denial::Unreachable(peer.address.clone())) }
+    }
+
+    async fn probe(&self, node: NodeId, address: &str) -> Occupant {
+        let Ok(socket) = braidstream_net::connect(address).await else { return Occupant::None };
+        let ask = async { self.introduce(&mut self.transport.secure(socket).await?, true).await };
+        match timeout(HANDSHAKE_TIMEOUT, ask).await.unwrap_or_else(|late| Err(late.into())) {
+            Ok(found) if found.node == node && self.check_deployment(&found).is_ok() => {
+                Occupant::Run(found.run)
+            }
+            Err(error) if error.kind() == io::ErrorKind::TimedOut => Occupant::Silent,
+            _ => Occupant::None,
+        }
+    }
+
+    /// What to dial for these addresses of `node`, without repeats.
+    fn routes(&self, node: NodeId, addresses: Vec<String>) -> Vec<String> {
+        let mut routes = Vec::new();
+        for route in addresses.iter().map(|address| self.config.control_route(node, address)) {
+            if !routes.contains(&route) {
+                routes.push(route);
+            }
+        }
+        routes
+    }
+
+    fn founders(&self) -> impl Iterator<Item = String> {
+        self.config.members.iter().map(|founder| founder.control.to_string())
+    }
+
+    /// Every message passes here, since a connection may outlast its peer's claim to the name, or
+    /// predate the founding. A blank node joins the first founding that it hears of.
+    pub async fn open<T>(
+        &self,
+        peer: &Introduction,
+        Envelope { call, founding, body }: Envelope<T>,
+    ) -> io::Result<(u64, T)> {
+        if self.directory.admitted(peer.node) != Some(peer.run) {
+            return Err(io::Error::other("another process now speaks for its node"));
+        }
+        self.check_not_removed(peer.node)?;
+        if let Some(founding) = founding.filter(|_| !self.has_heard_of_cluster()) {
+            let _guard = self.founding_lock.lock().await;
+            if self.store.state().founding.is_none() {
+                self.store.change(Change::Founding(founding), None).await?;
+            }
+            self.has_heard_of_cluster.store(true, Ordering::Release);
+        }
+        self.check_founding(founding)?;
+        Ok((call, body))
+    }
+
+    pub fn seal<T>(&self, call: u64, body: T) -> Envelope<T> {
+        Envelope { call, founding: self.founding_to_send(), body }
+    }
+
+    /// A founding that has not reached this node's disk may yet come to nothing.
+    fn founding_to_send(&self) -> Option<FoundingId> {
+        let state = self.store.state();
+        state.founding.filter(|_| state.has_history())
+    }
+
+    /// Whether this node has been part of the cluster, or has heard from a node that has.
+    pub fn knows_cluster(&self) -> bool {
+        self.has_heard_of_cluster() || self.store.state().has_history()
+    }
+
+    fn has_heard_of_cluster(&self) -> bool {
+        self.has_heard_of_cluster.load(Ordering::Acquire)
+    }
+
+    /// Takes part in a founding, unless the cluster is known to exist. Returns whether it does so.
+    pub async fn join_founding(&self, founding: FoundingId) -> bool {
+        let _guard = self.founding_lock.lock().await;
+        !self.knows_cluster() && self.store.change(Change::Founding(founding), None).await.is_ok()
+    }
+
+    pub fn denial(&self) -> Option<(NodeId, Denial)> {
+        self.denial.lock().clone()
+    }
+}

@@ -1,0 +1,98 @@
+//! An application's notes to all the other nodes. Each arrives at most once.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use braidstream_replication::NodeId;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+
+use crate::node::Node;
+use crate::wire::{Reply, Request};
+
+/// Notes for a peer that is this far behind are dropped.
+const MAX_QUEUED_BYTES: usize = 8 << 20;
+/// Heartbeats share the connection. So one small call is open at a time, with a pause after it.
+const CALL_BYTES: usize = 128 << 10;
+const PAUSE: Duration = Duration::from_millis(2);
+const PATIENCE: Duration = Duration::from_millis(1500);
+
+type Listener = Box<dyn Fn(&[u8]) + Send + Sync>;
+
+pub struct Broadcasts {
+    runtime: Handle,
+    /// A peer has an entry while a task is sending to it.
+    queues: Mutex<HashMap<NodeId, Queue>>,
+    pub listener: OnceLock<Listener>,
+}
+
+#[derive(Default)]
+struct Queue {
+    notes: VecDeque<Bytes>,
+    bytes: usize,
+    dropped: usize,
+}
+
+impl Broadcasts {
+    /// Its tasks will run on the current runtime.
+    pub fn new() -> Self {
+        Self { runtime: Handle::current(), queues: Mutex::default(), listener: OnceLock::new() }
+    }
+
+    pub fn receive(&self, notes: &[Bytes]) -> Reply {
+        if let Some(listener) = self.listener.get() {
+            notes.iter().for_each(|note| listener(note));
+        }
+        Reply::Nothing
+    }
+
+    /// The next call's notes. With none, the peer's task must end.
+    fn take(&self, peer: NodeId) -> Option<Vec<Bytes>> {
+        let mut queues = self.queues.lock();
+        let queue = queues.get_mut(&peer)?;
+        let (mut notes, rest) = (Vec::new(), queue.bytes.saturating_sub(CALL_BYTES));
+        while let Some(note) = queue.notes.pop_front_if(|_| queue.bytes > rest) {
+            queue.bytes -= weight(&note);
+            notes.push(note);
+        }
+        if notes.is_empty() {
+            if let dropped @ 1.. = queues.remove(&peer)?.dropped {
+                tracing::warn!(peer, dropped, "a node did not take its broadcasts in time");
+            }
+            return None;
+        }
+        Some(notes)
+    }
+}
+
+fn weight(note: &Bytes) -> usize {
+    size_of::<Bytes>() + note.len()
+}
+
+pub fn send(node: &Arc<Node>, note: &Bytes) {
+    let map = node.map.borrow().clone();
+    let mut queues = node.broadcasts.queues.lock();
+    for member in map.members().filter(|it| it.state.is_alive() && it.info.id != node.id) {
+        let queue = queues.entry(member.info.id).or_insert_with(|| {
+            let _entered = node.broadcasts.runtime.enter();
+            node.spawn(drain(node.clone(), member.info.id));
+            Queue::default()
+        });
+        if queue.bytes < MAX_QUEUED_BYTES {
+            queue.bytes += weight(note);
+            queue.notes.push_back(note.clone());
+        } else {
+            queue.dropped += 1;
+        }
+    }
+}
+
+async fn drain(node: Arc<Node>, peer: NodeId) {
+    while let Some(notes) = node.broadcasts.take(peer) {
+        // A call that got no answer may have arrived, so it is not repeated.
+        node.peers.call(peer, Request::Broadcast(notes), PATIENCE).await.ok();
+        tokio::time::sleep(PAUSE).await;
+    }
+}

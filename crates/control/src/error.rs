@@ -1,0 +1,74 @@
+//! Why the control plane stops, and why a request to the leader fails.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use braidstream_cluster::{CommandError, PlanError};
+use braidstream_config::ClusterId;
+use braidstream_replication::NodeId;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error("cannot open the control port: {0}")]
+    Port(String),
+    #[error("cannot use {path}: {cause}")]
+    Disk { path: PathBuf, cause: String },
+    #[error("{path} belongs to node {node} of cluster {cluster}; check `data_dir` in the config")]
+    ForeignData { path: PathBuf, cluster: ClusterId, node: NodeId },
+    #[error("{path} has format {version}, which this build cannot read; run the one that wrote it")]
+    OtherFormat { path: PathBuf, version: u32 },
+    #[error(
+        "{path} has good checksums, but this build cannot decode it; run the one that wrote it"
+    )]
+    Undecodable { path: PathBuf },
+    #[error("the cluster refused this node's config: {0}")]
+    Refused(CommandError),
+    #[error("another process has started as this node; check that `node_id` is not used twice")]
+    Superseded,
+    /// The planned end of a node that an operator removed.
+    #[error("this node has been removed from the cluster")]
+    Removed,
+    #[error(
+        "this node was given up as lost, and the cluster went on without it, as {0} records; \
+         delete its folder, and add the machine as a new node with `braidstream init --add`"
+    )]
+    GivenUp(PathBuf),
+    #[error("Raft has stopped: {0}")]
+    Raft(String),
+    /// [`Control::stop`](crate::Control::stop) was called.
+    #[error("the node is stopping")]
+    Stopped,
+}
+
+impl Error {
+    pub(crate) fn disk(path: &Path, cause: &io::Error) -> Self {
+        Self::Disk { path: path.into(), cause: cause.to_string() }
+    }
+
+    pub(crate) fn raft(cause: impl ToString) -> Self {
+        Self::Raft(cause.to_string())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum RequestError {
+    #[error(
+        "this node finds no Raft leader, so nothing was changed; start or reconnect the voters {0:?}"
+    )]
+    NoLeader(Vec<NodeId>),
+    #[error("the Raft leader did not answer, so the outcome is unknown; check `status`")]
+    NoAnswer,
+    #[error("the founders {0:?} do not answer, so nothing was changed; founding needs them all")]
+    FoundersMissing(Vec<NodeId>),
+    #[error(transparent)]
+    Refused(#[from] CommandError),
+    #[error(transparent)]
+    Plan(#[from] PlanError),
+    #[error("the Raft group has a leader again, so nothing was taken over")]
+    HasLeader,
+    #[error("other nodes answer than a moment ago, so nothing was changed; try again")]
+    SurvivorsChanged,
+    #[error("node {0} did not confirm the takeover; check `status`, and try again")]
+    Unconfirmed(NodeId),
+}

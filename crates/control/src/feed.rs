@@ -1,0 +1,117 @@
+//! Committed entries on their way to every node.
+//!
+//! Nodes follow this feed in place of being Raft learners, so a map change costs them no disk
+//! write, and any node can pass it on to one that cannot reach the leader.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use braidstream_replication::NodeId;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use crate::node::Node;
+use crate::peers::CallError;
+use crate::types::{Applied, Entry};
+use crate::wire::{HELD_CALL_PATIENCE, HOLD, Reply, Request};
+
+/// A node that is further behind gets the whole map.
+const MAX_RECENT_ENTRIES: usize = 128;
+const RETRY_DELAY: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Default)]
+pub struct Feed(watch::Sender<Latest>);
+
+#[derive(Default)]
+pub struct Latest {
+    pub applied: Applied,
+    /// The entries that led up to `applied`.
+    recent: VecDeque<Entry>,
+}
+
+impl Feed {
+    pub fn latest(&self) -> Applied {
+        self.0.borrow().applied.clone()
+    }
+
+    pub fn next_index(&self) -> u64 {
+        self.0.borrow().applied.next_index()
+    }
+
+    pub fn subscribe(&self) -> watch::Receiver<Latest> {
+        self.0.subscribe()
+    }
+
+    /// Waits until every entry before `next_index` is applied.
+    pub async fn reach(&self, next_index: u64) {
+        self.subscribe().wait_for(|latest| latest.applied.next_index() >= next_index).await.ok();
+    }
+
+    /// Moves on to `applied`, which `entries` led up to, unless the feed is already there.
+    pub fn advance(&self, applied: Applied, mut entries: Vec<Entry>) {
+        self.0.send_if_modified(|latest| {
+            let next = latest.applied.next_index();
+            if applied.next_index() <= next {
+                return false;
+            }
+            entries.retain(|entry| entry.log_id.index >= next);
+            if entries.first().is_none_or(|first| first.log_id.index != next) {
+                latest.recent.clear();
+            }
+            latest.recent.extend(entries);
+            latest.recent.drain(..latest.recent.len().saturating_sub(MAX_RECENT_ENTRIES));
+            latest.applied = applied;
+            true
+        });
+    }
+
+    pub async fn serve(&self, from: u64) -> Reply {
+        if timeout(HOLD, self.reach(from.saturating_add(1))).await.is_err() {
+            return Reply::Nothing;
+        }
+        let latest = self.0.borrow();
+        match latest.recent.iter().rposition(|entry| entry.log_id.index == from) {
+            Some(start) => Reply::Entries(latest.recent.range(start..).cloned().collect()),
+            None => Reply::Applied(latest.applied.clone()),
+        }
+    }
+
+    fn extend(&self, mut entries: Vec<Entry>) {
+        let mut applied = self.latest();
+        entries.retain(|entry| {
+            let is_next = entry.log_id.index == applied.next_index();
+            if is_next {
+                // A refusal is the proposer's business.
+                applied.apply(entry).ok();
+            }
+            is_next
+        });
+        self.advance(applied, entries);
+    }
+}
+
+/// Follows the feed of whichever node leads to the leader.
+pub async fn follow(node: Arc<Node>) {
+    let mut routes = node.route.subscribe();
+    loop {
+        let source = routes.borrow_and_update().map(|path| path.via).filter(|&via| via != node.id);
+        tokio::select! {
+            () = async { follow_from(&node, source.unwrap_or_default()).await }, if source.is_some() => {}
+            _ = routes.changed() => {}
+        }
+    }
+}
+
+async fn follow_from(node: &Node, source: NodeId) {
+    loop {
+        let request = Request::Feed(node.feed.next_index());
+        match node.peers.call(source, request, HELD_CALL_PATIENCE).await {
+            Ok(Reply::Entries(entries)) => node.feed.extend(entries),
+            Ok(Reply::Applied(applied)) => node.feed.advance(applied, Vec::new()),
+            Ok(_) => {}
+            Err(CallError::Gone) => return node.route.lose(source),
+            Err(CallError::NoAnswer) => sleep(RETRY_DELAY).await,
+        }
+    }
+}

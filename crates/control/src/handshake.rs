@@ -1,0 +1,128 @@
+//! How a control connection begins.
+//!
+//! ```text
+//! from both sides:   "BRAIDCTL"  version: u32  cluster id: u128  an `Introduction`
+//! from the acceptor: its verdict, `Result<(), Denial>`, unless the connection is only a probe
+//! ```
+//! Numbers are little-endian, and the rest are [messages](super::framing).
+
+use std::io;
+
+use braidstream_config::ClusterId;
+use braidstream_net::AsyncStream;
+use braidstream_replication::{Incarnation, NodeId};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+
+use crate::framing::{self, invalid};
+use crate::guard::RunId;
+use crate::types::FoundingId;
+
+const MAGIC: [u8; 8] = *b"BRAIDCTL";
+/// Nodes with different numbers here refuse each other.
+const PROTOCOL: u32 = 3;
+/// Room for the addresses of a thousand founders.
+const MAX_INTRODUCTION_BYTES: usize = 256 << 10;
+
+/// Who a process says it is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Introduction {
+    pub node: NodeId,
+    pub run: RunId,
+    /// The name of the state machine that it runs.
+    pub application: String,
+    /// 0 until it has registered.
+    pub incarnation: Incarnation,
+    pub address: String,
+    /// The founders' control addresses in its config.
+    pub founders: Vec<String>,
+    pub founding: Option<FoundingId>,
+    /// The dialer only wants to know who listens here.
+    pub is_probe: bool,
+}
+
+/// Why a process may not speak for the node that it names (N2).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Denial {
+    #[error(
+        "it runs the application {theirs:?}, and this node runs {own:?}; start the cluster's own \
+         program on the wrong one, with an empty `data_dir`"
+    )]
+    OtherApplication { theirs: String, own: String },
+    #[error("their configs share no founder's address, so one is a copy of the other's cluster")]
+    OtherDeployment,
+    #[error("their clusters were founded separately; empty the `data_dir`s of the unwanted one")]
+    OtherFounding,
+    #[error("another process, at {address}, still runs as node {node}")]
+    NameInUse { node: NodeId, address: String },
+    #[error("it cannot be reached at {0}, which its config gives as its address")]
+    Unreachable(String),
+    #[error("a newer process has registered as the same node")]
+    Superseded,
+    #[error("it was removed from the cluster; `braidstream init --add` writes a new node")]
+    Removed { map_version: u64 },
+    #[error("it was given up as lost when an operator forced the cluster to go on without it")]
+    GivenUp,
+}
+
+impl From<Denial> for io::Error {
+    fn from(denial: Denial) -> Self {
+        Self::new(io::ErrorKind::InvalidData, denial)
+    }
+}
+
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("it speaks control protocol {0}, and this build speaks {PROTOCOL}")]
+pub struct OtherProtocol(u32);
+
+/// Sends `own`, and returns the other side's.
+pub async fn exchange(
+    stream: &mut AsyncStream,
+    cluster: ClusterId,
+    own: &Introduction,
+) -> io::Result<Introduction> {
+    let header = [&MAGIC[..], &PROTOCOL.to_le_bytes(), &cluster.0.to_le_bytes()].concat();
+    stream.write_all(&header).await?;
+    framing::write(stream, own).await?;
+    read_header(stream, cluster).await?;
+    let peer: Introduction = framing::read_within(stream, MAX_INTRODUCTION_BYTES).await?;
+    stream.holder().check_claim(peer.node)?;
+    Ok(peer)
+}
+
+async fn read_header(
+    stream: &mut (impl AsyncRead + Unpin),
+    own_cluster: ClusterId,
+) -> io::Result<()> {
+    if stream.read_u64_le().await?.to_le_bytes() != MAGIC {
+        return Err(invalid("it is not a control port, or only one side uses TLS".into()));
+    }
+    let version = stream.read_u32_le().await?;
+    if version != PROTOCOL {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, OtherProtocol(version)));
+    }
+    let cluster = ClusterId(stream.read_u128_le().await?);
+    if cluster != own_cluster {
+        return Err(invalid(format!(
+            "it belongs to cluster {cluster}, and this is cluster {own_cluster}"
+        )));
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    async fn refusal(version: u32, cluster: u128) -> String {
+        let bytes = [&MAGIC[..], &version.to_le_bytes(), &cluster.to_le_bytes()];
+        read_header(&mut &bytes.concat()[..], ClusterId(1)).await.unwrap_err().to_string()
+    }
+
+    #[tokio::test]
+    async fn a_peer_from_another_cluster_or_version_is_refused_with_the_reason() {
+        assert!(refusal(PROTOCOL, 2).await.contains("belongs to cluster 000"));
+        assert!(refusal(1, 1).await.contains("control protocol 1"));
+        assert!(refusal(99, 1).await.contains("control protocol 99"));
+    }
+}

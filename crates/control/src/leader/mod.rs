@@ -1,0 +1,218 @@
+//! What a node does while it leads: runs the coordinator, and answers the other nodes.
+
+mod voters;
+mod watch;
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::node_info;
+use braidstream_cluster::{
+    Command, CommandError, Coordinator, Map, MemberState, NodeInfo, PlanError, Rebalance,
+    plan_rebalance,
+};
+use braidstream_replication::{Millis, NodeId};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until};
+
+pub use self::watch::hand_over;
+use crate::node::Node;
+use crate::route::Path;
+use crate::types::{Ballot, LogId, Raft};
+use crate::wire::{Answer, Question, Reply};
+use crate::{Error, RequestError};
+
+pub struct Leader {
+    ballot: Ballot,
+    raft: Raft,
+    since: Instant,
+    coordinator: Mutex<Coordinator>,
+    /// When each node's last heartbeat came.
+    heard_at: Mutex<BTreeMap<NodeId, Millis>>,
+    has_input: Notify,
+}
+
+/// Leads until `ballot` is replaced or abandoned. Afterwards it is abandoned either way.
+pub async fn lead(node: &Arc<Node>, raft: &Raft, ballot: Ballot) -> Result<(), Error> {
+    let reason = tokio::select! {
+        reason = watch::until_unfit(node, raft, ballot) => reason,
+        Err(error) = act(node, raft, ballot) => return Err(error),
+    };
+    tracing::info!(term = ballot.term, reason, "no longer the Raft leader");
+    *node.leader.lock() = None;
+    node.route.lose(node.id);
+    node.voter.filter.abandon(ballot);
+    raft.trigger().heartbeat().await.map_err(Error::raft)
+}
+
+async fn act(node: &Arc<Node>, raft: &Raft, ballot: Ballot) -> Result<Infallible, Error> {
+    // The ballot's first entry commits everything that earlier leaders did.
+    let is_current = |log_id: Option<LogId>| log_id.is_some_and(|id| id.leader_id == ballot);
+    node.feed.subscribe().wait_for(|latest| is_current(latest.applied.log_id)).await.ok();
+    bootstrap(node, raft).await?;
+
+    let mut coordinator = Coordinator::new(node.settings.clone(), node.feed.latest().map, 0);
+    if let Some((earlier, at)) = node.route.last_heard().filter(|&(id, _)| id != node.id) {
+        let silent_for = at.elapsed().as_millis() as Millis;
+        coordinator.handle_earlier_silence(earlier, silent_for);
+        if node.route.is_stalling_leader(earlier) {
+            coordinator.handle_earlier_stall(earlier, silent_for);
+        }
+    }
+    let leader = Arc::new(Leader {
+        ballot,
+        raft: raft.clone(),
+        since: Instant::now(),
+        coordinator: Mutex::new(coordinator),
+        heard_at: Mutex::default(),
+        has_input: Notify::new(),
+    });
+    tracing::info!(term = ballot.term, "now the Raft leader");
+    *node.leader.lock() = Some(leader.clone());
+    node.route.confirm(Path { leader: ballot, via: node.id });
+    tokio::select! {
+        error = leader.coordinate(node) => error,
+        never = watch::members(node, &leader) => match never {},
+        never = voters::maintain(node, raft) => match never {},
+    }
+}
+
+async fn bootstrap(node: &Node, raft: &Raft) -> Result<(), Error> {
+    while !node.feed.latest().map.is_bootstrapped() {
+        let members = node.config.members.iter().map(node_info).collect();
+        let partitions = node.config.partitions;
+        let command = tokio::task::spawn_blocking(move || Command::found(members, partitions));
+        let command = command.await.map_err(Error::raft)?;
+        match raft.client_write(command.into()).await {
+            Ok(response) if !node.feed.latest().map.is_bootstrapped() => {
+                response.data.map_err(Error::Refused)?;
+            }
+            Ok(_) => {}
+            Err(_) => tokio::time::sleep(watch::CHECK_INTERVAL).await,
+        }
+    }
+    Ok(())
+}
+
+/// A node exits once it is forgotten, so it first stops being a voter. The coordinator asks again.
+fn evicts_voter(node: &Node, command: &Command) -> bool {
+    let Command::Forget { node: leaver } = command else { return false };
+    node.feed.latest().membership.voter_ids().any(|voter| voter == *leaver)
+}
+
+/// A certificate names its node's id, so to take a removed id back would revive that node's key.
+fn check_keys_are_valid(node: &Node, map: &Map, request: &Rebalance) -> Result<(), PlanError> {
+    let Rebalance::EvenOut { add, .. } = request else { return Ok(()) };
+    let is_revoked =
+        |id| map.was_given_up(id) || (node.config.tls.is_some() && map.was_removed(id));
+    let revoked = add.iter().find(|new| is_revoked(new.id));
+    revoked.map_or(Ok(()), |new| Err(PlanError::Removed(new.id)))
+}
+
+impl Leader {
+    /// Rule N2: a node takes a new address only once its process at the old one has gone silent.
+    /// The map's word is not enough, since it declares nobody dead while nobody is heard.
+    fn displaces_live_process(&self, node: &Node, info: &NodeInfo, token: u64) -> bool {
+        let heard_at = self.heard_at.lock().get(&info.id).copied().unwrap_or(0);
+        let is_heard = self.now() - heard_at < node.settings.silence_timeout;
+        node.feed.latest().map.member(info.id).is_some_and(|holder| {
+            let is_elsewhere = holder.info.control_address != info.control_address;
+            is_heard && holder.state.is_alive() && holder.token != token && is_elsewhere
+        })
+    }
+
+    fn now(&self) -> Millis {
+        self.since.elapsed().as_millis() as Millis
+    }
+
+    fn tell<T>(&self, input: impl FnOnce(&mut Coordinator) -> T) -> T {
+        let output = input(&mut self.coordinator.lock());
+        self.has_input.notify_one();
+        output
+    }
+
+    async fn coordinate(&self, node: &Node) -> Result<Infallible, Error> {
+        let mut feed = node.feed.subscribe();
+        feed.mark_changed();
+        loop {
+            let new_map = {
+                let latest = feed.borrow_and_update();
+                latest.has_changed().then(|| latest.applied.map.clone())
+            };
+            let (commands, next_poll) = {
+                let mut coordinator = self.coordinator.lock();
+                if let Some(map) = new_map {
+                    coordinator.handle_map(map, self.now());
+                }
+                (coordinator.poll(self.now()), coordinator.next_poll())
+            };
+            for command in commands.into_iter().filter(|command| !evicts_voter(node, command)) {
+                self.raft.client_write_ff(command.into(), None).await.map_err(Error::raft)?;
+            }
+            let next_poll = next_poll.min(self.now() + node.settings.heartbeat_interval);
+            tokio::select! {
+                () = self.has_input.notified() => {}
+                _ = feed.changed() => feed.mark_changed(),
+                () = sleep_until(self.since + Duration::from_millis(next_poll)) => {}
+            }
+        }
+    }
+
+    pub async fn answer(&self, node: &Node, question: Question) -> Reply {
+        let answer = self.decide(node, question).await;
+        Reply::Leader { ballot: self.ballot, next_index: node.feed.next_index(), answer }
+    }
+
+    async fn decide(&self, node: &Node, question: Question) -> Result<Answer, RequestError> {
+        let (command, answer) = match question {
+            Question::Heartbeat(None) => (None, Answer::Done),
+            Question::Heartbeat(Some(heartbeat)) => {
+                self.heard_at.lock().insert(heartbeat.node, self.now());
+                let reply = self.tell(|to| to.handle_heartbeat(heartbeat, self.now()));
+                (None, Answer::Heartbeat(reply))
+            }
+            Question::Register { info, token, replaces } => {
+                if self.displaces_live_process(node, &info, token) {
+                    return Err(CommandError::Stale.into());
+                }
+                (Some(Command::Register { info, token, replaces }), Answer::Done)
+            }
+            Question::Health => (None, Answer::Health(self.coordinator.lock().health())),
+            Question::Rebalance { request, dry_run } => {
+                let map = node.feed.latest().map;
+                check_keys_are_valid(node, &map, &request)?;
+                let plan = tokio::task::spawn_blocking(move || plan_rebalance(&map, &request));
+                let plan = plan.await.map_err(|_| RequestError::NoAnswer)??;
+                ((!dry_run).then(|| Command::Rebalance(plan.clone())), Answer::Plan(plan))
+            }
+            Question::CancelMoves => {
+                let plan_id = node.feed.latest().map.plan_id();
+                (Some(Command::CancelMoves { plan_id }), Answer::Done)
+            }
+            Question::Drain { node, drained } => {
+                (Some(Command::SetDrained { node, drained }), Answer::Done)
+            }
+            Question::Force { dry_run } => {
+                let (plan, map) = (self.coordinator.lock().plan_force(), node.feed.latest().map);
+                for dead in map.dead_that_stop_holds().into_iter().filter(|_| !dry_run) {
+                    let (node, revision) = (dead.info.id, dead.revision);
+                    self.commit(Command::SetState { node, revision, state: MemberState::Lost })
+                        .await?;
+                }
+                ((!dry_run).then_some(plan.command), Answer::Losses(plan.losses))
+            }
+        };
+        if let Some(command) = command {
+            self.commit(command).await?;
+        }
+        Ok(answer)
+    }
+
+    async fn commit(&self, command: Command) -> Result<(), RequestError> {
+        let response = self.raft.client_write(command.into()).await;
+        Ok(response.map_err(|_| RequestError::NoAnswer)?.data?)
+    }
+}

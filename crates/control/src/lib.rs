@@ -1,0 +1,212 @@
+//! Runs the controller on an embedded Raft group.
+//!
+//! Up to five nodes are voters and keep the Raft log. Every node, voter or not, sends heartbeats
+//! to the leader and follows its feed of committed entries, through a peer if it has to.
+//!
+//! A node calls [`Control::start`], waits for [`Control::registered`], and from then on follows
+//! [`Control::maps`] and calls [`Control::report`] and [`Control::set_vitals`]. It must stop when
+//! [`Control::failed`] returns.
+//!
+//! openraft logs every failed call to a dead peer. Filter its target out (`openraft=off`): this
+//! crate logs what an operator needs.
+
+mod admission;
+mod broadcasts;
+mod directory;
+mod error;
+mod feed;
+mod founding;
+mod framing;
+mod guard;
+mod handshake;
+mod heartbeats;
+mod leader;
+mod node;
+mod peers;
+mod registration;
+mod route;
+mod server;
+mod storage;
+mod takeover;
+#[cfg(test)]
+mod tests;
+mod types;
+mod voter;
+mod waiting;
+mod wire;
+
+use std::sync::Arc;
+
+use braidstream_cluster::{Health, Map, NodeInfo, Overload, Plan, PossibleLoss, Rebalance, Vitals};
+use braidstream_config::{Config, Member};
+use braidstream_net::Transport;
+use braidstream_replication::{Incarnation, NodeId, PartitionId, Report};
+use tokio::sync::watch;
+
+pub use crate::error::{Error, RequestError};
+use crate::node::Node;
+pub use crate::takeover::Takeover;
+use crate::wire::{Answer, Question};
+
+/// A node's control plane. Clones share it, and its plain functions may be called from any thread.
+#[derive(Clone)]
+pub struct Control {
+    node: Arc<Node>,
+}
+
+/// The Raft group as one node sees it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RaftStatus {
+    /// `None` unless this node has heard from a leader lately.
+    pub leader: Option<NodeId>,
+    pub voters: Vec<NodeId>,
+    /// The peers that were last found to run a version with another control protocol.
+    pub incompatible_peers: Vec<NodeId>,
+}
+
+impl Control {
+    /// Opens `<data>/raft/` and the control port, and starts on the current runtime. It does not
+    /// wait for other nodes. The caller must already hold the lock on the data folder.
+    /// Only nodes that name the same `application` admit each other.
+    pub async fn start(
+        config: &Config,
+        application: &'static str,
+        transport: Transport,
+    ) -> Result<Self, Error> {
+        Ok(Self { node: Node::start(config, application, transport).await? })
+    }
+
+    /// Waits until Raft has given this process its incarnation (F2), and the map shows it. A node
+    /// that is joining waits here until it has been added.
+    pub async fn registered(&self) -> Result<Incarnation, Error> {
+        let mut incarnation = self.node.incarnation.subscribe();
+        tokio::select! {
+            Ok(incarnation) = incarnation.wait_for(|&given| given != 0) => Ok(*incarnation),
+            error = self.failed() => Err(error),
+        }
+    }
+
+    /// What keeps this process from registering, to follow "the node". `None` once it has.
+    pub fn waiting_reason(&self) -> Option<String> {
+        waiting::reason(&self.node)
+    }
+
+    /// Founds the cluster (N1), unless this is a dry run. Returns false, having changed nothing,
+    /// if any founder knows that it exists. All the founders must answer.
+    pub async fn found(&self, dry_run: bool) -> Result<bool, RequestError> {
+        founding::found(&self.node, dry_run).await
+    }
+
+    /// The committed map. It is empty until [`Self::registered`] returns, and never goes
+    /// backwards. Versions may be skipped. Clone it out of the borrow, which is cheap.
+    pub fn maps(&self) -> watch::Receiver<Map> {
+        self.node.map.subscribe()
+    }
+
+    /// Whether the process that the map names as `member` is the one that speaks for it in this
+    /// deployment (N2). Dial its other ports only then.
+    pub async fn confirm(&self, member: &braidstream_cluster::Member) -> bool {
+        self.node.peers.confirm(member.info.id, member.token).await
+    }
+
+    /// Passes on what this node's copies have to say. Never waits for the network.
+    pub fn report(&self, reports: impl IntoIterator<Item = (PartitionId, Report)>) {
+        self.node.outbox.report(reports);
+    }
+
+    /// Sets the node's state, and shows that its data path is running. After the first call, make
+    /// one at least every 100 ms: heartbeats stop 400 ms after the last. Never waits for the network.
+    pub fn set_vitals(&self, vitals: Vitals) {
+        self.node.outbox.set_vitals(vitals);
+    }
+
+    /// Sends an application's note to the other live members, in order and at most once. Never
+    /// waits for the network.
+    pub fn broadcast(&self, note: Vec<u8>) {
+        broadcasts::send(&self.node, &note.into());
+    }
+
+    /// Names the one function that takes the other members' notes. It must not wait.
+    pub fn on_broadcast(&self, listener: impl Fn(&[u8]) + Send + Sync + 'static) {
+        self.node.broadcasts.listener.get_or_init(|| Box::new(listener));
+    }
+
+    /// The delay that has lasted in this node's vitals, if any.
+    pub fn overload(&self) -> Option<Overload> {
+        self.node.outbox.overload()
+    }
+
+    pub fn raft_status(&self) -> RaftStatus {
+        let voters = self.node.store.state().membership().voter_ids().collect();
+        let incompatible_peers = self.node.admission.directory.incompatible();
+        RaftStatus { leader: self.node.route.fresh_leader(), voters, incompatible_peers }
+    }
+
+    /// The coordinator's view of the partitions. When this or any other request to the leader
+    /// returns, this node's map is as new as the leader's was.
+    pub async fn health(&self) -> Result<Health, RequestError> {
+        match self.node.ask(Question::Health).await? {
+            Answer::Health(health) => Ok(health),
+            _ => Err(RequestError::NoAnswer),
+        }
+    }
+
+    /// Plans a rebalance and, unless this is a dry run, queues its moves.
+    pub async fn rebalance(&self, request: Rebalance, dry_run: bool) -> Result<Plan, RequestError> {
+        match self.node.ask(Question::Rebalance { request, dry_run }).await? {
+            Answer::Plan(plan) => Ok(plan),
+            _ => Err(RequestError::NoAnswer),
+        }
+    }
+
+    pub async fn cancel_moves(&self) -> Result<(), RequestError> {
+        self.node.ask(Question::CancelMoves).await.map(drop)
+    }
+
+    /// Keeps actives off `node`, or lets it have them again. It does not wait for them to move.
+    pub async fn set_drained(&self, node: NodeId, drained: bool) -> Result<(), RequestError> {
+        self.node.ask(Question::Drain { node, drained }).await.map(drop)
+    }
+
+    /// Says what forcing the elections of waiting partitions may lose and, unless this is a dry
+    /// run, forces them.
+    pub async fn force(&self, dry_run: bool) -> Result<Vec<PossibleLoss>, RequestError> {
+        match self.node.ask(Question::Force { dry_run }).await? {
+            Answer::Losses(losses) => Ok(losses),
+            _ => Err(RequestError::NoAnswer),
+        }
+    }
+
+    /// Plans how the nodes that answer would go on without a Raft group that is lost (N3). Given
+    /// the survivors of that plan as `confirmed`, carries it out.
+    pub async fn take_over(
+        &self,
+        confirmed: Option<Vec<NodeId>>,
+    ) -> Result<Takeover, RequestError> {
+        takeover::run(&self.node, confirmed).await
+    }
+
+    /// Returns when the control plane has stopped for good, and the process must too.
+    pub async fn failed(&self) -> Error {
+        self.node.stopped.cancelled().await;
+        self.node.failure.get().cloned().unwrap_or(Error::Stopped)
+    }
+
+    /// Hands the Raft leadership to another voter, and stops. Takes half a second at most. Call it
+    /// last: a clean stop first sets [`Vitals::stopping`] and waits for [`Map::may_exit`].
+    pub async fn stop(&self) {
+        voter::retire(&self.node).await;
+        self.node.stopped.cancel();
+    }
+}
+
+/// A config's member, as the map describes it.
+pub fn node_info(member: &Member) -> NodeInfo {
+    NodeInfo {
+        id: member.id,
+        client_address: member.client.to_string(),
+        link_address: member.link.to_string(),
+        control_address: member.control.to_string(),
+        rack: member.rack.clone(),
+    }
+}

@@ -1,0 +1,108 @@
+//! Rule F2: a process gets its incarnation through Raft, and sees no map from before that.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use braidstream_cluster::{CommandError, Map};
+use futures_util::future::join_all;
+use tokio::time::sleep;
+
+use crate::node::Node;
+use crate::node_info;
+use crate::storage::Change;
+use crate::wire::Question;
+use crate::{Error, RequestError, takeover, voter};
+
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+const VOTER_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Registers, and then publishes each map for as long as this process is the node's latest.
+pub async fn register_and_publish(node: Arc<Node>) -> Result<Infallible, Error> {
+    let has_moved = register(&node).await?;
+    let mut feed = node.feed.subscribe();
+    loop {
+        let map = feed.borrow_and_update().applied.map.clone();
+        map.member(node.id).ok_or(Error::Removed)?;
+        let incarnation = map.incarnation_of(node.id, node.run).ok_or(Error::Superseded)?;
+        let is_first = *node.incarnation.borrow() == 0;
+        if is_first {
+            node.outbox.open(node.id, incarnation);
+        }
+        if is_first && has_moved && !confirm_live_members(&node, &map).await {
+            sleep(RETRY_DELAY).await;
+            continue;
+        }
+        if map.version() > node.map.borrow().version() {
+            node.map.send_replace(map);
+        }
+        if is_first {
+            tracing::info!(incarnation, "registered with the Raft group");
+            node.incarnation.send_replace(incarnation);
+        }
+        feed.changed().await.map_err(|_| Error::Stopped)?;
+    }
+}
+
+/// A process that peers no longer admit gets no feed, so they tell it when it dials.
+pub async fn until_turned_away(node: Arc<Node>) -> Result<Infallible, Error> {
+    tokio::select! {
+        () = node.admission.superseded.cancelled() => Err(Error::Superseded),
+        () = node.admission.removed.cancelled() => Err(Error::Removed),
+        () = node.admission.given_up.cancelled() => Err(takeover::stay_out(&node.config).await),
+    }
+}
+
+/// The map of a copied cluster shows the original's processes as alive at first, and would send
+/// the copy's clients to them.
+async fn confirm_live_members(node: &Node, map: &Map) -> bool {
+    let peers = map.members().filter(|it| it.state.is_alive() && it.info.id != node.id);
+    let confirmations = peers.map(|peer| node.peers.confirm(peer.info.id, peer.token));
+    join_all(confirmations).await.into_iter().all(|is_confirmed| is_confirmed)
+}
+
+/// Returns whether the node had another address before.
+async fn register(node: &Node) -> Result<bool, Error> {
+    let mut feed = node.feed.subscribe();
+    loop {
+        let map = feed.borrow_and_update().applied.map.clone();
+        let Some(member) = map.member(node.id) else {
+            feed.changed().await.map_err(|_| Error::Stopped)?;
+            continue;
+        };
+        if !voter::is_ready(node) {
+            sleep(VOTER_CHECK_INTERVAL).await;
+            continue;
+        }
+        let (info, replaces) = (node_info(node.config.me()), member.incarnation);
+        let has_moved = info.control_address != member.info.control_address;
+        match node.ask(Question::Register { info, token: node.run, replaces }).await {
+            Ok(_) => return Ok(has_moved),
+            Err(RequestError::Refused(refusal @ CommandError::AddressTaken { .. })) => {
+                return Err(Error::Refused(refusal));
+            }
+            Err(error) => tracing::debug!(%error, "registering again"),
+        }
+        sleep(RETRY_DELAY).await;
+    }
+}
+
+/// Keeps the addresses and the voters that this node knows up to date, registered or not.
+pub async fn track_members(node: Arc<Node>) -> Result<Infallible, Error> {
+    let mut feed = node.feed.subscribe();
+    let mut previous = Map::default();
+    loop {
+        feed.changed().await.map_err(|_| Error::Stopped)?;
+        let applied = feed.borrow_and_update().applied.clone();
+        for member in applied.map.members() {
+            if previous.member(member.info.id).is_none_or(|old| old.info != member.info) {
+                node.admission.directory.record(member.info.id, &member.info.control_address);
+            }
+        }
+        previous = applied.map;
+        if applied.membership.log_id() > node.store.state().heard_membership.log_id() {
+            let membership = Change::Membership(Arc::unwrap_or_clone(applied.membership));
+            node.store.change(membership, None).await.map_err(Error::raft)?;
+        }
+    }
+}

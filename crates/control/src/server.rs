@@ -1,0 +1,131 @@
+//! The control port.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use braidstream_net::{Acceptor, AsyncStream, Complaints, Incoming, Transport};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tokio::io::{BufReader, ReadHalf, WriteHalf};
+use tokio::net::TcpListener;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{sleep, timeout};
+
+use crate::framing::{self, invalid};
+use crate::handshake::Introduction;
+use crate::node::Node;
+use crate::route::Path;
+use crate::wire::{HOLD, Reply, Request};
+use crate::{founding, takeover, voter};
+
+/// From processes that have shown themselves to be of this cluster.
+const MAX_CONNECTIONS: usize = 4096;
+const MAX_CALLS_IN_PROGRESS: usize = 1024;
+const MAX_QUEUED_REQUESTS: usize = 16;
+/// Longer than any call is held, so only an unused or dead connection reaches it.
+const MAX_IDLE: Duration = Duration::from_secs(60);
+
+pub async fn serve(node: Arc<Node>, listener: TcpListener, transport: Transport) {
+    let (mut acceptor, slots) =
+        (Acceptor::new(listener), Arc::new(Semaphore::new(MAX_CONNECTIONS)));
+    let complaints = Arc::new(Complaints::new("control"));
+    loop {
+        let incoming = acceptor.accept().await;
+        let (served, transport) = (node.clone(), transport.clone());
+        let (slots, complaints) = (slots.clone(), complaints.clone());
+        node.spawn(async move {
+            let address = incoming.address;
+            if let Err(cause) = serve_connection(&served, incoming, &transport, &slots).await {
+                complaints.note(&address.to_string(), &cause);
+            }
+        });
+    }
+}
+
+async fn serve_connection(
+    node: &Node,
+    incoming: Incoming,
+    transport: &Transport,
+    slots: &Semaphore,
+) -> io::Result<()> {
+    let introduce = async |socket| {
+        let mut stream = transport.accept(socket).await?;
+        let caller = node.admission.introduce(&mut stream, false).await?;
+        Ok((stream, caller))
+    };
+    let (mut stream, caller) = incoming.handshake(introduce).await?;
+    if caller.is_probe {
+        return Ok(());
+    }
+    let _slot = slots.try_acquire().map_err(|_| invalid("there are too many".into()))?;
+    node.admission.answer(&mut stream, &caller).await?;
+    let (reader, writer) = tokio::io::split(stream);
+    let (sender, requests) = mpsc::channel(MAX_QUEUED_REQUESTS);
+    let Err(cause) = tokio::select! {
+        ended = read_requests(node, &caller, reader, sender) => ended,
+        ended = write_replies(node, writer, requests) => ended,
+    };
+    Err(cause)
+}
+
+async fn read_requests(
+    node: &Node,
+    caller: &Introduction,
+    reader: ReadHalf<AsyncStream>,
+    requests: mpsc::Sender<(u64, io::Result<Request>)>,
+) -> io::Result<Infallible> {
+    let mut reader = BufReader::new(reader);
+    loop {
+        let request = timeout(MAX_IDLE, framing::read_envelope(&mut reader)).await??;
+        let request = node.admission.open(caller, request).await?;
+        requests.send(request).await.map_err(|_| io::ErrorKind::Interrupted)?;
+    }
+}
+
+async fn write_replies(
+    node: &Node,
+    mut writer: WriteHalf<AsyncStream>,
+    mut requests: mpsc::Receiver<(u64, io::Result<Request>)>,
+) -> io::Result<Infallible> {
+    let mut calls = FuturesUnordered::new();
+    loop {
+        tokio::select! {
+            Some((id, request)) = requests.recv(), if calls.len() < MAX_CALLS_IN_PROGRESS => {
+                calls.push(async move {
+                    let reply = match request {
+                        Ok(request) => handle(node, request).await,
+                        Err(_) => Reply::NotUnderstood,
+                    };
+                    node.admission.seal(id, reply)
+                });
+            }
+            Some(reply) = calls.next() => {
+                timeout(MAX_IDLE, framing::write(&mut writer, &reply)).await??;
+            }
+            else => return Err(io::ErrorKind::Interrupted.into()),
+        }
+    }
+}
+
+pub async fn handle(node: &Node, request: Request) -> Reply {
+    match request {
+        Request::Recovery(run) => voter::answer_recovery(node, run),
+        Request::Raft(request) => voter::handle(node, request).await,
+        Request::Announce(leader) => {
+            if node.route.path().is_none_or(|path| path.leader < leader) {
+                node.route.confirm(Path { leader, via: leader.node_id });
+            }
+            sleep(HOLD).await;
+            Reply::Nothing
+        }
+        Request::Found(founding) => founding::answer(node, founding).await,
+        Request::Remains => takeover::remains(node),
+        Request::TakeOver(start) => takeover::accept(node, start).await,
+        Request::Broadcast(notes) => node.broadcasts.receive(&notes),
+        Request::Ping => Reply::Nothing,
+        Request::Feed(from) => node.feed.serve(from).await,
+        Request::Leader { question, may_relay } => node.answer(question, may_relay).await,
+    }
+}

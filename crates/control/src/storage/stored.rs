@@ -1,0 +1,140 @@
+//! What a node keeps for Raft, and the ways in which it changes.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use braidstream_cluster::MAX_VOTERS;
+use braidstream_config::{ClusterId, Config};
+use braidstream_replication::NodeId;
+use openraft::{BasicNode, EntryPayload, Membership};
+use serde::{Deserialize, Serialize};
+
+use crate::types::{
+    Applied, Ballot, DurableState, Entry, FoundingId, LogId, StoredMembership, Vote,
+};
+
+/// The first entry of every log. All nodes derive it from their config, so that a first start is
+/// a restart of the whole group, and goes through the same guard. A log that ends here is blank.
+pub const FOUNDING: LogId = LogId { leader_id: Ballot { term: 0, node_id: 0 }, index: 0 };
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Stored {
+    pub owner: (ClusterId, NodeId),
+    pub vote: Vote,
+    pub snapshot: Applied,
+    pub purged: Option<LogId>,
+    pub entries: VecDeque<Entry>,
+    /// The newest committed voters heard of. A non-voter gets no log, and would otherwise
+    /// vouch for voters that were replaced long ago.
+    pub heard_membership: StoredMembership,
+    /// Follows the rest in the file, since the first release wrote none.
+    #[serde(skip)]
+    pub founding: Option<FoundingId>,
+    /// The map as a non-voter last heard it, in case all the voters are lost. Follows `founding`.
+    #[serde(skip)]
+    pub heard: Applied,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Change {
+    Vote(Vote),
+    Append(Vec<Entry>),
+    /// Drops the entries from this index on.
+    Truncate(u64),
+    /// Drops the entries up to this one.
+    Purge(LogId),
+    Snapshot(Applied),
+    Membership(StoredMembership),
+    Founding(FoundingId),
+    Heard(Applied),
+}
+
+impl Stored {
+    pub fn blank(config: &Config) -> Self {
+        let mut founders: Vec<_> = config.members.iter().collect();
+        founders.sort_by_key(|founder| founder.id);
+        founders.truncate(MAX_VOTERS);
+        let voters = founders.iter().map(|founder| (founder.id, BasicNode::new(&founder.control)));
+        let membership = Membership::from(voters.collect::<BTreeMap<_, _>>());
+        Self {
+            owner: (config.cluster_id, config.node_id),
+            vote: Vote::new(0, NodeId::MAX),
+            snapshot: Applied::default(),
+            purged: None,
+            entries: [Entry { log_id: FOUNDING, payload: EntryPayload::Membership(membership) }]
+                .into(),
+            heard_membership: StoredMembership::default(),
+            founding: None,
+            heard: Applied::default(),
+        }
+    }
+
+    pub fn apply(&mut self, change: Change) {
+        match change {
+            Change::Vote(vote) => self.vote = vote,
+            Change::Append(entries) => self.entries.extend(entries),
+            Change::Truncate(from) => self.entries.retain(|entry| entry.log_id.index < from),
+            Change::Purge(upto) => {
+                self.entries.retain(|entry| entry.log_id.index > upto.index);
+                self.purged = Some(upto);
+            }
+            Change::Snapshot(snapshot) => self.keep_snapshot(snapshot),
+            Change::Membership(membership) => self.heard_membership = membership,
+            Change::Founding(founding) => self.founding = Some(founding),
+            Change::Heard(applied) => self.heard = applied,
+        }
+    }
+
+    pub fn keep_snapshot(&mut self, snapshot: Applied) {
+        if snapshot.log_id > self.snapshot.log_id {
+            self.snapshot = snapshot;
+        }
+    }
+
+    pub fn last_log(&self) -> Option<LogId> {
+        self.entries.back().map(|entry| entry.log_id).or(self.purged)
+    }
+
+    /// The newest map on this disk. The log's last entries may not have been committed.
+    pub fn newest(&self) -> Applied {
+        let mut applied = self.snapshot.clone();
+        for entry in &self.entries {
+            if entry.log_id.index == applied.next_index() {
+                applied.apply(entry).ok();
+            }
+        }
+        if applied.log_id > self.heard.log_id { applied } else { self.heard.clone() }
+    }
+
+    /// A takeover reaches a voter as a snapshot, and never as an entry.
+    pub fn was_given_up(&self, node: NodeId) -> bool {
+        self.snapshot.map.was_given_up(node) || self.heard.map.was_given_up(node)
+    }
+
+    /// Whether a leader's entries have ever reached this disk.
+    pub fn has_history(&self) -> bool {
+        self.last_log().max(self.snapshot.log_id) > Some(FOUNDING)
+            || self.heard_membership.log_id().is_some()
+    }
+
+    /// The newest membership that this node knows.
+    pub fn membership(&self) -> StoredMembership {
+        let in_log = self.entries.iter().rev().find_map(|entry| match &entry.payload {
+            EntryPayload::Membership(members) => {
+                Some(StoredMembership::new(Some(entry.log_id), members.clone()))
+            }
+            _ => None,
+        });
+        let known = [&*self.snapshot.membership, &self.heard_membership].into_iter().chain(&in_log);
+        known.max_by_key(|membership| membership.log_id()).cloned().unwrap_or_default()
+    }
+
+    pub fn durable_state(&self) -> DurableState {
+        let (membership, own_log) = (self.membership(), self.last_log().max(self.snapshot.log_id));
+        DurableState {
+            promised: self.vote.leader_id,
+            last_log: own_log.max(*membership.log_id()),
+            voter_sets: membership.get_joint_config().clone(),
+            is_blank: own_log <= Some(FOUNDING),
+        }
+    }
+}

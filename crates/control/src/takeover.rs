@@ -1,0 +1,202 @@
+//! Rule N3: when the Raft group is lost for good, an operator has the survivors take over.
+//!
+//! They pool what they have of the map, and each installs the newest as a snapshot that names only
+//! survivors as voters. It starts an *era*: its term and index are beyond all that the old group can
+//! reach, so Raft itself prefers it, and brings it to a survivor that missed it. The other members
+//! are given up. Every survivor refuses them, and one that is told so stops for good.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::fs::File;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use braidstream_cluster::{CommandError, Map, is_majority, voters};
+use braidstream_config::Config;
+use braidstream_replication::{FIRST_OBSERVER_ID, NodeId};
+use futures_util::future::join_all;
+use openraft::{BasicNode, Membership};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use crate::node::Node;
+use crate::storage::{Change, FOUNDING};
+use crate::types::{Applied, Ballot, LogId, StoredMembership};
+use crate::wire::{Reply, Request};
+use crate::{Error, RequestError, server, voter};
+
+/// More than any counter of the map or of Raft ever rises.
+const ERA: u64 = 1_000_000_000_000;
+/// How long a node has to answer. One that does not is given up.
+const PATIENCE: Duration = Duration::from_secs(3);
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// A non-voter's disk is never on a map change's way, and is written no more often than this.
+const KEEPING_INTERVAL: Duration = Duration::from_secs(1);
+const MARK: &str = "given-up";
+
+/// Who would go on, and with how much of each partition. The counts are of partitions.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Takeover {
+    pub survivors: Vec<NodeId>,
+    pub given_up: Vec<NodeId>,
+    /// The survivors have a majority of the copies, so one of them has each acknowledged write.
+    pub with_majority: usize,
+    pub with_minority: usize,
+    pub with_no_copy: usize,
+}
+
+/// Only plans, unless `confirmed` has the survivors of an earlier plan.
+pub async fn run(node: &Node, confirmed: Option<Vec<NodeId>>) -> Result<Takeover, RequestError> {
+    let remains = gather(node).await?;
+    let newest = remains.values().max_by_key(|it| it.log_id).filter(|it| it.map.is_bootstrapped());
+    let newest = newest.ok_or(CommandError::NotBootstrapped)?;
+    let plan = plan(&newest.map, &remains);
+    let Some(confirmed) = confirmed else { return Ok(plan) };
+    if confirmed != plan.survivors {
+        return Err(RequestError::SurvivorsChanged);
+    }
+    let (&first, rest) = confirmed.split_first().ok_or(CommandError::NoMembers)?;
+    let start = next_era(newest, &confirmed.iter().copied().collect());
+    tracing::warn!(?plan.survivors, ?plan.given_up, "taking the cluster over");
+    let install = |id| call(node, id, Request::TakeOver(start.clone()));
+    // Of two operators at once, only the one who reaches the first survivor first goes on.
+    if !matches!(install(first).await, Some(Reply::TakenOver { is_news: true })) {
+        return Err(RequestError::Unconfirmed(first));
+    }
+    let replies = join_all(rest.iter().map(|&id| install(id))).await;
+    match rest.iter().zip(replies).find(|(_, it)| !matches!(it, Some(Reply::TakenOver { .. }))) {
+        Some((&silent, _)) => Err(RequestError::Unconfirmed(silent)),
+        None => Ok(plan),
+    }
+}
+
+/// Asks every node that this one knows, and then those that only a peer's map names.
+async fn gather(node: &Node) -> Result<BTreeMap<NodeId, Applied>, RequestError> {
+    let (mut asked, mut remains) = (BTreeSet::new(), BTreeMap::new());
+    let mut to_ask = vec![node.id];
+    while !to_ask.is_empty() {
+        let replies = join_all(to_ask.iter().map(|&id| call(node, id, Request::Remains))).await;
+        for (id, reply) in to_ask.into_iter().zip(replies) {
+            asked.insert(id);
+            let Some(Reply::Remains { newest, has_leader }) = reply else { continue };
+            if has_leader {
+                return Err(RequestError::HasLeader);
+            }
+            for member in newest.map.members() {
+                node.peers.suggest_address(member.info.id, &member.info.control_address);
+            }
+            remains.insert(id, newest);
+        }
+        to_ask = node.peers.known();
+        to_ask.retain(|id| !asked.contains(id));
+    }
+    Ok(remains)
+}
+
+/// One broken connection must not make a node count as lost.
+async fn call(node: &Node, id: NodeId, request: Request) -> Option<Reply> {
+    if id == node.id {
+        return Some(server::handle(node, request).await);
+    }
+    let deadline = Instant::now() + PATIENCE;
+    while let Some(left) = deadline.checked_duration_since(Instant::now()) {
+        match node.peers.call(id, request.clone(), left).await {
+            Ok(reply) => return Some(reply),
+            Err(_) => sleep(RETRY_DELAY).await,
+        }
+    }
+    None
+}
+
+fn plan(map: &Map, remains: &BTreeMap<NodeId, Applied>) -> Takeover {
+    let members = map.members().map(|member| member.info.id);
+    let (survivors, given_up): (Vec<_>, _) =
+        members.partition(|id| remains.contains_key(id) && !map.was_given_up(*id));
+    // A node with no map has an empty disk.
+    let has_data = |id| survivors.contains(&id) && remains[&id].map.is_bootstrapped();
+    let mut plan = Takeover { given_up, ..Takeover::default() };
+    for (_, partition) in map.partitions() {
+        if is_majority(&partition.assignment.copies, has_data) {
+            plan.with_majority += 1;
+        } else if partition.assignment.holders().into_iter().any(has_data) {
+            plan.with_minority += 1;
+        } else {
+            plan.with_no_copy += 1;
+        }
+    }
+    Takeover { survivors, ..plan }
+}
+
+fn era_of(applied: &Applied) -> u64 {
+    applied.next_index() / ERA
+}
+
+fn next_era(newest: &Applied, survivors: &BTreeSet<NodeId>) -> Applied {
+    let (start, mut map) = ((era_of(newest) + 1) * ERA, newest.map.clone());
+    map.take_over(survivors, start);
+    // The ballot is no member's, so the survivors elect a leader as after a death.
+    let log_id =
+        Some(LogId { leader_id: Ballot { term: start, node_id: FIRST_OBSERVER_ID }, index: start });
+    let address = |id| Some((id, BasicNode::new(&map.member(id)?.info.control_address)));
+    let voters: BTreeMap<_, _> =
+        voters(&map, &BTreeSet::new()).into_iter().filter_map(address).collect();
+    Applied {
+        log_id,
+        membership: Arc::new(StoredMembership::new(log_id, Membership::from(voters))),
+        map,
+    }
+}
+
+fn newest(node: &Node) -> Applied {
+    let (stored, heard) = (node.store.state().newest(), node.feed.latest());
+    if stored.log_id > heard.log_id { stored } else { heard }
+}
+
+pub fn remains(node: &Node) -> Reply {
+    Reply::Remains { newest: newest(node), has_leader: node.route.fresh_leader().is_some() }
+}
+
+pub async fn accept(node: &Node, start: Applied) -> Reply {
+    match voter::install(node, start, |start| era_of(&newest(node)) < era_of(start)).await {
+        Ok(is_news) => Reply::TakenOver { is_news },
+        Err(_) => Reply::Nothing,
+    }
+}
+
+/// Keeps the map on the disk of a node that has no Raft log, so that any survivors will do.
+pub async fn keep_map(node: Arc<Node>) -> Result<Infallible, Error> {
+    let mut feed = node.feed.subscribe();
+    loop {
+        feed.changed().await.map_err(|_| Error::Stopped)?;
+        let applied = feed.borrow_and_update().applied.clone();
+        let is_stored = {
+            let state = node.store.state();
+            let is_voter = applied.membership.voter_ids().any(|voter| voter == node.id);
+            let has_log = is_voter && state.last_log() > Some(FOUNDING);
+            has_log || applied.log_id <= state.heard.log_id
+        };
+        if !is_stored && applied.map.is_bootstrapped() {
+            node.store.change_and_sync(Change::Heard(applied)).await.map_err(Error::raft)?;
+            sleep(KEEPING_INTERVAL).await;
+        }
+    }
+}
+
+/// Marks the folder, so that the node does not start even where it cannot reach a survivor.
+pub async fn stay_out(config: &Config) -> Error {
+    let folder = config.data_dir.join("raft");
+    let mark = move || {
+        let path = folder.join(MARK);
+        match File::create(&path).and_then(|_| File::open(&folder)?.sync_all()) {
+            Ok(()) => Error::GivenUp(path),
+            Err(cause) => Error::disk(&path, &cause),
+        }
+    };
+    tokio::task::spawn_blocking(mark).await.unwrap_or_else(Error::raft)
+}
+
+pub fn check_not_given_up(folder: &Path) -> Result<(), Error> {
+    let path = folder.join(MARK);
+    if path.exists() { Err(Error::GivenUp(path)) } else { Ok(()) }
+}

@@ -1,0 +1,167 @@
+//! Rule F5, with emptied, restored and corrupt disks.
+
+use std::fs;
+use std::thread::sleep;
+
+use braidstream_replication::NodeId;
+
+use super::cluster::{A_WHILE, Cluster};
+use crate::Error;
+
+/// Commits an entry on a bare majority, makes one of those voters forget it, and leaves that
+/// voter with the ones that never had it. Together they are a majority too.
+fn a_committed_entry_survives(voters: u32, forget: impl FnOnce(&Cluster, NodeId, Vec<u8>)) {
+    let mut cluster = Cluster::running(voters);
+    cluster.settle();
+    let leader = cluster.leader();
+    let followers = cluster.all_but(&[leader]);
+    let (left_out, holders) = followers.split_at(followers.len() / 2);
+    let forgetter = holders[0];
+    let old_disk = fs::read(cluster.log_file(forgetter)).unwrap();
+
+    cluster.cut(left_out, &cluster.all_but(left_out));
+    cluster.commit_something(leader);
+    let plan_id = cluster.control(leader).node.feed.latest().map.plan_id();
+    cluster.kill(forgetter);
+    forget(&cluster, forgetter, old_disk);
+
+    let minority = [left_out, &[forgetter]].concat();
+    let informed = cluster.all_but(&minority);
+    informed.iter().for_each(|&id| cluster.kill(id));
+    cluster.heal();
+    cluster.start(forgetter);
+    sleep(A_WHILE);
+    assert!(!minority.iter().any(|&id| cluster.is_leading(id)), "elected without the entry");
+
+    cluster.start_all(informed);
+    cluster.registered(forgetter);
+    assert_eq!(cluster.map(forgetter).plan_id(), plan_id);
+}
+
+#[test]
+fn an_emptied_voter_of_three_elects_no_leader_that_lacks_a_committed_entry() {
+    a_committed_entry_survives(3, |cluster, id, _| cluster.wipe(id));
+}
+
+#[test]
+fn a_restored_voter_of_five_elects_no_leader_that_lacks_a_committed_entry() {
+    a_committed_entry_survives(5, |cluster, id, old| fs::write(cluster.log_file(id), old).unwrap());
+}
+
+#[test]
+fn a_whole_cluster_restarts_with_any_one_disk_emptied() {
+    for size in [2, 3, 5] {
+        let mut cluster = Cluster::new(size, 0);
+        let mut before = cluster.start_all(0..size);
+        for emptied in 0..size {
+            cluster.settle();
+            cluster.kill_all();
+            cluster.wipe(emptied);
+            let after = cluster.start_all(0..size);
+            assert!(after.iter().min() > before.iter().max(), "{before:?} then {after:?}");
+            before = after;
+        }
+    }
+}
+
+#[test]
+fn four_of_five_voters_restart_without_the_fifth() {
+    let mut cluster = Cluster::new(5, 0);
+    let before = cluster.start_all(0..5);
+    cluster.settle();
+    cluster.kill_all();
+    assert!(cluster.start_all(1..5).iter().min() > before.iter().max());
+}
+
+#[test]
+fn emptied_founders_never_found_a_second_group() {
+    let mut cluster = Cluster::new(5, 0);
+    let before = cluster.start_all(0..5);
+    cluster.settle();
+    cluster.kill_all();
+    for id in 0..4 {
+        cluster.wipe(id);
+        cluster.start(id);
+    }
+    sleep(A_WHILE);
+    assert!(!(0..4).any(|id| cluster.is_leading(id)));
+    assert!(cluster.start_all([4]).iter().min() > before.iter().max());
+}
+
+#[test]
+fn a_voter_restarts_after_another_has_been_dead_for_long() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.start_all(0..3);
+    cluster.kill(0);
+    cluster.await_voters(&[1, 2]);
+    for id in [1, 2] {
+        cluster.kill(id);
+        cluster.start_all([id]);
+    }
+    cluster.start_all([0]);
+    cluster.await_voters(&[0, 1, 2]);
+}
+
+#[test]
+fn a_voter_that_cannot_finish_its_recovery_registers_as_a_non_voter() {
+    let mut cluster = Cluster::running(3);
+    let leader = cluster.leader();
+    let followers = cluster.all_but(&[leader]);
+    cluster.kill(followers[0]);
+    cluster.cut(&followers[..1], &followers[1..]);
+    cluster.start_all([followers[0]]);
+    assert_eq!(cluster.control(leader).raft_status().voters, cluster.all_but(&followers[..1]));
+    cluster.heal();
+    cluster.await_voters(&[0, 1, 2]);
+}
+
+#[test]
+fn an_emptied_voter_catches_up_from_a_compacted_log() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.start_all(0..3);
+    while (0..3).any(|id| cluster.control(id).node.store.state().purged.is_none()) {
+        cluster.commit_something(0);
+    }
+    cluster.kill(0);
+    cluster.wipe(0);
+    let incarnation = cluster.start_all([0])[0];
+    cluster.await_voters(&[0, 1, 2]);
+    cluster.settle();
+    assert!(cluster.control(0).node.store.state().snapshot.map.is_bootstrapped());
+    cluster.kill_all();
+    assert!(cluster.start_all(0..3).iter().all(|&after| after > incarnation));
+}
+
+#[test]
+fn a_corrupt_log_is_set_aside_and_relearned() {
+    let mut cluster = Cluster::new(3, 0);
+    let before = cluster.start_all(0..3);
+    cluster.kill(1);
+    let mut damaged = fs::read(cluster.log_file(1)).unwrap();
+    damaged[40] ^= 1;
+    fs::write(cluster.log_file(1), &damaged).unwrap();
+    assert!(cluster.start_all([1]).iter().min() > before.iter().max());
+    assert!(fs::read(cluster.log_file(1).with_extension("corrupt")).unwrap() == damaged);
+}
+
+#[test]
+fn another_nodes_data_folder_is_refused() {
+    let mut cluster = Cluster::new(2, 0);
+    cluster.start(0);
+    cluster.kill(0);
+    cluster.configs[1].data_dir = cluster.configs[0].data_dir.clone();
+    assert!(matches!(cluster.try_start(1), Err(Error::ForeignData { node: 0, .. })));
+}
+
+#[test]
+fn a_failed_write_stops_the_node() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.start_all(0..3);
+    let leader = cluster.leader();
+    let victim = cluster.all_but(&[leader])[0];
+    fs::create_dir(cluster.log_file(victim).with_extension("draft")).unwrap();
+    while !cluster.control(victim).node.stopped.is_cancelled() {
+        cluster.commit_something(leader);
+    }
+    assert!(matches!(cluster.on(victim, crate::Control::failed), Error::Disk { .. }));
+}

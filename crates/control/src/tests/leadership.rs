@@ -1,0 +1,114 @@
+//! Elections, cuts and slow disks.
+
+use std::sync::{Arc, mpsc};
+use std::thread::{self, sleep};
+use std::time::Duration;
+
+use super::cluster::{A_WHILE, Cluster, eventually};
+use crate::{Control, RequestError};
+
+const SLOW_SYNC: Duration = Duration::from_millis(600);
+
+#[test]
+fn a_killed_leader_is_replaced_and_declared_dead() {
+    let mut cluster = Cluster::new(6, 0);
+    cluster.start_all(0..6);
+    for _ in 0..3 {
+        cluster.settle();
+        let old = cluster.leader();
+        cluster.kill(old);
+        let witness = cluster.all_but(&[cluster.leader()])[0];
+        eventually("the map shows the death", || {
+            (!cluster.map(witness).is_alive(old)).then_some(())
+        });
+        cluster.start_all([old]);
+    }
+}
+
+#[test]
+fn an_isolated_leader_steps_aside_and_rejoins() {
+    let cluster = Cluster::running(3);
+    let old = cluster.leader();
+    let others = cluster.all_but(&[old]);
+    cluster.cut(&[old], &others);
+    let version = cluster.commit_something(cluster.leader_among(&others));
+    eventually("the old leader steps aside", || (!cluster.is_leading(old)).then_some(()));
+    assert!(matches!(cluster.on(old, Control::health), Err(RequestError::NoLeader(_))));
+    cluster.heal();
+    eventually("it has the map", || (cluster.map(old).version() >= version).then_some(()));
+}
+
+#[test]
+fn a_leader_that_reaches_only_a_minority_gives_way() {
+    let mut cluster = Cluster::running(5);
+    cluster.settle();
+    let old = cluster.leader();
+    let others = cluster.all_but(&[old]);
+    cluster.cut(&[old], &others[1..]);
+    cluster.kill(others[3]);
+    cluster.commit_something(cluster.leader_among(&others[..3]));
+}
+
+#[test]
+fn a_node_cut_off_from_the_leader_alone_is_relayed_and_deposes_nobody() {
+    let cluster = Cluster::running(3);
+    let leader = cluster.leader();
+    let cut_off = cluster.all_but(&[leader])[0];
+    let ballot = cluster.control(leader).node.store.state().vote;
+    cluster.cut(&[leader], &[cut_off]);
+    sleep(A_WHILE);
+    let version = cluster.commit_something(cut_off);
+    eventually("it has the map", || (cluster.map(cut_off).version() >= version).then_some(()));
+    assert!(cluster.map(leader).is_alive(cut_off));
+    assert_eq!(cluster.control(leader).node.store.state().vote, ballot);
+}
+
+#[test]
+fn a_leader_with_a_stuck_disk_keeps_committing_and_then_hands_over() {
+    let cluster = Cluster::running(3);
+    cluster.settle();
+    let old = cluster.leader();
+    let store = cluster.control(old).node.store.clone();
+    let (resume, resumed) = mpsc::channel::<()>();
+    let (stall, stalled) = mpsc::channel();
+    thread::spawn(move || store.stall(|| stall.send(()).map(|()| resumed.recv()).map_or((), drop)));
+    stalled.recv().unwrap();
+    cluster.commit_something(old);
+    cluster.commit_something(cluster.leader_among(&cluster.all_but(&[old])));
+    drop(resume);
+}
+
+#[test]
+fn voters_whose_disks_are_all_slow_elect_a_leader_and_keep_it() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.start_all(0..3);
+    cluster.settle();
+    let old = cluster.leader();
+    for id in cluster.all_but(&[old]) {
+        let node = &cluster.control(id).node;
+        let (store, running) = (node.store.clone(), Arc::downgrade(node));
+        thread::spawn(move || {
+            while running.strong_count() > 0 {
+                store.stall(|| sleep(SLOW_SYNC));
+            }
+        });
+    }
+    cluster.kill(old);
+    let new = cluster.leader();
+    let ballot = cluster.control(new).node.store.state().vote;
+    cluster.commit_something(new);
+    cluster.commit_something(new);
+    assert_eq!(cluster.control(new).node.store.state().vote, ballot);
+}
+
+#[test]
+fn a_stopping_leader_hands_over_first() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.start_all(0..3);
+    cluster.settle();
+    let old = cluster.leader();
+    cluster.on(old, Control::stop);
+    let heir = cluster.control(old).node.route.path().expect("a successor").leader.node_id;
+    assert_ne!(heir, old);
+    assert_eq!(cluster.leader_among(&cluster.all_but(&[old])), heir);
+}

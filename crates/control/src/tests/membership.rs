@@ -1,0 +1,153 @@
+//! Registration, joining and voters.
+
+use std::thread::sleep;
+
+use braidstream_cluster::{PlanError, Rebalance};
+use braidstream_config::ClusterId;
+use braidstream_replication::NodeId;
+
+use super::cluster::{A_WHILE, Cluster, eventually};
+use crate::node_info;
+use crate::{Control, Error, RequestError};
+
+fn add(cluster: &Cluster, ids: &[NodeId]) {
+    let add = ids.iter().map(|&id| node_info(cluster.configs[id as usize].me())).collect();
+    let request = Rebalance::EvenOut { add, remove: Vec::new() };
+    cluster.on(0, async |control| control.rebalance(request, false).await).unwrap();
+}
+
+#[test]
+fn every_node_registers_and_follows_the_map() {
+    for size in [1, 2, 8] {
+        let mut cluster = Cluster::new(size, 0);
+        let incarnations = cluster.start_all(0..size);
+        for (member, &incarnation) in (0..).zip(&incarnations) {
+            assert_eq!(cluster.incarnation_seen(member, member), incarnation);
+            let is_seen = |id| cluster.incarnation_seen(id, member) == incarnation;
+            eventually("all have the map", || (0..size).all(is_seen).then_some(()));
+        }
+        assert_eq!(cluster.control(0).raft_status().voters.len(), size.min(5) as usize);
+        cluster.kill_all();
+        assert!(cluster.start_all(0..size).iter().min() > incarnations.iter().max());
+    }
+}
+
+/// Node 6's config becomes that of a second node 5, at another address.
+fn cluster_with_twin() -> Cluster {
+    let mut cluster = Cluster::new(6, 1);
+    let twin = &mut cluster.configs[6];
+    twin.listen.control = Some(twin.control_listen());
+    twin.members[5].control = twin.join.take().unwrap().control;
+    twin.node_id = 5;
+    cluster
+}
+
+#[test]
+fn a_second_process_takes_a_name_only_when_its_holder_is_gone() {
+    let mut cluster = cluster_with_twin();
+    let holder = cluster.start_all(0..6)[5];
+    cluster.start(6);
+    let is_in_use = |reason: &String| reason.contains("still runs as node 5");
+    eventually("it is refused", || cluster.control(6).waiting_reason().filter(is_in_use));
+    sleep(A_WHILE);
+    assert_eq!(cluster.incarnation_seen(0, 5), holder);
+    cluster.kill(5);
+    assert!(cluster.registered(6) > holder);
+}
+
+#[test]
+fn a_process_that_was_replaced_while_it_was_cut_off_stops() {
+    let mut cluster = cluster_with_twin();
+    cluster.add_proxies();
+    let holder = cluster.start_all(0..6)[5];
+    cluster.cut(&[5], &[0, 1, 2, 3, 4]);
+    // The others now find the twin where they used to find node 5.
+    let twin = cluster.configs[6].control_listen();
+    for id in 0..5 {
+        cluster.configs[id as usize].routes[5].control = Some(twin.into());
+        cluster.kill(id);
+    }
+    assert!(cluster.start_all([0, 1, 2, 3, 4, 6])[5] > holder);
+    cluster.heal();
+    assert_eq!(cluster.on(5, Control::failed), Error::Superseded);
+}
+
+#[test]
+fn a_new_node_waits_until_it_is_added_and_then_becomes_a_voter() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.start(3);
+    cluster.start_all(0..3);
+    cluster.leader();
+    assert!(!cluster.map(3).is_bootstrapped());
+    add(&cluster, &[3]);
+    cluster.registered(3);
+    cluster.await_voters(&[0, 1, 2, 3]);
+}
+
+#[test]
+fn the_emptied_sole_founder_of_a_grown_cluster_rejoins_it() {
+    let mut cluster = Cluster::new(1, 2);
+    cluster.start_all([0]);
+    add(&cluster, &[1, 2]);
+    let before = cluster.start_all(1..3);
+    cluster.await_voters(&[0, 1, 2]);
+    cluster.settle();
+    cluster.kill_all();
+    cluster.wipe(0);
+    assert!(cluster.start_all([1, 2, 0]).iter().min() > before.iter().max());
+}
+
+#[test]
+fn a_spare_node_replaces_a_dead_voter() {
+    let mut cluster = Cluster::new(6, 0);
+    cluster.start_all(0..6);
+    cluster.kill(2);
+    cluster.await_voters(&[0, 1, 3, 4, 5]);
+    cluster.kill_all();
+    cluster.wipe(2);
+    cluster.start_all(0..6);
+}
+
+#[test]
+fn removed_voters_are_demoted_before_they_exit() {
+    let mut cluster = Cluster::new(8, 0);
+    cluster.configs.iter_mut().for_each(|config| config.partitions = 1);
+    cluster.start_all(0..8);
+    let map = cluster.map(0);
+    let leavers: Vec<_> = (0..5).filter(|&id| !map.uses(id)).collect();
+    assert!(leavers.len() >= 2);
+    let request = Rebalance::EvenOut { add: Vec::new(), remove: leavers.clone() };
+    let stayer = cluster.all_but(&leavers)[0];
+    eventually("all are up", || (0..8).all(|id| cluster.map(stayer).is_alive(id)).then_some(()));
+    cluster.on(stayer, async |control| control.rebalance(request, false).await).unwrap();
+    for &id in &leavers {
+        assert_eq!(cluster.on(id, Control::failed), Error::Removed);
+        assert!(
+            !cluster.control(id).node.feed.latest().membership.voter_ids().any(|voter| voter == id)
+        );
+        cluster.kill(id);
+    }
+    cluster.commit_something(stayer);
+}
+
+#[test]
+fn a_node_of_another_cluster_is_kept_out() {
+    let mut cluster = Cluster::new(6, 0);
+    let before = cluster.start_all(0..6)[5];
+    cluster.kill(5);
+    cluster.wipe(5);
+    cluster.configs[5].cluster_id = ClusterId(1);
+    cluster.start(5);
+    sleep(A_WHILE);
+    assert_eq!(cluster.incarnation_seen(0, 5), before);
+    assert_eq!(cluster.control(5).raft_status().leader, None);
+}
+
+#[test]
+fn a_refused_request_reaches_the_follower_that_asked() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.start_all(0..3);
+    let follower = cluster.all_but(&[cluster.leader()])[0];
+    let refusal = cluster.on(follower, async |to| to.rebalance(Rebalance::Shuffle(1), true).await);
+    assert!(matches!(refusal, Err(RequestError::Plan(PlanError::CannotShuffle { .. }))));
+}

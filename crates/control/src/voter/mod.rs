@@ -1,0 +1,251 @@
+//! A node's part in the Raft group. Raft runs only on voters and on nodes being promoted, and
+//! only after their recovery (F5).
+
+mod election;
+mod network;
+mod recovery;
+
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use openraft::SnapshotPolicy;
+use openraft::async_runtime::WatchReceiver;
+use openraft::raft::{AppendError, VoteResponse};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, timeout};
+
+use self::network::{Network, ReplyFilter};
+pub use self::recovery::{answer as answer_recovery, missing as missing_voters};
+use crate::guard::{RunId, Stamp};
+use crate::node::Node;
+use crate::storage::{Change, FOUNDING, Machine};
+use crate::types::{Applied, LogId, Raft, Recovery, Vote};
+use crate::wire::{RaftReply, RaftRequest, Reply};
+use crate::{Error, leader};
+
+/// Raft's own heartbeats only tell the leader that it still has a quorum.
+const RAFT_HEARTBEAT_MS: u64 = 250;
+const RAFT_LEASE_MS: u64 = 1000;
+const ENTRIES_PER_SNAPSHOT: u64 = 1000;
+const RETIRE_PATIENCE: Duration = Duration::from_millis(500);
+
+pub struct Voter {
+    pub raft: OnceLock<Raft>,
+    pub filter: Arc<ReplyFilter>,
+    recovery: watch::Sender<Option<Recovery>>,
+    stamp: Mutex<Stamp>,
+    /// Another node has treated this one as a member of the group.
+    offered: Notify,
+    /// When this node last helped another candidate, which then gets time to finish.
+    yielded_at: Mutex<Option<Instant>>,
+    /// Held while Raft reads the store to start.
+    starting: tokio::sync::Mutex<()>,
+    is_retiring: AtomicBool,
+    may_found: AtomicBool,
+}
+
+impl Voter {
+    pub fn new(run: RunId) -> Self {
+        Self {
+            raft: OnceLock::new(),
+            filter: Arc::default(),
+            recovery: watch::Sender::new(None),
+            stamp: Mutex::new(Stamp::new(run)),
+            offered: Notify::new(),
+            yielded_at: Mutex::new(None),
+            starting: tokio::sync::Mutex::default(),
+            is_retiring: AtomicBool::new(false),
+            may_found: AtomicBool::new(false),
+        }
+    }
+
+    pub fn allow_founding(&self) {
+        self.may_found.store(true, Ordering::Relaxed);
+        // Wakes the recovery, which may have waited only for this.
+        self.recovery.send_modify(|_| {});
+    }
+
+    /// A group may go on from a blank log only when it is being founded (N1).
+    fn may_build_on(&self, last_log: Option<LogId>) -> bool {
+        last_log > Some(FOUNDING) || self.may_found.load(Ordering::Relaxed)
+    }
+
+    fn allows(&self, last_log: Option<LogId>) -> bool {
+        self.may_build_on(last_log)
+            && self.recovery.borrow().as_ref().is_some_and(|recovery| recovery.allows(last_log))
+    }
+
+    fn may_lead(&self, last_log: Option<LogId>) -> bool {
+        self.allows(last_log) && !self.is_retiring.load(Ordering::Relaxed)
+    }
+}
+
+/// Whether this node is no voter, or can vote and holds all that it may have forgotten. It
+/// registers only then, so that once it shows as up, the next node can fail. If it cannot get that
+/// far, the leader soon demotes it.
+pub fn is_ready(node: &Node) -> bool {
+    let (membership, own_log) = {
+        let state = node.store.state();
+        (state.membership(), state.last_log())
+    };
+    !membership.voter_ids().any(|voter| voter == node.id)
+        || node.voter.raft.get().is_some() && node.voter.allows(own_log)
+}
+
+pub async fn run(node: Arc<Node>) -> Result<Infallible, Error> {
+    if node.store.state().membership().get_node(&node.id).is_none() {
+        node.voter.offered.notified().await;
+    }
+    let ballot = recovery::hold(&node).await;
+    let starting = node.voter.starting.lock().await;
+    if ballot > node.store.state().vote.leader_id {
+        let promise = Change::Vote(Vote::new(ballot.term, ballot.node_id));
+        node.store.change_and_sync(promise).await.map_err(Error::raft)?;
+    }
+    let raft = start_raft(&node).await?;
+    drop(starting);
+    node.spawn(recovery::complete(node.clone()));
+    node.spawn(election::campaign(node.clone(), raft.clone()));
+    let mut server = raft.server_metrics();
+    loop {
+        let (state, vote) = {
+            let now = server.borrow_and_update();
+            (now.state, now.vote)
+        };
+        if state.is_leader() && !node.voter.filter.is_abandoned(vote.leader_id) {
+            leader::lead(&node, &raft, vote.leader_id).await?;
+        } else if server.changed().await.is_err() {
+            let stopped = raft.is_initialized().await.err();
+            return Err(stopped.map_or(Error::Stopped, Error::raft));
+        }
+    }
+}
+
+/// Replaces the log with a snapshot that no leader has sent, whether or not Raft is running.
+/// Returns whether it did so, which `is_news` decides for one caller at a time.
+pub async fn install(
+    node: &Node,
+    snapshot: Applied,
+    is_news: impl FnOnce(&Applied) -> bool,
+) -> Result<bool, Error> {
+    let _starting = node.voter.starting.lock().await;
+    let Some(log_id) = snapshot.log_id.filter(|_| is_news(&snapshot)) else { return Ok(false) };
+    let vote = Vote::new_committed(log_id.leader_id.term, log_id.leader_id.node_id);
+    if let Some(raft) = node.voter.raft.get() {
+        raft.install_full_snapshot(vote, snapshot.into()).await.map_err(Error::raft)?;
+        return Ok(true);
+    }
+    for change in [Change::Vote(vote), Change::Snapshot(snapshot.clone()), Change::Purge(log_id)] {
+        node.store.change_and_sync(change).await.map_err(Error::raft)?;
+    }
+    if snapshot.membership.get_node(&node.id).is_some() {
+        node.voter.offered.notify_one();
+    }
+    node.feed.advance(snapshot, Vec::new());
+    Ok(true)
+}
+
+async fn start_raft(node: &Node) -> Result<Raft, Error> {
+    let config = openraft::Config {
+        heartbeat_interval: RAFT_HEARTBEAT_MS,
+        election_timeout_min: RAFT_LEASE_MS - 1,
+        election_timeout_max: RAFT_LEASE_MS,
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(ENTRIES_PER_SNAPSHOT),
+        max_in_snapshot_log_to_keep: ENTRIES_PER_SNAPSHOT / 10,
+        max_payload_entries: 64,
+        backoff: Some("5ms 10ms 20ms ...100ms".into()),
+        broadcast_submitted_on_append: Some(true),
+        // Every campaign goes through `election`, which asks the guard first.
+        enable_elect: false,
+        enable_leader_restore: Some(false),
+        allow_log_reversion: Some(true),
+        ..openraft::Config::default()
+    };
+    let config = Arc::new(config.validate().map_err(Error::raft)?);
+    let filter = node.voter.filter.clone();
+    let machine = Machine::new(node.store.clone(), node.feed.clone(), filter.committed.clone());
+    let network = Network { peers: node.peers.clone(), filter };
+    let raft = Raft::new(node.id, config, network, node.store.clone(), machine).await;
+    let raft = raft.map_err(Error::raft)?;
+    let (stopped, running) = (node.stopped.clone(), raft.clone());
+    tokio::spawn(async move {
+        stopped.cancelled().await;
+        running.shutdown().await.ok();
+    });
+    Ok(node.voter.raft.get_or_init(|| raft).clone())
+}
+
+pub async fn handle(node: &Node, request: RaftRequest) -> Reply {
+    let Some(raft) = node.voter.raft.get() else {
+        node.voter.offered.notify_one();
+        return Reply::Nothing;
+    };
+    let reply = pass_to_raft(node, raft, request).await;
+    // Stamped last, so that it names every recovery that this request's effect may have missed.
+    reply.map_or(Reply::Nothing, |reply| Reply::Raft(reply, node.voter.stamp.lock().clone()))
+}
+
+async fn pass_to_raft(node: &Node, raft: &Raft, request: RaftRequest) -> Option<RaftReply> {
+    match request {
+        RaftRequest::PreVote(request) | RaftRequest::Vote(request)
+            if !node.voter.allows(request.last_log_id) =>
+        {
+            Some(refuse_vote(node))
+        }
+        RaftRequest::PreVote(request) => {
+            let candidate = request.vote.leader_id.node_id;
+            if node.route.fresh_leader().is_some_and(|leader| leader != candidate) {
+                return Some(refuse_vote(node));
+            }
+            election::release_lease(node, raft).await;
+            raft.pre_vote(request).await.ok().map(RaftReply::Vote)
+        }
+        RaftRequest::Vote(request) => {
+            *node.voter.yielded_at.lock() = Some(Instant::now());
+            election::release_lease(node, raft).await;
+            raft.vote(request).await.ok().map(RaftReply::Vote)
+        }
+        RaftRequest::Append(request) => {
+            if request.vote.leader_id >= node.store.state().vote.leader_id {
+                node.route.note_append(request.vote.leader_id);
+            }
+            Some(match raft.append_entries(request).await.ok()? {
+                Ok(matching) => RaftReply::Appended(matching),
+                Err(AppendError::Conflict { log_id, .. }) => RaftReply::Conflict(log_id),
+                Err(AppendError::HigherVote(vote)) => RaftReply::HigherVote(vote),
+            })
+        }
+        RaftRequest::Snapshot(vote, applied) => {
+            raft.install_full_snapshot(vote, applied.into()).await.ok().map(RaftReply::Snapshot)
+        }
+        RaftRequest::Transfer(request) => {
+            let is_heir = *request.to_node_id() == node.id;
+            if is_heir && !node.voter.may_lead(request.last_log_id().copied()) {
+                return None;
+            }
+            *node.voter.yielded_at.lock() = Some(Instant::now());
+            raft.handle_transfer_leader(request).await.ok().map(RaftReply::Transfer)
+        }
+    }
+}
+
+fn refuse_vote(node: &Node) -> RaftReply {
+    let state = node.store.state();
+    RaftReply::Vote(VoteResponse::new(state.vote, state.last_log(), false))
+}
+
+/// Stops campaigning and, on a leader, waits until another voter has taken over.
+pub async fn retire(node: &Node) {
+    node.voter.is_retiring.store(true, Ordering::Relaxed);
+    let Some(raft) = node.voter.raft.get().filter(|raft| raft.is_leader()) else { return };
+    let hand_over = async {
+        if leader::hand_over(node, raft).await {
+            let mut routes = node.route.subscribe();
+            routes.wait_for(|path| path.is_some_and(|p| p.leader.node_id != node.id)).await.ok();
+        }
+    };
+    timeout(RETIRE_PATIENCE, hand_over).await.ok();
+}

@@ -1,0 +1,180 @@
+//! Raft's calls to other voters. Every reply passes the tally (F5) before Raft counts it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use braidstream_replication::NodeId;
+use openraft::alias::SnapshotOf;
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::{BasicNode, LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
+use parking_lot::Mutex;
+
+use crate::guard::{Stamp, Tally, Verdict};
+use crate::peers::{CallError, Peers};
+use crate::types::{Applied, Ballot, Types, Vote};
+use crate::wire::{RaftReply, RaftRequest, Reply, Request};
+
+/// A reply may wait for a slow disk. A dead connection fails the call sooner.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+pub struct ReplyFilter {
+    tally: Mutex<Tally<Ballot>>,
+    pub committed: Arc<AtomicU64>,
+}
+
+impl Default for ReplyFilter {
+    fn default() -> Self {
+        Self { tally: Mutex::new(Tally::new()), committed: Arc::default() }
+    }
+}
+
+impl ReplyFilter {
+    pub fn meet(&self, stamp: &Stamp) {
+        self.tally.lock().meet(stamp, self.committed.load(Ordering::Relaxed));
+    }
+
+    /// Makes Raft step down at its next call to a follower.
+    pub fn abandon(&self, ballot: Ballot) {
+        self.tally.lock().abandon(ballot);
+    }
+
+    pub fn is_abandoned(&self, ballot: Ballot) -> bool {
+        self.tally.lock().is_abandoned(ballot)
+    }
+}
+
+pub struct Network {
+    pub peers: Arc<Peers>,
+    pub filter: Arc<ReplyFilter>,
+}
+
+pub struct Client {
+    target: NodeId,
+    peers: Arc<Peers>,
+    filter: Arc<ReplyFilter>,
+}
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Client;
+
+    async fn new_client(&mut self, target: NodeId, voter: &BasicNode) -> Client {
+        self.peers.suggest_address(target, &voter.addr);
+        Client { target, peers: self.peers.clone(), filter: self.filter.clone() }
+    }
+}
+
+impl Client {
+    async fn call(&self, request: RaftRequest) -> Result<RaftReply, Unreachable<Types>> {
+        match self.peers.call(self.target, Request::Raft(request), PATIENCE).await {
+            Ok(Reply::Raft(reply, stamp)) => {
+                self.filter.meet(&stamp);
+                Ok(reply)
+            }
+            Ok(_) => Err(no_answer()),
+            Err(error) => Err(Unreachable::new(&error)),
+        }
+    }
+
+    /// Makes a call whose reply supports `ballot` up to the log index `supports`. Gives `None` if
+    /// the ballot is abandoned.
+    async fn call_for(
+        &self,
+        ballot: Ballot,
+        supports: u64,
+        request: RaftRequest,
+    ) -> Result<Option<RaftReply>, Unreachable<Types>> {
+        while !self.filter.is_abandoned(ballot) {
+            let ticket = self.filter.tally.lock().ticket();
+            let reply = self.call(request.clone()).await?;
+            if self.filter.tally.lock().judge(ballot, ticket, supports) == Verdict::Count {
+                return Ok(Some(reply));
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl RaftNetworkV2<Types> for Client {
+    type SnapshotData = Applied;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        let ballot = request.vote.leader_id;
+        let supports = request.last_log_id().index().unwrap_or(0);
+        match self.call_for(ballot, supports, RaftRequest::Append(request)).await? {
+            Some(RaftReply::Appended(matching)) => Ok(Ok(matching)),
+            Some(RaftReply::Conflict(log_id)) => {
+                Ok(Err(AppendError::Conflict { log_id, hint: None }))
+            }
+            Some(RaftReply::HigherVote(vote)) => Ok(Err(AppendError::HigherVote(vote))),
+            Some(_) => Err(no_answer().into()),
+            // Raft has no call for stepping down, but promising the next ballot up is always safe.
+            None => Ok(Err(AppendError::HigherVote(Vote::new(ballot.term, ballot.node_id + 1)))),
+        }
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        let (ballot, supports) = (request.vote.leader_id, request.last_log_id.next_index());
+        match self.call_for(ballot, supports, RaftRequest::Vote(request)).await? {
+            Some(RaftReply::Vote(response)) => Ok(response),
+            _ => Err(no_answer().into()),
+        }
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        match self.call(RaftRequest::PreVote(request)).await? {
+            RaftReply::Vote(response) => Ok(response),
+            _ => Err(no_answer().into()),
+        }
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: SnapshotOf<Types, Applied>,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        // A snapshot holds only committed entries, so its reply can complete no majority.
+        let reply = tokio::select! {
+            closed = cancel => return Err(closed.into()),
+            reply = self.call(RaftRequest::Snapshot(vote, snapshot.snapshot)) => reply?,
+        };
+        match reply {
+            RaftReply::Snapshot(response) => Ok(response),
+            _ => Err(no_answer().into()),
+        }
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        match self.call(RaftRequest::Transfer(request)).await? {
+            RaftReply::Transfer(response) => Ok(response),
+            _ => Err(no_answer().into()),
+        }
+    }
+}
+
+fn no_answer() -> Unreachable<Types> {
+    Unreachable::new(&CallError::NoAnswer)
+}

@@ -1,0 +1,57 @@
+//! What keeps a starting node from registering, in words for its operator.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use braidstream_cluster::name_nodes;
+use tokio::time::sleep;
+
+use crate::node::Node;
+use crate::voter;
+
+/// An ordinary start is over before its first check.
+const LOG_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Completes "the node ...". `None` once it has registered.
+pub fn reason(node: &Node) -> Option<String> {
+    if *node.incarnation.borrow() != 0 {
+        return None;
+    }
+    let map = node.feed.latest().map;
+    let missing = voter::missing_voters(node);
+    let mut other_versions = node.admission.directory.incompatible();
+    other_versions.retain(|_| node.route.fresh_leader().is_none());
+    Some(if let Some((peer, denial)) = node.admission.denial() {
+        format!("is not admitted by node {peer}: {denial}")
+    } else if !other_versions.is_empty() {
+        format!(
+            "waits because of its version, which cannot run beside that of {}; \
+             start all the nodes with the same version",
+            name_nodes(&other_versions)
+        )
+    } else if map.is_bootstrapped() && map.member(node.id).is_none() {
+        let address = &node.config.me().client;
+        format!("is not a member, and waits for `braidstream rebalance --add {address}`")
+    } else if !node.admission.knows_cluster() {
+        "is blank, and waits to hear from its cluster; \
+         if the cluster is new, start all its founders and run `braidstream found`"
+            .into()
+    } else if !voter::is_ready(node) && !missing.is_empty() {
+        format!("waits to hear from the Raft voters {missing:?}")
+    } else {
+        "waits for a Raft leader to register it".into()
+    })
+}
+
+/// Logs each new reason.
+pub async fn log(node: Arc<Node>) {
+    let mut logged = String::new();
+    loop {
+        sleep(LOG_INTERVAL).await;
+        let Some(reason) = reason(&node) else { return };
+        if reason != logged {
+            tracing::warn!("this node {reason}");
+            logged = reason;
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! The messages between nodes. `tests/pinned.txt` has the bytes of each.
+//!
+//! Versions with the same protocol number run side by side, so a change here, or to a type inside,
+//! must keep to these rules or raise that number:
+//!
+//! - A new field has a default. Earlier versions skip it.
+//! - A new request or reply may meet [`Reply::NotUnderstood`], which its caller sees as no answer.
+//! - Every node applies every command, and passes the map on. So the leader may use a new command,
+//!   or a new field of a command or of the map, only once all members have said that they know it,
+//!   in a new field of their heartbeats.
+//! - The Raft file has commands and the map by position: a new variant goes last, and a new field of
+//!   the map goes in its additions.
+
+use std::time::Duration;
+
+use braidstream_cluster::{
+    Health, Heartbeat, HeartbeatReply, NodeInfo, Plan, PossibleLoss, Rebalance,
+};
+use braidstream_replication::{Incarnation, NodeId};
+use openraft::raft::{
+    AppendEntriesRequest, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse,
+    VoteRequest, VoteResponse,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::RequestError;
+use crate::guard::{RunId, Stamp};
+use crate::types::{Applied, Ballot, DurableState, Entry, FoundingId, LogId, Types, Vote};
+
+/// How long a node holds a call that waits for something to happen.
+pub const HOLD: Duration = Duration::from_secs(5);
+pub const HELD_CALL_PATIENCE: Duration = Duration::from_secs(7);
+
+/// A request or its reply.
+#[derive(Serialize, Deserialize)]
+pub struct Envelope<T> {
+    pub call: u64,
+    pub founding: Option<FoundingId>,
+    pub body: T,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Request {
+    /// A starting voter asks what this node has promised and stored (F5).
+    Recovery(RunId),
+    Raft(RaftRequest),
+    /// A leader makes itself known. The call is held, so that it fails when this process dies.
+    Announce(Ballot),
+    /// Held until this node has the committed entry with this index.
+    Feed(u64),
+    /// `may_relay` lets a node that is not the leader pass the question on, once.
+    Leader {
+        question: Question,
+        may_relay: bool,
+    },
+    /// Asks a founder whether it is blank. Given an id, a blank one may then found the cluster.
+    Found(Option<FoundingId>),
+    Ping,
+    /// Asks for the newest map that the node has, for a takeover (N3).
+    Remains,
+    TakeOver(Applied),
+    /// Notes for the application.
+    Broadcast(Vec<bytes::Bytes>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Reply {
+    Recovery {
+        durable_state: DurableState,
+        /// From the Raft membership.
+        addresses: Vec<(NodeId, String)>,
+        /// Where the node has reached its peers since it started.
+        found: Vec<(NodeId, String)>,
+        stamp: Stamp,
+    },
+    Raft(RaftReply, Stamp),
+    Entries(Vec<Entry>),
+    /// In place of entries that the node no longer has.
+    Applied(Applied),
+    /// `next_index` follows the last entry that the leader had applied when it answered.
+    Leader {
+        ballot: Ballot,
+        next_index: u64,
+        answer: Result<Answer, RequestError>,
+    },
+    /// The node did not act on the request, or had nothing to say while it held it.
+    Nothing,
+    /// The node passed the question on, and got no answer.
+    RelayFailed,
+    /// From a founder that knows of no cluster.
+    Blank(RunId),
+    Remains {
+        newest: Applied,
+        has_leader: bool,
+    },
+    /// `is_news` is false if the node already had this takeover, or another in its place.
+    TakenOver {
+        is_news: bool,
+    },
+    /// The request is from a later version.
+    NotUnderstood,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum RaftRequest {
+    PreVote(VoteRequest<Types>),
+    Vote(VoteRequest<Types>),
+    Append(AppendEntriesRequest<Types>),
+    Snapshot(Vote, Applied),
+    Transfer(TransferLeaderRequest<Types>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum RaftReply {
+    Vote(VoteResponse<Types>),
+    Appended(Option<LogId>),
+    Conflict(LogId),
+    HigherVote(Vote),
+    Snapshot(SnapshotResponse<Types>),
+    Transfer(TransferLeaderResponse<Types>),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Question {
+    /// Empty from a node that is unregistered or stuck, which still wants to know its leader.
+    Heartbeat(Option<Heartbeat>),
+    Register {
+        info: NodeInfo,
+        token: u64,
+        replaces: Incarnation,
+    },
+    Health,
+    Rebalance {
+        request: Rebalance,
+        dry_run: bool,
+    },
+    CancelMoves,
+    Force {
+        dry_run: bool,
+    },
+    Drain {
+        node: NodeId,
+        drained: bool,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Answer {
+    Done,
+    Heartbeat(HeartbeatReply),
+    Health(Health),
+    Plan(Plan),
+    Losses(Vec<PossibleLoss>),
+}
+
+impl Request {
+    pub fn is_answered_promptly(&self) -> bool {
+        !matches!(self, Self::Announce(_) | Self::Feed(_))
+    }
+}
