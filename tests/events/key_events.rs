@@ -1,8 +1,9 @@
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::mpsc;
 use std::thread;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use crate::rig::{PATIENCE, Rig, SHUFFLE, Wire, run};
+use crate::rig::{PATIENCE, Rig, SHUFFLE, Wire, run, try_run};
 
 /// What all the connections hear, until their nodes stop.
 fn merge(wires: Vec<Wire>) -> mpsc::Receiver<String> {
@@ -60,4 +61,42 @@ fn a_seat_that_is_taken_again_has_still_expired_and_a_restart_repeats_nothing() 
     rig.cluster.wait_healthy(PATIENCE).unwrap();
     assert_eq!(rig.say("DEL seat:1"), "1");
     assert_eq!(heard.recv_timeout(PATIENCE).unwrap(), "del");
+}
+
+#[test]
+#[ignore = "takes half a minute"]
+fn a_million_holds_that_lapse_together_are_each_told_once() {
+    const SECTIONS: usize = 1_000;
+    const SEATS: usize = 1_000;
+    let mut rig = Rig::start(4);
+    let lapsed = merge(rig.on_each_node("SUBSCRIBE __keyevent@0__:expired"));
+    let end = SystemTime::now() + Duration::from_secs(25);
+    let end_ms = end.duration_since(UNIX_EPOCH).unwrap().as_millis();
+    let mut unheard = HashSet::new();
+    for section in 0..SECTIONS {
+        let keys = Vec::from_iter((0..SEATS).map(|seat| format!("{{{section}}}{seat}")));
+        let hold = format!("MSETEX {SEATS} {} buyer PXAT {end_ms}", keys.join(" buyer "));
+        assert_eq!(rig.say(&hold), "1");
+        unheard.extend(keys);
+    }
+    assert!(SystemTime::now() < end, "they did not lapse together");
+    while !unheard.is_empty() {
+        let key = lapsed.recv_timeout(PATIENCE);
+        let key = key.unwrap_or_else(|_| panic!("never heard of {}", unheard.len()));
+        assert!(unheard.remove(&key), "heard of {key} again");
+    }
+    println!("the last was told after {:?}", end.elapsed().unwrap());
+    assert_eq!(lapsed.recv_timeout(Duration::from_secs(1)), Err(mpsc::RecvTimeoutError::Timeout));
+}
+
+#[test]
+fn the_subscribers_of_bench_hear_its_on_sale_and_fail_without_one() {
+    let rig = Rig::start(3);
+    let node = rig.cluster.client_address(0);
+    let listen = "bench --subscribers 200 --watched 20 --duration";
+    assert!(!try_run(&node, &format!("{listen} 1")).status.success());
+    thread::scope(|scope| {
+        scope.spawn(|| run(&node, "bench --rate 2000 --duration 2"));
+        run(&node, &format!("{listen} 3"));
+    });
 }

@@ -1,4 +1,4 @@
-use std::process::Command;
+use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
 use braidstream_bench::client::Client;
@@ -75,8 +75,12 @@ impl Rig {
 pub const SHUFFLE: &str = "rebalance --shuffle 16";
 
 pub fn run(node: &str, line: &str) {
-    let output = Command::new(BINARY).args(line.split(' ')).args(["--node", node]).output();
-    assert!(output.as_ref().unwrap().status.success(), "{output:?}");
+    let output = try_run(node, line);
+    assert!(output.status.success(), "{output:?}");
+}
+
+pub fn try_run(node: &str, line: &str) -> Output {
+    Command::new(BINARY).args(line.split(' ')).args(["--node", node]).output().unwrap()
 }
 
 /// A connection that shows replies as text.

@@ -5,11 +5,12 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
+use crate::audience::{Audience, AudienceArgs, Heard};
 use crate::load::Load;
 use crate::options::Options;
 use crate::report::{REPORT_FORMAT, Report};
@@ -27,10 +28,16 @@ pub struct BenchArgs {
     /// Send no load, but add up the JSON reports of runs that were made at the same time
     #[arg(long, value_name = "FILE", num_args = 1..)]
     merge: Vec<PathBuf>,
+
+    #[command(flatten)]
+    audience: AudienceArgs,
 }
 
 /// Runs `braidstream bench`. Fails on a wrong answer.
 pub fn bench(args: BenchArgs) -> Result<()> {
+    if let Some(count) = args.audience.subscribers {
+        return listen(&args.options, count as usize, args.audience.watched);
+    }
     let merged = args.merge.split_first().map(|(first, rest)| merge(first, rest)).transpose()?;
     let json_on_stdout = args.json.as_deref() == Some(Path::new("-"));
     // Opened now, so that a bad path costs no run, and emptied only once there is a report.
@@ -60,6 +67,21 @@ pub fn bench(args: BenchArgs) -> Result<()> {
         anstream::println!("{json}");
     }
     report.verdict()
+}
+
+fn listen(options: &Options, count: usize, watched_percent: f64) -> Result<()> {
+    ensure!((0.0..=100.0).contains(&watched_percent), "--watched must be from 0 to 100");
+    let mut audience = Audience::connect(options, count, watched_percent)?;
+    let (interrupt, start, mut all) = (Interrupt::watch()?, Instant::now(), Heard::default());
+    for second in (1..=options.duration).take_while(|_| !interrupt.is_raised()) {
+        let heard = audience.listen_until(start + Duration::from_secs(second.into()))?;
+        anstream::println!("{second:>4} s {heard}");
+        all.add(heard);
+    }
+    audience.check_subscribed()?;
+    anstream::println!("in all {all}, to {count} subscribers");
+    ensure!(all.total() > 0, "no event came; is an on-sale running?");
+    Ok(())
 }
 
 fn merge(first: &Path, rest: &[PathBuf]) -> Result<Report> {

@@ -3,6 +3,7 @@
 //! [`bench()`] and [`compare()`] are the two subcommands. A program that wants load in the
 //! background uses [`Load`].
 
+mod audience;
 mod calendar;
 pub mod client;
 mod command;

@@ -129,7 +129,20 @@ impl<R> Pipeline<R> {
     }
 
     /// Passes on every answer that has been read.
-    pub fn settle(&mut self, mut answered: impl FnMut(Answer<R>)) -> io::Result<()> {
+    pub fn settle(&mut self, answered: impl FnMut(Answer<R>)) -> io::Result<()> {
+        self.sort(answered, |_| Err(io::Error::other("a reply came that nothing asked for")))
+    }
+
+    /// For a connection whose greetings subscribed: passes on every message that has been read.
+    pub fn listen(&mut self, heard: impl FnMut(Reply) -> io::Result<()>) -> io::Result<()> {
+        self.sort(|_| {}, heard)
+    }
+
+    fn sort(
+        &mut self,
+        mut answered: impl FnMut(Answer<R>),
+        mut heard: impl FnMut(Reply) -> io::Result<()>,
+    ) -> io::Result<()> {
         let mut start = 0;
         while let Some((reply, length)) =
             parse_reply(&self.input[start..self.filled]).map_err(io::Error::other)?
@@ -147,7 +160,7 @@ impl<R> Pipeline<R> {
             } else if let Some((request, _)) = self.awaited.pop_front() {
                 answered(Answer { request, reply, queueing_error: self.queueing_error.take() });
             } else {
-                return Err(io::Error::other("a reply came that nothing asked for"));
+                heard(reply)?;
             }
         }
         self.input.copy_within(start..self.filled, 0);

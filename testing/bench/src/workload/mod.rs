@@ -10,7 +10,7 @@ mod text;
 use braidstream_seats::resp::Value;
 
 pub(crate) use counter::Counter;
-pub(crate) use on_sale::OnSale;
+pub(crate) use on_sale::{OnSale, sections_by_share};
 pub(crate) use plain::Plain;
 pub(crate) use text::run_name;
 

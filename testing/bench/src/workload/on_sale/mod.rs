@@ -16,7 +16,7 @@ use rand::{RngExt, SeedableRng};
 use rand_distr::weighted::WeightedAliasIndex;
 
 use self::tickets::{HOLD_SCRIPT, Tickets};
-use self::venue::{EVENTS, NUMBER_BITS, ROW_SEATS, SECTIONS_PER_EVENT, Seat, Venue};
+use self::venue::{EVENTS, NUMBER_BITS, ROW_SEATS, SECTIONS_PER_EVENT, Seat, Venue, hash_tag};
 use super::text::mix;
 use super::{Loss, Times, Verdict, Workload, is_sampled, zipf_weight};
 use crate::calendar::Calendar;
@@ -76,6 +76,17 @@ pub(crate) enum Op {
     Release(Hold),
     ReadHold(Hold),
     ReadRow(u32),
+}
+
+/// Each section's hash tag and its share of the buyers, the most popular first.
+pub(crate) fn sections_by_share() -> Vec<(String, f64)> {
+    let weight = |at| zipf_weight(at / SECTIONS_PER_EVENT) * zipf_weight(at % SECTIONS_PER_EVENT);
+    let all = 0..EVENTS * SECTIONS_PER_EVENT;
+    let total: f64 = all.clone().map(weight).sum();
+    let tag = |at| hash_tag(at as u16).escape_ascii().to_string();
+    let mut sections = Vec::from_iter(all.map(|at| (tag(at), weight(at) / total)));
+    sections.sort_by(|a, b| b.1.total_cmp(&a.1));
+    sections
 }
 
 pub(crate) struct OnSale {
