@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use crate::credit::{ReceiveWindow, SendWindow};
 use crate::wire::{Hello, StreamId, TimeAnswer, TimeMessage, TimeQuestion};
-use crate::{Fullness, Incarnation, Millis, NodeId, PartitionId};
+use crate::{FIRST_OBSERVER_ID, Fullness, Incarnation, Millis, NodeId, PartitionId};
 
 /// Control messages that may wait for a peer that asks but does not read.
 pub(crate) const MAX_CONTROL_BYTES: usize = 16 << 20;
@@ -43,6 +43,8 @@ pub(crate) struct Link {
     pub announced_limit: u64,
     /// Data has arrived with no credit left on the link.
     pub was_overspent: bool,
+    /// It is an observer's, for which no records are kept until it returns credit again.
+    pub is_left_behind: bool,
     /// What the peer was last told of this node's memory, and what it last said of its own.
     pub announced_fullness: Fullness,
     pub peer_fullness: Fullness,
@@ -83,6 +85,7 @@ impl Link {
             receive: ReceiveWindow::new(own_hello.credit),
             announced_limit: own_hello.credit,
             was_overspent: false,
+            is_left_behind: false,
             announced_fullness: Fullness::HasRoom,
             peer_fullness: Fullness::HasRoom,
             time_question: None,
@@ -104,6 +107,10 @@ impl Link {
 
     pub fn peer_node(&self) -> Option<NodeId> {
         self.peer.map(|hello| hello.node)
+    }
+
+    pub fn is_observer(&self) -> bool {
+        self.peer_node().is_some_and(|node| node >= FIRST_OBSERVER_ID)
     }
 
     pub fn note_ping(&mut self, round: u64, now: Millis) {
@@ -151,6 +158,7 @@ impl Link {
     }
 
     pub fn raise_credit(&mut self, limit: u64) {
+        self.is_left_behind &= limit <= self.send.limit;
         self.send.raise(limit);
         let freed = self.send.limit - self.peer_window();
         while self.catch_up_in_flight.pop_front_if(|&mut (end, _)| end <= freed).is_some() {}

@@ -31,7 +31,8 @@ pub struct Settings {
     pub batch_bytes: usize,
     /// A frame takes no more batches once it is this long.
     pub frame_bytes: usize,
-    /// Committed records that the node keeps in memory for consumers that are behind.
+    /// Committed records that the node keeps in memory for copies that are behind. Observers have
+    /// as much again.
     pub retained_bytes: usize,
     /// Unsynced journal at which the node stops admitting changes.
     pub journal_backlog_bytes: usize,

@@ -6,7 +6,7 @@ use super::{PREFETCHED, Replicator};
 use crate::copy::Role;
 use crate::entry::Entry;
 use crate::wire::{Data, StreamId};
-use crate::{CopyImage, Epoch, LinkId, PartitionId, Seqno, State, StoredCopy};
+use crate::{CopyImage, Epoch, FIRST_OBSERVER_ID, LinkId, PartitionId, Seqno, State, StoredCopy};
 
 /// The entries of all partitions, in numbered batches. The first batch of a run is 1.
 #[derive(Default)]
@@ -149,7 +149,8 @@ impl<S: State> Replicator<S> {
             self.journal.after_sync(AfterSync::CountOwnRecords { partition, epoch, seqno });
             active.journaled = seqno;
             self.counters.record_bytes_logged += records.len() as u64;
-            for stream in &mut active.streams {
+            // No write waits for an observer, so its records gather until a commit notice is due.
+            for stream in active.streams.iter_mut().filter(|it| it.peer < FIRST_OBSERVER_ID) {
                 stream.wake(partition, self.links.get_mut(&stream.link).expect("it has a link"));
             }
         }

@@ -65,6 +65,7 @@ pub struct Replicator<S: State> {
     /// The most observers that were linked at a time lately, and when that many last were.
     expected_observers: usize,
     observers_seen_at: Millis,
+    aging: retention::Aging,
     /// Numbers this node's connections, and so its attempts too.
     last_link: u64,
     last_stream: StreamId,
@@ -121,6 +122,7 @@ impl<S: State> Replicator<S> {
             peers: BTreeMap::new(),
             expected_observers: 0,
             observers_seen_at: now,
+            aging: Default::default(),
             last_link: 0,
             last_stream: 0,
             reopens: BTreeSet::new(),

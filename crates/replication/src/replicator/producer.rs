@@ -149,11 +149,11 @@ impl<S: State> Replicator<S> {
     }
 
     pub(super) fn note_streams_changed(&mut self, partition: PartitionId) {
+        let misses_an_observer = self.misses_an_observer(partition);
         let copy = &mut self.copies[usize::from(partition)];
         let misses_a_copy = copy.misses_a_copy(self.identity.node);
         let Role::Active(active) = &mut copy.role else { return };
-        let observers = active.streams.iter().filter(|stream| stream.peer >= FIRST_OBSERVER_ID);
-        active.misses_a_stream = misses_a_copy || observers.count() < self.expected_observers;
+        active.misses_a_stream = misses_a_copy || misses_an_observer;
         self.unreported.insert(partition);
     }
 }

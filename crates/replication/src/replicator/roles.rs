@@ -121,6 +121,10 @@ impl<S: State> Replicator<S> {
         if is_new_handover {
             let resume_at = self.now + self.settings.pause_limit;
             active.paused_until = copy.assignment.handover_to.map(|_| resume_at);
+            // The successor may be a new copy, without the records that observers have yet to get.
+            for stream in &mut active.streams {
+                stream.wake(partition, self.links.get_mut(&stream.link).expect("it has a link"));
+            }
         }
         let holders = copy.assignment.holders();
         self.end_outbound_where(partition, EndReason::NotAHolder, |stream| {

@@ -67,7 +67,7 @@ impl<S: State> Replicator<S> {
         }
         self.count_observers();
         self.outrun.clear();
-        let (mut retained, mut replicas) = (Vec::new(), Vec::new());
+        let (mut keepers, mut replicas) = (Vec::new(), Vec::new());
         for partition in self.partitions() {
             self.journal_idle_commit(partition);
             let copy = &mut self.copies[usize::from(partition)];
@@ -75,7 +75,7 @@ impl<S: State> Replicator<S> {
             match &copy.role {
                 Role::Idle => {
                     if self.expected_observers > 0 && log.tail.base() < log.commit() {
-                        retained.push((log.retained_bytes(), partition));
+                        keepers.push(partition);
                     }
                 }
                 Role::Consumer(inbound) => {
@@ -91,13 +91,13 @@ impl<S: State> Replicator<S> {
                 Role::Active(_) => {
                     log.tail.shrink();
                     if log.tail.base() < log.commit() {
-                        retained.push((log.retained_bytes(), partition));
+                        keepers.push(partition);
                     }
                     self.sweep_active(partition);
                 }
             }
         }
-        self.enforce_retention_budget(retained, &replicas);
+        self.enforce_retention_budget(&keepers, &replicas);
     }
 
     fn sweep_active(&mut self, partition: PartitionId) {

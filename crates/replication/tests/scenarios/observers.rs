@@ -19,9 +19,12 @@ fn snapshots_sent(cluster: &Cluster) -> usize {
 #[test]
 fn an_observer_commits_nothing_and_acknowledges_only_what_is_committed() {
     let mut cluster = observed(1);
+    // This commit's notice takes the next record along.
+    cluster.commit(0, "seat=bob");
     [1, 2].into_iter().for_each(|node| cluster.node(node).is_disk_stalled = true);
     let seqno = cluster.propose(0, "seat=ada");
     cluster.run(100);
+    assert_eq!(cluster.on(OBSERVER).last_seqno(0), seqno);
     assert_eq!(cluster.on(0).outcome(0, 1, seqno), Outcome::Pending);
     assert_eq!(cluster.count(OBSERVER, 0, Message::Ack(seqno)), 0);
 
@@ -142,4 +145,86 @@ fn a_replica_keeps_no_records_once_observers_have_gone() {
     cluster.commit(0, "seat=bob");
     cluster.settle();
     assert_eq!(cluster.on(1).retained_bytes(), 0);
+}
+
+#[test]
+fn an_observer_gets_the_records_of_many_commits_in_one_message() {
+    let mut cluster = observed(1);
+    (0..3).for_each(|key| _ = cluster.commit(0, &format!("k{key}=v")));
+    cluster.run(100);
+    let to_observer = cluster.transcript.iter().filter(|sent| sent.to == OBSERVER);
+    assert_eq!((to_observer.count(), cluster.text(OBSERVER, 0)), (1, cluster.text(0, 0)));
+}
+
+#[test]
+fn an_observer_is_not_asked_to_confirm_reads() {
+    let mut cluster = observed(1);
+    let sent = |cluster: &mut Cluster| {
+        let links = cluster.on(0).link_statuses();
+        links.iter().find(|link| link.peer == OBSERVER).unwrap().bytes_sent
+    };
+    let before = sent(&mut cluster);
+    for _ in 0..20 {
+        let ticket = cluster.node(0).replicator.begin_read(0);
+        cluster.run_until(|it| it.on(0).read_outcome(0, ticket) == Outcome::Committed);
+    }
+    // A heartbeat may fall in that time.
+    assert!(sent(&mut cluster) < before + 20);
+}
+
+#[test]
+fn nothing_is_kept_for_a_stuck_observer_until_it_moves_again() {
+    let mut cluster = observed(2);
+    cluster.node(OBSERVER).is_disk_stalled = true;
+    cluster.overflow_memory(0);
+    for partition in [0, 1] {
+        cluster.commit(partition, "seat=ada");
+    }
+    cluster.run(200);
+    assert_eq!(cluster.on(0).retained_bytes(), 0);
+
+    cluster.node(OBSERVER).is_disk_stalled = false;
+    cluster.run_until(|it| it.text(OBSERVER, 0) == it.text(0, 0));
+    cluster.run(200);
+    cluster.transcript.clear();
+    cluster.wire(0, OBSERVER).is_blocked = true;
+    cluster.commit(0, "seat=bob");
+    cluster.run(200);
+    assert!(cluster.on(0).retained_bytes() > 0);
+}
+
+#[test]
+fn a_stuck_observer_does_not_cost_another_its_place() {
+    let mut cluster = observed(1);
+    cluster.add_node(OBSERVER + 1);
+    cluster.run(200);
+    cluster.transcript.clear();
+    cluster.node(OBSERVER + 1).is_disk_stalled = true;
+    for key in 0..40 {
+        cluster.commit(0, &format!("k{key}={}", "v".repeat(100)));
+        cluster.run(10);
+    }
+    cluster.run_until(|it| it.text(OBSERVER, 0) == it.text(0, 0));
+    assert_eq!(snapshots_sent(&cluster), 0);
+}
+
+#[test]
+fn a_copy_that_is_away_does_not_cost_an_observer_its_place() {
+    let mut cluster = observed(1);
+    cluster.crash(2);
+    for key in 0..40 {
+        cluster.commit(0, &format!("k{key}={}", "v".repeat(100)));
+        cluster.run(10);
+    }
+    cluster.run_until(|it| it.text(OBSERVER, 0) == it.text(0, 0));
+    assert_eq!(snapshots_sent(&cluster), 0);
+}
+
+#[test]
+fn a_handover_does_not_wait_for_a_notice_to_send_an_observer_its_records() {
+    let mut cluster = observed(1);
+    cluster.commit(0, "seat=ada");
+    cluster.edit(0, |entry| entry.handover_to = Some(2));
+    (0..2).for_each(|_| cluster.turn());
+    assert_eq!(cluster.text(OBSERVER, 0), "seat=ada");
 }
