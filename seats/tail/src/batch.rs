@@ -154,6 +154,20 @@ impl Batch {
         }
         Ok(())
     }
+
+    /// Cuts it between partitions, into batches of about `bytes`.
+    pub(crate) fn split(self, bytes: usize) -> Vec<Self> {
+        let (mut parts, mut filled) = (Vec::<Self>::new(), bytes);
+        for (partition, pieces) in self.pieces {
+            if filled >= bytes {
+                filled = 0;
+                parts.push(Self::new(Vec::new(), self.clock_lag).with_prefixes(&self.prefixes));
+            }
+            filled += pieces.iter().map(Piece::bytes).sum::<usize>();
+            parts.last_mut().expect("one was begun").pieces.push((partition, pieces));
+        }
+        parts
+    }
 }
 
 fn visit_changes(

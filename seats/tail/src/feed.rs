@@ -42,6 +42,15 @@ pub struct Spool {
     chunks: io::Result<SpooledTempFile>,
 }
 
+impl Piece {
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Changes(changes) => changes.len(),
+            Self::Snapshot(spool) => spool.chunk_lengths.iter().sum(),
+        }
+    }
+}
+
 impl Spool {
     fn new(is_full: bool) -> Box<Self> {
         let chunks = Ok(SpooledTempFile::new(SNAPSHOT_MEMORY_BYTES));

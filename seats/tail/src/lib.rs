@@ -29,6 +29,7 @@ mod consumer;
 mod feed;
 mod follower;
 mod json;
+mod lines;
 mod output;
 mod position;
 mod reach;

@@ -1,16 +1,15 @@
 //! JSON lines, and the file that says where they end.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, BufWriter, ErrorKind, Write};
+use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use braidstream_config::open_private;
 use serde::{Deserialize, Serialize};
 
+use crate::lines::write_lines;
 use crate::{Batch, Position};
-
-const BUFFER_BYTES: usize = 256 << 10;
 
 /// Writes batches as JSON lines, and saves the position after each.
 pub struct Output {
@@ -69,7 +68,7 @@ impl Output {
     /// Writes a batch, and then saves the position that follows it.
     pub fn write(&mut self, batch: Batch, position: &Position) -> Result<()> {
         let output_bytes = match &self.file {
-            None => write_lines(batch, io::stdout().lock()).map(|()| None)?,
+            None => write_lines(batch, io::stdout()).map(|()| None)?,
             Some((file, path)) => write_lines(batch, file)
                 .and_then(|()| file.sync_data())
                 .and_then(|()| Ok(Some(file.metadata()?.len())))
@@ -77,15 +76,6 @@ impl Output {
         };
         self.bookmark.iter().try_for_each(|bookmark| bookmark.save(output_bytes, Some(position)))
     }
-}
-
-fn write_lines(batch: Batch, out: impl Write) -> io::Result<()> {
-    let mut out = BufWriter::with_capacity(BUFFER_BYTES, out);
-    batch.for_each(|event| {
-        serde_json::to_writer(&mut out, &event)?;
-        out.write_all(b"\n")
-    })?;
-    out.flush()
 }
 
 impl Bookmark {
