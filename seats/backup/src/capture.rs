@@ -19,7 +19,7 @@ use crate::uploader::Uploader;
 use crate::{Place, Time, envelope};
 
 /// How often a follower sets a goal, and the longest that it keeps a change to itself.
-const INTERVAL: Duration = Duration::from_secs(1);
+const INTERVAL: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A single run gives up, and a follower warns, when no partition has caught up for this long.

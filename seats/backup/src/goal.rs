@@ -3,7 +3,7 @@
 //! The streams cannot say that: a partition that sends nothing may be idle, or out of reach.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use braidstream_admin::{Admin, ClusterStatus, NodeState, PartitionStatus, Role};
@@ -17,7 +17,10 @@ use crate::restore::ensure_seat_store;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 /// The middle of their times counts, so that no one wrong clock does.
-const CLOCKS_ASKED: usize = 3;
+const CLOCKS: usize = 3;
+/// How long one survey waits for partitions to get their actives.
+const PATIENCE: Duration = Duration::from_secs(3);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 pub struct Goal {
     pub time: Time,
@@ -49,43 +52,67 @@ impl Surveyor {
         Ok(Self { admin, status })
     }
 
+    /// During a rebalance some partition is always between actives. So each commit point is kept
+    /// from the first answer that has it.
     pub fn survey(&mut self) -> Result<Goal> {
         let (time, clock_lag) = (self.cluster_time(), self.status.clock_lag_ms());
-        self.status = self.admin.status_with_partitions()?;
-        let ClusterStatus { nodes, map, .. } = &self.status;
-        ensure!(map.is_bootstrapped(), "the cluster has not been founded");
-        ensure!(self.status.clock_lag_ms() == clock_lag, "the cluster's time has just been moved");
-        let mut copies = vec![BTreeMap::new(); map.partition_count()];
-        for node in nodes.iter().filter(|node| node.state != NodeState::Loading) {
-            for copy in &node.partitions {
-                copies.get_mut(usize::from(copy.partition)).map(|it| it.insert(node.id, copy));
+        let (started, mut commits) = (Instant::now(), Vec::new());
+        loop {
+            self.status = self.admin.status_of_the_living(true)?;
+            let ClusterStatus { nodes, map, .. } = &self.status;
+            ensure!(map.is_bootstrapped(), "the cluster has not been founded");
+            let is_same_time = self.status.clock_lag_ms() == clock_lag;
+            ensure!(is_same_time, "the cluster's time has just been moved");
+            let copies = copies(&self.status);
+            commits.resize(copies.len(), None);
+            for (((_, entry), copies), commit) in map.partitions().zip(&copies).zip(&mut commits) {
+                *commit = commit.or_else(|| commit_point(&entry.assignment, copies));
             }
+            if let Some(id) = commits.iter().position(Option::is_none) {
+                let is_patient = started.elapsed() < PATIENCE;
+                ensure!(is_patient, "partition {id} has no active that most copies follow");
+                std::thread::sleep(RETRY_DELAY);
+                continue;
+            }
+            let memory_bytes: u64 = nodes.iter().map(|node| node.usage.memory_bytes).sum();
+            let copy_count: usize = copies.iter().map(BTreeMap::len).sum();
+            return Ok(Goal {
+                commits: commits.into_iter().flatten().collect(),
+                time: time?,
+                clock_lag,
+                memory_bytes: memory_bytes / copy_count.div_ceil(copies.len()).max(1) as u64,
+            });
         }
-        let commits = map.partitions().zip(&copies).map(|((id, entry), copies)| {
-            commit_point(&entry.assignment, copies)
-                .with_context(|| format!("partition {id} has no active that most copies follow"))
-        });
-        let memory_bytes: u64 = nodes.iter().map(|node| node.usage.memory_bytes).sum();
-        let copy_count: usize = copies.iter().map(BTreeMap::len).sum();
-        Ok(Goal {
-            commits: commits.collect::<Result<_>>()?,
-            time: time?,
-            clock_lag,
-            memory_bytes: memory_bytes / copy_count.div_ceil(copies.len()).max(1) as u64,
-        })
     }
 
+    /// It asks one more node than it needs, so that one that has just died holds nothing up.
     fn cluster_time(&self) -> Result<Time> {
         let up = self.status.nodes.iter().filter(|node| node.state == NodeState::Up);
         let up = up.filter(|node| node.clock_lag_ms == self.status.clock_lag_ms());
-        let ask = |address: String| {
-            parse_time(&connect(&self.admin, &address, TIMEOUT).ok()?.call(&["TIME"]).ok()?)
-        };
-        let answers = up.filter_map(|node| ask(self.status.address_of(node.id)?));
-        let mut times = Vec::from_iter(answers.take(CLOCKS_ASKED));
+        let (answer, answers) = crossbeam_channel::unbounded();
+        for address in up.filter_map(|node| self.status.address_of(node.id)).take(CLOCKS + 1) {
+            let (admin, answer) = (self.admin.clone(), answer.clone());
+            std::thread::spawn(move || {
+                let reply = connect(&admin, &address, TIMEOUT).ok()?.call(&["TIME"]).ok()?;
+                answer.send(parse_time(&reply)?).ok()
+            });
+        }
+        drop(answer);
+        let mut times = Vec::from_iter(answers.iter().take(CLOCKS));
         times.sort();
         times.get(times.len().saturating_sub(1) / 2).copied().context("no node tells the time")
     }
+}
+
+/// Each partition's copies, by node.
+fn copies(status: &ClusterStatus) -> Vec<BTreeMap<NodeId, &PartitionStatus>> {
+    let mut copies = vec![BTreeMap::new(); status.map.partition_count()];
+    for node in status.nodes.iter().filter(|node| node.state != NodeState::Loading) {
+        for copy in &node.partitions {
+            copies.get_mut(usize::from(copy.partition)).map(|it| it.insert(node.id, copy));
+        }
+    }
+    copies
 }
 
 fn parse_time(reply: &OwnedReply) -> Option<Time> {

@@ -1,6 +1,6 @@
 //! The moments that a backup can restore.
 //!
-//! About once a second, the backup learns that it has every write that was acknowledged by some
+//! About twice a second, the backup learns that it has every write that was acknowledged by some
 //! time. Between two such times it can stop at any moment, unless a snapshot stood in for changes.
 
 use anyhow::{Result, bail};

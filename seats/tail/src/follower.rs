@@ -24,6 +24,8 @@ use crate::reach::Reach;
 const BATCH_INTERVAL: Millis = 50;
 /// How often missing links and streams are looked for.
 const CHECK_INTERVAL: Millis = 50;
+/// A node that has missed a heartbeat may be replaced long before its link times out.
+const QUIET_LIMIT: Millis = 400;
 /// Partitions that have had no stream for this long are reported.
 const TROUBLE_LIMIT: Millis = 5_000;
 
@@ -255,7 +257,8 @@ impl Follower {
         }
         self.check_due = self.now + CHECK_INTERVAL;
         self.reach.dial_members(&self.map);
-        let streams = self.replicator.link_statuses().into_iter().map(|link| link.inbound_streams);
+        let links = self.replicator.link_statuses().into_iter();
+        let streams = links.filter(|it| it.silent_for < QUIET_LIMIT).map(|it| it.inbound_streams);
         let missing = self.identity.partitions - streams.sum::<usize>();
         if missing == 0 {
             self.report_due = self.now + TROUBLE_LIMIT;

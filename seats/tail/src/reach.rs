@@ -37,7 +37,7 @@ impl Reach {
         std::thread::Builder::new().name("tail-map".into()).spawn(move || {
             let mut last_failure = None;
             loop {
-                maps.send(match admin.status() {
+                maps.send(match admin.status_of_the_living(false) {
                     Ok(status) => {
                         Message::Map { clock_lag: status.clock_lag_ms(), map: status.map }
                     }

@@ -7,7 +7,7 @@ use braidstream_cluster::{Health, Map};
 use braidstream_replication::NodeId;
 
 use crate::admin::client::{SLOW_TIMEOUT, STATUS_TIMEOUT, all_failed, in_parallel};
-use crate::admin::{Admin, ClusterStatus, NodeStatus, Operation, Request};
+use crate::admin::{Admin, ClusterStatus, NodeState, NodeStatus, Operation, Request};
 
 /// By the address asked.
 type Answers = BTreeMap<String, Result<NodeStatus>>;
@@ -15,19 +15,33 @@ type Answers = BTreeMap<String, Result<NodeStatus>>;
 impl Admin {
     /// Fails only if no node answers.
     pub fn status(&self) -> Result<ClusterStatus> {
-        self.survey(false)
+        self.survey(false, Answers::new())
     }
 
     /// Like [`Self::status`], with every copy of every partition.
     pub fn status_with_partitions(&self) -> Result<ClusterStatus> {
-        self.survey(true)
+        self.survey(true, Answers::new())
     }
 
-    fn survey(&self, partitions: bool) -> Result<ClusterStatus> {
+    /// For a program that asks again and again. It does not wait for the nodes that the last map
+    /// calls dead, unless most are dead or silent, in which case that map may be out of date.
+    pub fn status_of_the_living(&self, partitions: bool) -> Result<ClusterStatus> {
+        let map = self.newest_map.lock().expect("no holder panics").clone();
+        let dead = map.members().filter(|member| !member.state.is_alive());
+        let dead = dead.map(|it| (it.info.client_address.clone(), Err(anyhow!("it is dead"))));
+        let status = self.survey(partitions, dead.collect());
+        let has_most = status.as_ref().is_ok_and(|ClusterStatus { nodes, .. }| {
+            2 * nodes.iter().filter(|node| node.state != NodeState::Down).count() > nodes.len()
+        });
+        if has_most { status } else { self.survey(partitions, Answers::new()) }
+    }
+
+    /// Asks the nodes that are not among the `answers` already.
+    fn survey(&self, partitions: bool, mut answers: Answers) -> Result<ClusterStatus> {
         let mut map = self.newest_map.lock().expect("no holder panics").clone();
-        let mut answers = Answers::new();
         let mut to_ask: BTreeSet<_> = self.seeds.iter().cloned().collect();
         to_ask.extend(addresses(&map, &answers).into_values());
+        to_ask.retain(|address| !answers.contains_key(address));
         while !to_ask.is_empty() {
             answers.extend(in_parallel(to_ask, |address| {
                 let answer = self.node_status(&address, partitions);
