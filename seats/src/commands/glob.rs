@@ -12,7 +12,7 @@ pub(super) fn matches(mut pattern: &[u8], mut text: &[u8], limits: &mut Limits) 
     let mut retry: Option<(&[u8], &[u8])> = None;
     loop {
         let advanced = match (pattern, text) {
-            ([], []) => return Ok(true),
+            ([], []) | ([b'*'], _) => return Ok(true),
             ([b'*', rest @ ..], _) => {
                 retry = Some((rest, text));
                 Some((rest, text))

@@ -1,8 +1,10 @@
 //! Who has subscribed to what, on this node.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, RwLock};
+
+use foldhash::HashMap;
 
 use super::mailbox::Mailbox;
 use super::messages::Message;

@@ -17,12 +17,13 @@ use crate::commands::glob;
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// With this much in mailboxes, it waits for the port's threads.
 const MAX_WAITING_BYTES: usize = 4 << 20;
-/// How long it fills mailboxes before it wakes their owners.
-const ROUND: Duration = Duration::from_millis(5);
-/// Each subscriber that is woken costs a write. So the more there were, the longer the next
-/// messages gather.
-const PAUSE_PER_SUBSCRIBER: Duration = Duration::from_micros(50);
-const MAX_PAUSE: Duration = Duration::from_millis(50);
+/// Each subscriber that is woken costs a packet, and waking this thread costs a table's a system
+/// call. So the more were woken in a round, the longer the next messages gather.
+const ROUND_PER_WAKING: Duration = Duration::from_micros(500);
+/// A round that still has work ends then too, and the next follows at once.
+const LONGEST_ROUND: Duration = Duration::from_millis(50);
+/// Enough for the length of any change.
+const LENGTH_BYTES: usize = 5;
 
 enum Parcel {
     Messages(Vec<u8>),
@@ -47,9 +48,10 @@ pub fn send_messages(messages: &[u8]) {
 
 /// Tells of committed changes.
 #[inline]
-pub fn send_changes<'a>(changes: impl Iterator<Item = &'a [u8]>) {
+pub fn send_changes<'a>(changes: impl Iterator<Item = &'a [u8]> + Clone) {
     if board::wants_key_events() {
-        let mut bytes = Vec::new();
+        let room = changes.clone().map(|change| LENGTH_BYTES + change.len()).sum();
+        let mut bytes = Vec::with_capacity(room);
         changes.for_each(|change| put_bytes(&mut bytes, change));
         if !bytes.is_empty() {
             send(Parcel::Changes(bytes));
@@ -96,14 +98,14 @@ fn run(parcels: &mpsc::Receiver<Parcel>) {
             }
             parcel.for_each(&mut channel, |message| round.deliver(message));
             QUEUED_BYTES.fetch_sub(parcel.bytes(), Relaxed);
-            if started.elapsed() > ROUND {
+            if started.elapsed() > LONGEST_ROUND {
                 break;
             }
         }
-        let pause = MAX_PAUSE.min(PAUSE_PER_SUBSCRIBER * round.filled.len() as u32);
+        let length = LONGEST_ROUND.min(ROUND_PER_WAKING * (1 + round.filled.len() as u32));
         round.topics.clear();
         wake(&mut round.filled);
-        thread::sleep(pause.saturating_sub(started.elapsed()));
+        thread::sleep(length.saturating_sub(started.elapsed()));
     }
 }
 
