@@ -16,6 +16,7 @@ use braidstream_replication::{self as replication, Millis, NodeId, PartitionId, 
 use crate::messages::{Admission, Gate, StaleReads, Task, Term};
 use crate::remote::{RemoteTable, SharedOutbox};
 use crate::stalls::{Progress, Stalls};
+use crate::waiters::Waiters;
 use crate::{Settings, Table};
 
 pub(crate) struct Gates {
@@ -43,7 +44,7 @@ struct Entry {
 pub(crate) struct Review<'a, T: Table> {
     pub replicator: &'a Replicator<RemoteTable<T>>,
     pub outbox: &'a SharedOutbox<T>,
-    pub has_waiters: bool,
+    pub waiters: &'a Waiters,
     pub now: Millis,
 }
 
@@ -97,7 +98,7 @@ impl Gates {
     /// Call it whenever the partition may have stopped taking prepares, before any further result
     /// is taken, and soon after anything else about it has changed.
     pub fn review<T: Table>(&mut self, partition: PartitionId, review: Review<T>) {
-        let Review { replicator, outbox, has_waiters, now } = review;
+        let Review { replicator, outbox, waiters, now } = review;
         let assignment = replicator.assignment(partition);
         let is_stuck =
             self.lacks_majority(&assignment.copies) || self.lacks_majority(&assignment.next_copies);
@@ -108,9 +109,10 @@ impl Gates {
             return;
         }
         entry.awaits_close |= was_open;
+        let has_redos = entry.awaits_close || waiters.awaits_abort(partition);
         let admission = match replicator.admission(partition) {
             replication::Admission::Elsewhere(node) => Admission::Moved(node),
-            _ if is_open && !entry.awaits_close && replicator.commit(partition) == last => {
+            _ if is_open && !has_redos && replicator.commit(partition) == last => {
                 entry.last_term = entry.last_term.wrapping_add(1);
                 Admission::Open { term: entry.last_term, after: last }
             }
@@ -124,7 +126,7 @@ impl Gates {
             entry.hold_until = None;
         }
         // A stale read must not pass a request of its connection that is unanswered, or to be redone.
-        let may_pass_requests = is_opening || has_waiters || entry.awaits_close;
+        let may_pass_requests = is_opening || waiters.first(partition).is_some() || has_redos;
         let stale_reads = if may_pass_requests || !assignment.is_held_by(self.node) {
             StaleReads::LikeOthers
         } else if replicator.is_readable(partition) {

@@ -85,7 +85,7 @@ pub(crate) enum Order<T: Table> {
     },
     /// Whether writes wait, so that a copy can catch up (rule D1).
     Throttle(bool),
-    /// Its result named a term that has ended.
+    /// Its result named a term that has ended, or rested on a start that was not confirmed.
     Redo(Queued),
     /// Of the other nodes that hold a copy.
     FullestPeer(Fullness),
@@ -217,8 +217,8 @@ pub(crate) struct Evaluation {
     pub index: u32,
     pub request: Request,
     pub reply: Reply,
-    /// The offset by which it started a hold, if it did.
-    pub start_offset: Option<Time>,
+    /// What its holds count from, if the members have yet to confirm that.
+    pub start: Option<Time>,
 }
 
 /// What a shard holds, and its totals since it was made.

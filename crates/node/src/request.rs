@@ -7,6 +7,7 @@ use braidstream_replication::{Millis, NodeId, PartitionId};
 use smallvec::SmallVec;
 
 use crate::Reservation;
+use crate::time::Time;
 
 /// Names a request until it is answered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -50,6 +51,8 @@ pub struct Request {
 pub struct RequestBatch {
     /// When the oldest of them reached the port.
     pub arrived_at: Millis,
+    /// All of them were here by then, by the clock that dates questions about the time.
+    pub(crate) seen_at: Time,
     entries: Vec<(Request, Range<usize>)>,
     bodies: Vec<u8>,
 }
@@ -59,7 +62,7 @@ impl RequestBatch {
     pub fn of_like_size(&self) -> Self {
         const MAX_GUESSED_BYTES: usize = 64 << 10;
         let bodies = Vec::with_capacity(self.bodies.len().min(MAX_GUESSED_BYTES));
-        Self { arrived_at: 0, entries: Vec::with_capacity(self.entries.len()), bodies }
+        Self { entries: Vec::with_capacity(self.entries.len()), bodies, ..Self::default() }
     }
 
     #[inline]

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use braidstream_replication::prefetch::{prefetch_all, prefetch_at};
 use braidstream_replication::{Epoch, Millis, PartitionId, ReadTicket, Seqno};
 
+use crate::messages::Queued;
 use crate::{Reply, Request};
 
 /// An empty queue keeps room for this many.
@@ -14,13 +15,21 @@ const PREFETCHED_WAITERS: usize = 3;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Awaited {
-    Commit { epoch: Epoch, seqno: Seqno },
+    Commit {
+        epoch: Epoch,
+        seqno: Seqno,
+    },
     Confirmation(ReadTicket),
+    /// The commit of the abort that undid its result. It is then redone.
+    Abort {
+        epoch: Epoch,
+        seqno: Seqno,
+    },
 }
 
 pub(crate) struct Waiter {
     pub request: Request,
-    pub arrived_at: Millis,
+    pub queued: Queued,
     pub evaluated_at: Millis,
     pub awaited: Awaited,
     /// The round that must also confirm the start of its holds.
@@ -58,7 +67,7 @@ impl Waiters {
     pub fn push(&mut self, partition: PartitionId, waiter: Waiter) {
         let queue = &mut self.queues[usize::from(partition)];
         let oldest = if queue.waiters.is_empty() { Millis::MAX } else { queue.oldest };
-        queue.oldest = oldest.min(waiter.arrived_at);
+        queue.oldest = oldest.min(waiter.queued.batch.arrived_at);
         queue.waiters.push_back(waiter);
         self.count += 1;
     }
@@ -66,6 +75,33 @@ impl Waiters {
     #[inline]
     pub fn first(&self, partition: PartitionId) -> Option<&Waiter> {
         self.queues[usize::from(partition)].waiters.front()
+    }
+
+    /// Whether a request is still to be redone. Those are the last in the queue.
+    pub fn awaits_abort(&self, partition: PartitionId) -> bool {
+        let last = self.queues[usize::from(partition)].waiters.back();
+        last.is_some_and(|waiter| matches!(waiter.awaited, Awaited::Abort { .. }))
+    }
+
+    /// The records of `epoch` after `commit` are undone by the abort at `seqno`.
+    pub fn note_abort(
+        &mut self,
+        partition: PartitionId,
+        epoch: Epoch,
+        commit: Seqno,
+        seqno: Seqno,
+    ) {
+        for waiter in &mut self.queues[usize::from(partition)].waiters {
+            let rests_on = match waiter.awaited {
+                Awaited::Commit { epoch, seqno } | Awaited::Abort { epoch, seqno } => {
+                    (epoch, seqno)
+                }
+                Awaited::Confirmation(ticket) => (ticket.epoch, ticket.seqno),
+            };
+            if rests_on > (epoch, commit) {
+                (waiter.awaited, waiter.time_round) = (Awaited::Abort { epoch, seqno }, None);
+            }
+        }
     }
 
     /// A hint that the partition's first waiters are looked at soon.
@@ -102,7 +138,7 @@ impl Waiters {
         if queue.oldest > time {
             return 0;
         }
-        let arrivals = queue.waiters.iter().map(|waiter| waiter.arrived_at);
+        let arrivals = queue.waiters.iter().map(|waiter| waiter.queued.batch.arrived_at);
         queue.oldest = arrivals.clone().min().unwrap_or(Millis::MAX);
         arrivals.into_iter().rposition(|arrived_at| arrived_at <= time).map_or(0, |last| last + 1)
     }

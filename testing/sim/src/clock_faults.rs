@@ -109,7 +109,6 @@ impl<const DURABLE: bool> World<DURABLE> {
         machine.clock.leap(size);
         // To its process this is the end of a pause, after which it gives its peers time again.
         machine.paused_until = machine.paused_until.max(now);
-        self.history.holds.note_catch_up(node, self.now, size.min(behind));
         self.note_error(node, size as i64);
         self.wake(node, self.now);
         self.schedule(0, Event::Holds(node));

@@ -219,10 +219,6 @@ impl<const DURABLE: bool> World<DURABLE> {
         trace!(self, "{from} > {to} on {}: {}", end.connection, crate::check::describe(&bytes));
         let watch = &mut connection.watch;
         let contents = watch.check_frame(end.side, &bytes, &self.ledgers, &mut self.coverage)?;
-        if let Some(asked_at) = contents.asked_at {
-            let monotonic = self.machines[to as usize].clock.monotonic(self.now);
-            self.history.times.note_question(monotonic - asked_at);
-        }
         if self.network.violations_wanted > 0
             && let Some(stream) = tamper(&mut bytes, &mut self.dice)
         {

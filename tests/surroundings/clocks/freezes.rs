@@ -4,12 +4,17 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use braidstream_chaos::lab::Lab;
-use braidstream_seats::resp::{Connection, write};
+use braidstream_seats::resp::{Connection, OwnedReply, Value, write};
 
 use super::mending::assert_mends;
 use super::sale::{FIVE_MINUTES, Order, Sale, Terms};
 use super::{TOLERANCE_MS, delay_control, lose, unix_millis, wait_for_time};
 use crate::rig::{PATIENCE, Rig};
+
+/// Too short for a failover.
+const SHORT_FREEZE: Duration = Duration::from_millis(300);
+/// Enough for a node to evaluate what it was sent.
+const A_MOMENT: Duration = Duration::from_millis(50);
 
 /// Each node wakes to requests that were sent just before, and that it dates by its stopped clock.
 fn freeze(rig: &mut Rig, sale: &Sale, nodes: &[u32], time: Duration, terms: Terms) {
@@ -46,33 +51,77 @@ fn a_node_that_was_frozen_while_another_is_down_grants_no_expired_hold() {
 
 #[test]
 fn a_freeze_too_short_for_a_failover_cuts_no_hold_short() {
-    freeze_a_minority(Rig::running(3), &[1], Duration::from_millis(300), 1_000);
+    freeze_a_minority(Rig::running(3), &[1], SHORT_FREEZE, 1_000);
 }
 
-/// A buyer who is told `AMBIGUOUS` asks again, and may find the hold to be theirs.
-#[test]
-fn a_hold_that_a_frozen_node_could_not_acknowledge_is_whole_or_absent() {
+/// Sends holds to the first of the `frozen` nodes just before `thaw`. Each must be whole or absent,
+/// even if it was not acknowledged: a buyer who is told `AMBIGUOUS` may find it to be theirs.
+fn hold_across_a_thaw(
+    mut rig: Rig,
+    frozen: &[u32],
+    thaw: impl FnOnce(&mut Rig),
+) -> Vec<OwnedReply> {
     const LIFE_MS: i64 = 60_000;
-    let mut rig = Rig::running(3);
     let keys = Vec::from_iter((0..100).map(|seat| format!("seat{seat}")));
     let mut pipeline = Vec::new();
     for key in &keys {
         write::request(&mut pipeline, &["SET", key, "ada", "PX", &LIFE_MS.to_string()]);
     }
-    let mut connection = Connection::connect(rig.lab.cluster.client_address(1), PATIENCE).unwrap();
+    let address = rig.lab.cluster.client_address(frozen[0]);
+    let mut connection = Connection::connect(address, PATIENCE).unwrap();
     connection.call(&["PING"]).unwrap();
 
-    rig.lab.freeze(1).unwrap();
-    sleep(Duration::from_millis(300));
+    frozen.iter().for_each(|&node| rig.lab.freeze(node).unwrap());
+    sleep(SHORT_FREEZE);
     let sent_at = unix_millis();
     connection.send_raw(&pipeline).unwrap();
-    rig.lab.thaw(1).unwrap();
-    keys.iter().for_each(|_| drop(connection.receive().unwrap()));
+    thaw(&mut rig);
+    let replies = keys.iter().map(|_| connection.receive().unwrap()).collect();
 
     for key in &keys {
         let ends_at = rig.call(&["PEXPIRETIME", key]).as_integer().unwrap();
         assert!(ends_at == -2 || ends_at >= sent_at + LIFE_MS - TOLERANCE_MS, "{key} is short");
     }
+    replies
+}
+
+/// Runs `work` while `nodes` answer nothing.
+fn while_paused(rig: &mut Rig, nodes: &[u32], work: impl FnOnce(&mut Rig)) {
+    nodes.iter().for_each(|&node| rig.lab.cluster.pause(node).unwrap());
+    work(rig);
+    nodes.iter().for_each(|&node| rig.lab.cluster.resume(node).unwrap());
+}
+
+#[test]
+fn the_holds_that_a_frozen_node_started_too_early_are_made_again() {
+    let replies = hold_across_a_thaw(Rig::running(3), &[1], |rig| rig.lab.thaw(1).unwrap());
+    let is_ambiguous =
+        |it: &&_| matches!(it, Value::Error::<Vec<u8>>(text) if text.starts_with(b"AMBIGUOUS"));
+    assert_eq!(replies.iter().filter(is_ambiguous).count(), 0);
+}
+
+/// To every clock this looks like a process that stalled after it had started the holds.
+#[test]
+fn a_leap_that_makes_up_for_a_freeze_cuts_no_hold_short() {
+    hold_across_a_thaw(Rig::running(3), &[1], |rig| {
+        while_paused(rig, &[0, 2], |rig| {
+            rig.lab.thaw(1).unwrap();
+            sleep(A_MOMENT);
+            rig.lab.leap(1, SHORT_FREEZE + A_MOMENT).unwrap();
+            sleep(A_MOMENT);
+        });
+    });
+}
+
+#[test]
+fn four_nodes_of_nine_that_were_frozen_together_confirm_no_hold_of_each_others() {
+    const FROZEN: [u32; 4] = [1, 2, 3, 4];
+    hold_across_a_thaw(Rig::running(9), &FROZEN, |rig| {
+        while_paused(rig, &[0, 5, 6, 7, 8], |rig| {
+            FROZEN.iter().rev().for_each(|&node| rig.lab.thaw(node).unwrap());
+            sleep(A_MOMENT);
+        });
+    });
 }
 
 /// Together they have most of the copies of some partitions.

@@ -40,6 +40,10 @@ impl<T: Table> Node<T> {
         // Another core has just written these.
         prefetch_slice(&reports);
         prefetch_slice(&changes);
+        let queued = |batch: u32, index: u32| Queued {
+            batch: Arc::clone(&batches[batch as usize]),
+            index: index as usize,
+        };
         let mut reports = reports.into_iter();
         for done in 0.. {
             if done % PREFETCHED == 0 {
@@ -54,9 +58,7 @@ impl<T: Table> Node<T> {
                     if self.gates.term(partition) != Some(term) =>
                 {
                     if let Some(Evaluation { batch, index, .. }) = request {
-                        let batch = Arc::clone(&batches[batch as usize]);
-                        let queued = Queued { batch, index: index as usize };
-                        self.outbox.lock().queue(partition, Order::Redo(queued), &[]);
+                        self.outbox.lock().queue(partition, Order::Redo(queued(batch, index)), &[]);
                     }
                 }
                 Report::Evaluated { seqno, change, request, .. } => {
@@ -65,12 +67,11 @@ impl<T: Table> Node<T> {
                         let proposed = self.replicator.propose(partition, &changes[change]);
                         assert_eq!(proposed, seqno, "a change was staged out of place");
                     }
-                    let Some(Evaluation { batch, request, reply, start_offset, .. }) = request
-                    else {
+                    let Some(Evaluation { batch, index, request, reply, start }) = request else {
                         continue;
                     };
-                    let time_round = start_offset.map(|offset| self.time.claim(offset));
-                    if let Some(round) = time_round.filter(|_| is_change) {
+                    let time_round = start.map(|start| self.time.claim(start));
+                    if let Some(round) = time_round {
                         self.replicator.make_conditional(partition, round);
                     }
                     // A reply waits for its own change, or else for all that it may have seen (W5).
@@ -78,13 +79,14 @@ impl<T: Table> Node<T> {
                         true => Awaited::Commit { epoch: self.replicator.epoch(partition), seqno },
                         false => Awaited::Confirmation(self.replicator.begin_read(partition)),
                     };
-                    let arrived_at = batches[batch as usize].arrived_at;
-                    self.meter.note_evaluated(request, self.now.saturating_sub(arrived_at));
+                    let queued = queued(batch, index);
+                    self.meter
+                        .note_evaluated(request, self.now.saturating_sub(queued.batch.arrived_at));
                     self.waiters.push(
                         partition,
                         Waiter {
                             request,
-                            arrived_at,
+                            queued,
                             evaluated_at: self.now,
                             awaited,
                             time_round,
@@ -121,7 +123,7 @@ impl<T: Table> Node<T> {
         Ok(())
     }
 
-    /// A hold commits once its start is confirmed, and is aborted otherwise (rule T2).
+    /// A hold commits once its start is confirmed, and is aborted and redone otherwise (rule T2).
     pub(super) fn settle_starts(&mut self) {
         while let Some(round) = self.time.poll_decided() {
             match self.time.outcome(round) {
@@ -129,10 +131,25 @@ impl<T: Table> Node<T> {
                 Outcome::Committed => {}
                 Outcome::Unknown => {
                     let resting = self.replicator.resting_on(round);
-                    resting.into_iter().for_each(|partition| self.give_up(partition, 0));
+                    resting.into_iter().for_each(|partition| self.redo_pending(partition));
                 }
             }
             self.replicator.settle(round);
+        }
+    }
+
+    /// By the time that the abort commits the members have answered, so the starts need no confirming.
+    fn redo_pending(&mut self, partition: PartitionId) {
+        if self.replicator.abort_pending(partition) {
+            let (epoch, commit) =
+                (self.replicator.epoch(partition), self.replicator.commit(partition));
+            self.waiters.note_abort(
+                partition,
+                epoch,
+                commit,
+                self.replicator.last_seqno(partition),
+            );
+            self.review_gate(partition);
         }
     }
 
@@ -158,7 +175,9 @@ impl<T: Table> Node<T> {
 
     fn outcome(&self, partition: PartitionId, waiter: &Waiter) -> Outcome {
         let outcome = match waiter.awaited {
-            Awaited::Commit { epoch, seqno } => self.replicator.outcome(partition, epoch, seqno),
+            Awaited::Commit { epoch, seqno } | Awaited::Abort { epoch, seqno } => {
+                self.replicator.outcome(partition, epoch, seqno)
+            }
             Awaited::Confirmation(ticket) => self.replicator.read_outcome(partition, ticket),
         };
         match waiter.time_round {
@@ -172,7 +191,7 @@ impl<T: Table> Node<T> {
             let outcome = self.outcome(partition, waiter);
             if outcome == Outcome::Pending {
                 // A deposed active learns its writes' fate as a consumer, which nothing announces.
-                let awaits_commit = matches!(waiter.awaited, Awaited::Commit { seqno, .. }
+                let awaits_commit = matches!(waiter.awaited, Awaited::Commit { seqno, .. } | Awaited::Abort { seqno, .. }
                     if seqno > self.replicator.commit(partition));
                 if !awaits_commit || !self.replicator.is_active(partition) {
                     self.waiters.watch(partition);
@@ -187,13 +206,16 @@ impl<T: Table> Node<T> {
     }
 
     fn reply_to_first(&mut self, partition: PartitionId, outcome: Outcome) {
-        let Some(Waiter { request, evaluated_at, awaited, reply, .. }) =
+        let Some(Waiter { request, queued, evaluated_at, awaited, reply, .. }) =
             self.waiters.pop(partition)
         else {
             return;
         };
+        if outcome == Outcome::Committed && matches!(awaited, Awaited::Abort { .. }) {
+            return self.outbox.lock().queue(partition, Order::Redo(queued), &[]);
+        }
         // A read can log too, but only the expiry of a key that it touched.
-        let is_write = request.may_write && matches!(awaited, Awaited::Commit { .. });
+        let is_write = request.may_write && !matches!(awaited, Awaited::Confirmation(_));
         let outcome = match (outcome, is_write) {
             (Outcome::Committed, _) => {
                 self.counters.writes += u64::from(is_write);

@@ -231,8 +231,7 @@ impl<T: Table> Node<T> {
     fn review_gate(&mut self, partition: PartitionId) {
         self.replicator.apply(partition);
         let (replicator, outbox, now) = (&self.replicator, &self.outbox, self.now);
-        let has_waiters = self.waiters.first(partition).is_some();
-        self.gates.review(partition, Review { replicator, outbox, has_waiters, now });
+        self.gates.review(partition, Review { replicator, outbox, waiters: &self.waiters, now });
     }
 
     fn review_throttles(&mut self) {

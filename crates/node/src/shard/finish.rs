@@ -34,7 +34,7 @@ impl<T: Table> Shard<T> {
                 self.usage.stale_reads += 1;
                 self.replies.push(queued.request(), Ok(reply));
             }
-            Ok(Outcome::Evaluated { queued, reply, start_offset, .. }) => match position {
+            Ok(Outcome::Evaluated { queued, reply, start, .. }) => match position {
                 Some(position) => {
                     let (request, index) = (queued.request(), queued.index as u32);
                     let batch = self.keep_batch(queued.batch);
@@ -42,7 +42,7 @@ impl<T: Table> Shard<T> {
                         partition,
                         position,
                         change,
-                        Some(Evaluation { batch, index, request, reply, start_offset }),
+                        Some(Evaluation { batch, index, request, reply, start }),
                     );
                 }
                 None => drop(self.enqueue(queued)),

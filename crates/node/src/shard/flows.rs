@@ -78,7 +78,7 @@ impl Flows {
         let (request, body) = queued.batch.get(queued.index);
         if queued.batch.body_bytes() - body.len() > MAX_PINNED_BYTES {
             let mut alone = RequestBatch::default();
-            alone.arrived_at = queued.batch.arrived_at;
+            (alone.arrived_at, alone.seen_at) = (queued.batch.arrived_at, queued.batch.seen_at);
             alone.push(request, body);
             queued = Queued { batch: Arc::new(alone), index: 0 };
         }

@@ -28,7 +28,8 @@ impl<T: Table> Shard<T> {
             && let Some(input) = host.poll_input()
         {
             match input {
-                ShardInput::Requests(batch) => {
+                ShardInput::Requests(mut batch) => {
+                    batch.seen_at = host.clocks().monotonic;
                     items += batch.len();
                     batch.prefetch();
                     let batch = Arc::new(batch);
@@ -52,7 +53,7 @@ impl<T: Table> Shard<T> {
         // Read after the requests arrived. By an older time an expired hold would still refuse a
         // buyer, and a new one would end early.
         if items > 0 || self.millis() > self.time.read_at {
-            self.time.read(self.millis(), host.clocks());
+            self.time.read(self.millis(), || host.clocks());
         }
         if self.millis() >= self.sweep_due && self.has_requests() {
             self.sweep();

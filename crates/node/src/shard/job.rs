@@ -46,7 +46,6 @@ pub struct Job<T: Table> {
     /// The term and the seqno for a change, if the partition is open.
     pub(super) position: Option<(Term, Seqno)>,
     pub(super) time: Moment,
-    pub(super) start_offset: Option<Time>,
     pub(super) is_memory_full: bool,
 }
 
@@ -79,7 +78,7 @@ pub(super) enum Outcome {
         queued: Queued,
         reply: Reply,
         is_stale_read: bool,
-        start_offset: Option<Time>,
+        start: Option<Time>,
     },
     /// Nothing was staged.
     InDoubt(Queued),
@@ -133,15 +132,11 @@ impl<T: Table> Job<T> {
 
     #[inline]
     pub fn run(self, workspace: &mut Workspace<T>) -> Finished<'_, T> {
-        let Self { partition, mut tables, work, position, time, start_offset, is_memory_full } =
-            self;
+        let Self { partition, mut tables, work, position, time, is_memory_full } = self;
         let done = match work {
-            Work::Request { queued, is_stale_read } => evaluate(
-                &tables.current,
-                queued,
-                (&time, start_offset, is_stale_read, is_memory_full),
-                workspace,
-            ),
+            Work::Request { queued, is_stale_read } => {
+                evaluate(&tables.current, queued, (&time, is_stale_read, is_memory_full), workspace)
+            }
             Work::Expire => {
                 let expired = tables.current.expire(time.passed(), &mut workspace.application);
                 Ok((Outcome::Expired { keys: expired.keys, more: expired.more }, expired.change))
@@ -183,7 +178,7 @@ impl Outcome {
 fn evaluate<'w, T: Table>(
     table: &T,
     queued: Queued,
-    (time, start_offset, is_stale_read, is_memory_full): (&Moment, Option<Time>, bool, bool),
+    (time, is_stale_read, is_memory_full): (&Moment, bool, bool),
     workspace: &'w mut Workspace<T>,
 ) -> io::Result<(Outcome, &'w [u8])> {
     let Workspace { application, reply, memory, large_reply_bytes, .. } = workspace;
@@ -196,7 +191,7 @@ fn evaluate<'w, T: Table>(
     if time.is_in_doubt.get() && !is_stale_read {
         return Ok((Outcome::InDoubt(queued), &[]));
     }
-    let start_offset = start_offset.filter(|_| time.needs_confirming.get());
+    let start = time.unconfirmed_start().filter(|_| !change.is_empty());
     let reply = if reply.len() <= *large_reply_bytes {
         Reply { bytes: SmallVec::from_slice(reply), reservation: None }
     } else if let Some(reservation) = memory.reserve(request.ticket, reply.len()) {
@@ -206,7 +201,7 @@ fn evaluate<'w, T: Table>(
     } else {
         return Ok((Outcome::NoRoomForReply { queued, bytes: std::mem::take(reply).len() }, &[]));
     };
-    Ok((Outcome::Evaluated { queued, reply, is_stale_read, start_offset }, change))
+    Ok((Outcome::Evaluated { queued, reply, is_stale_read, start }, change))
 }
 
 impl<T: Table> Tables<T> {

@@ -199,10 +199,11 @@ impl<T: Table> Shard<T> {
         let slot = &mut self.slots[index];
         let tables = slot.tables.take().expect("the table is at hand");
         slot.taken_at = taken_at;
-        let (mut position, mut unanswered) = (slot.position(), None);
+        let (mut position, mut unanswered, mut seen_at) = (slot.position(), None, None);
         match &work {
             Work::Request { queued, .. } => {
                 unanswered = Some((queued.request(), queued.batch.arrived_at));
+                seen_at = Some(queued.batch.seen_at);
             }
             Work::Task(TaskWithBytes { task: Task::Mark { term, .. }, .. }) => {
                 position = position.filter(|(open, _)| open == term);
@@ -213,7 +214,6 @@ impl<T: Table> Shard<T> {
         let (started, was_overtaken) = (self.now, false);
         self.running.push(Running { partition, lane, ticket, unanswered, started, was_overtaken });
         let is_memory_full = slot.fullness(self.pressure) == Fullness::Full;
-        let (time, start_offset) = self.time.moment(unanswered.map(|(_, arrived_at)| arrived_at));
-        Job { partition, tables, work, position, time, start_offset, is_memory_full }
+        Job { partition, tables, work, position, time: self.time.moment(seen_at), is_memory_full }
     }
 }

@@ -25,8 +25,12 @@ pub(crate) struct Estimate {
     /// Rises with each reading. 0 until the node has a map.
     pub version: u64,
     pub own_offset: Time,
-    /// One that enough members can be expected to confirm.
+    /// One that most members' clocks are not ahead of.
     pub start_offset: Option<Time>,
+    /// Most members, asked at this time or later, have shown no time beyond such a start.
+    pub start_vouched_at: Time,
+    /// Questions lately reached most members in time to confirm a start afterwards.
+    pub is_prompt: bool,
     /// Of the time that most members may have reached, if this node's clock has run true since.
     pub likely_offset: Time,
     /// What that could become, while some members have yet to answer for the first time.
@@ -66,5 +70,13 @@ impl Estimate {
             lag: self.lag,
             ..Moment::from(0)
         }
+    }
+
+    /// Only a question that was asked after a request was here says anything about when it was sent.
+    #[inline]
+    pub fn for_request(&self, moment: Moment, seen_at: Time) -> Moment {
+        let is_start_vouched = seen_at < self.start_vouched_at;
+        let start = moment.start.filter(|_| is_start_vouched || self.is_prompt);
+        Moment { start, is_start_vouched, is_fresh: seen_at < self.asked_at, ..moment }
     }
 }

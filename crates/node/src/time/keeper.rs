@@ -4,7 +4,7 @@ use braidstream_cluster::{Map, Member, MemberState};
 use braidstream_replication::wire::{TimeAnswer, TimeMessage, TimeQuestion};
 use braidstream_replication::{NodeId, Outcome, Replicator, State};
 
-use super::claims::{Claims, MAX_WITNESSES};
+use super::claims::Claims;
 use super::clock::Estimate;
 use super::readings::{Reading, Readings};
 use super::{Clocks, ClusterClock, SLACK, START_TOLERANCE, Time};
@@ -15,10 +15,8 @@ const MAX_SKEW: Time = 500;
 /// When nothing waits for a round, each is this much later for every member, so that an idle node's
 /// work does not grow with the cluster.
 const PAUSE_PER_MEMBER: Time = 25;
-/// How soon a round is repeated while a start is unconfirmed. A quicker trip may confirm it.
-const RETRY_AFTER: Time = START_TOLERANCE / 2;
-/// How long a quicker trip is hoped for. The hold's partition commits nothing meanwhile.
-const GIVE_UP_AFTER: Time = 10 * RETRY_AFTER;
+/// When something does, rounds are this far apart for every 8 peers, for a like reason.
+const GAP_PER_EIGHT_PEERS: Time = 2;
 
 pub(crate) struct Timekeeper {
     node: NodeId,
@@ -33,18 +31,11 @@ pub(crate) struct Timekeeper {
     peers: Vec<NodeId>,
     readings: Readings,
     claims: Claims,
-    /// The last round of questions, when it was asked, and when all peers last were.
+    /// The last round of questions, and when it was asked.
     round: u64,
     asked_at: Time,
-    all_asked_at: Time,
-    wanted: Option<Audience>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Audience {
-    /// The peers that this node sends changes to anyway.
-    Consumers,
-    All,
+    is_round_wanted: bool,
+    reviewed_at: Time,
 }
 
 /// A node's wall clock, judged against cluster time.
@@ -74,8 +65,8 @@ impl Timekeeper {
             claims: Claims::default(),
             round: 0,
             asked_at: clocks.monotonic,
-            all_asked_at: clocks.monotonic,
-            wanted: None,
+            is_round_wanted: false,
+            reviewed_at: clocks.monotonic,
         }
     }
 
@@ -95,13 +86,13 @@ impl Timekeeper {
 
     /// A request is in doubt, or a link has come up.
     pub fn ask_all(&mut self) {
-        self.wanted = Some(Audience::All);
+        self.is_round_wanted = true;
     }
 
-    /// Notes that holds were started by `offset`. Returns the round to ask the outcome of.
-    pub fn claim(&mut self, offset: Time) -> u64 {
-        self.wanted = self.wanted.max(Some(Audience::Consumers));
-        self.claims.make(self.round + 1, offset, self.clocks.monotonic);
+    /// Notes that a hold counts from `start`. Returns the round to ask the outcome of.
+    pub fn claim(&mut self, start: Time) -> u64 {
+        self.is_round_wanted = true;
+        self.claims.make(self.round + 1, start, self.clocks.monotonic);
         self.round + 1
     }
 
@@ -127,20 +118,19 @@ impl Timekeeper {
                     replicator.answer_time(peer, TimeAnswer { question, steady, wall });
                 }
                 TimeMessage::Answer(answer) if self.peers.contains(&peer) => {
-                    let (reading, round) = (Reading::new(answer, now), answer.question.round);
-                    self.claims.note_answer(peer, round.min(self.round), &reading);
-                    self.readings.insert(peer, reading);
+                    let reading = Reading::new(answer, now);
+                    self.claims.note_answer(peer, reading.round.min(self.round), reading.steady);
+                    self.readings.latest.insert(peer, reading);
                     has_news = true;
                 }
                 TimeMessage::Answer(_) => {}
             }
         }
         if self.time_to_next_round() == 0 {
-            self.ask_all();
-        }
-        if let Some(audience) = self.wanted.take() {
-            self.ask(audience, replicator);
-            has_news |= audience == Audience::All || self.peers.is_empty();
+            (self.round, self.asked_at, self.is_round_wanted) = (self.round + 1, now, false);
+            replicator.ask_time(TimeQuestion { round: self.round, asked_at: now as u64 });
+            // Old answers must be dropped even if no new one comes.
+            has_news |= self.reviewed_at + self.routine_pause() <= now || self.peers.is_empty();
         }
         if has_news {
             self.review();
@@ -149,27 +139,14 @@ impl Timekeeper {
 
     /// From the last exchange.
     pub fn time_to_next_round(&self) -> u64 {
-        let routine = self.all_asked_at + self.routine_pause();
-        let due = match self.wanted {
-            Some(Audience::All) => return 0,
-            _ if !self.claims.is_waiting() || self.wanted.is_some() => routine,
-            _ => routine.min(self.asked_at + RETRY_AFTER),
-        };
-        (due - self.clocks.monotonic).max(0) as u64
+        let gap = GAP_PER_EIGHT_PEERS * (self.peers.len() / 8) as Time;
+        let pause =
+            if self.is_round_wanted { gap.min(START_TOLERANCE / 4) } else { self.routine_pause() };
+        (self.asked_at + pause - self.clocks.monotonic).max(0) as u64
     }
 
     fn routine_pause(&self) -> Time {
         PAUSE_PER_MEMBER * (self.peers.len() as Time + 1).max(8)
-    }
-
-    fn ask<S: State>(&mut self, audience: Audience, replicator: &mut Replicator<S>) {
-        (self.round, self.asked_at) = (self.round + 1, self.clocks.monotonic);
-        let question = TimeQuestion { round: self.round, asked_at: self.asked_at as u64 };
-        let is_for_all = audience == Audience::All || self.peers.len() < 2 * MAX_WITNESSES;
-        if is_for_all {
-            self.all_asked_at = self.asked_at;
-        }
-        replicator.ask_time(question, is_for_all);
     }
 
     fn majority(&self) -> usize {
@@ -177,45 +154,48 @@ impl Timekeeper {
     }
 
     fn review(&mut self) {
-        let oldest = self.clocks.monotonic - self.patience;
+        let Clocks { monotonic, wall } = self.clocks;
+        let oldest = monotonic - self.patience;
         let last_asked = oldest - self.routine_pause();
+        self.reviewed_at = monotonic;
         self.readings.latest.retain(|_, reading| reading.answered_at >= last_asked);
         self.claims.forget_before(oldest);
         let (own, majority) = (self.corrected_offset(), self.majority());
-        let (readings, witnesses) = (&self.readings, majority.min(MAX_WITNESSES));
-        self.claims.confirm(witnesses, own);
-        // On a slow network, or while nobody can be outvoted, holds start later than now.
-        let confirmable = readings.ceiling(witnesses, own, |it| it.expected_offset);
-        if let Some(offset) = confirmable {
-            self.claims.give_up_before(self.clocks.monotonic - GIVE_UP_AFTER, offset);
-        }
-        // A wall clock that is behind may be one of most that were set back, so it holds ends back.
-        let (Clocks { monotonic, wall }, lag) = (self.clocks, self.estimate.lag as Time);
-        let own_wall = if wall - lag + SLACK < monotonic + own { wall - lag } else { Time::MAX };
-        let own_end = own.min(own_wall.saturating_sub(monotonic));
-        let reached_by = |count| readings.floor(count, own_end, |it| it.reached(lag) - it.asked_at);
+        let (readings, lag) = (&self.readings, self.estimate.lag as Time);
+
         // Those whose first answers are still to come may outvote a wrong clock, either way.
         let is_new = self.started_at >= oldest;
         let unheard = if is_new { self.peers.len() - readings.latest.len() } else { 0 };
-        let earliest = readings
-            .ceiling(witnesses.saturating_sub(unheard).max(1), own, |it| it.expected_offset);
-        let is_settled = |&start: &Time| unheard == 0 || Some(start - START_TOLERANCE) <= earliest;
-        let awaited_offset = match majority.saturating_sub(unheard) {
-            _ if unheard == 0 => None,
+        let heard = majority.saturating_sub(unheard);
+
+        // While nobody can be outvoted, holds start by the later clock.
+        let start_by = |count| readings.ceiling(count, own, Reading::least_offset);
+        let is_settled =
+            |&it: &Time| unheard == 0 || Some(it - START_TOLERANCE) <= start_by(heard.max(1));
+        let start_offset = start_by(majority).map(|it| it.max(own)).filter(is_settled);
+        let start = start_offset.unwrap_or(own);
+        let latest_allowed = monotonic + start + START_TOLERANCE;
+        let vouched_at = |it: &Reading| if it.steady <= latest_allowed { it.asked_at } else { 0 };
+        let reach = readings.ceiling(majority, own, Reading::greatest_offset);
+        let answered = readings.floor(majority, Time::MAX, |it| it.round.min(self.round) as Time);
+        self.claims.decide(majority, answered.unwrap_or(0) as u64, monotonic + start);
+
+        // A wall clock that is behind may be one of most that were set back, so it holds ends back.
+        let own_wall = if wall - lag + SLACK < monotonic + own { wall - lag } else { Time::MAX };
+        let own_end = own.min(own_wall.saturating_sub(monotonic));
+        let reached_by = |count| match count {
             0 => Some(Time::MAX),
-            heard => reached_by(heard),
+            _ => readings.floor(count, own_end, |it| it.reached(lag) - it.asked_at),
         };
         self.estimate = Estimate {
             version: self.estimate.version + 1,
             own_offset: own,
-            start_offset: confirmable
-                .map(|offset| own.max(offset - START_TOLERANCE / 2))
-                .filter(is_settled),
-            asked_at: readings
-                .floor(majority, self.clocks.monotonic, |it| it.asked_at)
-                .unwrap_or(0),
+            start_offset,
+            start_vouched_at: readings.floor(majority, monotonic, vouched_at).unwrap_or(0),
+            is_prompt: reach.is_some_and(|reach| reach <= start + START_TOLERANCE / 2),
+            asked_at: readings.floor(majority, monotonic, |it| it.asked_at).unwrap_or(0),
             likely_offset: reached_by(majority).unwrap_or(own),
-            awaited_offset,
+            awaited_offset: if unheard == 0 { None } else { reached_by(heard) },
             passed: readings.floor(majority, own_wall, |it| it.reached(lag)).unwrap_or(0),
             lag: self.estimate.lag,
         };
@@ -303,7 +283,7 @@ mod tests {
     }
 
     fn hear(keeper: &mut Timekeeper, peer: NodeId, wall: Time) -> Moment {
-        keeper.readings.insert(peer, Reading { steady: NOW, wall, ..Reading::default() });
+        keeper.readings.latest.insert(peer, Reading { steady: NOW, wall, ..Reading::default() });
         keeper.review();
         keeper.estimate.at(0)
     }
@@ -332,7 +312,10 @@ mod tests {
             keeper.estimate.own_offset += own_lead;
             keeper.clocks.wall += own_lead;
             let time = NOW + peer_lead;
-            keeper.readings.insert(1, Reading { steady: time, wall: time, ..Reading::default() });
+            keeper
+                .readings
+                .latest
+                .insert(1, Reading { steady: time, wall: time, ..Reading::default() });
             keeper.review();
             assert_eq!(keeper.estimate.start_offset, None);
             assert_eq!(hear(&mut keeper, 2, NOW).start, Some(NOW as u64));
@@ -340,20 +323,22 @@ mod tests {
     }
 
     #[test]
-    fn holds_start_later_on_a_slow_network_but_not_after_a_pause() {
+    fn on_a_slow_network_the_members_are_asked_before_a_hold_starts() {
         let mut keeper = founder(2);
-        hear(&mut keeper, 1, NOW);
-        let mut delay_after = |asked_at, answered_at| {
-            let (steady, wall) = (NOW + answered_at, NOW + answered_at);
-            keeper.clocks = Clocks { monotonic: answered_at, wall };
-            let reading = Reading { steady, wall, asked_at, answered_at, ..Reading::default() };
-            keeper.readings.insert(1, reading);
+        keeper.clocks = Clocks { monotonic: 300, wall: NOW + 300 };
+        let mut start_after = |way_there, seen_at| {
+            let time = NOW + 100 + way_there;
+            let reading =
+                Reading { round: 0, steady: time, wall: time, asked_at: 100, answered_at: 300 };
+            keeper.readings.latest.insert(1, reading);
             keeper.review();
-            keeper.estimate.start_offset.unwrap() - NOW
+            let moment = keeper.estimate.for_request(keeper.estimate.at(300), seen_at);
+            moment.start();
+            (moment.is_in_doubt.get(), moment.unconfirmed_start())
         };
-        let paused = [delay_after(100, 101), delay_after(200, 2_500), delay_after(400, 2_501)];
-        assert_eq!(paused, [0; 3]);
-        assert_eq!(delay_after(2_600, 2_730), 100);
+        assert_eq!(start_after(10, 100), (false, Some(NOW + 300)));
+        assert_eq!(start_after(90, 100), (true, None));
+        assert_eq!(start_after(90, 99), (false, None));
     }
 
     /// The node that is down may have been set back too.

@@ -1,8 +1,8 @@
 //! Cluster time, by which holds expire (rules T1 to T3).
 //!
 //! Each node keeps a steady clock, and none is trusted alone. A hold ends only at a time that most
-//! members have said they reached. It is acknowledged only once enough of them, asked afterwards,
-//! have said that its start was not in their past.
+//! members have said they reached. It is acknowledged only once most of them, asked after its
+//! request came, have said that its start was not in their past.
 //!
 //! The [`Timekeeper`] gathers those readings over the links, and publishes what they allow in a
 //! [`ClusterClock`]. Each request is evaluated at a [`Moment`] taken from that.

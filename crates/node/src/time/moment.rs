@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use super::END_TOLERANCE;
+use super::{END_TOLERANCE, Time};
 use crate::UnixMillis;
 
 /// Deadlines in a table are in cluster time. Clients speak Unix time, which is ahead of that by
@@ -18,13 +18,15 @@ pub struct Moment {
     pub(super) likely: UnixMillis,
     /// They may turn out to have reached this.
     pub(super) possible: UnixMillis,
-    /// `None` if too few members answer to confirm any.
+    /// `None` if the members must be asked first.
     pub(super) start: Option<UnixMillis>,
+    /// They have been, so that it needs no confirming.
+    pub(super) is_start_vouched: bool,
     pub(super) lag: u64,
     /// Most members were asked after the request arrived.
-    pub(crate) is_fresh: bool,
+    pub(super) is_fresh: bool,
     pub(crate) is_in_doubt: Cell<bool>,
-    pub(crate) needs_confirming: Cell<bool>,
+    pub(super) needs_confirming: Cell<bool>,
 }
 
 /// A time that is not in doubt, as in a test.
@@ -36,6 +38,7 @@ impl From<UnixMillis> for Moment {
             likely: now,
             possible: now,
             start: Some(now),
+            is_start_vouched: true,
             lag: 0,
             is_fresh: true,
             is_in_doubt,
@@ -82,6 +85,13 @@ impl Moment {
             self.is_in_doubt.set(true);
             self.likely
         })
+    }
+
+    /// The start that the request has used, if the members have yet to confirm it.
+    #[inline]
+    pub(crate) fn unconfirmed_start(&self) -> Option<Time> {
+        let start = self.start.filter(|_| self.needs_confirming.get() && !self.is_start_vouched);
+        start.map(u64::cast_signed)
     }
 
     /// The Unix time, for a request that may both start and end holds by it.

@@ -30,8 +30,10 @@ pub enum Outcome {
 /// An answer that was computed from an active's log, and may not be given until it is confirmed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReadTicket {
-    epoch: Epoch,
-    seqno: Seqno,
+    /// In which it was computed.
+    pub epoch: Epoch,
+    /// The last record that it may rest on.
+    pub seqno: Seqno,
     round: u64,
 }
 

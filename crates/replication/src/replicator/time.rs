@@ -5,10 +5,9 @@ use crate::wire::{TimeAnswer, TimeMessage, TimeQuestion};
 use crate::{FIRST_OBSERVER_ID, NodeId, State};
 
 impl<S: State> Replicator<S> {
-    /// Asks all linked nodes, or only those that have a stream from this one. A question that has
-    /// yet to leave is replaced.
-    pub fn ask_time(&mut self, question: TimeQuestion, is_for_all: bool) {
-        for link in self.links.values_mut().filter(|link| is_for_all || link.outbound_streams > 0) {
+    /// Asks all linked nodes. A question that has yet to leave is replaced.
+    pub fn ask_time(&mut self, question: TimeQuestion) {
+        for link in self.links.values_mut() {
             if link.peer_node().is_some_and(|peer| peer < FIRST_OBSERVER_ID) {
                 link.time_question = Some(question);
             }

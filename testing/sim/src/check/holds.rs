@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
-use braidstream_replication::{Millis, NodeId, PartitionId, Seqno};
+use braidstream_replication::{Millis, PartitionId, Seqno};
 
 use super::model::{self, Command, Lifetime, Value};
 use super::{FIRST_UNIX_TIME, Ledger, Operation};
@@ -16,7 +16,6 @@ const MAX_EARLINESS: Millis = 100;
 
 #[derive(Debug)]
 struct Hold {
-    node: NodeId,
     partition: PartitionId,
     key: usize,
     value: Value,
@@ -27,13 +26,6 @@ struct Hold {
     acknowledged_at: Millis,
 }
 
-/// A leap of a machine's clocks that made up for some of an earlier loss.
-struct CatchUp {
-    node: NodeId,
-    at: Millis,
-    size: Millis,
-}
-
 #[derive(Default)]
 pub struct Holds {
     acknowledged: Vec<Hold>,
@@ -41,7 +33,6 @@ pub struct Holds {
     released: Vec<(Value, Range<Seqno>)>,
     /// When half of the clocks or more may have been wrong, so that nothing is promised.
     outvoted: Vec<Range<Millis>>,
-    catch_ups: Vec<CatchUp>,
     /// Most wall clocks minus true time, and when the cluster may have gone by each earlier value.
     wall_offset: i64,
     earlier_walls: Vec<(i64, Range<Millis>)>,
@@ -50,12 +41,11 @@ pub struct Holds {
 
 impl Holds {
     pub fn note_reply(&mut self, operation: &Operation, reply: &[u8], seqno: Seqno, now: Millis) {
-        let Operation { node, partition, sent_at, .. } = *operation;
+        let Operation { partition, sent_at, .. } = *operation;
         self.note_releases(operation, seqno..seqno + 1);
         for (command, line) in operation.commands.iter().zip(model::first_lines(reply)) {
             if let (Command::Hold { key, value, lifetime }, b"+OK") = (command.clone(), line) {
                 self.acknowledged.push(Hold {
-                    node,
                     partition,
                     key,
                     value,
@@ -84,10 +74,6 @@ impl Holds {
         }
     }
 
-    pub fn note_catch_up(&mut self, node: NodeId, at: Millis, size: Millis) {
-        self.catch_ups.push(CatchUp { node, at, size });
-    }
-
     /// Most wall clocks are being set to `offset`. The cluster must know it by `known_by`.
     pub fn note_walls(&mut self, offset: i64, now: Millis, known_by: Millis) {
         self.earlier_walls.push((self.wall_offset, self.walls_set_at..known_by));
@@ -109,7 +95,7 @@ impl Holds {
             }
             let early_by = self.due_at(hold, ended_at).saturating_sub(ended_at);
             ensure!(
-                early_by <= MAX_EARLINESS + self.undecidable_loss(hold),
+                early_by <= MAX_EARLINESS,
                 "a hold ended {early_by} ms early, at {ended_at} (T2, T3): {hold:?}"
             );
             coverage.count(match hold.lifetime {
@@ -145,16 +131,5 @@ impl Holds {
                 time.strict_sub_signed(latest_walls).saturating_sub(FIRST_UNIX_TIME)
             }
         }
-    }
-
-    /// A machine that is behind, starts a hold and then leaps looks like a process that stalled.
-    /// docs/time.md names this limit.
-    fn undecidable_loss(&self, hold: &Hold) -> Millis {
-        let in_flight = hold.sent_at..=hold.acknowledged_at;
-        let is_relative = matches!(hold.lifetime, Lifetime::For(_));
-        (self.catch_ups.iter())
-            .filter(|it| is_relative && it.node == hold.node && in_flight.contains(&it.at))
-            .map(|it| it.size)
-            .sum()
     }
 }

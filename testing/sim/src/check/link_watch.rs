@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use anyhow::{Context, Result, ensure};
 use braidstream_replication::codec::Reader;
 use braidstream_replication::wire::{
-    Data, Direction, EndReason, FRAME_HEADER_BYTES, LinkMessage, Part, StreamId, TimeMessage,
-    ToConsumer, ToProducer,
+    Data, Direction, EndReason, FRAME_HEADER_BYTES, LinkMessage, Part, StreamId, ToConsumer,
+    ToProducer,
 };
 use braidstream_replication::{LinkError, LinkStatus, NodeId, Replicator, Settings, Side, State};
 
@@ -40,8 +40,6 @@ struct Flow {
 #[derive(Default)]
 pub struct Contents {
     pub is_hello: bool,
-    /// When the question about the time that it answers was asked, by the asker's clock.
-    pub asked_at: Option<u64>,
     opens: Vec<StreamId>,
     data_bytes: u64,
 }
@@ -142,9 +140,6 @@ impl LinkWatch {
         match LinkMessage::read(part)? {
             Some(LinkMessage::Hello(hello)) => {
                 (flow.limit, contents.is_hello) = (hello.credit, true)
-            }
-            Some(LinkMessage::Time(TimeMessage::Answer(answer))) => {
-                contents.asked_at = Some(answer.question.asked_at);
             }
             Some(LinkMessage::Credit(limit)) => {
                 ensure!(limit <= flow.delivered + window, "a link got unspent credit back (S6)");

@@ -12,8 +12,6 @@ use braidstream_seats::table::UnixMillis;
 pub const FIRST_UNIX_TIME: UnixMillis = 1 << 40;
 /// A node whose clock is ahead may end a hold this long before the others would.
 const END_SLACK: Millis = 40;
-/// A question about the time that is slower than this makes holds start later by the rest.
-const QUICK_QUESTION: Millis = 30;
 
 #[derive(Default)]
 pub struct TimeBounds {
@@ -22,7 +20,6 @@ pub struct TimeBounds {
     ahead: Millis,
     /// Most members may have been ahead together.
     was_outvoted: bool,
-    slowest_question: Millis,
     /// Each lag that a map has had, beside 0.
     lags: Vec<Millis>,
 }
@@ -44,11 +41,6 @@ impl TimeBounds {
         self.was_outvoted = true;
     }
 
-    /// From when it was asked until its answer left.
-    pub fn note_question(&mut self, took: Millis) {
-        self.slowest_question = self.slowest_question.max(took);
-    }
-
     pub fn check_lag(&mut self, lag: Millis) -> Result<()> {
         if self.lags.last().unwrap_or(&0) != &lag {
             ensure!(self.was_outvoted, "a minority of the clocks raised the lag to {lag} (T1)");
@@ -65,10 +57,9 @@ impl TimeBounds {
 
     pub fn window(&self, sent_at: Millis, ended_at: Millis) -> Window {
         let lag = self.lags.last().unwrap_or(&0);
-        let delay = self.slowest_question.saturating_sub(QUICK_QUESTION);
         Window {
             now: FIRST_UNIX_TIME + sent_at - self.behind - lag..=self.latest(ended_at),
-            latest_start: FIRST_UNIX_TIME + ended_at + self.ahead + delay,
+            latest_start: FIRST_UNIX_TIME + ended_at + self.ahead,
             lags: self.lags.iter().copied().chain([0]).collect(),
         }
     }
