@@ -16,12 +16,13 @@ reading between two polls.
 | Replicas check a change's time before they acknowledge it | The earlier suggestion, and not enough. An early deletion is already in the active's log. If that node restarts and wins the election, rule W3 commits it. So an expiry must be vouched for before it is logged. |
 | A lease: serve only within 30 ms of the last readings | Sound for leaps, but an idle node would ask 40 times a second, or every first write would pay a round trip. Kept only for requests that meet a key in doubt. |
 | A lease against freezes | Impossible: a frozen node's lease is as fresh after the thaw as before. Only an answer to a question asked after the request shows it. So starts are confirmed afterwards, beside the commit. |
-| Refuse when an answer shows that the node is surely behind | A delay hides a freeze of the same size. A start now needs answers that show it is surely not behind, and a slow network makes holds start later so that they can. |
+| Refuse when an answer shows that the node is surely behind | A delay hides a freeze of the same size. A start needs answers that show it is surely not behind. |
 | On a tie, go back to the earlier clock | Looks safe, and is not. B is frozen while C is cut off, A follows B, then B's clock catches up and C returns: A's holds are short, though only B's clock was ever wrong. So nobody moves on a tie. Holds start by the later clock and end by the earlier. |
 
 **Where rule T2 is not kept to the letter.** It asks for a majority of the partition's copies. We ask a majority of the
 members, since two of eight machines on one host can be frozen together, and are a majority of some partitions' copies. For
-starts the count stops at four, because asking 47 peers for each batch would undo the few-peers [placement](placement.md).
+starts the count once stopped at four, to spare large clusters the packets. Four of nine could then confirm each other. Now all are
+asked, and a large cluster asks less often.
 
 ## Following the wall clocks
 
@@ -48,21 +49,37 @@ check saw one end 156 ms early (`chaos --faults 40 --rate 40000 --seed 24`, cloc
 hold to be theirs. The prepare now travels at once but commits only when its start is confirmed, and is aborted otherwise. That
 costs nothing, since the answers about time come before the replicas have synced. A later active still commits what it inherits.
 
-Asking the members *before* evaluating would close that gap and the one below, and would delete the claims. It adds a round trip to
-every hold, and to whatever is behind it on the connection: 2 to 8 ms under load on separate machines, of a budget of 20. Not built.
-
 The repeat of that check found holds that lasted too long, in two ways. After a restart of all nodes, the first majority to be heard
-could include a slow clock, and overdue holds refused buyers until the rest answered; such keys are now in doubt. That mended only ends: seed 27 then started holds by a fast clock in the same way, so starts wait too. And peers that
-woke from a pause of 2.5 s answered old questions, which passed for a slow network, so holds began up to 2.1 s late; a delay now counts
-only when a later question meets it too.
+could include a slow clock, and overdue holds refused buyers until the rest answered; such keys are now in doubt. That mended only ends: seed 27 then started holds by a fast clock in the same way, so starts wait too.
 
-On separate machines, a sudden delay of 80 ms on one node stopped its slots for 2.5 s: the starts in flight could never be confirmed,
-and waited for the answer limit. They are now given up after 300 ms of trips that are too slow.
-
-## What cannot be told
+## Asking before, or confirming afterwards
 
 A freeze, a request, and a leap of the same size, all within one round trip, give every clock the same readings as a process
-that was stalled after it evaluated. Refusing both would answer `AMBIGUOUS` after each stall of 60 ms. We accept both.
+that was stalled after it evaluated. At first we compared clocks' offsets, which accepts both, since refusing both would answer
+`AMBIGUOUS` after each stall of 60 ms. Slow networks then needed three more rules: holds started later by the expected delay, a
+peer's pause had to be told from a slow network, and starts were given up after 300 ms.
+
+Asking the members before every evaluation needs none of that. It is ASKFIRST. On 8 separate servers, for 12 s each:
+
+| Writes/s | | p50 (ms) | p99 of a calm second (ms) |
+|---|---|---|---|
+| 700,000 | Confirmed afterwards | 12.5 | 17 to 21 |
+| | Asked first, two runs | 16.4, 15.9 | 21 to 29 |
+| 1,400,000 | Confirmed afterwards | 17.7 | 32 to 47 |
+| | Asked first | 22.8 | 39 to 55 |
+
+A round trip on every hold is a quarter of the budget. What we had missed is that a refused start need not be an error. Once its
+abort has committed it surely did not apply, so the request can be evaluated again, and by then the members have been asked
+after it came. So a start is compared with the peers' times themselves, both cases are refused and redone, and asking first is
+what a slow network falls back to. The three rules are gone, and the simulator's two allowances for them.
+
+| Also weighed | Why not |
+|---|---|
+| Keep the change, and log a second one that extends its holds | Every application would need that operation. A new active cannot tell which inherited holds were confirmed, so each failover would lengthen acknowledged ones. |
+| Start every hold later, by more than any stall | `PTTL` and every end would be late by that much. |
+
+What only asking first would give: a later active commits the prepares that it inherits, confirmed or not (rule W3). Such a hold was never
+acknowledged, and is short if its node had been frozen. So no length is promised for an unacknowledged hold.
 
 ## What the simulator showed
 
