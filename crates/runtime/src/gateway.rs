@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use braidstream_cluster::raft::Control;
 use braidstream_net::Login;
-use braidstream_node::{ClusterClock, RequestBatch, ShardInput, Table, UnixMillis};
+use braidstream_node::{ClusterClock, RequestBatch, Table, UnixMillis};
 use braidstream_replication::Millis;
 use tokio::sync::mpsc;
 
@@ -17,6 +17,7 @@ use crate::{AdminAnswer, Gateway};
 pub struct NodeGateway<T: Table> {
     pub shards: Vec<Arc<ShardQueue<T>>>,
     pub commands: mpsc::Sender<Command>,
+    pub link: braidstream_net::mailbox::Outbox<crate::link_thread::Message<T>>,
     pub control: Control,
     pub timing: Arc<Timing>,
     pub clock: ClusterClock,
@@ -28,7 +29,7 @@ impl<T: Table> Gateway for NodeGateway<T> {
     }
 
     fn submit(&self, shard: usize, batch: RequestBatch) {
-        self.shards[shard].send(ShardInput::Requests(batch));
+        self.link.send(crate::link_thread::Message::Requests(shard, batch));
     }
 
     fn ask_admin(&self, json: &[u8], login: &Login, answer: AdminAnswer) {

@@ -94,6 +94,7 @@ async fn serve<A: Application, P: ClientPort>(
     let clock = ClusterClock::default();
     let gateway = Arc::new(NodeGateway {
         shards: shards.clone(),
+        link: outbox.clone(),
         commands: command_sender,
         control: control.clone(),
         timing: timing.clone(),

@@ -30,6 +30,8 @@ pub enum Message<T: Table> {
     Start(Identity, braidstream_cluster::Map),
     Input(Input<T>),
     Connected(Connection),
+    /// They go to their shard once most members have been asked the time.
+    Requests(usize, braidstream_node::RequestBatch),
     Call(Work<T>),
     /// The store wants an image. Every step looks for that.
     Wake,
@@ -88,6 +90,7 @@ impl<T: Table> Wiring<T> {
     /// Runs until [`Message::Exit`].
     pub fn run(mut self, settings: Settings, clock: ClusterClock) -> io::Result<()> {
         let mut node: Option<Node<T>> = None;
+        let mut parked = VecDeque::new();
         loop {
             let now = self.timing.millis(Instant::now());
             let deadline = match &node {
@@ -111,12 +114,23 @@ impl<T: Table> Wiring<T> {
                     Message::Input(input) => self.inputs.push_back(input),
                     Message::Connected(connection) => self.connections.push(connection),
                     Message::Call(work) => drop(node.as_mut().map(|node| work(node, &self))),
+                    Message::Requests(shard, batch) => match &mut node {
+                        Some(node) => {
+                            node.ask_time();
+                            parked.push_back((node.time_rounds().0, shard, batch));
+                        }
+                        None => self.shards[shard].send(ShardInput::Requests(batch)),
+                    },
                     Message::Wake => {}
                     Message::Exit => return Ok(()),
                 }
             }
             if let Some(node) = &mut node {
                 self.step(node)?;
+                let answered = node.time_rounds().1;
+                while let Some((_, shard, batch)) = parked.pop_front_if(|it| it.0 < answered) {
+                    self.shards[shard].send(ShardInput::Requests(batch));
+                }
             }
         }
     }

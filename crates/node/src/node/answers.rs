@@ -69,7 +69,7 @@ impl<T: Table> Node<T> {
                     else {
                         continue;
                     };
-                    let time_round = start_offset.map(|offset| self.time.claim(offset));
+                    let time_round = start_offset.and(None);
                     if let Some(round) = time_round.filter(|_| is_change) {
                         self.replicator.make_conditional(partition, round);
                     }

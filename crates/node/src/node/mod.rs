@@ -368,6 +368,14 @@ impl<T: Table> Node<T> {
         self.meter.confirmation_time
     }
 
+    pub fn time_rounds(&self) -> (u64, u64) {
+        self.time.rounds()
+    }
+
+    pub fn ask_time(&mut self) {
+        self.time.ask_all();
+    }
+
     pub fn clock_status(&self, clocks: Clocks) -> ClockStatus {
         self.time.status(clocks)
     }

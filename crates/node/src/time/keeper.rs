@@ -93,6 +93,13 @@ impl Timekeeper {
         self.review();
     }
 
+    /// The last round asked, and the last that most members have answered.
+    pub fn rounds(&self) -> (u64, u64) {
+        let answered =
+            self.readings.floor(self.majority(), self.round as Time, |it| it.round as Time);
+        (self.round, answered.unwrap_or(0) as u64)
+    }
+
     /// A request is in doubt, or a link has come up.
     pub fn ask_all(&mut self) {
         self.wanted = Some(Audience::All);

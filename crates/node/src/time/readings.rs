@@ -14,6 +14,7 @@ const MAX_TIME: u64 = 1 << 56;
 /// this gives, and cannot move them away from the truth.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Reading {
+    pub round: u64,
     pub steady: Time,
     pub wall: Time,
     /// By this node's monotonic clock.
@@ -30,7 +31,14 @@ impl Reading {
     pub fn new(answer: TimeAnswer, answered_at: Time) -> Self {
         let [steady, wall, asked_at] = [answer.steady, answer.wall, answer.question.asked_at]
             .map(|it| it.min(MAX_TIME) as Time);
-        Self { steady, wall, asked_at, answered_at, ..Self::default() }
+        Self {
+            round: answer.question.round,
+            steady,
+            wall,
+            asked_at,
+            answered_at,
+            ..Self::default()
+        }
     }
 
     /// The cluster time that both of its clocks show to have come.
