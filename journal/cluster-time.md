@@ -59,7 +59,7 @@ that was stalled after it evaluated. At first we compared clocks' offsets, which
 `AMBIGUOUS` after each stall of 60 ms. Slow networks then needed three more rules: holds started later by the expected delay, a
 peer's pause had to be told from a slow network, and starts were given up after 300 ms.
 
-Asking the members before every evaluation needs none of that. It is ASKFIRST. On 8 separate servers, for 12 s each:
+Asking the members before every evaluation needs none of that. It is `493db5b`. On 8 separate servers, for 12 s each:
 
 | Writes/s | | p50 (ms) | p99 of a calm second (ms) |
 |---|---|---|---|
