@@ -92,17 +92,20 @@ impl Snapshot for TableSnapshot {
         for _ in 0..MAX_PAGES_PER_CHUNK {
             let Some(page) = self.pages.as_slice().first() else { break };
             page.prefetch_items();
-            for slot in page.slots().skip(self.next_slot) {
+            let is_wanted = |(_, slot): &(usize, &Slot)| {
+                !slot.is_purged(self.header.purged)
+                    && (self.since == 0
+                        || slot.item().is_some_and(|it| it.record().seqno > self.since))
+            };
+            let wanted = page.slots().enumerate().skip(self.next_slot).filter(is_wanted);
+            let items = wanted.filter_map(|(index, slot)| Some((index, slot.item()?)));
+            // The values' cache misses overlap only if all are asked for before the first is copied.
+            for (index, item) in Vec::from_iter(items.inspect(|(_, item)| item.load())) {
                 if out.len() >= full_at {
+                    self.next_slot = index;
                     return true;
                 }
-                self.next_slot += 1;
-                if let Some(item) = slot.item()
-                    && (self.since == 0 || item.record().seqno > self.since)
-                    && !slot.is_purged(self.header.purged)
-                {
-                    item.write_to(out);
-                }
+                item.write_to(out);
             }
             self.pages.next();
             self.next_slot = 0;
