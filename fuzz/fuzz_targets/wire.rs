@@ -9,7 +9,7 @@ use arbitrary::Arbitrary;
 use braidstream_peer::{Trace, frame, parts};
 use braidstream_replication::journal::{Image, Replay, entries};
 use braidstream_replication::wire::{
-    Data, EndReason, Hello, LinkMessage, MAX_FRAME_BYTES, Open, Part, Record, ToConsumer,
+    Data, EndReason, Hello, LinkMessage, MAX_FRAME_BYTES, Open, Resume, SnapshotName, Part, Record, ToConsumer,
     ToProducer, put_data, split_frame,
 };
 use braidstream_replication::{
@@ -40,7 +40,7 @@ enum Step<'a> {
 #[derive(Arbitrary, Debug)]
 enum Message<'a> {
     Any { kind: u8, body: &'a [u8] },
-    Open { last: Number, commit: Number, credit: u16, history: Option<Branches> },
+    Open { last: Number, commit: Number, credit: u16, history: Option<Branches>, resume: Option<[u8; 3]> },
     Ack { synced: Number, credit: u64 },
     Close(u8),
     Accept(Number),
@@ -210,12 +210,15 @@ impl Host {
             Message::Any { kind, body } => {
                 Part { kind: 0x10 + kind % 0x30, partition, stream, body }.put(out);
             }
-            Message::Open { last, commit, credit, history } => {
+            Message::Open { last, commit, credit, history, resume } => {
                 let (last, commit, credit) = (seqno(last), seqno(commit), credit.into());
                 let epoch = self.node.assignment(partition).epoch;
                 let history = self.history(partition, history, last);
                 self.last_stream += 1;
-                let open = ToProducer::Open(Open { epoch, last, commit, credit, history });
+                let resume = resume.map(|it| it.map(u64::from)).map(|[stream, ordinal, chunks]| {
+                    Resume { snapshot: SnapshotName { stream, ordinal }, chunks }
+                });
+                let open = ToProducer::Open(Open { epoch, last, commit, credit, history, resume });
                 open.put(out, partition, self.last_stream);
             }
             Message::Ack { synced, credit } => {

@@ -8,7 +8,9 @@ use braidstream_replication::{PartitionId, Seqno, State};
 use crate::commands::{Executor, for_each_key};
 use crate::pubsub::{courier, messages};
 use crate::resp::Protocol;
-use crate::table::{Prefetcher, Scratch, Table, TableSnapshot, decode_change, digest_mark};
+use crate::table::{
+    Prefetcher, Scratch, Table, TableSnapshot, decode_change, decode_chunk, digest_mark,
+};
 
 /// Keys that one job may expire.
 const EXPIRY_BUDGET: usize = 256;
@@ -111,6 +113,10 @@ impl braidstream_node::Table for Table {
 
     fn absorb(&mut self, chunk: &[u8]) -> io::Result<()> {
         State::absorb(self, chunk).map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
+    }
+
+    fn is_valid_chunk(chunk: &[u8]) -> bool {
+        decode_chunk(chunk, drop).is_ok()
     }
 
     fn prefetch<'a>(work: impl Iterator<Item = (&'a Self, Upcoming<'a>)>) {

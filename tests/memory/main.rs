@@ -4,6 +4,7 @@
 
 mod cases;
 mod default_limit;
+mod hot_tag;
 mod huge_pages;
 mod rig;
 mod writer;

@@ -56,10 +56,13 @@ pub struct Rig {
 }
 
 impl Rig {
+    /// `BRAIDSTREAM` names another build to test.
     pub fn start(nodes: u32, partitions: u32, limit: u64, edit: impl Fn(&mut Config)) -> Self {
         let turn = Turn::shared();
         let folder = tempfile::tempdir().unwrap();
-        let plan = Plan::new(env!("CARGO_BIN_EXE_braidstream"), folder.path());
+        let binary = std::env::var_os("BRAIDSTREAM");
+        let binary = binary.unwrap_or(env!("CARGO_BIN_EXE_braidstream").into());
+        let plan = Plan::new(binary, folder.path());
         let plan = Plan { nodes: Some(nodes), partitions: Some(partitions), ..plan };
         let mut cluster = Cluster::open(plan).unwrap();
         for id in cluster.ids() {

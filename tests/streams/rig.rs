@@ -128,7 +128,14 @@ impl Rig {
     /// Asks for a partition from its start.
     pub fn open(&self, partition: PartitionId, credit: u64) -> ToProducer {
         let epoch = self.map.assignment(partition).unwrap().epoch;
-        ToProducer::Open(Open { epoch, last: 0, commit: 0, credit, history: History::default() })
+        ToProducer::Open(Open {
+            epoch,
+            last: 0,
+            commit: 0,
+            credit,
+            history: History::default(),
+            resume: None,
+        })
     }
 
     /// A partition's streams on the link between `peer` and the subject, oldest first.

@@ -117,6 +117,20 @@ fn reads_go_on_while_a_snapshot_arrives_and_show_all_of_it_or_none() {
 }
 
 #[test]
+fn a_snapshot_goes_on_where_its_link_was_dropped() {
+    let mut scene = Scene::half_sent();
+    scene.rig.relays[0].cut(false);
+    scene.read_until("another link", |scene| scene.rig.relays[0].connections().len() > 1);
+    scene.rig.relays[0].behave();
+    scene.read_until_newest();
+    let streams = scene.rig.streams(0, scene.partition);
+    assert!(streams.iter().all(|stream| stream.snapshots.is_empty()), "it started again");
+    let sent: u64 = streams.iter().map(|stream| stream.data_bytes).sum();
+    assert!((1..(KEYS * PADDING_BYTES * 2 / 3) as u64).contains(&sent), "{sent} bytes");
+    scene.rig.audit();
+}
+
+#[test]
 fn half_a_snapshot_never_shows_after_its_producer_is_killed() {
     let mut scene = Scene::half_sent();
     scene.rig.cluster.kill(0).unwrap();

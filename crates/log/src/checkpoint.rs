@@ -115,6 +115,12 @@ impl Rounds {
                 return self.publish(shared);
             }
             self.current = self.next_origin(shared)?.map(|origin| (self.writer.end(), origin));
+            shared.state.lock().stats.frozen_bytes = match &self.current {
+                Some((_, Origin::Image(Supplied { image: Some(image), .. }))) => {
+                    image.whole_bytes().unwrap_or(0)
+                }
+                _ => 0,
+            };
         }
         self.encode_frame(shared)
     }

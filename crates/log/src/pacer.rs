@@ -20,6 +20,10 @@ const STEADY: Pace = Pace { per_second: (32 << 20) as f64, per_log_byte: 1.0 };
 const FULL: Pace = Pace { per_second: (64 << 20) as f64, per_log_byte: 6.0 };
 /// The pace is full once the folder takes this much more than the data and a quarter.
 const SLACK_BYTES: u64 = 512 << 20;
+/// A frozen image keeps in memory whatever is overwritten before it is read. So that of a copy with
+/// this part of the data, and this size, goes at the full pace of the log before its compression.
+const DATA_PER_LARGE_COPY: u64 = 16;
+const MIN_LARGE_COPY_BYTES: u64 = 8 << 20;
 /// The most unused allowance that a round saves up, which bounds its bursts.
 const MAX_BURST_BYTES: f64 = (1 << 20) as f64;
 
@@ -36,12 +40,16 @@ impl Pacer {
     }
 
     pub fn must_wait(&mut self, stats: Stats, now: Instant) -> bool {
-        let logged = (stats.log_written_bytes - self.seen.log_written_bytes) as f64;
+        let Stats { log_bytes, checkpoint_bytes, data_bytes, frozen_bytes, .. } = stats;
+        let is_large = frozen_bytes > MIN_LARGE_COPY_BYTES.max(data_bytes / DATA_PER_LARGE_COPY);
+        let logged = match is_large {
+            true => (stats.synced - self.seen.synced) as f64,
+            false => (stats.log_written_bytes - self.seen.log_written_bytes) as f64,
+        };
         let spent = (stats.checkpoint_written_bytes - self.seen.checkpoint_written_bytes) as f64;
         let seconds = (now - self.seen_at).as_secs_f64();
-        let Stats { log_bytes, checkpoint_bytes, data_bytes, .. } = stats;
         let is_bloated = log_bytes + checkpoint_bytes > data_bytes + data_bytes / 4 + SLACK_BYTES;
-        let pace = if is_bloated { FULL } else { STEADY };
+        let pace = if is_bloated || is_large { FULL } else { STEADY };
         let earned = logged * pace.per_log_byte + seconds * pace.per_second;
         self.allowance = (self.allowance + earned - spent).min(MAX_BURST_BYTES);
         (self.seen, self.seen_at) = (stats, now);
@@ -75,6 +83,17 @@ mod tests {
     fn a_round_keeps_up_with_the_log_and_outruns_it_when_it_would_free_much() {
         assert_eq!(written_while_logging(100, 1, 7), 132);
         assert_eq!(written_while_logging(100, 1, 12), 664);
+    }
+
+    #[test]
+    fn a_large_copy_s_image_outruns_writes_that_compress_well() {
+        let (start, data_bytes) = (Instant::now(), 8 << 30);
+        for (frozen_bytes, must_wait) in [(data_bytes / 100, true), (data_bytes / 2, false)] {
+            let written =
+                Stats { synced: 1 << 20, checkpoint_written_bytes: 4 << 20, ..<_>::default() };
+            let stats = Stats { frozen_bytes, data_bytes, ..written };
+            assert_eq!(Pacer::new(start).must_wait(stats, start), must_wait);
+        }
     }
 
     #[test]

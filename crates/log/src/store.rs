@@ -48,12 +48,18 @@ pub struct Stats {
     /// The log that a restart would read.
     pub log_bytes: u64,
     pub log_written_bytes: u64,
+    /// Where the synced log ends. It counts bytes before they are compressed.
+    pub synced: Position,
     /// The checkpoint files in use, superseded images in them included.
     pub checkpoint_bytes: u64,
     pub checkpoint_written_bytes: u64,
+    /// About how large the copy is whose image is being written, if one is.
+    pub frozen_bytes: u64,
     /// What [`Store::set_data_bytes`] was last told.
     pub data_bytes: u64,
     pub checkpoints_done: u64,
+    /// How often [`Offer::Beneath`] was given.
+    pub images_beneath: u64,
     pub checkpoint_running: bool,
     pub syncs: u64,
     /// The time of all group commits. Only [`crate::Threads`] has a clock to fill it in.
@@ -154,6 +160,7 @@ impl Shared {
         Stats {
             queued_bytes: self.queued_bytes.load(Relaxed) as u64,
             log_bytes: state.closed_segments.values().sum::<u64>() + state.head_bytes,
+            synced: state.synced,
             data_bytes: self.data_bytes.load(Relaxed),
             ..state.stats
         }
@@ -212,6 +219,7 @@ impl Store {
             Offer::Image(image) => (Some(image), None),
             Offer::Beneath(image, is_start) => (Some(image), Some(is_start)),
         };
+        state.stats.images_beneath += u64::from(is_start.is_some());
         let (position, segment) = (self.appended, state.head.segment);
         state.supplied.push_back(Supplied { request, image, is_start, position, segment });
         drop(state);

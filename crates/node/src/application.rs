@@ -71,6 +71,13 @@ pub trait Table: Sized + Send + 'static {
     /// Takes a snapshot's next chunk. [`io::ErrorKind::InvalidData`] ends only the stream.
     fn absorb(&mut self, chunk: &[u8]) -> io::Result<()>;
 
+    /// Whether `absorb` is sure to take this chunk. Most of a large snapshot of such chunks waits in a
+    /// file, and is absorbed once the old table is gone, so that memory never holds both (rule D2).
+    /// It is not asked of a durable table.
+    fn is_valid_chunk(_chunk: &[u8]) -> bool {
+        false
+    }
+
     /// This successor is now the partition's table, at `seqno`, and the old one is about to be
     /// dropped. A durable table makes the switch on disk, in one step, before it returns.
     fn install(&mut self, _seqno: Seqno) -> io::Result<()> {

@@ -12,6 +12,8 @@
 //! `braidstream-runtime` drives these on threads, and the simulator drives them on fake hardware.
 
 mod application;
+mod arrival;
+mod frozen;
 mod gates;
 mod memory;
 mod messages;
@@ -23,6 +25,7 @@ mod request;
 mod restore;
 mod settings;
 mod shard;
+mod spool;
 mod stalls;
 mod time;
 mod tombstones;
@@ -37,6 +40,7 @@ pub use request::{Answer, Refusal, Replies, Reply, Request, RequestBatch, Ticket
 pub use restore::Restored;
 pub use settings::Settings;
 pub use shard::{Finished, Job, Load, Nanos, Shard, ShardHost, ShardInput, Workspace, shard_of};
+pub use spool::{SpoolFile, Spools};
 pub use time::{ClockStatus, Clocks, ClusterClock, Moment};
 
 /// Milliseconds since the Unix epoch, by cluster time.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use braidstream_cluster::Space;
 use braidstream_replication::{Fullness, Millis, NodeId, PartitionId, Seqno};
 
-use crate::remote::Frozen;
+use crate::frozen::Frozen;
 use crate::time::Time;
 use crate::{Reply, Request, RequestBatch, Table};
 
@@ -109,15 +109,15 @@ pub(crate) enum Task<T: Table> {
 
     Freeze {
         since: Seqno,
-        into: Frozen<T>,
+        into: Frozen,
     },
     Sync {
         seqno: Seqno,
-        then: Frozen<T>,
+        then: Frozen,
     },
-    ReadChunk(Frozen<T>),
+    ReadChunk(Frozen),
     /// Dropping a snapshot can take long.
-    Release(Frozen<T>),
+    Release(Frozen),
 
     BeginSuccessor {
         is_partial: bool,

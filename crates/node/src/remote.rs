@@ -1,15 +1,15 @@
 //! The replicator's view of a table that a shard owns. Every call only queues a task (rule I1).
 
 use std::collections::VecDeque;
-use std::io;
 use std::sync::Arc;
 
 use braidstream_replication::wire::Record;
 use braidstream_replication::{Changes, Malformed, Millis, PartitionId, Seqno, Snapshot, State};
 use parking_lot::Mutex;
 
+use crate::frozen::Frozen;
 use crate::messages::{Gate, Generation, Order, Pressure, StaleReads, Task, Tasks, weight};
-use crate::{Settings, Table, TableSnapshot, shard_of};
+use crate::{Settings, Table, shard_of};
 
 /// The chunks that a shard reads ahead of a stream.
 const CHUNKS_AHEAD: usize = 8;
@@ -242,7 +242,7 @@ impl<T: Table> RemoteTable<T> {
         }
     }
 
-    fn freeze(&self, task: impl FnOnce(Frozen<T>) -> Task<T>) -> Frozen<T> {
+    fn freeze(&self, task: impl FnOnce(Frozen) -> Task<T>) -> Frozen {
         let frozen = Frozen::default();
         self.outbox().lock().queue_task(self.partition, task(frozen.clone()));
         frozen
@@ -323,68 +323,9 @@ impl<T: Table> State for RemoteTable<T> {
     }
 }
 
-/// Where a shard puts a snapshot, and the chunks that it reads from it.
-pub(crate) struct Frozen<T: Table>(Arc<Mutex<FrozenState<T::Snapshot>>>);
-
-struct FrozenState<S> {
-    /// `None` until it is frozen.
-    since: Option<Seqno>,
-    whole_bytes: Option<u64>,
-    /// `None` while a chunk is being read, and once the last has been.
-    snapshot: Option<S>,
-    /// Each with whether more follow.
-    chunks: VecDeque<(Vec<u8>, bool)>,
-}
-
-impl<T: Table> Default for Frozen<T> {
-    fn default() -> Self {
-        let state =
-            FrozenState { since: None, whole_bytes: None, snapshot: None, chunks: VecDeque::new() };
-        Self(Arc::new(Mutex::new(state)))
-    }
-}
-
-impl<T: Table> Clone for Frozen<T> {
-    fn clone(&self) -> Self {
-        Self(Arc::clone(&self.0))
-    }
-}
-
-impl<T: Table> Frozen<T> {
-    /// `None` is the image of a durable table.
-    pub fn fill(&self, snapshot: Option<T::Snapshot>) {
-        let since = snapshot.as_ref().map_or(0, TableSnapshot::since);
-        let whole_bytes = snapshot.as_ref().and_then(TableSnapshot::whole_bytes);
-        let mut state = self.0.lock();
-        (state.since, state.whole_bytes, state.snapshot) = (Some(since), whole_bytes, snapshot);
-    }
-
-    pub fn take_snapshot(&self) -> Option<T::Snapshot> {
-        self.0.lock().snapshot.take()
-    }
-
-    /// Returns whether more follow. The lock is not held meanwhile, so nobody waits for the table.
-    fn encode_chunk(&self, out: &mut Vec<u8>) -> io::Result<Option<bool>> {
-        let Some(mut snapshot) = self.take_snapshot() else { return Ok(None) };
-        let has_more = snapshot.read_chunk(out)?;
-        if has_more {
-            self.0.lock().snapshot = Some(snapshot);
-        }
-        Ok(Some(has_more))
-    }
-
-    /// Returns whether there was a chunk left to read.
-    pub fn read_chunk(&self) -> io::Result<bool> {
-        let mut chunk = Vec::new();
-        let Some(has_more) = self.encode_chunk(&mut chunk)? else { return Ok(false) };
-        self.0.lock().chunks.push_back((chunk, has_more));
-        Ok(true)
-    }
-}
-
 /// A stream's snapshot is encoded by the shard. A checkpoint's is encoded by whoever writes it.
 pub struct RemoteSnapshot<T: Table> {
-    frozen: Frozen<T>,
+    frozen: Frozen,
     reader: Option<ChunkReader<T>>,
 }
 
@@ -397,28 +338,28 @@ struct ChunkReader<T: Table> {
 
 impl<T: Table> Snapshot for RemoteSnapshot<T> {
     fn is_ready(&mut self) -> bool {
-        let Some(reader) = &mut self.reader else { return self.frozen.0.lock().since.is_some() };
+        let Some(reader) = &mut self.reader else { return self.frozen.since().is_some() };
         while reader.ahead < CHUNKS_AHEAD {
             reader.ahead += 1;
             reader.outbox.lock().queue_task(reader.partition, Task::ReadChunk(self.frozen.clone()));
         }
-        !self.frozen.0.lock().chunks.is_empty()
+        self.frozen.has_chunk()
     }
 
     fn since(&self) -> Seqno {
-        self.frozen.0.lock().since.expect("it is ready")
+        self.frozen.since().expect("it is ready")
     }
 
     fn whole_bytes(&self) -> Option<u64> {
-        self.frozen.0.lock().whole_bytes
+        self.frozen.whole_bytes()
     }
 
     fn next_chunk(&mut self, out: &mut Vec<u8>) -> bool {
         let Some(reader) = &mut self.reader else {
-            let has_more = self.frozen.encode_chunk(out).expect("an image is read from memory");
+            let has_more = self.frozen.encode_chunk(out).expect("cannot read an image");
             return has_more.expect("it is ready");
         };
-        let (chunk, has_more) = self.frozen.0.lock().chunks.pop_front().expect("it is ready");
+        let (chunk, has_more) = self.frozen.take_chunk().expect("it is ready");
         reader.ahead -= 1;
         out.extend_from_slice(&chunk);
         has_more

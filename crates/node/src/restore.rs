@@ -5,7 +5,8 @@ use std::io::{self, ErrorKind};
 use braidstream_replication::journal::Replay;
 use braidstream_replication::{Malformed, PartitionId, Seqno, Snapshot, State, StoredCopy};
 
-use crate::{Application, Table};
+use crate::arrival::Arrival;
+use crate::{Application, Spools, Table};
 
 /// One copy, for [`braidstream_log::load_with`].
 pub struct Restored<T: Table>(StoredCopy<Restoring<T>>);
@@ -17,10 +18,15 @@ impl<T: Table> Default for Restored<T> {
 }
 
 impl<T: Table> Restored<T> {
-    pub fn open(application: &impl Application<Table = T>, partition: PartitionId) -> Self {
+    pub fn open(
+        application: &impl Application<Table = T>,
+        partition: PartitionId,
+        spools: &Spools,
+    ) -> Self {
         let table = application.open(partition);
         let kept = table.as_ref().map_or(0, T::opened_at);
-        let restoring = Restoring { table, kept, has_gap: false };
+        let restoring =
+            Restoring { table, kept, spools: Some(spools.clone()), ..Restoring::default() };
         Self(StoredCopy::<Restoring<T>>::default().map_state(|_| restoring))
     }
 
@@ -61,11 +67,20 @@ struct Restoring<T> {
     kept: Seqno,
     /// The table lacks changes that the journal no longer has.
     has_gap: bool,
+    spools: Option<Spools>,
+    /// `Some` in a successor. A checkpoint's delta has none: the table itself absorbs that.
+    arrival: Option<Arrival>,
 }
 
 impl<T> Default for Restoring<T> {
     fn default() -> Self {
-        Self { table: Err(ErrorKind::NotFound.into()), kept: 0, has_gap: false }
+        Self {
+            table: Err(ErrorKind::NotFound.into()),
+            kept: 0,
+            has_gap: false,
+            spools: None,
+            arrival: None,
+        }
     }
 }
 
@@ -78,8 +93,11 @@ impl<T: Table> Restoring<T> {
 
     fn successor(&self, is_partial: bool) -> Self {
         let table = self.table.as_ref().or(Err(ErrorKind::NotFound.into()));
+        let (spools, has_gap) = (self.spools.clone(), self.has_gap && is_partial);
+        let old = table.as_ref().ok().zip(spools.as_ref());
+        let arrival = old.map(|(table, spools)| Arrival::beside(*table, spools));
         let table = table.and_then(|table| table.successor(is_partial));
-        Self { table, kept: 0, has_gap: self.has_gap && is_partial }
+        Self { table, kept: 0, has_gap, spools, arrival }
     }
 }
 
@@ -123,7 +141,12 @@ impl<T: Table> State for Restoring<T> {
     }
 
     fn absorb(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
-        self.change(|table| table.absorb(chunk));
+        let mut arrival = self.arrival.take();
+        self.change(|table| match &mut arrival {
+            Some(arrival) => arrival.take(table, chunk),
+            None => table.absorb(chunk),
+        });
+        self.arrival = arrival;
         match &self.table {
             Err(error) if error.kind() == ErrorKind::InvalidData => Err(Malformed),
             _ => Ok(()),
@@ -135,8 +158,17 @@ impl<T: Table> State for Restoring<T> {
         if self.table.is_err() || new.has_gap || (1..=self.kept).contains(&seqno) {
             return new;
         }
-        new.change(|table| table.install(seqno));
-        std::mem::replace(self, new)
+        match (new.table, new.arrival.take()) {
+            (Ok(successor), Some(arrival)) => {
+                self.change(|old| arrival.install(successor, old, seqno))
+            }
+            (table, _) => {
+                self.table = table;
+                self.change(|table| table.install(seqno));
+            }
+        }
+        (self.kept, self.has_gap, self.arrival) = (new.kept, false, None);
+        Self::default()
     }
 
     fn resume(&mut self, seqno: Seqno) {

@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind};
 
-use braidstream_node::{Application, Call, Restored, Table, TableSnapshot};
+use braidstream_node::{Application, Call, Restored, Spools, Table, TableSnapshot};
 use braidstream_replication::journal::{Entry, Replay};
 use braidstream_replication::wire::{Data, Record};
 use braidstream_replication::{Branch, History, HistoryId, PartitionId, Seqno};
@@ -85,7 +85,7 @@ fn restore(kept: Option<Seqno>) -> Restored<Seqnos> {
     (11..=14).for_each(|_| Record::Prepare(b"change").put(&mut records));
     let history = History(vec![Branch { id: BRANCH, first: 1 }]);
     let changes = Data::Changes { after: 10, commit: 12, records: &records };
-    let mut restored = Restored::open(&Disk(kept), 0);
+    let mut restored = Restored::open(&Disk(kept), 0, &Spools::in_memory(0));
     for entry in [Entry::Durable(10, history), Entry::Data(changes)] {
         let mut bytes = Vec::new();
         entry.put(&mut bytes);

@@ -5,7 +5,8 @@ use std::collections::VecDeque;
 use crate::credit::ReceiveWindow;
 use crate::log::Log;
 use crate::outbound::Outbound;
-use crate::wire::StreamId;
+use crate::sending::Interrupted;
+use crate::wire::{Resume, StreamId};
 use crate::{
     Assignment, Condition, Epoch, LinkId, Millis, NodeId, Position, Progress, Seqno, State,
     StoredCopy,
@@ -32,6 +33,10 @@ pub(crate) struct Copy<S: State> {
     pub idle_commit: Seqno,
     /// Where the older of the two generations ends that a replica keeps for observers.
     pub generation_end: Seqno,
+    /// How much it has of the snapshot that is arriving, if one is, and when the last of that came.
+    pub arrived: Option<(Resume, Millis)>,
+    /// The snapshots that it was sending when their streams ended.
+    pub interrupted: Vec<Interrupted<S>>,
 }
 
 #[derive(Default)]
@@ -55,6 +60,7 @@ pub(crate) struct Inbound {
     /// Data that waits for the state, and its cost. Its credit is not returned meanwhile.
     pub deferred: VecDeque<Deferred>,
     pub deferred_bytes: u64,
+    pub snapshots_started: u64,
     pub opened_at: Millis,
     pub heard_at: Millis,
 }
@@ -126,6 +132,12 @@ impl<S: State> Copy<S> {
             Role::Consumer(inbound) if inbound.id == id && inbound.link == link => Some(inbound),
             _ => None,
         }
+    }
+
+    /// Returns the half-built state, if there was one.
+    pub fn abandon_snapshot(&mut self) -> Option<S> {
+        self.arrived = None;
+        self.stored.log.abandon_snapshot()
     }
 
     /// Whether the journal holds anything about this copy.

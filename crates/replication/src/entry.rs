@@ -72,6 +72,10 @@ impl<'a> Entry<'a> {
         });
     }
 
+    pub fn starts_snapshot(entry: &[u8]) -> bool {
+        matches!(Entry::read(entry), Ok(Entry::Data(Data::SnapshotStart { .. })))
+    }
+
     pub fn read(entry: &'a [u8]) -> Result<Self, Malformed> {
         let mut reader = Reader(entry);
         let entry = match reader.byte()? {

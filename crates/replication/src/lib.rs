@@ -32,6 +32,7 @@ pub mod prefetch;
 mod record;
 mod replicator;
 mod restore;
+mod sending;
 mod settings;
 mod state;
 mod tail;

@@ -86,9 +86,14 @@ impl<S: State> Log<S> {
     #[inline]
     pub fn is_ready_for(&self, data: &Data) -> bool {
         match (&self.arriving, data) {
-            (Some(arriving), Data::SnapshotEnd) => arriving.state.has_absorbed(),
+            (Some(_), Data::SnapshotEnd) => self.has_absorbed(),
             _ => self.state.has_room(),
         }
+    }
+
+    /// Whether every chunk of the snapshot that is arriving, if one is, is known to be good.
+    pub fn has_absorbed(&self) -> bool {
+        self.arriving.as_ref().is_none_or(|arriving| arriving.state.has_absorbed())
     }
 
     pub fn last(&self) -> Seqno {

@@ -5,12 +5,11 @@ use std::collections::VecDeque;
 use crate::credit::SendWindow;
 use crate::link::Link;
 use crate::log::Log;
+use crate::sending::SendingSnapshot;
 use crate::tail::Tail;
 use crate::throttle::{Throttle, Totals};
-use crate::wire::{Data, Open, StreamId, put_data};
-use crate::{
-    FIRST_OBSERVER_ID, History, LinkId, Millis, NodeId, PartitionId, Seqno, Snapshot, State,
-};
+use crate::wire::{Data, Open, SnapshotName, StreamId, put_data};
+use crate::{FIRST_OBSERVER_ID, LinkId, Millis, NodeId, PartitionId, Seqno, Snapshot, State};
 
 /// Samples kept of a lagging stream. Past this they are thinned out.
 const MAX_LAG_SAMPLES: usize = 32;
@@ -32,21 +31,15 @@ pub(crate) struct Outbound<T> {
     /// Acknowledging this puts the stream in step.
     pub step_target: Seqno,
     pub sending: Option<Box<SendingSnapshot<T>>>,
+    /// The last snapshot, from when its end is sent until that is known to have arrived.
+    pub unacknowledged: Option<Box<SendingSnapshot<T>>>,
+    snapshots_started: u64,
     /// A snapshot has begun since it was last in step.
     has_had_snapshot: bool,
     /// From when the partition's writes have outrun a snapshot, until it is in step.
     throttle: Option<Box<Throttle>>,
     /// Commit points that the consumer has not reached, and when each was seen.
     lag_samples: VecDeque<(Seqno, Millis)>,
-}
-
-pub(crate) struct SendingSnapshot<T> {
-    /// `None` once only the end is left to send.
-    unread: Option<T>,
-    to: Seqno,
-    /// The history up to `to`, until the start is sent.
-    unsent_history: Option<History>,
-    pub advanced_at: Millis,
 }
 
 impl<T: Snapshot> Outbound<T> {
@@ -64,6 +57,8 @@ impl<T: Snapshot> Outbound<T> {
             is_in_step: false,
             step_target: log_end,
             sending: None,
+            unacknowledged: None,
+            snapshots_started: 0,
             has_had_snapshot: false,
             throttle: None,
             lag_samples: VecDeque::new(),
@@ -159,47 +154,41 @@ impl<T: Snapshot> Outbound<T> {
             let is_comparable = self.told_commit > log.history().forgotten_up_to();
             let snapshot = log.state.snapshot(if is_comparable { self.told_commit } else { 0 });
             let to = log.commit();
-            let unsent_history = Some(log.history().up_to(to));
-            Box::new(SendingSnapshot {
-                unread: Some(snapshot),
-                to,
-                unsent_history,
-                advanced_at: now,
-            })
+            Box::new(SendingSnapshot::new(snapshot, to, log.history().up_to(to), now))
         });
-        sending.unread.as_mut().is_none_or(Snapshot::is_ready)
+        sending.is_ready()
     }
 
-    /// Appends a prepared snapshot's next message. Returns its cost in credit, and the snapshot if
-    /// that has been read to its end.
+    /// Appends a prepared snapshot's next message, and keeps about `window_bytes` for resuming.
+    /// Returns its cost in credit, and the snapshot if that has been read to its end.
     pub fn put_snapshot_step<S: State<Snapshot = T>>(
         &mut self,
         out: &mut Vec<u8>,
         partition: PartitionId,
         log: &Log<S>,
+        window_bytes: u64,
         now: Millis,
     ) -> (u64, Option<T>) {
-        let (mut chunk, mut finished) = (Vec::new(), None);
         let sending = self.sending.as_deref_mut().expect("it was prepared");
-        let to = sending.to;
-        sending.advanced_at = now;
-        let data = match (sending.unsent_history.take(), &mut sending.unread) {
-            (Some(history), Some(snapshot)) => {
-                Some(Data::SnapshotStart { since: snapshot.since(), to, history })
-            }
-            (_, unread @ Some(_)) => {
-                finished = unread.take_if(|snapshot| !snapshot.next_chunk(&mut chunk));
-                (!chunk.is_empty()).then_some(Data::SnapshotChunk(&chunk))
-            }
-            (_, None) => {
-                self.sending = None;
-                (self.sent, self.told_commit, self.step_target) = (to, to, log.last());
-                Some(Data::SnapshotEnd)
-            }
-        };
-        let bytes = data.map_or(0, |data| put_data(out, partition, self.id, &data));
+        let name = SnapshotName { stream: self.id, ordinal: self.snapshots_started };
+        let (data, finished) = sending.next_message(name, window_bytes, now);
+        let bytes = data.as_ref().map_or(0, |data| put_data(out, partition, self.id, data));
         self.window.sent += bytes;
+        match data {
+            Some(Data::SnapshotStart { .. }) => self.snapshots_started += 1,
+            Some(Data::SnapshotEnd) => {
+                let to = sending.to;
+                (self.sent, self.told_commit, self.step_target) = (to, to, log.last());
+                self.unacknowledged = self.sending.take().filter(|_| self.peer < FIRST_OBSERVER_ID);
+            }
+            _ => {}
+        }
         (bytes, finished)
+    }
+
+    pub fn note_synced(&mut self, synced: Seqno) {
+        self.acked = self.acked.max(synced);
+        self.unacknowledged.take_if(|snapshot| snapshot.to <= synced);
     }
 
     /// The age of the oldest committed record that the consumer has not acknowledged.

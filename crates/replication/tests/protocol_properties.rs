@@ -2,8 +2,8 @@
 
 use braidstream_replication::codec::Reader;
 use braidstream_replication::wire::{
-    Data, Direction, EndReason, LinkMessage, MAX_FRAME_BYTES, Open, Part, Record, ToConsumer,
-    ToProducer, begin_frame, finish_frame, put_data, split_frame,
+    Data, Direction, EndReason, LinkMessage, MAX_FRAME_BYTES, Open, Part, Record, Resume,
+    SnapshotName, ToConsumer, ToProducer, begin_frame, finish_frame, put_data, split_frame,
 };
 use braidstream_replication::{Branch, History, HistoryId, Malformed};
 use proptest::collection::vec;
@@ -60,8 +60,16 @@ fn message() -> impl Strategy<Value = Vec<u8>> {
             1 => data(Data::SnapshotStart { since: a, to: b, history }),
             2 => data(Data::SnapshotChunk(&bytes)),
             3 => data(Data::SnapshotEnd),
-            4 => ToProducer::Open(Open { epoch: a, last: b, commit: c, credit: d, history })
-                .put(out, partition, stream),
+            4 => ToProducer::Open(Open {
+                epoch: a,
+                last: b,
+                commit: c,
+                credit: d,
+                history,
+                resume: (c % 2 == 1)
+                    .then_some(Resume { snapshot: SnapshotName { stream, ordinal: a }, chunks: b }),
+            })
+            .put(out, partition, stream),
             5 => ToProducer::Ack { synced: a, credit: b }.put(out, partition, stream),
             6 => ToProducer::Close(reason).put(out, partition, stream),
             7 => ToConsumer::Accept { log_end: a }.put(out, partition, stream),

@@ -109,7 +109,12 @@ async fn serve<A: Application, P: ClientPort>(
     for (index, queue) in shards.iter().cloned().enumerate() {
         let shard =
             Shard::new(index, config.partitions as usize, settings, memory.clone(), clock.clone());
-        let surroundings = Surroundings { queue, node: outbox.clone(), port: port.clone() };
+        let surroundings = Surroundings {
+            queue,
+            node: outbox.clone(),
+            port: port.clone(),
+            spools: storage::spools(&config),
+        };
         table_threads.push(TableThreads::start(shard, surroundings, memory.clone(), settings)?);
     }
     let admin = Arc::new(Admin {

@@ -9,16 +9,19 @@ use braidstream_log::{
     Event, Folder, Identity, LoadProgress, Monitor, Options, Threads, Watch, load_with,
 };
 use braidstream_net::mailbox::Outbox;
-use braidstream_node::{Application, Input, Restored};
+use braidstream_node::{Application, Input, Restored, Spools};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use crate::admin::Histogram;
 use crate::link_thread::Message;
+use crate::memory::resident_bytes;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 /// Nodes that share a machine have fewer table threads, and so leave their neighbours some cores.
 const LOADERS_PER_TABLE_THREAD: usize = 4;
+/// A node takes about one snapshot at a time from each peer, and holds this much of it in memory.
+const SPOOL_FLOOR_BYTES: u64 = 8 << 20;
 
 /// What the store tells the node's status.
 #[derive(Default)]
@@ -36,6 +39,13 @@ pub fn open(config: &Config) -> anyhow::Result<Folder> {
         partitions: config.partitions as usize,
     };
     Ok(Folder::open(&config.data_dir, identity)?)
+}
+
+/// Files with no name, on the data folder's disk.
+pub fn spools(config: &Config) -> Spools {
+    let (folder, limit) = (config.data_dir.clone(), config.memory_limit());
+    let excess_bytes = move || resident_bytes().saturating_sub(limit);
+    Spools::new(SPOOL_FLOOR_BYTES, move || tempfile::tempfile_in(&folder), excess_bytes)
 }
 
 impl Storage {
@@ -64,7 +74,8 @@ impl Storage {
         let options = Options::new(config.partitions as usize, rand::random());
         let threads = (LOADERS_PER_TABLE_THREAD * config.table_threads().max(1)).min(cores());
         let mut loading = tokio::task::spawn_blocking(move || {
-            let open = |partition| Restored::open(&application, partition);
+            let spools = spools(&config);
+            let open = |partition| Restored::open(&application, partition, &spools);
             let mut loaded = load_with(folder, options, threads, &this.progress, &open)?;
             let copies = loaded.copies.drain(..).map(Restored::finish).collect::<Result<_, _>>()?;
             anyhow::Ok((copies, loaded))

@@ -13,7 +13,7 @@ use std::time::Duration;
 use braidstream_net::mailbox::Outbox;
 use braidstream_node::{
     Clocks, Input, Load, Nanos, Replies, ReplyMemory, Results, Settings, Shard, ShardHost,
-    ShardInput, Table, Workspace,
+    ShardInput, Spools, Table, Workspace,
 };
 use braidstream_replication::PartitionId;
 use parking_lot::{Condvar, Mutex};
@@ -88,6 +88,7 @@ pub struct Surroundings<T: Table> {
     pub queue: Arc<ShardQueue<T>>,
     pub node: Outbox<Message<T>>,
     pub port: Arc<dyn ClientPort>,
+    pub spools: Spools,
 }
 
 impl<T: Table> ShardHost<T> for &Surroundings<T> {
@@ -133,7 +134,14 @@ impl<T: Table> TableThreads<T> {
 
     fn spawn(self: Arc<Self>) -> io::Result<()> {
         let run = move || {
-            let mut workspace = Workspace::new(self.memory.clone(), &self.settings);
+            let new_workspace = || {
+                Workspace::new(
+                    self.memory.clone(),
+                    self.surroundings.spools.clone(),
+                    &self.settings,
+                )
+            };
+            let mut workspace = new_workspace();
             loop {
                 self.await_turn();
                 self.lead(&mut workspace);
@@ -141,7 +149,7 @@ impl<T: Table> TableThreads<T> {
                 crew.spares += 1;
                 if crew.spares > WARM_SPARES {
                     drop(crew);
-                    workspace = Workspace::new(self.memory.clone(), &self.settings);
+                    workspace = new_workspace();
                 }
             }
         };

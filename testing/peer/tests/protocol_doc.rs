@@ -72,7 +72,7 @@ fn example_chunk(frames: &[Vec<u8>]) -> &[u8] {
 fn the_example_frames_are_what_the_codec_writes() {
     let (documented, records) = (example_frames(), records());
     let history = History(BRANCHES[..1].to_vec());
-    let open = Open { epoch: 2, last: 6, commit: 4, credit: STREAM_WINDOW, history };
+    let open = Open { epoch: 2, last: 6, commit: 4, credit: STREAM_WINDOW, history, resume: None };
     let changes = Data::Changes { after: 5, commit: 7, records: &records };
     let cost = put_data(&mut Vec::new(), PARTITION, 2, &changes);
     let end = |reason, seqno| ToConsumer::End { reason, seqno };

@@ -11,7 +11,14 @@ fn trace(words: &str) -> Trace {
     let mut payload = Vec::new();
     let out = &mut payload;
     for word in words.split(' ') {
-        let open = Open { epoch: 1, last: 0, commit: 0, credit: 9, history: History::default() };
+        let open = Open {
+            epoch: 1,
+            last: 0,
+            commit: 0,
+            credit: 9,
+            history: History::default(),
+            resume: None,
+        };
         match word {
             "open" => ToProducer::Open(open).put(out, 7, 1),
             "ack" => ToProducer::Ack { synced: 0, credit: 9 }.put(out, 7, 1),

@@ -63,8 +63,10 @@ impl<const DURABLE: bool> World<DURABLE> {
         let (tap, taps) = channel();
         let disk = TappedDisk { disk: self.machine(id.node).disk.clone(), tap };
         let options = Options::tiny(self.shape.partitions, self.dice.bits());
+        let spools = self.shape.spools();
         let tables = &self.machine(id.node).tables;
-        let open = |partition| WatchedCopy(Restored::open(tables, partition), Outline::default());
+        let open =
+            |partition| WatchedCopy(Restored::open(tables, partition, &spools), Outline::default());
         let loaded = match load_with(disk, options, 1, &LoadProgress::default(), &open) {
             Ok(loaded) => loaded,
             Err(error) => return self.stop_for(id, &error),
@@ -163,7 +165,9 @@ impl<const DURABLE: bool> World<DURABLE> {
 
     pub fn count_checkpoints(&mut self, process: &Process<DURABLE>) {
         if let Some(storage) = &process.storage {
-            self.coverage.add(Reached::Checkpoints, storage.monitor.stats().checkpoints_done);
+            let stats = storage.monitor.stats();
+            self.coverage.add(Reached::Checkpoints, stats.checkpoints_done);
+            self.coverage.add(Reached::ImagesBeneathSnapshots, stats.images_beneath);
         }
     }
 

@@ -31,6 +31,7 @@ mod search;
 mod shape;
 mod shards;
 mod sickness;
+mod split;
 mod table;
 mod tamper;
 mod turn;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use anyhow::{Context, Result, bail, ensure};
 use braidstream_replication::{LinkError, LinkId, Millis, NodeId, dials};
 
-use crate::check::{Contents, LinkWatch};
+use crate::check::{Contents, LinkWatch, SnapshotWatch};
 use crate::coverage::Reached;
 use crate::machine::{ConnectionEvent, Process, ProcessEvent, ProcessId, Replicator, Wiring};
 use crate::sickness::PACKET_LATENESS;
@@ -26,6 +26,8 @@ pub struct End {
 
 pub struct Network {
     pub connections: BTreeMap<ConnectionId, Connection>,
+    /// By the node and token of the process that they were sent to.
+    snapshots: BTreeMap<(NodeId, u64), SnapshotWatch>,
     last_connection: ConnectionId,
     /// By sender, then by receiver: until when nothing gets through.
     pub cut_until: Vec<Vec<Millis>>,
@@ -61,6 +63,7 @@ impl Network {
     pub fn new(nodes: usize) -> Self {
         Self {
             connections: BTreeMap::new(),
+            snapshots: BTreeMap::new(),
             last_connection: 0,
             cut_until: vec![vec![0; nodes]; nodes],
             dials_are_late_until: 0,
@@ -217,8 +220,11 @@ impl<const DURABLE: bool> World<DURABLE> {
         let connection = self.network.connections.get_mut(&end.connection).expect("it is open");
         let [from, to] = [end.side, 1 - end.side].map(|side| connection.processes[side].node);
         trace!(self, "{from} > {to} on {}: {}", end.connection, crate::check::describe(&bytes));
+        let receiver = (to, connection.processes[1 - end.side].token);
+        let snapshots = self.network.snapshots.entry(receiver).or_default();
         let watch = &mut connection.watch;
-        let contents = watch.check_frame(end.side, &bytes, &self.ledgers, &mut self.coverage)?;
+        let contents =
+            watch.check_frame(end.side, &bytes, &self.ledgers, snapshots, &mut self.coverage)?;
         if self.network.violations_wanted > 0
             && let Some(stream) = tamper(&mut bytes, &mut self.dice)
         {

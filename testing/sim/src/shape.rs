@@ -1,5 +1,6 @@
 //! What a seed decides before its run starts.
 
+use braidstream_node::Spools;
 use braidstream_replication::{Millis, NodeId};
 use strum::VariantArray;
 
@@ -34,6 +35,7 @@ pub struct Shape {
     pub quick_job_nanos: u64,
     pub slow_job_percent: u64,
     pub slow_job_time: Millis,
+    pub spool_floor_bytes: u64,
     pub has_durable_tables: bool,
     pub control_delay: Millis,
     /// The chance that a control message is late, lost or repeated.
@@ -67,6 +69,10 @@ pub struct Shape {
 }
 
 impl Shape {
+    pub fn spools(&self) -> Spools {
+        Spools::in_memory(self.spool_floor_bytes)
+    }
+
     pub fn draw(dice: &mut Dice) -> Self {
         let is_gentle = dice.percent(8);
         let sickness = (!is_gentle && dice.percent(5)).then(|| dice.pick(&SICKNESSES));
@@ -99,6 +105,7 @@ impl Shape {
             quick_job_nanos: dice.pick(&[1_000, 600_000]),
             slow_job_percent: dice.pick(&[0, 2, 10]),
             slow_job_time: dice.pick(&[5, 20, if is_mild { 20 } else { 150 / pace }]),
+            spool_floor_bytes: dice.pick(&[0, 0, 100, 1 << 20]),
             has_durable_tables: dice.percent(25),
             control_delay: dice.pick(&[1, 4, 15]),
             control_trouble_percent: if is_mild { 0 } else { dice.pick(&[0, 2, 10, 25]) },

@@ -48,7 +48,7 @@ impl<const DURABLE: bool> ShardThreads<DURABLE> {
     pub fn new(index: usize, shape: &Shape, memory: &ReplyMemory, clock: &ClusterClock) -> Self {
         Self {
             shard: Shard::new(index, shape.partitions, shape.node, memory.clone(), clock.clone()),
-            workspace: Workspace::new(memory.clone(), &shape.node),
+            workspace: Workspace::new(memory.clone(), shape.spools(), &shape.node),
             queues: Queues::default(),
             slow_jobs: Vec::new(),
             busy_until: 0,

@@ -10,6 +10,7 @@ use braidstream_seats::table::Table as SeatTable;
 use parking_lot::Mutex;
 
 use crate::dice::Dice;
+use crate::split::SplitSnapshot;
 
 pub struct WatchedTable<const DURABLE: bool> {
     pub seats: SeatTable,
@@ -92,7 +93,7 @@ impl<const DURABLE: bool> WatchedTable<DURABLE> {
 }
 
 impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
-    type Snapshot = <SeatTable as Table>::Snapshot;
+    type Snapshot = SplitSnapshot;
     type Workspace = <SeatTable as Table>::Workspace;
     const IS_DURABLE: bool = DURABLE;
 
@@ -133,7 +134,7 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
     }
 
     fn snapshot(&self, since: Seqno) -> io::Result<Self::Snapshot> {
-        self.seats.snapshot(since)
+        Ok(SplitSnapshot::new(self.seats.snapshot(since)?, self.applied % 2 == 1))
     }
 
     fn successor(&self, is_partial: bool) -> io::Result<Self> {
@@ -142,6 +143,10 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
 
     fn absorb(&mut self, chunk: &[u8]) -> io::Result<()> {
         self.seats.absorb(chunk)
+    }
+
+    fn is_valid_chunk(chunk: &[u8]) -> bool {
+        SeatTable::is_valid_chunk(chunk)
     }
 
     fn install(&mut self, seqno: Seqno) -> io::Result<()> {
@@ -168,5 +173,9 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
 
     fn forget_before(&mut self, seqno: Seqno, is_awaited: bool) {
         self.seats.forget_before(seqno, is_awaited);
+    }
+
+    fn memory_bytes(&self) -> u64 {
+        Table::memory_bytes(&self.seats)
     }
 }

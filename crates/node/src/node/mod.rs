@@ -8,6 +8,7 @@ use std::io;
 
 use braidstream_cluster::{Map, Space, Vitals};
 use braidstream_log::{Offer, Store, Wanted};
+use braidstream_replication::journal::Entry;
 use braidstream_replication::{
     Checkpoint, Event, FIRST_OBSERVER_ID, Fullness, Identity, Millis, NodeId, PartitionId,
     Replicator, StoredCopy,
@@ -269,6 +270,12 @@ impl<T: Table> Node<T> {
             let offer = match checkpoint {
                 Checkpoint::Ready(image) => Offer::Image(Box::new(image)),
                 Checkpoint::NoCopy => Offer::NoCopy,
+                Checkpoint::Busy if store.takes_image_beneath() => {
+                    let image = self.replicator.checkpoint_beneath(partition);
+                    image.map_or(Offer::Busy, |it| {
+                        Offer::Beneath(Box::new(it), Entry::starts_snapshot)
+                    })
+                }
                 Checkpoint::Busy => Offer::Busy,
             };
             store.supply_image(partition, offer);

@@ -153,7 +153,7 @@ impl<T: Table> Shard<T> {
         let slot = &mut self.slots[index];
         let Some(tables) = &slot.tables else { return };
         // A successor shares its data with the table, or is about to replace it.
-        let arriving = tables.successor.as_ref().map_or(0, T::memory_bytes);
+        let arriving = tables.successor.as_ref().map_or(0, |(table, _)| table.memory_bytes());
         let memory_bytes = tables.current.memory_bytes().max(arriving);
         let tombstone_bytes = tables.current.tombstone_bytes();
         self.usage.tombstone_bytes += tombstone_bytes;

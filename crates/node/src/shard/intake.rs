@@ -99,7 +99,7 @@ impl<T: Table> Shard<T> {
                 self.offer_tasks(index);
             }
             Order::Load(current) => {
-                slot.tables = Some(Box::new(Tables { current, successor: None }));
+                slot.tables = Some(Tables::new(current));
                 slot.is_loaded = true;
                 self.count_usage(index);
                 self.offer_tasks(index);

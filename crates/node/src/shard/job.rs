@@ -8,9 +8,11 @@ use braidstream_replication::prefetch::prefetch_slice;
 use braidstream_replication::{Changes, MAX_CHANGE_BYTES, PartitionId, Seqno};
 use smallvec::SmallVec;
 
+use crate::arrival::Arrival;
+use crate::frozen::WeakFrozen;
 use crate::messages::{Generation, Queued, Task, Term, weight};
 use crate::time::Time;
-use crate::{Call, Moment, Reply, ReplyMemory, Request, Settings, Table};
+use crate::{Call, Moment, Reply, ReplyMemory, Request, Settings, Spools, Table};
 
 /// A reply buffer that a large reply grew past this is given back.
 const KEPT_BYTES: usize = 64 << 10;
@@ -18,7 +20,9 @@ const KEPT_BYTES: usize = 64 << 10;
 pub(super) struct Tables<T> {
     pub current: T,
     /// Absorbing a snapshot.
-    pub successor: Option<T>,
+    pub successor: Option<(T, Arrival)>,
+    /// The latest snapshot of `current`. A checkpoint may still be reading it.
+    frozen: WeakFrozen,
 }
 
 /// What a thread needs to run jobs.
@@ -28,12 +32,14 @@ pub struct Workspace<T: Table> {
     mark: Vec<u8>,
     memory: ReplyMemory,
     large_reply_bytes: usize,
+    spools: Spools,
 }
 
 impl<T: Table> Workspace<T> {
-    pub fn new(memory: ReplyMemory, settings: &Settings) -> Self {
+    pub fn new(memory: ReplyMemory, spools: Spools, settings: &Settings) -> Self {
         let (application, reply, mark) = Default::default();
-        Self { application, reply, mark, memory, large_reply_bytes: settings.large_reply_bytes }
+        let large_reply_bytes = settings.large_reply_bytes;
+        Self { application, reply, mark, memory, large_reply_bytes, spools }
     }
 }
 
@@ -145,7 +151,7 @@ impl<T: Table> Job<T> {
             Work::Task(TaskWithBytes { task, buffer, bytes }) => {
                 let (weight, mark) = (weight(bytes.len()), &mut workspace.mark);
                 mark.clear();
-                let effect = tables.run(task, &buffer[bytes], mark);
+                let effect = tables.run(task, &buffer[bytes], mark, &workspace.spools);
                 let change = if position.is_some() { &mark[..] } else { &[] };
                 effect.map(|effect| (Outcome::TaskDone { weight, effect }, change))
             }
@@ -205,8 +211,18 @@ fn evaluate<'w, T: Table>(
 }
 
 impl<T: Table> Tables<T> {
+    pub fn new(current: T) -> Box<Self> {
+        Box::new(Self { current, successor: None, frozen: WeakFrozen::default() })
+    }
+
     #[inline]
-    fn run(&mut self, task: Task<T>, bytes: &[u8], mark: &mut Vec<u8>) -> io::Result<Effect> {
+    fn run(
+        &mut self,
+        task: Task<T>,
+        bytes: &[u8],
+        mark: &mut Vec<u8>,
+        spools: &Spools,
+    ) -> io::Result<Effect> {
         let table = &mut self.current;
         match task {
             Task::Apply(after) => {
@@ -223,26 +239,32 @@ impl<T: Table> Tables<T> {
             Task::Mark { token, .. } => *mark = T::digest_mark(token).unwrap_or_default(),
             Task::Visit(visit) => visit(table),
 
-            Task::Freeze { since, into } => into.fill(Some(table.snapshot(since)?)),
+            Task::Freeze { since, into } => {
+                into.fill(Some(Box::new(table.snapshot(since)?)));
+                self.frozen = into.downgrade();
+            }
             Task::Sync { seqno, then } => {
                 table.sync(seqno)?;
                 then.fill(None);
             }
             Task::ReadChunk(frozen) if frozen.read_chunk()? => return Ok(Effect::ChunkRead),
-            Task::ReadChunk(frozen) | Task::Release(frozen) => drop(frozen.take_snapshot()),
+            Task::ReadChunk(frozen) | Task::Release(frozen) => frozen.release(),
 
             Task::BeginSuccessor { is_partial } => {
                 self.successor = None;
-                self.successor = Some(table.successor(is_partial)?);
+                self.successor =
+                    Some((table.successor(is_partial)?, Arrival::beside(table, spools)));
             }
             Task::Absorb(generation) => {
                 let is_good = self.absorb(bytes)?;
                 return Ok(Effect::Absorbed { generation, is_good });
             }
             Task::Install(seqno) => {
-                let mut successor = self.successor.take().expect("it absorbed every chunk");
-                successor.install(seqno)?;
-                *table = successor;
+                let (successor, arrival) = self.successor.take().expect("it absorbed every chunk");
+                if arrival.has_spooled() {
+                    self.frozen.spool(spools)?;
+                }
+                arrival.install(successor, table, seqno)?;
             }
             Task::DropSuccessor => self.successor = None,
         }
@@ -251,7 +273,7 @@ impl<T: Table> Tables<T> {
 
     /// A successor that refuses a chunk is dropped, and the chunks that follow are refused too.
     fn absorb(&mut self, chunk: &[u8]) -> io::Result<bool> {
-        match self.successor.as_mut().map(|successor| successor.absorb(chunk)) {
+        match self.successor.as_mut().map(|(successor, arrival)| arrival.take(successor, chunk)) {
             Some(Err(error)) if error.kind() == ErrorKind::InvalidData => self.successor = None,
             result => result.transpose().map(drop)?,
         }

@@ -5,7 +5,9 @@ use super::journaling::AfterSync;
 use crate::copy::{Deferred, Inbound, Role};
 use crate::credit::ReceiveWindow;
 use crate::entry::Entry;
-use crate::wire::{Data, EndReason, Open, Part, StreamId, ToConsumer, ToProducer};
+use crate::wire::{
+    Data, EndReason, Open, Part, Resume, SnapshotName, StreamId, ToConsumer, ToProducer,
+};
 use crate::{Event, FIRST_OBSERVER_ID, LinkId, Millis, PartitionId, Seqno, Side, State};
 
 /// The wait before reopening starts at 1 ms, because the usual cause is a map that has not yet
@@ -23,6 +25,11 @@ impl<S: State> Replicator<S> {
         if copy.stored.promised != epoch || !copy.assignment.is_held_by(self.identity.node) {
             return;
         }
+        // A chunk that turns out bad must not end a later stream than its own (rule S5).
+        if !copy.stored.log.has_absorbed() {
+            self.reopens.insert((self.now + self.settings.notice_delay.max(1), partition));
+            return;
+        }
         self.last_stream += 1;
         let (log, window) =
             (&copy.stored.log, ReceiveWindow::new(self.settings.stream_window_bytes));
@@ -32,6 +39,7 @@ impl<S: State> Replicator<S> {
             commit: log.commit(),
             credit: window.limit(),
             history: log.history().clone(),
+            resume: copy.arrived.map(|(resume, _)| resume),
         };
         let link = self.links.get_mut(&link_id).expect("a peer's link exists");
         ToProducer::Open(open).put(&mut link.control, partition, self.last_stream);
@@ -44,6 +52,7 @@ impl<S: State> Replicator<S> {
             returned: 0,
             deferred: Default::default(),
             deferred_bytes: 0,
+            snapshots_started: 0,
             opened_at: self.now,
             heard_at: self.now,
         });
@@ -153,7 +162,10 @@ impl<S: State> Replicator<S> {
     /// may trail the snapshot's abandonment, and must then spare the stream that has come since.
     pub fn handle_chunk_refused(&mut self, partition: PartitionId) {
         match self.copy(partition).stored.log.is_receiving_snapshot() {
-            true => self.close_inbound(partition, EndReason::Undecodable),
+            true => {
+                self.close_inbound(partition, EndReason::Undecodable);
+                self.abandon_snapshot(partition);
+            }
             false => self.handle_state_ready(partition),
         }
     }
@@ -180,16 +192,27 @@ impl<S: State> Replicator<S> {
         // To an observer it is news, which is acknowledged once the host has dealt with it.
         let is_notice = matches!(data, Data::Changes { records: [], .. })
             && self.identity.node < FIRST_OBSERVER_ID;
+        let Role::Consumer(inbound) = &mut copy.role else { unreachable!("data has a stream") };
         match data {
             Data::SnapshotStart { .. } => {
+                let snapshot =
+                    SnapshotName { stream: inbound.id, ordinal: inbound.snapshots_started };
+                inbound.snapshots_started += 1;
+                copy.arrived = Some((Resume { snapshot, chunks: 0 }, self.now));
                 let commit =
                     Data::Changes { after: log.last(), commit: log.commit(), records: &[] };
                 self.journal.append(partition, &Entry::Data(commit));
             }
+            Data::SnapshotChunk(_) => {
+                let count =
+                    |(it, _): (Resume, _)| (Resume { chunks: it.chunks + 1, ..it }, self.now);
+                copy.arrived = copy.arrived.map(count);
+            }
             Data::SnapshotEnd => {
+                copy.arrived = None;
                 self.events.push_back(Event::SnapshotInstalled { partition, to: log.last() });
             }
-            Data::Changes { .. } | Data::SnapshotChunk(_) => {}
+            Data::Changes { .. } => copy.arrived = None,
         }
         if !is_notice {
             self.journal.append(partition, &Entry::Data(data));
@@ -242,6 +265,11 @@ impl<S: State> Replicator<S> {
         copy.is_proven |= inbound.log_end.is_some_and(|log_end| synced >= log_end);
     }
 
+    pub(super) fn abandon_snapshot(&mut self, partition: PartitionId) {
+        let abandoned = self.copies[usize::from(partition)].abandon_snapshot();
+        self.retire(abandoned);
+    }
+
     /// Asks the producer to end the stream, and ignores it from now on.
     pub(super) fn close_inbound(&mut self, partition: PartitionId, reason: EndReason) {
         if let Role::Consumer(Inbound { link, id, .. }) = self.copy(partition).role {
@@ -261,8 +289,10 @@ impl<S: State> Replicator<S> {
         }
         self.reopens.insert((self.now + (1 << copy.failures), partition));
         copy.failures = (copy.failures + 1).min(MAX_BACK_OFF.ilog2());
-        let abandoned = copy.stored.log.abandon_snapshot();
-        self.retire(abandoned);
+        // An observer has passed on the chunks that it took, and cannot pause among them.
+        if !reason.may_resume() || self.identity.node >= FIRST_OBSERVER_ID {
+            self.abandon_snapshot(partition);
+        }
         self.link(link).inbound_streams -= 1;
         let peer = self.link(link).peer_node().expect("streams follow the hello");
         let side = Side::Consumer;

@@ -19,6 +19,7 @@ pub enum Fullness {
 impl<S: State> Replicator<S> {
     /// Tells the peers that do not know it yet. Call it in every turn, since links come and go.
     pub fn set_fullness(&mut self, fullness: Fullness) {
+        self.fullness = fullness;
         for link in self.links.values_mut().filter(|link| link.announced_fullness != fullness) {
             if link.peer_node().is_some_and(|peer| peer < FIRST_OBSERVER_ID) {
                 link.announced_fullness = fullness;

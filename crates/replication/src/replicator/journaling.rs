@@ -118,6 +118,23 @@ impl<S: State> Replicator<S> {
         self.freeze(partition, false)
     }
 
+    /// If a snapshot is arriving, a whole image of the copy without it. The host must keep the
+    /// copy's entries from the last that [starts one](Entry::starts_snapshot) on, and replay them
+    /// after the image. Its next image must be whole.
+    pub fn checkpoint_beneath(&mut self, partition: PartitionId) -> Option<CopyImage<S>> {
+        let is_between_batches = self.is_between_batches();
+        let stored = &mut self.copies[usize::from(partition)].stored;
+        (is_between_batches && stored.log.is_receiving_snapshot()).then(|| {
+            let image = stored.freeze(true);
+            stored.log.checkpointed = 0;
+            image
+        })
+    }
+
+    fn is_between_batches(&self) -> bool {
+        self.is_loaded && !self.journal.has_open_batch() && self.proposed.is_empty()
+    }
+
     /// The next delta needs the deletions after this seqno. `None` if the next image is whole.
     pub fn checkpointed(&self, partition: PartitionId) -> Option<Seqno> {
         Some(self.copy(partition).stored.log.checkpointed).filter(|&seqno| seqno > 0)
@@ -125,9 +142,9 @@ impl<S: State> Replicator<S> {
 
     fn freeze(&mut self, partition: PartitionId, is_whole: bool) -> Checkpoint<S> {
         self.apply(partition);
+        let is_between_batches = self.is_between_batches();
         let copy = &mut self.copies[usize::from(partition)];
-        let is_between_batches = !self.journal.has_open_batch() && self.proposed.is_empty();
-        if !self.is_loaded || !is_between_batches || copy.stored.log.is_receiving_snapshot() {
+        if !is_between_batches || copy.stored.log.is_receiving_snapshot() {
             return Checkpoint::Busy;
         }
         // A durable state may have yet to delete itself, so the deletion is kept until it has synced.

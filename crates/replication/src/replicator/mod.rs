@@ -57,6 +57,7 @@ pub struct Replicator<S: State> {
     settings: Settings,
     now: Millis,
     is_loaded: bool,
+    fullness: Fullness,
     copies: Vec<Copy<S>>,
     journal: Journal,
 
@@ -116,6 +117,7 @@ impl<S: State> Replicator<S> {
             settings,
             now,
             is_loaded: false,
+            fullness: Fullness::HasRoom,
             copies: (0..identity.partitions).map(|_| Copy::default()).collect(),
             journal: Journal::default(),
             links: BTreeMap::new(),

@@ -3,6 +3,7 @@
 use super::Replicator;
 use crate::copy::Role;
 use crate::outbound::Outbound;
+use crate::sending::Interrupted;
 use crate::wire::{EndReason, Open, Part, StreamId, ToConsumer, ToProducer};
 use crate::{Event, FIRST_OBSERVER_ID, LinkId, NodeId, PartitionId, Seqno, Side, State};
 
@@ -59,9 +60,19 @@ impl<S: State> Replicator<S> {
         let log_end = copy.stored.log.last();
         ToConsumer::Accept { log_end }.put(&mut link.control, partition, id);
         let mut stream = Outbound::new(link_id, id, peer, open, log_end);
+        let incarnation = link.peer.expect("messages follow the hello").incarnation;
+        let earlier = Vec::from_iter(copy.interrupted.extract_if(.., |it| it.consumer.0 == peer));
+        let mut unwanted = Vec::new();
+        for Interrupted { consumer, mut snapshot } in earlier {
+            let is_wanted = consumer.1 == incarnation
+                && stream.has_lost_its_place(copy.stored.log.tail.base())
+                && open.resume.is_some_and(|resume| snapshot.go_back_to(resume, self.now));
+            if is_wanted { stream.sending = Some(snapshot) } else { unwanted.push(snapshot) }
+        }
         stream.wake(partition, link);
         link.outbound_streams += 1;
         active.streams.push(stream);
+        self.retire((!unwanted.is_empty()).then_some(unwanted));
         self.note_streams_changed(partition);
         Ok(())
     }
@@ -102,7 +113,7 @@ impl<S: State> Replicator<S> {
         if synced > stream.sent {
             return Err(EndReason::AckBeyondSent);
         }
-        stream.acked = stream.acked.max(synced);
+        stream.note_synced(synced);
         let was_blocked = stream.window.available() == 0;
         stream.window.raise(credit);
         if was_blocked {
@@ -128,7 +139,15 @@ impl<S: State> Replicator<S> {
         for stream in ended {
             self.link(stream.link).outbound_streams -= 1;
             self.send_end(stream.link, partition, stream.id, reason, 0);
-            self.retire(stream.sending);
+            let incarnation = self.link(stream.link).peer.expect("it had a stream").incarnation;
+            let snapshots = stream.sending.into_iter().chain(stream.unacknowledged);
+            if stream.peer < FIRST_OBSERVER_ID && !reason.is_violation() {
+                let consumer = (stream.peer, incarnation);
+                let interrupted = snapshots.map(|snapshot| Interrupted { consumer, snapshot });
+                self.copies[usize::from(partition)].interrupted.extend(interrupted);
+            } else {
+                snapshots.for_each(|snapshot| self.retire(Some(snapshot)));
+            }
             self.note_streams_changed(partition);
         }
     }

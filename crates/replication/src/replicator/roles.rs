@@ -109,9 +109,11 @@ impl<S: State> Replicator<S> {
             paused_until: None,
             conditional: Default::default(),
         });
+        let abandoned = copy.abandon_snapshot();
         self.proposed.push(partition);
         copy.is_proven |= !copy.stored.damaged;
         self.journal.mark_repaired(partition, &mut copy.stored);
+        self.retire(abandoned);
     }
 
     /// Takes a change of the map within the active's epoch.

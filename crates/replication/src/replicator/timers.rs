@@ -4,7 +4,7 @@ use super::Replicator;
 use crate::copy::Role;
 use crate::outbound::Outbound;
 use crate::wire::EndReason;
-use crate::{LinkError, Millis, PartitionId, State};
+use crate::{Event, Fullness, LinkError, Millis, PartitionId, State};
 
 /// Reading out a snapshot is the host's longest piece of work, so a turn does little of it.
 pub(super) const SNAPSHOT_STEPS_PER_TURN: u32 = 8;
@@ -70,6 +70,7 @@ impl<S: State> Replicator<S> {
         let (mut keepers, mut replicas) = (Vec::new(), Vec::new());
         for partition in self.partitions() {
             self.journal_idle_commit(partition);
+            self.give_up_interrupted(partition);
             let copy = &mut self.copies[usize::from(partition)];
             let log = &mut copy.stored.log;
             match &copy.role {
@@ -98,6 +99,18 @@ impl<S: State> Replicator<S> {
             }
         }
         self.enforce_retention_budget(&keepers, &replicas);
+    }
+
+    /// Half a snapshot takes memory on both sides, so it is not kept for long, or by a full node.
+    fn give_up_interrupted(&mut self, partition: PartitionId) {
+        let (copy, now) = (&mut self.copies[usize::from(partition)], self.now);
+        let is_full = self.fullness != Fullness::HasRoom;
+        let is_over = |since: Millis| is_full || now - since > self.settings.stall_limit;
+        let over = copy.interrupted.extract_if(.., |it| is_over(it.snapshot.advanced_at));
+        self.events.extend(over.map(|it| Event::Retired(Box::new(it))));
+        if matches!(copy.role, Role::Idle) && copy.arrived.is_some_and(|(_, at)| is_over(at)) {
+            self.abandon_snapshot(partition);
+        }
     }
 
     fn sweep_active(&mut self, partition: PartitionId) {

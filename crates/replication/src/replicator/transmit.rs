@@ -101,7 +101,11 @@ impl<S: State> Replicator<S> {
                 if stream.fall_out_of_step() {
                     self.unreported.insert(partition);
                 }
-                link.catching_up.push_back((partition, stream_id));
+                // One that is under way pins memory, and would be given up if it waited for long.
+                match stream.sending {
+                    Some(_) => link.catching_up.push_front((partition, stream_id)),
+                    None => link.catching_up.push_back((partition, stream_id)),
+                }
                 continue;
             }
             stream.is_queued = false;
@@ -148,7 +152,8 @@ impl<S: State> Replicator<S> {
                 break;
             }
             self.snapshot_steps_left -= 1;
-            let (bytes, finished) = stream.put_snapshot_step(out, partition, log, self.now);
+            let kept = self.settings.stream_window_bytes;
+            let (bytes, finished) = stream.put_snapshot_step(out, partition, log, kept, self.now);
             self.events.extend(finished.map(|snapshot| Event::Retired(Box::new(snapshot))));
             self.counters.catch_up_bytes_sent += bytes;
             if bytes > 0 {

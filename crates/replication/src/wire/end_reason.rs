@@ -49,6 +49,11 @@ impl EndReason {
         usize::try_from(code).ok().and_then(Self::from_repr).unwrap_or(Self::Unknown)
     }
 
+    /// Whether the next stream may go on with a snapshot that this has cut short.
+    pub(crate) fn may_resume(self) -> bool {
+        matches!(self, Self::LinkLost | Self::EpochChanged | Self::NotActive | Self::Superseded)
+    }
+
     /// Whether one side broke the protocol.
     pub fn is_violation(self) -> bool {
         self >= Self::Undecodable

@@ -182,6 +182,35 @@ pub struct Open {
     /// The stream's first credit limit.
     pub credit: u64,
     pub history: History,
+    /// The part of a snapshot that it has from earlier streams.
+    pub resume: Option<Resume>,
+}
+
+/// Names a snapshot between one run of a consumer and its producers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SnapshotName {
+    /// The stream on which it started.
+    pub stream: StreamId,
+    /// How many had started on that stream before it.
+    pub ordinal: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Resume {
+    pub snapshot: SnapshotName,
+    pub chunks: u64,
+}
+
+impl Resume {
+    fn put(self, out: &mut Vec<u8>) {
+        let Self { snapshot: SnapshotName { stream, ordinal }, chunks } = self;
+        Body(&[stream, ordinal, chunks], &[]).put(out);
+    }
+
+    fn read(reader: &mut Reader) -> Result<Self, Malformed> {
+        let snapshot = SnapshotName { stream: reader.varint()?, ordinal: reader.varint()? };
+        Ok(Self { snapshot, chunks: reader.varint()? })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -201,8 +230,10 @@ impl ToProducer {
     pub fn put(&self, out: &mut Vec<u8>, partition: PartitionId, stream: StreamId) {
         let mut put = |kind, body: Body| put_part(out, kind, partition, stream, body);
         match *self {
-            Self::Open(Open { epoch, last, commit, credit, ref history }) => {
-                put(OPEN, Body(&[epoch, last, commit, credit], &history.to_bytes()));
+            Self::Open(Open { epoch, last, commit, credit, ref history, resume }) => {
+                let mut rest = history.to_bytes();
+                resume.inspect(|resume| resume.put(&mut rest));
+                put(OPEN, Body(&[epoch, last, commit, credit], &rest));
             }
             Self::Ack { synced, credit } => put(ACK, Body(&[synced, credit], &[])),
             Self::Close(reason) => put(CLOSE, Body(&[reason as u64], &[])),
@@ -219,6 +250,7 @@ impl ToProducer {
                 commit: reader.varint()?,
                 credit: reader.varint()?,
                 history: History::read(&mut reader)?,
+                resume: (!reader.is_empty()).then(|| Resume::read(&mut reader)).transpose()?,
             }),
             ACK => Self::Ack { synced: reader.varint()?, credit: reader.varint()? },
             CLOSE => Self::Close(EndReason::from_code(reader.varint()?)),

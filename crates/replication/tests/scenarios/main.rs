@@ -8,5 +8,6 @@ mod harness;
 mod isolation;
 mod observers;
 mod order;
+mod resuming;
 mod rollback;
 mod throttling;

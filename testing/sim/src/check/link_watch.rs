@@ -10,8 +10,8 @@ use braidstream_replication::wire::{
 };
 use braidstream_replication::{LinkError, LinkStatus, NodeId, Replicator, Settings, Side, State};
 
-use super::Ledger;
 use super::stream_watch::StreamWatch;
+use super::{Ledger, SnapshotWatch};
 use crate::coverage::Coverage;
 
 /// Its arrays are indexed by side.
@@ -101,6 +101,7 @@ impl LinkWatch {
         side: usize,
         frame: &[u8],
         ledgers: &[Ledger],
+        snapshots: &mut SnapshotWatch,
         coverage: &mut Coverage,
     ) -> Result<Contents> {
         let (mut contents, mut reached) = (Contents::default(), Priority::Control);
@@ -119,7 +120,7 @@ impl LinkWatch {
                     .map(|()| Priority::Control),
                 Direction::Data => {
                     contents.data_bytes += bytes;
-                    self.check_data(side, part, bytes, coverage)
+                    self.check_data(side, part, bytes, snapshots, coverage)
                 }
             };
             let priority = checked
@@ -161,7 +162,8 @@ impl LinkWatch {
         let flow = &mut self.flows[1 - side];
         match ToProducer::read(part)? {
             ToProducer::Open(open) if flow.streams.range(part.stream..).next().is_none() => {
-                flow.streams.insert(part.stream, StreamWatch::new(part.partition, &open));
+                flow.streams
+                    .insert(part.stream, StreamWatch::new(part.partition, part.stream, &open));
                 contents.opens.push(part.stream);
                 Ok(())
             }
@@ -177,12 +179,13 @@ impl LinkWatch {
         side: usize,
         part: Part,
         bytes: u64,
+        snapshots: &mut SnapshotWatch,
         coverage: &mut Coverage,
     ) -> Result<Priority> {
         let (flow, data) = (&mut self.flows[side], Data::read(part.kind, part.body)?);
         ensure!(flow.spent < flow.limit, "data was sent without the link's credit (S6)");
         flow.spent += bytes;
-        flow.stream(part)?.check_data(&data, bytes, coverage)?;
+        flow.stream(part)?.check_data(&data, bytes, snapshots, coverage)?;
         if let Data::Changes { .. } = data {
             return Ok(Priority::Live);
         }

@@ -7,6 +7,7 @@ mod ledger;
 mod link_watch;
 mod model;
 mod outline;
+mod snapshot_watch;
 mod stream_watch;
 mod time_bounds;
 
@@ -16,4 +17,5 @@ pub use ledger::Ledger;
 pub use link_watch::{Contents, LinkWatch, describe};
 pub use model::{COUNTER, Command, KEYS, Lifetime, Value};
 pub use outline::Outline;
+pub use snapshot_watch::SnapshotWatch;
 pub use time_bounds::FIRST_UNIX_TIME;

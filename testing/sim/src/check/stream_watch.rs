@@ -1,10 +1,12 @@
 //! One stream as the wire shows it.
 
-use anyhow::{Result, bail, ensure};
-use braidstream_replication::wire::{Data, EndReason, Open, ToConsumer, ToProducer};
+use anyhow::{Context, Result, bail, ensure};
+use braidstream_replication::wire::{
+    Data, EndReason, Open, Resume, SnapshotName, StreamId, ToConsumer, ToProducer,
+};
 use braidstream_replication::{NodeId, PartitionId, Replicator, Seqno, State};
 
-use super::{Ledger, Outline};
+use super::{Ledger, Outline, SnapshotWatch};
 use crate::coverage::{Coverage, Reached};
 
 pub struct StreamWatch {
@@ -19,7 +21,9 @@ pub struct StreamWatch {
     pub is_ended: bool,
     pub is_tampered_with: bool,
     has_sent_records: bool,
-    chunks: usize,
+    /// How far the consumer has come in a snapshot, and the name of the next to start.
+    arrived: Option<Resume>,
+    next_snapshot: SnapshotName,
     spent: u64,
     limit: u64,
     window: u64,
@@ -33,7 +37,7 @@ struct ProducerAtOpen {
 }
 
 impl StreamWatch {
-    pub fn new(partition: PartitionId, open: &Open) -> Self {
+    pub fn new(partition: PartitionId, stream: StreamId, open: &Open) -> Self {
         Self {
             partition,
             log: Outline::of(&open.history, open.last),
@@ -44,7 +48,8 @@ impl StreamWatch {
             is_ended: false,
             is_tampered_with: false,
             has_sent_records: false,
-            chunks: 0,
+            arrived: open.resume,
+            next_snapshot: SnapshotName { stream, ordinal: 0 },
             spent: 0,
             limit: open.credit,
             window: open.credit,
@@ -123,7 +128,13 @@ impl StreamWatch {
         Ok(())
     }
 
-    pub fn check_data(&mut self, data: &Data, bytes: u64, coverage: &mut Coverage) -> Result<()> {
+    pub fn check_data(
+        &mut self,
+        data: &Data,
+        bytes: u64,
+        snapshots: &mut SnapshotWatch,
+        coverage: &mut Coverage,
+    ) -> Result<()> {
         ensure!(self.is_accepted && !self.is_ended, "data was sent outside its stream (S4)");
         ensure!(self.spent < self.limit, "data was sent without the stream's credit (S6)");
         self.spent += bytes;
@@ -131,19 +142,30 @@ impl StreamWatch {
         match *data {
             Data::Changes { commit, records, .. } => {
                 self.commit = self.commit.max(commit);
+                self.arrived = None;
                 self.has_sent_records |= !records.is_empty();
             }
-            Data::SnapshotStart { since, .. } => {
+            Data::SnapshotStart { since, to, ref history } => {
                 let is_sound = since == 0 || since == self.commit;
                 ensure!(is_sound, "a snapshot starts at {since}, not at {} (S2)", self.commit);
                 let kind = if since == 0 { Reached::FullImages } else { Reached::PartialSnapshots };
                 coverage.count(kind);
                 coverage.count_if(self.has_sent_records, Reached::PlacesLost);
-                self.chunks = 0;
+                let snapshot = self.next_snapshot;
+                snapshots.note_start(
+                    snapshot,
+                    Data::SnapshotStart { since, to, history: history.clone() },
+                );
+                self.arrived = Some(Resume { snapshot, chunks: 0 });
+                self.next_snapshot.ordinal += 1;
             }
-            Data::SnapshotChunk(_) => self.chunks += 1,
+            Data::SnapshotChunk(chunk) => {
+                let at = self.continue_snapshot(Some(chunk), snapshots, coverage)?;
+                self.arrived = Some(Resume { chunks: at.chunks + 1, ..at });
+            }
             Data::SnapshotEnd => {
-                coverage.count_if(self.chunks > 1, Reached::SnapshotsOfSeveralChunks);
+                let at = self.continue_snapshot(None, snapshots, coverage)?;
+                coverage.count_if(at.chunks > 1, Reached::SnapshotsOfSeveralChunks);
             }
         }
         self.log.take_data(data, |_, _, _| Ok(()))?;
@@ -151,5 +173,19 @@ impl StreamWatch {
             self.commit = self.log.last;
         }
         Ok(())
+    }
+
+    fn continue_snapshot(
+        &mut self,
+        chunk: Option<&[u8]>,
+        snapshots: &mut SnapshotWatch,
+        coverage: &mut Coverage,
+    ) -> Result<Resume> {
+        let at = self.arrived.take().context("a snapshot goes on that the consumer lacks")?;
+        if !self.is_in_a_snapshot() {
+            self.log.take_data(snapshots.start_of(at.snapshot)?, |_, _, _| Ok(()))?;
+            coverage.count(Reached::SnapshotsResumed);
+        }
+        snapshots.check_next(at, chunk).map(|()| at)
     }
 }

@@ -1,0 +1,71 @@
+//! One tag holds most of the data, and all of it changes while a replica is away.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use crate::rig::{MIB, PATIENCE, Rig};
+use crate::writer::Request;
+
+/// The allocator rounds it up by nearly a quarter, so twice the tag passes the bound at a small limit.
+const VALUE_BYTES: u64 = 16_500;
+
+fn a_replica_returns(limit: u64, percent: u64, new_value_bytes: u64) {
+    let mut rig = Rig::start(3, 8, limit, |_| {});
+    let count = limit * percent / 100 / VALUE_BYTES.max(new_value_bytes);
+    let write = |rig: &Rig, value: String| {
+        rig.send(count, |it| Some(Request::set(&format!("{{{}}}{it}", rig.tags[0]), &value)))
+    };
+    assert_eq!(write(&rig, "a".repeat(VALUE_BYTES as usize)), 0);
+    rig.cluster.wait_healthy(PATIENCE).unwrap();
+    // Writers find the cluster through node 0.
+    let replica = if rig.map.partition(0).unwrap().active() == Some(1) { 2 } else { 1 };
+    rig.cluster.kill(replica).unwrap();
+    // These compress to nothing, so on a slow disk they can outrun a checkpoint, which pins the old.
+    let unchanged = write(&rig, "b".repeat(new_value_bytes as usize));
+    assert!(unchanged < count / 2, "{unchanged} were refused");
+
+    let (mut writer, key, is_done) = (rig.writer(), rig.key("other", 1), AtomicBool::new(false));
+    let (caught_up, refused) = std::thread::scope(|scope| {
+        let bystander = scope.spawn(|| {
+            let mut refused = 0;
+            while !is_done.load(Relaxed) {
+                refused += writer.send(&[Request::set(&key, "v")]);
+                std::thread::sleep(Duration::from_millis(5));
+            }
+            refused
+        });
+        let started = rig.cluster.start(replica);
+        let caught_up = started.and_then(|_| rig.cluster.wait_healthy(PATIENCE));
+        let verified = caught_up.map(|_| rig.cluster.admin().verify(|_, _| {}));
+        is_done.store(true, Relaxed);
+        (verified, bystander.join().unwrap())
+    });
+    println!("{refused} writes to another partition were refused");
+    rig.check_peak_resident();
+    assert_eq!(refused, 0);
+    caught_up.unwrap().unwrap().verdict().unwrap();
+
+    // Its folder has the old table and the snapshot, one after the other.
+    rig.cluster.kill(replica).unwrap();
+    rig.cluster.start(replica).unwrap();
+    rig.cluster.wait_healthy(PATIENCE).unwrap();
+    rig.cluster.admin().verify(|_, _| {}).unwrap().verdict().unwrap();
+    rig.check_peak_resident();
+}
+
+#[test]
+fn a_replica_returns_within_the_bound() {
+    a_replica_returns(512 * MIB, 90, VALUE_BYTES);
+}
+
+#[test]
+#[ignore = "takes 7 GiB of memory"]
+fn a_replica_returns_within_the_bound_at_full_size() {
+    a_replica_returns(2048 * MIB, 75, VALUE_BYTES);
+}
+
+#[test]
+#[ignore = "takes 7 GiB of memory"]
+fn a_replica_returns_within_the_bound_to_values_of_another_size() {
+    a_replica_returns(2048 * MIB, 75, VALUE_BYTES - 1_000);
+}
