@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 const MAGIC: &[u8; 8] = b"BRAIDHST";
 /// Each version only appends variants to the one before.
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 const MAX_BLOCK_BYTES: u32 = 16 << 20;
 /// One bit of a `u128` for each, and one for the final read.
 pub const MAX_OPERATIONS: usize = 127;
@@ -28,7 +28,11 @@ pub type Node = u16;
 pub type Buyer = u8;
 pub const FREE: Buyer = 0;
 
-/// Two seats and a counter, in one slot, with everything that was ever sent to them.
+/// The sections from this id on are charts.
+pub const FIRST_CHART: u64 = 1 << 40;
+
+/// Two seats and a counter, in one slot, with everything that was ever sent to them. Or a chart:
+/// a string, and a key of its own, called a receipt, for each announcement that has committed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Section {
     pub id: u64,
@@ -82,13 +86,24 @@ pub enum Life {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
     /// `SET NX GET PX`
-    Hold { seat: u8, life: Life },
+    Hold {
+        seat: u8,
+        life: Life,
+    },
     /// `MSETEX NX PX`
-    HoldBoth { life: Life },
+    HoldBoth {
+        life: Life,
+    },
     /// `SET IFEQ`
-    Confirm { seat: u8, holder: Buyer },
+    Confirm {
+        seat: u8,
+        holder: Buyer,
+    },
     /// `DELIFEQ`
-    Release { seat: u8, holder: Buyer },
+    Release {
+        seat: u8,
+        holder: Buyer,
+    },
     /// `INCR`
     Count,
     /// A transaction that sets both seats and counts.
@@ -99,6 +114,38 @@ pub enum Request {
     Read,
     /// `MGET` after `READONLY STALE`
     StaleRead,
+    Chart(ChartRequest),
+}
+
+/// All but `Announce` are the commands of these names. Each writes one byte, its [`Buyer`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ChartRequest {
+    Append,
+    SetRange {
+        offset: u8,
+    },
+    SetBit {
+        offset: u8,
+        bit: bool,
+    },
+    GetRange {
+        first: u8,
+        last: u8,
+    },
+    GetBit {
+        offset: u8,
+    },
+    BitCount,
+    BitPos {
+        bit: bool,
+    },
+    /// A script or a transaction that appends, sets its receipt and publishes that key's name.
+    /// One that is undone then raises an error.
+    Announce {
+        is_script: bool,
+        is_sharded: bool,
+        is_undone: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,6 +165,21 @@ pub enum Reply {
     Unanswered,
     /// Anything that the request may not be answered with.
     Unexpected,
+    Number(i32),
+    /// The [`digest`] of a part of a chart's string.
+    Part(u32),
+    /// The error that the request raised on purpose.
+    Undone,
+    /// A whole chart. The receipts are bits, by the operations' indexes.
+    Chart {
+        digest: u32,
+        receipts: u64,
+    },
+}
+
+/// FNV-1a.
+pub fn digest(bytes: &[u8]) -> u32 {
+    bytes.iter().fold(0x811c_9dc5, |hash, &byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193))
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -157,6 +219,36 @@ pub enum Note {
     },
     /// From a freeze or a leap until the cluster was healthy again. Holds may then last longer.
     Doubt(Range<Micros>),
+    /// The witness is one subscriber's connection, or one scan.
+    Sightings {
+        witness: u32,
+        sightings: Vec<Sighting>,
+    },
+    /// A scan came to its end.
+    Scanned {
+        witness: u32,
+        from: Micros,
+    },
+}
+
+/// Word of the receipt of one of a chart's operations.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Sighting {
+    pub medium: Medium,
+    pub chart: u64,
+    pub index: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Medium {
+    Message,
+    ShardMessage,
+    KeyEvent,
+    Scan,
+}
+
+impl Medium {
+    pub const ALL: [Self; 4] = [Self::Message, Self::ShardMessage, Self::KeyEvent, Self::Scan];
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -187,18 +279,31 @@ pub struct Trial {
     pub is_spared: Vec<bool>,
 }
 
+impl Section {
+    pub fn is_chart(&self) -> bool {
+        self.id >= FIRST_CHART
+    }
+}
+
 impl Request {
     pub fn is_write(self) -> bool {
-        !matches!(self, Self::Read | Self::StaleRead)
+        use ChartRequest::{BitCount, BitPos, GetBit, GetRange};
+        match self {
+            Self::Chart(it) => {
+                !matches!(it, GetRange { .. } | GetBit { .. } | BitCount | BitPos { .. })
+            }
+            _ => !matches!(self, Self::Read | Self::StaleRead),
+        }
     }
 }
 
 impl Reply {
     pub fn is_answer(self) -> bool {
         matches!(self, Self::Holder(_) | Self::Applied(_) | Self::Counted(_) | Self::Contents(_))
+            || matches!(self, Self::Number(_) | Self::Part(_) | Self::Undone | Self::Chart { .. })
     }
 
-    /// Whether it acknowledges a write that changed something.
+    /// Whether it acknowledges a write that changed seats or a counter.
     pub fn is_change(self) -> bool {
         matches!(self, Self::Holder(FREE) | Self::Applied(true) | Self::Counted(_))
     }

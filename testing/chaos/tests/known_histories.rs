@@ -1,9 +1,11 @@
 //! Each check passes a history that keeps its promise, and fails a near twin that breaks it.
 
+use braidstream_chaos::history::ChartRequest::*;
 use braidstream_chaos::history::Reply::{self, *};
 use braidstream_chaos::history::Request::{self, *};
 use braidstream_chaos::history::{
-    self, Absence, Death, Life, Note, Operation, Section, Trial, Writer,
+    self, Absence, Death, FIRST_CHART, Life, Medium, Note, Operation, Section, Sighting, Trial,
+    Writer, digest,
 };
 use braidstream_chaos::{Promise, check};
 
@@ -38,10 +40,14 @@ fn final_read(reply: Reply) -> Note {
 }
 
 fn broken_with(operations: Vec<Operation>, notes: &[Note]) -> Vec<Promise> {
+    broken_in(&[Section { id: 0, partition: 0, operations }], notes)
+}
+
+fn broken_in(sections: &[Section], notes: &[Note]) -> Vec<Promise> {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("history");
     let writer = Writer::create(&path).unwrap();
-    writer.section(&Section { id: 0, partition: 0, operations }).unwrap();
+    sections.iter().for_each(|section| writer.section(section).unwrap());
     notes.iter().for_each(|note| writer.note(note).unwrap());
     check(&path).unwrap().violations.into_keys().collect()
 }
@@ -347,4 +353,140 @@ fn a_file_that_is_not_a_whole_history_of_this_version_is_refused() {
         let error = format!("{:#}", check(&path).unwrap_err());
         assert!(error.contains(cause), "{error}");
     }
+}
+
+const fn announce(is_sharded: bool, is_undone: bool) -> Request {
+    Request::Chart(Announce { is_script: true, is_sharded, is_undone })
+}
+
+/// A chart that starts with a plain and a sharded announcement, of which every witness has told.
+/// `steps` follow, from buyer 3 on.
+struct ChartCase {
+    steps: Vec<(Request, Reply)>,
+    last: Reply,
+    notes: Vec<Note>,
+}
+
+impl ChartCase {
+    fn new(steps: &[(Request, Reply)], string: &[u8], receipts: u64) -> Self {
+        let start = [(announce(false, false), Number(1)), (announce(true, false), Number(2))];
+        let last = Reply::Chart { digest: digest(string), receipts };
+        Self { steps: [&start, steps].concat(), last, notes: vec![] }
+            .told(1, Medium::Message, 0)
+            .told(1, Medium::ShardMessage, 1)
+            .told(1, Medium::KeyEvent, 0)
+            .scanned(2, 0, &[0])
+    }
+
+    fn told(mut self, witness: u32, medium: Medium, index: u8) -> Self {
+        let sightings = vec![Sighting { medium, chart: FIRST_CHART, index }];
+        self.notes.push(Note::Sightings { witness, sightings });
+        self
+    }
+
+    fn scanned(mut self, witness: u32, from: u64, found: &[u8]) -> Self {
+        self.notes.push(Note::Scanned { witness, from });
+        found.iter().fold(self, |case, index| case.told(witness, Medium::Scan, *index))
+    }
+
+    fn broken(mut self) -> Vec<Promise> {
+        let seats = Section { id: 0, partition: 0, operations: in_turn(&[(Count, Counted(1))]) };
+        let chart = Section { id: FIRST_CHART, partition: 0, operations: in_turn(&self.steps) };
+        let reads = Note::FinalReads(vec![(0, seen([0, 0], 1)), (FIRST_CHART, self.last)]);
+        self.notes.extend([reads, end(true)]);
+        broken_in(&[seats, chart], &self.notes)
+    }
+}
+
+#[test]
+fn each_command_on_a_part_of_a_string_has_one_right_answer() {
+    let steps = [
+        (Append, Number(3)),
+        (SetRange { offset: 4 }, Number(5)),
+        (SetBit { offset: 0, bit: true }, Number(0)),
+        (SetBit { offset: 7, bit: false }, Number(1)),
+        (GetRange { first: 2, last: 9 }, Part(digest(&[3, 0, 4]))),
+        (GetBit { offset: 14 }, Number(1)),
+        (BitCount, Number(5)),
+        (BitPos { bit: false }, Number(1)),
+    ];
+    let steps = steps.map(|(request, reply)| (Request::Chart(request), reply));
+    let string = [0x80, 2, 3, 0, 4];
+    assert_eq!(ChartCase::new(&steps, &string, 0b11).broken(), PASS);
+    for wrong in 0..steps.len() {
+        let mut steps = steps;
+        steps[wrong].1 =
+            if let Number(right) = steps[wrong].1 { Number(right ^ 1) } else { Part(0) };
+        assert_eq!(ChartCase::new(&steps, &string, 0b11).broken(), [Promise::Linearizability]);
+    }
+    assert_eq!(ChartCase::new(&steps, &string[..4], 0b11).broken(), [Promise::Durability]);
+}
+
+#[test]
+fn an_announcement_is_all_or_nothing_and_one_that_is_undone_is_nothing() {
+    let judge = |is_undone, reply, string, receipts| {
+        ChartCase::new(&[(announce(false, is_undone), reply)], string, receipts).broken()
+    };
+    assert_eq!(judge(false, Ambiguous, &[1, 2, 3], 0b111), PASS);
+    assert_eq!(judge(false, Ambiguous, &[1, 2, 3], 0b011), [Promise::Durability]);
+    assert_eq!(judge(true, Undone, &[1, 2], 0b011), PASS);
+    assert_eq!(judge(true, Undone, &[1, 2, 3], 0b111), [Promise::Durability]);
+}
+
+#[test]
+fn nobody_is_told_of_a_change_that_did_not_commit() {
+    for (medium, promise) in [
+        (Medium::Message, Promise::Messages),
+        (Medium::ShardMessage, Promise::Messages),
+        (Medium::KeyEvent, Promise::KeyEvents),
+        (Medium::Scan, Promise::Scans),
+    ] {
+        let judge = |is_undone, reply, string, receipts| {
+            let request = announce(medium == Medium::ShardMessage, is_undone);
+            ChartCase::new(&[(request, reply)], string, receipts).told(3, medium, 2).broken()
+        };
+        assert_eq!(judge(false, Unanswered, &[1, 2, 3], 0b111), PASS);
+        for (is_undone, reply) in [(false, Unanswered), (false, Refused), (true, Undone)] {
+            assert_eq!(judge(is_undone, reply, &[1, 2], 0b11), [promise]);
+        }
+    }
+}
+
+#[test]
+fn an_ambiguous_request_that_commits_has_its_event_but_no_message() {
+    let case = || ChartCase::new(&[(announce(false, false), Ambiguous)], &[1, 2, 3], 0b111);
+    assert_eq!(case().told(1, Medium::KeyEvent, 2).broken(), PASS);
+    assert_eq!(case().told(1, Medium::Message, 2).broken(), [Promise::Messages]);
+}
+
+#[test]
+fn a_subscriber_hears_each_message_once_and_on_its_own_kind_of_channel() {
+    let judge =
+        |witness, medium| ChartCase::new(&[], &[1, 2], 0b11).told(witness, medium, 0).broken();
+    assert_eq!(judge(3, Medium::Message), PASS);
+    assert_eq!(judge(1, Medium::Message), [Promise::Messages]);
+    assert_eq!(judge(1, Medium::KeyEvent), [Promise::KeyEvents]);
+    assert_eq!(judge(3, Medium::ShardMessage), [Promise::Messages]);
+}
+
+#[test]
+fn a_scan_may_repeat_a_key_but_misses_none_that_was_there_before_it() {
+    let judge = |from, found| ChartCase::new(&[], &[1, 2], 0b11).scanned(3, from, found).broken();
+    assert_eq!(judge(210, &[0]), PASS);
+    assert_eq!(judge(211, &[0, 1, 0]), PASS);
+    assert_eq!(judge(211, &[0]), [Promise::Scans]);
+}
+
+#[test]
+fn charts_whose_subscribers_or_scans_did_nothing_are_no_pass() {
+    let case = || ChartCase::new(&[], &[1, 2], 0b11);
+    for missing in 0..case().notes.len() {
+        let mut case = case();
+        case.notes.remove(missing);
+        assert_eq!(case.broken(), [Promise::Complete]);
+    }
+    let mut case = case();
+    let sightings = vec![Sighting { medium: Medium::Message, chart: FIRST_CHART + 1, index: 0 }];
+    case.notes.push(Note::Sightings { witness: 1, sightings });
+    assert_eq!(case.broken(), [Promise::Complete], "no such chart was written");
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use super::lateness::Excuse;
-use crate::history::{Micros, Node, Operation, Reply, Request, Section, Traffic, Trial};
+use crate::history::{Medium, Micros, Node, Operation, Reply, Request, Section, Traffic, Trial};
 
 const EXAMPLE_BYTES_PER_PROMISE: usize = 12_000;
 
@@ -16,6 +16,9 @@ pub enum Promise {
     Refusals,
     ConnectionOrder,
     StaleReads,
+    Messages,
+    KeyEvents,
+    Scans,
     TimelyAnswers,
     Recovery,
     Sound,
@@ -31,6 +34,9 @@ impl Promise {
             Self::Refusals => "a refused request is never applied",
             Self::ConnectionOrder => "a connection's requests take effect in order",
             Self::StaleReads => "stale reads are committed, whole, and never go backwards",
+            Self::Messages => "a message comes at most once, and only if its change commits",
+            Self::KeyEvents => "an event comes at most once, and only for a committed change",
+            Self::Scans => "a cluster scan misses no key, and shows none that did not commit",
             Self::TimelyAnswers => "a running node answers within 2 s",
             Self::Recovery => "writes resume in time, and bystanders see no error",
             Self::Sound => "no crash or strange reply; the cluster heals, with equal copies",
@@ -49,13 +55,15 @@ pub struct Findings {
     pub equal_partitions: usize,
     pub(super) load_time: Micros,
     pub(super) trials: Vec<TrialFindings>,
+    pub(super) sightings: BTreeMap<Medium, u64>,
+    pub(super) scans: usize,
     replies: [u64; REPLY_CLASSES.len()],
     /// How many answers were late, and the latest, by the second of the request and the node.
     late: BTreeMap<(Micros, Node), (u64, Operation)>,
     excused: BTreeMap<Excuse, u64>,
 }
 
-const REPLY_CLASSES: [&str; 8] = [
+const REPLY_CLASSES: [&str; 9] = [
     "acknowledged changes",
     "other answers",
     "stale reads",
@@ -64,6 +72,7 @@ const REPLY_CLASSES: [&str; 8] = [
     "not sent",
     "ambiguous",
     "unanswered",
+    "answers on charts",
 ];
 
 fn reply_class(operation: &Operation) -> usize {
@@ -76,6 +85,7 @@ fn reply_class(operation: &Operation) -> usize {
         Reply::NotSent => 5,
         Reply::Ambiguous => 6,
         Reply::Unanswered | Reply::Unexpected => 7,
+        Reply::Number(_) | Reply::Part(_) | Reply::Undone | Reply::Chart { .. } => 8,
     }
 }
 
@@ -221,6 +231,10 @@ impl fmt::Display for Findings {
         writeln!(f, "{requests} requests to {} sections in {seconds:.0} s", self.sections)?;
         for (class, count) in REPLY_CLASSES.iter().zip(self.replies) {
             writeln!(f, "  {class:<20} {count}")?;
+        }
+        if !self.sightings.is_empty() {
+            let counts = self.sightings.iter().map(|(it, count)| format!("{count} {}s", it.text()));
+            writeln!(f, "{}; {} whole scans", Vec::from_iter(counts).join(", "), self.scans)?;
         }
         for (excuse, count) in &self.excused {
             writeln!(f, "{count} requests took over 2 s because {}", excuse.text())?;

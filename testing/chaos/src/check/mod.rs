@@ -1,8 +1,10 @@
 //! Judges a history. It keeps the notes in memory, and streams the sections through all cores.
 
+mod chart;
 mod findings;
 mod lateness;
 mod model;
+mod sightings;
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -13,18 +15,22 @@ use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 
 use crate::history::{
-    BlockKind, Life, MAX_OPERATIONS, Micros, Note, Operation, Reply, Request, Section, blocks,
+    BlockKind, FIRST_CHART, Life, MAX_OPERATIONS, Micros, Note, Operation, Reply, Request, Section,
+    blocks,
 };
+use chart::Chart;
 use findings::TrialFindings;
 pub use findings::{Findings, Promise};
 use lateness::Excuses;
-use model::{END_OF_TIME, Verdict, judge};
+use model::{END_OF_TIME, Object, Seats, Verdict, judge};
+use sightings::Sightings;
 
 #[derive(Default)]
 struct Notes {
     final_reads: HashMap<u64, Reply>,
     excuses: Excuses,
     doubts: Vec<Range<Micros>>,
+    sightings: Sightings,
 }
 
 /// Fails only if the file cannot be read.
@@ -39,11 +45,21 @@ fn check_blocks(path: &Path) -> Result<Findings> {
     blocks(path, BlockKind::Section)?.par_bridge().try_for_each(|body| {
         let section: Section = postcard::from_bytes(&body?).context("it is damaged")?;
         ensure!(section.operations.len() <= MAX_OPERATIONS, "a section is too long");
-        let broken = broken_promise(&section, &notes);
+        let broken = match section.is_chart() {
+            true => broken_promise::<Chart>(&section, &notes),
+            false => broken_promise::<Seats>(&section, &notes),
+        };
+        let mistold = match notes.final_reads.get(&section.id) {
+            Some(&Reply::Chart { receipts, .. }) => notes.sightings.judge(&section, receipts),
+            _ => None,
+        };
         let mut findings = findings.lock().expect("no holder panics");
         findings.count(&section);
         if let Some(promise) = broken {
             findings.violate(promise, || list(&section, &notes));
+        }
+        if let Some((promise, text)) = mistold {
+            findings.violate(promise, || format!("{text}, in {}", list(&section, &notes)));
         }
         for operation in section.operations.iter().filter(|it| lateness::is_late(it)) {
             findings.count_late(operation, notes.excuses.find(operation));
@@ -57,8 +73,22 @@ fn check_blocks(path: &Path) -> Result<Findings> {
     if notes.final_reads.is_empty() {
         findings.violate(Promise::Complete, || "no section was read at the end".into());
     }
+    if notes.final_reads.keys().any(|id| *id >= FIRST_CHART) {
+        check_witnesses(&notes, &mut findings);
+    }
     findings.conclude();
     Ok(findings)
+}
+
+fn check_witnesses(Notes { sightings, final_reads, .. }: &Notes, findings: &mut Findings) {
+    (findings.sightings, findings.scans) = (sightings.counts.clone(), sightings.scans.len());
+    if let Some(text) = sightings.unexercised() {
+        findings.violate(Promise::Complete, || text);
+    }
+    let is_unread = |id: &&u64| !matches!(final_reads.get(id), Some(Reply::Chart { .. }));
+    if let Some(id) = sightings.by_chart.keys().find(is_unread) {
+        findings.violate(Promise::Complete, || format!("chart {id} was heard of, but never read"));
+    }
 }
 
 fn read_notes(path: &Path, findings: &mut Findings) -> Result<Notes> {
@@ -76,6 +106,8 @@ fn read_notes(path: &Path, findings: &mut Findings) -> Result<Notes> {
                 *findings.faults.entry(kind).or_default().entry(during).or_default() += 1;
             }
             Note::Doubt(time) => notes.doubts.push(time),
+            Note::Sightings { witness, sightings } => notes.sightings.add(witness, sightings),
+            Note::Scanned { witness, from } => notes.sightings.scans.push((witness, from)),
             Note::Trial(trial) => findings.trials.push(TrialFindings::new(trial)),
             Note::Failure(text) => findings.violate(Promise::Sound, || text),
             Note::End { load_time, has_all_faults, equal_partitions } => {
@@ -91,7 +123,7 @@ fn read_notes(path: &Path, findings: &mut Findings) -> Result<Notes> {
     Ok(notes)
 }
 
-fn broken_promise(section: &Section, notes: &Notes) -> Option<Promise> {
+fn broken_promise<O: Object>(section: &Section, notes: &Notes) -> Option<Promise> {
     if section.operations.iter().any(|it| it.reply == Reply::Unexpected) {
         return Some(Promise::Sound);
     }
@@ -106,17 +138,17 @@ fn broken_promise(section: &Section, notes: &Notes) -> Option<Promise> {
         sent_at: END_OF_TIME,
         took: 0,
     });
-    match judge(&operations, &notes.doubts) {
+    match judge::<O>(&operations, &notes.doubts) {
         // A run that stopped before its final reads is reported once, not for each section.
         Verdict::Legal if notes.final_reads.is_empty() => None,
         Verdict::Legal => final_read.is_none().then_some(Promise::Complete),
         Verdict::Unfinished => Some(Promise::Complete),
-        Verdict::Illegal => Some(diagnose(&operations, &notes.doubts)),
+        Verdict::Illegal => Some(diagnose::<O>(&operations, &notes.doubts)),
     }
 }
 
 /// Names the first promise without which the history would be legal.
-fn diagnose(operations: &[Operation], doubts: &[Range<Micros>]) -> Promise {
+fn diagnose<O: Object>(operations: &[Operation], doubts: &[Range<Micros>]) -> Promise {
     let waive = |promise, index: usize, mut it: Operation| {
         match (promise, it.request, it.reply) {
             (Promise::Expiry, ..) => {
@@ -136,7 +168,7 @@ fn diagnose(operations: &[Operation], doubts: &[Range<Micros>]) -> Promise {
     };
     let explains = |&promise: &Promise| {
         let waived = operations.iter().enumerate().map(|(index, &it)| waive(promise, index, it));
-        judge(&waived.collect::<Vec<_>>(), doubts) == Verdict::Legal
+        judge::<O>(&waived.collect::<Vec<_>>(), doubts) == Verdict::Legal
     };
     let suspects = [
         Promise::StaleReads,

@@ -9,6 +9,9 @@
 //! - Order on a connection, and on a replica, is kept through the set of steps already taken.
 
 use std::cell::Cell;
+use std::fmt::Debug;
+use std::hash::Hash;
+use std::marker::PhantomData;
 use std::ops::Range;
 
 use porcupine_rs::Model;
@@ -33,15 +36,20 @@ pub enum Verdict {
     Unfinished,
 }
 
-#[derive(Clone)]
-struct SectionModel;
+pub trait Object: Clone + Debug + Eq + Hash + Send + Sync + 'static {
+    fn new() -> Self;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct State {
+    /// Returns whether the reply is possible.
+    fn apply(&mut self, step: &Step) -> bool;
+}
+
+#[derive(Clone)]
+struct SectionModel<O>(PhantomData<O>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Seats {
     contents: Contents,
     expiries: [Span; 2],
-    /// Bits, by the operations' indexes.
-    taken: u128,
 }
 
 /// The earliest and latest time at which something happens.
@@ -72,25 +80,26 @@ impl Span {
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Step {
+pub struct Step {
     /// When the node read its clock for this request.
     time: Span,
     is_in_doubt: bool,
-    index: u8,
-    request: Request,
+    pub index: u8,
+    pub request: Request,
     /// `None` if the outcome is unknown.
-    reply: Option<Reply>,
+    pub reply: Option<Reply>,
     /// Answered operations that must come earlier, and those that must come later.
     earlier: u128,
     later: u128,
 }
 
 /// `operations` are in the order in which they were sent.
-pub fn judge(operations: &[Operation], doubts: &[Range<Micros>]) -> Verdict {
+pub fn judge<O: Object>(operations: &[Operation], doubts: &[Range<Micros>]) -> Verdict {
     let matters =
         |it: &Operation| it.reply.is_answer() || it.request.is_write() && it.reply.is_unknown();
     let indexed = operations.iter().enumerate().filter(|(_, it)| matters(it));
-    let history: Vec<_> = indexed.map(|(index, _)| describe(operations, index, doubts)).collect();
+    let history: Vec<_> =
+        indexed.map(|(index, _)| describe::<O>(operations, index, doubts)).collect();
     STEPS_LEFT.set(MAX_STEPS);
     match porcupine_rs::check_operations(&history) {
         true => Verdict::Legal,
@@ -99,11 +108,11 @@ pub fn judge(operations: &[Operation], doubts: &[Range<Micros>]) -> Verdict {
     }
 }
 
-fn describe(
+fn describe<O: Object>(
     operations: &[Operation],
     index: usize,
     doubts: &[Range<Micros>],
-) -> porcupine_rs::Operation<SectionModel> {
+) -> porcupine_rs::Operation<SectionModel<O>> {
     let this = operations[index];
     let is_stale = this.request == Request::StaleRead;
     let is_ordered = |other: &Operation| match is_stale {
@@ -135,27 +144,31 @@ fn describe(
     }
 }
 
-impl Model for SectionModel {
-    type State = State;
+impl<O: Object> Model for SectionModel<O> {
+    /// With the steps that have been taken: bits, by the operations' indexes.
+    type State = (O, u128);
     type Op = Step;
     type Metadata = ();
 
-    fn init() -> State {
-        State { expiries: [Span::NEVER; 2], ..State::default() }
+    fn init() -> Self::State {
+        (O::new(), 0)
     }
 
-    fn step(state: &State, step: &Step) -> (bool, State) {
+    fn step((object, taken): &Self::State, step: &Step) -> (bool, Self::State) {
         let steps_left = STEPS_LEFT.replace(STEPS_LEFT.get().saturating_sub(1));
-        let mut next = State { taken: state.taken | 1 << step.index, ..*state };
-        let is_in_order = state.taken & step.earlier == step.earlier;
+        let mut next = (object.clone(), taken | 1 << step.index);
+        let is_in_order = taken & step.earlier == step.earlier;
         // An unknown write that a later one of its connection has passed was never applied.
-        let is_dropped = state.taken & step.later != 0;
-        (steps_left > 0 && is_in_order && (is_dropped || next.apply(step)), next)
+        let is_dropped = taken & step.later != 0;
+        (steps_left > 0 && is_in_order && (is_dropped || next.0.apply(step)), next)
     }
 }
 
-impl State {
-    /// Returns whether the reply is possible.
+impl Object for Seats {
+    fn new() -> Self {
+        Self { contents: Contents::default(), expiries: [Span::NEVER; 2] }
+    }
+
     fn apply(&mut self, &Step { time, is_in_doubt, index, request, reply, .. }: &Step) -> bool {
         let me = index + 1;
         let start = if is_in_doubt { Span { until: END_OF_TIME, ..time } } else { time };
@@ -200,9 +213,12 @@ impl State {
                 { *self }.shows(reply, time)
             }
             Request::StaleRead => self.shows(reply, time),
+            Request::Chart(_) => false,
         }
     }
+}
 
+impl Seats {
     fn shows(&mut self, reply: Option<Reply>, time: Span) -> bool {
         let Some(Reply::Contents(seen)) = reply else { return false };
         for seat in [0, 1].into_iter().filter(|&seat| seen.seats[usize::from(seat)] == FREE) {

@@ -3,7 +3,8 @@
 use braidstream_bench::client::hash_tags;
 use braidstream_seats::resp::{Value, write};
 
-use crate::history::{Buyer, Contents, FREE, Life, Reply, Request};
+use super::charts::{self, ChartKeys};
+use crate::history::{Buyer, Contents, FIRST_CHART, FREE, Life, Reply, Request};
 
 const LONG_HOLD_MS: u32 = 86_400_000;
 const CLEAR_SCRIPT: &str = "redis.call('DEL',KEYS[1],KEYS[2]) return redis.call('INCR',KEYS[3])";
@@ -32,19 +33,85 @@ impl Keys {
     pub fn section(&self, id: u64) -> SectionKeys {
         let tag = self.tags[self.partition_of(id)];
         let key = |name| format!("chaos:{:x}:{{{tag}}}:{id}:{name}", self.run);
-        SectionKeys { id, seats: [key('a'), key('b')], counter: key('n') }
+        if id < FIRST_CHART {
+            let seats = [key('a'), key('b')];
+            return SectionKeys::Seats(SeatKeys { id, seats, counter: key('n') });
+        }
+        SectionKeys::Chart(ChartKeys {
+            string: key('c'),
+            channel: self.channel(self.partition_of(id)),
+            receipt_start: format!("{}{{{tag}}}:{id}:", self.receipt_start()),
+        })
+    }
+
+    /// Where the partition's charts publish.
+    pub fn channel(&self, partition: usize) -> String {
+        format!("{}{{{}}}", self.channel_start(), self.tags[partition])
+    }
+
+    pub fn channel_start(&self) -> String {
+        format!("chaos:{:x}:news:", self.run)
+    }
+
+    pub fn receipt_start(&self) -> String {
+        format!("chaos:{:x}:receipt:", self.run)
     }
 }
 
-pub struct SectionKeys {
-    id: u64,
-    seats: [String; 2],
-    counter: String,
+pub enum SectionKeys {
+    Seats(SeatKeys),
+    Chart(ChartKeys),
 }
 
 impl SectionKeys {
     /// Returns how many commands it took.
     pub fn encode(&self, request: Request, buyer: Buyer, out: &mut Vec<u8>) -> u8 {
+        match (self, request) {
+            (Self::Seats(keys), _) => keys.encode(request, buyer, out),
+            (Self::Chart(keys), Request::Chart(request)) => keys.encode(request, buyer, out),
+            (Self::Chart(keys), _) => {
+                keys.encode_read(out);
+                1
+            }
+        }
+    }
+
+    pub fn decode(&self, request: Request, reply: &Value<impl AsRef<[u8]>>) -> Reply {
+        let understood = match (self, request, reply) {
+            (.., Value::Error(text)) if let Some(refusal) = refusal(text.as_ref()) => Some(refusal),
+            (.., Value::Error(text)) if code(text.as_ref()) == b"AMBIGUOUS" => {
+                request.is_write().then_some(Reply::Ambiguous)
+            }
+            (Self::Seats(_), _, Value::Error(_)) => None,
+            (Self::Seats(keys), ..) => keys.understand(request, reply),
+            (Self::Chart(_), Request::Chart(request), _) => charts::understand(request, reply),
+            (Self::Chart(_), ..) => charts::understand_read(reply),
+        };
+        understood.unwrap_or(Reply::Unexpected)
+    }
+}
+
+/// The errors that mean "not applied".
+pub fn refusal(error: &[u8]) -> Option<Reply> {
+    match code(error) {
+        b"MOVED" => Some(Reply::Moved),
+        b"TRYAGAIN" | b"LOADING" | b"CLUSTERDOWN" => Some(Reply::Refused),
+        _ => None,
+    }
+}
+
+fn code(error: &[u8]) -> &[u8] {
+    error.split(|&byte| byte == b' ').next().unwrap_or_default()
+}
+
+pub struct SeatKeys {
+    id: u64,
+    seats: [String; 2],
+    counter: String,
+}
+
+impl SeatKeys {
+    fn encode(&self, request: Request, buyer: Buyer, out: &mut Vec<u8>) -> u8 {
         let ([a, b], counter) = (&self.seats, self.counter.as_str());
         let key = |seat: u8| self.seats[usize::from(seat)].as_str();
         let value = |buyer: Buyer| (self.id << 8 | u64::from(buyer)).to_string();
@@ -75,22 +142,13 @@ impl SectionKeys {
             }
             Request::Clear => send(&["EVAL", CLEAR_SCRIPT, "3", a, b, counter]),
             Request::Read | Request::StaleRead => send(&["MGET", a, b, counter]),
+            Request::Chart(_) => unreachable!("only charts are sent these"),
         }
         1
     }
 
-    pub fn decode(&self, request: Request, reply: &Value<impl AsRef<[u8]>>) -> Reply {
-        self.understand(request, reply).unwrap_or(Reply::Unexpected)
-    }
-
     fn understand(&self, request: Request, reply: &Value<impl AsRef<[u8]>>) -> Option<Reply> {
         Some(match (request, reply) {
-            (_, Value::Error(text)) => match text.as_ref().split(|&byte| byte == b' ').next()? {
-                b"MOVED" => Reply::Moved,
-                b"TRYAGAIN" | b"LOADING" | b"CLUSTERDOWN" => Reply::Refused,
-                b"AMBIGUOUS" if request.is_write() => Reply::Ambiguous,
-                _ => return None,
-            },
             (Request::Hold { .. }, holder) => Reply::Holder(self.buyer(holder)?),
             (Request::Confirm { .. }, Value::Null) => Reply::Applied(false),
             (Request::Confirm { .. }, ok) if ok.as_str() == Some("OK") => Reply::Applied(true),

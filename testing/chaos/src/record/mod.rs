@@ -1,10 +1,13 @@
 //! Sends contended load to a cluster, and writes down every request and reply.
 
+mod charts;
 mod death_log;
 mod final_reads;
 mod keys;
+mod listener;
 mod probe;
 mod routes;
+mod scanner;
 mod section;
 mod witness;
 mod worker;
@@ -19,7 +22,7 @@ use braidstream_bench::client::Client;
 use braidstream_runtime::admin::{Admin, ClusterStatus};
 use braidstream_seats::resp::Value;
 
-use crate::history::{Node, Note, Writer};
+use crate::history::{FIRST_CHART, Node, Note, Traffic, Writer};
 pub use death_log::DeathLog;
 use death_log::LoggedDeaths;
 use keys::Keys;
@@ -31,6 +34,10 @@ use worker::Worker;
 pub const HEALING_TIME: Duration = Duration::from_secs(60);
 const RATE_PER_THREAD: u64 = 50_000;
 const MAX_THREADS: u64 = 16;
+/// The charts' requests come on top of the load's rate.
+const CHART_SHARE: f64 = 0.1;
+/// The checker keeps what subscribers heard of them in memory.
+const MAX_CHART_RATE: f64 = 4_000.0;
 
 pub struct Load {
     pub password: Option<String>,
@@ -65,9 +72,10 @@ pub fn record(
     let end = std::thread::scope(|scope| {
         let probes = scope.spawn(|| run.keep_probing(admin, scope));
         let follower = death_log.map(|log| scope.spawn(|| run.follow(log)));
+        let scanner = scope.spawn(|| run.keep_scanning());
         let end = run.load_and_read_back(admin, &load, meanwhile);
         run.is_over.store(true, Ordering::Relaxed);
-        join(probes).and(follower.map_or(Ok(()), join)).and(end)
+        join(probes).and(join(scanner)).and(follower.map_or(Ok(()), join)).and(end)
     })?;
     run.history.note(&end)
 }
@@ -120,17 +128,18 @@ impl Run {
         admin: &Admin,
         scope: &'scope Scope<'scope, '_>,
     ) -> Result<()> {
-        let mut probes = Vec::new();
+        let (mut probes, mut listeners) = (Vec::new(), Vec::new());
         while !self.is_over() {
             let new_nodes = probes.len() as Node..self.routes.nodes.count() as Node;
             if !new_nodes.is_empty() {
+                listeners.extend(new_nodes.clone().map(|it| scope.spawn(move || self.listen(it))));
                 probes.extend(new_nodes.map(|node| scope.spawn(move || self.probe(node))));
                 // So that it still finds the cluster once the first nodes have all been replaced.
                 admin.status().ok();
             }
             std::thread::sleep(PROBE_INTERVAL);
         }
-        probes.into_iter().try_for_each(join)
+        probes.into_iter().chain(listeners).try_for_each(join)
     }
 
     /// Returns the history's last note.
@@ -166,9 +175,15 @@ impl Run {
                 let (share, seed) =
                     ((index..partitions).step_by(threads), load.seed ^ index as u64);
                 let rate = load.rate as f64 / threads as f64;
-                scope.spawn(move || Worker::new(self, share.collect(), seed)?.work(rate))
+                scope.spawn(move || Worker::new(self, 0, share.collect(), seed)?.work(rate))
             };
-            let workers: Vec<_> = (0..threads).map(start).collect();
+            let mut workers: Vec<_> = (0..threads).map(start).collect();
+            workers.push(scope.spawn(|| {
+                // The other partitions must get no mixed traffic.
+                let mixed = (0..partitions).filter(|it| Traffic::of(*it) == Traffic::Mixed);
+                let rate = MAX_CHART_RATE.min(load.rate as f64 * CHART_SHARE);
+                Worker::new(self, FIRST_CHART, mixed.collect(), !load.seed)?.work(rate)
+            }));
             let outcome = meanwhile();
             self.is_load_stopped.store(true, Ordering::Relaxed);
             let sections: Result<Vec<_>> = workers.into_iter().map(join).collect();
@@ -192,12 +207,12 @@ fn wait_healthy(admin: &Admin) -> Result<ClusterStatus> {
     }
 }
 
-fn show(value: &Value<&[u8]>) -> String {
+fn show(value: &Value<impl AsRef<[u8]>>) -> String {
     match value {
         Value::Simple(text) | Value::Error(text) | Value::Bulk(text) => {
-            format!("\"{}\"", text.escape_ascii())
+            format!("\"{}\"", text.as_ref().escape_ascii())
         }
         Value::Array(items) => format!("[{}]", Vec::from_iter(items.iter().map(show)).join(", ")),
-        other => format!("{other:?}"),
+        other => format!("{:?}", other.to_owned_reply()),
     }
 }

@@ -7,7 +7,7 @@ use crate::history::{Buyer, FREE, Life, Micros, Node, Operation, Reply, Request,
 
 /// Requests that race each other on the same keys.
 pub const BURST: usize = 4;
-const OPERATIONS: usize = 64;
+pub const OPERATIONS: usize = 64;
 /// The checker's work can double with each.
 const MAX_UNKNOWN_WRITES: usize = 6;
 

@@ -10,10 +10,10 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
-use super::Run;
 use super::routes::Copies;
 use super::section::{BURST, OpenSection};
-use crate::history::{Buyer, Micros, Node, Note, Operation, Reply, Request, Traffic};
+use super::{Run, charts};
+use crate::history::{Buyer, FIRST_CHART, Micros, Node, Note, Operation, Reply, Request, Traffic};
 
 const LANES: usize = Lane::Stale as usize + 1;
 /// Longer than most pauses, so that a woken node finds old requests.
@@ -53,6 +53,8 @@ pub struct Worker<'a> {
     random: SmallRng,
     copies: Copies,
     slots: Vec<Slot>,
+    /// [`FIRST_CHART`] for the one that sends to charts.
+    first_id: u64,
     partitions: Vec<usize>,
     /// For each of `partitions`, the ids of its quick and slow sections.
     current: Vec<[Option<u64>; 2]>,
@@ -68,7 +70,7 @@ pub struct Worker<'a> {
 }
 
 impl<'a> Worker<'a> {
-    pub fn new(run: &'a Run, partitions: Vec<usize>, seed: u64) -> Result<Self> {
+    pub fn new(run: &'a Run, first_id: u64, partitions: Vec<usize>, seed: u64) -> Result<Self> {
         Ok(Self {
             run,
             poll: Poll::new()?,
@@ -77,6 +79,7 @@ impl<'a> Worker<'a> {
             slots: Vec::new(),
             current: vec![[None; 2]; partitions.len()],
             written_at: vec![None; partitions.len()],
+            first_id,
             partitions,
             sections: HashMap::new(),
             draining: Vec::new(),
@@ -127,6 +130,7 @@ impl<'a> Worker<'a> {
         };
         self.current[place][is_slow as usize] = Some(id);
         match Traffic::of(partition) {
+            _ if id >= FIRST_CHART => self.send_to_chart(id, partition),
             Traffic::Mixed => self.send_mixed(id, partition, is_slow),
             Traffic::WritesOnly => {
                 for _ in 0..BURST {
@@ -165,12 +169,22 @@ impl<'a> Worker<'a> {
         }
     }
 
+    fn send_to_chart(&mut self, id: u64, partition: usize) {
+        for _ in 0..BURST {
+            let request = Request::Chart(charts::choose(&mut self.random));
+            let is_stray = self.random.random_bool(STRAY_SHARE);
+            let lane = if self.random.random() { Lane::First } else { Lane::Second };
+            let node = if is_stray { self.any_copy(partition) } else { self.copies[partition][0] };
+            self.send(id, request, node, lane, is_stray);
+        }
+    }
+
     fn any_copy(&mut self, partition: usize) -> Node {
         *self.copies[partition].choose(&mut self.random).expect("a partition has copies")
     }
 
     fn open_section(&mut self, partition: usize) -> u64 {
-        let id = (self.used.len() * self.run.keys.partitions() + partition) as u64;
+        let id = self.first_id + (self.used.len() * self.run.keys.partitions() + partition) as u64;
         let section = OpenSection::new(id, &self.run.keys, self.any_copy(partition));
         self.sections.insert(id, section);
         self.used.push(id);

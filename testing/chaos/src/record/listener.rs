@@ -1,0 +1,106 @@
+//! A thread for each node subscribes there, and notes the messages and events of the charts.
+
+use std::collections::HashSet;
+use std::io::{self, ErrorKind};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use braidstream_seats::resp::{Connection, OwnedReply, Value};
+
+use super::charts::sighting;
+use super::probe::PROBE_INTERVAL;
+use super::{Run, show};
+use crate::history::{Medium, Node, Note, Sighting};
+
+const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
+/// How often it writes down what it heard, and follows the sharded channels that have moved.
+const ROUND: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+struct Listener {
+    sharded_channels: HashSet<String>,
+    sightings: Vec<Sighting>,
+    strange: Option<String>,
+}
+
+impl Run {
+    pub(super) fn listen(&self, node: Node) -> Result<()> {
+        while !self.is_over() {
+            let mut client = self.client(DIAL_TIMEOUT);
+            if let Ok(connection) = client.connection(&self.routes.nodes.name(node)) {
+                self.listen_on(connection, node)?;
+            }
+            std::thread::sleep(PROBE_INTERVAL);
+        }
+        Ok(())
+    }
+
+    /// Returns when the connection breaks.
+    fn listen_on(&self, connection: &mut Connection, node: Node) -> Result<()> {
+        let (witness, mut listener) = (self.next_connection_id(), Listener::default());
+        let messages = format!("{}*", self.keys.channel_start());
+        let events = format!("__keyspace@0__:{}*", self.keys.receipt_start());
+        connection.stream().set_read_timeout(Some(ROUND))?;
+        let mut outcome = connection.send(&["PSUBSCRIBE", &messages, &events]);
+        while outcome.is_ok() && !self.is_over() {
+            outcome =
+                listener.follow(self, node, connection).and_then(|()| listener.hear(connection));
+            let sightings = std::mem::take(&mut listener.sightings);
+            if !sightings.is_empty() {
+                self.history.note(&Note::Sightings { witness, sightings })?;
+            }
+        }
+        let failure = listener.strange.map(|it| format!("a subscriber on node {node} heard {it}"));
+        failure.map_or(Ok(()), |text| self.history.note(&Note::Failure(text)))
+    }
+}
+
+impl Listener {
+    fn follow(&self, run: &Run, node: Node, connection: &mut Connection) -> io::Result<()> {
+        let copies = run.routes.copies();
+        let here = (0..copies.len()).filter(|partition| copies[*partition][0] == node);
+        let channels = here.map(|partition| run.keys.channel(partition));
+        for channel in channels.filter(|it| !self.sharded_channels.contains(it)) {
+            connection.send(&["SSUBSCRIBE", &channel])?;
+        }
+        // A power loss closes no connection, but the next process resets it.
+        connection.send(&["PING"])
+    }
+
+    fn hear(&mut self, connection: &mut Connection) -> io::Result<()> {
+        let started = Instant::now();
+        while started.elapsed() < ROUND {
+            let message = match connection.receive() {
+                Err(it) if it.kind() == ErrorKind::TimedOut => break,
+                message => message?,
+            };
+            if self.understand(&message).is_none() {
+                self.strange.get_or_insert_with(|| show(&message));
+            }
+        }
+        Ok(())
+    }
+
+    fn understand(&mut self, message: &OwnedReply) -> Option<()> {
+        if let Value::Error(text) = message {
+            return super::keys::refusal(text).map(drop);
+        }
+        let words = Vec::from_iter(message.as_array()?.iter().filter_map(Value::as_str));
+        let (medium, name) = match words[..] {
+            ["pmessage", _, channel, "set"] => (Medium::KeyEvent, channel),
+            ["pmessage", _, _, receipt] => (Medium::Message, receipt),
+            ["smessage", _, receipt] => (Medium::ShardMessage, receipt),
+            ["ssubscribe", channel] => {
+                self.sharded_channels.insert(channel.into());
+                return Some(());
+            }
+            ["sunsubscribe", channel] => {
+                return self.sharded_channels.remove(channel).then_some(());
+            }
+            ["psubscribe" | "pong", _] => return Some(()),
+            _ => return None,
+        };
+        self.sightings.push(sighting(medium, name)?);
+        Some(())
+    }
+}
