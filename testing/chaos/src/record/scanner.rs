@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use braidstream_bench::client::Client;
 use braidstream_seats::resp::{OwnedReply, SLOT_COUNT, Value, key_slot};
+use rand::seq::IndexedRandom;
 
 use super::charts::sighting;
 use super::keys::refusal;
@@ -60,7 +61,9 @@ impl Run {
     fn ask_for_page(&self, client: &mut Client, cursor: &str) -> Option<OwnedReply> {
         let partition =
             usize::from(key_slot(cursor.as_bytes())) * self.keys.partitions() / SLOT_COUNT;
-        let node = self.routes.nodes.name(self.routes.copies()[partition][0]);
+        // Any copy, as a client with an old map would ask.
+        let node =
+            self.routes.nodes.name(*self.routes.copies()[partition].choose(&mut rand::rng())?);
         let pattern = format!("{}*", self.keys.receipt_start());
         let page = client.call_via(&node, &["CLUSTERSCAN", cursor, "MATCH", &pattern]).ok();
         page.filter(|page| !matches!(page, Value::Error(text) if refusal(text).is_some()))
