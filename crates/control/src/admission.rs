@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use braidstream_config::Config;
-use braidstream_net::{AsyncStream, HANDSHAKE_TIMEOUT, Transport};
+use braidstream_net::HANDSHAKE_TIMEOUT;
 use braidstream_replication::NodeId;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
@@ -21,12 +21,14 @@ use crate::feed::Feed;
 use crate::framing::{self, invalid};
 use crate::guard::RunId;
 use crate::handshake::{self, Denial, Introduction, OtherProtocol};
+use crate::host::{Connection, Host};
 use crate::route::Route;
 use crate::storage::{Change, Store};
 use crate::types::FoundingId;
 use crate::wire::Envelope;
 
 pub struct Admission {
+    pub host: Arc<dyn Host>,
     pub directory: Directory,
     /// Cancelled when a peer says that a newer process has registered as this node.
     pub superseded: CancellationToken,
@@ -36,7 +38,6 @@ pub struct Admission {
     pub given_up: CancellationToken,
     config: Arc<Config>,
     application: &'static str,
-    transport: Transport,
     run: RunId,
     store: Store,
     feed: Feed,
@@ -61,7 +62,7 @@ impl Admission {
     pub fn new(
         config: Arc<Config>,
         application: &'static str,
-        transport: Transport,
+        host: Arc<dyn Host>,
         run: RunId,
         (store, feed, route): (Store, Feed, Arc<Route>),
     ) -> Self {
@@ -72,7 +73,7 @@ impl Admission {
             given_up: CancellationToken::new(),
             config,
             application,
-            transport,
+            host,
             run,
             store,
             feed,
@@ -84,7 +85,7 @@ impl Admission {
     }
 
     /// Connects to `node` at the first of its addresses where each side admits the other.
-    pub async fn dial(&self, node: NodeId) -> io::Result<(AsyncStream, Introduction)> {
+    pub async fn dial(&self, node: NodeId) -> io::Result<(Connection, Introduction)> {
         let mut errors = Vec::new();
         for address in self.routes(node, self.directory.addresses(node)) {
             match self.dial_at(node, &address).await {
@@ -99,8 +100,8 @@ impl Admission {
         Err(errors.into_iter().next().unwrap_or(io::ErrorKind::NotFound.into()))
     }
 
-    async fn dial_at(&self, node: NodeId, at: &str) -> io::Result<(AsyncStream, Introduction)> {
-        let mut stream = self.transport.dial(at).await?;
+    async fn dial_at(&self, node: NodeId, at: &str) -> io::Result<(Connection, Introduction)> {
+        let mut stream = self.host.connect(at).await?.await?;
         let peer = timeout(HANDSHAKE_TIMEOUT, self.introduce(&mut stream, false)).await??;
         if peer.node != node {
             return Err(invalid(format!("{at} belongs to node {}", peer.node)));
@@ -125,7 +126,7 @@ impl Admission {
     }
 
     /// Tells a caller whether it is admitted.
-    pub async fn answer(&self, stream: &mut AsyncStream, caller: &Introduction) -> io::Result<()> {
+    pub async fn answer(&self, stream: &mut Connection, caller: &Introduction) -> io::Result<()> {
         let verdict = self.admit(caller, None).await;
         timeout(HANDSHAKE_TIMEOUT, framing::write(stream, &verdict)).await??;
         Ok(verdict?)
@@ -133,7 +134,7 @@ impl Admission {
 
     pub async fn introduce(
         &self,
-        stream: &mut AsyncStream,
+        stream: &mut Connection,
         is_probe: bool,
     ) -> io::Result<Introduction> {
         let (node, run) = (self.config.node_id, self.run);
@@ -246,8 +247,8 @@ impl Admission {
     }
 
     async fn probe(&self, node: NodeId, address: &str) -> Occupant {
-        let Ok(socket) = braidstream_net::connect(address).await else { return Occupant::None };
-        let ask = async { self.introduce(&mut self.transport.secure(socket).await?, true).await };
+        let Ok(opening) = self.host.connect(address).await else { return Occupant::None };
+        let ask = async { self.introduce(&mut opening.await?, true).await };
         match timeout(HANDSHAKE_TIMEOUT, ask).await.unwrap_or_else(|late| Err(late.into())) {
             Ok(found) if found.node == node && self.check_deployment(&found).is_ok() => {
                 Occupant::Run(found.run)

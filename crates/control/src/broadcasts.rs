@@ -7,7 +7,6 @@ use std::time::Duration;
 use braidstream_replication::NodeId;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::runtime::Handle;
 
 use crate::node::Node;
 use crate::wire::{Reply, Request};
@@ -21,8 +20,8 @@ const PATIENCE: Duration = Duration::from_millis(1500);
 
 type Listener = Box<dyn Fn(&[u8]) + Send + Sync>;
 
+#[derive(Default)]
 pub struct Broadcasts {
-    runtime: Handle,
     /// A peer has an entry while a task is sending to it.
     queues: Mutex<HashMap<NodeId, Queue>>,
     pub listener: OnceLock<Listener>,
@@ -36,11 +35,6 @@ struct Queue {
 }
 
 impl Broadcasts {
-    /// Its tasks will run on the current runtime.
-    pub fn new() -> Self {
-        Self { runtime: Handle::current(), queues: Mutex::default(), listener: OnceLock::new() }
-    }
-
     pub fn receive(&self, notes: &[Bytes]) -> Reply {
         if let Some(listener) = self.listener.get() {
             notes.iter().for_each(|note| listener(note));
@@ -76,7 +70,6 @@ pub fn send(node: &Arc<Node>, note: &Bytes) {
     let mut queues = node.broadcasts.queues.lock();
     for member in map.members().filter(|it| it.state.is_alive() && it.info.id != node.id) {
         let queue = queues.entry(member.info.id).or_insert_with(|| {
-            let _entered = node.broadcasts.runtime.enter();
             node.spawn(drain(node.clone(), member.info.id));
             Queue::default()
         });

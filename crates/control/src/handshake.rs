@@ -9,13 +9,13 @@
 use std::io;
 
 use braidstream_config::ClusterId;
-use braidstream_net::AsyncStream;
 use braidstream_replication::{Incarnation, NodeId};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 
 use crate::framing::{self, invalid};
 use crate::guard::RunId;
+use crate::host::Connection;
 use crate::types::FoundingId;
 
 const MAGIC: [u8; 8] = *b"BRAIDCTL";
@@ -77,7 +77,7 @@ pub struct OtherProtocol(u32);
 
 /// Sends `own`, and returns the other side's.
 pub async fn exchange(
-    stream: &mut AsyncStream,
+    stream: &mut Connection,
     cluster: ClusterId,
     own: &Introduction,
 ) -> io::Result<Introduction> {

@@ -1,7 +1,7 @@
 //! Carries the link thread's reports to the leader, and finds a path to it.
 
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use braidstream_cluster::{Heartbeat, Overload, OverloadMeter, Reporter, Vitals};
 use braidstream_replication::{Incarnation, Millis, NodeId, PartitionId, Report};
@@ -110,14 +110,14 @@ pub async fn send(node: Arc<Node>) {
             in_flight.push(async move { (via, reply.await) });
         }
         is_answered = false;
-        due.as_mut().reset(next_beat(interval));
+        due.as_mut().reset(next_beat(&node, interval));
     }
 }
 
 /// The next multiple of `interval` on the wall clock. Where clocks agree, the leader then wakes once
 /// for everyone's heartbeats. Where they do not, nothing else changes.
-pub fn next_beat(interval: Duration) -> Instant {
-    let wall_time = UNIX_EPOCH.elapsed().unwrap_or_default();
+pub fn next_beat(node: &Node, interval: Duration) -> Instant {
+    let wall_time = node.host.wall_time();
     Instant::now() + interval
         - Duration::from_nanos_u128(wall_time.as_nanos() % interval.as_nanos())
 }

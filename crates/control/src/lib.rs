@@ -20,6 +20,7 @@ mod framing;
 mod guard;
 mod handshake;
 mod heartbeats;
+pub mod host;
 mod leader;
 mod node;
 mod peers;
@@ -27,6 +28,7 @@ mod registration;
 mod route;
 mod server;
 mod storage;
+mod system;
 mod takeover;
 #[cfg(test)]
 mod tests;
@@ -41,10 +43,14 @@ use braidstream_cluster::{Health, Map, NodeInfo, Overload, Plan, PossibleLoss, R
 use braidstream_config::{Config, Member};
 use braidstream_net::Transport;
 use braidstream_replication::{Incarnation, NodeId, PartitionId, Report};
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 pub use crate::error::{Error, RequestError};
+use crate::host::{Callers, Disk, Host};
 use crate::node::Node;
+use crate::storage::Folder;
+use crate::system::System;
 pub use crate::takeover::Takeover;
 use crate::wire::{Answer, Question};
 
@@ -73,7 +79,22 @@ impl Control {
         application: &'static str,
         transport: Transport,
     ) -> Result<Self, Error> {
-        Ok(Self { node: Node::start(config, application, transport).await? })
+        let system = System { runtime: Handle::current(), transport };
+        let callers = system.listen(config.control_listen());
+        let callers = callers.map_err(|cause| Error::Port(cause.to_string()))?;
+        let disk = Box::new(Folder::new(config));
+        Self::start_on(config, application, Arc::new(system), callers, disk).await
+    }
+
+    /// The same, on a machine that the caller supplies.
+    pub async fn start_on(
+        config: &Config,
+        application: &'static str,
+        host: Arc<dyn Host>,
+        callers: Callers,
+        disk: Box<dyn Disk>,
+    ) -> Result<Self, Error> {
+        Ok(Self { node: Node::start(config, application, host, callers, disk).await? })
     }
 
     /// Waits until Raft has given this process its incarnation (F2), and the map shows it. A node

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use braidstream_cluster::{Map, Settings};
 use braidstream_config::Config;
-use braidstream_net::Transport;
 use braidstream_replication::{Incarnation, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -18,10 +17,11 @@ use crate::broadcasts::Broadcasts;
 use crate::feed::{self, Feed};
 use crate::guard::RunId;
 use crate::heartbeats::{self, Outbox};
+use crate::host::{Callers, Disk, Host};
 use crate::leader::Leader;
 use crate::peers::{CallError, Peers};
 use crate::route::Route;
-use crate::storage::{Store, Stored};
+use crate::storage::Store;
 use crate::voter::{self, Voter};
 use crate::wire::{Answer, Question, Reply, Request};
 use crate::{Error, RequestError, registration, server, takeover, waiting};
@@ -35,6 +35,7 @@ pub struct Node {
     pub id: NodeId,
     pub run: RunId,
     pub config: Arc<Config>,
+    pub host: Arc<dyn Host>,
     pub settings: Settings,
     pub store: Store,
     pub peers: Arc<Peers>,
@@ -57,40 +58,43 @@ impl Node {
     pub async fn start(
         config: &Config,
         application: &'static str,
-        transport: Transport,
+        host: Arc<dyn Host>,
+        callers: Callers,
+        disk: Box<dyn Disk>,
     ) -> Result<Arc<Self>, Error> {
-        let listener = braidstream_net::listen(config.control_listen());
-        let listener = listener.map_err(|cause| Error::Port(cause.to_string()))?;
-        let (folder, blank) = (config.data_dir.join("raft"), Stored::blank(config));
-        let opened = tokio::task::spawn_blocking(move || {
-            takeover::check_not_given_up(&folder)?;
-            Store::open(&folder, blank)
-        });
-        let (store, writer) = opened.await.map_err(Error::raft)??;
+        let config = Arc::new(config.clone());
+        let owner = config.clone();
+        let (store, writer) = host.blocking(move || Store::open(&owner, disk)).await??;
 
-        let node = Arc::new(Self::new(config, application, store, transport.clone()));
+        let node = Arc::new(Self::new(config, application, store, host.clone()));
         for (id, voter) in node.store.state().membership().nodes() {
             node.peers.suggest_address(*id, &voter.addr);
         }
-        node.spawn_vital(writer.run());
+        node.spawn_vital(writer.run(host));
         node.spawn_vital(registration::track_members(node.clone()));
         node.spawn_vital(registration::register_and_publish(node.clone()));
         node.spawn_vital(registration::until_turned_away(node.clone()));
         node.spawn_vital(takeover::keep_map(node.clone()));
         node.spawn_vital(voter::run(node.clone()));
-        node.spawn(server::serve(node.clone(), listener, transport));
+        node.spawn(server::serve(node.clone(), callers));
         node.spawn(heartbeats::send(node.clone()));
         node.spawn(feed::follow(node.clone()));
         node.spawn(waiting::log(node.clone()));
         Ok(node)
     }
 
-    fn new(config: &Config, application: &'static str, store: Store, transport: Transport) -> Self {
-        let (config, stopped) = (Arc::new(config.clone()), CancellationToken::new());
+    fn new(
+        config: Arc<Config>,
+        application: &'static str,
+        store: Store,
+        host: Arc<dyn Host>,
+    ) -> Self {
+        let stopped = CancellationToken::new();
         let rebuild_delay = config.rebuild_delay.as_millis().try_into().unwrap_or(u64::MAX);
         let (run, feed, route) = (rand::random(), Feed::default(), Arc::<Route>::default());
         let view = (store.clone(), feed.clone(), route.clone());
-        let admission = Arc::new(Admission::new(config.clone(), application, transport, run, view));
+        let admission =
+            Arc::new(Admission::new(config.clone(), application, host.clone(), run, view));
         Self {
             id: config.node_id,
             run,
@@ -101,20 +105,21 @@ impl Node {
             route,
             feed,
             outbox: Outbox::default(),
-            broadcasts: Broadcasts::new(),
+            broadcasts: Broadcasts::default(),
             voter: Voter::new(run),
             leader: Mutex::new(None),
             incarnation: watch::Sender::new(0),
             map: watch::Sender::default(),
             failure: OnceLock::new(),
             config,
+            host,
             stopped,
         }
     }
 
     /// Runs a task until the control plane stops.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        tokio::spawn(self.stopped.clone().run_until_cancelled_owned(task));
+        self.host.spawn_until(&self.stopped, task);
     }
 
     /// Runs a task whose failure stops the control plane.

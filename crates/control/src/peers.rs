@@ -1,12 +1,12 @@
 //! Calls to other nodes: one connection to each, dialed when needed.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use braidstream_net::{AsyncStream, Complaints};
+use braidstream_net::Complaints;
 use braidstream_replication::NodeId;
 use parking_lot::Mutex;
 use tokio::io::{BufReader, ReadHalf, WriteHalf};
@@ -18,6 +18,7 @@ use crate::admission::Admission;
 use crate::framing::{self, invalid};
 use crate::guard::RunId;
 use crate::handshake::Introduction;
+use crate::host::Connection;
 use crate::wire::{Reply, Request};
 
 const MAX_QUEUED_CALLS: usize = 256;
@@ -41,7 +42,7 @@ type Call = (Request, Answer);
 
 pub struct Peers {
     dialer: Arc<Dialer>,
-    queues: Mutex<HashMap<NodeId, mpsc::Sender<Call>>>,
+    queues: Mutex<BTreeMap<NodeId, mpsc::Sender<Call>>>,
     stopped: CancellationToken,
 }
 
@@ -52,7 +53,7 @@ struct Dialer {
 
 #[derive(Default)]
 struct Unanswered {
-    calls: HashMap<u64, Answer>,
+    calls: BTreeMap<u64, Answer>,
     /// When a reply was first owed, if nothing has arrived since.
     silent_since: Option<Instant>,
 }
@@ -97,7 +98,7 @@ impl Peers {
         let start = || {
             let (queue, calls) = mpsc::channel(MAX_QUEUED_CALLS);
             let serve = self.dialer.clone().serve(node, calls);
-            tokio::spawn(self.stopped.clone().run_until_cancelled_owned(serve));
+            self.dialer.admission.host.spawn_until(&self.stopped, serve);
             queue
         };
         self.queues.lock().entry(node).or_insert_with(start).clone()
@@ -134,7 +135,7 @@ impl Dialer {
 
     async fn send_calls(
         &self,
-        mut writer: WriteHalf<AsyncStream>,
+        mut writer: WriteHalf<Connection>,
         first: Call,
         calls: &mut mpsc::Receiver<Call>,
         unanswered: &Mutex<Unanswered>,
@@ -154,7 +155,7 @@ impl Dialer {
 
     async fn receive_replies(
         &self,
-        reader: ReadHalf<AsyncStream>,
+        reader: ReadHalf<Connection>,
         peer: &Introduction,
         unanswered: &Mutex<Unanswered>,
     ) -> io::Result<Infallible> {

@@ -12,7 +12,7 @@ use crate::node::Node;
 use crate::node_info;
 use crate::storage::Change;
 use crate::wire::Question;
-use crate::{Error, RequestError, takeover, voter};
+use crate::{Error, RequestError, voter};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 const VOTER_CHECK_INTERVAL: Duration = Duration::from_millis(10);
@@ -49,7 +49,10 @@ pub async fn until_turned_away(node: Arc<Node>) -> Result<Infallible, Error> {
     tokio::select! {
         () = node.admission.superseded.cancelled() => Err(Error::Superseded),
         () = node.admission.removed.cancelled() => Err(Error::Removed),
-        () = node.admission.given_up.cancelled() => Err(takeover::stay_out(&node.config).await),
+        () = node.admission.given_up.cancelled() => {
+            let store = node.store.clone();
+            Err(node.host.blocking(move || store.mark_given_up()).await?)
+        }
     }
 }
 

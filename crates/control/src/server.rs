@@ -5,16 +5,16 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use braidstream_net::{Acceptor, AsyncStream, Complaints, Incoming, Transport};
+use braidstream_net::Complaints;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::io::{BufReader, ReadHalf, WriteHalf};
-use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
 
 use crate::framing::{self, invalid};
 use crate::handshake::Introduction;
+use crate::host::{Caller, Callers, Connection};
 use crate::node::Node;
 use crate::route::Path;
 use crate::wire::{HOLD, Reply, Request};
@@ -27,18 +27,15 @@ const MAX_QUEUED_REQUESTS: usize = 16;
 /// Longer than any call is held, so only an unused or dead connection reaches it.
 const MAX_IDLE: Duration = Duration::from_secs(60);
 
-pub async fn serve(node: Arc<Node>, listener: TcpListener, transport: Transport) {
-    let (mut acceptor, slots) =
-        (Acceptor::new(listener), Arc::new(Semaphore::new(MAX_CONNECTIONS)));
+pub async fn serve(node: Arc<Node>, mut callers: Callers) {
+    let slots = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     let complaints = Arc::new(Complaints::new("control"));
-    loop {
-        let incoming = acceptor.accept().await;
-        let (served, transport) = (node.clone(), transport.clone());
-        let (slots, complaints) = (slots.clone(), complaints.clone());
+    while let Some(caller) = callers.next().await {
+        let (served, slots, complaints) = (node.clone(), slots.clone(), complaints.clone());
         node.spawn(async move {
-            let address = incoming.address;
-            if let Err(cause) = serve_connection(&served, incoming, &transport, &slots).await {
-                complaints.note(&address.to_string(), &cause);
+            let address = caller.address.clone();
+            if let Err(cause) = serve_connection(&served, caller, &slots).await {
+                complaints.note(&address, &cause);
             }
         });
     }
@@ -46,16 +43,18 @@ pub async fn serve(node: Arc<Node>, listener: TcpListener, transport: Transport)
 
 async fn serve_connection(
     node: &Node,
-    incoming: Incoming,
-    transport: &Transport,
+    Caller { opening, expiry, .. }: Caller,
     slots: &Semaphore,
 ) -> io::Result<()> {
-    let introduce = async |socket| {
-        let mut stream = transport.accept(socket).await?;
+    let introduce = async {
+        let mut stream = opening.await?;
         let caller = node.admission.introduce(&mut stream, false).await?;
-        Ok((stream, caller))
+        io::Result::Ok((stream, caller))
     };
-    let (mut stream, caller) = incoming.handshake(introduce).await?;
+    let (mut stream, caller) = tokio::select! {
+        introduced = introduce => introduced?,
+        late = expiry => return Err(late),
+    };
     if caller.is_probe {
         return Ok(());
     }
@@ -73,7 +72,7 @@ async fn serve_connection(
 async fn read_requests(
     node: &Node,
     caller: &Introduction,
-    reader: ReadHalf<AsyncStream>,
+    reader: ReadHalf<Connection>,
     requests: mpsc::Sender<(u64, io::Result<Request>)>,
 ) -> io::Result<Infallible> {
     let mut reader = BufReader::new(reader);
@@ -86,7 +85,7 @@ async fn read_requests(
 
 async fn write_replies(
     node: &Node,
-    mut writer: WriteHalf<AsyncStream>,
+    mut writer: WriteHalf<Connection>,
     mut requests: mpsc::Receiver<(u64, io::Result<Request>)>,
 ) -> io::Result<Infallible> {
     let mut calls = FuturesUnordered::new();

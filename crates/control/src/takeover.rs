@@ -7,13 +7,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::fs::File;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use braidstream_cluster::{CommandError, Map, is_majority, voters};
-use braidstream_config::Config;
 use braidstream_replication::{FIRST_OBSERVER_ID, NodeId};
 use futures_util::future::join_all;
 use openraft::{BasicNode, Membership};
@@ -33,7 +30,6 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// A non-voter's disk is never on a map change's way, and is written no more often than this.
 const KEEPING_INTERVAL: Duration = Duration::from_secs(1);
-const MARK: &str = "given-up";
 
 /// Who would go on, and with how much of each partition. The counts are of partitions.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -181,22 +177,4 @@ pub async fn keep_map(node: Arc<Node>) -> Result<Infallible, Error> {
             sleep(KEEPING_INTERVAL).await;
         }
     }
-}
-
-/// Marks the folder, so that the node does not start even where it cannot reach a survivor.
-pub async fn stay_out(config: &Config) -> Error {
-    let folder = config.data_dir.join("raft");
-    let mark = move || {
-        let path = folder.join(MARK);
-        match File::create(&path).and_then(|_| File::open(&folder)?.sync_all()) {
-            Ok(()) => Error::GivenUp(path),
-            Err(cause) => Error::disk(&path, &cause),
-        }
-    };
-    tokio::task::spawn_blocking(mark).await.unwrap_or_else(Error::raft)
-}
-
-pub fn check_not_given_up(folder: &Path) -> Result<(), Error> {
-    let path = folder.join(MARK);
-    if path.exists() { Err(Error::GivenUp(path)) } else { Ok(()) }
 }

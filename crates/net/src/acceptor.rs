@@ -101,15 +101,29 @@ impl Incoming {
         self,
         handshake: impl AsyncFnOnce(TcpStream) -> io::Result<T>,
     ) -> io::Result<T> {
-        let Self { socket, has_sent, evicted, _slot, .. } = self;
-        let run = async {
+        let (socket, expiry) = self.split();
+        tokio::select! {
+            ended = async { handshake(socket.await?).await } => ended,
+            late = expiry => Err(late),
+        }
+    }
+
+    /// The socket, once it has sent something, and the end of its time for a handshake. It keeps its
+    /// room until the latter is dropped.
+    pub fn split(
+        self,
+    ) -> (impl Future<Output = io::Result<TcpStream>>, impl Future<Output = io::Error>) {
+        let Self { socket, has_sent, evicted, _slot: slot, .. } = self;
+        let socket = async move {
             socket.peek(&mut [0]).await?;
             has_sent.store(true, Ordering::Relaxed);
-            handshake(socket).await
+            Ok(socket)
         };
-        tokio::select! {
-            ended = timeout(HANDSHAKE_TIMEOUT, run) => ended?,
-            _ = evicted => Err(ErrorKind::ConnectionAborted.into()),
-        }
+        let expiry = async move {
+            let _slot = slot;
+            let evicted = timeout(HANDSHAKE_TIMEOUT, evicted).await;
+            evicted.map_or_else(io::Error::from, |_| ErrorKind::ConnectionAborted.into())
+        };
+        (socket, expiry)
     }
 }

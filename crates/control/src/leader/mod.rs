@@ -84,8 +84,7 @@ async fn bootstrap(node: &Node, raft: &Raft) -> Result<(), Error> {
     while !node.feed.latest().map.is_bootstrapped() {
         let members = node.config.members.iter().map(node_info).collect();
         let partitions = node.config.partitions;
-        let command = tokio::task::spawn_blocking(move || Command::found(members, partitions));
-        let command = command.await.map_err(Error::raft)?;
+        let command = node.host.blocking(move || Command::found(members, partitions)).await?;
         match raft.client_write(command.into()).await {
             Ok(response) if !node.feed.latest().map.is_bootstrapped() => {
                 response.data.map_err(Error::Refused)?;
@@ -184,7 +183,7 @@ impl Leader {
             Question::Rebalance { request, dry_run } => {
                 let map = node.feed.latest().map;
                 check_keys_are_valid(node, &map, &request)?;
-                let plan = tokio::task::spawn_blocking(move || plan_rebalance(&map, &request));
+                let plan = node.host.blocking(move || plan_rebalance(&map, &request));
                 let plan = plan.await.map_err(|_| RequestError::NoAnswer)??;
                 ((!dry_run).then(|| Command::Rebalance(plan.clone())), Answer::Plan(plan))
             }

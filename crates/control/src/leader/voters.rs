@@ -30,7 +30,7 @@ pub async fn maintain(node: &Node, raft: &Raft) -> Infallible {
     let mut feed = node.feed.subscribe();
     loop {
         tokio::select! {
-            () = sleep_until(next_beat(CHECK_INTERVAL)) => {}
+            () = sleep_until(next_beat(node, CHECK_INTERVAL)) => {}
             _ = feed.changed() => {}
         }
         let membership = raft.server_metrics().borrow_watched().membership_config.clone();

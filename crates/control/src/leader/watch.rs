@@ -55,7 +55,7 @@ pub async fn until_unfit(node: &Node, raft: &Raft, ballot: Ballot) -> &'static s
         tokio::select! {
             Ok(()) = server.changed() => {}
             Ok(()) = feed.changed() => {}
-            () = sleep_until(next_beat(CHECK_INTERVAL)) => {}
+            () = sleep_until(next_beat(node, CHECK_INTERVAL)) => {}
         }
     }
 }

@@ -1,27 +1,31 @@
 //! The Raft log, vote and snapshot: all in memory, and in one file under `<data>/raft/`.
 
 mod file;
+mod folder;
 mod machine;
 mod raft_log;
 mod stored;
 
 use std::convert::Infallible;
-use std::path::{Path, PathBuf};
+use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, io};
 
-use braidstream_log::{Watch, is_media_error};
+use braidstream_config::Config;
+use braidstream_log::Watch;
 use openraft::storage::IOFlushed;
 use openraft::type_config::TypeConfigExt;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 
-use self::file::{Contents, FrameFile};
+pub use self::folder::Folder;
 pub use self::machine::Machine;
-pub use self::stored::{Change, FOUNDING, Stored};
+use self::stored::Stored;
+pub use self::stored::{Change, FOUNDING};
 use crate::Error;
+use crate::host::{Disk, Host};
 use crate::types::Types;
 
 const MAX_QUEUED_WRITES: usize = 4096;
@@ -39,41 +43,38 @@ type Job = (Write, Option<IOFlushed<Types>>);
 pub struct Store {
     state: Arc<Mutex<Stored>>,
     jobs: mpsc::Sender<Job>,
-    disk: Arc<Disk>,
+    file: Arc<File>,
 }
 
-struct Disk {
+struct File {
     path: PathBuf,
-    file: Mutex<FrameFile>,
+    disk: Mutex<Box<dyn Disk>>,
     busy_since: Mutex<Option<Instant>>,
 }
 
 /// Carries out a [`Store`]'s writes, in order.
 pub struct Writer {
     jobs: mpsc::Receiver<Job>,
-    disk: Arc<Disk>,
+    file: Arc<File>,
 }
 
 impl Store {
-    /// Reads the file, or starts from `blank` if it is missing or corrupt. Blocks.
-    pub fn open(folder: &Path, blank: Stored) -> Result<(Self, Writer), Error> {
-        let path = folder.join("log");
-        let failed = |cause| Error::disk(&path, &cause);
-        fs::create_dir_all(folder).and_then(|()| file::sync_parent(folder)).map_err(failed)?;
-        let stored = match load(&path)? {
-            Some(found) if found.owner != blank.owner => {
-                let (cluster, node) = found.owner;
-                return Err(Error::ForeignData { path, cluster, node });
-            }
-            Some(found) => found,
-            None => blank,
-        };
-        let file = encode_whole(&stored).and_then(|body| FrameFile::create(&path, &body));
-        let file = Mutex::new(file.map_err(failed)?);
-        let disk = Arc::new(Disk { path, file, busy_since: Mutex::new(None) });
+    /// Reads the file, or starts blank if it is missing or corrupt. Blocks.
+    pub fn open(config: &Config, mut disk: Box<dyn Disk>) -> Result<(Self, Writer), Error> {
+        let (path, frames) = (folder::log_path(config), disk.read()?);
+        let stored = if frames.is_empty() { Some(Stored::blank(config)) } else { replay(&frames) };
+        // Not damage, so every voter's file may be the same. Relearning would empty them all.
+        let Some(stored) = stored else { return Err(Error::Undecodable { path }) };
+        if stored.owner != (config.cluster_id, config.node_id) {
+            let (cluster, node) = stored.owner;
+            return Err(Error::ForeignData { path, cluster, node });
+        }
+        let written = encode_whole(&stored).and_then(|frame| disk.replace(&frame));
+        written.map_err(|cause| Error::disk(&path, &cause))?;
+        let file = Arc::new(File { path, disk: Mutex::new(disk), busy_since: Mutex::new(None) });
         let (sender, jobs) = mpsc::channel(MAX_QUEUED_WRITES);
         let state = Arc::new(Mutex::new(stored));
-        Ok((Self { state, jobs: sender, disk: disk.clone() }, Writer { jobs, disk }))
+        Ok((Self { state, jobs: sender, file: file.clone() }, Writer { jobs, file }))
     }
 
     /// The state, including changes that are not synced yet.
@@ -102,35 +103,39 @@ impl Store {
         synced.await.map_err(|_| writer_stopped())?
     }
 
+    /// Keeps the node from starting again, even where it cannot reach a survivor (N3). Blocks.
+    pub fn mark_given_up(&self) -> Error {
+        self.file.disk.lock().mark_given_up()
+    }
+
     /// How long the write in progress has taken so far.
     pub fn busy_for(&self) -> Option<Duration> {
-        self.disk.busy_since.lock().map(|since| since.elapsed())
+        self.file.busy_since.lock().map(|since| since.elapsed())
     }
 
     /// Holds up every write for as long as `stall` runs.
     #[cfg(test)]
     pub fn stall(&self, stall: impl FnOnce()) {
-        let file = self.disk.file.lock();
+        let disk = self.file.disk.lock();
         stall();
-        MutexGuard::unlock_fair(file);
+        MutexGuard::unlock_fair(disk);
     }
 }
 
 impl Writer {
     /// Runs until a write fails. It is never retried: the kernel may have dropped the pages.
-    pub async fn run(mut self) -> Result<Infallible, Error> {
+    pub async fn run(mut self, host: Arc<dyn Host>) -> Result<Infallible, Error> {
         let mut jobs = Vec::new();
         // A turn with no job only checks that the file is still there.
         while timeout(Watch::INTERVAL, self.jobs.recv_many(&mut jobs, MAX_QUEUED_WRITES)).await
             != Ok(0)
         {
             let (writes, waiting): (Vec<_>, Vec<_>) = jobs.drain(..).unzip();
-            *self.disk.busy_since.lock() = Some(Instant::now());
-            let disk = self.disk.clone();
-            let written = tokio::task::spawn_blocking(move || disk.write(writes)).await;
-            let written = written.unwrap_or_else(|cancelled| Err(io::Error::other(cancelled)));
-            written.map_err(|cause| Error::disk(&self.disk.path, &cause))?;
-            let time = self.disk.busy_since.lock().take().map(|since| since.elapsed());
+            *self.file.busy_since.lock() = Some(Instant::now());
+            let file = self.file.clone();
+            let written = host.blocking(move || file.write(writes)).await?;
+            written.map_err(|cause| Error::disk(&self.file.path, &cause))?;
+            let time = self.file.busy_since.lock().take().map(|since| since.elapsed());
             if let Some(time) = time.filter(|&time| time > SLOW_WRITE) {
                 tracing::warn!(?time, "a write to the Raft log was slow");
             }
@@ -140,7 +145,7 @@ impl Writer {
     }
 }
 
-impl Disk {
+impl File {
     fn write(&self, writes: Vec<Write>) -> io::Result<()> {
         let (mut replacement, mut changes) = (None, Vec::new());
         for write in writes {
@@ -149,38 +154,16 @@ impl Disk {
                 Write::Replace(stored) => (replacement, changes) = (Some(stored), Vec::new()),
             }
         }
-        let mut file = self.file.lock();
-        file.check(&self.path)?;
+        let mut disk = self.disk.lock();
+        disk.check()?;
         if let Some(stored) = replacement {
-            *file = FrameFile::create(&self.path, &encode_whole(&stored)?)?;
+            disk.replace(&encode_whole(&stored)?)?;
         }
-        if changes.is_empty() { Ok(()) } else { file.append(&encode(&changes)?) }
+        if changes.is_empty() { Ok(()) } else { disk.append(&encode(&changes)?) }
     }
 }
 
-fn load(path: &Path) -> Result<Option<Stored>, Error> {
-    let bytes = match fs::read(path) {
-        Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Ok(None),
-        // A bad sector. An empty file counts as corrupt too.
-        Err(cause) if is_media_error(&cause) => Vec::new(),
-        read => read.map_err(|cause| Error::disk(path, &cause))?,
-    };
-    match file::parse(&bytes) {
-        // Not damage, so every voter's file may be the same. Relearning would empty them all.
-        Contents::Frames(frames) => {
-            replay(&frames).map(Some).ok_or_else(|| Error::Undecodable { path: path.into() })
-        }
-        Contents::OtherVersion(version) => Err(Error::OtherFormat { path: path.into(), version }),
-        Contents::Corrupt => {
-            let aside = path.with_extension("corrupt");
-            fs::rename(path, &aside).map_err(|cause| Error::disk(path, &cause))?;
-            tracing::error!(?aside, "the Raft log is corrupt; set it aside, to relearn it");
-            Ok(None)
-        }
-    }
-}
-
-fn replay(frames: &[&[u8]]) -> Option<Stored> {
+fn replay(frames: &[Vec<u8>]) -> Option<Stored> {
     let (first, rest) = frames.split_first()?;
     let (mut stored, mut tail): (Stored, _) = postcard::take_from_bytes(first).ok()?;
     for frame in rest {

@@ -1,0 +1,83 @@
+//! What the control plane needs from its machine. A simulation supplies its own, and runs the rest
+//! as it is. Timers are tokio's, which a simulation can drive.
+
+use std::io;
+use std::time::Duration;
+
+use braidstream_net::Holder;
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use futures_util::stream::BoxStream;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
+
+use crate::Error;
+
+/// Threads, the wall clock, and connections to other nodes.
+pub trait Host: Send + Sync {
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+
+    /// Runs work that waits for the disk, or takes long.
+    fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
+
+    /// Since 1970.
+    fn wall_time(&self) -> Duration;
+
+    /// Succeeds if anything listens at `address`, even a process that is paused.
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Opening>>;
+}
+
+impl dyn Host {
+    pub(crate) fn spawn_until(
+        &self,
+        stopped: &CancellationToken,
+        task: impl Future<Output = ()> + Send + 'static,
+    ) {
+        self.spawn(Box::pin(stopped.clone().run_until_cancelled_owned(task).map(drop)));
+    }
+
+    pub(crate) async fn blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let (sender, result) = oneshot::channel();
+        self.spawn_blocking(Box::new(move || drop(sender.send(work()))));
+        result.await.map_err(|_| Error::Stopped)
+    }
+}
+
+pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {
+    /// Who the other end has proved to be.
+    fn holder(&self) -> Holder;
+}
+
+pub type Connection = Box<dyn Socket>;
+/// The TLS handshake on a new connection, if there is to be one.
+pub type Opening = BoxFuture<'static, io::Result<Connection>>;
+/// The connections that arrive at the control port. Dropping it closes the port.
+pub type Callers = BoxStream<'static, Caller>;
+
+pub struct Caller {
+    pub address: String,
+    pub opening: Opening,
+    /// Ends when the caller's time to say who it is has run out.
+    pub expiry: BoxFuture<'static, io::Error>,
+}
+
+/// The Raft file, as a list of frames. Each call blocks, and has synced when it returns.
+pub trait Disk: Send {
+    /// Empty if the file is missing or corrupt. Fails if the node was given up.
+    fn read(&mut self) -> Result<Vec<Vec<u8>>, Error>;
+
+    /// Starts the file anew, in one atomic step.
+    fn replace(&mut self, frame: &[u8]) -> io::Result<()>;
+
+    fn append(&mut self, frame: &[u8]) -> io::Result<()>;
+
+    /// Fails if another program has removed or changed the file since the last write.
+    fn check(&self) -> io::Result<()>;
+
+    /// Makes every later `read` fail, and returns the error with which it will (N3).
+    fn mark_given_up(&mut self) -> Error;
+}
