@@ -1,0 +1,261 @@
+//! A storm: faults and an operator's requests, at random, and then the end of them all.
+
+use std::time::Duration;
+
+use braidstream_cluster::Rebalance;
+use braidstream_control::node_info;
+use strum::IntoEnumIterator;
+use tokio::time::{Instant, sleep_until};
+
+use crate::dice::{choose, percent, pick, spread};
+use crate::disk::MemoryDisk;
+use crate::history::History;
+use crate::network::MachineId;
+use crate::tally::{self, Event};
+use crate::workload;
+use crate::world::{Machine, World};
+
+const MAX_MACHINES: usize = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumIter)]
+pub enum Fault {
+    Kill,
+    KillAfterWrite,
+    KillAll,
+    /// Nothing tells its peers.
+    PowerLoss,
+    CleanStop,
+    Pause,
+    CutOneWay,
+    CutPair,
+    Isolate,
+    /// Ends all cuts, and divides the machines in two.
+    Split,
+    Reset,
+    LatePackets,
+    SlowDisk,
+    BlankDisk,
+    OldDisk,
+    /// A second process of a node, at another address.
+    Twin,
+    /// The same, running another application.
+    Stranger,
+    NewAddress,
+    AddNode,
+    RemoveNode,
+    CancelMoves,
+    Found,
+}
+
+#[derive(Clone, Copy)]
+enum Repair {
+    Start(MachineId),
+    Resume(MachineId),
+    Mend(MachineId, MachineId),
+    Quicken(MachineId),
+    Retire(MachineId),
+}
+
+pub struct Storm<'a> {
+    world: &'a mut World,
+    repairs: Vec<(Instant, Repair)>,
+    /// One disk at a time may forget, and a twin counts as that.
+    may_forget: bool,
+}
+
+impl<'a> Storm<'a> {
+    pub fn new(world: &'a mut World) -> Self {
+        Self { may_forget: world.founders.len() > 1, world, repairs: Vec::new() }
+    }
+
+    /// Each storm has only some kinds of fault, so that each kind meets few others often.
+    pub async fn rage(mut self, always: &[Fault]) {
+        let mut kinds: Vec<_> = Fault::iter().filter(|_| percent(25)).collect();
+        kinds.extend(always);
+        let gaps = pick(&[&[5, 50][..], &[5, 50, 500], &[50, 500, 1500]]);
+        for _ in 0..rand::random_range(1..=16) {
+            self.strike(pick(&kinds));
+            self.pass(spread(gaps)).await;
+            if let Some(machine) = self.victim().filter(|_| percent(60)) {
+                self.world.on(machine, workload::commit);
+                self.pass(spread(&[2, 20, 100])).await;
+            }
+        }
+        if percent(50) {
+            self.pass(spread(&[1000, 4000])).await;
+        }
+        std::mem::take(&mut self.repairs).into_iter().for_each(|(_, repair)| self.repair(repair));
+    }
+
+    async fn pass(&mut self, time: Duration) {
+        let end = Instant::now() + time;
+        self.repairs.sort_by_key(|&(at, _)| std::cmp::Reverse(at));
+        while let Some((at, repair)) = self.repairs.pop_if(|(at, _)| *at <= end) {
+            sleep_until(at).await;
+            self.repair(repair);
+        }
+        sleep_until(end).await;
+    }
+
+    fn victim(&self) -> Option<MachineId> {
+        self.world.leader().filter(|_| percent(35)).or_else(|| choose(self.world.in_use()))
+    }
+
+    fn strike(&mut self, fault: Fault) {
+        let (Some(victim), Some(other)) = (self.victim(), self.victim()) else { return };
+        if !self.allows(fault, victim) {
+            return;
+        }
+        tracing::info!(?fault, victim, other, "strikes");
+        tally::count(fault);
+        let (all, process) = (self.world.in_use(), self.world.process(victim).cloned());
+        let end = Instant::now() + spread(&[50, 500, 2000, 6000]);
+        match fault {
+            Fault::Kill => self.restart(victim),
+            Fault::KillAll => all.into_iter().for_each(|it| self.restart(it)),
+            Fault::KillAfterWrite => {
+                process.inspect(|it| it.kill_after_write());
+                self.repairs.push((end, Repair::Start(victim)));
+            }
+            Fault::PowerLoss => {
+                self.cut_apart(&[victim], &all, end);
+                self.world.kill(victim);
+                self.repairs.push((end, Repair::Start(victim)));
+            }
+            Fault::CleanStop => {
+                self.world.on(victim, async |it, _| Some(it.control()?.stop().await));
+                self.repairs.push((end, Repair::Start(victim)));
+            }
+            Fault::Pause => {
+                process.inspect(|it| it.pause());
+                self.repairs.push((end, Repair::Resume(victim)));
+            }
+            Fault::CutOneWay => match rand::random_range(0..3) {
+                0 => self.cut(&[victim], &[other], end),
+                1 => self.cut(&[victim], &all, end),
+                _ => self.cut(&all, &[victim], end),
+            },
+            Fault::CutPair => self.cut_apart(&[victim], &[other], end),
+            Fault::Isolate => self.cut_apart(&[victim], &all, end),
+            Fault::Split => {
+                let cuts = self.repairs.extract_if(.., |(_, it)| matches!(it, Repair::Mend(..)));
+                Vec::from_iter(cuts).into_iter().for_each(|(_, mend)| self.repair(mend));
+                let (side, rest): (Vec<_>, Vec<_>) = all.iter().partition(|_| percent(50));
+                self.cut_apart(&side, &rest, end);
+            }
+            Fault::Reset => self.world.network.reset(victim, other),
+            Fault::LatePackets => {
+                self.world.network.set_delay(victim, Some(pick(&[50, 400])));
+                self.repairs.push((end, Repair::Quicken(victim)));
+            }
+            Fault::SlowDisk => {
+                process.inspect(|it| it.set_slow_syncs(Some(pick(&[100, 1500]))));
+                self.repairs.push((end, Repair::Quicken(victim)));
+            }
+            Fault::BlankDisk | Fault::OldDisk => {
+                self.may_forget = false;
+                self.restart(victim);
+                let disk = &mut self.world.machines[victim].disk;
+                *disk =
+                    if fault == Fault::OldDisk { disk.old_copy() } else { MemoryDisk::default() };
+            }
+            Fault::Twin => {
+                self.may_forget = false;
+                let twin = self.world.twin_of(victim);
+                let disk = if percent(30) { MemoryDisk::default() } else { twin.disk.old_copy() };
+                self.launch(Machine { disk, ..twin });
+            }
+            Fault::Stranger => {
+                let (disk, history) = (MemoryDisk::default(), History::default());
+                let twin = self.world.twin_of(victim);
+                let stranger = self.launch(Machine { application: "other", disk, history, ..twin });
+                self.repairs.push((end, Repair::Retire(stranger)));
+            }
+            Fault::NewAddress => {
+                let moved = self.world.twin_of(victim);
+                self.world.retire(victim);
+                self.launch(moved);
+            }
+            Fault::AddNode | Fault::RemoveNode => self.change_members(fault, victim, other),
+            Fault::CancelMoves => {
+                self.world.on(victim, async |it, _| it.control()?.cancel_moves().await.ok());
+            }
+            Fault::Found => drop(self.world.on(victim, workload::found)),
+        }
+    }
+
+    /// Keeps to what docs/guarantees.md lets fail.
+    fn allows(&self, fault: Fault, victim: MachineId) -> bool {
+        let world = &self.world;
+        let (exists, founders) = (world.history.newest().is_bootstrapped(), world.founders.len());
+        let has_room = world.in_use().len() < MAX_MACHINES;
+        // Each config must keep a founder's address in common with every other.
+        let may_move = exists && founders >= 3 && has_room;
+        let is_ours = world.machines[victim].history.is(&world.history);
+        match fault {
+            Fault::BlankDisk | Fault::OldDisk => self.may_forget,
+            Fault::Twin => self.may_forget && may_move && is_ours,
+            Fault::Stranger | Fault::NewAddress => may_move && is_ours,
+            Fault::AddNode => exists && founders > 1 && has_room,
+            Fault::RemoveNode | Fault::CancelMoves => exists,
+            _ => true,
+        }
+    }
+
+    fn change_members(&mut self, fault: Fault, victim: MachineId, asked: MachineId) {
+        let (mut add, mut remove) = (Vec::new(), Vec::new());
+        if fault == Fault::AddNode {
+            let new = self.world.add_node();
+            self.repairs.push((Instant::now() + spread(&[1, 500]), Repair::Start(new)));
+            add.push(node_info(self.world.machines[new].config.me()));
+        }
+        if fault == Fault::RemoveNode || percent(40) {
+            remove.push(self.world.machines[victim].config.node_id);
+            self.world.leavers.extend(&remove);
+        }
+        self.world.on(asked, async move |process, _| {
+            let plan =
+                process.control()?.rebalance(Rebalance::EvenOut { add, remove }, false).await;
+            plan.ok()?.added.iter().for_each(|_| tally::count(Event::MemberAdded));
+            Some(())
+        });
+    }
+
+    fn launch(&mut self, machine: Machine) -> MachineId {
+        let id = self.world.add(machine);
+        self.world.start(id);
+        id
+    }
+
+    fn restart(&mut self, machine: MachineId) {
+        self.world.kill(machine);
+        let at = Instant::now() + spread(&[5, 50, 500, 5000]);
+        self.repairs.push((at, Repair::Start(machine)));
+    }
+
+    fn cut(&mut self, from: &[MachineId], to: &[MachineId], end: Instant) {
+        for (&from, &to) in from.iter().flat_map(|from| to.iter().map(move |to| (from, to))) {
+            self.world.network.cut(from, to);
+            self.repairs.push((end, Repair::Mend(from, to)));
+        }
+    }
+
+    fn cut_apart(&mut self, side: &[MachineId], rest: &[MachineId], end: Instant) {
+        tracing::info!(?side, ?rest, lasts = ?(end - Instant::now()), "are cut apart");
+        self.cut(side, rest, end);
+        self.cut(rest, side, end);
+    }
+
+    fn repair(&mut self, repair: Repair) {
+        match repair {
+            Repair::Start(machine) => self.world.start(machine),
+            Repair::Resume(machine) => drop(self.world.process(machine).inspect(|it| it.resume())),
+            Repair::Mend(from, to) => self.world.network.mend(from, to),
+            Repair::Quicken(machine) => {
+                self.world.network.set_delay(machine, None);
+                self.world.process(machine).inspect(|it| it.set_slow_syncs(None));
+            }
+            Repair::Retire(machine) => self.world.retire(machine),
+        }
+    }
+}

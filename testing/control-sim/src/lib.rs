@@ -1,0 +1,19 @@
+//! Runs the real control plane, openraft included, on a simulated network and disk.
+//!
+//! [`run`] needs a runtime with one thread and a paused clock. It draws from the thread's random
+//! numbers, as tokio and the control plane do, so a run repeats if those do. `tests/seeds` sees to
+//! both. A broken promise is a panic.
+
+mod dice;
+mod disk;
+mod faults;
+mod history;
+mod network;
+mod process;
+mod story;
+mod tally;
+mod workload;
+mod world;
+
+pub use story::run;
+pub use tally::{Event, Tally};

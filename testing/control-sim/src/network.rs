@@ -1,0 +1,266 @@
+//! TCP between machines. A cut holds bytes back until it is mended, and a dial across it times out.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io::{self, ErrorKind};
+use std::pin::Pin;
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
+
+use braidstream_config::Address;
+use braidstream_control::host::{Caller, Callers, Connection, Opening, Socket};
+use braidstream_net::{HANDSHAKE_TIMEOUT, Holder};
+use futures_util::{FutureExt, StreamExt, future, stream};
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, Sleep, sleep, timeout};
+
+use crate::dice::{pick, spread, up_to};
+use crate::tally;
+
+/// Also its control port, which is all that an address says here.
+pub type MachineId = usize;
+
+/// The longest that TCP's backoff delays bytes after a cut.
+pub const MAX_BACKOFF_MS: u64 = 1000;
+const SYN_RETRY: Duration = Duration::from_secs(1);
+
+pub fn address_of(machine: MachineId, host: &str) -> Address {
+    Address::new(host, machine as u16)
+}
+
+pub fn machine_at(address: &str) -> MachineId {
+    address.rsplit(':').next().and_then(|port| port.parse().ok()).expect("an address has a port")
+}
+
+#[derive(Clone)]
+pub struct Network(Arc<Mutex<State>>);
+
+struct State {
+    start: Instant,
+    usual_delay_ms: u64,
+    /// The machines whose packets are later than that.
+    delays_ms: BTreeMap<MachineId, u64>,
+    ports: BTreeMap<MachineId, mpsc::UnboundedSender<Caller>>,
+    /// From and to.
+    cuts: BTreeSet<(MachineId, MachineId)>,
+    /// When each machine's last cut or reset ended.
+    troubled_at: BTreeMap<MachineId, Instant>,
+    pipes: Vec<Weak<Mutex<Pipe>>>,
+}
+
+/// One direction of a connection.
+struct Pipe {
+    from: MachineId,
+    to: MachineId,
+    /// With their times of arrival. An empty one is the end.
+    packets: VecDeque<(Instant, VecDeque<u8>)>,
+    is_reset: bool,
+    reader: Option<Waker>,
+}
+
+impl Pipe {
+    fn wake(&mut self) {
+        self.reader.take().into_iter().for_each(Waker::wake);
+    }
+}
+
+impl State {
+    fn delay(&self, from: MachineId) -> Duration {
+        up_to(*self.delays_ms.get(&from).unwrap_or(&self.usual_delay_ms))
+    }
+
+    fn joins(&self, a: MachineId, b: MachineId) -> bool {
+        !self.cuts.contains(&(a, b)) && !self.cuts.contains(&(b, a))
+    }
+
+    fn disturb(&mut self, from: MachineId, to: MachineId, change: impl Fn(&mut Pipe)) {
+        self.troubled_at.extend([(from, Instant::now()), (to, Instant::now())]);
+        self.pipes.retain(|pipe| pipe.strong_count() > 0);
+        for pipe in self.pipes.iter().filter_map(Weak::upgrade) {
+            let mut pipe = pipe.lock();
+            if (pipe.from, pipe.to) == (from, to) {
+                change(&mut pipe);
+                pipe.wake();
+            }
+        }
+    }
+}
+
+impl Network {
+    pub fn new() -> Self {
+        Self(Arc::new(Mutex::new(State {
+            start: Instant::now(),
+            usual_delay_ms: pick(&[1, 1, 3, 20]),
+            delays_ms: BTreeMap::new(),
+            ports: BTreeMap::new(),
+            cuts: BTreeSet::new(),
+            troubled_at: BTreeMap::new(),
+            pipes: Vec::new(),
+        })))
+    }
+
+    pub fn cut(&self, from: MachineId, to: MachineId) {
+        self.0.lock().cuts.insert((from, to));
+    }
+
+    pub fn mend(&self, from: MachineId, to: MachineId) {
+        let mut state = self.0.lock();
+        if state.cuts.remove(&(from, to)) {
+            state.disturb(from, to, |pipe| {
+                if let Some((arrival, _)) = pipe.packets.front_mut() {
+                    *arrival = Instant::now() + spread(&[1, 200, MAX_BACKOFF_MS]);
+                }
+            });
+        }
+    }
+
+    /// Breaks the connections between two machines, and drops what is on its way.
+    pub fn reset(&self, a: MachineId, b: MachineId) {
+        for (from, to) in [(a, b), (b, a)] {
+            self.0.lock().disturb(from, to, |pipe| pipe.is_reset = true);
+        }
+    }
+
+    pub fn set_delay(&self, from: MachineId, most_ms: Option<u64>) {
+        let mut state = self.0.lock();
+        let most_ms = most_ms.unwrap_or(state.usual_delay_ms);
+        state.delays_ms.insert(from, most_ms);
+    }
+
+    /// Whether a process runs at `to`, and nothing is in the way.
+    pub fn reaches(&self, from: MachineId, to: MachineId) -> bool {
+        let state = self.0.lock();
+        state.joins(from, to) && state.ports.get(&to).is_some_and(|port| !port.is_closed())
+    }
+
+    pub fn was_troubled_since(&self, machine: MachineId, time: Instant) -> bool {
+        let state = self.0.lock();
+        state.cuts.iter().any(|&(from, to)| from == machine || to == machine)
+            || state.troubled_at.get(&machine).is_some_and(|&at| at >= time)
+    }
+
+    pub fn listen(&self, machine: MachineId) -> Callers {
+        let (port, mut callers) = mpsc::unbounded_channel();
+        self.0.lock().ports.insert(machine, port);
+        stream::poll_fn(move |cx| callers.poll_recv(cx)).boxed()
+    }
+
+    pub async fn connect(&self, from: MachineId, to: MachineId) -> io::Result<Opening> {
+        let round_trip = async {
+            while !self.0.lock().joins(from, to) {
+                sleep(SYN_RETRY).await;
+            }
+            let delay = self.0.lock().delay(from);
+            sleep(delay + Duration::from_millis(1)).await;
+        };
+        timeout(HANDSHAKE_TIMEOUT, round_trip).await?;
+        let port = self.0.lock().ports.get(&to).cloned().filter(|port| !port.is_closed());
+        let port = port.ok_or(ErrorKind::ConnectionRefused)?;
+        let (there, back) = (self.pipe(from, to), self.pipe(to, from));
+        let opening = self.end(back.clone(), there.clone());
+        let expiry = async { sleep(HANDSHAKE_TIMEOUT).await }.map(|()| ErrorKind::TimedOut.into());
+        port.send(Caller { address: from.to_string(), opening, expiry: expiry.boxed() }).ok();
+        Ok(self.end(there, back))
+    }
+
+    fn pipe(&self, from: MachineId, to: MachineId) -> Arc<Mutex<Pipe>> {
+        let pipe = Pipe { from, to, packets: VecDeque::new(), is_reset: false, reader: None };
+        let pipe = Arc::new(Mutex::new(pipe));
+        self.0.lock().pipes.push(Arc::downgrade(&pipe));
+        pipe
+    }
+
+    fn end(&self, outgoing: Arc<Mutex<Pipe>>, incoming: Arc<Mutex<Pipe>>) -> Opening {
+        let (network, timer) = (self.clone(), Box::pin(sleep(Duration::ZERO)));
+        future::ok(Box::new(End { network, outgoing, incoming, timer }) as Connection).boxed()
+    }
+}
+
+struct End {
+    network: Network,
+    outgoing: Arc<Mutex<Pipe>>,
+    incoming: Arc<Mutex<Pipe>>,
+    timer: Pin<Box<Sleep>>,
+}
+
+impl End {
+    fn send(&self, bytes: &[u8]) {
+        let (state, mut pipe) = (self.network.0.lock(), self.outgoing.lock());
+        let (from, to, now) = (pipe.from, pipe.to, Instant::now());
+        tally::note_traffic((now - state.start, from, to, bytes));
+        tracing::trace!("{from} > {to}: {}", describe(bytes));
+        pipe.packets.push_back((now + state.delay(from), bytes.to_vec().into()));
+        pipe.wake();
+    }
+}
+
+fn describe(bytes: &[u8]) -> String {
+    match bytes.split_first_chunk() {
+        Some((&length, mut body)) if u32::from_le_bytes(length) as usize == body.len() => {
+            rmpv::decode::read_value(&mut body)
+                .map_or_else(|it| it.to_string(), |it| it.to_string())
+        }
+        Some(_) => "a header".into(),
+        None => "the end".into(),
+    }
+}
+
+impl Drop for End {
+    fn drop(&mut self) {
+        self.send(&[]);
+    }
+}
+
+impl Socket for End {
+    fn holder(&self) -> Holder {
+        Holder::AnyNode
+    }
+}
+
+impl AsyncRead for End {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let Self { network, incoming, timer, .. } = self.get_mut();
+        let (state, mut pipe) = (network.0.lock(), incoming.lock());
+        if pipe.is_reset {
+            return Poll::Ready(Err(ErrorKind::ConnectionReset.into()));
+        }
+        let is_cut = state.cuts.contains(&(pipe.from, pipe.to));
+        let Some((arrival, bytes)) = pipe.packets.front_mut().filter(|_| !is_cut) else {
+            pipe.reader = Some(cx.waker().clone());
+            return Poll::Pending;
+        };
+        if *arrival > Instant::now() {
+            timer.as_mut().reset(*arrival);
+            ready!(timer.as_mut().poll(cx));
+        }
+        let length = io::Read::read(
+            bytes,
+            buffer.initialize_unfilled_to(bytes.len().min(buffer.remaining())),
+        )?;
+        buffer.advance(length);
+        pipe.packets.pop_front_if(|(_, rest)| rest.is_empty() && length > 0);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for End {
+    fn poll_write(self: Pin<&mut Self>, _: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.send(bytes);
+        Poll::Ready(Ok(bytes.len()))
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        self.send(&[]);
+        Poll::Ready(Ok(()))
+    }
+}

@@ -1,0 +1,188 @@
+//! One run: a founding, storms, and sometimes a disaster.
+
+use std::time::Duration;
+
+use braidstream_cluster::Rebalance;
+use braidstream_control::node_info;
+use tokio::time::{Instant, sleep};
+
+use crate::dice::{choose, percent, pick, spread};
+use crate::disk::MemoryDisk;
+use crate::faults::{Fault, Storm};
+use crate::history::History;
+use crate::network::{MachineId, machine_at};
+use crate::tally::{self, Event, Tally};
+use crate::world::{CHECK_INTERVAL, World, member};
+
+/// Long enough for every node to dial the others, and for several elections.
+const A_WHILE: Duration = Duration::from_secs(2);
+const PATIENCE: Duration = Duration::from_secs(30);
+
+pub async fn run() -> Tally {
+    let mut world = World::new(pick(&[1, 2, 3, 3, 3, 3, 3, 4, 4, 5, 5, 6]));
+    let history = world.history.clone();
+    world.in_use().into_iter().for_each(|it| world.start(it));
+    if percent(25) {
+        Storm::new(&mut world).rage(&[Fault::Found, Fault::Found]).await;
+    }
+    world.settle(&history).await;
+    let ending = rand::random_range(0..20);
+    for _ in 0..if ending < 4 { pick(&[0, 1]) } else { pick(&[1, 1, 2]) } {
+        let faults = pick(&[
+            &[Fault::Kill][..],
+            &[Fault::Split, Fault::Split, Fault::BlankDisk, Fault::OldDisk],
+            &[Fault::AddNode, Fault::RemoveNode],
+        ]);
+        Storm::new(&mut world).rage(faults).await;
+        world.settle(&history).await;
+    }
+    match ending {
+        0 => found_again(&mut world).await,
+        1 => copy_cluster(&mut world).await,
+        2 | 3 => lose_site(&mut world).await,
+        _ => {}
+    }
+    world.in_use().into_iter().for_each(|it| world.kill(it));
+    tally::take()
+}
+
+fn for_each_pair(side: &[MachineId], rest: &[MachineId], change: impl Fn(MachineId, MachineId)) {
+    for (&a, &b) in side.iter().flat_map(|a| rest.iter().map(move |b| (a, b))) {
+        change(a, b);
+        change(b, a);
+    }
+}
+
+/// Rule N1. All the founders of a grown cluster are emptied, out of the others' reach. They must
+/// wait. If an operator then founds them again, the two clusters must stay apart.
+async fn found_again(world: &mut World) {
+    let (old, new) = (world.history.clone(), History::default());
+    let founders: Vec<_> = (0..world.founders.len()).collect();
+    if founders.len() < 2 || !founders.iter().all(|it| world.in_use().contains(it)) {
+        return;
+    }
+    let added: Vec<_> = (0..pick(&[1, 3])).map(|_| world.add_node()).collect();
+    let add = added.iter().map(|&it| node_info(world.machines[it].config.me())).collect();
+    let request = Rebalance::EvenOut { add, remove: Vec::new() };
+    let grow = async |it: std::sync::Arc<crate::process::Process>, _| {
+        it.control()?.rebalance(request, false).await.ok()
+    };
+    world.on(0, grow).await.ok();
+    world.settle(&old).await;
+
+    tracing::info!("the founders are emptied");
+    let others: Vec<_> = world.in_use().into_iter().filter(|it| !founders.contains(it)).collect();
+    for_each_pair(&founders, &others, |from, to| world.network.cut(from, to));
+    founders.iter().for_each(|&it| world.kill(it));
+    for &founder in &founders {
+        world.machines[founder].disk = MemoryDisk::default();
+        world.start(founder);
+    }
+    sleep(A_WHILE).await;
+
+    tally::count(Event::SecondFounding);
+    for &founder in &founders {
+        world.kill(founder);
+        world.machines[founder].history = new.clone();
+        new.allow(founder);
+        old.forbid(founder);
+    }
+    // A node that was never added is blank, and may join either.
+    for &other in &others {
+        if old.newest().member(world.machines[other].config.node_id).is_none() {
+            world.retire(other);
+        }
+    }
+    world.settle(&new).await;
+    for_each_pair(&founders, &others, |from, to| world.network.mend(from, to));
+    for _ in 0..3 {
+        let machine = choose(world.in_use()).expect("the founders are in use");
+        world.kill(machine);
+        world.start(machine);
+        sleep(spread(&[500, 2000])).await;
+    }
+    world.settle(&new).await;
+}
+
+/// Rule N2. A copy of every folder starts on new addresses, and neither side notices the other.
+async fn copy_cluster(world: &mut World) {
+    let (original, copy) = (world.history.clone(), world.history.fork());
+    let machines = world.in_use();
+    let (first, count) = (world.machines.len(), machines.len());
+    let nodes: Vec<_> = machines.iter().map(|&it| world.machines[it].config.node_id).collect();
+    let mut founders = world.founders.clone();
+    for founder in &mut founders {
+        // A founder that has left gets an address where nothing runs.
+        let place = nodes.iter().position(|&node| node == founder.id);
+        let place = place.unwrap_or(count + founder.id as usize);
+        *founder = member(founder.id, first + place, founder.rack.clone());
+    }
+    tracing::info!("the cluster is copied");
+    tally::count(Event::ClusterCopied);
+    for &machine in &machines {
+        let mut twin = world.twin_of(machine);
+        (twin.config.members, twin.history) = (founders.clone(), copy.clone());
+        world.add(twin);
+    }
+    machines.iter().filter(|_| percent(30)).for_each(|&it| world.kill(it));
+    world.settle(&copy).await;
+    for member in copy.newest().members() {
+        assert!(machine_at(&member.info.control_address) >= first, "the copy has an original");
+    }
+    world.settle(&original).await;
+}
+
+/// Rule N3. Half of the voters or more are lost, the rest take over, and the lost ones return.
+async fn lose_site(world: &mut World) {
+    let history = world.history.clone();
+    let (map, mut members) = (history.newest(), world.in_use());
+    members.retain(|&it| map.member(world.machines[it].config.node_id).is_some());
+    let status = world.leader().and_then(|it| Some(world.process(it)?.control()?.raft_status()));
+    let voters = status.unwrap_or_default().voters;
+    let (lost, left): (Vec<_>, Vec<_>) = members.iter().partition(|_| percent(60));
+    let is_voter = |&&it: &&MachineId| voters.contains(&world.machines[it].config.node_id);
+    if left.is_empty() || left.iter().filter(is_voter).count() * 2 > voters.len() {
+        return;
+    }
+    tracing::info!(?lost, "are lost");
+    for_each_pair(&lost, &world.in_use(), |from, to| world.network.cut(from, to));
+    for &machine in &lost {
+        world.leavers.insert(world.machines[machine].config.node_id);
+        world.kill(machine);
+    }
+    sleep(spread(&[100, 2000])).await;
+    for &machine in left.iter().filter(|_| percent(40)) {
+        world.kill(machine);
+        world.start(machine);
+    }
+
+    let give_up = Instant::now() + PATIENCE;
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        let take_over = || {
+            world.on(pick(&left), async |process, _| {
+                let plan = process.control()?.take_over(None).await.ok()?;
+                process.control()?.take_over(Some(plan.survivors)).await.ok()
+            })
+        };
+        let operators: Vec<_> = (0..pick(&[1, 1, 2])).map(|_| take_over()).collect();
+        let outcomes = futures_util::future::join_all(operators).await;
+        if outcomes.iter().any(|it| matches!(it, Ok(Some(_)))) || world.leader().is_some() {
+            break;
+        }
+        assert!(Instant::now() < give_up, "no takeover succeeds");
+    }
+    tally::count(Event::Takeover);
+
+    for_each_pair(&lost, &world.in_use(), |from, to| world.network.mend(from, to));
+    for &machine in left.iter().filter(|_| percent(30)) {
+        world.kill(machine);
+    }
+    let give_up = Instant::now() + PATIENCE;
+    while let Some(machine) = lost.iter().find(|it| world.in_use().contains(it)) {
+        assert!(Instant::now() < give_up, "machine {machine} was given up, and does not stop");
+        world.in_use().into_iter().for_each(|it| world.start(it));
+        sleep(CHECK_INTERVAL).await;
+    }
+    world.settle(&history).await;
+}

@@ -1,0 +1,60 @@
+//! What a run reached, and a fingerprint of all that it sent.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use strum::IntoEnumIterator;
+
+use crate::faults::Fault;
+
+#[derive(Clone, Copy, Debug, strum::EnumIter)]
+pub enum Event {
+    Commit,
+    Registration,
+    Founding,
+    FoundingRefused,
+    SecondFounding,
+    ClusterCopied,
+    Takeover,
+    MemberAdded,
+    TwinTookName,
+    TwinRefused,
+    StoppedAsSuperseded,
+    StoppedAsRemoved,
+    StoppedAsGivenUp,
+}
+
+#[derive(Default)]
+pub struct Tally {
+    /// By the name of the event or fault.
+    pub counts: BTreeMap<String, u64>,
+    traffic: DefaultHasher,
+}
+
+thread_local! {
+    static TALLY: RefCell<Tally> = RefCell::default();
+}
+
+impl Tally {
+    /// The name of every event and fault.
+    pub fn kinds() -> impl Iterator<Item = String> {
+        Event::iter().map(|it| format!("{it:?}")).chain(Fault::iter().map(|it| format!("{it:?}")))
+    }
+
+    pub fn fingerprint(&self) -> u64 {
+        self.traffic.finish()
+    }
+}
+
+pub fn count(kind: impl std::fmt::Debug) {
+    TALLY.with_borrow_mut(|tally| *tally.counts.entry(format!("{kind:?}")).or_default() += 1);
+}
+
+pub fn note_traffic(traffic: impl Hash) {
+    TALLY.with_borrow_mut(|tally| traffic.hash(&mut tally.traffic));
+}
+
+pub fn take() -> Tally {
+    TALLY.take()
+}

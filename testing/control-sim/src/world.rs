@@ -1,0 +1,281 @@
+//! The machines, and the operator who starts them and waits for health.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use braidstream_cluster::{Map, MemberState, voters};
+use braidstream_config::{ClusterId, Config, Member};
+use braidstream_control::Error;
+use braidstream_replication::NodeId;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
+
+use crate::dice::{choose, percent, pick};
+use crate::disk::MemoryDisk;
+use crate::history::History;
+use crate::network::{MachineId, Network, address_of};
+use crate::process::Process;
+use crate::tally::{self, Event};
+use crate::workload;
+
+/// How long a cluster without faults may take to become healthy.
+const PATIENCE: Duration = Duration::from_secs(30);
+pub const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone)]
+pub struct Machine {
+    pub config: Config,
+    pub application: &'static str,
+    pub disk: MemoryDisk,
+    /// Of the cluster that it belongs to.
+    pub history: History,
+    pub process: Option<Arc<Process>>,
+    /// It is never started again.
+    pub is_retired: bool,
+}
+
+pub struct World {
+    pub network: Network,
+    pub machines: Vec<Machine>,
+    pub history: History,
+    pub founders: Vec<Member>,
+    /// The nodes that the operator has asked to remove.
+    pub leavers: BTreeSet<NodeId>,
+    racks: u32,
+    blank_config: Config,
+}
+
+pub fn member(id: NodeId, machine: MachineId, rack: Option<String>) -> Member {
+    let [client, link, control] = ["client", "link", "m"].map(|host| address_of(machine, host));
+    Member { id, client, link, control, rack }
+}
+
+impl World {
+    /// Blank founders, none of them running.
+    pub fn new(size: usize) -> Self {
+        let racks = pick(&[0, 0, 0, 2, 3]);
+        let founders: Vec<_> = (0..size).map(|it| racked(it, racks)).collect();
+        let blank_config = Config {
+            partitions: pick(&[1, 2]),
+            rebuild_delay: Duration::from_secs(pick(&[4, 600, 600])),
+            ..Config::new(ClusterId(1), 0, founders.clone())
+        };
+        let mut world = Self {
+            network: Network::new(),
+            machines: Vec::new(),
+            history: History::default(),
+            founders,
+            leavers: BTreeSet::new(),
+            racks,
+            blank_config,
+        };
+        for _ in 0..size {
+            world.add_node();
+        }
+        world
+    }
+
+    /// A blank machine for a node with a new id.
+    pub fn add_node(&mut self) -> MachineId {
+        let me = racked(self.machines.len(), self.racks);
+        let (node_id, join) = (me.id, Some(me).filter(|me| !self.founders.contains(me)));
+        self.add(Machine {
+            config: Config { node_id, join, ..self.blank_config.clone() },
+            application: "seats",
+            disk: MemoryDisk::default(),
+            history: self.history.clone(),
+            process: None,
+            is_retired: false,
+        })
+    }
+
+    /// Another machine for the same node, at a new address, with a copy of the disk.
+    pub fn twin_of(&self, original: MachineId) -> Machine {
+        let mut twin = self.machines[original].clone();
+        let me = member(twin.config.node_id, self.machines.len(), twin.config.me().rack.clone());
+        let mut entries = twin.config.join.iter_mut().chain(&mut twin.config.members);
+        *entries.find(|it| it.id == me.id).expect("a config lists its node") = me.clone();
+        Machine { disk: twin.disk.copy(), process: None, ..twin }
+    }
+
+    pub fn add(&mut self, machine: Machine) -> MachineId {
+        machine.history.allow(self.machines.len());
+        self.machines.push(machine);
+        self.machines.len() - 1
+    }
+
+    /// The machines that are not retired, of every cluster.
+    pub fn in_use(&self) -> Vec<MachineId> {
+        (0..self.machines.len()).filter(|&it| !self.machines[it].is_retired).collect()
+    }
+
+    pub fn of_cluster(&self, history: &History) -> Vec<MachineId> {
+        self.in_use().into_iter().filter(|&it| self.machines[it].history.is(history)).collect()
+    }
+
+    pub fn process(&self, machine: MachineId) -> Option<&Arc<Process>> {
+        self.machines[machine].process.as_ref().filter(|process| process.is_running())
+    }
+
+    /// A machine that takes itself for the Raft leader.
+    pub fn leader(&self) -> Option<MachineId> {
+        let processes = self.in_use().into_iter().filter_map(|it| self.process(it));
+        let leads = |it: &&Arc<Process>| {
+            it.control().is_some_and(|control| control.raft_status().leader == Some(it.node))
+        };
+        choose(processes.filter(leads)).map(|it| it.machine)
+    }
+
+    pub fn start(&mut self, id: MachineId) {
+        self.note_exit(id);
+        if self.process(id).is_some() || self.machines[id].is_retired {
+            return;
+        }
+        let Machine { config, application, disk, history, .. } = self.machines[id].clone();
+        tracing::info!(machine = id, node = config.node_id, "starts");
+        let process = Process::new(id, config.node_id, self.network.clone());
+        process.run(workload::run(process.clone(), config, application, disk, history));
+        self.machines[id].process = Some(process);
+    }
+
+    pub fn kill(&mut self, machine: MachineId) {
+        self.note_exit(machine);
+        self.machines[machine].process.take().inspect(|process| process.kill());
+    }
+
+    pub fn retire(&mut self, machine: MachineId) {
+        tracing::info!(machine, "is retired");
+        self.kill(machine);
+        self.machines[machine].is_retired = true;
+    }
+
+    /// Checks that a process which stopped by itself had a reason.
+    fn note_exit(&mut self, id: MachineId) {
+        let Some(process) = self.machines[id].process.take_if(|it| !it.is_running()) else {
+            return;
+        };
+        let Some(failure) = process.failure.get() else { return };
+        let machines_of_node = self.machines.iter().filter(|it| it.config.node_id == process.node);
+        let event = match failure {
+            Error::Stopped => return,
+            Error::Superseded if machines_of_node.count() > 1 => {
+                return tally::count(Event::StoppedAsSuperseded);
+            }
+            Error::Removed if self.leavers.contains(&process.node) => Event::StoppedAsRemoved,
+            Error::GivenUp(_) if self.leavers.contains(&process.node) => Event::StoppedAsGivenUp,
+            _ => panic!("machine {id} stopped: {failure}"),
+        };
+        tally::count(event);
+        self.machines[id].is_retired = true;
+    }
+
+    /// Has a machine's process do something. The result is `None` if it dies first.
+    pub fn on<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &self,
+        machine: MachineId,
+        task: impl FnOnce(Arc<Process>, History) -> F,
+    ) -> oneshot::Receiver<T> {
+        let (sender, result) = oneshot::channel();
+        if let Some(process) = self.process(machine) {
+            let task = task(process.clone(), self.machines[machine].history.clone());
+            process.run(async { drop(sender.send(task.await)) });
+        }
+        result
+    }
+
+    /// Liveness: with no faults left, the cluster must become healthy, and commit.
+    pub async fn settle(&mut self, history: &History) {
+        let give_up = Instant::now() + PATIENCE;
+        loop {
+            self.of_cluster(history).into_iter().for_each(|it| self.start(it));
+            sleep(CHECK_INTERVAL).await;
+            self.choose_among_twins(history);
+            let asked = choose(self.of_cluster(history)).expect("a cluster has a machine");
+            if !history.newest().is_bootstrapped() {
+                self.on(asked, workload::found).await.ok();
+            }
+            let problem = match self.problem(history) {
+                None if self.on(asked, workload::commit).await == Ok(true) => break,
+                problem => problem.unwrap_or("nothing commits".into()),
+            };
+            assert!(Instant::now() < give_up, "not healthy: {problem}; {}", self.states(history));
+        }
+        tracing::info!("the cluster is healthy");
+        for machine in self.of_cluster(history) {
+            if history.newest().was_removed(self.machines[machine].config.node_id) {
+                self.retire(machine);
+            }
+        }
+    }
+
+    /// Of two processes of one node, the operator stops one that waits. If both have registered, the
+    /// older must stop by itself.
+    fn choose_among_twins(&mut self, history: &History) {
+        let mut by_node = BTreeMap::new();
+        for machine in self.of_cluster(history) {
+            let Some(original) = by_node.insert(self.machines[machine].config.node_id, machine)
+            else {
+                continue;
+            };
+            let waits = |&it: &MachineId| self.process(it).is_none_or(|it| it.map().is_none());
+            if let Some(loser) = choose([original, machine].into_iter().filter(waits))
+                && percent(20)
+            {
+                tally::count(if loser == machine {
+                    Event::TwinRefused
+                } else {
+                    Event::TwinTookName
+                });
+                self.retire(loser);
+            }
+        }
+    }
+
+    fn problem(&self, history: &History) -> Option<String> {
+        let map = history.newest();
+        if !map.is_bootstrapped() {
+            return Some("nobody has a map".into());
+        }
+        let mut members = map.members().map(|member| member.info.id);
+        members.find_map(|id| Some(format!("node {id} {}", self.problem_of(id, &map, history)?)))
+    }
+
+    fn problem_of(&self, node: NodeId, map: &Map, history: &History) -> Option<&'static str> {
+        if map.was_given_up(node) {
+            return None;
+        }
+        let mut machines = self.of_cluster(history);
+        machines.retain(|&it| self.machines[it].config.node_id == node);
+        let [machine] = machines[..] else { return Some("does not have one machine") };
+        let process = self.process(machine).filter(|it| it.map().is_some());
+        let Some(control) = process.and_then(|it| it.control()) else {
+            return Some("has not registered");
+        };
+        let (status, member) = (control.raft_status(), map.member(node)?);
+        let current = status.voters.into_iter().collect();
+        let problems = [
+            (control.maps().borrow().version() != map.version(), "has an old map"),
+            (member.state != MemberState::Up, "is not up"),
+            (member.removing, "is still being removed"),
+            (status.leader.is_none(), "knows no leader"),
+            (voters(map, &current) != current, "knows the wrong voters"),
+        ];
+        problems.into_iter().find_map(|(holds, problem)| holds.then_some(problem))
+    }
+
+    fn states(&self, history: &History) -> String {
+        let state = |machine| {
+            let control = self.process(machine)?.control()?;
+            let (status, reason) = (control.raft_status(), control.waiting_reason());
+            let reason = reason.unwrap_or(format!("follows {:?}", status.leader));
+            Some(format!("machine {machine}, of voters {:?}, {reason}", status.voters))
+        };
+        Vec::from_iter(self.of_cluster(history).into_iter().filter_map(state)).join("; ")
+    }
+}
+
+fn racked(machine: MachineId, racks: u32) -> Member {
+    let id = machine as NodeId;
+    member(id, machine, id.checked_rem(racks).map(|rack| rack.to_string()))
+}

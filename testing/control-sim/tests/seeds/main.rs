@@ -1,0 +1,31 @@
+//! The fixed seeds, or with `SEEDS=A..B` any others. docs/control-simulator.md has the commands.
+
+mod child;
+mod search;
+
+use search::{run_seed, search};
+
+#[test]
+fn the_seeds_keep_every_promise_and_reach_every_kind_of_event() {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..300".into());
+    let (start, end) = seeds.split_once("..").expect("SEEDS is a range, such as 0..1000");
+    let summary = search(start.parse().unwrap()..end.parse().unwrap());
+    println!("{summary}");
+    assert!(summary.has_passed());
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let mut previous = None;
+    for seed in 0..15 {
+        let first = run_seed(seed);
+        assert_eq!(first, run_seed(seed), "seed {seed}");
+        assert_ne!(previous.replace(first.clone()), Some(first));
+    }
+}
+
+#[test]
+#[ignore = "runs the seed in SEED, and with RUST_LOG shows its steps"]
+fn one_seed() {
+    child::run();
+}

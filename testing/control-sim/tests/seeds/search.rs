@@ -1,0 +1,75 @@
+//! Runs many seeds, each in a child process, on every core.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+use std::process::Command;
+use std::sync::Mutex;
+
+use braidstream_control_sim::Tally;
+
+const MAX_FAILURES: usize = 40;
+
+/// Returns the run's fingerprint and counts, or why it failed.
+pub fn run_seed(seed: u64) -> Result<String, String> {
+    let mut child = Command::new(std::env::current_exe().unwrap());
+    child.args(["one_seed", "--ignored", "--nocapture", "--test-threads=1"]);
+    let output = child.env("SEED", seed.to_string()).env_remove("RUST_LOG").output().unwrap();
+    let text = String::from_utf8_lossy(&output.stdout);
+    let after = |word| text.lines().find_map(|line| line.strip_prefix(word)).map(String::from);
+    let passed = after("passed ").filter(|_| output.status.success());
+    passed.ok_or_else(|| after("failed ").unwrap_or(output.status.to_string()))
+}
+
+#[derive(Default)]
+pub struct Summary {
+    passed: u64,
+    failures: BTreeMap<u64, String>,
+    counts: BTreeMap<String, u64>,
+}
+
+impl Summary {
+    pub fn has_passed(&self) -> bool {
+        self.failures.is_empty() && self.counts.values().all(|&count| count > 0)
+    }
+
+    fn add(&mut self, seed: u64, outcome: Result<String, String>) {
+        match outcome {
+            Ok(line) => {
+                self.passed += 1;
+                for (kind, count) in line.split(' ').filter_map(|word| word.split_once('=')) {
+                    *self.counts.entry(kind.into()).or_default() += count.parse::<u64>().unwrap();
+                }
+            }
+            Err(reason) => drop(self.failures.insert(seed, reason)),
+        }
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.counts.iter().try_for_each(|(kind, count)| writeln!(f, "{count:>10} {kind}"))?;
+        for (seed, reason) in &self.failures {
+            writeln!(f, "FAILED seed {seed}: {reason:.900}")?;
+        }
+        write!(f, "{} seeds passed, {} failed", self.passed, self.failures.len())
+    }
+}
+
+pub fn search(seeds: Range<u64>) -> Summary {
+    let counts = Tally::kinds().map(|kind| (kind, 0)).collect();
+    let shared = Mutex::new((seeds, Summary { counts, ..Summary::default() }));
+    let next_seed = || {
+        let (seeds, summary) = &mut *shared.lock().unwrap();
+        seeds.next().filter(|_| summary.failures.len() < MAX_FAILURES)
+    };
+    let work = || {
+        while let Some(seed) = next_seed() {
+            let outcome = run_seed(seed);
+            shared.lock().unwrap().1.add(seed, outcome);
+        }
+    };
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    std::thread::scope(|scope| (0..cores).for_each(|_| drop(scope.spawn(work))));
+    shared.into_inner().unwrap().1
+}
