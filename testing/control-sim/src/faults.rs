@@ -61,11 +61,13 @@ pub struct Storm<'a> {
     repairs: Vec<(Instant, Repair)>,
     /// One disk at a time may forget, and a twin counts as that.
     may_forget: bool,
+    /// Nodes that all move at once need new configs, as a copy of the cluster has.
+    may_move: bool,
 }
 
 impl<'a> Storm<'a> {
     pub fn new(world: &'a mut World) -> Self {
-        Self { may_forget: world.founders.len() > 1, world, repairs: Vec::new() }
+        Self { may_forget: world.founders.len() > 1, may_move: true, world, repairs: Vec::new() }
     }
 
     /// Each storm has only some kinds of fault, so that each kind meets few others often.
@@ -160,7 +162,7 @@ impl<'a> Storm<'a> {
                     if fault == Fault::OldDisk { disk.old_copy() } else { MemoryDisk::default() };
             }
             Fault::Twin => {
-                self.may_forget = false;
+                (self.may_forget, self.may_move) = (false, false);
                 let twin = self.world.twin_of(victim);
                 let disk = if percent(30) { MemoryDisk::default() } else { twin.disk.old_copy() };
                 self.launch(Machine { disk, ..twin });
@@ -172,6 +174,7 @@ impl<'a> Storm<'a> {
                 self.repairs.push((end, Repair::Retire(stranger)));
             }
             Fault::NewAddress => {
+                self.may_move = false;
                 let moved = self.world.twin_of(victim);
                 self.world.retire(victim);
                 self.launch(moved);
@@ -190,7 +193,7 @@ impl<'a> Storm<'a> {
         let (exists, founders) = (world.history.newest().is_bootstrapped(), world.founders.len());
         let has_room = world.in_use().len() < MAX_MACHINES;
         // Each config must keep a founder's address in common with every other.
-        let may_move = exists && founders >= 3 && has_room;
+        let may_move = self.may_move && exists && founders >= 3 && has_room;
         let is_ours = world.machines[victim].history.is(&world.history);
         match fault {
             Fault::BlankDisk | Fault::OldDisk => self.may_forget,

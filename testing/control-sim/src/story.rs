@@ -167,7 +167,9 @@ async fn lose_site(world: &mut World) {
         };
         let operators: Vec<_> = (0..pick(&[1, 1, 2])).map(|_| take_over()).collect();
         let outcomes = futures_util::future::join_all(operators).await;
-        if outcomes.iter().any(|it| matches!(it, Ok(Some(_)))) || world.leader().is_some() {
+        let is_given_up =
+            |&it: &MachineId| history.newest().was_given_up(world.machines[it].config.node_id);
+        if outcomes.iter().any(|it| matches!(it, Ok(Some(_)))) || lost.iter().any(is_given_up) {
             break;
         }
         assert!(Instant::now() < give_up, "no takeover succeeds");

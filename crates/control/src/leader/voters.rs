@@ -55,7 +55,7 @@ fn choose(
     unfit: &BTreeSet<NodeId>,
 ) -> BTreeSet<NodeId> {
     let wanted = voters_without(map, kept, unfit);
-    // Deaths never leave the map on a single disk.
+    // Deaths alone never leave fewer than two.
     if kept.is_empty() || wanted.len() < 2 { voters_without(map, current, unfit) } else { wanted }
 }
 
@@ -84,7 +84,8 @@ async fn reconfigure(
     let learners = membership.membership().non_write_voter_ids();
     let unwanted: BTreeSet<_> = learners.filter(|id| !wanted.contains(id)).collect();
     let is_different = is_joint || !membership.voter_ids().eq(ready.iter().copied());
-    if is_different && ready.len() >= wanted.len().clamp(1, 2) {
+    // A sole voter that forgets has nobody to learn from.
+    if is_different && ready.len() >= membership.voter_ids().count().min(2) {
         raft.change_membership(ready.clone(), false).await?;
         tracing::info!(voters = ?ready, "changed the Raft voters");
     } else if !unwanted.is_empty() {

@@ -128,6 +128,15 @@ impl Stored {
         known.max_by_key(|membership| membership.log_id()).cloned().unwrap_or_default()
     }
 
+    /// Whether the group may need this node. Until the entry that takes it out is known to be
+    /// committed, its log may be the newest, and then only it can lead.
+    pub fn may_be_needed(&self) -> bool {
+        let newest = self.membership();
+        let committed = self.heard_membership.log_id().max(self.snapshot.membership.log_id());
+        newest.get_node(&self.owner.1).is_some()
+            || *newest.log_id() > Some(FOUNDING).max(*committed)
+    }
+
     pub fn durable_state(&self) -> DurableState {
         let (membership, own_log) = (self.membership(), self.last_log().max(self.snapshot.log_id));
         DurableState {

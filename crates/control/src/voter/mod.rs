@@ -96,7 +96,7 @@ pub fn is_ready(node: &Node) -> bool {
 }
 
 pub async fn run(node: Arc<Node>) -> Result<Infallible, Error> {
-    if node.store.state().membership().get_node(&node.id).is_none() {
+    if !node.store.state().may_be_needed() {
         node.voter.offered.notified().await;
     }
     let ballot = recovery::hold(&node).await;
