@@ -50,6 +50,7 @@ pub struct Admission {
 }
 
 /// What listens at an address.
+#[derive(PartialEq)]
 enum Occupant {
     /// No process of this deployment runs there as the node in question.
     None,
@@ -244,6 +245,12 @@ impl Admission {
             }
         }
         if is_reachable { Ok(()) } else { Err(Denial::Unreachable(peer.address.clone())) }
+    }
+
+    /// Whether a process other than `run` may be running as `node` at `address`.
+    pub async fn is_occupied(&self, node: NodeId, address: &str, run: RunId) -> bool {
+        let occupant = self.probe(node, &self.config.control_route(node, address)).await;
+        occupant != Occupant::None && occupant != Occupant::Run(run)
     }
 
     async fn probe(&self, node: NodeId, address: &str) -> Occupant {

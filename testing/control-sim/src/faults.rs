@@ -7,7 +7,7 @@ use braidstream_control::node_info;
 use strum::IntoEnumIterator;
 use tokio::time::{Instant, sleep_until};
 
-use crate::dice::{choose, percent, pick, spread};
+use crate::dice::{choose, percent, pick, spread, up_to};
 use crate::disk::MemoryDisk;
 use crate::history::History;
 use crate::network::MachineId;
@@ -38,7 +38,9 @@ pub enum Fault {
     OldDisk,
     /// A second process of a node, at another address.
     Twin,
-    /// The same, running another application.
+    /// The same, while the first is cut off for so long that it may lose its name.
+    TwinOfCutOff,
+    /// A twin that runs another application.
     Stranger,
     NewAddress,
     AddNode,
@@ -59,6 +61,7 @@ enum Repair {
 pub struct Storm<'a> {
     world: &'a mut World,
     repairs: Vec<(Instant, Repair)>,
+    lasts_until: Instant,
     /// One disk at a time may forget, and a twin counts as that.
     may_forget: bool,
     /// Nodes that all move at once need new configs, as a copy of the cluster has.
@@ -67,7 +70,13 @@ pub struct Storm<'a> {
 
 impl<'a> Storm<'a> {
     pub fn new(world: &'a mut World) -> Self {
-        Self { may_forget: world.founders.len() > 1, may_move: true, world, repairs: Vec::new() }
+        Self {
+            may_forget: world.founders.len() > 1,
+            may_move: true,
+            lasts_until: Instant::now(),
+            world,
+            repairs: Vec::new(),
+        }
     }
 
     /// Each storm has only some kinds of fault, so that each kind meets few others often.
@@ -86,6 +95,7 @@ impl<'a> Storm<'a> {
         if percent(50) {
             self.pass(spread(&[1000, 4000])).await;
         }
+        self.pass(self.lasts_until - Instant::now()).await;
         std::mem::take(&mut self.repairs).into_iter().for_each(|(_, repair)| self.repair(repair));
     }
 
@@ -161,11 +171,16 @@ impl<'a> Storm<'a> {
                 *disk =
                     if fault == Fault::OldDisk { disk.old_copy() } else { MemoryDisk::default() };
             }
-            Fault::Twin => {
+            Fault::Twin | Fault::TwinOfCutOff => {
                 (self.may_forget, self.may_move) = (false, false);
                 let twin = self.world.twin_of(victim);
                 let disk = if percent(30) { MemoryDisk::default() } else { twin.disk.old_copy() };
                 self.launch(Machine { disk, ..twin });
+                if fault == Fault::TwinOfCutOff {
+                    self.lasts_until = Instant::now() + Duration::from_secs(4) + up_to(6000);
+                    let rest: Vec<_> = all.into_iter().filter(|_| percent(85)).collect();
+                    self.cut_apart(&[victim], &rest, self.lasts_until);
+                }
             }
             Fault::Stranger => {
                 let (disk, history) = (MemoryDisk::default(), History::default());
@@ -197,7 +212,7 @@ impl<'a> Storm<'a> {
         let is_ours = world.machines[victim].history.is(&world.history);
         match fault {
             Fault::BlankDisk | Fault::OldDisk => self.may_forget,
-            Fault::Twin => self.may_forget && may_move && is_ours,
+            Fault::Twin | Fault::TwinOfCutOff => self.may_forget && may_move && is_ours,
             Fault::Stranger | Fault::NewAddress => may_move && is_ours,
             Fault::AddNode => exists && founders > 1 && has_room,
             Fault::RemoveNode | Fault::CancelMoves => exists,

@@ -20,11 +20,12 @@ const PATIENCE: Duration = Duration::from_secs(30);
 
 pub async fn run() -> Tally {
     let mut world = World::new(pick(&[1, 2, 3, 3, 3, 3, 3, 4, 4, 5, 5, 6]));
-    let history = world.history.clone();
     world.in_use().into_iter().for_each(|it| world.start(it));
     if percent(25) {
         Storm::new(&mut world).rage(&[Fault::Found, Fault::Found]).await;
+        undo_split_founding(&mut world).await;
     }
+    let history = world.history.clone();
     world.settle(&history).await;
     let ending = rand::random_range(0..20);
     for _ in 0..if ending < 4 { pick(&[0, 1]) } else { pick(&[1, 1, 2]) } {
@@ -44,6 +45,19 @@ pub async fn run() -> Tally {
     }
     world.in_use().into_iter().for_each(|it| world.kill(it));
     tally::take()
+}
+
+/// Two `found`s that overlap a founder's restart can leave the founders with different ids. They
+/// refuse each other and say so, and the operator starts again.
+async fn undo_split_founding(world: &mut World) {
+    sleep(A_WHILE * 2).await;
+    let reason = |it| world.process(it)?.control()?.waiting_reason();
+    let mut reasons = world.in_use().into_iter().filter_map(reason);
+    if reasons.any(|reason| reason.contains("founded separately")) {
+        tally::count(Event::SplitFounding);
+        world.in_use().into_iter().for_each(|it| world.kill(it));
+        *world = World::new(world.founders.len());
+    }
 }
 
 fn for_each_pair(side: &[MachineId], rest: &[MachineId], change: impl Fn(MachineId, MachineId)) {
@@ -134,6 +148,8 @@ async fn copy_cluster(world: &mut World) {
 
 /// Rule N3. Half of the voters or more are lost, the rest take over, and the lost ones return.
 async fn lose_site(world: &mut World) {
+    // By then the map is on every disk, however slow.
+    sleep(A_WHILE).await;
     let history = world.history.clone();
     let (map, mut members) = (history.newest(), world.in_use());
     members.retain(|&it| map.member(world.machines[it].config.node_id).is_some());

@@ -15,6 +15,7 @@ pub enum Event {
     Founding,
     FoundingRefused,
     SecondFounding,
+    SplitFounding,
     ClusterCopied,
     Takeover,
     MemberAdded,
@@ -37,9 +38,12 @@ thread_local! {
 }
 
 impl Tally {
-    /// The name of every event and fault.
-    pub fn kinds() -> impl Iterator<Item = String> {
-        Event::iter().map(|it| format!("{it:?}")).chain(Fault::iter().map(|it| format!("{it:?}")))
+    /// The events and faults that a few hundred seeds should reach.
+    pub fn usual_kinds() -> impl Iterator<Item = String> {
+        Event::iter()
+            .filter(|it| !matches!(it, Event::SplitFounding))
+            .map(|it| format!("{it:?}"))
+            .chain(Fault::iter().map(|it| format!("{it:?}")))
     }
 
     pub fn fingerprint(&self) -> u64 {

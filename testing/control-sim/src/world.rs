@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use crate::dice::{choose, percent, pick};
 use crate::disk::MemoryDisk;
 use crate::history::History;
-use crate::network::{MachineId, Network, address_of};
+use crate::network::{MachineId, Network, address_of, machine_at};
 use crate::process::Process;
 use crate::tally::{self, Event};
 use crate::workload;
@@ -90,10 +90,21 @@ impl World {
         })
     }
 
-    /// Another machine for the same node, at a new address, with a copy of the disk.
+    /// Another machine for the same node, at a new address, with a copy of the disk. Its config
+    /// has the founders' present addresses.
     pub fn twin_of(&self, original: MachineId) -> Machine {
         let mut twin = self.machines[original].clone();
         let me = member(twin.config.node_id, self.machines.len(), twin.config.me().rack.clone());
+        let map = twin.history.newest();
+        for founder in &mut twin.config.members {
+            if let Some(moved) = map.member(founder.id) {
+                *founder = member(
+                    founder.id,
+                    machine_at(&moved.info.control_address),
+                    founder.rack.take(),
+                );
+            }
+        }
         let mut entries = twin.config.join.iter_mut().chain(&mut twin.config.members);
         *entries.find(|it| it.id == me.id).expect("a config lists its node") = me.clone();
         Machine { disk: twin.disk.copy(), process: None, ..twin }

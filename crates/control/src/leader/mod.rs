@@ -112,15 +112,20 @@ fn check_keys_are_valid(node: &Node, map: &Map, request: &Rebalance) -> Result<(
 }
 
 impl Leader {
-    /// Rule N2: a node takes a new address only once its process at the old one has gone silent.
-    /// The map's word is not enough, since it declares nobody dead while nobody is heard.
-    fn displaces_live_process(&self, node: &Node, info: &NodeInfo, token: u64) -> bool {
+    /// Rule N2: a node takes a new address only once its process at the old one is neither heard
+    /// nor found there. The map's word is not enough, since it declares nobody dead while nobody is
+    /// heard. Nor is that of a peer that relays, which may never have learned the old address.
+    async fn displaces_live_process(&self, node: &Node, info: &NodeInfo, token: u64) -> bool {
+        let map = node.feed.latest().map;
+        let Some(holder) = map.member(info.id) else { return false };
+        let address = &holder.info.control_address;
+        if holder.token == token || *address == info.control_address {
+            return false;
+        }
         let heard_at = self.heard_at.lock().get(&info.id).copied().unwrap_or(0);
         let is_heard = self.now() - heard_at < node.settings.silence_timeout;
-        node.feed.latest().map.member(info.id).is_some_and(|holder| {
-            let is_elsewhere = holder.info.control_address != info.control_address;
-            is_heard && holder.state.is_alive() && holder.token != token && is_elsewhere
-        })
+        (is_heard && holder.state.is_alive())
+            || node.admission.is_occupied(info.id, address, token).await
     }
 
     fn now(&self) -> Millis {
@@ -174,7 +179,7 @@ impl Leader {
                 (None, Answer::Heartbeat(reply))
             }
             Question::Register { info, token, replaces } => {
-                if self.displaces_live_process(node, &info, token) {
+                if self.displaces_live_process(node, &info, token).await {
                     return Err(CommandError::Stale.into());
                 }
                 (Some(Command::Register { info, token, replaces }), Answer::Done)

@@ -12,7 +12,7 @@ use braidstream_cluster::{Map, voters_without};
 use braidstream_replication::NodeId;
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ClientWriteError, RaftError};
-use openraft::{BasicNode, ChangeMembers};
+use openraft::{BasicNode, ChangeMembers, EntryPayload, Membership, Precondition};
 use tokio::time::{Instant, sleep_until};
 
 use super::watch::synced_by;
@@ -59,52 +59,55 @@ fn choose(
     if kept.is_empty() || wanted.len() < 2 { voters_without(map, current, unfit) } else { wanted }
 }
 
+/// Takes one step toward the chosen voters. Its entry then prompts the next.
+///
+/// Voters change only through a joint membership, and only forwards. Raft would skip that for a
+/// change of one voter, since the old and the new majorities then share a member. But that member
+/// may be the one that forgets, and its recovery (F5) would ask only the new voters.
 async fn reconfigure(
     raft: &Raft,
     map: &Map,
     membership: &StoredMembership,
     choose: impl Fn(&BTreeSet<NodeId>) -> BTreeSet<NodeId>,
 ) -> Result<(), RaftError<Types, ClientWriteError<Types>>> {
-    let is_joint = membership.get_joint_config().len() > 1;
-    let wanted = choose(&BTreeSet::new());
+    if let [_, .., voters] = &membership.get_joint_config()[..] {
+        raft.change_membership(voters.clone(), false).await?;
+        tracing::info!(?voters, "changed the Raft voters");
+        return Ok(());
+    }
+    let (current, wanted) = (BTreeSet::from_iter(membership.voter_ids()), choose(&BTreeSet::new()));
     // No voter gives up its place for a node that does not have the log.
-    let mut unfit: BTreeSet<NodeId> = map.members().map(|member| member.info.id).collect();
-    unfit.retain(|&id| !membership.voter_ids().any(|voter| voter == id));
+    let mut unfit = BTreeSet::from_iter(map.members().map(|member| member.info.id));
+    unfit.retain(|id| !current.contains(id));
     for member in map.members().filter(|member| wanted.contains(&member.info.id)) {
         let (id, address) = (member.info.id, BasicNode::new(&member.info.control_address));
-        if unfit.contains(&id) {
-            if catch_up(raft, membership, id, address).await? {
-                unfit.remove(&id);
-            }
-        } else if membership.get_node(&id) != Some(&address) && !is_joint {
-            raft.change_membership(ChangeMembers::SetNodes([(id, address)].into()), true).await?;
+        if membership.get_node(&id) != Some(&address) {
+            let learner_or_move = ChangeMembers::SetNodes([(id, address)].into());
+            return raft.change_membership(learner_or_move, true).await.map(drop);
+        }
+        if unfit.contains(&id) && catches_up(raft, id).await {
+            unfit.remove(&id);
         }
     }
     let ready = choose(&unfit);
     let learners = membership.membership().non_write_voter_ids();
     let unwanted: BTreeSet<_> = learners.filter(|id| !wanted.contains(id)).collect();
-    let is_different = is_joint || !membership.voter_ids().eq(ready.iter().copied());
     // A sole voter that forgets has nobody to learn from.
-    if is_different && ready.len() >= membership.voter_ids().count().min(2) {
-        raft.change_membership(ready.clone(), false).await?;
-        tracing::info!(voters = ?ready, "changed the Raft voters");
+    let is_due = ready != current && ready.len() >= current.len().min(2);
+    let nodes = BTreeMap::from_iter(membership.nodes().map(|(id, node)| (*id, node.clone())));
+    if is_due && let Ok(joint) = Membership::new(vec![current, ready], nodes) {
+        let last_membership_log_id = *membership.log_id();
+        let unchanged = Precondition::LastMembershipLogId { last_membership_log_id };
+        raft.append_membership(joint, EntryPayload::Blank, [unchanged]).await?;
     } else if !unwanted.is_empty() {
         raft.change_membership(ChangeMembers::RemoveNodes(unwanted), false).await?;
     }
     Ok(())
 }
 
-/// Sends a node the log, so that promoting it holds nothing up. Returns whether it has it in time.
-async fn catch_up(
-    raft: &Raft,
-    membership: &StoredMembership,
-    id: NodeId,
-    address: BasicNode,
-) -> Result<bool, RaftError<Types, ClientWriteError<Types>>> {
-    if membership.get_node(&id).is_none() {
-        raft.add_learner(id, address, false).await?;
-    }
+/// Whether a learner has the log in time, so that promoting it holds nothing up.
+async fn catches_up(raft: &Raft, id: NodeId) -> bool {
     let committed = raft.metrics().borrow_watched().last_applied;
     let wait = raft.wait(Some(CATCH_UP_PATIENCE));
-    Ok(wait.metrics(|metrics| synced_by(metrics, id) >= committed, "a new voter").await.is_ok())
+    wait.metrics(|metrics| synced_by(metrics, id) >= committed, "a new voter").await.is_ok()
 }

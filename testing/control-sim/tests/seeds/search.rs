@@ -8,7 +8,7 @@ use std::sync::Mutex;
 
 use braidstream_control_sim::Tally;
 
-const MAX_FAILURES: usize = 40;
+const MAX_FAILURES: usize = 10;
 
 /// Returns the run's fingerprint and counts, or why it failed.
 pub fn run_seed(seed: u64) -> Result<String, String> {
@@ -57,7 +57,7 @@ impl fmt::Display for Summary {
 }
 
 pub fn search(seeds: Range<u64>) -> Summary {
-    let counts = Tally::kinds().map(|kind| (kind, 0)).collect();
+    let counts = Tally::usual_kinds().map(|kind| (kind, 0)).collect();
     let shared = Mutex::new((seeds, Summary { counts, ..Summary::default() }));
     let next_seed = || {
         let (seeds, summary) = &mut *shared.lock().unwrap();
