@@ -40,6 +40,7 @@ pub enum Fault {
     Twin,
     /// The same, while the first is cut off for so long that it may lose its name.
     TwinOfCutOff,
+    TwinOfPaused,
     /// A twin that runs another application.
     Stranger,
     NewAddress,
@@ -135,7 +136,11 @@ impl<'a> Storm<'a> {
                 self.repairs.push((end, Repair::Start(victim)));
             }
             Fault::CleanStop => {
-                self.world.on(victim, async |it, _| Some(it.control()?.stop().await));
+                self.world.on(victim, async |it, _| {
+                    if let Some(control) = it.control() {
+                        control.stop().await;
+                    }
+                });
                 self.repairs.push((end, Repair::Start(victim)));
             }
             Fault::Pause => {
@@ -171,15 +176,20 @@ impl<'a> Storm<'a> {
                 *disk =
                     if fault == Fault::OldDisk { disk.old_copy() } else { MemoryDisk::default() };
             }
-            Fault::Twin | Fault::TwinOfCutOff => {
+            Fault::Twin | Fault::TwinOfCutOff | Fault::TwinOfPaused => {
                 (self.may_forget, self.may_move) = (false, false);
                 let twin = self.world.twin_of(victim);
                 let disk = if percent(30) { MemoryDisk::default() } else { twin.disk.old_copy() };
                 self.launch(Machine { disk, ..twin });
-                if fault == Fault::TwinOfCutOff {
+                if fault != Fault::Twin {
                     self.lasts_until = Instant::now() + Duration::from_secs(4) + up_to(6000);
+                }
+                if fault == Fault::TwinOfCutOff {
                     let rest: Vec<_> = all.into_iter().filter(|_| percent(85)).collect();
                     self.cut_apart(&[victim], &rest, self.lasts_until);
+                } else if fault == Fault::TwinOfPaused {
+                    process.inspect(|it| it.pause());
+                    self.repairs.push((self.lasts_until, Repair::Resume(victim)));
                 }
             }
             Fault::Stranger => {
@@ -212,7 +222,9 @@ impl<'a> Storm<'a> {
         let is_ours = world.machines[victim].history.is(&world.history);
         match fault {
             Fault::BlankDisk | Fault::OldDisk => self.may_forget,
-            Fault::Twin | Fault::TwinOfCutOff => self.may_forget && may_move && is_ours,
+            Fault::Twin | Fault::TwinOfCutOff | Fault::TwinOfPaused => {
+                self.may_forget && may_move && is_ours
+            }
             Fault::Stranger | Fault::NewAddress => may_move && is_ours,
             Fault::AddNode => exists && founders > 1 && has_room,
             Fault::RemoveNode | Fault::CancelMoves => exists,

@@ -19,14 +19,8 @@ const A_WHILE: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(30);
 
 pub async fn run() -> Tally {
-    let mut world = World::new(pick(&[1, 2, 3, 3, 3, 3, 3, 4, 4, 5, 5, 6]));
-    world.in_use().into_iter().for_each(|it| world.start(it));
-    if percent(25) {
-        Storm::new(&mut world).rage(&[Fault::Found, Fault::Found]).await;
-        undo_split_founding(&mut world).await;
-    }
+    let mut world = found(pick(&[1, 2, 3, 3, 3, 3, 3, 4, 4, 5, 5, 6])).await;
     let history = world.history.clone();
-    world.settle(&history).await;
     let ending = rand::random_range(0..20);
     for _ in 0..if ending < 4 { pick(&[0, 1]) } else { pick(&[1, 1, 2]) } {
         let faults = pick(&[
@@ -47,16 +41,20 @@ pub async fn run() -> Tally {
     tally::take()
 }
 
-/// Two `found`s that overlap a founder's restart can leave the founders with different ids. They
-/// refuse each other and say so, and the operator starts again.
-async fn undo_split_founding(world: &mut World) {
-    sleep(A_WHILE * 2).await;
-    let reason = |it| world.process(it)?.control()?.waiting_reason();
-    let mut reasons = world.in_use().into_iter().filter_map(reason);
-    if reasons.any(|reason| reason.contains("founded separately")) {
+async fn found(size: usize) -> World {
+    loop {
+        let mut world = World::new(size);
+        let (history, is_stormy) = (world.history.clone(), percent(25));
+        world.in_use().into_iter().for_each(|it| world.start(it));
+        if is_stormy {
+            Storm::new(&mut world).rage(&[Fault::Found, Fault::Found]).await;
+        }
+        let Err(problem) = world.try_to_settle(&history).await else { return world };
+        // A founder that restarts during a founding can leave two attempts with different ids. The
+        // nodes then refuse each other and say so, and the operator starts again.
+        assert!(is_stormy && problem.contains("founded separately"), "{problem}");
         tally::count(Event::SplitFounding);
         world.in_use().into_iter().for_each(|it| world.kill(it));
-        *world = World::new(world.founders.len());
     }
 }
 
@@ -72,17 +70,20 @@ fn for_each_pair(side: &[MachineId], rest: &[MachineId], change: impl Fn(Machine
 async fn found_again(world: &mut World) {
     let (old, new) = (world.history.clone(), History::default());
     let founders: Vec<_> = (0..world.founders.len()).collect();
-    if founders.len() < 2 || !founders.iter().all(|it| world.in_use().contains(it)) {
+    if founders.len() < 2 {
         return;
     }
     let added: Vec<_> = (0..pick(&[1, 3])).map(|_| world.add_node()).collect();
     let add = added.iter().map(|&it| node_info(world.machines[it].config.me())).collect();
     let request = Rebalance::EvenOut { add, remove: Vec::new() };
-    let grow = async |it: std::sync::Arc<crate::process::Process>, _| {
-        it.control()?.rebalance(request, false).await.ok()
-    };
-    world.on(0, grow).await.ok();
+    world
+        .on(pick(&founders), async |it, _| it.control()?.rebalance(request, false).await.ok())
+        .await
+        .ok();
     world.settle(&old).await;
+    if !founders.iter().all(|it| world.in_use().contains(it)) {
+        return;
+    }
 
     tracing::info!("the founders are emptied");
     let others: Vec<_> = world.in_use().into_iter().filter(|it| !founders.contains(it)).collect();

@@ -197,6 +197,10 @@ impl World {
 
     /// Liveness: with no faults left, the cluster must become healthy, and commit.
     pub async fn settle(&mut self, history: &History) {
+        self.try_to_settle(history).await.unwrap_or_else(|problem| panic!("{problem}"));
+    }
+
+    pub async fn try_to_settle(&mut self, history: &History) -> Result<(), String> {
         let give_up = Instant::now() + PATIENCE;
         loop {
             self.of_cluster(history).into_iter().for_each(|it| self.start(it));
@@ -210,7 +214,9 @@ impl World {
                 None if self.on(asked, workload::commit).await == Ok(true) => break,
                 problem => problem.unwrap_or("nothing commits".into()),
             };
-            assert!(Instant::now() < give_up, "not healthy: {problem}; {}", self.states(history));
+            if Instant::now() >= give_up {
+                return Err(format!("not healthy: {problem}; {}", self.states(history)));
+            }
         }
         tracing::info!("the cluster is healthy");
         for machine in self.of_cluster(history) {
@@ -218,6 +224,7 @@ impl World {
                 self.retire(machine);
             }
         }
+        Ok(())
     }
 
     /// Of two processes of one node, the operator stops one that waits. If both have registered, the
