@@ -54,6 +54,8 @@ pub struct Admission {
 enum Occupant {
     /// No process of this deployment runs there as the node in question.
     None,
+    /// The address cannot be reached. Its machine may be gone, or only cut off.
+    Unknown,
     Run(RunId),
     /// Takes connections but says nothing, as a paused process does.
     Silent,
@@ -239,7 +241,7 @@ impl Admission {
         let mut is_reachable = dialed.is_some();
         for (address, occupant) in addresses.into_iter().zip(occupants) {
             match occupant {
-                Occupant::None => {}
+                Occupant::None | Occupant::Unknown => {}
                 Occupant::Run(run) if run == peer.run => is_reachable = true,
                 _ => return Err(Denial::NameInUse { node: peer.node, address }),
             }
@@ -247,20 +249,44 @@ impl Admission {
         if is_reachable { Ok(()) } else { Err(Denial::Unreachable(peer.address.clone())) }
     }
 
-    /// Whether a process other than `run` may be running as `node` at `address`.
+    /// Whether a process other than `run` is found running as `node` at `address`.
     pub async fn is_occupied(&self, node: NodeId, address: &str, run: RunId) -> bool {
-        let occupant = self.probe(node, &self.config.control_route(node, address)).await;
-        occupant != Occupant::None && occupant != Occupant::Run(run)
+        match self.probe(node, &self.config.control_route(node, address)).await {
+            Occupant::None | Occupant::Unknown => false,
+            Occupant::Run(found) => found != run,
+            Occupant::Silent => true,
+        }
+    }
+
+    /// Whether `peer` has a new address, and a process may still run at the recorded one, though
+    /// out of reach. Where all the founders have moved, such a process is refused anyway.
+    pub async fn may_have_twin(&self, peer: &Introduction) -> bool {
+        let has_stayed =
+            |id, address: &str| self.directory.recorded(id).is_some_and(|it| it == address);
+        let some_stayed =
+            self.config.members.iter().any(|it| has_stayed(it.id, &it.control.to_string()));
+        let old =
+            self.directory.recorded(peer.node).filter(|old| *old != peer.address && some_stayed);
+        let Some(old) = old else { return false };
+        let occupant = self.probe(peer.node, &self.config.control_route(peer.node, &old)).await;
+        occupant != Occupant::None && occupant != Occupant::Run(peer.run)
     }
 
     async fn probe(&self, node: NodeId, address: &str) -> Occupant {
-        let Ok(opening) = self.host.connect(address).await else { return Occupant::None };
+        let opening = match self.host.connect(address).await {
+            Ok(opening) => opening,
+            Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => {
+                return Occupant::None;
+            }
+            Err(_) => return Occupant::Unknown,
+        };
         let ask = async { self.introduce(&mut opening.await?, true).await };
         match timeout(HANDSHAKE_TIMEOUT, ask).await.unwrap_or_else(|late| Err(late.into())) {
             Ok(found) if found.node == node && self.check_deployment(&found).is_ok() => {
                 Occupant::Run(found.run)
             }
             Err(error) if error.kind() == io::ErrorKind::TimedOut => Occupant::Silent,
+            Err(error) if error.kind() != io::ErrorKind::InvalidData => Occupant::Unknown,
             _ => Occupant::None,
         }
     }

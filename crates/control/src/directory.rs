@@ -43,6 +43,10 @@ impl Directory {
         [&entry.address, &entry.reported, &entry.recorded].into_iter().flatten().cloned().collect()
     }
 
+    pub fn recorded(&self, node: NodeId) -> Option<String> {
+        self.0.lock().get(&node)?.recorded.clone()
+    }
+
     /// Records an address from the map.
     pub fn record(&self, node: NodeId, address: &str) {
         self.0.lock().entry(node).or_default().recorded = Some(address.into());

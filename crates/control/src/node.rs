@@ -34,6 +34,7 @@ const QUESTION_PATIENCE: Duration = Duration::from_secs(5);
 pub struct Node {
     pub id: NodeId,
     pub run: RunId,
+    pub started_at: Instant,
     pub config: Arc<Config>,
     pub host: Arc<dyn Host>,
     pub settings: Settings,
@@ -98,6 +99,7 @@ impl Node {
         Self {
             id: config.node_id,
             run,
+            started_at: Instant::now(),
             settings: Settings { rebuild_delay, ..Settings::default() },
             store,
             peers: Arc::new(Peers::new(admission.clone(), stopped.clone())),

@@ -64,7 +64,7 @@ async fn serve_connection(
     let (sender, requests) = mpsc::channel(MAX_QUEUED_REQUESTS);
     let Err(cause) = tokio::select! {
         ended = read_requests(node, &caller, reader, sender) => ended,
-        ended = write_replies(node, writer, requests) => ended,
+        ended = write_replies(node, &caller, writer, requests) => ended,
     };
     Err(cause)
 }
@@ -85,6 +85,7 @@ async fn read_requests(
 
 async fn write_replies(
     node: &Node,
+    caller: &Introduction,
     mut writer: WriteHalf<Connection>,
     mut requests: mpsc::Receiver<(u64, io::Result<Request>)>,
 ) -> io::Result<Infallible> {
@@ -94,7 +95,7 @@ async fn write_replies(
             Some((id, request)) = requests.recv(), if calls.len() < MAX_CALLS_IN_PROGRESS => {
                 calls.push(async move {
                     let reply = match request {
-                        Ok(request) => handle(node, request).await,
+                        Ok(request) => handle(node, caller, request).await,
                         Err(_) => Reply::NotUnderstood,
                     };
                     node.admission.seal(id, reply)
@@ -108,9 +109,9 @@ async fn write_replies(
     }
 }
 
-pub async fn handle(node: &Node, request: Request) -> Reply {
+async fn handle(node: &Node, caller: &Introduction, request: Request) -> Reply {
     match request {
-        Request::Recovery(run) => voter::answer_recovery(node, run),
+        Request::Recovery(run) => voter::answer_recovery(node, caller, run).await,
         Request::Raft(request) => voter::handle(node, request).await,
         Request::Announce(leader) => {
             if node.route.path().is_none_or(|path| path.leader < leader) {

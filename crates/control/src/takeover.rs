@@ -21,7 +21,7 @@ use crate::node::Node;
 use crate::storage::{Change, FOUNDING};
 use crate::types::{Applied, Ballot, LogId, StoredMembership};
 use crate::wire::{Reply, Request};
-use crate::{Error, RequestError, server, voter};
+use crate::{Error, RequestError, voter};
 
 /// More than any counter of the map or of Raft ever rises.
 const ERA: u64 = 1_000_000_000_000;
@@ -93,7 +93,10 @@ async fn gather(node: &Node) -> Result<BTreeMap<NodeId, Applied>, RequestError> 
 /// One broken connection must not make a node count as lost.
 async fn call(node: &Node, id: NodeId, request: Request) -> Option<Reply> {
     if id == node.id {
-        return Some(server::handle(node, request).await);
+        return Some(match request {
+            Request::TakeOver(start) => accept(node, start).await,
+            _ => remains(node),
+        });
     }
     let deadline = Instant::now() + PATIENCE;
     while let Some(left) = deadline.checked_duration_since(Instant::now()) {

@@ -31,6 +31,8 @@ pub enum Fault {
     Isolate,
     /// Ends all cuts, and divides the machines in two.
     Split,
+    /// Ends all cuts, and cuts pairs at random.
+    Scramble,
     Reset,
     LatePackets,
     SlowDisk,
@@ -48,6 +50,8 @@ pub enum Fault {
     RemoveNode,
     CancelMoves,
     Found,
+    /// So many entries that the logs are compacted.
+    Burst,
 }
 
 #[derive(Clone, Copy)]
@@ -80,9 +84,15 @@ impl<'a> Storm<'a> {
         }
     }
 
+    /// After a takeover there may be one node, and no disk may go back to before it.
+    pub fn without_forgetting(self) -> Self {
+        Self { may_forget: false, may_move: false, ..self }
+    }
+
     /// Each storm has only some kinds of fault, so that each kind meets few others often.
     pub async fn rage(mut self, always: &[Fault]) {
-        let mut kinds: Vec<_> = Fault::iter().filter(|_| percent(25)).collect();
+        let share = pick(&[0, 10, 25]);
+        let mut kinds: Vec<_> = Fault::iter().filter(|_| percent(share)).collect();
         kinds.extend(always);
         let gaps = pick(&[&[5, 50][..], &[5, 50, 500], &[50, 500, 1500]]);
         for _ in 0..rand::random_range(1..=16) {
@@ -139,6 +149,7 @@ impl<'a> Storm<'a> {
                 self.world.on(victim, async |it, _| {
                     if let Some(control) = it.control() {
                         control.stop().await;
+                        it.kill();
                     }
                 });
                 self.repairs.push((end, Repair::Start(victim)));
@@ -155,10 +166,17 @@ impl<'a> Storm<'a> {
             Fault::CutPair => self.cut_apart(&[victim], &[other], end),
             Fault::Isolate => self.cut_apart(&[victim], &all, end),
             Fault::Split => {
-                let cuts = self.repairs.extract_if(.., |(_, it)| matches!(it, Repair::Mend(..)));
-                Vec::from_iter(cuts).into_iter().for_each(|(_, mend)| self.repair(mend));
+                self.mend_all();
                 let (side, rest): (Vec<_>, Vec<_>) = all.iter().partition(|_| percent(50));
                 self.cut_apart(&side, &rest, end);
+            }
+            Fault::Scramble => {
+                self.mend_all();
+                for (index, &machine) in all.iter().enumerate() {
+                    let rest: Vec<_> =
+                        all[..index].iter().copied().filter(|_| percent(40)).collect();
+                    self.cut_apart(&[machine], &rest, end);
+                }
             }
             Fault::Reset => self.world.network.reset(victim, other),
             Fault::LatePackets => {
@@ -209,6 +227,7 @@ impl<'a> Storm<'a> {
                 self.world.on(victim, async |it, _| it.control()?.cancel_moves().await.ok());
             }
             Fault::Found => drop(self.world.on(victim, workload::found)),
+            Fault::Burst => drop(self.world.on(victim, workload::burst)),
         }
     }
 
@@ -228,6 +247,7 @@ impl<'a> Storm<'a> {
             Fault::Stranger | Fault::NewAddress => may_move && is_ours,
             Fault::AddNode => exists && founders > 1 && has_room,
             Fault::RemoveNode | Fault::CancelMoves => exists,
+            Fault::Burst => exists && percent(10),
             _ => true,
         }
     }
@@ -264,6 +284,7 @@ impl<'a> Storm<'a> {
     }
 
     fn cut(&mut self, from: &[MachineId], to: &[MachineId], end: Instant) {
+        tracing::info!(?from, ?to, lasts = ?(end - Instant::now()), "cut");
         for (&from, &to) in from.iter().flat_map(|from| to.iter().map(move |to| (from, to))) {
             self.world.network.cut(from, to);
             self.repairs.push((end, Repair::Mend(from, to)));
@@ -271,9 +292,13 @@ impl<'a> Storm<'a> {
     }
 
     fn cut_apart(&mut self, side: &[MachineId], rest: &[MachineId], end: Instant) {
-        tracing::info!(?side, ?rest, lasts = ?(end - Instant::now()), "are cut apart");
         self.cut(side, rest, end);
         self.cut(rest, side, end);
+    }
+
+    fn mend_all(&mut self) {
+        let cuts = self.repairs.extract_if(.., |(_, it)| matches!(it, Repair::Mend(..)));
+        Vec::from_iter(cuts).into_iter().for_each(|(_, mend)| self.repair(mend));
     }
 
     fn repair(&mut self, repair: Repair) {

@@ -1,10 +1,12 @@
 //! One run: a founding, storms, and sometimes a disaster.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use braidstream_cluster::Rebalance;
 use braidstream_control::node_info;
-use tokio::time::{Instant, sleep};
+use futures_util::future::join_all;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::dice::{choose, percent, pick, spread};
 use crate::disk::MemoryDisk;
@@ -18,17 +20,24 @@ use crate::world::{CHECK_INTERVAL, World, member};
 const A_WHILE: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(30);
 
+/// Every storm has one of these, beside other faults.
+const THEMES: &[&[Fault]] = {
+    use Fault::*;
+    &[
+        &[Kill, KillAfterWrite, Isolate],
+        &[Split, Split, Pause, BlankDisk, OldDisk],
+        &[Scramble, Scramble, Scramble, OldDisk],
+        &[AddNode, RemoveNode, Split, Kill, OldDisk],
+        &[Twin, TwinOfCutOff, TwinOfPaused, Split, Kill],
+    ]
+};
+
 pub async fn run() -> Tally {
     let mut world = found(pick(&[1, 2, 3, 3, 3, 3, 3, 4, 4, 5, 5, 6])).await;
     let history = world.history.clone();
     let ending = rand::random_range(0..20);
     for _ in 0..if ending < 4 { pick(&[0, 1]) } else { pick(&[1, 1, 2]) } {
-        let faults = pick(&[
-            &[Fault::Kill][..],
-            &[Fault::Split, Fault::Split, Fault::BlankDisk, Fault::OldDisk],
-            &[Fault::AddNode, Fault::RemoveNode],
-        ]);
-        Storm::new(&mut world).rage(faults).await;
+        Storm::new(&mut world).rage(pick(THEMES)).await;
         world.settle(&history).await;
     }
     match ending {
@@ -174,8 +183,12 @@ async fn lose_site(world: &mut World) {
     }
 
     let give_up = Instant::now() + PATIENCE;
-    loop {
+    for attempt in 0.. {
+        left.iter().for_each(|&it| world.start(it));
         sleep(CHECK_INTERVAL).await;
+        if attempt == 0 && percent(40) {
+            world.process(pick(&left)).inspect(|it| it.kill_after_write());
+        }
         let take_over = || {
             world.on(pick(&left), async |process, _| {
                 let plan = process.control()?.take_over(None).await.ok()?;
@@ -183,7 +196,14 @@ async fn lose_site(world: &mut World) {
             })
         };
         let operators: Vec<_> = (0..pick(&[1, 1, 2])).map(|_| take_over()).collect();
-        let outcomes = futures_util::future::join_all(operators).await;
+        let mut operators = pin!(join_all(operators));
+        // A survivor that stayed down would be given up too.
+        let outcomes = loop {
+            match timeout(CHECK_INTERVAL, &mut operators).await {
+                Ok(outcomes) => break outcomes,
+                Err(_) => left.iter().for_each(|&it| world.start(it)),
+            }
+        };
         let is_given_up =
             |&it: &MachineId| history.newest().was_given_up(world.machines[it].config.node_id);
         if outcomes.iter().any(|it| matches!(it, Ok(Some(_)))) || lost.iter().any(is_given_up) {
@@ -204,4 +224,10 @@ async fn lose_site(world: &mut World) {
         sleep(CHECK_INTERVAL).await;
     }
     world.settle(&history).await;
+    if percent(50) {
+        sleep(A_WHILE).await;
+        world.on(pick(&left), async |it, _| it.control()?.force(false).await.ok()).await.ok();
+        Storm::new(world).without_forgetting().rage(THEMES[0]).await;
+        world.settle(&history).await;
+    }
 }

@@ -38,12 +38,12 @@ thread_local! {
 }
 
 impl Tally {
-    /// The events and faults that a few hundred seeds should reach.
-    pub fn usual_kinds() -> impl Iterator<Item = String> {
-        Event::iter()
-            .filter(|it| !matches!(it, Event::SplitFounding))
-            .map(|it| format!("{it:?}"))
-            .chain(Fault::iter().map(|it| format!("{it:?}")))
+    /// The events and faults that a search of this many seeds must reach.
+    pub fn expected_kinds(seeds: usize) -> Vec<String> {
+        let rare = ["SplitFounding", "StoppedAsSuperseded", "Burst"];
+        let events = Event::iter().map(|it| format!("{it:?}"));
+        let kinds = events.chain(Fault::iter().map(|it| format!("{it:?}")));
+        kinds.filter(|kind| seeds >= 100_000 || !rare.contains(&kind.as_str())).collect()
     }
 
     pub fn fingerprint(&self) -> u64 {

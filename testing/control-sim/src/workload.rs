@@ -7,6 +7,7 @@ use braidstream_cluster::{Map, Vitals};
 use braidstream_config::Config;
 use braidstream_control::Control;
 use braidstream_replication::{Position, Progress, Report};
+use futures_util::future::join_all;
 use tokio::time::sleep;
 
 use crate::disk::MemoryDisk;
@@ -105,6 +106,12 @@ pub async fn commit(process: Arc<Process>, history: History) -> bool {
         history.check_follows(&before, &map, "a commit");
     }
     true
+}
+
+pub async fn burst(process: Arc<Process>, history: History) {
+    for _ in 0..11 {
+        join_all((0..100).map(|_| commit(process.clone(), history.clone()))).await;
+    }
 }
 
 /// Rule N1: once the cluster exists, `found` must say so.

@@ -10,6 +10,7 @@ use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::guard::RunId;
+use crate::handshake::Introduction;
 use crate::node::Node;
 use crate::types::{Ballot, Recovery};
 use crate::wire::{Reply, Request};
@@ -22,8 +23,16 @@ const MAX_LENGTH: Duration = Duration::from_secs(3);
 /// A sole voter has nobody to ask, though the group may have grown since its disk was current.
 /// If it has, its members dial this node well within this time, and are then asked.
 const SOLE_VOTER_WAIT: Duration = Duration::from_millis(500);
+/// A group that has had no leader for this long may need the vote of a node that has moved.
+const MOVED_VOTER_WAIT: Duration = Duration::from_secs(30);
 
-pub fn answer(node: &Node, run: RunId) -> Reply {
+/// F5 takes a node's earlier process for dead, and two that both vote can elect two leaders. So a
+/// node that may have a twin gets no answer. The others demote it, and it registers without voting.
+pub async fn answer(node: &Node, caller: &Introduction, run: RunId) -> Reply {
+    let led_at = node.route.last_heard().map_or(node.started_at, |(_, at)| at);
+    if led_at.elapsed() < MOVED_VOTER_WAIT && node.admission.may_have_twin(caller).await {
+        return Reply::Nothing;
+    }
     let stamp = {
         let mut stamp = node.voter.stamp.lock();
         stamp.add(run, rand::random);

@@ -57,7 +57,8 @@ impl fmt::Display for Summary {
 }
 
 pub fn search(seeds: Range<u64>) -> Summary {
-    let counts = Tally::usual_kinds().map(|kind| (kind, 0)).collect();
+    let counts =
+        Tally::expected_kinds(seeds.clone().count()).into_iter().map(|kind| (kind, 0)).collect();
     let shared = Mutex::new((seeds, Summary { counts, ..Summary::default() }));
     let next_seed = || {
         let (seeds, summary) = &mut *shared.lock().unwrap();
