@@ -210,10 +210,11 @@ impl World {
             if !history.newest().is_bootstrapped() {
                 self.on(asked, workload::found).await.ok();
             }
-            let problem = match self.problem(history) {
-                None if self.on(asked, workload::commit).await == Ok(true) => break,
-                problem => problem.unwrap_or("nothing commits".into()),
-            };
+            // A request that was held up may commit just before this one.
+            let commits = self.problem(history).is_none()
+                && self.on(asked, workload::commit).await == Ok(true);
+            let idle = (!commits).then(|| "nothing commits".into());
+            let Some(problem) = self.problem(history).or(idle) else { break };
             if Instant::now() >= give_up {
                 return Err(format!("not healthy: {problem}; {}", self.states(history)));
             }
@@ -255,6 +256,12 @@ impl World {
         if !map.is_bootstrapped() {
             return Some("nobody has a map".into());
         }
+        let machines = self.of_cluster(history);
+        let nodes =
+            BTreeSet::from_iter(machines.iter().map(|&it| self.machines[it].config.node_id));
+        if nodes.len() < machines.len() {
+            return Some("a node has two processes".into());
+        }
         let mut members = map.members().map(|member| member.info.id);
         members.find_map(|id| Some(format!("node {id} {}", self.problem_of(id, &map, history)?)))
     }
@@ -263,10 +270,8 @@ impl World {
         if map.was_given_up(node) {
             return None;
         }
-        let mut machines = self.of_cluster(history);
-        machines.retain(|&it| self.machines[it].config.node_id == node);
-        let [machine] = machines[..] else { return Some("does not have one machine") };
-        let process = self.process(machine).filter(|it| it.map().is_some());
+        let processes = self.of_cluster(history).into_iter().filter_map(|it| self.process(it));
+        let process = processes.filter(|it| it.node == node).find(|it| it.map().is_some());
         let Some(control) = process.and_then(|it| it.control()) else {
             return Some("has not registered");
         };
