@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use braidstream_config::Config;
-use braidstream_net::{AsyncStream, HANDSHAKE_TIMEOUT, Transport};
+use braidstream_net::HANDSHAKE_TIMEOUT;
 use braidstream_replication::NodeId;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
@@ -21,12 +21,14 @@ use crate::feed::Feed;
 use crate::framing::{self, invalid};
 use crate::guard::RunId;
 use crate::handshake::{self, Denial, Introduction, OtherProtocol};
+use crate::host::{Connection, Host};
 use crate::route::Route;
 use crate::storage::{Change, Store};
 use crate::types::FoundingId;
 use crate::wire::Envelope;
 
 pub struct Admission {
+    pub host: Arc<dyn Host>,
     pub directory: Directory,
     /// Cancelled when a peer says that a newer process has registered as this node.
     pub superseded: CancellationToken,
@@ -36,7 +38,6 @@ pub struct Admission {
     pub given_up: CancellationToken,
     config: Arc<Config>,
     application: &'static str,
-    transport: Transport,
     run: RunId,
     store: Store,
     feed: Feed,
@@ -49,9 +50,12 @@ pub struct Admission {
 }
 
 /// What listens at an address.
+#[derive(PartialEq)]
 enum Occupant {
     /// No process of this deployment runs there as the node in question.
     None,
+    /// The address cannot be reached. Its machine may be gone, or only cut off.
+    Unknown,
     Run(RunId),
     /// Takes connections but says nothing, as a paused process does.
     Silent,
@@ -61,7 +65,7 @@ impl Admission {
     pub fn new(
         config: Arc<Config>,
         application: &'static str,
-        transport: Transport,
+        host: Arc<dyn Host>,
         run: RunId,
         (store, feed, route): (Store, Feed, Arc<Route>),
     ) -> Self {
@@ -72,7 +76,7 @@ impl Admission {
             given_up: CancellationToken::new(),
             config,
             application,
-            transport,
+            host,
             run,
             store,
             feed,
@@ -84,7 +88,7 @@ impl Admission {
     }
 
     /// Connects to `node` at the first of its addresses where each side admits the other.
-    pub async fn dial(&self, node: NodeId) -> io::Result<(AsyncStream, Introduction)> {
+    pub async fn dial(&self, node: NodeId) -> io::Result<(Connection, Introduction)> {
         let mut errors = Vec::new();
         for address in self.routes(node, self.directory.addresses(node)) {
             match self.dial_at(node, &address).await {
@@ -99,8 +103,8 @@ impl Admission {
         Err(errors.into_iter().next().unwrap_or(io::ErrorKind::NotFound.into()))
     }
 
-    async fn dial_at(&self, node: NodeId, at: &str) -> io::Result<(AsyncStream, Introduction)> {
-        let mut stream = self.transport.dial(at).await?;
+    async fn dial_at(&self, node: NodeId, at: &str) -> io::Result<(Connection, Introduction)> {
+        let mut stream = self.host.connect(at).await?.await?;
         let peer = timeout(HANDSHAKE_TIMEOUT, self.introduce(&mut stream, false)).await??;
         if peer.node != node {
             return Err(invalid(format!("{at} belongs to node {}", peer.node)));
@@ -125,7 +129,7 @@ impl Admission {
     }
 
     /// Tells a caller whether it is admitted.
-    pub async fn answer(&self, stream: &mut AsyncStream, caller: &Introduction) -> io::Result<()> {
+    pub async fn answer(&self, stream: &mut Connection, caller: &Introduction) -> io::Result<()> {
         let verdict = self.admit(caller, None).await;
         timeout(HANDSHAKE_TIMEOUT, framing::write(stream, &verdict)).await??;
         Ok(verdict?)
@@ -133,7 +137,7 @@ impl Admission {
 
     pub async fn introduce(
         &self,
-        stream: &mut AsyncStream,
+        stream: &mut Connection,
         is_probe: bool,
     ) -> io::Result<Introduction> {
         let (node, run) = (self.config.node_id, self.run);
@@ -237,7 +241,7 @@ impl Admission {
         let mut is_reachable = dialed.is_some();
         for (address, occupant) in addresses.into_iter().zip(occupants) {
             match occupant {
-                Occupant::None => {}
+                Occupant::None | Occupant::Unknown => {}
                 Occupant::Run(run) if run == peer.run => is_reachable = true,
                 _ => return Err(Denial::NameInUse { node: peer.node, address }),
             }
@@ -245,14 +249,44 @@ impl Admission {
         if is_reachable { Ok(()) } else { Err(Denial::Unreachable(peer.address.clone())) }
     }
 
+    /// Whether a process other than `run` is found running as `node` at `address`.
+    pub async fn is_occupied(&self, node: NodeId, address: &str, run: RunId) -> bool {
+        match self.probe(node, &self.config.control_route(node, address)).await {
+            Occupant::None | Occupant::Unknown => false,
+            Occupant::Run(found) => found != run,
+            Occupant::Silent => true,
+        }
+    }
+
+    /// Whether `peer` has a new address, and a process may still run at the recorded one, though
+    /// out of reach. Where all the founders have moved, such a process is refused anyway.
+    pub async fn may_have_twin(&self, peer: &Introduction) -> bool {
+        let has_stayed =
+            |id, address: &str| self.directory.recorded(id).is_some_and(|it| it == address);
+        let some_stayed =
+            self.config.members.iter().any(|it| has_stayed(it.id, &it.control.to_string()));
+        let old =
+            self.directory.recorded(peer.node).filter(|old| *old != peer.address && some_stayed);
+        let Some(old) = old else { return false };
+        let occupant = self.probe(peer.node, &self.config.control_route(peer.node, &old)).await;
+        occupant != Occupant::None && occupant != Occupant::Run(peer.run)
+    }
+
     async fn probe(&self, node: NodeId, address: &str) -> Occupant {
-        let Ok(socket) = braidstream_net::connect(address).await else { return Occupant::None };
-        let ask = async { self.introduce(&mut self.transport.secure(socket).await?, true).await };
+        let opening = match self.host.connect(address).await {
+            Ok(opening) => opening,
+            Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => {
+                return Occupant::None;
+            }
+            Err(_) => return Occupant::Unknown,
+        };
+        let ask = async { self.introduce(&mut opening.await?, true).await };
         match timeout(HANDSHAKE_TIMEOUT, ask).await.unwrap_or_else(|late| Err(late.into())) {
             Ok(found) if found.node == node && self.check_deployment(&found).is_ok() => {
                 Occupant::Run(found.run)
             }
             Err(error) if error.kind() == io::ErrorKind::TimedOut => Occupant::Silent,
+            Err(error) if error.kind() != io::ErrorKind::InvalidData => Occupant::Unknown,
             _ => Occupant::None,
         }
     }
