@@ -73,6 +73,10 @@ abort has committed it surely did not apply, so the request can be evaluated aga
 after it came. So a start is compared with the peers' times themselves, both cases are refused and redone, and asking first is
 what a slow network falls back to. The three rules are gone, and the simulator's two allowances for them.
 
+An independent reading then found three faults in that change. `PEXPIRE GT` decides by the start and may change nothing, so it was no
+longer confirmed. A dead peer's last answer kept a node optimistic, so it aborted the same holds again and again; it now asks first
+after any refutation. And one claim stood for a whole round, so one slow job got every partition aborted.
+
 | Also weighed | Why not |
 |---|---|
 | Keep the change, and log a second one that extends its holds | Every application would need that operation. A new active cannot tell which inherited holds were confirmed, so each failover would lengthen acknowledged ones. |

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use braidstream_replication::prefetch::{prefetch_all, prefetch_at};
-use braidstream_replication::{Epoch, Millis, PartitionId, ReadTicket, Seqno};
+use braidstream_replication::{Condition, Epoch, Millis, PartitionId, ReadTicket, Seqno};
 
 use crate::messages::Queued;
 use crate::{Reply, Request};
@@ -20,11 +20,22 @@ pub(crate) enum Awaited {
         seqno: Seqno,
     },
     Confirmation(ReadTicket),
-    /// The commit of the abort that undid its result. It is then redone.
+    /// Its result was undone by the abort at this place. Once that commits, the request is redone.
     Abort {
         epoch: Epoch,
         seqno: Seqno,
     },
+}
+
+impl Awaited {
+    /// The last record that must commit first.
+    #[inline]
+    pub fn record(self) -> (Epoch, Seqno) {
+        match self {
+            Self::Commit { epoch, seqno } | Self::Abort { epoch, seqno } => (epoch, seqno),
+            Self::Confirmation(ticket) => (ticket.epoch, ticket.seqno),
+        }
+    }
 }
 
 pub(crate) struct Waiter {
@@ -32,8 +43,8 @@ pub(crate) struct Waiter {
     pub queued: Queued,
     pub evaluated_at: Millis,
     pub awaited: Awaited,
-    /// The round that must also confirm the start of its holds.
-    pub time_round: Option<u64>,
+    /// The start of its holds, which must be confirmed too.
+    pub claim: Option<Condition>,
     pub reply: Reply,
 }
 
@@ -92,14 +103,8 @@ impl Waiters {
         seqno: Seqno,
     ) {
         for waiter in &mut self.queues[usize::from(partition)].waiters {
-            let rests_on = match waiter.awaited {
-                Awaited::Commit { epoch, seqno } | Awaited::Abort { epoch, seqno } => {
-                    (epoch, seqno)
-                }
-                Awaited::Confirmation(ticket) => (ticket.epoch, ticket.seqno),
-            };
-            if rests_on > (epoch, commit) {
-                (waiter.awaited, waiter.time_round) = (Awaited::Abort { epoch, seqno }, None);
+            if waiter.awaited.record() > (epoch, commit) {
+                (waiter.awaited, waiter.claim) = (Awaited::Abort { epoch, seqno }, None);
             }
         }
     }

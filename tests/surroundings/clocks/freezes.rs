@@ -76,11 +76,14 @@ fn hold_across_a_thaw(
     let sent_at = unix_millis();
     connection.send_raw(&pipeline).unwrap();
     thaw(&mut rig);
-    let replies = keys.iter().map(|_| connection.receive().unwrap()).collect();
+    let replies: Vec<_> = keys.iter().map(|_| connection.receive().unwrap()).collect();
 
-    for key in &keys {
+    let is_moved = |it: &_| matches!(it, OwnedReply::Error(text) if text.starts_with(b"MOVED"));
+    assert!(!replies.iter().all(is_moved), "the node was the active of no seat");
+    for (key, reply) in keys.iter().zip(&replies) {
         let ends_at = rig.call(&["PEXPIRETIME", key]).as_integer().unwrap();
-        assert!(ends_at == -2 || ends_at >= sent_at + LIFE_MS - TOLERANCE_MS, "{key} is short");
+        let is_absent = ends_at == -2 && reply.as_str() != Some("OK");
+        assert!(is_absent || ends_at >= sent_at + LIFE_MS - TOLERANCE_MS, "{key} is short");
     }
     replies
 }
@@ -98,6 +101,28 @@ fn the_holds_that_a_frozen_node_started_too_early_are_made_again() {
     let is_ambiguous =
         |it: &&_| matches!(it, Value::Error::<Vec<u8>>(text) if text.starts_with(b"AMBIGUOUS"));
     assert_eq!(replies.iter().filter(is_ambiguous).count(), 0);
+}
+
+/// Its answer of 0 would promise that the hold lasts that long already.
+#[test]
+fn a_frozen_node_does_not_take_a_hold_for_longer_than_it_is() {
+    const LIFE_MS: i64 = 60_000;
+    let mut rig = Rig::running(3);
+    let mut connection = Connection::connect(rig.lab.cluster.client_address(1), PATIENCE).unwrap();
+    let mut is_held = |key: &String| {
+        connection.call(&["SET", key, "ada", "PX", &LIFE_MS.to_string()]).unwrap().as_str()
+            == Some("OK")
+    };
+    let key = (0..100).map(|seat| format!("seat{seat}")).find(&mut is_held).unwrap();
+
+    rig.lab.freeze(1).unwrap();
+    sleep(SHORT_FREEZE);
+    let (sent_at, life_ms) = (unix_millis(), LIFE_MS - TOLERANCE_MS);
+    connection.send(&["PEXPIRE", &key, &life_ms.to_string(), "GT"]).unwrap();
+    rig.lab.thaw(1).unwrap();
+    let is_answered = connection.receive().unwrap().as_integer().is_some();
+    let ends_at = rig.call(&["PEXPIRETIME", &key]).as_integer().unwrap();
+    assert!(!is_answered || ends_at >= sent_at + life_ms - TOLERANCE_MS);
 }
 
 /// To every clock this looks like a process that stalled after it had started the holds.

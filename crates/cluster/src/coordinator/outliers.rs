@@ -73,7 +73,8 @@ impl OutlierDetector {
             return Vec::new();
         }
         self.sampled_at = view.now;
-        // Its gaps then count too, but no single one decides.
+        // A stalled process leaves long gaps between samples. Each is capped, so that one stall
+        // cannot mark a node slow.
         self.sample(view, elapsed.min(limit(SlowCause::Process).duration_ms / 2));
 
         let live = || view.map.members().filter(|member| member.state.is_alive());

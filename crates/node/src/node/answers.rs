@@ -70,9 +70,9 @@ impl<T: Table> Node<T> {
                     let Some(Evaluation { batch, index, request, reply, start }) = request else {
                         continue;
                     };
-                    let time_round = start.map(|start| self.time.claim(start));
-                    if let Some(round) = time_round {
-                        self.replicator.make_conditional(partition, round);
+                    let claim = start.map(|start| self.time.claim(start));
+                    if let Some(claim) = claim {
+                        self.replicator.make_conditional(partition, claim);
                     }
                     // A reply waits for its own change, or else for all that it may have seen (W5).
                     let awaited = match is_change {
@@ -84,14 +84,7 @@ impl<T: Table> Node<T> {
                         .note_evaluated(request, self.now.saturating_sub(queued.batch.arrived_at));
                     self.waiters.push(
                         partition,
-                        Waiter {
-                            request,
-                            queued,
-                            evaluated_at: self.now,
-                            awaited,
-                            time_round,
-                            reply,
-                        },
+                        Waiter { request, queued, evaluated_at: self.now, awaited, claim, reply },
                     );
                     if !is_change {
                         self.waiters.watch(partition);
@@ -125,20 +118,21 @@ impl<T: Table> Node<T> {
 
     /// A hold commits once its start is confirmed, and is aborted and redone otherwise (rule T2).
     pub(super) fn settle_starts(&mut self) {
-        while let Some(round) = self.time.poll_decided() {
-            match self.time.outcome(round) {
+        while let Some(claim) = self.time.poll_decided() {
+            match self.time.outcome(claim) {
                 Outcome::Pending => continue,
                 Outcome::Committed => {}
                 Outcome::Unknown => {
-                    let resting = self.replicator.resting_on(round);
+                    let resting = self.replicator.resting_on(claim);
                     resting.into_iter().for_each(|partition| self.redo_pending(partition));
+                    debug_assert!(self.replicator.resting_on(claim).is_empty(), "it would commit");
                 }
             }
-            self.replicator.settle(round);
+            self.replicator.settle(claim);
         }
     }
 
-    /// By the time that the abort commits the members have answered, so the starts need no confirming.
+    /// The requests are evaluated again once the abort has committed, so that none can apply twice.
     fn redo_pending(&mut self, partition: PartitionId) {
         if self.replicator.abort_pending(partition) {
             let (epoch, commit) =
@@ -180,8 +174,8 @@ impl<T: Table> Node<T> {
             }
             Awaited::Confirmation(ticket) => self.replicator.read_outcome(partition, ticket),
         };
-        match waiter.time_round {
-            Some(round) if outcome == Outcome::Committed => self.time.outcome(round),
+        match waiter.claim {
+            Some(claim) if outcome == Outcome::Committed => self.time.outcome(claim),
             _ => outcome,
         }
     }
@@ -191,8 +185,7 @@ impl<T: Table> Node<T> {
             let outcome = self.outcome(partition, waiter);
             if outcome == Outcome::Pending {
                 // A deposed active learns its writes' fate as a consumer, which nothing announces.
-                let awaits_commit = matches!(waiter.awaited, Awaited::Commit { seqno, .. } | Awaited::Abort { seqno, .. }
-                    if seqno > self.replicator.commit(partition));
+                let awaits_commit = waiter.awaited.record().1 > self.replicator.commit(partition);
                 if !awaits_commit || !self.replicator.is_active(partition) {
                     self.waiters.watch(partition);
                 }

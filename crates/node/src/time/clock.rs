@@ -29,7 +29,7 @@ pub(crate) struct Estimate {
     pub start_offset: Option<Time>,
     /// Most members, asked at this time or later, have shown no time beyond such a start.
     pub start_vouched_at: Time,
-    /// Questions lately reached most members in time to confirm a start afterwards.
+    /// Most members can be expected to confirm a start afterwards, in time.
     pub is_prompt: bool,
     /// Of the time that most members may have reached, if this node's clock has run true since.
     pub likely_offset: Time,

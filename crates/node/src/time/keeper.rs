@@ -2,7 +2,7 @@
 
 use braidstream_cluster::{Map, Member, MemberState};
 use braidstream_replication::wire::{TimeAnswer, TimeMessage, TimeQuestion};
-use braidstream_replication::{NodeId, Outcome, Replicator, State};
+use braidstream_replication::{Condition, NodeId, Outcome, Replicator, State};
 
 use super::claims::Claims;
 use super::clock::Estimate;
@@ -89,20 +89,20 @@ impl Timekeeper {
         self.is_round_wanted = true;
     }
 
-    /// Notes that a hold counts from `start`. Returns the round to ask the outcome of.
-    pub fn claim(&mut self, start: Time) -> u64 {
+    /// Notes that a hold counts from `start`. Returns the claim to ask the outcome of.
+    #[inline]
+    pub fn claim(&mut self, start: Time) -> Condition {
         self.is_round_wanted = true;
-        self.claims.make(self.round + 1, start, self.clocks.monotonic);
-        self.round + 1
+        self.claims.make(self.round + 1, start, self.clocks.monotonic)
     }
 
     #[inline]
-    pub fn outcome(&self, round: u64) -> Outcome {
-        self.claims.outcome(round)
+    pub fn outcome(&self, claim: Condition) -> Outcome {
+        self.claims.outcome(claim)
     }
 
-    /// A round whose [`outcome`](Self::outcome) has been decided since it was last claimed.
-    pub fn poll_decided(&mut self) -> Option<u64> {
+    /// A claim whose [`outcome`](Self::outcome) is no longer pending.
+    pub fn poll_decided(&mut self) -> Option<Condition> {
         self.claims.decided.pop()
     }
 
@@ -178,7 +178,11 @@ impl Timekeeper {
         let vouched_at = |it: &Reading| if it.steady <= latest_allowed { it.asked_at } else { 0 };
         let reach = readings.ceiling(majority, own, Reading::greatest_offset);
         let answered = readings.floor(majority, Time::MAX, |it| it.round.min(self.round) as Time);
-        self.claims.decide(majority, answered.unwrap_or(0) as u64, monotonic + start);
+        self.claims.decide(majority, answered.unwrap_or(0) as u64, monotonic, start);
+        // After a refutation the members are asked first, until they have vouched for a start again.
+        let start_vouched_at = readings.floor(majority, monotonic, vouched_at).unwrap_or(0);
+        let is_prompt = reach.is_some_and(|reach| reach <= start + START_TOLERANCE / 2)
+            && self.claims.refuted_at < Some(start_vouched_at);
 
         // A wall clock that is behind may be one of most that were set back, so it holds ends back.
         let own_wall = if wall - lag + SLACK < monotonic + own { wall - lag } else { Time::MAX };
@@ -191,8 +195,8 @@ impl Timekeeper {
             version: self.estimate.version + 1,
             own_offset: own,
             start_offset,
-            start_vouched_at: readings.floor(majority, monotonic, vouched_at).unwrap_or(0),
-            is_prompt: reach.is_some_and(|reach| reach <= start + START_TOLERANCE / 2),
+            start_vouched_at,
+            is_prompt,
             asked_at: readings.floor(majority, monotonic, |it| it.asked_at).unwrap_or(0),
             likely_offset: reached_by(majority).unwrap_or(own),
             awaited_offset: if unheard == 0 { None } else { reached_by(heard) },

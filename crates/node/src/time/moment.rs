@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use super::{END_TOLERANCE, Time};
+use super::{END_TOLERANCE, START_TOLERANCE, Time};
 use crate::UnixMillis;
 
 /// Deadlines in a table are in cluster time. Clients speak Unix time, which is ahead of that by
@@ -87,6 +87,11 @@ impl Moment {
         })
     }
 
+    /// Only a change has its start confirmed. This is for a reply that rests on the start without one.
+    pub fn rely_on_start(&self) {
+        self.is_in_doubt.update(|it| it || !self.is_start_vouched);
+    }
+
     /// The start that the request has used, if the members have yet to confirm it.
     #[inline]
     pub(crate) fn unconfirmed_start(&self) -> Option<Time> {
@@ -94,9 +99,11 @@ impl Moment {
         start.map(u64::cast_signed)
     }
 
-    /// The Unix time, for a request that may both start and end holds by it.
+    /// The Unix time, for a request that may both start and end holds by it. While the members' clocks
+    /// are far apart, no one time is safe for both.
     pub fn unix_time(&self) -> UnixMillis {
-        self.start();
+        let is_split = self.start() > self.likely + START_TOLERANCE.unsigned_abs();
+        self.is_in_doubt.update(|it| it || is_split);
         self.is_after(self.passed + END_TOLERANCE.unsigned_abs());
         self.passed + self.lag
     }

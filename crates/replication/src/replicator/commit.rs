@@ -113,7 +113,7 @@ impl<S: State> Replicator<S> {
     }
 
     /// What became of the record that this node logged at `seqno` as the active of `epoch`.
-    /// Ask no more about it after [`abort_pending`](Self::abort_pending) has returned true.
+    /// Ask no more about a prepare that [`abort_pending`](Self::abort_pending) has aborted.
     #[inline]
     pub fn outcome(&self, partition: PartitionId, epoch: Epoch, seqno: Seqno) -> Outcome {
         let stored = &self.copy(partition).stored;

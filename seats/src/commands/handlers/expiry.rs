@@ -83,6 +83,9 @@ fn set_expiry(call: &mut Call, args: Args, unit: Unit, command: &str) -> Outcome
     });
     if allowed {
         call.txn.set_expiry(&args[0], Some(deadline.expires_at(call.txn)));
+    } else if gt && unit.from_now {
+        // The reply says that the key lasts at least that long from now.
+        call.txn.time().rely_on_start();
     }
     call.reply_integer(allowed)
 }
