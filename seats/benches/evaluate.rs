@@ -15,14 +15,7 @@ static ALLOCATOR: braidstream_runtime::memory::Allocator = braidstream_runtime::
 const REQUESTS: usize = 10_000;
 const ROUNDS: usize = 50;
 
-const HOLD: &str = "
-    for _, key in ipairs(KEYS) do
-      if redis.call('EXISTS', key) == 1 then return 0 end
-    end
-    for _, key in ipairs(KEYS) do
-      redis.call('SET', key, ARGV[1], 'PX', ARGV[2])
-    end
-    return 1";
+const HOLD: &str = include_str!("../../testing/bench/hold.lua");
 
 fn main() {
     println!("{:<24}{:>18}{:>14}", "ns per request", "parse and encode", "evaluate");

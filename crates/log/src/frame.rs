@@ -8,7 +8,7 @@ use rustix::mm::{Advice, madvise};
 
 use crate::compression::{unpack, unpacked_length};
 use crate::disk::is_media_error;
-use crate::{Disk, FakeDisk, File, FileName, Options, Position};
+use crate::{File, Options, Position};
 
 /// Ends with the version of the frame layout.
 const MAGIC: [u8; 4] = *b"BSF\x01";
@@ -281,22 +281,4 @@ fn read_or_zero(file: &dyn File, buffer: &mut [u8], offset: u64) -> io::Result<b
     };
     buffer[filled.unwrap_or(0)..].fill(0);
     Ok(filled.is_some())
-}
-
-/// For fuzzing: the position and payload of each intact frame with tag 0, in 32-byte blocks.
-pub fn parse_segment(bytes: &[u8]) -> io::Result<Vec<(u64, Vec<u8>)>> {
-    let file = FakeDisk::new().create(FileName::Segment(0))?;
-    file.write_at(bytes, 0)?;
-    let mut frames = Vec::new();
-    Scanner::new(&Options::tiny(0, 0)).scan(&*file, 0..bytes.len() as u64, 0, |frame, _| {
-        frames.push((frame.position, frame.payload.to_vec()));
-    })?;
-    Ok(frames)
-}
-
-/// For fuzzing: a frame that [`parse_segment`] accepts.
-pub fn encode_frame(position: u64, payload: &[u8]) -> Vec<u8> {
-    let mut blocks = Blocks::new(Options::tiny(0, 0).block_bytes);
-    blocks.put_frame(0, position, &[payload]);
-    blocks.bytes().to_vec()
 }

@@ -6,15 +6,18 @@
 //! - a [`Log`], which writes and syncs the batches;
 //! - a [`Checkpointer`], which writes the images and reclaims what they supersede.
 //!
-//! A node hands the last two to [`Threads`]. A simulator steps them itself, over a [`FakeDisk`].
+//! A node hands the last two to [`Threads`]. A simulator steps them itself, over the `FakeDisk` of the `testing` feature.
 
 mod checkpoint;
 mod compression;
 mod disk;
 mod error;
+#[cfg(feature = "testing")]
 mod fake;
 mod folder;
 mod frame;
+#[cfg(feature = "testing")]
+mod fuzzing;
 mod image_file;
 mod inventory;
 mod load;
@@ -29,9 +32,11 @@ mod threads;
 pub use checkpoint::Checkpointer;
 pub use disk::{Disk, File, FileName, is_media_error};
 pub use error::Error;
+#[cfg(feature = "testing")]
 pub use fake::FakeDisk;
 pub use folder::{Folder, Identity};
-pub use frame::{encode_frame, parse_segment};
+#[cfg(feature = "testing")]
+pub use fuzzing::{encode_frame, parse_segment};
 pub use inventory::{FileStamp, Watch};
 pub use load::{Cause, Damage, LoadProgress, Loaded, load, load_with};
 pub use log::Log;

@@ -46,6 +46,12 @@ impl ReceiveWindow {
         had_credit
     }
 
+    /// Returns the credit for what had been received up to this count.
+    pub fn free_through(&mut self, received: u64) {
+        assert!((self.freed..=self.received).contains(&received), "credit is returned in order");
+        self.freed = received;
+    }
+
     /// Whether this many bytes are worth a message of their own to return.
     pub fn is_worth_returning(&self, bytes: u64) -> bool {
         bytes > self.size / 8

@@ -140,6 +140,7 @@ impl<S: State> Log<S> {
 
     /// Raises the commit point. [`Self::apply`] must follow before the state is read.
     pub fn commit_to(&mut self, commit: Seqno) {
+        assert!(commit <= self.last(), "only what is logged can commit");
         self.commit = self.commit.max(commit);
     }
 

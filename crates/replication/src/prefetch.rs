@@ -26,12 +26,6 @@ pub fn prefetch_at<T>(target: *const T) {
     prefetch_lines(target.cast(), size_of::<T>());
 }
 
-/// The same for the start of some bytes. The processor foresees the rest of a long run.
-#[inline]
-pub fn prefetch_bytes(bytes: &[u8]) {
-    prefetch_lines(bytes.as_ptr(), bytes.len().min(6 * LINE_BYTES));
-}
-
 /// The same for a run that is read in steps too irregular to foresee, as far as the cache has room.
 #[inline]
 pub fn prefetch_slice<T>(items: &[T]) {

@@ -13,14 +13,7 @@ pub const PARTITIONS: usize = CLUSTER_PARTITIONS / SHARDS;
 /// Longer than any hold.
 const CALENDAR_MS: usize = 16_384;
 
-pub const HOLD_SCRIPT: &str = "
-    for _, key in ipairs(KEYS) do
-      if redis.call('EXISTS', key) == 1 then return 0 end
-    end
-    for _, key in ipairs(KEYS) do
-      redis.call('SET', key, ARGV[1], 'PX', ARGV[2])
-    end
-    return 1";
+pub const HOLD_SCRIPT: &str = include_str!("../../../testing/bench/hold.lua");
 
 pub fn partition_of(slot: u16) -> usize {
     usize::from(slot) * PARTITIONS / SLOT_COUNT

@@ -258,7 +258,7 @@ impl<S: State> Replicator<S> {
         if inbound.id != stream {
             return;
         }
-        inbound.window.freed = received;
+        inbound.window.free_through(received);
         let link = self.links.get_mut(&inbound.link).expect("a stream has a link");
         let ack = ToProducer::Ack { synced, credit: inbound.window.limit() };
         ack.put(&mut link.control, partition, stream);

@@ -11,14 +11,7 @@ use crate::workload::text::{mix, put_digits, put_noise, run_name};
 const MIN_VALUE_BYTES: usize = 50;
 const MAX_VALUE_BYTES: usize = 250;
 
-pub(super) const HOLD_SCRIPT: &str = "\
-for _, key in ipairs(KEYS) do
-  if redis.call('EXISTS', key) == 1 then return 0 end
-end
-for _, key in ipairs(KEYS) do
-  redis.call('SET', key, ARGV[1], 'PX', ARGV[2])
-end
-return 1";
+pub(super) const HOLD_SCRIPT: &str = include_str!("../../../hold.lua");
 
 /// What a seat's key holds.
 pub(super) struct Ticket {
