@@ -3,6 +3,7 @@
 mod clocks;
 mod fixture;
 mod moments;
+mod outages;
 mod refusals;
 mod rig;
 mod s3;

@@ -1,0 +1,45 @@
+//! A follower, through the procedures of docs/operations.md that stop nodes.
+
+use crate::rig::{PATIENCE, Site, contents, fill, node};
+
+#[test]
+fn a_follower_loses_no_moment_while_the_nodes_are_upgraded_in_turn() {
+    let site = Site::new();
+    let mut source = site.cluster(3, 8);
+    let _follower = site.spawn(&format!("backup --to b --follow {}", node(&source)));
+    let (start, _) = site.wait_for_backup("b");
+    for id in source.ids() {
+        fill(&source, &id.to_string());
+        site.run(&format!("node --check --config {}", source.folder().config_path(id).display()));
+        assert!(source.stop(id, PATIENCE).unwrap().success());
+        source.start(id).unwrap();
+        site.run(&format!("status --wait-healthy 60 {}", node(&source)));
+        site.wait_for_backup("b");
+    }
+    assert_eq!(site.wait_for_backup("b").0, start);
+    source.wait_until(PATIENCE, |status| status.is_settled()).unwrap();
+    assert_eq!(site.restored("--from b"), contents(&source));
+}
+
+#[test]
+fn a_follower_goes_on_with_the_survivors_of_a_lost_site() {
+    let site = Site::new();
+    let (mut source, twin) = (site.cluster(3, 8), site.cluster(1, 2));
+    let _follower = site.spawn(&format!("backup --to b --follow {}", node(&source)));
+    fill(&source, "a");
+    // Every copy then has every key, so the takeover loses none.
+    site.run(&format!("verify {}", node(&source)));
+    site.wait_for_backup("b");
+    // They take connections and never answer, and the follower was told only of the first.
+    [0, 1].into_iter().for_each(|id| source.pause(id).unwrap());
+    let survivor = source.client_address(2);
+    site.run(&format!("force-election --accept-data-loss --node {survivor}"));
+    site.run(&format!("status --wait-healthy 60 --node {survivor}"));
+    let mut client = braidstream_bench::client::Client::new(None, PATIENCE);
+    assert_eq!(client.call(&survivor, &["DEL", "a:sold:1"]).unwrap().as_integer(), Some(1));
+    site.wait_for_backup("b");
+
+    site.run(&format!("restore --from b {}", node(&twin)));
+    let restored = contents(&twin);
+    assert!(restored.len() == 119 && !restored.contains_key("a:sold:1"), "{}", restored.len());
+}
