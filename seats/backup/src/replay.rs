@@ -1,5 +1,7 @@
 //! Rebuilds a backup's tables in memory.
 
+use std::sync::Arc;
+
 use anyhow::Result;
 use braidstream_replication::{PartitionId, Snapshot, State};
 use braidstream_seats::table::{Table, change_time};
@@ -12,7 +14,7 @@ use crate::catalog::Catalog;
 use crate::segment::{Segment, changes};
 use crate::timeline::Point;
 
-/// So many segments are read side by side, and then applied.
+/// So many segments are read side by side.
 const WINDOW: usize = 64;
 /// Even on few cores, since they mostly wait for the place or the cluster.
 const MIN_THREADS: usize = 16;
@@ -34,15 +36,19 @@ pub struct Replay<'a> {
 }
 
 pub struct Pass {
-    pub tables: Vec<(PartitionId, Table)>,
+    pub partitions: Vec<(PartitionId, Partition)>,
     /// The number of the last segment that was used.
     pub through: u64,
 }
 
+/// Its records are applied as late as memory allows. A table that is built in one go and read out
+/// at once stays in the processor's cache, and its memory serves the next one.
 #[derive(Default)]
-struct Partition {
+pub struct Partition {
     table: Table,
     is_past_the_point: bool,
+    /// A record's segment and index, and the last time that counts there.
+    unapplied: Vec<(Arc<Segment>, usize, u64)>,
 }
 
 impl Replay<'_> {
@@ -62,6 +68,9 @@ impl Replay<'_> {
         let last_time = point.time.0.saturating_sub(point.clock_lag);
         let whole = point.whole.max(catalog.dropped());
         let mut through = catalog.dropped();
+        let tables_bytes = catalog.head.peak_memory_bytes / count as u64;
+        let (mut held, room) =
+            (0, tables_bytes.min(self.memory_bytes.saturating_sub(tables_bytes)));
         start_stage(progress, names.len(), format!("reading, pass {} of {count}", index + 1));
         for window in names.chunks(WINDOW) {
             let read = |&name| Segment::read(place, name, catalog.head.partitions);
@@ -76,28 +85,45 @@ impl Replay<'_> {
                 if is_unneeded || (self.takes_whole_segments && !is_whole) {
                     break;
                 }
-                segments.push((segment, if is_whole { u64::MAX } else { last_time }));
+                segments.push((Arc::new(segment), if is_whole { u64::MAX } else { last_time }));
                 through = name.number;
             }
-            let mut work = vec![Vec::new(); partitions.len()];
             for (segment, last_time) in &segments {
-                for (id, raw) in segment.records().filter(|it| usize::from(it.0) % count == index) {
-                    work[usize::from(id) / count].push((raw, *last_time));
+                held += segment.bytes();
+                let ids = segment.partitions().map(usize::from).enumerate();
+                for (record, id) in ids.filter(|(_, id)| id % count == index) {
+                    partitions[id / count].unapplied.push((
+                        Arc::clone(segment),
+                        record,
+                        *last_time,
+                    ));
                 }
             }
-            partitions.par_iter_mut().zip(work).for_each(|(partition, records)| {
-                records.into_iter().for_each(|(raw, last_time)| partition.take(raw, last_time));
-            });
+            if held > room {
+                partitions.par_iter_mut().for_each(Partition::apply);
+                held = 0;
+            }
             progress.inc(window.len() as u64);
             if segments.len() < window.len() {
                 break;
             }
         }
-        Ok(Pass { tables: ids.zip(partitions.into_iter().map(|it| it.table)).collect(), through })
+        Ok(Pass { partitions: ids.zip(partitions).collect(), through })
     }
 }
 
 impl Partition {
+    pub fn apply(&mut self) {
+        for (segment, record, last_time) in std::mem::take(&mut self.unapplied) {
+            self.take(segment.record(record), last_time);
+        }
+    }
+
+    pub fn into_table(mut self) -> Table {
+        self.apply();
+        self.table
+    }
+
     fn take(&mut self, raw: Raw, last_time: u64) {
         match raw {
             Raw::Changes(bytes) => {
@@ -169,20 +195,30 @@ mod tests {
             place.put(&name.to_string(), &file).unwrap();
         }
         let head = json!({
-            "id": 0, "partitions": 1, "segments": segments.len(), "runs": {}, "peak_memory_bytes": 0,
+            "id": 0, "partitions": 1, "segments": segments.len(), "runs": {}, "peak_memory_bytes": 9_999,
             "position": {"format": "v1", "cluster": "1".repeat(32), "partitions": []},
             "timeline": {"spans": [], "is_open": false},
         });
         place.put("head", &envelope::seal_json(&head).unwrap()).unwrap();
-        let replay = Replay {
-            place,
-            catalog: &Catalog::load(place).unwrap(),
-            point: Point { time: Time(time), whole: 0, through: segments.len() as u64, clock_lag },
-            takes_whole_segments: false,
-            memory_bytes: 1,
-            progress: &ProgressBar::hidden(),
-        };
-        replay.passes().next().unwrap().unwrap().tables[0].1.len()
+        // The records are applied as they are read, and then only at the end.
+        let [early, late] = [1, u64::MAX].map(|memory_bytes| {
+            let replay = Replay {
+                place,
+                catalog: &Catalog::load(place).unwrap(),
+                point: Point {
+                    time: Time(time),
+                    whole: 0,
+                    through: segments.len() as u64,
+                    clock_lag,
+                },
+                takes_whole_segments: false,
+                memory_bytes,
+                progress: &ProgressBar::hidden(),
+            };
+            replay.passes().next().unwrap().unwrap().partitions.remove(0).1.into_table().len()
+        });
+        assert_eq!(early, late);
+        late
     }
 
     #[test]

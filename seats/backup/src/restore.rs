@@ -12,7 +12,7 @@ use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Catalog;
-use crate::replay::{Replay, drain, start_stage, thread_pool};
+use crate::replay::{Partition, Replay, drain, start_stage, thread_pool};
 use crate::timeline::Point;
 use crate::{Place, Time};
 
@@ -68,17 +68,18 @@ pub fn restore(
     let total = Mutex::new(Restored { time: point.time, ..Restored::default() });
     thread_pool()?.install(|| {
         for (index, pass) in replay.passes().enumerate() {
-            let mut tables = pass?.tables;
+            let mut partitions = pass?.partitions;
             // Neighbouring partitions share their nodes, which would then work one at a time.
-            tables.shuffle(&mut rand::rng());
+            partitions.shuffle(&mut rand::rng());
             if index == 0 && earlier.is_none() {
                 mark(admin, &mut writer, &wanted)?;
             }
-            start_stage(progress, tables.len(), "writing".into());
-            let queue = Mutex::new(tables.into_iter());
+            start_stage(progress, partitions.len(), "writing".into());
+            let queue = Mutex::new(partitions.into_iter());
             let next = || Some(queue.lock().expect("no holder panics").next()?.1);
             let results = rayon::broadcast(|_| {
-                let tables = std::iter::from_fn(next).inspect(|_| progress.inc(1));
+                let tables = std::iter::from_fn(next).map(Partition::into_table);
+                let tables = tables.inspect(|_| progress.inc(1));
                 let result = write(admin, tables, point.clock_lag, &total);
                 // After a failure this stops the other threads too.
                 while next().is_some() {}

@@ -138,15 +138,22 @@ impl Segment {
         if own == name { Ok(Self { content, records, bounds, newest }) } else { Err(Malformed) }
     }
 
-    pub fn records(&self) -> impl Iterator<Item = (PartitionId, Raw<'_>)> {
-        self.records.iter().map(|(partition, kind, range)| {
-            let raw = match *kind {
-                CHANGES => Raw::Changes(&self.content[range.clone()]),
-                CHUNK => Raw::Chunk(&self.content[range.clone()]),
-                kind => Raw::Snapshot { is_full: kind == FULL_SNAPSHOT },
-            };
-            (*partition, raw)
-        })
+    pub fn bytes(&self) -> u64 {
+        self.content.len() as u64
+    }
+
+    /// Each record's partition, in order.
+    pub fn partitions(&self) -> impl Iterator<Item = PartitionId> {
+        self.records.iter().map(|&(partition, ..)| partition)
+    }
+
+    pub fn record(&self, index: usize) -> Raw<'_> {
+        let (_, kind, range) = &self.records[index];
+        match *kind {
+            CHANGES => Raw::Changes(&self.content[range.clone()]),
+            CHUNK => Raw::Chunk(&self.content[range.clone()]),
+            kind => Raw::Snapshot { is_full: kind == FULL_SNAPSHOT },
+        }
     }
 }
 

@@ -90,15 +90,16 @@ fn fold(replay: &Replay, mut uploader: Uploader) -> Result<Option<Base>> {
         uploader.put(*name, builder.finish(*name, Bounds::UNKNOWN))
     };
     for pass in replay.passes() {
-        let pass = pass?;
+        let mut pass = pass?;
         if pass.through == catalog.dropped() {
             return Ok(None);
         }
         name.number = pass.through;
-        start_stage(progress, pass.tables.len(), "writing".into());
-        for (partition, table) in pass.tables {
-            drain(table, |chunk| {
-                builder.push(partition, Raw::Chunk(chunk));
+        pass.partitions.par_iter_mut().for_each(|(_, partition)| partition.apply());
+        start_stage(progress, pass.partitions.len(), "writing".into());
+        for (id, partition) in pass.partitions {
+            drain(partition.into_table(), |chunk| {
+                builder.push(id, Raw::Chunk(chunk));
                 if builder.is_full() { end_part(&mut builder, &mut name) } else { Ok(()) }
             })?;
             progress.inc(1);
