@@ -34,7 +34,7 @@ fn a_follower_goes_on_with_the_survivors_of_a_lost_site() {
     [0, 1].into_iter().for_each(|id| source.pause(id).unwrap());
     let survivor = source.client_address(2);
     site.run(&format!("force-election --accept-data-loss --node {survivor}"));
-    site.run(&format!("status --wait-healthy 60 --node {survivor}"));
+    site.run(&format!("rebalance --node {survivor}"));
     let mut client = braidstream_bench::client::Client::new(None, PATIENCE);
     assert_eq!(client.call(&survivor, &["DEL", "a:sold:1"]).unwrap().as_integer(), Some(1));
     site.wait_for_backup("b");
