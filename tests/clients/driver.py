@@ -1,4 +1,4 @@
-"""Runs the flows against a cluster, through a rebalance and a failover. See README.md."""
+"""Runs the flows against a cluster, through a rebalance, a freeze and a kill. See README.md."""
 
 import argparse
 import json
@@ -23,7 +23,9 @@ from live_map import LiveMap
 
 HERE = Path(__file__).resolve().parent
 HOST = "127.0.0.1"
-NODES, PARTITIONS, SHUFFLED, SHUFFLES, KILLED_NODE = 4, 256, 32, 3, 1
+NODES, PARTITIONS, SHUFFLED, SHUFFLES = 4, 256, 32, 3
+KILLED_NODE, KILL_LIMIT_S = 1, 2
+FROZEN_NODE, FREEZE_LIMIT_S = 2, 5
 SALES_PER_STAGE = 100
 PATIENCE_S = 60
 QUIET_S = 3
@@ -35,6 +37,7 @@ FLOWS = {
     "node-redis": ["node", str(HERE / "node/node-redis.js")],
     "redis-rs": [str(HERE / "redis-rs/target/debug/seat-hold-redis-rs")],
 }
+IN_CI = list(FLOWS)
 
 
 def require(problems: list[str]) -> None:
@@ -106,7 +109,7 @@ class Flow:
         assert self.child.stdin
         self.child.stdin.close()
         if self.child.wait(PATIENCE_S) != 0:
-            sys.exit(f"FAILED: the {self.library} flow crashed")
+            sys.exit(f"FAILED: the {self.library} flow ended with {self.child.returncode}")
         self.reader.join()
 
 
@@ -147,17 +150,39 @@ def check_rebalance(binary: str, port: int, flows: list[Flow]) -> None:
     print(f"{SHUFFLES} rebalances of {SHUFFLED} partitions caused no error")
 
 
-def check_failover(folder: Path, port: int, flows: list[Flow]) -> None:
-    slots = {slot for slot, owner in ports_by_slot(port).items() if owner == port + KILLED_NODE}
-    os.kill(int((folder / f"node{KILLED_NODE}/pid").read_text()), signal.SIGKILL)
-    # A round that was answered just before the kill may be reported just after it.
-    killed_at, margin = time.monotonic(), 0.1
+def pid_of(folder: Path, node: int) -> int:
+    return int((folder / f"node{node}/pid").read_text())
+
+
+def check_failover(
+    port: int, flows: list[Flow], node: int, pid: int, blow: signal.Signals, limit_s: float
+) -> None:
+    slots = {slot for slot, owner in ports_by_slot(port).items() if owner == port + node}
+    require([] if slots else [f"node {node} has no slots"])
+    os.kill(pid, blow)
+    # A round that was answered just before the blow may be reported just after it.
+    struck_at, margin, late = time.monotonic(), 0.1, []
     for flow in flows:
-        took = flow.wait_for_recovery(killed_at + margin, slots) + margin
-        kinds = Counter(event.detail[:60] for event in flow.events if event.kind == "error")
-        print(f"{flow.library} recovered in {took:.1f} s, after {kinds.total()} errors")
+        took = flow.wait_for_recovery(struck_at + margin, slots) + margin
+        recent = (event for event in flow.events if event.at > struck_at - margin)
+        kinds = Counter(event.detail[:60] for event in recent if event.kind == "error")
+        summary = f"{blow.name}: {flow.library} recovered in {took:.1f} s"
+        print(f"{summary}, after {kinds.total()} errors")
         for detail, count in kinds.most_common(3):
             print(f"  {count} x {detail}")
+        if took > limit_s:
+            late.append(f"{summary}, and the limit is {limit_s} s")
+    require(late)
+
+
+@contextmanager
+def thawed_afterwards(binary: str, port: int, node: int, pid: int) -> Iterator[None]:
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    run(binary, "status", "--wait-healthy", PATIENCE_S, "--node", f"{HOST}:{port}")
+    wait_until("the node to get slots", lambda: port + node in ports_by_slot(port).values())
 
 
 def map_on_node(port: int, node: int, name: str, recheck_s: float) -> LiveMap:
@@ -214,6 +239,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", help="the braidstream binary")
     parser.add_argument("--base-port", type=int, help="default: a free one")
+    parser.add_argument("--libraries", nargs="+", choices=FLOWS, default=IN_CI)
     arguments = parser.parse_args()
     binary, port = arguments.binary, arguments.base_port or free_base_port()
     with ExitStack() as stack:
@@ -224,19 +250,32 @@ def main() -> None:
             sys.exit("FAILED: the cluster did not start")
         check_tools(port)
         check_seat_maps(binary, port)
-        flows = [
-            Flow(library, stack.enter_context(process([*command, HOST, str(port)])))
-            for library, command in FLOWS.items()
-        ]
-        for flow in flows:
-            flow.wait_for_sales()
+
+        def start(libraries: list[str]) -> list[Flow]:
+            commands = {library: [*FLOWS[library], HOST, str(port)] for library in libraries}
+            flows = [Flow(it, stack.enter_context(process(commands[it]))) for it in libraries]
+            for flow in flows:
+                flow.wait_for_sales()
+            return flows
+
+        flows = start(arguments.libraries)
         check_rebalance(binary, port, flows)
+        pid = pid_of(folder, FROZEN_NODE)
+        with thawed_afterwards(binary, port, FROZEN_NODE, pid):
+            check_failover(port, flows, FROZEN_NODE, pid, signal.SIGSTOP, FREEZE_LIMIT_S)
+            # It crashes when it is redirected to a node that its map lacks, as the thawed one is.
+            stopped = [flow for flow in flows if flow.library == "phpredis"]
+            for flow in stopped:
+                flow.stop()
+                flows.remove(flow)
+        flows += start([flow.library for flow in stopped])
         live_map = map_on_node(port, KILLED_NODE, "killed", recheck_s=1)
-        check_failover(folder, port, flows)
+        pid = pid_of(folder, KILLED_NODE)
+        check_failover(port, flows, KILLED_NODE, pid, signal.SIGKILL, KILL_LIMIT_S)
         live_map.exercise(wait_until)
         for flow in flows:
             flow.stop()
-        check_holds(port, flows)
+        check_holds(port, flows + stopped)
 
 
 if __name__ == "__main__":

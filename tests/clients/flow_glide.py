@@ -17,7 +17,7 @@ TIMEOUT_MS = 2500
 HOLD = glide.Script(Path(__file__).with_name("hold.lua").read_text())
 
 
-def report(kind: str, **fields: str) -> None:
+def report(kind: str, **fields: str | int) -> None:
     print(json.dumps({"kind": kind, **fields}), flush=True)
 
 
@@ -30,7 +30,7 @@ async def hold(client: glide.GlideClusterClient, seats: list[str], token: str) -
     return holder in (None, token.encode())
 
 
-async def sell(client: glide.GlideClusterClient) -> None:
+async def sell(client: glide.GlideClusterClient, worker: int) -> None:
     show = f"{{show:{int(time.time())}:{random.randrange(SHOWS)}}}"
     first, token = random.randrange(SEATS), uuid.uuid4().hex
     seats = [f"{show}:seat:{first + offset}" for offset in range(random.choice([1, 2]))]
@@ -46,15 +46,21 @@ async def sell(client: glide.GlideClusterClient) -> None:
     replies = await client.exec(read_back.hget(order, "buyer").pttl(seats[0]), raise_on_error=True)
     if replies != [token.encode()] * (len(seats) + 1) + [-1]:
         report("wrong", detail=f"{order} reads back as {replies}")
-    report("sold", key=order)
+    report("sold", key=order, worker=worker)
 
 
-async def work(client: glide.GlideClusterClient) -> None:
+async def work(config: glide.GlideClusterClientConfiguration, worker: int) -> None:
+    client = None
     while True:
         try:
-            await sell(client)
+            client = client or await glide.GlideClusterClient.create(config)
+            await sell(client, worker)
         except glide.GlideError as error:
             report("error", detail=repr(error))
+            # A timeout does not make it fetch the slot map, so only a new one leaves a frozen node.
+            if client and isinstance(error, glide.TimeoutError):
+                await client.close()
+                client = None
         await asyncio.sleep(PAUSE_S)
 
 
@@ -63,9 +69,8 @@ async def main() -> None:
     glide.Logger.set_logger_config(glide.LogLevel.OFF)
     seed = glide.NodeAddress(sys.argv[1], int(sys.argv[2]))
     config = glide.GlideClusterClientConfiguration([seed], request_timeout=TIMEOUT_MS)
-    client = await glide.GlideClusterClient.create(config)
     asyncio.get_running_loop().add_reader(sys.stdin, os._exit, 0)
-    await asyncio.gather(*(work(client) for _ in range(WORKERS)))
+    await asyncio.gather(*(work(config, worker) for worker in range(WORKERS)))
 
 
 if __name__ == "__main__":

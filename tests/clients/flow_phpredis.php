@@ -3,7 +3,7 @@
 
 declare(strict_types=1);
 
-const SHOWS = 64, SEATS = 32, HOLD_MS = 600000, PAUSE_US = 2000;
+const SHOWS = 64, SEATS = 32, HOLD_MS = 600000, PAUSE_US = 2000, TIMEOUT_S = 2.0;
 // phpredis throws if a transaction is redirected, so a script does this.
 const CONFIRM = "for i = 2, #KEYS do redis.call('PERSIST', KEYS[i]) end
     return redis.call('HSET', KEYS[1], 'buyer', ARGV[1])";
@@ -47,14 +47,16 @@ function sell(RedisCluster $client, string $hold): void
 
 // Its warnings must not mix with the reports.
 ini_set('display_errors', 'stderr');
-$client = new RedisCluster(null, ["$argv[1]:$argv[2]"]);
 $hold = file_get_contents(__DIR__ . '/hold.lua');
 stream_set_blocking(STDIN, false);
 while (fgetc(STDIN) !== false || !feof(STDIN)) {
     try {
+        $client ??= new RedisCluster(null, ["$argv[1]:$argv[2]"], TIMEOUT_S, TIMEOUT_S);
         sell($client, $hold);
     } catch (RedisClusterException | RedisException $error) {
         report('error', ['detail' => $error->getMessage()]);
+        // A timeout does not make it fetch the slot map, so only a new client leaves a frozen node.
+        $client = null;
     }
     usleep(PAUSE_US);
 }

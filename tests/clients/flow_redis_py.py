@@ -9,20 +9,31 @@ import uuid
 from pathlib import Path
 
 from redis import RedisCluster
+from redis.backoff import ConstantBackoff
 from redis.exceptions import RedisClusterException, RedisError
+from redis.retry import Retry
 
 WORKERS, SHOWS, SEATS, HOLD_MS, PAUSE_S = 4, 64, 32, 600_000, 0.01
+TIMEOUT_S = 1.5
+RETRY = Retry(ConstantBackoff(0.1), retries=20)
 PRINTING = threading.Lock()
 
 
-def report(kind: str, **fields: str) -> None:
+def report(kind: str, **fields: str | int) -> None:
     with PRINTING:
         print(json.dumps({"kind": kind, **fields}), flush=True)
 
 
 class Flow:
     def __init__(self, host: str, port: int) -> None:
-        self.client = RedisCluster(host=host, port=port, decode_responses=True)
+        self.client = RedisCluster(
+            host=host,
+            port=port,
+            decode_responses=True,
+            socket_timeout=TIMEOUT_S,
+            retry=RETRY,
+            topology_refresh_min_interval=0.1,
+        )
         self.script = self.client.register_script(Path(__file__).with_name("hold.lua").read_text())
 
     def work(self) -> None:
@@ -45,7 +56,7 @@ class Flow:
         self.confirm(seats, order, token)
         self.read_back(seats, order, token)
         self.number_ticket(show, token)
-        report("sold", key=order)
+        report("sold", key=order, worker=threading.get_native_id())
 
     def hold(self, seats: list[str], token: str) -> bool:
         if len(seats) == 1:

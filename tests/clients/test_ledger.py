@@ -31,3 +31,15 @@ class LedgerTest(unittest.TestCase):
         self.assertIsNone(recovered_at(events, 1, lambda key: key == "affected"))
         events.append(Event("library", 5, "sold", key="affected"))
         self.assertEqual(recovered_at(events, 1, lambda key: key == "affected"), 5)
+
+    def test_recovery_needs_every_worker(self) -> None:
+        events = [Event("library", 0, "sold", worker=1), Event("library", 2, "sold", worker=0)]
+        self.assertIsNone(recovered_at(events, 1, lambda _: True))
+        events.append(Event("library", 3, "sold", worker=1))
+        self.assertEqual(recovered_at(events, 1, lambda _: True), 3)
+
+    def test_a_worker_that_sells_on_other_keys_is_not_waiting(self) -> None:
+        events = [Event("library", 2, "sold", key="affected")]
+        events += [Event("library", at, "sold", key="other", worker=1) for at in range(2, 9)]
+        events.append(Event("library", 9, "sold", key="affected", worker=1))
+        self.assertEqual(recovered_at(events, 1, lambda key: key == "affected"), 3)

@@ -23,13 +23,16 @@ export const seed = { host: process.argv[2], port: Number(process.argv[3]) };
  *   Gives each seat's holder, the order's buyer, and the first seat's time to live.
  */
 
-/** @param {Record<string, string>} event */
+/** @param {Record<string, string | number>} event */
 function report(event) {
   console.log(JSON.stringify(event));
 }
 
-/** @param {Steps} steps */
-async function round(steps) {
+/**
+ * @param {Steps} steps
+ * @param {number} worker
+ */
+async function round(steps, worker) {
   const show = `{show:${Math.floor(Date.now() / 1000)}:${randomInt(SHOWS)}}`;
   const [first, token] = [randomInt(SEATS), randomUUID()];
   const seats = Array.from({ length: randomInt(1, 3) }, (_, i) => `${show}:seat:${first + i}`);
@@ -49,13 +52,16 @@ async function round(steps) {
   if (!isDeepStrictEqual(replies, [...seats.map(() => token), token, -1])) {
     report({ kind: "wrong", detail: `${order} reads back as ${JSON.stringify(replies)}` });
   }
-  report({ kind: "sold", key: order });
+  report({ kind: "sold", key: order, worker });
 }
 
-/** @param {Steps} steps */
-async function work(steps) {
+/**
+ * @param {Steps} steps
+ * @param {number} worker
+ */
+async function work(steps, worker) {
   for (;;) {
-    await round(steps).catch((error) => report({ kind: "error", detail: String(error) }));
+    await round(steps, worker).catch((error) => report({ kind: "error", detail: String(error) }));
     await sleep(PAUSE_MS);
   }
 }
@@ -63,7 +69,7 @@ async function work(steps) {
 /** @param {Steps} steps */
 export function runFlow(steps) {
   for (let worker = 0; worker < WORKERS; worker++) {
-    work(steps);
+    work(steps, worker);
   }
   process.stdin.on("end", () => process.exit()).resume();
 }

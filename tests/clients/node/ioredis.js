@@ -4,7 +4,7 @@ import { Cluster } from "ioredis";
 import { HOLD_MS, HOLD_SCRIPT, runFlow, seed } from "./flow.js";
 
 const client = /** @type {Cluster & { hold(...words: (string | number)[]): Promise<number> }} */ (
-  new Cluster([seed])
+  new Cluster([seed], { redisOptions: { socketTimeout: 2000 } })
 );
 client.defineCommand("hold", { lua: HOLD_SCRIPT });
 

@@ -18,7 +18,16 @@ const hold = defineScript({
   transformReply: (reply) => reply,
 });
 
-const client = createCluster({ rootNodes: [{ socket: seed }], scripts: { hold } });
+const client = createCluster({
+  rootNodes: [{ socket: seed }],
+  defaults: {
+    // By default it never reconnects after this timeout, which also ends idle connections.
+    socket: { socketTimeout: 2000, reconnectStrategy: 100 },
+    pingInterval: 500,
+    disableOfflineQueue: true,
+  },
+  scripts: { hold },
+});
 // Without a listener, a lost connection would end the process. Commands report their own errors.
 client.on("error", () => {});
 await client.connect();

@@ -3,12 +3,13 @@
 //! Holds go through the blocking cluster client. It cannot send a transaction, and its pipelines do
 //! not follow `MOVED`, so both of those go through the async one.
 
+use std::convert::Infallible;
 use std::error::Error;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use std::{env, io, process, thread};
 
 use redis::cluster::{ClusterClient, ClusterConnection};
-use redis::{RedisResult, Script, cluster_async};
+use redis::{RedisError, RedisResult, Script, cluster_async};
 use serde_json::json;
 use tokio::runtime::{Handle, Runtime};
 
@@ -17,8 +18,10 @@ const SHOWS: u32 = 64;
 const SEATS: u32 = 32;
 const HOLD_MS: u32 = 600_000;
 const PAUSE: Duration = Duration::from_millis(10);
+const TIMEOUT: Duration = Duration::from_secs(1);
+/// The blocking client waits out the timeout on each of them. The default is 16.
+const RETRIES: u32 = 2;
 
-#[derive(Clone)]
 struct Batches {
     runtime: Handle,
     connection: cluster_async::ClusterConnection,
@@ -27,13 +30,18 @@ struct Batches {
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<_> = env::args().collect();
     let [_, host, port] = &arguments[..] else { return Err("expected HOST PORT".into()) };
-    let client = ClusterClient::new([format!("redis://{host}:{port}")])?;
+    let builder = ClusterClient::builder([format!("redis://{host}:{port}")]);
+    let client = builder.response_timeout(TIMEOUT).retries(RETRIES).build()?;
     let runtime = Runtime::new()?;
-    let connection = runtime.block_on(client.get_async_connection())?;
-    let batches = Batches { runtime: runtime.handle().clone(), connection };
-    for _ in 0..WORKERS {
-        let (connection, batches) = (client.get_connection()?, batches.clone());
-        thread::spawn(move || work(connection, batches));
+    for worker in 0..WORKERS {
+        let (client, runtime) = (client.clone(), runtime.handle().clone());
+        // A timeout does not make it fetch the slot map, so only new connections leave a frozen node.
+        thread::spawn(move || {
+            loop {
+                let Err(error) = work_until_timeout(worker, &client, runtime.clone());
+                report(&error);
+            }
+        });
     }
     io::copy(&mut io::stdin(), &mut io::sink())?;
     // Held until the process ends, so that no worker is cut off in the middle of a line.
@@ -41,17 +49,31 @@ fn main() -> Result<(), Box<dyn Error>> {
     process::exit(0)
 }
 
-fn work(mut connection: ClusterConnection, mut batches: Batches) {
+fn report(error: &RedisError) {
+    println!("{}", json!({"kind": "error", "detail": error.to_string()}));
+}
+
+fn work_until_timeout(
+    worker: usize,
+    client: &ClusterClient,
+    runtime: Handle,
+) -> RedisResult<Infallible> {
     let script = Script::new(include_str!("../../hold.lua"));
+    let mut connection = client.get_connection()?;
+    let mut batches =
+        Batches { connection: runtime.block_on(client.get_async_connection())?, runtime };
     loop {
-        if let Err(error) = round(&mut connection, &mut batches, &script) {
-            println!("{}", json!({"kind": "error", "detail": error.to_string()}));
+        match round(worker, &mut connection, &mut batches, &script) {
+            Err(error) if error.is_timeout() => return Err(error),
+            Err(error) => report(&error),
+            Ok(()) => {}
         }
         thread::sleep(PAUSE);
     }
 }
 
 fn round(
+    worker: usize,
     connection: &mut ClusterConnection,
     batches: &mut Batches,
     script: &Script,
@@ -75,7 +97,7 @@ fn round(
         let detail = format!("{order} reads back as {replies:?}");
         println!("{}", json!({"kind": "wrong", "detail": detail}));
     }
-    println!("{}", json!({"kind": "sold", "key": order}));
+    println!("{}", json!({"kind": "sold", "key": order, "worker": worker}));
     Ok(())
 }
 
