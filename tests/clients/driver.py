@@ -32,12 +32,16 @@ QUIET_S = 3
 FLOWS = {
     "redis-py": [sys.executable, str(HERE / "flow_redis_py.py")],
     "valkey-glide": [sys.executable, str(HERE / "flow_glide.py")],
-    "phpredis": ["php", str(HERE / "flow_phpredis.php")],
-    "ioredis": ["node", str(HERE / "node/ioredis.js")],
+    "phpredis": ["php", str(HERE / "flow.php"), "phpredis"],
+    "ioredis": ["node", str(HERE / "node/ioredis.js"), "ioredis"],
     "node-redis": ["node", str(HERE / "node/node-redis.js")],
     "redis-rs": [str(HERE / "redis-rs/target/debug/seat-hold-redis-rs")],
+    "valkey-py": [sys.executable, str(HERE / "flow_valkey_py.py")],
+    "iovalkey": ["node", str(HERE / "node/ioredis.js"), "iovalkey"],
+    "predis": ["php", str(HERE / "flow.php"), "predis"],
+    "redis-rb": ["ruby", str(HERE / "flow.rb")],
 }
-IN_CI = list(FLOWS)
+IN_CI = ["redis-py", "valkey-glide", "phpredis", "ioredis", "node-redis", "redis-rs"]
 
 
 def require(problems: list[str]) -> None:
@@ -259,7 +263,9 @@ def main() -> None:
             return flows
 
         flows = start(arguments.libraries)
+        live_map = map_on_node(port, FROZEN_NODE, "shuffled", recheck_s=1)
         check_rebalance(binary, port, flows)
+        live_map.exercise(wait_until)
         pid = pid_of(folder, FROZEN_NODE)
         with thawed_afterwards(binary, port, FROZEN_NODE, pid):
             check_failover(port, flows, FROZEN_NODE, pid, signal.SIGSTOP, FREEZE_LIMIT_S)

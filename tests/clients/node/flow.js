@@ -12,7 +12,7 @@ const PAUSE_MS = 10;
 
 export const HOLD_MS = 600_000;
 export const HOLD_SCRIPT = readFileSync(new URL("../hold.lua", import.meta.url), "utf8");
-export const seed = { host: process.argv[2], port: Number(process.argv[3]) };
+export const seed = { host: process.argv.at(-2), port: Number(process.argv.at(-1)) };
 
 /**
  * @typedef {object} Steps

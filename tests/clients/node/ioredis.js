@@ -1,10 +1,12 @@
-// The seat-hold flow on ioredis.
+// The seat-hold flow on ioredis or its fork iovalkey, which the first argument names.
 
-import { Cluster } from "ioredis";
 import { HOLD_MS, HOLD_SCRIPT, runFlow, seed } from "./flow.js";
 
-const client = /** @type {Cluster & { hold(...words: (string | number)[]): Promise<number> }} */ (
-  new Cluster([seed], { redisOptions: { socketTimeout: 2000 } })
+const { Cluster } = /** @type {typeof import("ioredis")} */ (await import(process.argv[2]));
+
+/** @typedef {import("ioredis").Cluster} Client */
+const client = /** @type {Client & { hold(...words: (string | number)[]): Promise<number> }} */ (
+  new Cluster([seed], { redisOptions: { socketTimeout: 1500 } })
 );
 client.defineCommand("hold", { lua: HOLD_SCRIPT });
 
