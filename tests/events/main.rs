@@ -2,6 +2,7 @@
 
 mod differential;
 mod key_events;
+mod locks;
 mod messages;
 mod rig;
 mod scans;

@@ -1,4 +1,4 @@
-use crate::rig::{Rig, eventually};
+use crate::rig::{Rig, until};
 
 #[test]
 fn a_pipeline_of_messages_reaches_every_node_in_order_and_one_that_restarts() {
@@ -12,13 +12,13 @@ fn a_pipeline_of_messages_reaches_every_node_in_order_and_one_that_restarts() {
     }
 
     rig.cluster.kill(2).unwrap();
-    eventually(|| rig.say("PUBLISH news without") == "1");
+    until("node 0 publishes", || rig.say("PUBLISH news without") == "1");
     assert_eq!(subscribers[1].receive(), "message news without");
     rig.cluster.start(2).unwrap();
     rig.cluster.wait_healthy(crate::rig::PATIENCE).unwrap();
     let mut returned = rig.connect(2);
     returned.call("SUBSCRIBE later");
-    eventually(|| !rig.say("PUBLISH later again").starts_with('-'));
+    until("node 0 publishes again", || !rig.say("PUBLISH later again").starts_with('-'));
     assert_eq!(returned.receive(), "message later again");
 }
 

@@ -1,12 +1,11 @@
 use std::process::{Command, Output};
-use std::time::{Duration, Instant};
 
 use braidstream_bench::client::Client;
-use braidstream_local::{Cluster, Plan};
+use braidstream_local::{Cluster, Plan, eventually};
+pub use braidstream_local::{PATIENCE, until};
 use braidstream_seats::resp::{Connection, OwnedReply, Value};
 use tempfile::TempDir;
 
-pub const PATIENCE: Duration = Duration::from_secs(60);
 const BINARY: &str = env!("CARGO_BIN_EXE_braidstream");
 
 pub struct Rig {
@@ -50,12 +49,8 @@ impl Rig {
 
     /// Waits for the port to open.
     pub fn connect(&self, node: u32) -> Wire {
-        let mut connection = None;
-        eventually(|| {
-            connection = Connection::connect(self.cluster.client_address(node), PATIENCE).ok();
-            connection.is_some()
-        });
-        Wire(connection.unwrap())
+        let address = self.cluster.client_address(node);
+        Wire(eventually("the port opens", || Connection::connect(&address, PATIENCE).ok()))
     }
 
     /// A connection to each node, which has sent `line` and got one reply.
@@ -108,14 +103,5 @@ fn show(reply: &OwnedReply) -> String {
         Value::Integer(number) => number.to_string(),
         Value::Array(items) => Vec::from_iter(items.iter().map(show)).join(" "),
         other => format!("{other:?}"),
-    }
-}
-
-#[track_caller]
-pub fn eventually(mut is_true: impl FnMut() -> bool) {
-    let started = Instant::now();
-    while !is_true() {
-        assert!(started.elapsed() < PATIENCE, "gave up waiting");
-        std::thread::sleep(Duration::from_millis(20));
     }
 }

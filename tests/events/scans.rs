@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-use crate::rig::{PATIENCE, Rig, SHUFFLE, eventually};
+use crate::rig::{PATIENCE, Rig, SHUFFLE, until};
 
 #[test]
 fn clusterscan_misses_no_key_through_moves_and_a_kill() {
@@ -24,7 +24,7 @@ fn clusterscan_misses_no_key_through_moves_and_a_kill() {
             }
             _ => {}
         }
-        eventually(|| {
+        until("the next page comes", || {
             let page = rig.try_say(&format!("CLUSTERSCAN {cursor}"));
             let Some(page) = page.filter(|page| !page.starts_with('-')) else { return false };
             let mut words = page.split_whitespace().map(str::to_owned);

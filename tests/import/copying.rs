@@ -4,7 +4,7 @@ use braidstream_chaos::lab::Knob;
 use braidstream_runtime::admin::ClusterStatus;
 use braidstream_seats::resp::OwnedReply;
 
-use crate::rig::{PATIENCE, Rig, assert_says, eventually, outcome};
+use crate::rig::{PATIENCE, Rig, assert_says, outcome, until};
 use crate::valkey::Valkey;
 
 /// Strings and hashes, of which half expire. Returns their keys.
@@ -70,7 +70,9 @@ fn an_import_from_valkey_outlasts_a_node_and_says_that_the_source_changed() {
     [1, 2].into_iter().for_each(|node| rig.lab.turn(node, Knob::Stalled, 1).unwrap());
     let import = rig.command(&format!("{} --overwrite", valkey.flags()));
     let import = std::thread::spawn(|| outcome(import));
-    eventually(|| valkey.say("INFO commandstats").as_str().unwrap().contains("cmdstat_mget:"));
+    until("the import reads", || {
+        valkey.say("INFO commandstats").as_str().unwrap().contains("cmdstat_mget:")
+    });
     valkey.say("SET passing 1");
     valkey.say("DEL passing");
     rig.lab.cluster.kill(1).unwrap();

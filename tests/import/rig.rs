@@ -1,11 +1,11 @@
 //! A cluster to import into, and the comparison with its source.
 
 use std::process::Command;
-use std::time::{Duration, Instant};
 
 use braidstream_bench::client::Client;
 use braidstream_chaos::lab::Lab;
 use braidstream_local::Plan;
+pub use braidstream_local::{PATIENCE, until};
 use braidstream_runtime::admin::ClusterStatus;
 use braidstream_seats::bulk::count_keys;
 use braidstream_seats::resp::OwnedReply;
@@ -13,7 +13,6 @@ use tempfile::TempDir;
 
 use crate::valkey::Valkey;
 
-pub const PATIENCE: Duration = Duration::from_secs(60);
 const BINARY: &str = env!("CARGO_BIN_EXE_braidstream");
 const PASSWORD: &str = "the cluster's password";
 
@@ -99,15 +98,6 @@ pub fn outcome(mut command: Command) -> Result<String, String> {
     let output = command.output().unwrap();
     let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     if output.status.success() { Ok(text) } else { Err(text) }
-}
-
-#[track_caller]
-pub fn eventually(mut is_true: impl FnMut() -> bool) {
-    let started = Instant::now();
-    while !is_true() {
-        assert!(started.elapsed() < PATIENCE, "gave up waiting");
-        std::thread::sleep(Duration::from_millis(20));
-    }
 }
 
 #[track_caller]

@@ -9,7 +9,7 @@ use braidstream_seats::resp::{OwnedReply, SLOT_COUNT};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use tempfile::TempDir;
 
-use crate::rig::{PATIENCE, eventually};
+use crate::rig::{PATIENCE, until};
 
 pub const PASSWORD: &str = "the source's password";
 
@@ -37,7 +37,7 @@ impl Valkey {
             valkey.tell(node, &format!("CLUSTER MEET 127.0.0.1 {port} {bus}"));
         }
         for node in valkey.nodes.clone() {
-            eventually(|| {
+            until("the Valkey nodes form a cluster", || {
                 valkey.tell(&node, "CLUSTER INFO").as_str().unwrap().contains("state:ok")
             });
         }
@@ -63,7 +63,7 @@ impl Valkey {
             server.args(options).current_dir(&valkey.folder).stdout(Stdio::null());
             valkey.processes.push(Process::spawn(server).expect("valkey-server should be on PATH"));
             let node = format!("127.0.0.1:{port}");
-            eventually(|| valkey.client.call(&node, &["PING"]).is_ok());
+            until("Valkey answers", || valkey.client.call(&node, &["PING"]).is_ok());
             valkey.nodes.push(node);
         }
         valkey

@@ -4,16 +4,15 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
 use std::process::{Command, Output};
-use std::time::{Duration, Instant};
 
 use braidstream_chaos::lab::Lab;
 use braidstream_local::Plan;
+pub use braidstream_local::{PATIENCE, eventually};
 use braidstream_runtime::admin::ClusterStatus;
 use braidstream_seats::resp::{Connection, OwnedReply};
 use tempfile::TempDir;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_braidstream");
-pub const PATIENCE: Duration = Duration::from_secs(60);
 pub const PARTITIONS: u32 = 16;
 /// Enough for some on every node.
 pub const SEATS: usize = 24;
@@ -114,16 +113,4 @@ pub fn command(line: &str) -> Command {
 pub fn attempt(folder: &Path, line: &str) -> (bool, String) {
     let Output { status, stdout, stderr } = command(line).current_dir(folder).output().unwrap();
     (status.success(), String::from_utf8([stdout, stderr].concat()).unwrap())
-}
-
-#[track_caller]
-pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
-    let give_up = Instant::now() + PATIENCE;
-    loop {
-        match attempt() {
-            Some(result) => return result,
-            None => assert!(Instant::now() < give_up, "gave up waiting: {what}"),
-        }
-        std::thread::sleep(Duration::from_millis(10));
-    }
 }

@@ -15,6 +15,7 @@
 
 mod cluster;
 mod folder;
+mod patience;
 mod ports;
 mod process;
 mod scratch;
@@ -22,6 +23,7 @@ mod turn;
 
 pub use crate::cluster::{Cluster, DEFAULT_NODES, Plan};
 pub use crate::folder::{Folder, create_private_dir, joining_config};
+pub use crate::patience::{PATIENCE, eventually, until};
 pub use crate::ports::{MAX_NODES, PortBlock};
 pub use crate::process::{Process, Signal};
 pub use crate::scratch::Scratch;
