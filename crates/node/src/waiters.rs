@@ -41,6 +41,8 @@ pub(crate) struct Waiter {
 pub(crate) struct Waiters {
     queues: Vec<Queue>,
     count: usize,
+    /// No waiter arrived before this.
+    oldest: Millis,
     /// Partitions whose first waiter may be released by something other than a commit here.
     watched: Vec<PartitionId>,
 }
@@ -56,11 +58,12 @@ struct Queue {
 impl Waiters {
     pub fn new(partitions: usize) -> Self {
         let queues = (0..partitions).map(|_| Queue::default()).collect();
-        Self { queues, count: 0, watched: Vec::new() }
+        Self { queues, count: 0, oldest: Millis::MAX, watched: Vec::new() }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.count == 0
+    /// No later than the arrival of any waiter. `Millis::MAX` if there is none.
+    pub fn oldest(&self) -> Millis {
+        self.oldest
     }
 
     #[inline]
@@ -68,6 +71,7 @@ impl Waiters {
         let queue = &mut self.queues[usize::from(partition)];
         let oldest = if queue.waiters.is_empty() { Millis::MAX } else { queue.oldest };
         queue.oldest = oldest.min(waiter.queued.batch.arrived_at);
+        self.oldest = self.oldest.min(queue.oldest);
         queue.waiters.push_back(waiter);
         self.count += 1;
     }
@@ -128,6 +132,9 @@ impl Waiters {
             waiters.shrink_to(KEPT_WAITERS);
         }
         self.count -= 1;
+        if self.count == 0 {
+            self.oldest = Millis::MAX;
+        }
         Some(waiter)
     }
 

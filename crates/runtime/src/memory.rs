@@ -31,6 +31,10 @@ const PAGES_PER_THREAD: c_long = 4;
 const SLICE_KIB: c_long = 64;
 pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
 const READING_INTERVAL: Duration = Duration::from_millis(20);
+/// Far from the limit, readings are as much as this many times rarer...
+const MAX_INTERVALS: u64 = 10;
+/// ...for a process grows by less than this in one.
+const GROWTH_BYTES: u64 = 128 << 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Tells the node what the process holds, and gives free memory back when it says so (rule D2).
@@ -49,7 +53,8 @@ pub(crate) fn watch_resident<T: Table>(node: Outbox<Message<T>>, limit: u64) -> 
                 holes.note_release();
             }
             holes.review(resident);
-            std::thread::sleep(READING_INTERVAL);
+            let intervals = (limit.saturating_sub(resident) / GROWTH_BYTES).clamp(1, MAX_INTERVALS);
+            std::thread::sleep(READING_INTERVAL * intervals as u32);
         }
     };
     std::thread::Builder::new().name("memory".into()).spawn(watch).map(drop)

@@ -167,10 +167,15 @@ impl<T: Table> Node<T> {
         for partition in self.waiters.take_watched() {
             self.release(partition);
         }
-        if self.now >= self.timeouts_due && !self.waiters.is_empty() {
+        if self.now >= self.next_timeouts() {
             self.timeouts_due = self.now + TIMEOUT_CHECK_INTERVAL;
             (0..self.identity.partitions).for_each(|index| self.time_out(index as PartitionId));
         }
+    }
+
+    /// The search goes through every partition, so a quiet node makes none.
+    pub(super) fn next_timeouts(&self) -> Millis {
+        self.timeouts_due.max(self.waiters.oldest().saturating_add(self.settings.answer_limit))
     }
 
     fn outcome(&self, partition: PartitionId, waiter: &Waiter) -> Outcome {

@@ -188,7 +188,7 @@ impl<T: Table> Node<T> {
 
     /// When the next step is due, if nothing else happens first.
     pub fn next_deadline(&self) -> Millis {
-        let timeouts = if self.waiters.is_empty() { Millis::MAX } else { self.timeouts_due };
+        let timeouts = self.next_timeouts();
         let tasks = self.outbox.lock().next_deadline();
         let round = self.now + self.time.time_to_next_round();
         self.replicator.next_deadline().min(round).min(timeouts).min(tasks).min(self.vitals_due)
