@@ -25,6 +25,10 @@ impl<'a> Writer<'a> {
 
     #[inline]
     pub fn push(&mut self, seqno: Seqno, slot: Slot) {
+        // Of a run of changes to one key, only the last need be stored.
+        if self.batch.last().is_some_and(|(_, last)| last.has_key_of(&slot)) {
+            self.batch.pop();
+        }
         prefetch(self.items.page(slot.hash()));
         self.batch.push((seqno, slot));
         if self.batch.is_full() {
