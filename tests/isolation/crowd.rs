@@ -15,6 +15,8 @@ use crate::rig::PATIENCE;
 
 /// Fewer than a listener's backlog.
 const DIALS_AT_ONCE: usize = 500;
+/// Making a deep crowd's first requests can take a second, which the node must not spend idle.
+const SENDS_AT_ONCE: usize = 16 << 10;
 
 #[derive(Clone, Copy)]
 pub enum Pace {
@@ -223,14 +225,17 @@ impl Sockets {
             state.errors += errors;
             drop(state);
 
-            for &(index, due_at) in &to_send {
-                serial += 1;
-                self.pipelines[index].push(due_at, |out| {
-                    write_request(serial, out);
-                    1
-                });
+            for group in to_send.chunks(SENDS_AT_ONCE) {
+                for &(index, due_at) in group {
+                    serial += 1;
+                    self.pipelines[index].push(due_at, |out| {
+                        write_request(serial, out);
+                        1
+                    });
+                }
+                group.iter().try_for_each(|&(index, _)| self.pipelines[index].flush())?;
             }
-            to_send.drain(..).try_for_each(|(index, _)| self.pipelines[index].flush())?;
+            to_send.clear();
         }
     }
 }
