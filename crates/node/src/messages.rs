@@ -133,6 +133,12 @@ pub(crate) fn weight(bytes: usize) -> u64 {
     TASK_WEIGHT + bytes as u64
 }
 
+/// An empty batch to follow `last`. With no room to spare, every other one would have to be moved.
+pub(crate) fn of_like_size<T>(last: &[T]) -> Vec<T> {
+    const MAX_GUESSED_BYTES: usize = 64 << 10;
+    Vec::with_capacity((2 * last.len()).min(MAX_GUESSED_BYTES / size_of::<T>()))
+}
+
 /// A node's message to one shard.
 pub struct Tasks<T: Table> {
     pub(crate) orders: Vec<(PartitionId, Order<T>, Range<usize>)>,
@@ -182,11 +188,10 @@ pub struct Results {
 }
 
 impl Results {
-    /// Empty results with room for as much as these hold.
+    /// Empty results to follow these.
     pub(crate) fn of_like_size(&self) -> Self {
-        const MAX_GUESSED_BYTES: usize = 64 << 10;
-        let changes = Vec::with_capacity(self.changes.len().min(MAX_GUESSED_BYTES));
-        Self { reports: Vec::with_capacity(self.reports.len()), changes, ..Self::default() }
+        let (reports, changes) = (of_like_size(&self.reports), of_like_size(&self.changes));
+        Self { reports, changes, ..Self::default() }
     }
 }
 

@@ -7,6 +7,7 @@ use braidstream_replication::{Millis, NodeId, PartitionId};
 use smallvec::SmallVec;
 
 use crate::Reservation;
+use crate::messages::of_like_size;
 use crate::time::Time;
 
 /// Names a request until it is answered.
@@ -58,11 +59,10 @@ pub struct RequestBatch {
 }
 
 impl RequestBatch {
-    /// An empty batch with room for as much as this one holds.
+    /// An empty batch to follow this one.
     pub fn of_like_size(&self) -> Self {
-        const MAX_GUESSED_BYTES: usize = 64 << 10;
-        let bodies = Vec::with_capacity(self.bodies.len().min(MAX_GUESSED_BYTES));
-        Self { entries: Vec::with_capacity(self.entries.len()), bodies, ..Self::default() }
+        let (entries, bodies) = (of_like_size(&self.entries), of_like_size(&self.bodies));
+        Self { entries, bodies, ..Self::default() }
     }
 
     #[inline]
@@ -180,7 +180,8 @@ impl Replies {
     pub fn drain(&mut self) -> impl Iterator<Item = (usize, Vec<Answer>)> {
         let waiting = self.0.iter_mut().enumerate().filter(|(_, answers)| !answers.is_empty());
         waiting.map(|(thread, answers)| {
-            (thread, std::mem::replace(answers, Vec::with_capacity(answers.len())))
+            let next = of_like_size(answers);
+            (thread, std::mem::replace(answers, next))
         })
     }
 }

@@ -5,6 +5,7 @@
 
 pub mod admin;
 mod admin_server;
+mod cpu_clock;
 mod credentials;
 mod dialer;
 mod event_log;

@@ -3,6 +3,9 @@
 //! One thread leads: it takes job after job. A spare one sleeps. Whoever sends the shard something,
 //! and finds that the leader has been in one job for too long, wakes the spare to lead in its place.
 //! So a slow job keeps only its own thread and table, whatever makes it slow (rule I3).
+//!
+//! A wait for a core does not count. If it did, a busy machine would make every client look costly,
+//! and more and more threads would take the few cores (rule P4).
 
 use std::collections::VecDeque;
 use std::io;
@@ -18,6 +21,7 @@ use braidstream_node::{
 use braidstream_replication::PartitionId;
 use parking_lot::{Condvar, Mutex};
 
+use crate::cpu_clock::CpuClock;
 use crate::link_thread::Message;
 use crate::port::{ClientPort, SLOW_REQUEST, deliver};
 use crate::timing::{Timing, read_clocks};
@@ -35,6 +39,8 @@ pub struct ShardQueue<T: Table> {
     has_input: Condvar,
     /// When the leader's job began.
     job_began: AtomicU64,
+    /// The leader's, as it was read shortly before that.
+    cpu: Mutex<Option<CpuClock>>,
     crew: Mutex<Crew>,
     needs_leader: Condvar,
     timing: Arc<Timing>,
@@ -58,6 +64,7 @@ impl<T: Table> ShardQueue<T> {
             inputs: Mutex::new(Inputs { queue: VecDeque::new(), is_rung: false }),
             has_input: Condvar::new(),
             job_began: AtomicU64::new(NO_JOB),
+            cpu: Mutex::new(None),
             crew: Mutex::new(Crew { needs_leader: true, threads: 1, spares: 1 }),
             needs_leader: Condvar::new(),
             timing,
@@ -74,12 +81,18 @@ impl<T: Table> ShardQueue<T> {
     pub fn replace_stuck_leader(&self) {
         let began = self.job_began.load(Relaxed);
         if began != NO_JOB
-            && self.timing.nanos() > began + TAKEOVER_AFTER
+            && self.is_slow(self.timing.nanos().saturating_sub(began))
             && self.job_began.compare_exchange(began, NO_JOB, Relaxed, Relaxed).is_ok()
         {
             self.crew.lock().needs_leader = true;
             self.needs_leader.notify_one();
         }
+    }
+
+    fn is_slow(&self, age: Nanos) -> bool {
+        let lacks_a_core =
+            |cpu: CpuClock| cpu.since_reading() < TAKEOVER_AFTER && cpu.is_runnable();
+        age > TAKEOVER_AFTER && !{ *self.cpu.lock() }.is_some_and(lacks_a_core)
     }
 }
 
@@ -180,6 +193,8 @@ impl<T: Table> TableThreads<T> {
         let mut state = self.shard.lock();
         state.1 += 1;
         let (leader, mut now) = (state.1, queue.timing.nanos());
+        let mut cpu = CpuClock::of_this_thread(now);
+        *queue.cpu.lock() = Some(cpu);
         while state.1 == leader {
             let job = state.0.next_job(now, &mut host);
             queue.job_began.store(if job.is_some() { now } else { NO_JOB }, Relaxed);
@@ -192,7 +207,12 @@ impl<T: Table> TableThreads<T> {
                 {
                     host.port.note_slow(request, body, Duration::from_nanos(now - began));
                 }
-                state.0.finish(finished, now);
+                let cpu_time = cpu.read_if_due(now);
+                if cpu_time.is_some() && state.1 == leader {
+                    *queue.cpu.lock() = Some(cpu);
+                }
+                // A table on disk also takes the shard's time by waiting for that.
+                state.0.finish(finished, now, cpu_time.filter(|_| !T::IS_DURABLE));
             } else {
                 let deadline = state.0.next_deadline();
                 drop(state);

@@ -202,7 +202,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         job: Job<WatchedTable<DURABLE>>,
     ) -> Result<()> {
         let partition = job.partition();
-        threads.shard.finish(job.run(&mut threads.workspace), threads.clock);
+        threads.shard.finish(job.run(&mut threads.workspace), threads.clock, None);
         let table = threads.shard.table(partition).context("a job kept its table")?;
         let ledger = &self.ledgers[usize::from(partition)];
         (table.visited_at.take().into_iter().chain([table.applied]))

@@ -10,12 +10,14 @@ use crate::{Refusal, Table};
 
 impl<T: Table> Shard<T> {
     /// Takes the table back. Ask for the next job afterwards, which also sends the result.
-    #[inline]
-    pub fn finish(&mut self, finished: Finished<T>, now: Nanos) {
+    ///
+    /// The job is charged no more than `cpu_time`, so that a wait for a core does not count.
+    #[inline(always)]
+    pub fn finish(&mut self, finished: Finished<T>, now: Nanos, cpu_time: Option<Nanos>) {
         let Finished { partition, tables, position, change, outcome } = finished;
         let index = self.slot_of(partition);
         self.now = self.now.max(now);
-        let was_given_up = self.charge(partition);
+        let was_given_up = self.charge(partition, cpu_time);
         self.slots[index].tables = Some(tables);
         let keys_before = self.slots[index].keys;
         self.count_usage(index);
@@ -45,14 +47,14 @@ impl<T: Table> Shard<T> {
                         Some(Evaluation { batch, index, request, reply, start }),
                     );
                 }
-                None => drop(self.enqueue(queued)),
+                None => drop(self.set_aside(queued)),
             },
             Ok(Outcome::InDoubt(queued)) => {
                 self.results.wants_time = true;
-                self.enqueue(queued).awaits = Some(Awaited::Time(self.time.version()));
+                self.set_aside(queued).awaits = Some(Awaited::Time(self.time.version()));
             }
             Ok(Outcome::NoRoomForReply { queued, bytes }) => {
-                self.enqueue(queued).awaits = Some(Awaited::Memory(bytes));
+                self.set_aside(queued).awaits = Some(Awaited::Memory(bytes));
             }
             Ok(Outcome::TooLarge(request)) => self.replies.push(request, Err(Refusal::TooLarge)),
             Ok(Outcome::Expired { keys, more }) => {
@@ -80,11 +82,12 @@ impl<T: Table> Shard<T> {
 
     /// Returns whether the job's request has had its answer meanwhile.
     #[inline]
-    fn charge(&mut self, partition: PartitionId) -> bool {
+    fn charge(&mut self, partition: PartitionId, cpu_time: Option<Nanos>) -> bool {
         let place = self.running.iter().rposition(|job| job.partition == partition);
         let Running { lane, ticket, unanswered, started, was_overtaken, .. } =
             self.running.swap_remove(place.expect("it began"));
-        let (time, index) = (self.now - started, self.slot_of(partition));
+        let time = (self.now - started).min(cpu_time.unwrap_or(Nanos::MAX));
+        let index = self.slot_of(partition);
         self.lanes.charge(lane, time);
         if let Some(ticket) = ticket {
             self.lanes.note_cost(ticket, time);
@@ -93,7 +96,6 @@ impl<T: Table> Shard<T> {
         // Another thread has gone on meanwhile, and may have blocked flows for this job's sake.
         if was_overtaken {
             self.unblock(index);
-            self.sweep_soon();
         }
         ticket.is_some() && unanswered.is_none()
     }

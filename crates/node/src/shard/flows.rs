@@ -1,34 +1,37 @@
 //! The requests that wait for a shard, and whose turn it is. Each step takes constant time (rule P3).
 //!
-//! A flow is one connection's requests to one partition, in order. In a lane the partitions take
-//! turns, and in a partition the flows do.
+//! A connection's requests wait in one flow, in order, because its replies must leave in that order.
+//! A request that its partition cannot take is set aside, so that the rest go on. It and the
+//! connection's later requests to that partition then have a flow of their own.
+//!
+//! A flow stands in line at the partition of its first request. In a lane the partitions take turns,
+//! so a crowd at one of them does not delay the others.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use braidstream_replication::{Millis, PartitionId};
+use braidstream_replication::PartitionId;
 use foldhash::HashMap;
 
 use super::lanes::Lane;
-use crate::RequestBatch;
+use super::slot_of;
 use crate::messages::Queued;
 use crate::request::ClientId;
+use crate::{Request, RequestBatch};
 
 /// A request is copied out of a batch that is larger than this, so as not to keep it alive.
 const MAX_PINNED_BYTES: usize = 1 << 20;
 /// What an unused flow keeps room for.
-const KEPT_REQUESTS: usize = 16;
+const KEPT_REQUESTS: usize = 64;
 
 pub(super) type FlowId = usize;
 
 /// Until it is released, it is in one lane, or blocked, or having its turn.
 #[derive(Default)]
 pub(super) struct Flow {
-    pub partition: PartitionId,
     pub client: ClientId,
-    pub slot: usize,
-    /// None of its requests arrived before this.
-    pub since: Millis,
+    /// The partition of all its requests, if they were set aside.
+    pub aside: Option<PartitionId>,
     pub requests: VecDeque<Queued>,
     pub awaits: Option<Awaited>,
 }
@@ -43,9 +46,11 @@ pub(super) enum Awaited {
 }
 
 pub(super) struct Flows {
+    shards: usize,
     flows: Vec<Flow>,
     unused: Vec<FlowId>,
-    index: HashMap<(PartitionId, ClientId), FlowId>,
+    of_clients: HashMap<ClientId, FlowId>,
+    aside: HashMap<(PartitionId, ClientId), FlowId>,
     rings: [Ring; Lane::ALL.len()],
     /// By slot.
     blocked: Vec<Vec<FlowId>>,
@@ -58,23 +63,24 @@ struct Ring {
 }
 
 impl Flows {
-    pub fn new(slots: usize) -> Self {
+    pub fn new(slots: usize, shards: usize) -> Self {
         let ring = |_| Ring { slots: VecDeque::new(), flows: vec![VecDeque::new(); slots] };
-        let (flows, unused, index) = Default::default();
-        Self { flows, unused, index, rings: Lane::ALL.map(ring), blocked: vec![Vec::new(); slots] }
+        let (flows, unused, of_clients, aside) = Default::default();
+        let (rings, blocked) = (Lane::ALL.map(ring), vec![Vec::new(); slots]);
+        Self { shards, flows, unused, of_clients, aside, rings, blocked }
     }
 
-    pub fn len(&self) -> usize {
-        self.index.len()
+    pub fn is_empty(&self) -> bool {
+        self.unused.len() == self.flows.len()
     }
 
     pub fn has_ready(&self, lane: Lane) -> bool {
         !self.rings[lane as usize].slots.is_empty()
     }
 
-    /// Adds a request in the place that its sequence number gives it.
+    /// Adds a request that has just arrived.
     #[inline]
-    pub fn add(&mut self, mut queued: Queued, slot: usize, lane: Lane) -> &mut Flow {
+    pub fn add(&mut self, mut queued: Queued, lane: impl FnOnce() -> Lane) {
         let (request, body) = queued.batch.get(queued.index);
         if queued.batch.body_bytes() - body.len() > MAX_PINNED_BYTES {
             let mut alone = RequestBatch::default();
@@ -82,21 +88,26 @@ impl Flows {
             alone.push(request, body);
             queued = Queued { batch: Arc::new(alone), index: 0 };
         }
-        let (partition, client) = (request.partition, request.ticket.client());
-        let vacant = self.unused.last().copied().unwrap_or(self.flows.len());
-        let id = *self.index.entry((partition, client)).or_insert(vacant);
+        let (client, vacant) = (request.ticket.client(), self.vacant());
+        let id = *self.of_clients.entry(client).or_insert(vacant);
         if id == vacant {
-            if self.unused.pop().is_none() {
-                self.flows.push(Flow::default());
-            }
-            let flow = &mut self.flows[id];
-            (flow.partition, flow.client, flow.slot, flow.awaits) = (partition, client, slot, None);
-            flow.since = Millis::MAX;
-            self.enter(id, lane);
+            self.open(client, None);
+            self.enter(id, lane(), request.partition);
+        }
+        self.flows[id].requests.push_back(queued);
+    }
+
+    /// Sets a request aside, in the place that its sequence number gives it.
+    pub fn set_aside(&mut self, queued: Queued, lane: Lane) -> &mut Flow {
+        let Request { partition, ticket, .. } = queued.request();
+        let vacant = self.vacant();
+        let id = *self.aside.entry((partition, ticket.client())).or_insert(vacant);
+        if id == vacant {
+            self.open(ticket.client(), Some(partition));
+            self.enter(id, lane, partition);
         }
         let flow = &mut self.flows[id];
-        flow.since = flow.since.min(queued.batch.arrived_at);
-        let is_earlier = |other: &Queued| other.request().ticket.precedes(request.ticket);
+        let is_earlier = |other: &Queued| other.request().ticket.precedes(ticket);
         match flow.requests.back() {
             Some(last) if !is_earlier(last) => {
                 flow.requests.insert(flow.requests.partition_point(is_earlier), queued);
@@ -104,6 +115,28 @@ impl Flows {
             _ => flow.requests.push_back(queued),
         }
         flow
+    }
+
+    /// Whether earlier requests of this flow's connection to the partition wait in another flow.
+    #[inline]
+    pub fn is_behind_others(&self, id: FlowId, partition: PartitionId) -> bool {
+        let flow = &self.flows[id];
+        flow.aside.is_none() && self.aside.contains_key(&(partition, flow.client))
+    }
+
+    #[inline]
+    fn vacant(&self) -> FlowId {
+        self.unused.last().copied().unwrap_or(self.flows.len())
+    }
+
+    /// Takes the [vacant](Self::vacant) flow into use.
+    #[inline]
+    fn open(&mut self, client: ClientId, aside: Option<PartitionId>) {
+        let flow = match self.unused.pop() {
+            Some(id) => &mut self.flows[id],
+            None => self.flows.push_mut(Flow::default()),
+        };
+        (flow.client, flow.aside, flow.awaits) = (client, aside, None);
     }
 
     /// Takes the flow whose turn it is. Give it back with `requeue` or `block`.
@@ -122,25 +155,29 @@ impl Flows {
     #[inline]
     pub fn requeue(&mut self, id: FlowId, lane: Lane) {
         let flow = &mut self.flows[id];
-        if !flow.requests.is_empty() {
-            return self.enter(id, lane);
+        if let Some(first) = flow.requests.front().map(Queued::request) {
+            return self.enter(id, lane, first.partition);
         }
         flow.requests.shrink_to(KEPT_REQUESTS);
-        self.index.remove(&(flow.partition, flow.client));
+        match flow.aside {
+            Some(partition) => self.aside.remove(&(partition, flow.client)),
+            None => self.of_clients.remove(&flow.client),
+        };
         self.unused.push(id);
     }
 
     #[inline]
-    fn enter(&mut self, id: FlowId, lane: Lane) {
-        let (ring, slot) = (&mut self.rings[lane as usize], self.flows[id].slot);
+    fn enter(&mut self, id: FlowId, lane: Lane, partition: PartitionId) {
+        let (ring, slot) = (&mut self.rings[lane as usize], slot_of(partition, self.shards));
         if ring.flows[slot].is_empty() {
             ring.slots.push_back(slot);
         }
         ring.flows[slot].push_back(id);
     }
 
-    pub fn block(&mut self, id: FlowId) {
-        self.blocked[self.flows[id].slot].push(id);
+    /// Keeps the flow until that slot is unblocked.
+    pub fn block(&mut self, id: FlowId, slot: usize) {
+        self.blocked[slot].push(id);
     }
 
     pub fn unblock(&mut self, slot: usize, lane_of: impl Fn(ClientId) -> Lane) {
@@ -156,8 +193,8 @@ impl Flows {
 
     /// Gives back the memory of a crowd that has gone.
     pub fn shrink_if_idle(&mut self) {
-        if self.index.is_empty() && self.flows.len() > self.blocked.len().max(1 << 10) {
-            *self = Self::new(self.blocked.len());
+        if self.is_empty() && self.flows.len() > self.blocked.len().max(1 << 10) {
+            *self = Self::new(self.blocked.len(), self.shards);
         }
     }
 }
@@ -175,5 +212,45 @@ impl std::ops::IndexMut<FlowId> for Flows {
     #[inline]
     fn index_mut(&mut self, id: FlowId) -> &mut Flow {
         &mut self.flows[id]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Ticket;
+
+    /// The order in which requests, given as connection and partition, have their turns.
+    fn served(requests: &[(u32, PartitionId)]) -> Vec<(u32, PartitionId)> {
+        let mut batch = RequestBatch::default();
+        for (sequence, &(connection, partition)) in (0..).zip(requests) {
+            let ticket = Ticket { thread: 0, connection, sequence };
+            let request =
+                Request { ticket, partition, may_write: true, allows_stale: false, tag: 0 };
+            batch.push(request, &[]);
+        }
+        let (batch, mut flows, mut order) = (Arc::new(batch), Flows::new(4, 1), Vec::new());
+        for index in 0..batch.len() {
+            flows.add(Queued { batch: Arc::clone(&batch), index }, || Lane::Quick);
+        }
+        while let Some(id) = flows.pop(Lane::Quick) {
+            let request = flows[id].requests.pop_front().unwrap().request();
+            order.push((request.ticket.connection, request.partition));
+            flows.requeue(id, Lane::Quick);
+        }
+        assert!(flows.is_empty());
+        order
+    }
+
+    #[test]
+    fn a_pipeline_is_served_in_the_order_that_its_replies_must_leave_in() {
+        let pipeline = [0, 0, 0, 1, 2, 0, 3].map(|partition| (0, partition));
+        assert_eq!(served(&pipeline), pipeline);
+    }
+
+    #[test]
+    fn a_crowd_at_one_partition_takes_one_turn() {
+        let crowd = (0..100).map(|connection| (connection, 0));
+        assert_eq!(served(&Vec::from_iter(crowd.chain([(100, 1)])))[1], (100, 1));
     }
 }

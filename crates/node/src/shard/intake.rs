@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use braidstream_replication::prefetch::prefetch_all;
 use braidstream_replication::{Millis, PartitionId};
 
 use super::flows::{Flow, FlowId};
@@ -10,7 +11,7 @@ use super::job::{Tables, TaskWithBytes};
 use super::slot::Verdict;
 use super::{Shard, ShardHost, ShardInput};
 use crate::messages::{Admission, Gate, Order, Queued, Report};
-use crate::{Refusal, Table, Tasks};
+use crate::{Refusal, RequestBatch, Table, Tasks};
 
 /// No further input is taken past this many requests and tasks, until some jobs have run.
 const MAX_ITEMS: usize = 2048;
@@ -31,18 +32,7 @@ impl<T: Table> Shard<T> {
                 ShardInput::Requests(mut batch) => {
                     batch.seen_at = host.clocks().monotonic;
                     items += batch.len();
-                    batch.prefetch();
-                    let batch = Arc::new(batch);
-                    for index in 0..batch.len() {
-                        let queued = Queued { batch: Arc::clone(&batch), index };
-                        self.lanes.note_arrival(queued.request().ticket);
-                        match self.judge(&queued) {
-                            Verdict::Refuse(refusal) => {
-                                self.replies.push(queued.request(), Err(refusal))
-                            }
-                            _ => drop(self.enqueue(queued)),
-                        }
-                    }
+                    self.take_requests(batch);
                 }
                 ShardInput::Tasks(tasks) => {
                     items += 1 + tasks.orders.len();
@@ -60,11 +50,25 @@ impl<T: Table> Shard<T> {
         }
     }
 
-    #[inline]
-    pub(super) fn enqueue(&mut self, queued: Queued) -> &mut Flow {
-        let request = queued.request();
-        let lane = self.lanes.lane_of(request.ticket.client());
-        self.flows.add(queued, self.slot_of(request.partition), lane)
+    /// One that is refused does not wait for its connection's earlier ones (rule H3).
+    fn take_requests(&mut self, batch: RequestBatch) {
+        batch.prefetch();
+        batch.iter().for_each(|(it, _)| prefetch_all(&self.slots[self.slot_of(it.partition)]));
+        let batch = Arc::new(batch);
+        for index in 0..batch.len() {
+            let queued = Queued { batch: Arc::clone(&batch), index };
+            let request = queued.request();
+            self.lanes.note_arrival(request.ticket);
+            match self.judge(&queued) {
+                Verdict::Refuse(refusal) => self.replies.push(request, Err(refusal)),
+                _ => self.flows.add(queued, || self.lanes.lane_of(request.ticket.client())),
+            }
+        }
+    }
+
+    pub(super) fn set_aside(&mut self, queued: Queued) -> &mut Flow {
+        let lane = self.lanes.lane_of(queued.request().ticket.client());
+        self.flows.set_aside(queued, lane)
     }
 
     fn take_tasks(&mut self, tasks: Tasks<T>) {
@@ -110,7 +114,7 @@ impl<T: Table> Shard<T> {
                 slot.is_throttled = is_throttled;
                 self.unblock(index);
             }
-            Order::Redo(queued) => drop(self.enqueue(queued)),
+            Order::Redo(queued) => drop(self.set_aside(queued)),
         }
     }
 
@@ -155,17 +159,12 @@ impl<T: Table> Shard<T> {
             }
         }
         for id in self.flows.ids() {
-            // Reading every flow's first request would cost more than the requests themselves.
-            let Flow { slot, since, .. } = self.flows[id];
-            let is_young = self.swept_at < since.saturating_add(self.settings.hold_limit);
-            if !(is_young && self.slots[slot].is_serving(self.pressure)) {
-                self.judge_first(id);
-            }
+            self.judge_first(id);
         }
         (0..self.slots.len()).for_each(|index| self.unblock(index));
     }
 
-    #[inline]
+    #[inline(always)]
     fn judge(&self, queued: &Queued) -> Verdict {
         let (request, arrived_at) = (queued.request(), queued.batch.arrived_at);
         let slot = &self.slots[self.slot_of(request.partition)];
@@ -173,7 +172,7 @@ impl<T: Table> Shard<T> {
     }
 
     /// Refuses a flow's first requests for as long as that is the verdict, and returns the next.
-    #[inline]
+    #[inline(always)]
     pub(super) fn judge_first(&mut self, id: FlowId) -> Option<Verdict> {
         loop {
             let first = self.flows[id].requests.front()?;

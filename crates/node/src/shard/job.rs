@@ -136,7 +136,7 @@ impl<T: Table> Job<T> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn run(self, workspace: &mut Workspace<T>) -> Finished<'_, T> {
         let Self { partition, mut tables, work, position, time, is_memory_full } = self;
         let done = match work {
@@ -180,7 +180,7 @@ impl Outcome {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn evaluate<'w, T: Table>(
     table: &T,
     queued: Queued,
@@ -215,7 +215,7 @@ impl<T: Table> Tables<T> {
         Box::new(Self { current, successor: None, frozen: WeakFrozen::default() })
     }
 
-    #[inline]
+    #[inline(never)]
     fn run(
         &mut self,
         task: Task<T>,

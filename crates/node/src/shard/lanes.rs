@@ -72,7 +72,7 @@ pub(super) struct Lanes {
 /// What a connection's requests have lately cost.
 #[derive(Clone, Copy, Default)]
 struct Cost {
-    mean: Nanos,
+    mean: f32,
     mean_depth: f32,
     jobs: u32,
     last_sequence: u32,
@@ -81,7 +81,7 @@ struct Cost {
 impl Cost {
     #[inline]
     fn lane(self) -> Lane {
-        match self.mean {
+        match self.mean as Nanos {
             _ if self.jobs == 0 => Lane::New,
             ..QUICK if self.mean_depth < PIPELINED => Lane::Quick,
             ..QUICK => Lane::Pipelined,
@@ -133,10 +133,10 @@ impl Lanes {
     pub fn note_cost(&mut self, ticket: Ticket, time: Nanos) {
         let cost = self.cost_of(ticket.client());
         cost.jobs = REMEMBERED_JOBS.min(cost.jobs + 1);
-        let jobs = u64::from(cost.jobs);
-        cost.mean = (cost.mean * (jobs - 1) + time.min(MAX_CHARGE)) / jobs;
+        let weight = 1.0 / cost.jobs as f32;
+        cost.mean += (time.min(MAX_CHARGE) as f32 - cost.mean) * weight;
         let depth = cost.last_sequence.wrapping_sub(ticket.sequence).cast_signed().max(0);
-        cost.mean_depth += (depth as f32 - cost.mean_depth) / jobs as f32;
+        cost.mean_depth += (depth as f32 - cost.mean_depth) * weight;
     }
 
     #[inline]

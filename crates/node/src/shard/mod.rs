@@ -49,6 +49,12 @@ pub fn shard_of(partition: PartitionId, shards: usize) -> usize {
     ((partition + rotation(partition / shards)) % shards) as usize
 }
 
+/// A partition's place in its shard.
+#[inline]
+fn slot_of(partition: PartitionId, shards: usize) -> usize {
+    (u32::from(partition) / shards as u32) as usize
+}
+
 /// Each run of partitions is dealt out from another shard. A slot is a checksum, which is linear, so
 /// tags that are alike would otherwise crowd into a few shards.
 #[inline]
@@ -131,7 +137,7 @@ impl<T: Table> Shard<T> {
             settings,
             expiry: Expiry::new(slots.len(), &settings),
             compaction: Compaction::default(),
-            flows: Flows::new(slots.len()),
+            flows: Flows::new(slots.len(), settings.shards),
             slots,
             pressure: Pressure::default(),
             memory,
@@ -160,7 +166,7 @@ impl<T: Table> Shard<T> {
     }
 
     fn has_requests(&self) -> bool {
-        self.flows.len() > 0 || self.running.iter().any(|job| job.unanswered.is_some())
+        !self.flows.is_empty() || self.running.iter().any(|job| job.unanswered.is_some())
     }
 
     /// The table, unless it is loading or a job has it.
@@ -170,7 +176,7 @@ impl<T: Table> Shard<T> {
 
     #[inline]
     fn slot_of(&self, partition: PartitionId) -> usize {
-        (u32::from(partition) / self.settings.shards as u32) as usize
+        slot_of(partition, self.settings.shards)
     }
 
     fn partition_in(&self, slot: usize) -> PartitionId {

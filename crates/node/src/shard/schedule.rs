@@ -1,5 +1,6 @@
 //! Which job comes next.
 
+use arrayvec::ArrayVec;
 use braidstream_replication::prefetch::prefetch_all;
 use braidstream_replication::{Fullness, PartitionId};
 
@@ -13,8 +14,8 @@ use crate::{Table, Upcoming};
 
 /// Quick requests are chosen this many at a time, so that their cache misses can overlap...
 const QUICK_REQUESTS: usize = 32;
-/// ...and this many of them may be one flow's.
-const QUICK_REQUESTS_PER_TURN: usize = 4;
+/// ...and are this many pipelines' at most. A pipeline's requests lie side by side.
+const PIPELINES: usize = 4;
 /// While quick requests keep coming, their results leave this often.
 const FLUSH_INTERVAL: Nanos = 250_000;
 
@@ -29,34 +30,48 @@ pub(super) struct Turn {
 impl<T: Table> Shard<T> {
     /// `None` if there is nothing to do until an input comes, a job finishes, or
     /// [`next_deadline`](Self::next_deadline). It may be called while earlier jobs are under way.
-    #[inline]
+    #[inline(always)]
     pub fn next_job(&mut self, now: Nanos, host: &mut impl ShardHost<T>) -> Option<Job<T>> {
         self.now = self.now.max(now);
         if !self.running.is_empty() {
-            self.running.iter_mut().for_each(|job| job.was_overtaken = true);
-            while let Some(Turn { flow, lane, .. }) = self.turns.pop_front() {
-                self.flows.requeue(flow, lane);
-            }
+            self.overtake();
         }
         loop {
-            while let Some(turn) = self.turns.pop_front() {
-                if let Some(job) = self.take_turn(turn) {
+            while let Some(&Turn { flow, lane, .. }) = self.turns.front() {
+                if let Some(job) = self.take_turn(flow, lane) {
                     return Some(job);
                 }
+                self.turns.pop_front();
             }
-            self.take_inputs(host);
-            let job = self.choose();
-            let is_quick = self.turns.front().is_none_or(|turn| turn.lane.is_quick());
-            let has_more = !self.turns.is_empty()
-                || self.flows.has_ready(Lane::Quick)
-                || self.flows.has_ready(Lane::Pipelined);
-            if !(is_quick && has_more) || self.now >= self.flushed_at + FLUSH_INTERVAL {
-                self.flush(host);
-            }
+            let job = self.begin_round(host);
             if self.turns.is_empty() {
                 return job;
             }
         }
+    }
+
+    /// The turns were chosen when no slow job was under way.
+    #[cold]
+    fn overtake(&mut self) {
+        self.running.iter_mut().for_each(|job| job.was_overtaken = true);
+        while let Some(Turn { flow, lane, .. }) = self.turns.pop_front() {
+            self.flows.requeue(flow, lane);
+        }
+    }
+
+    /// Takes the inputs, makes the next [choice](Self::choose), and sends the results that are due.
+    #[inline(never)]
+    fn begin_round(&mut self, host: &mut impl ShardHost<T>) -> Option<Job<T>> {
+        self.take_inputs(host);
+        let job = self.choose();
+        let is_quick = self.turns.front().is_none_or(|turn| turn.lane.is_quick());
+        let has_more = !self.turns.is_empty()
+            || self.flows.has_ready(Lane::Quick)
+            || self.flows.has_ready(Lane::Pipelined);
+        if !(is_quick && has_more) || self.now >= self.flushed_at + FLUSH_INTERVAL {
+            self.flush(host);
+        }
+        job
     }
 
     /// Finds the least used lane that has work. Returns its job, or else lines up its turns.
@@ -79,11 +94,15 @@ impl<T: Table> Shard<T> {
     }
 
     fn line_up(&mut self, lane: Lane) -> Option<Job<T>> {
-        let room = if lane.is_quick() { QUICK_REQUESTS } else { 1 };
-        let flows = std::iter::from_fn(|| self.flows.pop(lane)).take(room);
+        let (flows, room) = match lane {
+            Lane::Quick => (QUICK_REQUESTS, QUICK_REQUESTS),
+            Lane::Pipelined => (PIPELINES, QUICK_REQUESTS),
+            _ => (1, 1),
+        };
+        let flows = std::iter::from_fn(|| self.flows.pop(lane)).take(flows);
         self.turns.extend(flows.map(|flow| Turn { flow, lane, requests: 1 }));
         // A long queue is out of the cache. Each step towards the requests is taken for all at once.
-        let share = (room / self.turns.len().max(1)).min(QUICK_REQUESTS_PER_TURN);
+        let share = room / self.turns.len().max(1);
         for turn in &mut self.turns {
             let requests = &self.flows[turn.flow].requests;
             turn.requests = requests.len().clamp(1, share);
@@ -92,60 +111,71 @@ impl<T: Table> Shard<T> {
         let firsts = self.turns.iter().filter_map(|turn| self.flows[turn.flow].requests.front());
         firsts.clone().for_each(|queued| prefetch_all(&*queued.batch));
         firsts.clone().for_each(|queued| queued.batch.prefetch_entry(queued.index));
-        firsts.filter_map(|queued| queued.batch.get(queued.index).1.first()).for_each(prefetch_all);
-        let chosen = self.turns.iter().map(|turn| (&self.flows[turn.flow], turn.requests));
-        let slots = chosen.clone().map(|(flow, _)| &self.slots[self.slot_of(flow.partition)]);
-        slots.filter_map(|slot| slot.tables.as_deref()).for_each(|it| prefetch_all(&it.current));
-        let requests = chosen.flat_map(|(flow, count)| flow.requests.iter().take(count));
-        T::prefetch(requests.filter_map(|queued| {
-            let (request, body) = queued.batch.get(queued.index);
-            Some((self.table(request.partition)?, Upcoming::Request(body)))
-        }));
+        let mut chosen = ArrayVec::<_, QUICK_REQUESTS>::new();
+        for turn in &self.turns {
+            for queued in self.flows[turn.flow].requests.iter().take(turn.requests) {
+                let (request, body) = queued.batch.get(queued.index);
+                body.first().into_iter().for_each(prefetch_all);
+                let table = self.table(request.partition);
+                chosen.extend(table.inspect(|&it| prefetch_all(it)).map(|it| (it, body)));
+            }
+        }
+        T::prefetch(chosen.iter().map(|&(table, body)| (table, Upcoming::Request(body))));
         None
     }
 
-    #[inline]
-    fn take_turn(&mut self, turn: Turn) -> Option<Job<T>> {
-        let Turn { flow: id, lane, requests } = turn;
-        let (client, verdict) = (self.flows[id].client, self.judge_first(id));
+    /// For the first of `turns`. If there is no job, the flow has been given back.
+    #[inline(always)]
+    fn take_turn(&mut self, id: FlowId, lane: Lane) -> Option<Job<T>> {
+        let client = self.flows[id].client;
         let lane_now = self.lanes.lane_of(client);
         // A quick flow has waited for this turn, and takes it though its depth has changed.
         let is_in_lane = lane_now == lane || (lane_now.is_quick() && lane.is_quick());
-        match verdict {
-            Some(Verdict::Run { is_stale_read }) if is_in_lane && self.may_run(id) => {
+        while let Some(verdict) = self.judge_first(id).filter(|_| is_in_lane) {
+            // One connection never occupies two threads.
+            let is_its_job = |job: &&Running| job.ticket.is_some_and(|it| it.client() == client);
+            if let Some(job) = self.running.iter().find(is_its_job) {
+                self.flows.block(id, self.slot_of(job.partition));
+                return None;
+            }
+            let partition = self.flows[id].requests[0].request().partition;
+            if let Verdict::Run { is_stale_read } = verdict
+                && !self.flows.is_behind_others(id, partition)
+                && self.has_what_it_awaits(id)
+            {
                 let flow = &mut self.flows[id];
-                let (partition, queued) = (flow.partition, flow.requests.pop_front()?);
                 flow.awaits = None;
-                match requests {
-                    1 => self.flows.requeue(id, lane_now),
-                    _ => self.turns.push_front(Turn { requests: requests - 1, ..turn }),
+                let work = Work::Request { queued: flow.requests.pop_front()?, is_stale_read };
+                self.turns[0].requests -= 1;
+                if self.turns.pop_front_if(|turn| turn.requests == 0).is_some() {
+                    self.flows.requeue(id, lane_now);
                 }
-                let work = Work::Request { queued, is_stale_read };
                 return Some(self.begin(partition, lane, work));
             }
-            Some(_) if is_in_lane => self.flows.block(id),
-            _ => self.flows.requeue(id, lane_now),
+            if self.flows[id].aside.is_some() {
+                self.flows.block(id, self.slot_of(partition));
+                return None;
+            }
+            let queued = self.flows[id].requests.pop_front()?;
+            self.flows.set_aside(queued, lane_now);
         }
+        self.flows.requeue(id, lane_now);
         None
     }
 
-    /// One connection never occupies two threads.
     #[inline]
-    fn may_run(&mut self, id: FlowId) -> bool {
+    fn has_what_it_awaits(&mut self, id: FlowId) -> bool {
         let flow = &self.flows[id];
-        let has_what_it_awaits = match flow.awaits {
+        match flow.awaits {
             None => true,
             Some(Awaited::Memory(bytes)) => {
                 self.memory.has_room(flow.requests[0].request().ticket, bytes)
             }
-            Some(Awaited::Time(version)) => version != self.time.version(),
-        };
-        let is_running =
-            self.running.iter().any(|job| job.ticket.is_some_and(|it| it.client() == flow.client));
-        if matches!(flow.awaits, Some(Awaited::Time(_))) {
-            self.sweep_soon();
+            Some(Awaited::Time(version)) => {
+                self.sweep_soon();
+                version != self.time.version()
+            }
         }
-        has_what_it_awaits && !is_running
     }
 
     /// The node's tasks and the shard's own work go first in turn.
@@ -193,7 +223,7 @@ impl<T: Table> Shard<T> {
         self.flows.unblock(index, |client| self.lanes.lane_of(client));
     }
 
-    #[inline]
+    #[inline(always)]
     fn begin(&mut self, partition: PartitionId, lane: Lane, work: Work<T>) -> Job<T> {
         let (index, taken_at) = (self.slot_of(partition), self.millis());
         let slot = &mut self.slots[index];

@@ -76,12 +76,6 @@ impl<T: Table> Slot<T> {
         self.tables.is_some() && self.tasks_before_gate == 0
     }
 
-    /// Whether [`judge`](Self::judge) would refuse only what is overdue.
-    pub fn is_serving(&self, pressure: Pressure) -> bool {
-        let is_open = self.gate.term().is_some() && pressure.hold_until.is_none();
-        is_open && self.tables.is_some() && self.gate.stale_reads != StaleReads::Loading
-    }
-
     /// Where the next change would go, if the partition is open.
     #[inline]
     pub fn position(&self) -> Option<(Term, Seqno)> {
