@@ -149,6 +149,17 @@ impl<T: Table> Node<T> {
 
     /// Releases the replies that have become safe to send, and gives up those that are overdue.
     pub(super) fn answer(&mut self) {
+        self.answer_committed();
+        for partition in self.waiters.take_watched() {
+            self.release(partition);
+        }
+        if self.now >= self.next_timeouts() {
+            self.timeouts_due = self.now + TIMEOUT_CHECK_INTERVAL;
+            (0..self.identity.partitions).for_each(|index| self.time_out(index as PartitionId));
+        }
+    }
+
+    pub(super) fn answer_committed(&mut self) {
         loop {
             let advanced = std::iter::from_fn(|| self.replicator.poll_advanced());
             let group: ArrayVec<_, PREFETCHED> = advanced.take(PREFETCHED).collect();
@@ -157,13 +168,6 @@ impl<T: Table> Node<T> {
             }
             group.iter().for_each(|&partition| self.waiters.prefetch_first(partition));
             group.into_iter().for_each(|partition| self.release(partition));
-        }
-        for partition in self.waiters.take_watched() {
-            self.release(partition);
-        }
-        if self.now >= self.next_timeouts() {
-            self.timeouts_due = self.now + TIMEOUT_CHECK_INTERVAL;
-            (0..self.identity.partitions).for_each(|index| self.time_out(index as PartitionId));
         }
     }
 

@@ -173,7 +173,7 @@ impl<T: Table> Node<T> {
 
         self.write_journal();
         host.transmit(&mut self.replicator);
-        self.answer();
+        self.answer_committed();
         host.send_replies(&mut self.replies);
 
         self.handle_events(host);

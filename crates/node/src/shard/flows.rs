@@ -89,6 +89,12 @@ impl Flows {
             queued = Queued { batch: Arc::new(alone), index: 0 };
         }
         let (client, vacant) = (request.ticket.client(), self.vacant());
+        // It would only be moved there, and no earlier one is on its way.
+        if let Some(&id) = self.aside.get(&(request.partition, client))
+            && !self.of_clients.contains_key(&client)
+        {
+            return self.flows[id].requests.push_back(queued);
+        }
         let id = *self.of_clients.entry(client).or_insert(vacant);
         if id == vacant {
             self.open(client, None);
