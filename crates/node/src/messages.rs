@@ -211,6 +211,7 @@ pub(crate) enum Report {
         generation: Generation,
         is_good: bool,
     },
+    Installed,
     /// A snapshot has a chunk ready.
     ChunkRead,
     Failed(io::Error),

@@ -56,6 +56,8 @@ struct Backlog {
     /// Of that generation.
     unconfirmed_chunks: u32,
     has_successor: bool,
+    /// Successors that the shard has yet to install, which takes long if chunks wait in a file.
+    installs: u32,
     gates: u32,
 }
 
@@ -181,6 +183,10 @@ impl<T: Table> Outbox<T> {
         self.tables[usize::from(partition)].weight_done = weight;
     }
 
+    pub fn note_installed(&mut self, partition: PartitionId) {
+        self.tables[usize::from(partition)].installs -= 1;
+    }
+
     /// Returns whether the chunk belongs to the snapshot that is arriving now.
     pub fn note_absorbed(&mut self, partition: PartitionId, generation: Generation) -> bool {
         let table = &mut self.tables[usize::from(partition)];
@@ -238,6 +244,7 @@ impl<T: Table> RemoteTable<T> {
         let table = &mut outbox.tables[usize::from(self.partition)];
         if table.generation == generation {
             table.has_successor = false;
+            table.installs += u32::from(matches!(task, Task::Install(_)));
             outbox.queue_task(self.partition, task);
         }
     }
@@ -315,7 +322,8 @@ impl<T: Table> State for RemoteTable<T> {
     fn has_room(&self) -> bool {
         let outbox = self.outbox().lock();
         let table = &outbox.tables[usize::from(self.partition)];
-        table.weight_queued - table.weight_done < outbox.settings.table_backlog_bytes
+        table.installs == 0
+            && table.weight_queued - table.weight_done < outbox.settings.table_backlog_bytes
     }
 
     fn has_absorbed(&self) -> bool {

@@ -35,6 +35,8 @@ pub(crate) struct Copy<S: State> {
     pub generation_end: Seqno,
     /// How much it has of the snapshot that is arriving, if one is, and when the last of that came.
     pub arrived: Option<(Resume, Millis)>,
+    /// Its state is still busy with a snapshot that has ended.
+    pub is_installing: bool,
     /// The snapshots that it was sending when their streams ended.
     pub interrupted: Vec<Interrupted<S>>,
 }

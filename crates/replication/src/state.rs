@@ -57,7 +57,8 @@ pub trait State: Default + Send + 'static {
     }
 
     /// Whether it keeps up with what it is given. If not, its stream's data waits for
-    /// [`Replicator::handle_state_ready`](crate::Replicator::handle_state_ready).
+    /// [`Replicator::handle_state_ready`](crate::Replicator::handle_state_ready). After
+    /// [`replace`](Self::replace), so does the snapshot's acknowledgement.
     fn has_room(&self) -> bool {
         true
     }

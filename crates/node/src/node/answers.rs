@@ -105,6 +105,10 @@ impl<T: Table> Node<T> {
                         false => self.replicator.handle_state_ready(partition),
                     }
                 }
+                Report::Installed => {
+                    self.outbox.lock().note_installed(partition);
+                    self.replicator.handle_state_ready(partition);
+                }
                 // The step that this brings about sends the chunk.
                 Report::ChunkRead => {}
                 Report::Failed(error) => {

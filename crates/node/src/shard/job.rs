@@ -120,6 +120,7 @@ pub(super) enum Effect {
         generation: Generation,
         is_good: bool,
     },
+    Installed,
     ChunkRead,
 }
 
@@ -265,6 +266,7 @@ impl<T: Table> Tables<T> {
                     self.frozen.spool(spools)?;
                 }
                 arrival.install(successor, table, seqno)?;
+                return Ok(Effect::Installed);
             }
             Task::DropSuccessor => self.successor = None,
         }

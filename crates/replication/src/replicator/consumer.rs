@@ -142,6 +142,11 @@ impl<S: State> Replicator<S> {
     /// The state may have [room](State::has_room) again, or have [absorbed](State::has_absorbed)
     /// its chunks.
     pub fn handle_state_ready(&mut self, partition: PartitionId) {
+        let copy = &mut self.copies[usize::from(partition)];
+        if copy.is_installing && copy.stored.log.state.has_room() {
+            copy.is_installing = false;
+            self.note_received(partition, true);
+        }
         loop {
             let copy = &mut self.copies[usize::from(partition)];
             let Role::Consumer(inbound) = &mut copy.role else { return };
@@ -209,7 +214,7 @@ impl<S: State> Replicator<S> {
                 copy.arrived = copy.arrived.map(count);
             }
             Data::SnapshotEnd => {
-                copy.arrived = None;
+                (copy.arrived, copy.is_installing) = (None, !log.state.has_room());
                 self.events.push_back(Event::SnapshotInstalled { partition, to: log.last() });
             }
             Data::Changes { .. } => copy.arrived = None,
@@ -227,11 +232,13 @@ impl<S: State> Replicator<S> {
     fn note_received(&mut self, partition: PartitionId, has_news: bool) {
         let copy = &mut self.copies[usize::from(partition)];
         let Role::Consumer(inbound) = &mut copy.role else { return };
-        if inbound.log_end.is_some_and(|log_end| copy.stored.log.last() >= log_end) {
+        // A copy that seems to be in step may be handed its partition, and must then serve at once.
+        let Some(log_end) = inbound.log_end.filter(|_| !copy.is_installing) else { return };
+        if copy.stored.log.last() >= log_end {
             self.journal.mark_repaired(partition, &mut copy.stored);
         }
         let log = &copy.stored.log;
-        if !copy.is_readable && inbound.log_end.is_some_and(|log_end| log.commit() >= log_end) {
+        if !copy.is_readable && log.commit() >= log_end {
             copy.is_readable = true;
             self.became_readable.insert(partition);
         }

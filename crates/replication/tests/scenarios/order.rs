@@ -174,3 +174,22 @@ fn rolling_back_an_abort_revives_its_prepare_in_memory_and_on_disk() {
     cluster.restart(0);
     assert_eq!(cluster.text(0, 0), "next=1 seat=ada");
 }
+
+#[test]
+fn a_copy_is_in_step_only_once_its_state_has_installed_the_snapshot() {
+    let mut cluster = Cluster::new(1);
+    cluster.send_half_a_snapshot();
+    cluster.node(2).replicator.state_mut(0).is_slow_to_install = true;
+    cluster.deliver_everything();
+    cluster.run(500);
+    assert_eq!(cluster.text(2, 0), cluster.text(0, 0));
+    assert!(!cluster.progress(0).in_step.contains(&2));
+    cluster.cut(0, 2);
+    cluster.connect(0, 2);
+    cluster.run(500);
+    assert!(!cluster.progress(0).in_step.contains(&2));
+
+    cluster.node(2).replicator.state_mut(0).is_installing = false;
+    cluster.node(2).replicator.handle_state_ready(0);
+    cluster.settle();
+}

@@ -12,6 +12,9 @@ pub struct Pairs {
     applied: Seqno,
     purged: Seqno,
     pub refuses_chunks: bool,
+    /// After a snapshot's end it has no room, until the test says so.
+    pub is_slow_to_install: bool,
+    pub is_installing: bool,
 }
 
 impl Pairs {
@@ -59,6 +62,14 @@ impl State for Pairs {
 
     fn fork(&self) -> Self {
         self.clone()
+    }
+
+    fn replace(&mut self, new: Self, _: Seqno) -> Self {
+        std::mem::replace(self, Self { is_installing: self.is_slow_to_install, ..new })
+    }
+
+    fn has_room(&self) -> bool {
+        !self.is_installing
     }
 
     fn absorb(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
