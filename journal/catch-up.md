@@ -99,15 +99,20 @@ the load saw no wrong answer, here and in every run above that finished.
 | Catch-up after 60 s, MB received in all | 107 | 109 | 105 |
 | Removing a node, 192 copies, MB received in all | 120 | 128 | 123 |
 
-Finished partitions are not sent again. **The one in flight on each link starts over.** For a node of
-200 GB with evenly spread keys that is at most about 130 MB a link. For one huge partition it is
-all that was sent. Resuming is not cheap: items go out in the order of a hash whose seed differs in each
-process, and half a snapshot is no state that a restart could keep.
+Finished partitions are not sent again. After a kill, the one in flight on each link starts over: items go out in the order of a
+hash whose seed differs in each process, and half a snapshot is no state that a restart could keep.
+
+After a dropped link it resumes. Both processes still have their halves, so the consumer only has to say how many chunks it took.
+The producer keeps one stream window of sent chunks, which is all that can be lost. Seeking by page would have needed every
+application's help. A snapshot is named by where it started, and not by its seqno: two that are frozen at one seqno may be cut into
+other chunks.
+
+The simulator found one fault in this, in its first 1,000 seeds. A spoilt chunk was found bad only after the next stream had opened,
+and ended that one. A stream now opens only once the chunks so far are known to be good.
 
 ## What remains
 
 - A snapshot sends whole items. Where changes are much smaller than their items, such as one field
   of a large hash or a new expiry on a large value, it exceeds 1.5 times the log. Replay would not.
 - A link sends one snapshot at a time, so small partitions can wait behind a huge one.
-- Writes are never slowed for a copy that lags (rule S6). If clients keep 4 MiB of changes in flight
-  on one partition, its snapshot is no faster than they are, and may not converge until they ease.
+- A snapshot starts again after a cut of more than 10 s, a restart, or a change of active.

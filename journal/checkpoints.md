@@ -70,7 +70,8 @@ A hung table is treated alike: its image is dropped after the same wait, and its
 keeps a checkpoint file alive, so a stack that is due to be replaced is copied into one layer instead. That bounds the
 layers, but not the bytes of a copy that takes one snapshot after another. For that the store takes an image of the state
 beneath the arriving snapshot, and carries only the entries from its start on (`Offer::Beneath`). We rejected holding the
-next snapshot back until an image is taken, since a stream would then wait for a checkpoint.
+next snapshot back until an image is taken, since a stream would then wait for a checkpoint. Such an image
+could keep the old table in memory while the snapshot is installed, so what is unread of it is first [moved to a file](memory-limit.md#a-large-tag).
 
 ## Loading
 
@@ -104,10 +105,31 @@ shared machine's disk:
 
 We expected the plain move to fail without the throttle, as it had in 0.1.0. With the rebuilt data path it took 2.5 s.
 
+## Loading 20 GB
+
+The folder was that of [storage.md](../docs/storage.md#speed), at `1f1e705`. The loads ran one after another on the same folder,
+each killed once it had loaded.
+
+| Machine | Cores | Time, s | User CPU, s | Kernel, s |
+|---|---|---|---|---|
+| Quiet, and keeps its memory | 8 | 15.0, 15.3, 17.1 | 62 to 67 | 14 to 16 |
+| The same, without prefaulting | 8 | 15.9, 16.6, 15.8 | 61 to 63 | 22 to 24 |
+| The same | 32 | 14.1, 12.1, 12.7 | 84 to 89 | 29 to 33 |
+| Load average 27 to 58, and its host takes freed memory back (`558495f`) | 8 | 21.3, 20.5, 21.0, 28.7 | 47 to 56 | 58 to 119 |
+| The same | 32 | 15.1 | 58 | 44 |
+
+On the second machine 48% of a profile was the kernel clearing new pages, and 8% was the table's pages growing. The disks read 1.3 to
+2.0 GB/s, so 2.5 GB/s on 32 cores could not be tried. Nothing was changed.
+
+Earlier single runs, on a shared machine with the folder in memory:
+
+| Base | Load | Largest folder | Checkpoint bytes for each of log | Restart |
+|---|---|---|---|---|
+| 2 GB | Overwrites, 100 MB/s | 5.8 GB | 1.43 | 0.9 s |
+| 8 GB | Overwrites, 200 MB/s | 19.0 GB | 1.36 | 4.6 s |
+
 ## What remains
 
-- A snapshot does not resume inside a partition.
-- A node does not yet offer the image beneath an arriving snapshot.
 - A catch-up brings the active's purge point along. If that is past the copy's last layer, its next image is whole.
 - One thread writes the checkpoints. At 200 MB/s of random overwrites on 8 GB, the log reached 3 GB.
 - Replay does not prefetch, and a table grows page by page while it loads.

@@ -90,6 +90,32 @@ limit would also close clients that merely read slowly. So a connection is charg
 is held back first. Sixty clients that do not read now take a node to 219 MiB. A half-read request cannot be held back
 without risking that none ends, so those are still closed.
 
+## A large tag
+
+A snapshot was absorbed by a fork of the table, so a replica whose large tag had been rewritten held it twice.
+
+| Option | Verdict |
+|---|---|
+| Absorb in place | Half a snapshot is no state. Stale reads would stop, a forced election would have nothing, and a restart would need a second pass. |
+| Delete the copy first | It then counts as the one disk that may forget. |
+| Read the chunks back from the journal | No extra disk, but loading cannot know that a snapshot has an end until it gets there. |
+| Let the chunks wait in a file, and absorb them as the old table goes (kept) | The journal and the rules stay as they are, and loading uses the same code. It costs a third copy on disk, and a pause of that one table. |
+
+Most resident on any node, in MiB, with one run of each:
+
+| Limit, and the tag's share | Bound | `3d89793` | `558495f` | With the file |
+|---|---|---|---|---|
+| 512 MiB, 90% | 1,177 | 1,270 | 1,288 | 886 to 908, in three runs |
+| 2,048 MiB, 75% | 3,174 | 4,152, and 606 `OOM` elsewhere | 4,101, and 7,829 `OOM` | 2,420 |
+| The same, rewritten with values of another size | 3,174 | not run | not run | 3,540 at first, then 2,542 |
+
+The last row showed stranded pages: the shard cannot compact a table that is in a job. So the job compacts, at most eight times,
+and only if the process has grown past its limit.
+
+The test's setup found another cause. Rewriting the tag got `OOM` on the nodes that had stayed, because the values compressed to nothing:
+the checkpoint kept pace with a tiny log, and its image kept the old values. A large partition's image now goes by the log before
+compression. With only the bytes written so far as the sign of a large one, the peak was still 1,035 MiB: the first 29 MB took a second.
+
 ## Not done
 
 The waves reach the ceiling (three more runs peaked at 2,312 to 2,359 MiB), so they pass because a compaction takes under 750 ms at this size. On a node of 200 GB one

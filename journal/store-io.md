@@ -65,3 +65,15 @@ With huge pages, at 80 MB/s, paced runs had a p99 of 20.9, 3.0 and 4,600 ms, and
 was stalling. These runs show no gain from pacing. We kept it because it bounds the disk bandwidth
 and CPU that a round takes, which should matter with large images or a slow disk. We measured
 neither.
+
+## Eight stores on one disk
+
+Three runs of `store_bench` in version 0.1.0, at 200 MB/s, on a 32-core AMD EPYC virtual machine with ext4 on a virtio disk, shared with other work:
+
+| Figure | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Commit p50, ms | 1.0 | 1.2 | 1.1 |
+| Commit p99, ms | 4.9 | 9.1 | 9.6 |
+| Slowest commit, ms | 13 | 23 | 23 |
+| Checkpoint rounds | 32 | 32 | 32 |
+| Loading on 8 threads, GB/s | 1.5 | 2.3 | 2.1 |
