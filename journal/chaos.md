@@ -133,6 +133,20 @@ keep their own routing on purpose: `bench` follows `MOVED` and resends as an app
 the proxy that `chaos` uses. The Raft tests' cut closes its connections when it heals, and `chaos`'s
 delivers what was held, so the proxy has both kinds.
 
+## Charts
+
+Edits of strings, messages, events and scans got an object and a load of their own, so that the seats' requests are
+drawn as before. Only partitions with mixed traffic get charts, and their writes do not shorten a trial's gaps.
+
+An event names only a key, so each announcement sets a key of its own. The final read then says which ones committed, and
+one rule covers messages, events and scans. Three bugs were planted in a real node, on 4 nodes at 4,000 requests/s.
+
+| Planted bug | Faults | Charts that failed |
+|---|---|---|
+| Messages leave when the request is evaluated | 6 stalls, cuts and kills | 25 |
+| Events leave when the change is staged | The same | 23 |
+| A scan skips a partition that is not on the node asked | The same; then 3 kills | **0** while the scan followed the newest map; 9 once it asked any copy |
+
 ## What it found
 
 No run has lost a write or given a wrong answer. The promise of an answer within 2 s failed twice.

@@ -43,3 +43,23 @@ thousands of processes. This was not run against go-redis.
 Three more runs stopped at the rebalance, because redis-rs's blocking `cluster_pipe` returned `MOVED`
 to the caller. It does the same on Valkey 9.1 after `CLUSTER SETSLOT`. The flow now sends its pipelines
 through the async client, and still may see no error.
+
+## A frozen node
+
+A frozen node closes nothing, so only a timeout frees a worker. With timeouts set, valkey-glide, phpredis and redis-rs still
+went back to it for the 20 s that we waited, and valkey-glide did so with `periodic_checks` at 1 s too. They fetch the map after a `MOVED` or
+a lost connection, and a timeout is neither. A new client gets a map without that node, so the flows make one.
+
+node-redis's `socketTimeout` also closes idle connections, and while all workers waited, those to the live nodes were idle. Their
+replacements had seen no failover, so they got no reminder, and it took 4.3 s. With `pingInterval` it takes 2.5 s.
+
+The driver first took the time until each worker had sold on the failed node's slots. On two busy cores that gave 2.0 and 2.1 s for a
+kill, but a worker picks those slots only one time in four, so it also counted sales elsewhere. It now adds each worker's longest
+wait to the library's first such sale. redis-py, which by default fetches the map once a second at most, got a shorter interval at the same time.
+
+## phpredis crashes on a node that it does not know
+
+When the frozen node returned, phpredis 5.3.7 died of a null pointer under `cluster_send_command`, in every run. On a `MOVED` to a node
+that is not in its map, it walks the old owner's list of replicas, which does not exist if `CLUSTER SLOTS` named none
+([its issue 2323](https://github.com/phpredis/phpredis/issues/2323)). A new client every second did not avoid it. A node cannot treat it
+differently, as it sends no `CLIENT SETINFO`. Listing replicas for everyone would show each node as both master and replica. That was not tried.

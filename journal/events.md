@@ -26,8 +26,23 @@ changes of a handover are applied, which would lose events or double them, and a
 repeat its log. Nor can the overlay of staged changes, which a handover discards first. So a table
 remembers the last seqno that it staged.
 
-In one run on four nodes of a debug build, a million holds with the same expiry each reached a subscriber
-once, the last after 6.3 s. What subscribers cost the on-sale has not been measured.
+A deposed active may have staged seqnos that its successor then fills, so both tell of those. That is the price of never
+asking the map.
+
+## What subscribers cost
+
+Three nodes on six cores of a busy machine took 150,000 writes/s, with 375 subscribers to 50,000 events/s
+(`bench --subscribers 375 --watched 10`). The figures are percentages of a core, for all three nodes, in each run.
+The machine was too busy for the latencies to mean anything.
+
+| | Courier | Port |
+|---|---|---|
+| No subscriber | 0 | 37 and 39 |
+| Rounds of 50 µs for each subscriber woken | 26 and 21 | 55 and 40 |
+| Rounds of 500 µs for each, and foldhash on the board | 13 | 45 |
+
+At 50 µs, the rounds were too short for anything to gather, and a quarter of the courier's time went on being woken. The old
+round also worked for at most 5 ms before its pause of up to 50, so a backlog for many subscribers could only grow.
 
 ## Reaching the other nodes
 
