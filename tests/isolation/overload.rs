@@ -26,13 +26,23 @@ struct Bounds {
     /// Of the best rate.
     least_share: f64,
     judges_waits: bool,
+    /// Its connections and their depth. With 8 in flight it keeps its pace only if a write takes 8 ms.
+    bystander: (usize, usize),
 }
 
 /// A collapse costs nine tenths of the rate or more, and a busy neighbour may cost half.
-const SHORT: Bounds =
-    Bounds { period: Duration::from_secs(2), least_share: 0.33, judges_waits: false };
-const FULL: Bounds =
-    Bounds { period: Duration::from_secs(10), least_share: 0.8, judges_waits: true };
+const SHORT: Bounds = Bounds {
+    period: Duration::from_secs(2),
+    least_share: 0.33,
+    judges_waits: false,
+    bystander: (32, 8),
+};
+const FULL: Bounds = Bounds {
+    period: Duration::from_secs(10),
+    least_share: 0.8,
+    judges_waits: true,
+    bystander: (8, 1),
+};
 
 macro_rules! at_both_sizes {
     ($($case:ident),*) => {
@@ -91,7 +101,7 @@ impl Trial {
     /// A few light writers, on partitions that the slow scripts leave alone.
     fn bystander(&self) -> Crowd {
         let tags = self.tags[self.tags.len() / 2..].to_vec();
-        let crowd = Crowd::connect(&self.address, (32, 8), move |serial, out| {
+        let crowd = Crowd::connect(&self.address, self.bounds.bystander, move |serial, out| {
             write::request(out, &["INCR", &tags[serial % tags.len()]]);
         });
         crowd.set_pace(Pace::PerSecond(1_000.0));
@@ -130,9 +140,10 @@ impl Trial {
     }
 
     fn expect_served(&mut self, bystander: &Crowd) {
-        let seen = bystander.take_period();
+        bystander.set_pace(Pace::PerSecond(0.0));
+        let seen = bystander.drain_to(0, PATIENCE);
         println!("others: {seen}");
-        if seen.errors > 0 || seen.longest > Duration::from_secs(2) {
+        if seen.errors + seen.backlog > 0 || seen.longest > Duration::from_secs(2) {
             self.failures.push(format!("other clients saw {seen}"));
         }
     }
