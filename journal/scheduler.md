@@ -35,7 +35,7 @@ in the overload, in requests a second, from one run unless it lists several.
 cargo test --release --test isolation -- --ignored --nocapture overload    # PROGRAM=... for another build
 ```
 
-| Load | `3d89793` | The first lanes | Now |
+| Load | `3d89793` | The first lanes | The lanes, mended |
 |---|---|---|---|
 | 10,000 connections send a 0.4 ms script to one section at once | 1,940; **41**, and 21 a minute later | 2,612; 3,198 | 3,036; 2,445 |
 | 10,000 connections of Lua holds, after a pause of 0.6 s | 83,204 with 1,000 connections; **19,889**, and **893** in another run | 76,963; 70,245 | 45,904; 84,683 |
@@ -56,9 +56,51 @@ nodes, or three Valkey 9.1 shards of three copies with `--waitaof`, on one share
 | `3d89793` | 89,338 | 823 |
 | Valkey | 42,830 | 1,417 |
 
+## A connection's order, and starved threads
+
+Two complaints had one main cause. On two contended cores `deep_pipelines` missed its rate in 5 runs of 24, and
+[small servers](speed.md#small-machines) had five times `d611409`'s p99.
+
+A flow was one connection's requests to one partition, and partitions took turns. So under a backlog a pipeline's requests
+ran in no particular order, and a hot partition's ran last. Replies leave in order, so they all waited for that one. In one
+run of the test the node committed 26,000 writes in 2 s, and its clients got 2,000 replies. Now a connection has one flow,
+and only what a partition cannot take is set aside. A sweep's shortcut for young flows went with that.
+
+The suspected cause was real too, but smaller. Jobs were timed by the clock, so a thread that waited 5 ms for a core was
+replaced, and its successor waited as well. Jobs are now charged their CPU time, and a runnable thread is not replaced.
+
+Three nodes had two cores each. On each core a process at nice -20 ran for half the time, in random bursts of 4 ms on average.
+The four builds ran side by side on a quiet 32-core machine, with an on-sale for 7 s and data in memory. p99 in ms:
+
+| Writes/s | `d611409` | Before | In order | And timed by CPU |
+|---|---|---|---|---|
+| 60,000 | 19 | 20 | 19 | 18 |
+| 100,000 | 24, 24 | 27, 42 | 23, 23 | 24, 23 |
+| 140,000 | 34, 36 | 328, 119 | 31, 35 | 31, 28 |
+| 200,000 | 175 | 1,057, and fell behind | 342 | 139 |
+| Table threads that ran, at 200,000 | 3 | 35 | 22 | 3 |
+
+On a machine of half that speed, 200,000 was more than any could take. They answered 105,000, 93,000, 108,000 and 122,000 a second.
+None of this has been repeated on separate servers.
+
+The test had a fault of its own. Its crowd made all 256,000 requests before it sent any, and the node sat idle for up to
+half of the measured time. It now sends as it goes, within the same bounds. Beside three busy loops on its two cores:
+
+| Node | Crowd | Runs that failed |
+|---|---|---|
+| Before | Before | 6 of 8 |
+| Before | Now | 11 of 24: 2 on the rate, and all on other clients' errors |
+| Now | Before | 2 of 14 |
+| Now | Now | 0 of 24. The least share of the best rate was 57%. |
+
+Judging a request only at its turn, and not also when it arrives, would save a cache miss. The simulator rejected that in 3 seeds of 3,000: a request
+that must be refused at once waited behind its connection's slow job.
+
 ## Not solved
 
 - A new connection is unknown until it has run once. While a crowd of slow ones has its first runs, other newcomers wait
   among them, and can be refused. A cost for each script, and not each connection, would know after one run.
 - With over 96 KiB of a pipeline waiting in the port, the rest is still dated by the start of its wait.
+- While a connection waits in a crowded partition's line, its requests to other partitions wait too. Their replies would anyway.
+- The short tests still compare rates from two moments, so a neighbour that takes two thirds of the cores in between fails them.
 - The health judgement needed no change in these runs.
