@@ -55,7 +55,7 @@ The larger searches run with `-- --ignored`. The quick ones also leave out each 
 turn, and find a lost entry every time. The tally's four parts are shown with five voters.
 
 The model has no changes of the voters, no unsynced entries and no late requests from a dead
-process. Those are reasoned; the first is also covered by unit and socket tests.
+process. Those are reasoned; the [simulator](control-simulation.md) has all three, and found a fault in the first.
 
 ## What it costs, and what went wrong
 

@@ -53,8 +53,8 @@ Links follow the control plane, so their hello did not change. The copy's map ha
 node shows clients no map until every member that is alive in it is confirmed, and admin commands apply check 1 too.
 
 What remains: a copy that keeps some of the original's addresses cannot be told from a move. If the original is cut off, the
-copy takes its name, and the original stops when it returns. Until the copy has registered, two processes can have voted under
-one id. The model of F5 does not cover that; it needs a cut, such a copy and a Raft election within that moment.
+copy takes its name, and the original stops when it returns. Until the copy had registered, two processes could vote under
+one id, and [that lost an entry](control-simulation.md#what-it-found) in simulation. The copy now waits.
 
 ## Other applications
 

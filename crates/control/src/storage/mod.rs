@@ -22,8 +22,7 @@ use tokio::time::{Instant, timeout};
 
 pub use self::folder::Folder;
 pub use self::machine::Machine;
-use self::stored::Stored;
-pub use self::stored::{Change, FOUNDING};
+pub use self::stored::{Change, FOUNDING, Stored};
 use crate::Error;
 use crate::host::{Disk, Host};
 use crate::types::Types;

@@ -4,9 +4,12 @@ use std::fs;
 use std::thread::sleep;
 
 use braidstream_replication::NodeId;
+use openraft::{EntryPayload, Membership};
 
 use super::cluster::{A_WHILE, Cluster};
 use crate::Error;
+use crate::storage::{Change, Stored};
+use crate::types::{Ballot, Entry, LogId};
 
 /// Commits an entry on a bare majority, makes one of those voters forget it, and leaves that
 /// voter with the ones that never had it. Together they are a majority too.
@@ -164,4 +167,15 @@ fn a_failed_write_stops_the_node() {
         cluster.commit_something(leader);
     }
     assert!(matches!(cluster.on(victim, crate::Control::failed), Error::Disk { .. }));
+}
+
+#[test]
+fn a_voter_that_logged_its_own_removal_runs_raft_until_that_is_committed() {
+    let mut stored = Stored::blank(&Cluster::new(3, 0).configs[0]);
+    let log_id = LogId { leader_id: Ballot { term: 1, node_id: 0 }, index: 1 };
+    let others = Membership::new_with_defaults(vec![[1, 2].into()], []);
+    stored.apply(Change::Append(vec![Entry { log_id, payload: EntryPayload::Membership(others) }]));
+    assert!(stored.may_be_needed());
+    stored.apply(Change::Membership(stored.membership()));
+    assert!(!stored.may_be_needed());
 }

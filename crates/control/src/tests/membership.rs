@@ -5,6 +5,7 @@ use std::thread::sleep;
 use braidstream_cluster::{PlanError, Rebalance};
 use braidstream_config::ClusterId;
 use braidstream_replication::NodeId;
+use openraft::EntryPayload;
 
 use super::cluster::{A_WHILE, Cluster, eventually};
 use crate::node_info;
@@ -106,6 +107,33 @@ fn a_spare_node_replaces_a_dead_voter() {
     cluster.kill_all();
     cluster.wipe(2);
     cluster.start_all(0..6);
+}
+
+#[test]
+fn even_a_change_of_one_voter_passes_through_a_joint_membership() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.start_all(0..3);
+    cluster.kill(0);
+    cluster.await_voters(&[1, 2]);
+    let entries = cluster.control(1).node.store.state().entries.clone();
+    let voter_sets = entries.iter().filter_map(|entry| match &entry.payload {
+        EntryPayload::Membership(members) => Some(members.get_joint_config().len()),
+        _ => None,
+    });
+    assert!(Vec::from_iter(voter_sets).ends_with(&[2, 1]));
+}
+
+#[test]
+fn one_of_two_voters_stays_until_its_replacement_runs() {
+    let mut cluster = Cluster::new(2, 1);
+    cluster.start_all(0..2);
+    let request =
+        Rebalance::EvenOut { add: vec![node_info(cluster.configs[2].me())], remove: vec![0] };
+    cluster.on(1, async |control| control.rebalance(request, false).await).unwrap();
+    sleep(A_WHILE);
+    assert_eq!(cluster.control(1).raft_status().voters, [0, 1]);
+    cluster.start_all([2]);
+    cluster.await_voters(&[1, 2]);
 }
 
 #[test]

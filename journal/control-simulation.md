@@ -1,0 +1,55 @@
+# The control plane under simulation
+
+## The problem
+
+The Raft hosting was the largest piece of safety code outside the simulator. Its socket tests each play one story, and the model
+of F5 has no changes of voters, no admission and no openraft. We wanted the real code under random faults, at about 50 ms a seed.
+
+## The library
+
+| Option | Verdict |
+|---|---|
+| turmoil 0.7.2 | Measured. It steps every host at every tick: six hosts that only sleep took 170 ms for 20 simulated seconds, or 49 ms with 5 ms ticks. A dial across a cut is refused at once, which our code takes for a death. A connection that lost bytes in a one-way cut had not recovered 30 s after the repair. It cannot pause a host. |
+| madsim | Not built. It takes tokio's place in every dependency, under a compiler flag, so it would be a second build that `cargo test` does not run. |
+| A step-driven Raft library | Not built. It is a rewrite of the code that was to be tested. |
+| tokio's paused clock, with a small network of our own | Chosen. Time jumps to the next timer: the same six sleepers take 0.3 ms. |
+
+The control plane reaches threads, sockets and its file through the traits in `host.rs`. Pausing or killing a process holds or
+drops the tasks that it spawned there. Moving the hosting to `crates/control` also left `node` with no tokio or openraft.
+
+tokio picks among the branches of `select!` at random, and takes a seed only under `--cfg tokio_unstable`, which would have
+applied to the server too. Its own seed comes from `getrandom` and a counter for the whole process. So each seed runs in a child
+process that defines `getrandom`. That costs about 6 ms of system time, and makes `rand` and the hash maps repeat as well.
+
+## What it found
+
+| Fault | Seen in | Fix |
+|---|---|---|
+| **A committed entry was lost.** openraft changes one voter with no joint phase, since the old and new majorities share a member. That member's disk went back. Its recovery asked only the voters of an uncommitted new membership, and it elected a leader that lacked the entries. | 1 of 15,000 seeds | Voters always change through a joint membership. |
+| **A committed entry was lost.** A copy at a new address finished its recovery while the original was cut off. Some peers then talked to each, and both voted. | 1 of 5,200 | No peer answers its recovery while the old address may still have a process. It is demoted, and registers as a non-voter. |
+| A copy took the name of a paused node. A peer that had never learned the node's address admitted it, and relayed its registration. | 1 of 30,000 | The leader probes the old address itself. |
+| No leader, for good. A leader logged its own removal and restarted, so it ran no Raft. Its log was the newest, so the others' recoveries allowed no vote. | 1 of 3,600 | It runs Raft until it knows that the removal is committed. |
+| Replacing a node of two left one voter until the new one ran. Emptying that voter ended the group. | 1 of 3,600 | A change never leaves fewer than two. |
+
+The rates are those of the search that first met each one, and the mix of faults changed between searches.
+
+## What remains
+
+- **A founding can split**, in about 1 of 3,500 seeds. Its id is made from the founders' runs, so two attempts around a restart have
+  different ones, and a leader under each can log an entry before it hears of the other. They refuse each other, so nothing
+  is lost, and the operator empties a cluster that is still new. An id kept on the blank disks would be the same in both, but
+  also in a second founding from an image of those disks. Agreeing on it properly is Paxos before Raft.
+- **A moved node votes after 30 s with no leader**, even if its old address is out of reach. Otherwise two voters, one of them
+  moved off a dead machine, would wait for ever. If the original is only cut off, both can then vote.
+- **An original that starts again** at its old address, after its copy found that address free and before the copy has
+  registered, is not held back. That is reasoned: no seed has shown harm from it.
+
+## Wrong guesses
+
+- We took joint consensus for granted, since the code handled joint memberships and the guard was written for them.
+- [identity.md](identity.md) said that two processes could vote under one id only for a moment. It lasted as long as the copy could not register.
+- Most of the first failures were the simulated operator's. It moved every node at once with no new configs, took a deposed leader
+  for a finished takeover, and expected a node to leave while its partitions waited for `force-election`.
+- Admitting every process without asking whether its name is free was noticed only at seed 8,850, because the leader's probe
+  and the held recovery now stand behind that check. It is not among the mutations.
+- Leaving out F5's promise, or the abandoning of a ballot, passed 10,000 seeds. The model finds both, so those mutations name its tests.
