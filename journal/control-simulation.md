@@ -30,6 +30,7 @@ process that defines `getrandom`. That costs about 6 ms of system time, and make
 | A copy took the name of a paused node. A peer that had never learned the node's address admitted it, and relayed its registration. | 1 of 30,000 | The leader probes the old address itself. |
 | No leader, for good. A leader logged its own removal and restarted, so it ran no Raft. Its log was the newest, so the others' recoveries allowed no vote. | 1 of 3,600 | It runs Raft until it knows that the removal is committed. |
 | Replacing a node of two left one voter until the new one ran. Emptying that voter ended the group. | 1 of 3,600 | A change never leaves fewer than two. |
+| A founding could not be repeated. Its leader sent the first entry before syncing it, and lost power. A peer that had heard of it then told every `found` that the cluster existed. | 1 of 250,000 | That one entry is synced before anyone can see it. |
 
 The rates are those of the search that first met each one, and the mix of faults changed between searches.
 
@@ -41,6 +42,7 @@ The rates are those of the search that first met each one, and the mix of faults
   also in a second founding from an image of those disks. Agreeing on it properly is Paxos before Raft.
 - **A moved node votes after 30 s with no leader**, even if its old address is out of reach. Otherwise two voters, one of them
   moved off a dead machine, would wait for ever. If the original is only cut off, both can then vote.
+- **A whole cluster cannot move once all its founders have been removed**, since its nodes find each other through a founder. The simulator does not try.
 - **An original that starts again** at its old address, after its copy found that address free and before the copy has
   registered, is not held back. That is reasoned: no seed has shown harm from it.
 

@@ -135,6 +135,10 @@ async fn copy_cluster(world: &mut World) {
     let (first, count) = (world.machines.len(), machines.len());
     let nodes: Vec<_> = machines.iter().map(|&it| world.machines[it].config.node_id).collect();
     let mut founders = world.founders.clone();
+    // The copies find each other through a founder.
+    if !founders.iter().any(|founder| nodes.contains(&founder.id)) {
+        return;
+    }
     for founder in &mut founders {
         // A founder that has left gets an address where nothing runs.
         let place = nodes.iter().position(|&node| node == founder.id);

@@ -102,6 +102,14 @@ impl Store {
         synced.await.map_err(|_| writer_stopped())?
     }
 
+    /// Puts a change on disk, and does not make it visible.
+    async fn sync_ahead(&self, change: Change) -> io::Result<()> {
+        let (sender, synced) = Types::oneshot();
+        let job = (Write::Append(change), Some(IOFlushed::signal(sender)));
+        self.jobs.send(job).await.map_err(|_| writer_stopped())?;
+        synced.await.map_err(|_| writer_stopped())?
+    }
+
     /// Keeps the node from starting again, even where it cannot reach a survivor (N3). Blocks.
     pub fn mark_given_up(&self) -> Error {
         self.file.disk.lock().mark_given_up()
