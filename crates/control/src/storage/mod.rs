@@ -22,8 +22,7 @@ use tokio::time::{Instant, timeout};
 
 pub use self::folder::Folder;
 pub use self::machine::Machine;
-use self::stored::Stored;
-pub use self::stored::{Change, FOUNDING};
+pub use self::stored::{Change, FOUNDING, Stored};
 use crate::Error;
 use crate::host::{Disk, Host};
 use crate::types::Types;
@@ -100,6 +99,14 @@ impl Store {
     pub async fn change_and_sync(&self, change: Change) -> io::Result<()> {
         let (sender, synced) = Types::oneshot();
         self.change(change, Some(IOFlushed::signal(sender))).await?;
+        synced.await.map_err(|_| writer_stopped())?
+    }
+
+    /// Puts a change on disk, and does not make it visible.
+    async fn sync_ahead(&self, change: Change) -> io::Result<()> {
+        let (sender, synced) = Types::oneshot();
+        let job = (Write::Append(change), Some(IOFlushed::signal(sender)));
+        self.jobs.send(job).await.map_err(|_| writer_stopped())?;
         synced.await.map_err(|_| writer_stopped())?
     }
 
