@@ -1,4 +1,4 @@
-//! What each node tells the coordinator.
+//! What each node tells the controller.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -59,7 +59,7 @@ pub struct Heartbeat {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeartbeatReply {
-    /// The coordinator is new, or has missed a heartbeat.
+    /// The controller is new, or has missed a heartbeat.
     pub wants_all: bool,
 }
 

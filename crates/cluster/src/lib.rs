@@ -2,13 +2,13 @@
 //!
 //! - The [`Map`] is the replicated state machine. Only [`Map::apply`] changes it.
 //! - Each node feeds its copies' reports to a [`Reporter`], which builds its [`Heartbeat`]s.
-//! - The Raft leader runs a [`Coordinator`], which turns heartbeats into [`Command`]s to propose.
+//! - The Raft leader runs a [`Controller`], which turns heartbeats into [`Command`]s to propose.
 //! - [`plan_rebalance`] turns an operator's request into a [`Plan`], which is also its dry run.
 //!
 //! Nothing here reads a clock or draws a random number, so a simulation replays exactly.
 
 mod command;
-mod coordinator;
+mod controller;
 mod heartbeat;
 mod map;
 mod member;
@@ -21,8 +21,8 @@ mod space;
 mod voters;
 
 pub use command::{Command, CommandError, PartitionStep};
-pub use coordinator::{
-    Coordinator, ForcePlan, Health, PossibleLoss, WaitReason, Waiting, name_nodes,
+pub use controller::{
+    Controller, ForcePlan, Health, PossibleLoss, WaitReason, Waiting, name_nodes,
     nothing_is_lost_unless,
 };
 pub use heartbeat::{Delays, Heartbeat, HeartbeatReply, Reporter, Vitals};

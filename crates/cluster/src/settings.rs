@@ -1,4 +1,4 @@
-//! The coordinator's timeouts and bounds. None of them bears on safety.
+//! The controller's timeouts and bounds. None of them bears on safety.
 
 use braidstream_replication::Millis;
 

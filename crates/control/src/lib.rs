@@ -163,7 +163,7 @@ impl Control {
         RaftStatus { leader: self.node.route.fresh_leader(), voters, incompatible_peers }
     }
 
-    /// The coordinator's view of the partitions. When this or any other request to the leader
+    /// The controller's view of the partitions. When this or any other request to the leader
     /// returns, this node's map is as new as the leader's was.
     pub async fn health(&self) -> Result<Health, RequestError> {
         match self.node.ask(Question::Health).await? {

@@ -1,11 +1,11 @@
 //! Decides what the shards do with each partition's requests, and tells them when that changes.
 //!
-//! A shard evaluates requests without asking the node, so the two agree on terms:
+//! A shard evaluates requests without asking the node, so the two agree on tenures:
 //!
-//! 1. The node opens a term once the whole log is committed, so the table needs nothing staged.
-//! 2. When the partition stops taking prepares, the node closes the term at once. Results that name
+//! 1. The node opens a tenure once the whole log is committed, so the table needs nothing staged.
+//! 2. When the partition stops taking prepares, the node closes the tenure at once. Results that name
 //!    it are sent back to be redone, and the shard discards what it has staged.
-//! 3. The shard confirms the close. Only then can a new term open, so no request passes one that
+//! 3. The shard confirms the close. Only then can a new tenure open, so no request passes one that
 //!    is still to be redone.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use braidstream_cluster::Map;
 use braidstream_replication::{self as replication, Millis, NodeId, PartitionId, Replicator};
 
-use crate::messages::{Admission, Gate, StaleReads, Task, Term};
+use crate::messages::{Admission, Gate, StaleReads, Task, Tenure};
 use crate::remote::{RemoteTable, SharedOutbox};
 use crate::stalls::{Progress, Stalls};
 use crate::waiters::Waiters;
@@ -34,7 +34,7 @@ pub(crate) struct Gates {
 struct Entry {
     /// What the shard was last told.
     gate: Gate,
-    last_term: Term,
+    last_tenure: Tenure,
     awaits_close: bool,
     /// Until when requests are held, if the partition has been waiting for something.
     hold_until: Option<Millis>,
@@ -51,14 +51,14 @@ pub(crate) struct Review<'a, T: Table> {
 impl Gates {
     pub fn new(node: NodeId, partitions: usize, settings: Settings) -> Self {
         let gate = Gate::closed(settings.hold_limit);
-        let entry = Entry { gate, last_term: 0, awaits_close: false, hold_until: None };
+        let entry = Entry { gate, last_tenure: 0, awaits_close: false, hold_until: None };
         let (unreachable, stalls, gone) = Default::default();
         Self { node, settings, entries: vec![entry; partitions], unreachable, stalls, gone }
     }
 
     #[inline]
-    pub fn term(&self, partition: PartitionId) -> Option<Term> {
-        self.entries[usize::from(partition)].gate.term()
+    pub fn tenure(&self, partition: PartitionId) -> Option<Tenure> {
+        self.entries[usize::from(partition)].gate.tenure()
     }
 
     pub fn note_closed(&mut self, partition: PartitionId) {
@@ -104,7 +104,7 @@ impl Gates {
             self.lacks_majority(&assignment.copies) || self.lacks_majority(&assignment.next_copies);
         let entry = &mut self.entries[usize::from(partition)];
         let is_open = !is_stuck && replicator.takes_prepares(partition);
-        let (was_open, last) = (entry.gate.term().is_some(), replicator.last_seqno(partition));
+        let (was_open, last) = (entry.gate.tenure().is_some(), replicator.last_seqno(partition));
         if was_open && is_open {
             return;
         }
@@ -113,8 +113,8 @@ impl Gates {
         let admission = match replicator.admission(partition) {
             replication::Admission::Elsewhere(node) => Admission::Moved(node),
             _ if is_open && !has_redos && replicator.commit(partition) == last => {
-                entry.last_term = entry.last_term.wrapping_add(1);
-                Admission::Open { term: entry.last_term, after: last }
+                entry.last_tenure = entry.last_tenure.wrapping_add(1);
+                Admission::Open { tenure: entry.last_tenure, after: last }
             }
             _ if is_stuck => Admission::HoldUntil(0),
             _ => Admission::HoldUntil(

@@ -16,7 +16,7 @@ const TASK_WEIGHT: u64 = 256;
 
 /// Counts the times that a partition has been opened to requests. A result names the one that it
 /// assumed, and that stands for an epoch and an unbroken run of seqnos.
-pub(crate) type Term = u32;
+pub(crate) type Tenure = u32;
 /// Counts the snapshots that have begun to arrive for a partition.
 pub(crate) type Generation = u32;
 
@@ -29,9 +29,9 @@ pub(crate) struct Gate {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Admission {
-    /// Evaluate them. When the term began, the log ended at `after`, and all of it was committed.
+    /// Evaluate them. When the tenure began, the log ended at `after`, and all of it was committed.
     Open {
-        term: Term,
+        tenure: Tenure,
         after: Seqno,
     },
     /// Hold them until this time, and from then on refuse them at once (rule H3).
@@ -53,9 +53,9 @@ impl Gate {
         Self { admission: Admission::HoldUntil(until), stale_reads: StaleReads::LikeOthers }
     }
 
-    pub fn term(self) -> Option<Term> {
+    pub fn tenure(self) -> Option<Tenure> {
         match self.admission {
-            Admission::Open { term, .. } => Some(term),
+            Admission::Open { tenure, .. } => Some(tenure),
             Admission::HoldUntil(_) | Admission::Moved(_) => None,
         }
     }
@@ -81,11 +81,11 @@ pub(crate) enum Order<T: Table> {
     Gate {
         gate: Gate,
         /// The shard must then confirm the close.
-        ends_term: bool,
+        ends_tenure: bool,
     },
     /// Whether writes wait, so that a copy can catch up (rule D1).
     Throttle(bool),
-    /// Its result named a term that has ended, or rested on a start that was not confirmed.
+    /// Its result named a tenure that has ended, or rested on a start that was not confirmed.
     Redo(Queued),
     /// Of the other nodes that hold a copy.
     FullestPeer(Fullness),
@@ -103,7 +103,7 @@ pub(crate) enum Task<T: Table> {
     },
     Mark {
         token: u64,
-        term: Term,
+        tenure: Tenure,
     },
     Visit(Box<dyn FnOnce(&mut T) + Send>),
 
@@ -198,12 +198,12 @@ impl Results {
 pub(crate) enum Report {
     /// If there is a change, it is staged at `seqno`, and must be proposed there.
     Evaluated {
-        term: Term,
+        tenure: Tenure,
         seqno: Seqno,
         change: Range<usize>,
         request: Option<Evaluation>,
     },
-    /// No further result will name the term that has just ended.
+    /// No further result will name the tenure that has just ended.
     Closed,
     /// The weight of all the partition's tasks that are done.
     Done(u64),

@@ -18,7 +18,7 @@ const FULL_BATCH_BYTES: usize = 256 << 10;
 
 /// The tasks that have yet to leave for the shards, and how far behind those are. Only the node's
 /// thread takes the lock. It is there because a [`State`] is given no context.
-pub(crate) struct Outbox<T: Table> {
+pub(crate) struct ShardOutbox<T: Table> {
     settings: Settings,
     shards: Vec<ShardQueue<T>>,
     tables: Vec<Backlog>,
@@ -38,7 +38,7 @@ struct Unsynced<T: Table> {
     gates: u32,
 }
 
-pub(crate) type SharedOutbox<T> = Arc<Mutex<Outbox<T>>>;
+pub(crate) type SharedOutbox<T> = Arc<Mutex<ShardOutbox<T>>>;
 
 struct ShardQueue<T: Table> {
     open: Tasks<T>,
@@ -61,7 +61,7 @@ struct Backlog {
     gates: u32,
 }
 
-impl<T: Table> Outbox<T> {
+impl<T: Table> ShardOutbox<T> {
     pub fn new(partitions: usize, settings: Settings) -> SharedOutbox<T> {
         let queue =
             |_| ShardQueue { open: Tasks::default(), due: None, weight_queued: 0, weight_done: 0 };
@@ -86,24 +86,24 @@ impl<T: Table> Outbox<T> {
 
     /// What a gate lets in must follow the work before it. What it keeps out need not, so that a
     /// hung disk does not keep a durable table's clients from being answered (rules H2 and H3).
-    pub fn set_gate(&mut self, partition: PartitionId, gate: Gate, ends_term: bool) {
+    pub fn set_gate(&mut self, partition: PartitionId, gate: Gate, ends_tenure: bool) {
         if !T::IS_DURABLE {
-            return self.push(partition, Order::Gate { gate, ends_term }, &[]);
+            return self.push(partition, Order::Gate { gate, ends_tenure }, &[]);
         }
         let gates = &mut self.tables[usize::from(partition)].gates;
         *gates = gates.wrapping_add(1);
-        if gate.term().is_none() {
+        if gate.tenure().is_none() {
             let stale_reads = match gate.stale_reads {
                 StaleReads::Serve => StaleReads::LikeOthers,
                 other => other,
             };
             self.push(
                 partition,
-                Order::Gate { gate: Gate { stale_reads, ..gate }, ends_term },
+                Order::Gate { gate: Gate { stale_reads, ..gate }, ends_tenure },
                 &[],
             );
         }
-        self.push_after_sync(partition, Order::Gate { gate, ends_term: false }, &[]);
+        self.push_after_sync(partition, Order::Gate { gate, ends_tenure: false }, &[]);
     }
 
     fn push_after_sync(&mut self, partition: PartitionId, order: Order<T>, bytes: &[u8]) {

@@ -14,13 +14,13 @@ pub(crate) struct Arrivals {
     read_bytes: u64,
     /// Where each run of the input ends, and when it came.
     runs: VecDeque<(u64, Instant)>,
-    backlog: Option<Backlog>,
+    backlog: Option<UnreadInput>,
 }
 
 /// Input that could not be read ahead. It counts as having arrived when its wait began, or each
 /// window of a long pipeline would be given the whole time limit afresh.
 #[derive(Clone, Copy)]
-struct Backlog {
+struct UnreadInput {
     since: Instant,
     /// Read and written since then.
     moved_bytes: usize,
@@ -53,7 +53,7 @@ impl Arrivals {
     /// only when the requests that were read have run out too.
     pub fn note_left(&mut self, in_socket: bool, in_buffer: bool, now: Instant) {
         self.backlog = match self.backlog {
-            None => in_socket.then_some(Backlog { since: now, moved_bytes: 0 }),
+            None => in_socket.then_some(UnreadInput { since: now, moved_bytes: 0 }),
             backlog => backlog.filter(|_| in_socket || in_buffer),
         };
     }

@@ -25,7 +25,7 @@ const NOTICE_US: u64 = 50_000;
 /// A run in progress on its own threads. Dropping it stops the run.
 pub struct Load {
     stopper: Stopper,
-    coordinator: JoinHandle<Result<Report>>,
+    controller: JoinHandle<Result<Report>>,
 }
 
 struct Stopper {
@@ -63,12 +63,12 @@ impl Load {
 
         let (started, start) = channel();
         let shared_plan = Arc::clone(&plan);
-        let coordinator = thread::spawn(move || coordinate(&shared_plan, &map, started, on_second));
+        let controller = thread::spawn(move || coordinate(&shared_plan, &map, started, on_second));
         let Ok(start_us) = start.recv() else {
-            return Err(join(coordinator).err().context("the load never started")?);
+            return Err(join(controller).err().context("the load never started")?);
         };
         thread::sleep(Duration::from_micros(start_us.saturating_sub(plan.now_us())));
-        Ok(Self { stopper: Stopper { plan, start_us }, coordinator })
+        Ok(Self { stopper: Stopper { plan, start_us }, controller })
     }
 
     /// Ends the load at the next whole second, before its duration is over.
@@ -78,17 +78,17 @@ impl Load {
 
     /// Whether [`Self::finish`] would return at once.
     pub fn is_finished(&self) -> bool {
-        self.coordinator.is_finished()
+        self.controller.is_finished()
     }
 
     /// Waits for the load to end and for the read-back. [`Report::verdict`] says if it passed.
     pub fn finish(self) -> Result<Report> {
-        join(self.coordinator)
+        join(self.controller)
     }
 }
 
-fn join(coordinator: JoinHandle<Result<Report>>) -> Result<Report> {
-    coordinator.join().map_err(|_| anyhow!("a load thread panicked"))?
+fn join(controller: JoinHandle<Result<Report>>) -> Result<Report> {
+    controller.join().map_err(|_| anyhow!("a load thread panicked"))?
 }
 
 /// Keys left by an earlier run with this seed would look like wrong answers.
@@ -101,7 +101,7 @@ fn claim_seed(client: &mut Client, map: &SlotMap, seed: u64) -> Result<()> {
     Ok(())
 }
 
-/// From a load thread to the coordinator: at most one a second, and two more.
+/// From a load thread to the controller: at most one a second, and two more.
 enum Message {
     /// The thread's weight, and where to send its start time and its share of the load.
     Prepared(f64, Sender<(u64, f64)>),

@@ -1,8 +1,8 @@
-//! An ideal log in place of Raft. Its leader runs the real coordinator, and every message to or
+//! An ideal log in place of Raft. Its leader runs the real controller, and every message to or
 //! from it may be late, lost or repeated.
 
 use anyhow::Result;
-use braidstream_cluster::{Command, Coordinator, Heartbeat, Map, NodeInfo, Partition};
+use braidstream_cluster::{Command, Controller, Heartbeat, Map, NodeInfo, Partition};
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
 use crate::coverage::Reached;
@@ -13,7 +13,7 @@ use crate::world::{Event, NEVER, World};
 pub struct Control {
     /// With every committed command applied.
     pub map: Map,
-    pub leader: Option<(NodeId, Coordinator)>,
+    pub leader: Option<(NodeId, Controller)>,
     poll_at: Millis,
 }
 
@@ -111,7 +111,7 @@ impl<const DURABLE: bool> World<DURABLE> {
     }
 
     pub fn handle_control_event(&mut self, event: ControlEvent) -> Result<()> {
-        let Some((leader, coordinator)) = &mut self.control.leader else {
+        let Some((leader, controller)) = &mut self.control.leader else {
             if matches!(event, ControlEvent::ElectLeader) {
                 self.elect_leader();
             }
@@ -121,7 +121,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         match event {
             ControlEvent::Proposal(command) => return self.apply(&command),
             ControlEvent::Heartbeat(from, heartbeat) => {
-                let reply = coordinator.handle_heartbeat(heartbeat, now);
+                let reply = controller.handle_heartbeat(heartbeat, now);
                 if reply.wants_all {
                     for delay in self.draw_deliveries() {
                         let event = ProcessEvent::HeartbeatReply(reply);
@@ -129,12 +129,12 @@ impl<const DURABLE: bool> World<DURABLE> {
                     }
                 }
             }
-            ControlEvent::Applied(map) => coordinator.handle_map(map, now),
-            ControlEvent::ConnectionLost(node) => coordinator.handle_connection_lost(node),
+            ControlEvent::Applied(map) => controller.handle_map(map, now),
+            ControlEvent::ConnectionLost(node) => controller.handle_connection_lost(node),
             ControlEvent::Poll if self.now == self.control.poll_at => self.control.poll_at = NEVER,
             ControlEvent::Poll | ControlEvent::ElectLeader => return Ok(()),
         }
-        self.poll_coordinator();
+        self.poll_controller();
         Ok(())
     }
 
@@ -147,16 +147,16 @@ impl<const DURABLE: bool> World<DURABLE> {
         trace!(self, "node {node} leads");
         let (settings, map) = (self.shape.controller.clone(), self.control.map.clone());
         let now = machine.clock.monotonic(self.now);
-        self.control.leader = Some((node, Coordinator::new(settings, map, now)));
+        self.control.leader = Some((node, Controller::new(settings, map, now)));
         self.control.poll_at = NEVER;
-        self.poll_coordinator();
+        self.poll_controller();
     }
 
-    fn poll_coordinator(&mut self) {
-        let Some((leader, coordinator)) = &mut self.control.leader else { return };
+    fn poll_controller(&mut self) {
+        let Some((leader, controller)) = &mut self.control.leader else { return };
         let now = self.machines[*leader as usize].clock.monotonic(self.now);
-        let commands = coordinator.poll(now);
-        let poll_at = self.now.saturating_add(coordinator.next_poll().saturating_sub(now).max(1));
+        let commands = controller.poll(now);
+        let poll_at = self.now.saturating_add(controller.next_poll().saturating_sub(now).max(1));
         if poll_at < self.control.poll_at {
             self.control.poll_at = poll_at;
             self.schedule(poll_at - self.now, Event::Control(ControlEvent::Poll));

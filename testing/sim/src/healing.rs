@@ -83,13 +83,13 @@ impl<const DURABLE: bool> World<DURABLE> {
     /// A copy that was never filled looks like one that was wiped, so with one of each F4 waits for
     /// an operator. The third copy then has every commit, and the checks still allow no loss.
     fn force_where_two_copies_are_empty(&mut self) -> Result<()> {
-        let Some((_, coordinator)) = &self.control.leader else { return Ok(()) };
-        let waiting = coordinator.health().waiting;
+        let Some((_, controller)) = &self.control.leader else { return Ok(()) };
+        let waiting = controller.health().waiting;
         let is_only_cause = waiting.iter().all(|group| group.reason == WaitReason::CopiesLost);
         if waiting.is_empty() || !is_only_cause {
             return Ok(());
         }
-        let plan = coordinator.plan_force();
+        let plan = controller.plan_force();
         for loss in &plan.losses {
             let ledger = &self.ledgers[usize::from(loss.partition)];
             let is_empty = |node: NodeId| {

@@ -23,7 +23,7 @@ fn a_killed_leader_is_replaced_as_soon_as_its_successor_is_elected() {
     let mut world = World::running(8, 64);
     world.kill(3);
     world.change_leader();
-    world.coordinator.handle_earlier_silence(3, 400);
+    world.controller.handle_earlier_silence(3, 400);
     assert!(world.run_until(1000, World::all_serve) <= 130);
 }
 
@@ -31,7 +31,7 @@ fn a_killed_leader_is_replaced_as_soon_as_its_successor_is_elected() {
 fn a_deposed_leader_that_is_alive_stays_up() {
     let mut world = World::running(8, 64);
     world.change_leader();
-    world.coordinator.handle_earlier_silence(3, 5000);
+    world.controller.handle_earlier_silence(3, 5000);
     world.run(3000);
     assert_eq!(world.applied, []);
 }
@@ -52,7 +52,7 @@ fn late_heartbeats_and_reset_connections_cause_no_failover_while_links_are_up() 
     let mut world = World::running(8, 16);
     for round in 0..8 {
         world.frozen.extend(round..8);
-        world.coordinator.handle_connection_lost(round);
+        world.controller.handle_connection_lost(round);
         world.run(1000);
         world.frozen.clear();
         world.run(10);
@@ -61,16 +61,16 @@ fn late_heartbeats_and_reset_connections_cause_no_failover_while_links_are_up() 
 }
 
 #[test]
-fn a_coordinator_that_was_paused_declares_nobody_dead() {
+fn a_controller_that_was_paused_declares_nobody_dead() {
     let mut world = World::running(8, 16);
     world.now += 60_000;
-    assert_eq!(world.coordinator.poll(world.now), []);
+    assert_eq!(world.controller.poll(world.now), []);
     world.run(2000);
     assert_eq!(world.applied, []);
 }
 
 #[test]
-fn a_coordinator_that_hears_only_its_own_node_declares_nobody_dead() {
+fn a_controller_that_hears_only_its_own_node_declares_nobody_dead() {
     let mut world = World::running(8, 16);
     (1..8).for_each(|node| world.cut(node, LEADER));
     world.run(5000);
@@ -80,9 +80,9 @@ fn a_coordinator_that_hears_only_its_own_node_declares_nobody_dead() {
 }
 
 #[test]
-fn an_idle_coordinator_wakes_only_to_check_for_silence() {
+fn an_idle_controller_wakes_only_to_check_for_silence() {
     let world = World::running(8, 64);
-    assert_eq!(world.coordinator.next_poll(), world.now + world.settings.heartbeat_interval / 2);
+    assert_eq!(world.controller.next_poll(), world.now + world.settings.heartbeat_interval / 2);
 }
 
 #[test]
@@ -155,7 +155,7 @@ fn a_returned_node_rests_after_catching_up_before_it_gets_its_actives() {
     world.kill(3);
     world.run(1000);
     world.start(3);
-    world.run_until(2000, |world| world.coordinator.health().healthy);
+    world.run_until(2000, |world| world.controller.health().healthy);
     world.run(400);
     assert_eq!(world.actives_on(3), 0);
     world.run_until(500, |world| world.actives_on(3) == 8);

@@ -14,7 +14,7 @@ fn a_drained_node_has_no_actives_through_restarts_and_moves_until_that_is_undone
     let mut world = World::running(5, 40);
     let is_drained = |world: &World| {
         world.actives_on(0) == 0
-            && world.coordinator.health().healthy
+            && world.controller.health().healthy
             && world.map.move_counts().remaining() == 0
     };
     world.apply(drain(0));

@@ -8,7 +8,7 @@ use crate::model::World;
 #[track_caller]
 fn assert_waits(world: &mut World, reason: WaitReason, nodes: &[NodeId]) {
     world.run(3000);
-    let waiting = world.coordinator.health().waiting;
+    let waiting = world.controller.health().waiting;
     let first = waiting.iter().find(|group| group.partitions.contains(&0)).expect("it is decided");
     assert_eq!((first.reason, &first.nodes[..]), (reason, nodes));
 }
@@ -35,7 +35,7 @@ fn wipe(world: &mut World, node: NodeId) {
 }
 
 fn force(world: &mut World) -> String {
-    let plan = world.coordinator.plan_force();
+    let plan = world.controller.plan_force();
     world.committed[0].0.clear();
     world.stalled.clear();
     world.apply(plan.command);
@@ -103,7 +103,7 @@ fn a_lone_copy_that_may_lack_writes_is_not_elected() {
     world.kill(0);
     world.kill(1);
     assert_waits(&mut world, WaitReason::NodesDown, &[0, 1]);
-    assert!(world.coordinator.health().waiting[0].to_string().contains("waiting for nodes 0, 1"));
+    assert!(world.controller.health().waiting[0].to_string().contains("waiting for nodes 0, 1"));
 }
 
 #[test]
@@ -247,7 +247,7 @@ fn a_dry_run_tells_a_doubted_disk_from_a_real_loss() {
         (0..5).for_each(|node| world.kill(node));
         (0..5).filter(|node| !dead.contains(node)).for_each(|node| world.start(node));
         world.run(1500);
-        world.coordinator.plan_force().losses.remove(0)
+        world.controller.plan_force().losses.remove(0)
     };
     let words = "nothing is lost unless a disk of nodes 1, 2 was replaced or restored";
     assert!(dry_run_without(&[0]).to_string().ends_with(words));
@@ -267,5 +267,5 @@ fn forcing_leaves_alone_what_will_be_decided_anyway() {
     let mut world = World::running(3, 1);
     (0..3).for_each(|node| world.start_loading(node, 5000));
     world.run(1000);
-    assert_eq!(world.coordinator.plan_force().losses, []);
+    assert_eq!(world.controller.plan_force().losses, []);
 }

@@ -1,4 +1,4 @@
-//! Drives the map and the coordinator against a model of the nodes, in virtual time.
+//! Drives the map and the controller against a model of the nodes, in virtual time.
 
 mod detection;
 mod drain;

@@ -208,7 +208,7 @@ fn a_long_dead_node_is_rebuilt_elsewhere_and_gets_a_share_when_it_returns() {
     world.kill(1);
     world.run(2900);
     assert_eq!(world.map.move_counts().total, 0);
-    world.run_until(1000, |world| !world.map.uses(1) && world.coordinator.health().healthy);
+    world.run_until(1000, |world| !world.map.uses(1) && world.controller.health().healthy);
     assert_eq!(world.state(1), MemberState::Lost);
     world.start(1);
     world.run_until(5000, |world| world.actives_on(1) == 4);

@@ -27,7 +27,7 @@ fn start_all(map: &mut Map) {
     }
 }
 
-/// Takes the steps that a coordinator would, with no nodes to wait for.
+/// Takes the steps that a controller would, with no nodes to wait for.
 pub fn carry_out(map: &mut Map, request: Rebalance) -> Plan {
     let plan = plan_rebalance(map, &request).unwrap();
     take_steps(map, &plan);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use braidstream_cluster::{
-    Command, Coordinator, Map, MemberState, NodeInfo, Rebalance, Settings, foresee_rack_risks,
+    Command, Controller, Map, MemberState, NodeInfo, Rebalance, Settings, foresee_rack_risks,
     plan_rebalance, rack_risks, voters,
 };
 use braidstream_replication::NodeId;
@@ -65,7 +65,7 @@ fn check(map: &Map, group: &mut BTreeSet<NodeId>, case: &str) {
 /// Loses a node for so long that its copies are rebuilt.
 fn rebuild(map: &mut Map, node: NodeId) {
     set_state(map, node, MemberState::Lost);
-    for command in Coordinator::new(Settings::default(), map.clone(), 0).poll(0) {
+    for command in Controller::new(Settings::default(), map.clone(), 0).poll(0) {
         if let Command::Rebalance(plan) = command {
             take_steps(map, &plan);
         }

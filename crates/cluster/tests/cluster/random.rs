@@ -116,7 +116,7 @@ impl Schedule {
 /// A copy that was never filled looks like one that was wiped, so with one of each F4 waits.
 /// The third copy then has every commit, and the model still checks that none is lost.
 fn force_where_two_copies_are_empty(world: &mut World) {
-    let plan = world.coordinator.plan_force();
+    let plan = world.controller.plan_force();
     for loss in &plan.losses {
         let is_empty =
             |&node: &NodeId| world.nodes[node as usize].disk[&loss.partition].log.is_empty();

@@ -45,7 +45,7 @@ fn a_slow_node_is_named_gives_up_its_actives_and_gets_them_back() {
         world.run(20_000);
         assert_eq!(slow_nodes(&world), [(SICK, cause)]);
         assert_eq!(world.applied, []);
-        assert!(!world.coordinator.health().healthy);
+        assert!(!world.controller.health().healthy);
         world.end_sickness();
         assert!((9000..10_000).contains(&world.settle()));
     }
@@ -62,7 +62,7 @@ fn a_slow_active_that_takes_no_part_in_its_handover_is_replaced() {
 }
 
 #[test]
-fn a_new_coordinator_finishes_an_eviction() {
+fn a_new_controller_finishes_an_eviction() {
     let mut world = World::running(8, 64);
     world.hang_disk(SICK);
     world.run_until(1200, |world| world.map.slowness(SICK).is_some());
@@ -78,7 +78,7 @@ fn a_leader_that_was_replaced_for_stalling_is_evicted_unless_it_is_heard_to_be_w
             world.frozen.insert(3);
         }
         world.change_leader();
-        world.coordinator.handle_earlier_stall(3, 260);
+        world.controller.handle_earlier_stall(3, 260);
         world.run(500);
         assert_eq!(world.map.slowness(3).is_some(), !is_heard);
         assert_eq!((world.actives_on(3) > 0, world.all_serve()), (is_heard, true));

@@ -1,4 +1,4 @@
-//! What a node does while it leads: runs the coordinator, and answers the other nodes.
+//! What a node does while it leads: runs the controller, and answers the other nodes.
 
 mod voters;
 mod watch;
@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use crate::node_info;
 use braidstream_cluster::{
-    Command, CommandError, Coordinator, Map, MemberState, NodeInfo, PlanError, Rebalance,
+    Command, CommandError, Controller, Map, MemberState, NodeInfo, PlanError, Rebalance,
     plan_rebalance,
 };
 use braidstream_replication::{Millis, NodeId};
@@ -29,7 +29,7 @@ pub struct Leader {
     ballot: Ballot,
     raft: Raft,
     since: Instant,
-    coordinator: Mutex<Coordinator>,
+    controller: Mutex<Controller>,
     /// When each node's last heartbeat came.
     heard_at: Mutex<BTreeMap<NodeId, Millis>>,
     has_input: Notify,
@@ -54,19 +54,19 @@ async fn act(node: &Arc<Node>, raft: &Raft, ballot: Ballot) -> Result<Infallible
     node.feed.subscribe().wait_for(|latest| is_current(latest.applied.log_id)).await.ok();
     bootstrap(node, raft).await?;
 
-    let mut coordinator = Coordinator::new(node.settings.clone(), node.feed.latest().map, 0);
+    let mut controller = Controller::new(node.settings.clone(), node.feed.latest().map, 0);
     if let Some((earlier, at)) = node.route.last_heard().filter(|&(id, _)| id != node.id) {
         let silent_for = at.elapsed().as_millis() as Millis;
-        coordinator.handle_earlier_silence(earlier, silent_for);
+        controller.handle_earlier_silence(earlier, silent_for);
         if node.route.is_stalling_leader(earlier) {
-            coordinator.handle_earlier_stall(earlier, silent_for);
+            controller.handle_earlier_stall(earlier, silent_for);
         }
     }
     let leader = Arc::new(Leader {
         ballot,
         raft: raft.clone(),
         since: Instant::now(),
-        coordinator: Mutex::new(coordinator),
+        controller: Mutex::new(controller),
         heard_at: Mutex::default(),
         has_input: Notify::new(),
     });
@@ -96,7 +96,7 @@ async fn bootstrap(node: &Node, raft: &Raft) -> Result<(), Error> {
     Ok(())
 }
 
-/// A node exits once it is forgotten, so it first stops being a voter. The coordinator asks again.
+/// A node exits once it is forgotten, so it first stops being a voter. The controller asks again.
 fn evicts_voter(node: &Node, command: &Command) -> bool {
     let Command::Forget { node: leaver } = command else { return false };
     node.feed.latest().membership.voter_ids().any(|voter| voter == *leaver)
@@ -132,8 +132,8 @@ impl Leader {
         self.since.elapsed().as_millis() as Millis
     }
 
-    fn tell<T>(&self, input: impl FnOnce(&mut Coordinator) -> T) -> T {
-        let output = input(&mut self.coordinator.lock());
+    fn tell<T>(&self, input: impl FnOnce(&mut Controller) -> T) -> T {
+        let output = input(&mut self.controller.lock());
         self.has_input.notify_one();
         output
     }
@@ -147,11 +147,11 @@ impl Leader {
                 latest.has_changed().then(|| latest.applied.map.clone())
             };
             let (commands, next_poll) = {
-                let mut coordinator = self.coordinator.lock();
+                let mut controller = self.controller.lock();
                 if let Some(map) = new_map {
-                    coordinator.handle_map(map, self.now());
+                    controller.handle_map(map, self.now());
                 }
-                (coordinator.poll(self.now()), coordinator.next_poll())
+                (controller.poll(self.now()), controller.next_poll())
             };
             for command in commands.into_iter().filter(|command| !evicts_voter(node, command)) {
                 self.raft.client_write_ff(command.into(), None).await.map_err(Error::raft)?;
@@ -184,7 +184,7 @@ impl Leader {
                 }
                 (Some(Command::Register { info, token, replaces }), Answer::Done)
             }
-            Question::Health => (None, Answer::Health(self.coordinator.lock().health())),
+            Question::Health => (None, Answer::Health(self.controller.lock().health())),
             Question::Rebalance { request, dry_run } => {
                 let map = node.feed.latest().map;
                 check_keys_are_valid(node, &map, &request)?;
@@ -200,7 +200,7 @@ impl Leader {
                 (Some(Command::SetDrained { node, drained }), Answer::Done)
             }
             Question::Force { dry_run } => {
-                let (plan, map) = (self.coordinator.lock().plan_force(), node.feed.latest().map);
+                let (plan, map) = (self.controller.lock().plan_force(), node.feed.latest().map);
                 for dead in map.dead_that_stop_holds().into_iter().filter(|_| !dry_run) {
                     let (node, revision) = (dead.info.id, dead.revision);
                     self.commit(Command::SetState { node, revision, state: MemberState::Lost })

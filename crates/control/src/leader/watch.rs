@@ -115,7 +115,7 @@ pub async fn hand_over(node: &Node, raft: &Raft) -> bool {
     }
 }
 
-/// Tells every member who leads, and the coordinator whose process is gone.
+/// Tells every member who leads, and the controller whose process is gone.
 pub async fn members(node: &Node, leader: &Leader) -> Infallible {
     let mut feed = node.feed.subscribe();
     let mut watched = BTreeSet::from([node.id]);

@@ -54,8 +54,8 @@ impl<T: Table> Node<T> {
             let Some((partition, report)) = reports.next() else { break };
             match report {
                 // Rule I2. An expiry or a mark needs no redoing: it is found, or asked for, again.
-                Report::Evaluated { term, request, .. }
-                    if self.gates.term(partition) != Some(term) =>
+                Report::Evaluated { tenure, request, .. }
+                    if self.gates.tenure(partition) != Some(tenure) =>
                 {
                     if let Some(Evaluation { batch, index, .. }) = request {
                         self.outbox.lock().queue(partition, Order::Redo(queued(batch, index)), &[]);
@@ -206,7 +206,7 @@ impl<T: Table> Node<T> {
             }
             self.reply_to_first(partition, outcome);
         }
-        if self.gates.term(partition).is_none() {
+        if self.gates.tenure(partition).is_none() {
             self.review_gate(partition);
         }
     }

@@ -1,4 +1,4 @@
-//! Tells the peers, the shards and the coordinator how much room there is (rule D2).
+//! Tells the peers, the shards and the controller how much room there is (rule D2).
 
 use braidstream_cluster::Space;
 use braidstream_replication::{Fullness, PartitionId};

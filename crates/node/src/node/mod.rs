@@ -18,7 +18,7 @@ use crate::gates::{Gates, Review};
 use crate::memory::{Memory, Supply};
 use crate::messages::{Order, Pressure, Task};
 use crate::meter::Meter;
-use crate::remote::{Outbox, SharedOutbox};
+use crate::remote::{ShardOutbox, SharedOutbox};
 use crate::stalls::Progress;
 use crate::time::Timekeeper;
 use crate::tombstones::Tombstones;
@@ -129,7 +129,7 @@ impl<T: Table> Node<T> {
             last_issued: 0,
             last_synced: 0,
             disk_hold: None,
-            outbox: Outbox::new(identity.partitions, settings),
+            outbox: ShardOutbox::new(identity.partitions, settings),
             usage: vec![Usage::default(); settings.shards],
             gates: Gates::new(identity.node, identity.partitions, settings),
             throttled: BTreeSet::new(),
@@ -355,8 +355,8 @@ impl<T: Table> Node<T> {
 
     /// Has a digest mark logged, if this is the active and takes requests.
     pub fn mark_for_digest(&mut self, partition: PartitionId, token: u64) -> bool {
-        let Some(term) = self.gates.term(partition) else { return false };
-        self.outbox.lock().queue_task(partition, Task::Mark { token, term });
+        let Some(tenure) = self.gates.tenure(partition) else { return false };
+        self.outbox.lock().queue_task(partition, Task::Mark { token, tenure });
         true
     }
 

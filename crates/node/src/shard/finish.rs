@@ -2,10 +2,10 @@
 
 use braidstream_replication::{PartitionId, Seqno};
 
-use super::flows::Awaited;
+use super::flows::Blocker;
 use super::job::{Effect, Finished, Outcome};
 use super::{Nanos, Running, Shard};
-use crate::messages::{Evaluation, Report, Term, weight};
+use crate::messages::{Evaluation, Report, Tenure, weight};
 use crate::{Refusal, Table};
 
 impl<T: Table> Shard<T> {
@@ -22,7 +22,7 @@ impl<T: Table> Shard<T> {
         let keys_before = self.slots[index].keys;
         self.count_usage(index);
         self.expiry.note_new_keys(self.slots[index].keys.saturating_sub(keys_before));
-        // The term may have ended while the job ran. What it staged is then discarded by a task.
+        // The tenure may have ended while the job ran. What it staged is then discarded by a task.
         let position = position.filter(|_| position == self.slots[index].position());
         let is_task = matches!(outcome, Ok(Outcome::TaskDone { .. }));
         match outcome {
@@ -51,10 +51,10 @@ impl<T: Table> Shard<T> {
             },
             Ok(Outcome::InDoubt(queued)) => {
                 self.results.wants_time = true;
-                self.set_aside(queued).awaits = Some(Awaited::Time(self.time.version()));
+                self.set_aside(queued).awaits = Some(Blocker::Time(self.time.version()));
             }
             Ok(Outcome::NoRoomForReply { queued, bytes }) => {
-                self.set_aside(queued).awaits = Some(Awaited::Memory(bytes));
+                self.set_aside(queued).awaits = Some(Blocker::Memory(bytes));
             }
             Ok(Outcome::TooLarge(request)) => self.replies.push(request, Err(Refusal::TooLarge)),
             Ok(Outcome::Expired { keys, more }) => {
@@ -104,7 +104,7 @@ impl<T: Table> Shard<T> {
     fn propose(
         &mut self,
         partition: PartitionId,
-        (term, seqno): (Term, Seqno),
+        (tenure, seqno): (Tenure, Seqno),
         change: &[u8],
         request: Option<Evaluation>,
     ) {
@@ -116,7 +116,7 @@ impl<T: Table> Shard<T> {
         let start = self.results.changes.len();
         self.results.changes.extend_from_slice(change);
         let change = start..start + change.len();
-        self.report(partition, Report::Evaluated { term, seqno, change, request });
+        self.report(partition, Report::Evaluated { tenure, seqno, change, request });
     }
 
     #[inline]
@@ -161,7 +161,7 @@ impl<T: Table> Shard<T> {
         let tombstone_bytes = tables.current.tombstone_bytes();
         self.usage.tombstone_bytes += tombstone_bytes;
         self.usage.tombstone_bytes -= std::mem::replace(&mut slot.tombstone_bytes, tombstone_bytes);
-        let keys = if slot.gate.term().is_some() { tables.current.key_count() } else { 0 };
+        let keys = if slot.gate.tenure().is_some() { tables.current.key_count() } else { 0 };
         self.usage.memory_bytes = self.usage.memory_bytes + memory_bytes - slot.memory_bytes;
         self.usage.keys = self.usage.keys + keys - slot.keys;
         (slot.memory_bytes, slot.keys) = (memory_bytes, keys);

@@ -33,12 +33,12 @@ pub(super) struct Flow {
     /// The partition of all its requests, if they were set aside.
     pub aside: Option<PartitionId>,
     pub requests: VecDeque<Queued>,
-    pub awaits: Option<Awaited>,
+    pub awaits: Option<Blocker>,
 }
 
 /// What kept the first request's last result from being used.
 #[derive(Clone, Copy)]
-pub(super) enum Awaited {
+pub(super) enum Blocker {
     /// Room for a reply of this size.
     Memory(usize),
     /// A later version of cluster time than this.

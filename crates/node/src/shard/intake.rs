@@ -108,7 +108,7 @@ impl<T: Table> Shard<T> {
                 self.count_usage(index);
                 self.offer_tasks(index);
             }
-            Order::Gate { gate, ends_term } => self.set_gate(partition, gate, ends_term),
+            Order::Gate { gate, ends_tenure } => self.set_gate(partition, gate, ends_tenure),
             Order::FullestPeer(fullness) => slot.fullest_peer = fullness,
             Order::Throttle(is_throttled) => {
                 slot.is_throttled = is_throttled;
@@ -119,17 +119,17 @@ impl<T: Table> Shard<T> {
     }
 
     /// It takes effect at once. No request is run until the tasks before it are done.
-    fn set_gate(&mut self, partition: PartitionId, gate: Gate, ends_term: bool) {
+    fn set_gate(&mut self, partition: PartitionId, gate: Gate, ends_tenure: bool) {
         let index = self.slot_of(partition);
         let slot = &mut self.slots[index];
-        assert!(ends_term || slot.gate.term().is_none(), "a term would end unconfirmed");
+        assert!(ends_tenure || slot.gate.tenure().is_none(), "a tenure would end unconfirmed");
         (slot.gate, slot.tasks_before_gate) = (gate, slot.tasks.len());
         if let Admission::Open { after, .. } = gate.admission {
             (slot.staged, slot.applied, slot.staged_weight) = (after, after, 0);
             // Its turn may have come while the gate was shut.
             self.expiry.come_back_to(index);
         }
-        if ends_term {
+        if ends_tenure {
             self.results.reports.push((partition, Report::Closed));
         }
         self.count_usage(index);

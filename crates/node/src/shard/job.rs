@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 
 use crate::arrival::Arrival;
 use crate::frozen::WeakFrozen;
-use crate::messages::{Generation, Queued, Task, Term, weight};
+use crate::messages::{Generation, Queued, Task, Tenure, weight};
 use crate::time::Time;
 use crate::{Call, Moment, Reply, ReplyMemory, Request, Settings, Spools, Table};
 
@@ -49,8 +49,8 @@ pub struct Job<T: Table> {
     pub(super) partition: PartitionId,
     pub(super) tables: Box<Tables<T>>,
     pub(super) work: Work<T>,
-    /// The term and the seqno for a change, if the partition is open.
-    pub(super) position: Option<(Term, Seqno)>,
+    /// The tenure and the seqno for a change, if the partition is open.
+    pub(super) position: Option<(Tenure, Seqno)>,
     pub(super) time: Moment,
     pub(super) is_memory_full: bool,
 }
@@ -73,7 +73,7 @@ pub(super) struct TaskWithBytes<T: Table> {
 pub struct Finished<'w, T: Table> {
     pub(super) partition: PartitionId,
     pub(super) tables: Box<Tables<T>>,
-    pub(super) position: Option<(Term, Seqno)>,
+    pub(super) position: Option<(Tenure, Seqno)>,
     /// Staged at `position`, unless it is empty.
     pub(super) change: &'w [u8],
     pub(super) outcome: io::Result<Outcome>,

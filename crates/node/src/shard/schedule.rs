@@ -4,7 +4,7 @@ use arrayvec::ArrayVec;
 use braidstream_replication::prefetch::prefetch_all;
 use braidstream_replication::{Fullness, PartitionId};
 
-use super::flows::{Awaited, FlowId};
+use super::flows::{Blocker, FlowId};
 use super::job::{Job, TaskWithBytes, Work};
 use super::lanes::Lane;
 use super::slot::Verdict;
@@ -168,10 +168,10 @@ impl<T: Table> Shard<T> {
         let flow = &self.flows[id];
         match flow.awaits {
             None => true,
-            Some(Awaited::Memory(bytes)) => {
+            Some(Blocker::Memory(bytes)) => {
                 self.memory.has_room(flow.requests[0].request().ticket, bytes)
             }
-            Some(Awaited::Time(version)) => {
+            Some(Blocker::Time(version)) => {
                 self.sweep_soon();
                 version != self.time.version()
             }
@@ -235,8 +235,8 @@ impl<T: Table> Shard<T> {
                 unanswered = Some((queued.request(), queued.batch.arrived_at));
                 seen_at = Some(queued.batch.seen_at);
             }
-            Work::Task(TaskWithBytes { task: Task::Mark { term, .. }, .. }) => {
-                position = position.filter(|(open, _)| open == term);
+            Work::Task(TaskWithBytes { task: Task::Mark { tenure, .. }, .. }) => {
+                position = position.filter(|(open, _)| open == tenure);
             }
             _ => {}
         }

@@ -7,7 +7,7 @@ use braidstream_replication::{Fullness, Millis, Seqno};
 use super::expiry::Readiness;
 use super::job::{Tables, TaskWithBytes};
 use super::load::Load;
-use crate::messages::{Admission, Gate, Pressure, StaleReads, Term};
+use crate::messages::{Admission, Gate, Pressure, StaleReads, Tenure};
 use crate::{Refusal, Request, Settings, Table};
 
 pub(super) struct Slot<T: Table> {
@@ -19,7 +19,7 @@ pub(super) struct Slot<T: Table> {
     pub gate: Gate,
     pub fullest_peer: Fullness,
     pub is_throttled: bool,
-    /// The last change that was staged in this term, and the last that was applied.
+    /// The last change that was staged in this tenure, and the last that was applied.
     pub staged: Seqno,
     pub applied: Seqno,
     /// The weight of the changes between those.
@@ -78,8 +78,8 @@ impl<T: Table> Slot<T> {
 
     /// Where the next change would go, if the partition is open.
     #[inline]
-    pub fn position(&self) -> Option<(Term, Seqno)> {
-        self.gate.term().map(|term| (term, self.staged + 1))
+    pub fn position(&self) -> Option<(Tenure, Seqno)> {
+        self.gate.tenure().map(|tenure| (tenure, self.staged + 1))
     }
 
     #[inline]
@@ -89,7 +89,7 @@ impl<T: Table> Slot<T> {
 
     /// Deletions leave half of what may be staged to requests.
     pub fn readiness_for_expiry(&self, pressure: Pressure, settings: &Settings) -> Readiness {
-        if self.gate.term().is_none() || pressure.hold_until.is_some() {
+        if self.gate.tenure().is_none() || pressure.hold_until.is_some() {
             Readiness::NotActive
         } else if self.is_current() && self.staged_weight <= settings.table_backlog_bytes / 2 {
             Readiness::Ready

@@ -6,7 +6,7 @@ mod step;
 use std::collections::{BTreeMap, BTreeSet};
 
 use braidstream_cluster::{
-    Command, Coordinator, Delays, Map, MemberState, NodeInfo, Partition, Plan, Rebalance, Settings,
+    Command, Controller, Delays, Map, MemberState, NodeInfo, Partition, Plan, Rebalance, Settings,
     plan_rebalance,
 };
 use braidstream_replication::{Epoch, Millis, NodeId, PartitionId};
@@ -17,13 +17,13 @@ pub use node::Disk;
 use node::{Log, Node, Process};
 
 pub const TICK: Millis = 5;
-/// The coordinator's name in [`World::cuts`].
+/// The controller's name in [`World::cuts`].
 pub const LEADER: NodeId = NodeId::MAX;
 
 pub struct World {
     pub now: Millis,
     pub map: Map,
-    pub coordinator: Coordinator,
+    pub controller: Controller,
     pub settings: Settings,
     pub nodes: Vec<Node>,
     /// Pairs, lower first, that cannot talk.
@@ -75,7 +75,7 @@ impl World {
         let map = new_map((0..nodes).map(info).collect(), partitions);
         Self {
             now: 0,
-            coordinator: Coordinator::new(settings.clone(), map.clone(), 0),
+            controller: Controller::new(settings.clone(), map.clone(), 0),
             map,
             settings,
             nodes: (0..nodes + 2).map(|_| Node::default()).collect(),
@@ -126,7 +126,7 @@ impl World {
 
     pub fn kill(&mut self, node: NodeId) {
         self.node(node).process = None;
-        self.coordinator.handle_connection_lost(node);
+        self.controller.handle_connection_lost(node);
     }
 
     pub fn ask_to_stop(&mut self, node: NodeId) {
@@ -151,12 +151,12 @@ impl World {
     }
 
     pub fn change_leader(&mut self) {
-        self.coordinator = Coordinator::new(self.settings.clone(), self.map.clone(), self.now);
+        self.controller = Controller::new(self.settings.clone(), self.map.clone(), self.now);
     }
 
     pub fn apply(&mut self, command: Command) {
         if self.map.apply(&command).is_ok() {
-            self.coordinator.handle_map(self.map.clone(), self.now);
+            self.controller.handle_map(self.map.clone(), self.now);
             self.applied.push(command);
         }
     }
@@ -180,7 +180,7 @@ impl World {
     pub fn run_until(&mut self, limit: Millis, is_done: impl Fn(&World) -> bool) -> Millis {
         let start = self.now;
         while !is_done(self) {
-            let health = || self.coordinator.health();
+            let health = || self.controller.health();
             assert!(self.now - start < limit, "not done after {limit} ms: {:?}", health());
             self.tick();
         }
@@ -191,7 +191,7 @@ impl World {
     #[track_caller]
     pub fn settle(&mut self) -> Millis {
         self.run_until(120_000, |world| {
-            let health = world.coordinator.health();
+            let health = world.controller.health();
             let is_up = |member: &braidstream_cluster::Member| {
                 member.state == MemberState::Up && !member.removing
             };

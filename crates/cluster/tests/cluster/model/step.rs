@@ -14,7 +14,7 @@ impl World {
                 self.run_node(node);
             }
         }
-        self.proposals.extend(self.coordinator.poll(self.now));
+        self.proposals.extend(self.controller.poll(self.now));
         for command in std::mem::take(&mut self.proposals) {
             // A kept proposal is applied later, or again, and out of order.
             if self.has_trouble() {
@@ -102,7 +102,7 @@ impl World {
             process.next_heartbeat = self.now + self.settings.heartbeat_interval;
             let heartbeat = reporter.heartbeat();
             if arrives {
-                reporter.handle_reply(self.coordinator.handle_heartbeat(heartbeat, self.now));
+                reporter.handle_reply(self.controller.handle_heartbeat(heartbeat, self.now));
             }
         }
     }

@@ -16,7 +16,7 @@ pub(super) enum Decision {
     Batched(Step),
 }
 
-/// What the coordinator remembers about a partition.
+/// What the controller remembers about a partition.
 #[derive(Clone, Default)]
 pub(super) struct Timers {
     /// The step that was proposed and has not been seen in the map yet.

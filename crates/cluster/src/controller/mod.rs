@@ -34,7 +34,7 @@ use crate::{Command, Heartbeat, HeartbeatReply, Map, PartitionStep, Settings, St
 ///
 /// After any `handle_*` call, and at [`Self::next_poll`], call [`Self::poll`] and propose its
 /// commands in order. Their results need not be reported: a command that is lost is made again.
-pub struct Coordinator {
+pub struct Controller {
     view: View,
     outliers: OutlierDetector,
     wall_clocks: WallClocks,
@@ -52,9 +52,9 @@ pub struct Coordinator {
     next_review: Millis,
 }
 
-impl Coordinator {
+impl Controller {
     pub fn new(settings: Settings, map: Map, now: Millis) -> Self {
-        let mut coordinator = Self {
+        let mut controller = Self {
             view: View { settings, map: Map::default(), now, nodes: BTreeMap::new() },
             outliers: OutlierDetector::new(now),
             wall_clocks: WallClocks::default(),
@@ -67,8 +67,8 @@ impl Coordinator {
             review_wanted: false,
             next_review: now,
         };
-        coordinator.handle_map(map, now);
-        coordinator
+        controller.handle_map(map, now);
+        controller
     }
 
     /// Takes the map after commands were applied. Versions may be skipped.
@@ -113,7 +113,7 @@ impl Coordinator {
         }
     }
 
-    /// Tells a new coordinator for how long its predecessor, `node`, had already been silent.
+    /// Tells a new controller for how long its predecessor, `node`, had already been silent.
     pub fn handle_earlier_silence(&mut self, node: NodeId, silent_for: Millis) {
         // However long that was, the node gets some time to find the new leader.
         let Settings { silence_timeout, unlinked_timeout, .. } = self.view.settings;
@@ -125,7 +125,7 @@ impl Coordinator {
         }
     }
 
-    /// Tells a new coordinator that its predecessor, `node`, was replaced for stalling again.
+    /// Tells a new controller that its predecessor, `node`, was replaced for stalling again.
     pub fn handle_earlier_stall(&mut self, node: NodeId, stall_ms: Millis) {
         if let Some(tracker) = self.view.nodes.get_mut(&node) {
             tracker.earlier_stall_ms = Some(stall_ms);

@@ -1,4 +1,4 @@
-//! What the coordinator knows: the map, and what each node last said.
+//! What the controller knows: the map, and what each node last said.
 
 use std::collections::BTreeMap;
 
@@ -22,22 +22,22 @@ pub(super) fn backed_off(delay: Millis, failures: u32) -> Millis {
     delay << failures.min(MAX_DOUBLINGS)
 }
 
-/// One incarnation of a node, as heard by this coordinator.
+/// One incarnation of a node, as heard by this controller.
 #[derive(Default)]
 pub(super) struct NodeTracker {
     incarnation: Incarnation,
     sequence: u64,
-    /// `None` until a new coordinator gets the node's first heartbeat.
+    /// `None` until a new controller gets the node's first heartbeat.
     pub vitals: Option<Vitals>,
     reports: BTreeMap<PartitionId, Report>,
     pub has_all_reports: bool,
-    /// How long the node has been silent, while the coordinator was able to hear it.
+    /// How long the node has been silent, while the controller was able to hear it.
     pub silent_for: Millis,
-    /// The stall for which it lost the Raft leadership to this coordinator's node.
+    /// The stall for which it lost the Raft leadership to this controller's node.
     pub earlier_stall_ms: Option<Millis>,
     /// A control connection has failed since the last heartbeat.
     pub connection_lost: bool,
-    /// When the member's state last changed, or else when this coordinator started.
+    /// When the member's state last changed, or else when this controller started.
     pub state_since: Millis,
     /// Until then, the node is taken to be busy catching up.
     busy_until: Millis,
@@ -171,7 +171,7 @@ impl View {
         }
     }
 
-    /// Counts the time since the last call as silence, as far as this coordinator was listening.
+    /// Counts the time since the last call as silence, as far as this controller was listening.
     pub fn advance_to(&mut self, now: Millis) {
         let elapsed = now.saturating_sub(self.now);
         self.now += elapsed;
