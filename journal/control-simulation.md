@@ -36,7 +36,7 @@ The rates are those of the search that first met each one, and the mix of faults
 
 ## What remains
 
-- **A founding can split**, in 8 of 100,000 seeds. Its id is made from the founders' runs, so two attempts around a restart have
+- **A founding can split**, in 48 of 350,000 seeds. Its id is made from the founders' runs, so two attempts around a restart have
   different ones, and a leader under each can log an entry before it hears of the other. They refuse each other, so nothing
   is lost, and the operator empties a cluster that is still new. An id kept on the blank disks would be the same in both, but
   also in a second founding from an image of those disks. Agreeing on it properly is Paxos before Raft.
