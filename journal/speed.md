@@ -60,18 +60,36 @@ shards had 8, 11, 31 and 50% of the load. Dealing each run of partitions from an
 | Two table threads, or five | p99 185 ms with two; five were worse than four | No |
 | Longer send periods, for fuller packets | No clear change | No |
 | No compression of the log | A quarter of a core less, and no clear change in p99 | No: [one disk needs it](one-machine.md) |
+| Profile-guided optimisation, trained on an on-sale | Two pairs at 1.4 million: 302 and 313% of a core, against 297 and 300. The time goes in cache misses and the kernel. | No |
+| Threads pinned to cores, in four ways; batch or idle scheduling for tables and checkpoints | p99 42 to 65 ms against 47 to 53 at 1.4 million, and far worse with all threads as batch | No |
+| A snapshot asks for a page's values before it copies any | Copying was a quarter of the checkpoint thread. Not measured alone. | Yes |
+KNOBS
+| Move actives by load | Not built: [the rule for slow nodes](#a-weak-server) already takes them off a server that cannot keep up | No |
 | Release replies as whole blocks | Not built: one slow partition would hold back the others' replies | No |
 
 ## Where the tail comes from
 
-- **The machines.** The tunnels between them take about 1.8 of a server's 8 cores, a kernel worker holds a core for 5 to 11 ms at a time,
-  and one host stalled its server for 30 to 130 ms. A connection's replies keep their order and every client talks to every server, so
-  the slowest server sets p99. Plain writes at 1.4 million had 12 and 33 ms.
-- **New memory.** An on-sale's tables grow, and the first touch of a page is dear in a virtual machine. The thread that takes those faults
-  in advance used 20 to 55% of a core.
-- **Uneven load.** The busiest server had 130% of the mean, from the hot sections.
+A wrong guess: that the seconds with a p99 of 100 to 250 ms were a server's stalls. We traced every step, job and sync of over 7 ms, and ran a
+real-time thread on each core to see the host's pauses. In 40 s at 1.4 million writes/s, no server had any over 38 ms, and no packet was lost.
 
-Next: move actives by load, stage changes in place, and profile-guided optimisation. None of them was built.
+They were in the tunnels from the load machines. Those are TCP connections under BBR, which every 10 s cuts its window to 4 packets for
+200 ms. At a 1 ms round trip that is 5 MB/s, and each of four load machines sent each server 14. Sampling their sockets showed a window
+of 4 and half a megabyte queued in the slow seconds. The links have such spells too, but a commit needs only one of two.
+
+| 700,000 writes/s on one set of servers, single runs of 12 to 20 s | p50 (ms) | p99 (ms) | p99.9 (ms) |
+|---|---|---|---|
+| From 4 load machines | 12.1, 12.4, 12.5 | 25, 23, 48 | 97, 55, 102 |
+| From 16 | 14.6 | 26 | 34 |
+
+More load machines cost more packets, so the manual's runs use 8. What remains is not the node's either:
+
+- **The tunnels** take about 1.8 of a server's 8 cores. A bare round trip is 2 to 4 ms, and a write needs two.
+- **The kernel packs threads onto few cores.** They wait for a core 70% as long as they run, with a third of the machine idle.
+- **New memory.** The first touch of a page is dear in a virtual machine. The thread that takes those faults in advance used 20 to 55% of a core.
+- **The slowest server sets p99**, since every client talks to every server. Their CPU for like work differed by a quarter.
+
+The profile at 1.4 million is flat: tables 15% of the machine, link 9%, checkpoints 6%, ports 6%, log 4%. No function has over 2.5%, and
+the top three are waits for memory.
 
 ## Small machines
 
