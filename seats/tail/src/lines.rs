@@ -5,8 +5,9 @@ use std::sync::Mutex;
 
 use crate::{Batch, Event};
 
-/// What a thread takes at a time. It is worth starting one for.
-const PART_BYTES: usize = 256 << 10;
+/// What a thread takes at a time, and formats well within the time between two batches. Smaller
+/// parts would take more cores at once, from whatever else runs on the machine.
+const PART_BYTES: usize = 2 << 20;
 const BUFFER_BYTES: usize = 1 << 20;
 
 /// Partitions come out in no order with each other.
