@@ -29,6 +29,10 @@ and a change's own time counts only within them.
 A follower acknowledges changes before they are stored. Waiting would cap a link at its 8 MiB of credit for each upload. The price is
 that a crash costs a snapshot, and so a gap of a few seconds.
 
+The lag once reached 2.5 s through a rebalance. A goal was set once a second, and needed one answer in which every partition had an
+active. Now it is set twice a second, and keeps each commit point from the first answer that has it. Nodes that the map calls dead are
+not asked, or a machine that is gone would add its timeout to every goal. One that has only just fallen silent still adds up to two.
+
 ## A node's crash
 
 A crash left a gap whenever the follower was behind that node at all. Replicas dropped each record once they had applied it, so the
@@ -39,7 +43,7 @@ new active could only send a snapshot. They now keep records while the node expe
 | The active tells its replicas how far observers have got | It would keep far less, but adds to the protocol. |
 | Read the records back from the log | It would need an index by partition, and checkpoints reclaim the log. |
 | Trim the largest replicas first, as with actives | The busiest partition would keep the least time, and one snapshot breaks the whole stretch. |
-| **Two generations, dropped by all replicas at once** | Chosen. It takes one seqno for each copy. |
+| **Two generations, which the replicas drop in turn** | Chosen. It takes one seqno for each copy. |
 
 A copy that has lost its active leaves the generations, or the other partitions' writes would push its records out during the election.
 
@@ -57,6 +61,25 @@ The first version wrote partitions in order. Neighbours share their active's nod
 time. They are now shuffled. The machine was too busy to say how much that gained.
 
 Dropping the past uses the same replay. The rival, a new full backup every day, loads the cluster and leaves a gap.
+
+### Its speed
+
+The aim was 500 MB/s. The first figures, 170 to 340, were those of a busy machine: on an idle one the same code gave 430 to 471 on disk,
+and 512 to 529 in memory. The nodes take about 33 ns a byte. A quarter to a half of that is the first touch of new memory in a virtual
+machine, a third or less the tables, and a fifth the log, mostly its compression.
+
+Three attacks, each on 2 GB with 100-byte values, on one idle 32-core machine and its disk:
+
+| Attack | MB/s in three runs | The command's ns a byte | Verdict |
+|---|---|---|---|
+| None | 441, 449, 451 | 11.6 | |
+| **Build each table just before it is written** | 477, 490, 458 | 9.3 | Kept. The table stays in the cache, and the nodes start sooner. The command's memory fell by a quarter. |
+| That, and each writer takes turns among 8 partitions | 481, 502, 454 | 10.3 | Dropped. It was to keep the nodes' buffers small, and their memory did not change. |
+| That, and batches of 4 MiB in place of 1 | 473, 500, 451 | 8.6 | Dropped. 256 KiB gave 390, 455 and 422. |
+
+The nodes now write about as fast as that disk takes bytes, so more must come from writing fewer: an image for each copy, and no log.
+That needs a way to hand a node a snapshot from outside, which we did not build. Nor did we stream untouched keys past the tables. It would
+save perhaps 4 ns of the 42, and read the backup twice.
 
 ## The lag of cluster time
 

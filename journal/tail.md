@@ -35,17 +35,37 @@ covers all of that. The forced-election test then failed, in 11 of 24 runs: the 
 the marker that says that seqnos start again. Each partition's queue now outlives the states that
 the replicator replaces.
 
-## Speed
+## What an observer costs a node
 
-The figures are in docs/tail.md. Earlier ones were taken on a busier machine, and `tail` kept up with little to
-spare: in two further runs at that rate the cluster itself fell short, and in one of them the lag
-reached 2.1 s. A profile of that run had the writing thread at about 60% of a core. Escaping strings
-was the largest item, at 19% of the process. Formatting, writing and syncing take turns on that
-thread, so overlapping them is the next thing to try.
+At 700,000 writes/s a stuck `tail` raised writes' p99 from 19 to 28 ms to 32 to 38, and a live one more. The figures since these
+changes are in docs/tail.md. They were made together, so their shares are not known.
 
-At 200,000 writes/s, with a load average of 37 to 76, the writes' p99 was 46, 442 and 197 ms with no
-`tail`, and 76, 319 and 151 ms with a stuck one. That is noise too. The firmer evidence that a stuck
-consumer delays no commit is the scenario tests, which run under virtual time.
+| Cause | Change |
+|---|---|
+| An observer was served like a replica: about one message and one acknowledgement for each record. | Its records go with the commit notices, every 25 ms. A handover sends them at once, since the successor may be a new copy. |
+| It was pinged for every round of reads, though its answer confirms nothing. | It gets only heartbeats. |
+| Over the budget, only the largest partitions lost their records. The rest then grew into the room, so a stuck observer kept 32 MiB in motion for good, and the replicas kept theirs. | It loses its place in all partitions at once, and is not counted until it returns credit. |
+| All replicas dropped a generation in one sweep, which moved up to 16 MiB. | They take turns, in step with the bytes that arrive. |
+
+Sending later has a price. With one budget, a dead node's records filled it, and trimming then took what an observer had not yet
+been sent. So copies and observers now have a budget each, and a node with an observer may keep twice as much.
+
+We did not build one node-wide ring for the replicas' old records. It would be fixed in size and written in order, but needs an
+index by partition, and must follow rollbacks.
+
+## Formatting
+
+One thread formatted, wrote and synced, and fell behind at 700,000 writes/s in one run of three. Escaping strings is the largest
+item, at 19% of the process. Batches are now cut between partitions, and formatted side by side. A JSON writer of our own would save
+more CPU, but `Event` must stay `Serialize`, so the format would be written twice.
+
+A wrong guess: that smaller parts could only help. With 256 KiB each batch took some twenty threads at once, from the nodes on
+the same machine. With 2 MiB the lag is the same.
+
+| Part | Writes' p99 with `tail` (ms) | Without it, in the same rounds |
+|---|---|---|
+| 256 KiB | 14.7, 8.4, 8.6 | 10.0, 4.8, 5.2 |
+| 2 MiB, on another machine | 10.4, 6.3, 7.8 | 5.8, 5.3, 10.8 |
 
 ## Under chaos
 
