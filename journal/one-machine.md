@@ -44,6 +44,44 @@ A later run on another machine took turns among three, at 700,000 writes/s for 6
 
 Two won every turn, so the doubling was taken back. Higher rates were not run again.
 
+## The workloads again
+
+`0e9b826` took turns with `d611409`, twice, at the rates of [traffic.md](../docs/traffic.md). It has
+[a flow for each connection](scheduler.md#a-connections-order-and-starved-threads), and the changes below.
+
+| | p50 (ms) | `d611409` | p99 (ms) | `d611409` | CPU, over `d611409`'s |
+|---|---|---|---|---|---|
+| `hot-partitions` | 3.5, 3.0 | 4.1, 4.2 | 8.1, 6.0 | 6.3, 6.1 | 1.26 |
+| `counter` | 97, 2.1 | 3.9, 3.7 | 167, 79 | 6.2, 5.9 | 1.26 |
+| `many-connections` | 7.7, 16 | 8.8, 9.4 | 313, 1,376 | 399, 313 | 1.02 |
+| `large-values` | 4.7, 4.0 | 4.5, 4.3 | 9.2, 9.0 | 7.7, 7.5 | 1.17 |
+| `jump` | 4.4, 5.3 | 5.6, 6.1 | 7.9, 10 | 8.3, 9.4 | 1.11 |
+| `mostly-reads` | 4.5, 5.8 | 5.2, 7.4 | 12, 13 | 7.8, 18 | 1.43 |
+| `lua` | 3.7, 4.1 | 4.2, 4.2 | 6.3, 7.2 | 6.6, 6.2 | 1.19 |
+| `mass-expiry` | 5.0, 6.2 | 4.9, 5.9 | 8.7, 12 | 7.5, 11 | 1.12 |
+| `idle` | 1.1, 1.2 | 1.3, 1.3 | 1.9, 1.9 | 2.1, 1.9 | 1.33 |
+
+The goal is still missed. `counter` is far slower, and `large-values` and `mass-expiry` have a p99 that is 1 to 1.5 ms higher in both
+runs. The rest cannot be told apart in two runs. Much of the extra CPU buys the lower medians: sends are held back for a
+shorter time, so the threads wake more often, for smaller batches.
+
+`counter` is bound by its one table thread. At 900,000 writes/s, on a busy machine, that took 85% of a core before, and takes 71%.
+In `d611409` it takes 44%. The port takes 48%, 43% and 28%.
+
+| Tried | Result | Kept |
+|---|---|---|
+| No flow is made for each partition, a job is not copied between its steps, and a batch has room to spare | Together with the next two, the 14 points above | Yes |
+| Of a run of changes to one key, a table stores the last | A replica's table thread fell from 9.9% to 8.5% | Yes |
+| A request joins those that are set aside at once | Not measured alone. Moving them took about 5% of the thread under a backlog. | Yes |
+| Waiting reads are looked at once a step, not twice | Not measured alone. Looking took about a sixth of the link thread in `mostly-reads`. | Yes |
+| Memory is read ten times less often far from the limit | On three idle nodes that thread fell from 1.2% of a core to 0.2% | Yes |
+| No search for overdue replies until one can be overdue | It was 12% of an idle cluster's CPU, and in a lone write's way | Yes |
+| A request is judged only at its turn | [Breaks rule H3](scheduler.md#a-connections-order-and-starved-threads) | No |
+
+The rest of the gap is flat. About two fifths of the table thread go into making each request a job: queueing it, judging it twice, a lock,
+a clock reading and the accounts. Next, one job could take a run of requests to one table. That needs deadlines, redoing and the slow
+log for part of a job, and was not built. In an idle cluster the largest cost is now the replicator's sweep of all its partitions.
+
 ## The disk sets the limit
 
 Eight `dd` writers with direct, synced writes got 1,390, 1,420, 1,420, 480 and 390 MB/s for successive 4 GiB. Overwriting
