@@ -6,6 +6,53 @@ Each check was made by readers who wrote none of the system, so the judgements a
 was wrong, but the 8-machine run failed its check of the 2 s limit. `6dd35c6` changed that check, and not the node. The change
 proved less strict, and was taken back.
 
+## On `0e9b826`
+
+**No run gave a wrong answer, or a late one from a running node. Two of six failed:** one missed a limit on p99, and in one no
+scan ended. Neither was rerun. All were release builds with 8 nodes. The 18 short stream tests passed too.
+
+The first four had 16 cores of a shared 32-core machine, at a load average of 18 to 56. `chaos sick` kept its data in memory.
+
+| Command | Result |
+|---|---|
+| `chaos --faults 200 --rate 80000 --seed 41` | Passed: 204 faults, 75,462,612 requests, 29 whole scans |
+| `chaos trials --rate 80000 --partitions 1024 --seed 42` | Passed: 17,639,360 requests. The longest gaps were 85 ms after a kill, 964 ms after a silent failure, 106 ms in a rolling restart, and 62 ms with no Raft leader. |
+| `chaos sick hung-syncs --rate 200000 --trials 4` | **Failed.** One second of trial 3 had a p99 of 30 ms, and the limit is 20. The cause was not found. The longest gap was 63 ms, with no errors. |
+| `chaos sick stutter --rate 200000 --trials 4` | Passed. The longest gap was 755 ms. |
+
+The other two had a 4-core virtual machine for each node. Each was `chaos record --rate 60000 --deaths FILE`, beside an on-sale from
+`bench` with the same seed. For part of each, 15 noisy clients ran slow and endless scripts, sent pipelines of 50,000, or never read.
+
+| Seed | On-sale | Faults | Result |
+|---|---|---|---|
+| 51, for 400 s | 100,000 writes/s | 11 power losses, two of them of all nodes; an empty disk; 3 pauses; 5 cuts; up to 3 clocks wrong by 10 minutes or 6 hours, across restarts too; a slow disk; late and lost packets | **Failed** with "no scan ended". Nothing else was broken in 24,795,624 requests. |
+| 52, for 260 s | 50,000 writes/s, for the first 130 s | First two slow disks, late packets and a stutter, one at a time. Then 4 power losses, one of all nodes and one beside a slow disk; a pause; a cut in halves; 3 clocks wrong by 3 or 90 s. | Passed: 16,019,972 requests, 1 whole scan. Beside the first four faults the longest gap was 524 ms, and each time the right node was called slow. |
+
+The failure is the recorder's. Its scan walks the on-sale's keys too, and gives up 60 s after the load. There were 23.6 million, and
+a step covered 125 in 5.7 ms, so a scan needed about 18 minutes. That run therefore does not show that a scan misses no key.
+
+**The 2 s limit held in both.** 5,112 later requests went to a process that was dead in time, and 21,120 to a silent node. Each of
+the 41 silences in the records matches a planned pause or power loss. `bench` saw no wrong answer.
+
+Not covered: the peak rate, the simulators, the full-size stream tests, backups, lost sites, the memory limit, hashes, `WATCH`, `WAIT`,
+and steps of most clocks. Freezes and leaps of all a node's clocks, and changes of members, were made only on one machine.
+
+### Changed tests, since `558495f`
+
+| Change | Judgement |
+|---|---|
+| `chaos`: charts, messages and scans | Stricter. The seats' model, load and limits are the same. |
+| The client libraries' `recovered_at` | Stricter than the committed test, which had no limit but 60 s. **Weaker than its first form**, which failed at 2.0 and 2.1 s. It counts only a worker's longest wait, so one that sells elsewhere every 0.5 s, and on the failed slots after 5.2 s, scores 0.7 s. The first form did count luck, but redis-py's refresh interval was shortened in the same change, so the cause of the failure is not known. To be as strict, keep the first form and aim every worker at the failed slots. In four runs here, the first form gave redis-py and valkey-glide at most 1.31 s. |
+| The same test restarts phpredis before the frozen node returns | It steps around a documented crash of that library, in a new stage. |
+| The crowd sends as it makes its requests; the overload tests' bystander | As strict; stricter, since unanswered writes now count. |
+| The simulator's checks, and `split.rs` | Stricter: two excuses about time are gone, and a resumed snapshot must repeat the same chunks. Its start is not checked again against the consumer's commit. |
+| `hot_tag` allows half of its set-up's overwrites to be refused | New, and **weaker than it claims**. By its own arithmetic, twice the tag only just passes the bound, so with many refusals it may pass with the fault that it is for. It should resend until every key has changed. |
+| The control simulator excuses a split founding | New, documented, and only after faults during a founding. Its safety checks stay on. It does not limit how often that happens, or check that neither half served. |
+| It does not move a cluster that has no founder left | New, and a documented limit. |
+
+Reading `4b230b8` and `7f75808` found no way to a wrong answer. A request that is set aside or redone stays ahead of its connection's
+later ones to that partition, and a partition commits only up to its first open claim.
+
 ## On `1f4735d`
 
 **All five runs finished and passed**, with 233 faults and 44,145,668 requests. The author of the fix built the program and
