@@ -97,6 +97,11 @@ It judges holds by true time alone. It found the first two of these, and the oth
 | Two of five founders, registered first, were a majority. | Founders count before they run. |
 | After a freeze, a leap made a peer that had refuted a start confirm it in the next round. | Objections stand. |
 | Most wall clocks are set back, one of them is down, and the one that is still wrong keeps the old time. Absolute holds ended at once. | A member vouches for an end only by the earlier of its two clocks. The price: with one wall clock behind and a node down, holds last longer. The two cases look the same. |
+| After most wall clocks went back and then forward, a node caught up with answers from before its peers had gone back. | It catches up only to the earlier of a peer's two clocks. |
+| A node that waited for its first map took up a step of the wall clocks that the others had let pass. With one more such node they were a majority. | The steady clock starts with the process. |
+| Just after the lag rose, old answers made a hold start by the time before. | A new lag brings a round of questions. |
+
+Those last three failed 5 seeds of 500,000, and none of the first 100,000.
 
 Lost members still do not count. Otherwise four nodes that had rebuilt one's copies could not lose another.
 

@@ -12,17 +12,21 @@ const VALUE_BYTES: u64 = 16_500;
 fn a_replica_returns(limit: u64, percent: u64, new_value_bytes: u64) {
     let mut rig = Rig::start(3, 8, limit, |_| {});
     let count = limit * percent / 100 / VALUE_BYTES.max(new_value_bytes);
-    let write = |rig: &Rig, value: String| {
-        rig.send(count, |it| Some(Request::set(&format!("{{{}}}{it}", rig.tags[0]), &value)))
-    };
-    assert_eq!(write(&rig, "a".repeat(VALUE_BYTES as usize)), 0);
+    let set = |rig: &Rig, it, value: &str| Request::set(&format!("{{{}}}{it}", rig.tags[0]), value);
+    let value = "a".repeat(VALUE_BYTES as usize);
+    assert_eq!(rig.send(count, |it| Some(set(&rig, it, &value))), 0);
     rig.cluster.wait_healthy(PATIENCE).unwrap();
     // Writers find the cluster through node 0.
     let replica = if rig.map.partition(0).unwrap().active() == Some(1) { 2 } else { 1 };
     rig.cluster.kill(replica).unwrap();
     // These compress to nothing, so on a slow disk they can outrun a checkpoint, which pins the old.
-    let unchanged = write(&rig, "b".repeat(new_value_bytes as usize));
-    assert!(unchanged < count / 2, "{unchanged} were refused");
+    let (value, mut writer) = ("b".repeat(new_value_bytes as usize), rig.writer());
+    for keys in Vec::from_iter(0..count).chunks(256) {
+        let batch = Vec::from_iter(keys.iter().map(|&it| set(&rig, it, &value)));
+        braidstream_local::eventually("room for new values", || {
+            (writer.send(&batch) == 0).then_some(())
+        });
+    }
 
     let (mut writer, key, is_done) = (rig.writer(), rig.key("other", 1), AtomicBool::new(false));
     let (caught_up, refused) = std::thread::scope(|scope| {

@@ -8,6 +8,9 @@ fn every_request_is_timed_once_and_every_error_is_counted_by_its_kind() {
     let node = rig.place_of("k").1;
     let (mut client, other) = (rig.connect(node), (node + 1) % 3);
     let metric = |name, labels| rig.metric(node, name, labels);
+    let errors = |node, kind| rig.metric(node, "error_replies_total", &format!(",kind=\"{kind}\""));
+    // Founding is repeated until all the founders answer.
+    let refused_foundings = errors(node, "ERR");
     repeat(&mut client, 3000, &["INCR", "k"]);
     repeat(&mut client, 10, &["PING"]);
     eventually(|| metric("request_duration_seconds_count", "") == 3000.0);
@@ -28,11 +31,13 @@ fn every_request_is_timed_once_and_every_error_is_counted_by_its_kind() {
     }
     call(&mut rig.connect_anonymously(node), "GET k");
     repeat(&mut rig.connect(other), 5, &["GET", "k"]);
-    let errors = |node, kind| rig.metric(node, "error_replies_total", &format!(",kind=\"{kind}\""));
     eventually(|| errors(other, "MOVED") == 5.0 && errors(node, "NOAUTH") == 1.0);
     eventually(|| errors(node, "NOSCRIPT") == 1.0);
     let kinds = ["WRONGTYPE", "OTHER", "ERR", "CROSSSLOT", "WRONGPASS", "MOVED"];
-    assert_eq!(kinds.map(|kind| errors(node, kind)), [3.0, 4.0, 4.0, 1.0, 1.0, 0.0]);
+    assert_eq!(
+        kinds.map(|kind| errors(node, kind)),
+        [3.0, 4.0, 4.0 + refused_foundings, 1.0, 1.0, 0.0]
+    );
     assert!(!rig.metrics_text(node).contains("SOLDOUT"));
 }
 

@@ -92,7 +92,7 @@ async fn serve<A: Application, P: ClientPort>(
     let control = Control::start(&config, A::NAME, transport.clone()).await?;
     let (settings, timing) = (settings::<A::Table>(&config), Arc::new(Timing::new()));
     let shards: Vec<_> = (0..settings.shards).map(|_| ShardQueue::new(timing.clone())).collect();
-    let clock = ClusterClock::default();
+    let clock = ClusterClock::new(timing::read_clocks());
     let gateway = Arc::new(NodeGateway {
         shards: shards.clone(),
         commands: command_sender,

@@ -151,7 +151,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         trace!(self, "node {node} starts");
         let id = ProcessId { node, token: self.dice.bits() };
         let reply_memory = ReplyMemory::new(&self.shape.node);
-        let clock = ClusterClock::default();
+        let clock = ClusterClock::new(self.read_clocks(node));
         let shard = |index| ShardThreads::new(index, &self.shape, &reply_memory, &clock);
         let shards = (0..self.shape.node.shards).map(shard).collect();
         let started_at = self.start_clocks(node);

@@ -176,7 +176,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         self.wake_storage(process);
         self.take_answers(process, answers)?;
         self.history.check_deadlines(process.id.node, now)?;
-        self.check_refusals(wiring, node.replicator())?;
+        self.check_refusals(wiring, node.replicator(), node.map())?;
         self.check_links(wiring, node.replicator())?;
         for (partition, before) in (0..).zip(commits_before) {
             let commit = node.replicator().commit(partition);
@@ -295,11 +295,18 @@ impl<const DURABLE: bool> World<DURABLE> {
         &mut self,
         wiring: &mut Wiring,
         replicator: &Replicator<DURABLE>,
+        map: &braidstream_cluster::Map,
     ) -> Result<()> {
         let (node, now, settings) = (wiring.identity.node, self.now, self.shape.node);
         let time_to_notice =
             settings.unresponsive_after + settings.gone_after + 3 * settings.vitals_interval;
         let paused_until = self.machine(node).paused_until;
+        // A machine is not silent before it is a member.
+        for (peer, heard_at) in (0..).zip(&mut wiring.heard_at) {
+            if map.member(peer).is_none() {
+                *heard_at = now;
+            }
+        }
         let is_silent = |&&peer: &&NodeId| {
             peer != node && now >= wiring.heard_at[peer as usize].max(paused_until) + time_to_notice
         };

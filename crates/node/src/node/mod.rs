@@ -108,7 +108,7 @@ pub struct Node<T: Table> {
 
 impl<T: Table> Node<T> {
     /// `map` must name this incarnation (rule F2). `now` is on the clock that dates requests.
-    /// It keeps the `clock` that its shards read, starting from a reading of the machine's.
+    /// It keeps the `clock` that its shards read, and takes a fresh reading of the machine's.
     pub fn new(
         identity: Identity,
         settings: Settings,

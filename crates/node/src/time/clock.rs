@@ -16,7 +16,7 @@ pub struct Clocks {
 }
 
 /// Clones share it.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct ClusterClock(pub(super) Arc<Mutex<Estimate>>);
 
 /// What the members' readings allow. Offsets are from this node's monotonic clock.
@@ -43,6 +43,13 @@ pub(crate) struct Estimate {
 }
 
 impl ClusterClock {
+    /// The steady clock starts from the wall clock. Make it when the process starts: a node may wait
+    /// long for its first map, and must not take up a step that the others have let pass meanwhile.
+    pub fn new(Clocks { monotonic, wall }: Clocks) -> Self {
+        let estimate = Estimate { own_offset: wall - monotonic, ..Estimate::default() };
+        Self(Arc::new(Mutex::new(estimate)))
+    }
+
     /// This node's own opinion, or 0 until it has one.
     pub fn unix_time(&self, clocks: Clocks) -> UnixMillis {
         match self.estimate() {

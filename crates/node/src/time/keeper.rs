@@ -48,15 +48,11 @@ pub struct ClockStatus {
 }
 
 impl Timekeeper {
-    /// The steady clock starts from the wall clock, and counts for as little as any other.
     pub fn new(node: NodeId, clock: ClusterClock, settings: &Settings, clocks: Clocks) -> Self {
         Self {
             node,
+            estimate: clock.estimate(),
             clock,
-            estimate: Estimate {
-                own_offset: clocks.wall - clocks.monotonic,
-                ..Estimate::default()
-            },
             clocks,
             patience: 2 * settings.answer_limit as Time,
             started_at: clocks.monotonic,
@@ -75,6 +71,8 @@ impl Timekeeper {
             self.estimate.own_offset -= map.clock_lag() as Time;
             self.started_at = self.clocks.monotonic;
         }
+        // A new lag sets steady clocks back, which outdates their readings.
+        self.is_round_wanted |= self.estimate.lag != map.clock_lag();
         self.estimate.lag = map.clock_lag();
         // A founder counts before it runs, so that the first few cannot agree on a time alone.
         let has_joined = |member: &Member| member.incarnation > 0 || map.plan_id() == 0;
@@ -211,11 +209,13 @@ impl Timekeeper {
     fn corrected_offset(&self) -> Time {
         let (Clocks { monotonic, wall }, readings) = (self.clocks, &self.readings);
         let (mut own, majority) = (self.estimate.own_offset, self.majority());
-        if let Some(passed) = readings.floor(majority, monotonic + own, |reading| reading.steady) {
+        // A peer whose wall clock is behind its steady one may have gone back since it answered.
+        let lag = self.estimate.lag as Time;
+        if let Some(passed) = readings.floor(majority, monotonic + own, |it| it.reached(lag)) {
             own = own.max(passed - monotonic);
         }
         let walls = readings.ceiling(majority, wall - monotonic, |it| it.wall - it.asked_at);
-        let walls = walls.map(|offset| offset - self.estimate.lag as Time);
+        let walls = walls.map(|offset| offset - lag);
         let steady = readings.ceiling(majority, own, Reading::greatest_offset);
         walls.into_iter().chain(steady).filter(|&most| own > most + SLACK).fold(own, Time::min)
     }
@@ -281,7 +281,8 @@ mod tests {
         let (mut map, members) = (Map::default(), (0..founders).map(info).collect());
         map.apply(&Command::Bootstrap { members, partitions: 1 }).unwrap();
         let clocks = Clocks { monotonic: 0, wall: NOW };
-        let mut keeper = Timekeeper::new(0, ClusterClock::default(), &Settings::default(), clocks);
+        let mut keeper =
+            Timekeeper::new(0, ClusterClock::new(clocks), &Settings::default(), clocks);
         keeper.handle_map(&map);
         keeper
     }
