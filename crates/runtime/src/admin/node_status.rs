@@ -215,7 +215,8 @@ impl NodeStatus {
     pub fn unready_reason(&self) -> Option<String> {
         let unfit = self.conditions().into_iter().find(|it| it.kind.makes_unready());
         let cut_off = self.is_cut_off().then(|| "is cut off from the other nodes".into());
-        self.absence().or(cut_off).or(unfit.map(|condition| condition.detail))
+        // A slow node looks cut off while the others take its actives.
+        self.absence().or(unfit.map(|condition| condition.detail)).or(cut_off)
     }
 
     /// An active needs a stream to answer anything. Its links can outlast its streams, if only the
