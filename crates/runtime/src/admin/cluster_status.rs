@@ -199,6 +199,7 @@ impl ClusterStatus {
         let leaders = self.nodes.iter().filter(|node| node.raft_leader == Some(node.id));
         self.raft_leader = leaders.max_by_key(|node| node.map_version).map(|node| node.id);
         if self.raft_leader.is_none() {
+            self.healthy = false;
             self.problems.push(
                 "the Raft group has no leader, so nothing can fail over or move; \
                  start its voters, or if they are gone for good, see `braidstream force-election`"
