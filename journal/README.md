@@ -22,6 +22,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [control-plane](control-plane.md) | Raft elections, and the map's way to the nodes |
 | | [forgetful-voters](forgetful-voters.md) | Raft voters with old or empty disks |
 | | [identity](identity.md) | Founding by command, and telling a node from its copy |
+| | [control-simulation](control-simulation.md) | The real Raft hosting on a paused clock, and the seven faults that it showed |
 | | [lost-site](lost-site.md) | Survivors take over by a snapshot from a later era |
 | | [cluster-time](cluster-time.md) | A hold starts and ends only at times that most members vouch for |
 | Speed | [speed](speed.md) | One replicator against shards that share nothing, and the thread that was really full |
@@ -63,13 +64,13 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 
 | Figures | Commit |
 |---|---|
-| [Separate machines](../docs/scale.md) | `4978bbd`; later commits change only a node's first 4 s, and the rounding of its clock |
-| [The simulator's long run](../docs/simulator.md#the-long-run) | `1f4735d` |
-| [One machine](../docs/performance.md), but for import, and [other traffic](../docs/traffic.md) | `679ad22` |
-| The cost of [tail](../docs/tail.md) | `f5652e4` |
+| [Separate machines](../docs/scale.md#the-on-sale), and [the simulator's long run](../docs/simulator.md#the-long-run) | `8e46855`; later commits change only what `status` and `/ready` say |
+| [Half an hour](../docs/scale.md#for-half-an-hour), [subscribers](../docs/events.md#what-subscribers-cost) and [loading](../docs/storage.md#speed) | About `1f1e705` |
+| [One machine for 60 s](../docs/performance.md#for-60-seconds) | `39d09c9` |
+| [Other traffic](../docs/traffic.md), [tail](../docs/tail.md#measured), [backup and restore](../docs/backup.md#speed), and import | Between `3e201bd` and `39d09c9` |
+| [A rebalance and a crash on one machine](../docs/performance.md#through-a-rebalance-and-a-crash) | `679ad22` |
 | [Sick nodes](../docs/health.md#results) | `1493f1c` |
-| [Memory for each item](../docs/scale.md#memory), and [the store alone](../docs/storage.md) | Builds before `d611409` |
-| [Backup and restore](../docs/backup.md#speed) | `99a91fd` |
+| [Memory for each item](../docs/scale.md#memory) | A build before `d611409` |
 
 ## Targets still missed
 
@@ -77,9 +78,10 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 
 | Target | Result | Cause | What to try next |
 |---|---|---|---|
-| No minority of clocks gives a wrong answer | [Three limits remain](../docs/time.md#limits): a freeze and then a leap within one round trip; a freeze and then an election, for a hold that was not acknowledged; four frozen together in a cluster of more than eight | A start is confirmed after it is evaluated, by four members at most | [Ask before evaluating](cluster-time.md), at a round trip for each hold, and ask most members |
-| The control plane under seeded simulation | Not begun. The simulator runs the map and its decisions, but not the Raft hosting. | | A simulated network and clock under `crates/cluster/src/raft` |
-| A million seeds | 100,000 pass. That search found a panic in placement and a skipped expiry round, both fixed. | Not run | |
+| An unacknowledged hold is whole | If its node was frozen and then loses an election within a round trip, it can be short. The manual promises it no length. | A later active commits what it inherits | [Ask first](cluster-time.md#asking-before-or-confirming-afterwards), which costs a quarter of the latency |
+| The control plane has no known fault | [A founding can split](control-simulation.md#what-remains), with nothing lost. A moved node votes after 30 s with no leader, even beside a cut-off original. | No agreement before Raft; a dead machine looks like a cut | Keep the founding's id on the founders' disks; have the operator say that the original is gone |
+| A million seeds | 200,000 pass. Of 500,000 on the commit before, 6 failed; [each is fixed](cluster-time.md#what-the-simulator-showed), and passes now. | 16 core-hours were not to be had | Run the rest |
+| Tests as strict as their first form | The client libraries' [measure of recovery](final-check.md) forgives a worker that chooses other slots | Workers choose slots at random | Aim each at the failed slots |
 
 ### Speed
 
@@ -87,36 +89,35 @@ The figures are in [scale](../docs/scale.md), [performance](../docs/performance.
 
 | Target | Result | Cause | What to try next |
 |---|---|---|---|
-| On separate machines, 3 times `3d89793`'s rate at its p99; then 4 million writes/s at 20 ms | [About the same rate at a lower p99](speed.md#the-result), and 1.4 million is held where it was not | [The slowest server's stalls, new memory and uneven load](speed.md#where-the-tail-comes-from) | Move actives by load; stage in place; profile-guided optimisation |
-| Half of `3d89793`'s CPU a write at 1.4 million | 6% less | The link and port threads take a turn whenever there is work, so savings become smaller batches | Measure at saturation; fewer turns |
-| 48 small servers: p99 two thirds of `d611409`'s | [Five times as high](speed.md#small-machines), on the 32 that could be had | A starved table thread, on machines whose tunnels took half their cores | Time jobs by their thread's CPU clock |
-| A server at half its CPU gives up load; a power loss at 1.4 million costs two seconds | Not built; not measured | | Move actives by load |
-| 80% of the best rate in each overload | [81% or more in single runs](scheduler.md#figures), and 52 to 74% on a busier machine | Not separated from the machine's noise. On two contended cores the short `deep_pipelines` test missed its rate in 5 runs of 24. | Repeat on an idle machine |
-| On one machine, twice `3d89793`'s rate at 20 ms, and 6 times Valkey's | [700,000 writes/s is held](one-machine.md#two-shards-again), a little better than by `3d89793`. With four shards, on another machine, it lost five pairs of six | The shared disk sets the limit. The loss against `3d89793` is not explained. | Repeat 800,000 with two shards, with and without the pause in checkpoints; more images in flight |
-| No workload slower than on `d611409` | [`counter` is slower](one-machine.md#the-result), and probably four more | Not profiled | Profile one key's path; repeat on a quiet host |
-| No client error while growing to 12 nodes and back | Met on 32 cores. With all 12 on 8 overloaded cores, 4 runs of 36 had a few `AMBIGUOUS` replies, and growing is three times slower than in 0.1.0. | [The lower limit on moves](slow-requests.md#a-rebalance) was suspected, and is gone | Measure again |
-| Beside a sick node, no gap of 1.5 s, and p99 back within 3 s in the worst trial | [Missed](../docs/health.md#results): one stutter trial had a gap of 1.6 s, and 9 trials of 37 had a slow second | Not found. Slow seconds come without a fault too. | Find those first, on a machine with no neighbours |
+| On separate machines, 3 times `3d89793`'s rate at its p99, and two thirds of its p99 at 700,000; then 4 million writes/s at 20 ms | [The same rate at 0.7 to 1.06 of its p99](speed.md#the-release), and 1.4 million is held where it was not | [The machines' tunnels, scheduler and page faults](speed.md#where-the-tail-comes-from) | Machines with a real network; [compress only while the disk is behind](speed.md#switching-within-a-run) |
+| Half of `3d89793`'s CPU a write at 1.4 million | About 6% less | The profile is flat, and its top is cache misses. [Twelve measured attacks](speed.md#what-was-tried) are listed. | Replicas that never store a hold which is soon released |
+| Three nodes take 3 times as much on 8 cores as on 2 | [Under twice](speed.md#the-release), in one try | Not profiled; the tunnels are suspected | Real 2-core servers, and a real network |
+| 48 small servers: p99 two thirds of `d611409`'s | Five times as high on 32 of them. [The cause is fixed](scheduler.md#a-connections-order-and-starved-threads), and three local 2-core nodes are now level or better. | Not measured again | Repeat it. Each round about the time now goes to all members. |
+| At 1.4 million, a rebalance or a power loss costs at most two slow seconds | Met once for a rebalance on a faster set. [Missed](../docs/scale.md#through-faults) for a kill and a rebalance on a slow one, where calm seconds are slow too. | The servers are near their limit | A faster set, and a real power loss |
+| 80% of the best rate in each overload | [81% or more in single runs](scheduler.md#figures), and 52 to 74% on a busier machine, before the last change of the scheduler | Not separated from the machine's noise | Run the full-size overload and stream tests on an idle machine |
+| On one machine, twice `3d89793`'s rate at 20 ms, and 6 times Valkey's | [A little better than `3d89793`](one-machine.md#the-release); 700,000 against Valkey's 170,000 where the disk allows | The shared disk | A disk for each node |
+| No workload slower than on `d611409` | [`counter` is far slower, and two others by about 1 ms](one-machine.md#the-workloads-again) | Each request is a job of its own | One job for a run of requests to one table |
+| No client error while growing to 12 nodes and back | Met on 32 cores. With all 12 on 8 overloaded cores, 4 runs of 36 had a few `AMBIGUOUS` replies. | [The lower limit on moves](slow-requests.md#a-rebalance) was suspected, and is gone | Measure again |
+| Beside a sick node, no gap of 1.5 s, and p99 back within 3 s in the worst trial | [Missed](../docs/health.md#results): one stutter trial had a gap of 1.6 s, and some trials have a slow second | Not found. Slow seconds come without a fault too. | Find those first, on a machine with no neighbours |
 
 ### Memory, disk and operations
 
 | Target | Result | Cause | What to try next |
 |---|---|---|---|
-| A hot tag's return stays within the memory bound; a snapshot resumes inside a partition | Not built. A copy that takes snapshots without end also grows on disk. | A snapshot is assembled beside the table | Resume by page; have the node offer `Offer::Beneath`, which the store already takes |
-| 20 GB load at 1 GB/s from a real disk | 4.4 GB in 5.1 s on 8 busy cores; 20 GB was not run | | |
-| 30 minutes of on-sale on separate machines | Not run | The machines' 8 GiB disks hold a few minutes of it | Larger disks |
-| Catching up within 15 s, with at most 1.5 times the missed log | Met on the standard loads; missed in bytes for one very hot partition, for small edits of large items, and on a saturated machine | Snapshots send whole items, and a hot partition needs several | Field-level deltas; resuming within a partition |
+| Loading at 2.5 GB/s on 32 cores | [1.4 to 1.7](../docs/storage.md#speed) | The disk reads no faster | A faster disk |
+| Catching up within 15 s, with at most 1.5 times the missed log | Met on the standard loads; missed in bytes for one very hot partition, for small edits of large items, and on a saturated machine | Snapshots send whole items, and a hot partition needs several | Field-level deltas |
 | 64 bytes of overhead an item | 66 and 91 bytes at two of six sizes | The allocator's size classes | Slabs with finer classes |
-| A restore at 500 MB/s | [170 to 340 MB/s](../docs/backup.md#speed), on a machine that was more than half busy | Four fifths of the CPU time is the nodes' | Measure on an idle machine |
-| A backup stays within 2 s at 700,000 writes/s for five minutes, through a kill and a rebalance, and raises p99 by at most a quarter | Within 1.2 s for 16 s with no fault. The rest is not shown. | The machine could not hold the rate | Separate machines |
-| `tail` keeps up with 700,000 writes/s, and costs nothing when stuck | Fell behind in one run of three; write p99 was 32 to 38 ms with a stuck one, and 19 to 28 without | Not profiled; a stuck one makes nodes keep records up to their bound | Format on several threads; drop a stuck observer's records sooner |
-| Publish/subscribe and bitmaps in `chaos`; the on-sale's p99 with 1,000 subscribers; settings for Java and Go libraries through a freeze | Not done | | |
+| A restore at 500 MB/s | [Met on one machine, and just missed on another](../docs/backup.md#speed) | The nodes write at the disk's rate | Hand nodes images, with no log |
+| A follower raises p99 by at most a quarter | On one machine, 19% for a backup and 34% for `tail`. [46% for both together](tail.md#five-minutes-on-separate-machines) on separate ones. | Each takes half as much again through the servers' tunnels and link threads | Compress observers' links; measure each alone |
+| A follower within 2 s when a node falls silent | 2.8 s | A failover, and a request for the status that must time out | Skip nodes whose link is quiet |
+| Every client library gets through a failover | Ten do. Those for Go and Java could not be installed, so their fixes are untested. phpredis 5.3 [crashes](../docs/clients.md) when it is sent to a node that its map lacks. | `CLUSTER SLOTS` lists no replicas | Test phpredis 6, and the others |
 
 ### Code to simplify
 
-- `Timekeeper::review` treats a node's first 4 s twice, once for starts and once for ends. Counting an unheard member as a reading
-  with wide bounds, in `Readings`, should serve both.
-- The rigs of `tests/backup`, `tail`, `events`, `import` and `surroundings` each have their own polling loop. One in `testing/local` would do.
-- The hold script is in both of the seat store's benchmarks, and in `testing/bench`.
+- `impl Replicator` spans 15 files and `impl Shard` five. Each concern should be a type with its own state.
+- There are two RESP parsers and client ports, and two traits for embedders. Ids are aliases of `u64`. Three types are called `Slot`.
+- The server links `chaos` and `bench`, and `runtime` names the seat store as a folder's default owner.
+- The simulator has no memory limit, and its tests of single old seeds no longer meet the faults that they were kept for.
 
 ### Not explained
 

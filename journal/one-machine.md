@@ -82,6 +82,18 @@ The rest of the gap is flat. About two fifths of the table thread go into making
 a clock reading and the accounts. Next, one job could take a run of requests to one table. That needs deadlines, redoing and the slow
 log for part of a job, and was not built. In an idle cluster the largest cost is now the replicator's sweep of all its partitions.
 
+### The release
+
+`39d09c9` took turns with `3d89793` for 60 s, on a machine whose host took up to 5% of its cores. p99 in ms:
+
+| Writes/s | `39d09c9` | `3d89793` |
+|---|---|---|
+| 700,000 | 43, 209, 36 | shed load, 102, 110 |
+| 900,000 | 2,245 (shed some), shed load, 446 | 2,687 (shed some), 1,786, 1,229 |
+| CPU a write at 700,000 (µs) | 25.7, 26.3, 25.3 | 24.0, 26.4, 28.4 |
+
+It won four pairs of six. The disk decided all twelve runs.
+
 ## The disk sets the limit
 
 Eight `dd` writers with direct, synced writes got 1,390, 1,420, 1,420, 480 and 390 MB/s for successive 4 GiB. Overwriting

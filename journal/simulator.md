@@ -130,6 +130,11 @@ committed, so the two could not be compared. As it stands, it forces only after 
 missing copy is really empty, fails on any other wait, and keeps checking for loss. It does not assert
 that a disk was wiped, which the simulator does.
 
+## A check that was wrong
+
+Seed 355,692 failed the check that a stuck partition refuses at once. One of its copies had been a member for 230 ms, and the check
+counted it as silent since long before. It now counts from when the node's map has the member.
+
 ## What 100,000 seeds reach
 
 Seeds 0 to 99,999, at `bd2d09f`:

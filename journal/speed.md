@@ -9,9 +9,33 @@ times the rate at the same p99. [scale.md](../docs/scale.md) has the result, whi
 The figures after the next section are from runs of 7 to 15 s on one set of machines, with TLS on the links. CPU is the node process's, as a
 percentage of one core. One server's host was noisy, and p99 varied by a factor of 2 between like runs.
 
-## The result
+## The release
 
-`4978bbd` took turns with `3d89793` for 60 s, three times. [scale.md](../docs/scale.md#the-on-sale) has its other figures.
+`8e46855` took turns with both released builds at 700,000 writes/s, for 60 s each, on a slow set of machines.
+
+| | `d611409` | `3d89793` | `8e46855` |
+|---|---|---|---|
+| p50 (ms) | 28, 25, 26 | 17, 20, 17 | 17, 16, 16 |
+| p99 (ms) | 45, 178, 196 | 36, 42, 38 | 38, 29, 27 |
+| p99.9 (ms) | 54, 326, 363 | 67, 132, 108 | 49, 38, 37 |
+| CPU a write (µs) | 20.5, 20.1, 20.3 | 26.8, 26.4, 26.5 | 25.4, 25.0, 25.4 |
+
+Its p99 is 1.06, 0.69 and 0.72 of `3d89793`'s. An earlier turn, with `39d09c9`, had 33 ms against 39, and 151 ms at 1.4 million. The results of one run of
+Valkey and one at 400,000 were lost when the machines were given back; the seconds of the latter had a p99 of about 25 ms.
+
+Three of those servers, for 8 s each, took about 560,000 writes/s when offered 750,000 or more. Confined to 2 cores each, they held 250,000, and
+took about 300,000 of 350,000. That is under twice, and the aim was three times. It was not profiled: all the load then passes through three
+servers' tunnels, which also had the other six cores in the confined runs.
+
+### A weak server
+
+We expected to need a balancer. But a server that cannot keep up has long round trips and syncs, so the rule for slow nodes takes its actives.
+With one node of eight confined to 2 cores at 1.4 million, the worst second had 91% of the rate, and p99 was over a second for 6 s. It then has no
+actives at all, and gets them back when it looks well, so the trouble returns at growing intervals.
+
+## The first result
+
+`4978bbd` took turns with `3d89793` for 60 s, three times, on a faster set, from four load machines.
 
 | Writes/s | | `3d89793` | `4978bbd` |
 |---|---|---|---|
@@ -63,9 +87,26 @@ shards had 8, 11, 31 and 50% of the load. Dealing each run of partitions from an
 | Profile-guided optimisation, trained on an on-sale | Two pairs at 1.4 million: 302 and 313% of a core, against 297 and 300. The time goes in cache misses and the kernel. | No |
 | Threads pinned to cores, in four ways; batch or idle scheduling for tables and checkpoints | p99 42 to 65 ms against 47 to 53 at 1.4 million, and far worse with all threads as batch | No |
 | A snapshot asks for a page's values before it copies any | Copying was a quarter of the checkpoint thread. Not measured alone. | Yes |
-KNOBS
 | Move actives by load | Not built: [the rule for slow nodes](#a-weak-server) already takes them off a server that cannot keep up | No |
 | Release replies as whole blocks | Not built: one slow partition would hold back the others' replies | No |
+
+## Switching within a run
+
+Like runs differ by more than most changes, because the hosts drift. So one build switched among seven settings every 2 s, on all nodes
+by their wall clocks, and each second was credited to its setting. These are the medians of about 8 seconds each, as p50 / p99 in ms.
+
+| Setting | 700,000 writes/s | 1,400,000 |
+|---|---|---|
+| As it is: sends held for an eighth of a commit's time | 13.8 / 29 | 22.7 / 58 |
+| For a twentieth | 15.2 / 31 | 25.3 / 59 |
+| For a thirty-second, on the links only | 16.4 / 35 | 24.2 / 63 |
+| For a quarter | 13.9 / 28 | 21.7 / 51 |
+| Batches to the shards not held | 14.0 / 28 | 23.7 / 114 |
+| Replies not held | 13.4 / 30 | 21.8 / 50 |
+| The log not compressed | 13.8 / 29 | **19.1 / 44** |
+
+More packets make things slower, and fewer gain nothing. Compression is on every commit's way, and costs a sixth at 1.4 million. It stays
+because [a shared disk needs it](one-machine.md). Compressing only while the disk is behind is the next thing to build.
 
 ## Where the tail comes from
 
@@ -92,6 +133,8 @@ The profile at 1.4 million is flat: tables 15% of the machine, link 9%, checkpoi
 the top three are waits for memory.
 
 ## Small machines
+
+[The cause was found later](scheduler.md#a-connections-order-and-starved-threads), and fixed. These runs were not repeated.
 
 Only 33 of 48 two-core servers could be had, and their hosts took 7 to 40% of a core from each. Single runs of 5 to 8 s on 32 of them,
 as p50 and p99 in ms:

@@ -75,3 +75,18 @@ the same machine. With 2 MiB the lag is the same.
 data, resumed `tail`, and read every key with `SCAN`: all 17,574 matched the replayed output.
 A second run, after the fix above, with seed 11962235846847811711 and five kills, matched on all
 18,601 keys.
+
+## Five minutes on separate machines
+
+Each run had 700,000 writes/s, a kill at 50 s and 300 moves at 200 s. Both followers ran at once. p99 is that of one load machine of eight.
+
+| Followers | Worst lag: `tail`, backup | Gaps | Writes' p99 (ms) |
+|---|---|---|---|
+| Both, with `tail` and its reader on 4 cores | 38 s, 18 s | 308, 1 | 38 |
+| None | | | 141, from its first 12 s, which followed the freeing of 11 GB on each server; about 30 after that |
+| None | | | 28 |
+| Both, with `tail` on 8 cores | 1.3 s, 1.2 s | 0, 0 | 41 |
+
+So the bound of a quarter is not shown: both together added 46% in the one clean pair, and 7% in a pair of 20 s. The hosts drift by as much as
+the bound. Each follower takes 120 MB/s through the servers' tunnels, and both took the link thread from 55 to 65% of a core. The
+backup's gap was probably `tail`'s doing, since a consumer that is behind takes the room in which replicas keep their newest changes.
