@@ -6,6 +6,48 @@ Each check was made by readers who wrote none of the system, so the judgements a
 was wrong, but the 8-machine run failed its check of the 2 s limit. `6dd35c6` changed that check, and not the node. The change
 proved less strict, and was taken back.
 
+## On `8e46855`
+
+**Two runs of three failed, so the check has not passed on this commit.** In one, holds lasted too long. In the other, the harness
+gave up early. Neither was rerun. No record shows a lost write, a seat held twice, a hold that ended early, or a late answer from a
+running node. All were release builds with 8 nodes. The first two had 16 cores of a shared machine, at a load average of up to 75.
+
+| Command | Result |
+|---|---|
+| `chaos --faults 200 --rate 80000 --seed 61` | **Failed** after 163 faults and 68,425,592 requests: "the cluster did not settle". So the last reads and the comparison of copies were not made. |
+| `chaos trials --rate 80000 --partitions 1024 --seed 62` | Passed: 17,707,784 requests. The longest gaps were 69 ms after a kill, 986 ms after a silent failure, 115 ms in a rolling restart, and 69 ms with no Raft leader. |
+| `chaos record --rate 60000 --seconds 200 --seed 71 --deaths FILE`, with a 4-core virtual machine for each node | **Failed**: "a hold lasts its time" was broken 8 times in 12,373,688 requests. 4 scans ended, and all copies were equal. Beside it, `bench --rate 10000 --seed 71` **failed** with 1,113 wrong answers. |
+
+The last had 4 power losses, one of all nodes; an empty disk; a pause; 2 cuts; 2 slow disks; late packets; 15 noisy clients; and wall
+clocks wrong by +10 minutes, -90 s and +6 hours, across restarts too. The simulator passed seeds 700000..750000, and
+`cargo test --release --test surroundings clocks` passed.
+
+**Seed 61.** A crash loop killed a node six times, so the controller kept its actives away for 64 s, its longest wait after flapping.
+The next fault needs every active at home, and the harness waits 60 s for that. `status` named no problem, and the actives went back
+after 64.1 s. No page of the docs gives the 64 s. Cluster time had no part in this.
+
+**Seed 71.** In the three cases that were printed, a hold was confirmed at least 2.6, 3.1 and 5.8 s after its end. That was during a cut
+in halves, or within 0.3 s of its repair. A copy of the checker that lets holds last longer in those 8.3 s finds nothing else. The ten
+answers that `bench` printed are all "free seat refused", which fits; the others are unknown. The likely cause: a node hears just five clocks
+of eight, the one that is 90 s behind among them. It then takes an overdue key for live, and not for one in doubt. `8e46855` did not change that
+rule, and [docs/time.md](../docs/time.md#how-it-is-kept) allows it when too few answer to outvote a wrong clock. But
+[docs/chaos.md](../docs/chaos.md) promises 100 ms under these faults. Either the node should wait or refuse there, or that promise is too wide.
+
+Not covered: `chaos sick`, the stream tests, and all that the check on `0e9b826` left out but the simulator and the tests of stepped clocks.
+
+### The change, and its tests
+
+Reading the change found no way to end a hold early. A node catches up less far than before, and most members still confirm each start.
+The steady clock starts once the control plane has read its disk, a little later than in the simulator. None of the three fixes has a
+test or a mutation of its own, and the first 100,000 seeds passed without them.
+
+| Change | Judgement |
+|---|---|
+| The simulator does not count a machine as silent before it is a member | Right. In seed 355692 the peer had been a member for under 0.3 s, and the check means to allow 0.8 s. The mutation of H3 fails 86 seeds of 2,000, with the old check and with the new. |
+| `hot_tag` resends until every key has changed | Stricter, as the last check asked. It passed. |
+| The error counts start from the count after founding | Right, and as strict for the test's own errors. It no longer shows that a start counts no `ERR`. It passed. |
+| "A tenure opens before aborted requests are redone" is marked redundant | It survives 40,000 seeds, but **the reason is not shown to be complete**. An earlier reply can wait for a hold's start as well as for pings, and a gate can be reviewed between a commit and the replies that it releases. Keep the guard. It needs a test of its own. |
+
 ## On `0e9b826`
 
 **No run gave a wrong answer, or a late one from a running node. Two of six failed:** one missed a limit on p99, and in one no
