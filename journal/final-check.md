@@ -10,7 +10,7 @@ proved less strict, and was taken back.
 
 **Two runs of three failed, so the check has not passed on this commit.** In one, holds lasted too long. In the other, the harness
 gave up early. Neither was rerun. No record shows a lost write, a seat held twice, a hold that ended early, or a late answer from a
-running node. All were release builds with 8 nodes. The first two had 16 cores of a shared machine, at a load average of up to 75.
+running node. All were release builds with 8 nodes. The first two had 16 cores of a shared machine, at a load average of up to 83.
 
 | Command | Result |
 |---|---|
