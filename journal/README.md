@@ -78,6 +78,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 
 | Target | Result | Cause | What to try next |
 |---|---|---|---|
+| The promise check passes on the release | [It failed twice on `8e46855`](final-check.md). No seat was sold twice. On separate machines, holds lasted up to 6 s too long during a cut, with one clock 90 s behind. On one machine, `chaos` stopped at 163 faults. | A node that hears a bare majority lets one slow clock keep overdue keys alive. `chaos` waits 60 s for actives that a flapping node gets back after 64. | Count every unheard member as able to outvote, as in a node's first 4 s, so that such keys are in doubt. Cap the wait for a flapping node at 32 s. Then repeat the check. |
 | An unacknowledged hold is whole | If its node was frozen and then loses an election within a round trip, it can be short. The manual promises it no length. | A later active commits what it inherits | [Ask first](cluster-time.md#asking-before-or-confirming-afterwards), which costs a quarter of the latency |
 | The control plane has no known fault | [A founding can split](control-simulation.md#what-remains), with nothing lost. A moved node votes after 30 s with no leader, even beside a cut-off original. | No agreement before Raft; a dead machine looks like a cut | Keep the founding's id on the founders' disks; have the operator say that the original is gone |
 | A million seeds | 200,000 pass. Of 500,000 on the commit before, 6 failed; [each is fixed](cluster-time.md#what-the-simulator-showed), and passes now. | 16 core-hours were not to be had | Run the rest |
@@ -117,6 +118,7 @@ The figures are in [scale](../docs/scale.md), [performance](../docs/performance.
 - `impl Replicator` spans 15 files and `impl Shard` five. Each concern should be a type with its own state.
 - There are two RESP parsers and client ports, and two traits for embedders. Ids are aliases of `u64`. Three types are called `Slot`.
 - The server links `chaos` and `bench`, and `runtime` names the seat store as a folder's default owner.
+- The three clock fixes of `8e46855` have no tests of their own, nor has the gate's wait for aborted requests.
 - The simulator has no memory limit, and its tests of single old seeds no longer meet the faults that they were kept for.
 
 ### Not explained
