@@ -79,6 +79,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | Target | Result | Cause | What to try next |
 |---|---|---|---|
 | The promise check passes on the release | [It failed twice on `8e46855`](final-check.md). No seat was sold twice. On separate machines, holds lasted up to 6 s too long during a cut, with one clock 90 s behind. On one machine, `chaos` stopped at 163 faults. | A node that hears a bare majority lets one slow clock keep overdue keys alive. `chaos` waits 60 s for actives that a flapping node gets back after 64. | Count every unheard member as able to outvote, as in a node's first 4 s, so that such keys are in doubt. Cap the wait for a flapping node at 32 s. Then repeat the check. |
+| `cargo test` passes five times in a row | Not shown. Of about a dozen runs, most of them side by side on one machine, six failed, in four tests. | `/ready` and `status` each said something wrong for a moment. One test counted a repeated founding's error, and one recorded too little. All four are fixed. | Run it five times, once on 2 cores, which takes 20 minutes |
 | An unacknowledged hold is whole | If its node was frozen and then loses an election within a round trip, it can be short. The manual promises it no length. | A later active commits what it inherits | [Ask first](cluster-time.md#asking-before-or-confirming-afterwards), which costs a quarter of the latency |
 | The control plane has no known fault | [A founding can split](control-simulation.md#what-remains), with nothing lost. A moved node votes after 30 s with no leader, even beside a cut-off original. | No agreement before Raft; a dead machine looks like a cut | Keep the founding's id on the founders' disks; have the operator say that the original is gone |
 | A million seeds | 200,000 pass. Of 500,000 on the commit before, 6 failed; [each is fixed](cluster-time.md#what-the-simulator-showed), and passes now. | 16 core-hours were not to be had | Run the rest |

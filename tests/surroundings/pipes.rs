@@ -96,7 +96,8 @@ fn no_command_panics_when_its_reader_has_left() {
         (format!("verify --node {node}"), 0),
         (format!("rebalance --dry-run --node {node}"), 0),
         (format!("node --check --config {}", config.display()), 0),
-        (format!("chaos record history --seconds 1 --rate 200 --node {node}"), 0),
+        // Enough for every kind of message to be seen, or the check fails for that.
+        (format!("chaos record history --seconds 3 --rate 2000 --node {node}"), 0),
         ("chaos check history".into(), 0),
         ("init --dir new --hosts a.example,b.example,c.example".into(), 0),
         (COMPARE.into(), 0),
