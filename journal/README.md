@@ -114,8 +114,19 @@ The figures are in [scale](../docs/scale.md), [performance](../docs/performance.
 | A follower within 2 s when a node falls silent | 2.8 s | A failover, and a request for the status that must time out | Skip nodes whose link is quiet |
 | Every client library gets through a failover | Ten do. Those for Go and Java could not be installed, so their fixes are untested. phpredis 5.3 [crashes](../docs/clients.md) when it is sent to a node that its map lacks. | `CLUSTER SLOTS` lists no replicas | Test phpredis 6, and the others |
 
+### Checks still owed
+
+- Each follower's cost in p99, alone, on separate machines.
+- The full-size stream tests (`a_minute_with_*`) in a release build. They failed in a test build on 8 busy cores, after the retention of
+  records was rewritten, and were not run again.
+- The test of a resumed snapshot against `3d89793`, which has no such feature.
+- The short `deep_pipelines` test fails on 2 busy cores with a bystander of 8 connections. It has 32, each 8 deep, and only the full size has 8.
+- The test of closed pipes records more since it failed for want of any message. Nobody else has read that change.
+
 ### Code to simplify
 
+- `tests/identity/site.rs`, `tests/monitoring/rig.rs` and `testing/local/tests/launcher.rs` have their own `eventually`. They should call `braidstream_local::until`.
+- Two scenarios in `observers.rs` share their last seven lines. `Timekeeper::review` should be split into its starts and its ends.
 - `impl Replicator` spans 15 files and `impl Shard` five. Each concern should be a type with its own state.
 - There are two RESP parsers and client ports, and two traits for embedders. Ids are aliases of `u64`. Three types are called `Slot`.
 - The server links `chaos` and `bench`, and `runtime` names the seat store as a folder's default owner.
