@@ -173,6 +173,7 @@ mod tests {
             partition,
             role: Role::Replica,
             epoch: 1,
+            branch_tag: None,
             seqno: 1,
             lag_ms: 0,
             in_step: true,

@@ -235,6 +235,7 @@ mod tests {
             partition,
             role: Role::Active,
             epoch: 1,
+            branch_tag: None,
             seqno: writes,
             lag_ms,
             in_step,

@@ -62,10 +62,12 @@ fn partition_status<T: Table>(node: &Node<T>, partition: PartitionId) -> Option<
         None if assignment.copies.contains(&node.identity().node) => (Role::Replica, has_caught_up),
         None => (Role::Learner, has_caught_up),
     };
+    let branch = node.replicator().history(partition).0.last().map(|branch| branch.id);
     Some(PartitionStatus {
         partition,
         role,
         epoch: assignment.epoch,
+        branch_tag: branch.filter(|id| id.epoch == assignment.epoch).map(|id| id.tag),
         seqno: copy.commit,
         lag_ms: copy.lag,
         in_step,

@@ -159,6 +159,9 @@ pub struct PartitionStatus {
     pub partition: PartitionId,
     pub role: Role,
     pub epoch: Epoch,
+    /// The tag of that epoch's branch, if the copy has it. A cluster that has lost its data uses
+    /// the same epochs again, with other tags.
+    pub branch_tag: Option<u64>,
     /// The commit point.
     pub seqno: Seqno,
     /// On an active, the worst lag of its replicas. Otherwise 0.

@@ -36,6 +36,20 @@ impl Admin {
         if has_most { status } else { self.survey(partitions, Answers::new()) }
     }
 
+    /// Like [`Self::status_with_partitions`], but from now on goes by the map that the nodes have,
+    /// even if it has seen a later one. A cluster that has lost its data counts its maps anew.
+    pub fn status_afresh(&self) -> Result<ClusterStatus> {
+        let known = addresses(&self.newest_map.lock().expect("no holder panics"), &Answers::new());
+        let mut fresh = self.clone();
+        fresh.seeds.extend(known.into_values().filter(|address| !self.seeds.contains(address)));
+        fresh.newest_map = Default::default();
+        let status = fresh.status_with_partitions()?;
+        if status.map.is_bootstrapped() {
+            self.newest_map.lock().expect("no holder panics").clone_from(&status.map);
+        }
+        Ok(status)
+    }
+
     /// Asks the nodes that are not among the `answers` already.
     fn survey(&self, partitions: bool, mut answers: Answers) -> Result<ClusterStatus> {
         let mut map = self.newest_map.lock().expect("no holder panics").clone();
