@@ -25,7 +25,8 @@ pub enum Command {
     Forget { node: NodeId },
     /// Steps that no longer apply are skipped, and the others are taken.
     Steps(Vec<PartitionStep>),
-    /// Queues the moves of a plan.
+    /// Queues the moves of a plan. Only earlier releases added nodes with it, and those count as
+    /// soon as they have run.
     Rebalance(Plan),
     /// Cancels all moves and removals, if [`Map::plan_id`](crate::Map::plan_id) is still this.
     CancelMoves { plan_id: u64 },
@@ -38,6 +39,14 @@ pub enum Command {
     /// Creates the cluster. Each partition has its first election once all its nodes have started.
     /// It carries the layout, so that a later release can choose another and still replay this.
     Found { members: Vec<NodeInfo>, layout: Vec<Placement> },
+    /// As [`Self::Rebalance`], and the nodes that it adds count only once they are given a copy.
+    Grow(Plan),
+}
+
+impl From<Plan> for Command {
+    fn from(plan: Plan) -> Self {
+        if plan.added.is_empty() { Self::Rebalance(plan) } else { Self::Grow(plan) }
+    }
 }
 
 impl Command {

@@ -24,6 +24,9 @@ pub struct Vitals {
     pub space: Space,
     /// Its wall clock minus its steady clock.
     pub wall_lead_ms: i64,
+    /// It does not count yet, and most members have not shown that its steady clock is with theirs.
+    #[serde(default)]
+    pub clock_is_unconfirmed: bool,
 }
 
 /// How long a node's work has taken since its last vitals (rule H1). Work that is still not done

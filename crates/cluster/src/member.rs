@@ -70,6 +70,9 @@ pub struct Member {
     pub drained: bool,
     /// It is much slower than its peers, or was a moment ago. A restart clears this.
     pub slow: Option<Slowness>,
+    /// It was added, and has never been given a copy. See [`Map::counts`](crate::Map::counts).
+    #[serde(default)]
+    pub is_new: bool,
 }
 
 // JSON has the fields by name. The Raft files have no names, so there they keep their old layout.
@@ -107,25 +110,32 @@ enum StoredFlags {
     None,
     Removing,
     All { removing: bool, drained: bool, slow: Option<Slowness> },
+    New { removing: bool, drained: bool, slow: Option<Slowness> },
 }
 
 impl From<StoredMember> for Member {
     fn from(
         StoredMember { info, incarnation, token, state, revision, flags }: StoredMember,
     ) -> Self {
+        let is_new = matches!(flags, StoredFlags::New { .. });
         let (removing, drained, slow) = match flags {
             StoredFlags::None => (false, false, None),
             StoredFlags::Removing => (true, false, None),
-            StoredFlags::All { removing, drained, slow } => (removing, drained, slow),
+            StoredFlags::All { removing, drained, slow }
+            | StoredFlags::New { removing, drained, slow } => (removing, drained, slow),
         };
-        Self { info, incarnation, token, state, revision, removing, drained, slow }
+        Self { info, incarnation, token, state, revision, removing, drained, slow, is_new }
     }
 }
 
 impl From<Member> for StoredMember {
     fn from(member: Member) -> Self {
-        let Member { info, incarnation, token, state, revision, removing, drained, slow } = member;
-        let flags = StoredFlags::All { removing, drained, slow };
+        let Member { info, incarnation, token, state, revision, removing, drained, slow, is_new } =
+            member;
+        let flags = match is_new {
+            true => StoredFlags::New { removing, drained, slow },
+            false => StoredFlags::All { removing, drained, slow },
+        };
         Self { info, incarnation, token, state, revision, flags }
     }
 }
@@ -142,6 +152,7 @@ impl Member {
             removing: false,
             drained: false,
             slow: None,
+            is_new: false,
         }
     }
 

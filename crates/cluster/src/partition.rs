@@ -34,13 +34,37 @@ pub struct Partition {
     /// The active, or during an election the one before it.
     pub last_active: Option<NodeId>,
     pub movement: Option<Move>,
-    /// Some epoch has committed its branch record, so an empty copy has lost something.
-    pub(crate) established: bool,
+    /// The latest epoch that is known to have committed its branch record, or 0. A log with an older
+    /// branch has lost something.
+    #[serde(with = "established")]
+    pub(crate) established: Epoch,
     /// The node for which the current election was called.
     pub(crate) successor: Option<NodeId>,
     pub(crate) witnesses: Witnesses,
     /// The epoch in which an operator forced an election that is not yet decided.
     pub(crate) forcing: Option<Epoch>,
+}
+
+/// Earlier releases had a flag here. It is stored as 0 or 1, which are true as epochs too. The map's
+/// JSON keeps the flag.
+mod established {
+    use serde::{Deserializer, Serializer};
+
+    use super::{Deserialize, Epoch, Serialize};
+
+    pub fn serialize<S: Serializer>(epoch: &Epoch, serializer: S) -> Result<S::Ok, S::Error> {
+        match serializer.is_human_readable() {
+            true => (*epoch > 0).serialize(serializer),
+            false => epoch.serialize(serializer),
+        }
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Epoch, D::Error> {
+        match deserializer.is_human_readable() {
+            true => bool::deserialize(deserializer).map(Epoch::from),
+            false => Epoch::deserialize(deserializer),
+        }
+    }
 }
 
 /// A change to one partition. It is skipped unless it fits the partition's present state.
@@ -49,10 +73,8 @@ pub enum Step {
     /// Calls an election.
     Raise,
     /// Ends an election.
-    Publish {
-        active: Appointment,
-        excluded: NodeList,
-    },
+    Publish { active: Appointment, excluded: NodeList },
+    /// Notes that the present epoch has committed its branch record.
     MarkEstablished,
     /// Lets an excluded copy count again, unless its node has restarted since.
     Readmit(Appointment),
@@ -69,9 +91,7 @@ pub enum Step {
     /// Completes a move that has no copy left to bring.
     FinishMove,
     /// Calls an election that `copies` decide by themselves, whatever they may have lost.
-    Force {
-        copies: NodeList,
-    },
+    Force { copies: NodeList },
 }
 
 pub(crate) fn majority_of(nodes: &[NodeId]) -> usize {
@@ -98,7 +118,7 @@ impl Partition {
             home: placement.home,
             last_active: None,
             movement: None,
-            established: false,
+            established: 0,
             successor: None,
             forcing: None,
         }
@@ -220,7 +240,7 @@ impl Partition {
         match step {
             Step::Raise => self.raise(),
             Step::Publish { active, excluded } => self.publish(*active, excluded),
-            Step::MarkEstablished => self.established = true,
+            Step::MarkEstablished => self.established = self.assignment.epoch,
             Step::Readmit(copy) => {
                 self.assignment.excluded.retain(|node| *node != copy.node);
                 self.witnesses.nodes = self.counted_copies();
@@ -269,7 +289,7 @@ impl Partition {
         self.home = self.destination().home;
         self.keep_only(self.assignment.next_copies.clone());
         self.witnesses = Witnesses { since: self.assignment.epoch, nodes: self.counted_copies() };
-        self.established = true;
+        self.established = self.assignment.epoch;
         if self.active() == Some(self.home) {
             self.movement = None;
         }
@@ -284,6 +304,8 @@ impl Partition {
         }
         self.witnesses = Witnesses { since: self.assignment.epoch, nodes: copies.clone() };
         self.forcing = Some(self.assignment.epoch);
+        // The operator has given up the epochs that these copies may lack.
+        self.established = self.established.min(1);
     }
 
     fn keep_only(&mut self, copies: NodeList) {

@@ -7,7 +7,7 @@ use braidstream_replication::NodeId;
 use serde::Serialize;
 
 use crate::partition::is_majority;
-use crate::{COPIES, Command, CommandError, Map, MemberState, NodeInfo, voters};
+use crate::{COPIES, Command, CommandError, Map, NodeInfo, voters};
 
 /// A rack whose loss would stop writes. `Display` says why, and what would help.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -24,8 +24,7 @@ pub struct RackRisk {
 }
 
 pub fn rack_risks(map: &Map, voters: &[NodeId]) -> Vec<RackRisk> {
-    let members = map.members().filter(|member| member.state != MemberState::Lost);
-    let ids = Vec::from_iter(members.map(|member| member.info.id));
+    let ids = Vec::from_iter(map.counted().map(|member| member.info.id));
     let racks = Vec::from_iter(map.members().filter(|it| it.is_staying()).map(|it| &it.info.rack));
     let named: BTreeSet<&String> = racks.iter().copied().flatten().collect();
     let too_few_racks = named.len() + racks.iter().filter(|rack| rack.is_none()).count() < COPIES;

@@ -4,14 +4,15 @@ use std::collections::BTreeSet;
 
 use braidstream_replication::NodeId;
 
-use crate::{Map, Member, MemberState};
+use crate::{COPIES, Map, Member, MemberState};
 
 pub const MAX_VOTERS: usize = 5;
 
 /// The nodes that should be Raft voters, given those that are (none, for a new cluster).
 ///
 /// They are spread over the racks, and are fewer than five if only that keeps each rack in the
-/// minority. A lost voter stays one until a live node can replace it.
+/// minority. Only members that [count](Map::counts) become voters. A lost voter stays one until a
+/// live node can replace it, and so does one of three that is being removed, while it has copies.
 pub fn voters(map: &Map, current: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
     voters_without(map, current, &BTreeSet::new())
 }
@@ -23,10 +24,16 @@ pub fn voters_without(
     unfit: &BTreeSet<NodeId>,
 ) -> BTreeSet<NodeId> {
     let is_voter = |member: &Member| current.contains(&member.info.id);
-    let mut candidates: Vec<&Member> = (map.members())
-        .filter(|it| !it.removing && !unfit.contains(&it.info.id))
-        .filter(|it| current.is_empty() || is_voter(it) || it.state == MemberState::Up)
-        .collect();
+    // The survivors of a lost site may all be new, and someone has to give them their copies.
+    let may_vote = |member: &Member| map.counts(member.info.id) || map.counted().next().is_none();
+    let may_start =
+        |it: &Member| may_vote(it) && (current.is_empty() || it.state == MemberState::Up);
+    let (leaving, mut candidates): (Vec<&Member>, Vec<_>) = (map.members())
+        .filter(|it| !unfit.contains(&it.info.id) && (is_voter(it) || may_start(it)))
+        .partition(|it| it.removing);
+    let vacancies = COPIES.saturating_sub(candidates.len());
+    let can_stay = |it: &&Member| is_voter(it) && it.state.is_alive() && map.uses(it.info.id);
+    candidates.extend(leaving.into_iter().filter(can_stay).take(vacancies));
     // While a voter is dead, dropping a live one could leave no majority.
     let may_spread = candidates.iter().all(|it| !is_voter(it) || it.state.is_alive());
     let mut chosen: Vec<&Member> = Vec::new();

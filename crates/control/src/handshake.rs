@@ -20,7 +20,7 @@ use crate::types::FoundingId;
 
 const MAGIC: [u8; 8] = *b"BRAIDCTL";
 /// Nodes with different numbers here refuse each other.
-const PROTOCOL: u32 = 3;
+const PROTOCOL: u32 = 4;
 /// Room for the addresses of a thousand founders.
 const MAX_INTRODUCTION_BYTES: usize = 256 << 10;
 

@@ -63,7 +63,8 @@ fn report(process: &Process, control: &Control, map: &Map) {
         let assignment = &partition.assignment;
         let report = match partition.active() {
             None if assignment.is_held_by(process.node) => {
-                let position = Position { branch_epoch: 1, seqno: 1, proven: true, damaged: false };
+                let branch_epoch = assignment.epoch;
+                let position = Position { branch_epoch, seqno: 1, proven: true, damaged: false };
                 Report::Position(assignment.epoch, position)
             }
             Some(active) if active == process.node => {

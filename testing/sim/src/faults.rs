@@ -314,7 +314,7 @@ impl<const DURABLE: bool> World<DURABLE> {
 
     fn rebalance(&mut self, request: &Rebalance) -> Option<()> {
         let plan = plan_rebalance(&self.control.map, request).ok()?;
-        self.propose(Command::Rebalance(plan));
+        self.propose(plan.into());
         Some(())
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use braidstream_seats::resp::OwnedReply;
 
 use super::{TOLERANCE_MS, set_clock, time_error, timed, wait_for_time};
-use crate::rig::{Rig, SEATS, attempt, eventually};
+use crate::rig::{PATIENCE, Rig, SEATS, attempt, eventually};
 
 const HOUR: i64 = 3_600;
 const HOLD_MS: i64 = 600_000;
@@ -192,22 +192,53 @@ fn a_clock_that_runs_fast_moves_no_hold() {
     (0..3).for_each(|node| assert_time(0, || rig.ask(node, &["TIME"]).unwrap()));
 }
 
+/// Starts some holds, and then sets every wall clock an hour forward.
+fn step_all_clocks(rig: &Rig) -> Holds {
+    let mut holds = Holds::default();
+    holds.check(rig);
+    rig.lab.cluster.ids().into_iter().for_each(|node| set_clock(rig, node, HOUR));
+    holds
+}
+
 #[test]
-fn when_most_clocks_step_far_ahead_no_hold_moves_until_every_node_restarts() {
+fn when_most_clocks_step_far_ahead_no_hold_moves_whichever_nodes_restart() {
     for nodes in [1, 2, 3] {
-        let (mut rig, mut holds) = (Rig::running(nodes), Holds::default());
+        let mut rig = Rig::running(nodes);
+        let mut holds = step_all_clocks(&rig);
         holds.check(&rig);
-        (0..nodes).for_each(|node| set_clock(&rig, node, HOUR));
-        let_clocks_act();
-        holds.check(&rig);
-        rig.wait_until(|it| !it.healthy && it.problems.iter().any(|it| it.contains("most nodes")));
-        if nodes > 1 {
-            rig.lab.cluster.kill(0).unwrap();
+        wait_for_time(&mut rig, HOUR);
+        for restarted in 1..=nodes {
+            (0..restarted).for_each(|node| rig.lab.cluster.kill(node).unwrap());
             rig.start_all();
             holds.check(&rig);
+            assert_time(HOUR, || rig.call(&["TIME"]));
         }
-        rig.lab.cluster.kill_all().unwrap();
-        rig.start_all();
-        assert_time(HOUR, || rig.call(&["TIME"]));
     }
+}
+
+#[test]
+fn a_clean_stop_right_after_a_step_moves_no_hold() {
+    let mut rig = Rig::running(1);
+    let mut holds = step_all_clocks(&rig);
+    rig.lab.cluster.stop(0, PATIENCE).unwrap();
+    rig.start_all();
+    holds.check(&rig);
+}
+
+#[test]
+fn nodes_that_join_after_a_step_end_no_hold() {
+    let mut rig = Rig::running(3);
+    let mut holds = step_all_clocks(&rig);
+    let mut line = format!("rebalance --node {}", rig.lab.cluster.client_address(0));
+    for _ in 0..4 {
+        let node = rig.lab.add_node().unwrap();
+        set_clock(&rig, node, HOUR);
+        rig.lab.cluster.start(node).unwrap();
+        line += &format!(" --add {}", rig.lab.cluster.client_address(node));
+    }
+    let (has_grown, text) = attempt(".".as_ref(), &line);
+    assert!(has_grown, "{text}");
+    holds.check(&rig);
+    assert_eq!(rig.start_all().map.counted().count(), 7);
+    holds.check(&rig);
 }

@@ -1,18 +1,18 @@
 //! Follows most wall clocks when they are set forward (rule T3).
 //!
-//! Cluster time never jumps ahead, since that would end holds early. The map's lag grows instead,
-//! which changes only what a Unix time from a client means.
+//! Cluster time never jumps ahead, since that would end holds early. The map's lag grows instead.
+//! A process starts at its wall clock's time less the lag, so the lag must follow a step at once.
 
-use braidstream_replication::Millis;
+use braidstream_replication::{Millis, NodeId};
 
 use super::view::View;
-use crate::{Command, MemberState};
+use crate::Command;
 
-/// Absolute expiries may be this late before the lag is mended.
-const TOLERANCE: i64 = 100;
-/// A step is believed once it has lasted as long as it is large, or this long. If it is taken back
-/// after that, every hold lasts longer by its size.
-const MAX_DISBELIEF: Millis = 10 * 60 * 1000;
+/// A new process's steady clock may be this far ahead of cluster time.
+const TOLERANCE: i64 = 30;
+/// A step is believed once it has lasted for some heartbeats, so that no single reading can raise
+/// the lag. If it is taken back after that, every hold lasts longer by its size.
+const DISBELIEF: Millis = 300;
 
 #[derive(Default)]
 pub(super) struct WallClocks {
@@ -21,9 +21,11 @@ pub(super) struct WallClocks {
 
 impl WallClocks {
     pub fn poll(&mut self, view: &View) -> Option<Command> {
-        let members = view.map.members().filter(|member| member.state != MemberState::Lost);
-        let lead = |id| view.vitals(id).filter(|_| view.is_up(id)).map(|it| it.wall_lead_ms);
-        let mut leads: Vec<_> = members.map(|member| lead(member.info.id)).collect();
+        let lead = |id: NodeId| {
+            let is_heard = view.nodes.get(&id).is_some_and(|it| view.is_responsive(it));
+            view.vitals(id).filter(|_| is_heard).map(|it| it.wall_lead_ms)
+        };
+        let mut leads: Vec<_> = view.map.counted().map(|member| lead(member.info.id)).collect();
         leads.sort_unstable();
         let lead_of_most = leads.get(leads.len().saturating_sub(1) / 2).copied().flatten();
         let error =
@@ -33,9 +35,14 @@ impl WallClocks {
             return None;
         }
         let (error, since) = (error.unsigned_abs(), *self.ahead_since.get_or_insert(view.now));
-        (view.now - since >= error.min(MAX_DISBELIEF)).then(|| {
-            self.ahead_since = None;
+        (view.now - since >= DISBELIEF).then(|| {
+            self.ahead_since = Some(view.now);
             Command::RaiseClockLag { to: view.map.clock_lag() + error }
         })
+    }
+
+    /// Most wall clocks have stepped, and only the running processes know by how much.
+    pub fn is_step_unrecorded(&self) -> bool {
+        self.ahead_since.is_some()
     }
 }

@@ -47,7 +47,7 @@ pub enum WaitReason {
     Loading,
     /// The nodes are down, and may hold writes that the others lack.
     NodesDown,
-    /// The copies on these nodes are empty or damaged.
+    /// The copies on these nodes are empty, damaged or older than a committed epoch.
     CopiesLost,
 }
 
@@ -118,8 +118,8 @@ impl fmt::Display for Waiting {
             ),
             WaitReason::CopiesLost => write!(
                 f,
-                "the data on {nodes} is empty or damaged. Put the data folders back; if they are \
-                 gone for good, force an election, which may lose writes"
+                "the data on {nodes} is empty or damaged, or has gone back to an older state. Put \
+                 the latest data folders back; if they are gone for good, force an election, which may lose writes"
             ),
         }
     }

@@ -28,7 +28,7 @@ impl Reconciler<'_> {
         self.timers.cut_off_since = None;
         if !view.progress(id, partition).is_some_and(|progress| progress.established) {
             Decision::Idle
-        } else if !partition.established {
+        } else if partition.established < assignment.epoch {
             Decision::Batched(Step::MarkEstablished)
         } else if !view.is_up(active) {
             self.hand_over_within(&partition.all_copies(), &in_step)

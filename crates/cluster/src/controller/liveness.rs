@@ -5,8 +5,13 @@ use braidstream_replication::NodeId;
 use super::view::{NodeTracker, View};
 use crate::{Member, MemberState};
 
-/// The state that `member` should change to, if any.
-pub(super) fn next_state(view: &View, member: &Member) -> Option<MemberState> {
+/// The state that `member` should change to, if any. Nobody should exit while a step of the wall
+/// clocks is unrecorded.
+pub(super) fn next_state(
+    view: &View,
+    member: &Member,
+    is_step_unrecorded: bool,
+) -> Option<MemberState> {
     use MemberState::{Down, Lost, Stopped, Stopping, Up};
 
     let node = member.info.id;
@@ -21,7 +26,10 @@ pub(super) fn next_state(view: &View, member: &Member) -> Option<MemberState> {
     match member.state {
         Up | Stopping if is_dead(view, node, tracker) => Some(Down),
         Up if wants_to_stop => Some(Stopping),
-        Stopping if in_state_for >= settings.stop_timeout || !is_needed(view, node) => {
+        Stopping
+            if in_state_for >= settings.stop_timeout
+                || !(is_step_unrecorded || is_needed(view, node)) =>
+        {
             Some(Stopped)
         }
         Down | Lost if is_back => Some(if wants_to_stop { Stopped } else { Up }),

@@ -135,9 +135,9 @@ impl Controller {
     pub fn poll(&mut self, now: Millis) -> Vec<Command> {
         self.view.advance_to(now);
         self.view.note_returns();
-        let mut commands = self.decide_members();
+        let mut commands = Vec::from_iter(self.wall_clocks.poll(&self.view));
+        commands.extend(self.decide_members());
         commands.extend(self.outliers.poll(&self.view));
-        commands.extend(self.wall_clocks.poll(&self.view));
         let steps = self.decide_partitions();
         if !steps.is_empty() {
             commands.push(Command::Steps(steps));
@@ -172,7 +172,8 @@ impl Controller {
         for member in view.map.members() {
             let (node, revision) = (member.info.id, member.revision);
             if !self.state_proposals.contains_key(&node)
-                && let Some(state) = liveness::next_state(view, member)
+                && let Some(state) =
+                    liveness::next_state(view, member, self.wall_clocks.is_step_unrecorded())
             {
                 self.state_proposals.insert(node, (view.now, revision));
                 commands.push(Command::SetState { node, revision, state });

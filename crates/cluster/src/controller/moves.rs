@@ -39,8 +39,12 @@ impl Reconciler<'_> {
         }
     }
 
+    /// A new node's clock counts from its first joint phase on, so it must be right by then.
     pub(super) fn can_enter_joint(&self, in_step: &[NodeId]) -> bool {
+        let has_time =
+            |&node: &NodeId| self.view.vitals(node).is_some_and(|it| !it.clock_is_unconfirmed);
         self.partition.allows(&Step::EnterJoint)
+            && self.partition.assignment.learners.iter().all(has_time)
             && self.are_ready(&self.partition.destination().copies, in_step)
     }
 

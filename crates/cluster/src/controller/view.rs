@@ -82,8 +82,10 @@ impl NodeTracker {
 
     /// What bears on decisions about the node's partitions.
     pub fn condition(&self) -> Option<Vitals> {
-        let Vitals { loaded, stopping, ref links_up, .. } = *self.vitals.as_ref()?;
-        Some(Vitals { loaded, stopping, links_up: links_up.clone(), ..Vitals::default() })
+        let Vitals { loaded, stopping, clock_is_unconfirmed, ref links_up, .. } =
+            *self.vitals.as_ref()?;
+        let links_up = links_up.clone();
+        Some(Vitals { loaded, stopping, clock_is_unconfirmed, links_up, ..Vitals::default() })
     }
 }
 

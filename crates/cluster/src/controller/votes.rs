@@ -1,7 +1,7 @@
 //! When the answers in an election are enough to lose no committed write (F4, F7, M1).
 
 use arrayvec::ArrayVec;
-use braidstream_replication::{MAX_COPIES, NodeId, NodeList, PartitionId, Position};
+use braidstream_replication::{Epoch, MAX_COPIES, NodeId, NodeList, PartitionId, Position};
 
 use super::view::View;
 use crate::Partition;
@@ -41,8 +41,11 @@ impl<'a> Votes<'a> {
         let has_lost = |position: &Position| {
             !position.proven && (position.damaged || position.branch_epoch == 0)
         };
-        nodes_where(&self.partition.assignment.copies, |node| {
-            self.partition.established && self.answer_is(node, has_lost)
+        let Partition { assignment, established, witnesses, .. } = self.partition;
+        let have_gone_back = !self.holds_established_branch() && self.silent().is_empty();
+        nodes_where(&assignment.copies, |node| {
+            (*established > 0 && self.answer_is(node, has_lost))
+                || (have_gone_back && witnesses.nodes.contains(&node))
         })
     }
 
@@ -50,6 +53,7 @@ impl<'a> Votes<'a> {
     /// and those who answered are enough for the new epoch to commit.
     pub fn is_decisive(&self) -> bool {
         self.partition.has_majority(|node| self.has_answered(node))
+            && (self.is_forced() || self.holds_established_branch())
             && (self.is_forced()
                 || self.covers(&self.partition.assignment.copies)
                 || (self.holds_witnessed_branch() && self.covers(&self.partition.witnesses.nodes)))
@@ -62,7 +66,8 @@ impl<'a> Votes<'a> {
         let seems_whole = |node| self.answer_is(node, |it| !it.damaged) && !lost.contains(&node);
         let covers = |nodes| nodes_where(nodes, |it| !seems_whole(it)).len() < majority_of(copies);
         let witnesses = &self.partition.witnesses.nodes;
-        (covers(copies) || (self.holds_witnessed_branch() && covers(witnesses)))
+        let is_covered = covers(copies) || (self.holds_witnessed_branch() && covers(witnesses));
+        (is_covered && self.holds_established_branch())
             .then(|| nodes_where(copies, |node| seems_whole(node) && !self.is_proven(node)))
     }
 
@@ -80,8 +85,16 @@ impl<'a> Votes<'a> {
 
     /// A log with such a branch has all that was committed before the witnesses took over.
     fn holds_witnessed_branch(&self) -> bool {
-        let since = self.partition.witnesses.since;
-        self.answers.iter().any(|(_, position)| position.branch_epoch >= since)
+        self.reaches(self.partition.witnesses.since)
+    }
+
+    /// Otherwise committed writes are missing from every answer, however many there are.
+    fn holds_established_branch(&self) -> bool {
+        self.reaches(self.partition.established)
+    }
+
+    fn reaches(&self, epoch: Epoch) -> bool {
+        self.answers.iter().any(|(_, position)| position.branch_epoch >= epoch)
     }
 
     fn answer_is(&self, node: NodeId, test: impl Fn(&Position) -> bool) -> bool {

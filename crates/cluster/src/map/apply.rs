@@ -32,6 +32,12 @@ impl Map {
             Command::Forget { node } => self.forget(*node)?,
             Command::Steps(steps) => steps.iter().for_each(|step| self.take_step(step)),
             Command::Rebalance(plan) => self.queue_moves(plan)?,
+            Command::Grow(plan) => {
+                self.queue_moves(plan)?;
+                for info in &plan.added {
+                    self.member_mut(info.id)?.is_new = true;
+                }
+            }
             Command::CancelMoves { plan_id } => self.cancel_moves(*plan_id)?,
             Command::SetSlow { node, incarnation, slow } => {
                 self.set_slow(*node, *incarnation, *slow)?
@@ -187,8 +193,15 @@ impl Map {
                 && partition.allows(step)
                 && self.names_live_nodes(partition, step)
         });
-        if applies {
-            self.partition_mut(*id).take(step);
+        if !applies {
+            return;
+        }
+        let partition = self.partition_mut(*id);
+        partition.take(step);
+        for node in partition.all_copies() {
+            if self.member(node).is_some_and(|member| member.is_new) {
+                Arc::make_mut(&mut self.members).entry(node).and_modify(|it| it.is_new = false);
+            }
         }
     }
 

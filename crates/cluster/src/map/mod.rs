@@ -88,10 +88,32 @@ impl Map {
         self.additions.given_up.contains(&node)
     }
 
-    /// The dead members whose clocks still count, if they are so many that no hold can start (T2).
+    /// Whether `node` is one of those that "most members" are most of, for clocks and for votes.
+    ///
+    /// A founder counts before it runs, so that the first few cannot agree on a time alone. An added
+    /// node counts from its first copy on, and a lost one not until it is back.
+    pub fn counts(&self, node: NodeId) -> bool {
+        self.member(node).is_some_and(|member| {
+            // Earlier releases did not mark the nodes that they added.
+            let has_joined = member.incarnation > 0 || self.plan_id == 0;
+            has_joined && !member.is_new && member.state != MemberState::Lost
+        })
+    }
+
+    /// The members that [count](Self::counts), in id order.
+    pub fn counted(&self) -> impl Iterator<Item = &Member> {
+        self.members().filter(|member| self.counts(member.info.id))
+    }
+
+    /// Whether more than half of the members that [count](Self::counts) pass `test`.
+    pub fn most_members(&self, test: impl Fn(NodeId) -> bool) -> bool {
+        2 * self.counted().filter(|member| test(member.info.id)).count() > self.counted().count()
+    }
+
+    /// The dead members that still count, if they are so many that no hold can start (T2).
     pub fn dead_that_stop_holds(&self) -> Vec<&Member> {
-        let counted = self.members().filter(|member| member.state != MemberState::Lost);
-        let (alive, dead): (Vec<_>, Vec<_>) = counted.partition(|member| member.state.is_alive());
+        let (alive, dead): (Vec<_>, Vec<_>) =
+            self.counted().partition(|member| member.state.is_alive());
         if dead.len() >= alive.len() { dead } else { Vec::new() }
     }
 

@@ -24,7 +24,7 @@ pub enum Rebalance {
     Shuffle(usize),
 }
 
-/// The answer to a dry run. Propose it as [`Command::Rebalance`](crate::Command::Rebalance).
+/// The answer to a dry run. Turn it into a [`Command`](crate::Command) to propose it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Plan {
     /// The map's plan id when this plan was made.

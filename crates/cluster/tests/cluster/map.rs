@@ -117,7 +117,9 @@ fn a_map_survives_serialisation() {
     let mut world = World::running(5, 100);
     world.rebalance(Rebalance::Shuffle(10));
     world.run(30);
-    let copy: Map = serde_json::from_str(&serde_json::to_string(&world.map).unwrap()).unwrap();
+    let json = serde_json::to_string(&world.map).unwrap();
+    assert_eq!(serde_json::to_string(&serde_json::from_str::<Map>(&json).unwrap()).unwrap(), json);
+    let copy: Map = postcard::from_bytes(&postcard::to_stdvec(&world.map).unwrap()).unwrap();
     assert_eq!(copy, world.map);
     assert_eq!(copy.changed_since(&world.map).count(), 0);
 }

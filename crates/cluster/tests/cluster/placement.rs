@@ -35,7 +35,7 @@ pub fn carry_out(map: &mut Map, request: Rebalance) -> Plan {
 }
 
 pub fn take_steps(map: &mut Map, plan: &Plan) {
-    map.apply(&Command::Rebalance(plan.clone())).unwrap();
+    map.apply(&plan.clone().into()).unwrap();
     start_all(map);
     for (id, to) in &plan.moves {
         let excluded: NodeList = (map.assignment(*id).unwrap().copies.iter().copied())

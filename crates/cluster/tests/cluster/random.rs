@@ -156,7 +156,7 @@ fn end_cuts_and_stalls(world: &mut World) {
 
 fn request(world: &mut World, request: Rebalance) {
     if let Ok(plan) = plan_rebalance(&world.map, &request) {
-        world.apply(Command::Rebalance(plan));
+        world.apply(plan.into());
     }
 }
 

@@ -190,7 +190,7 @@ impl Leader {
                 check_keys_are_valid(node, &map, &request)?;
                 let plan = node.host.blocking(move || plan_rebalance(&map, &request));
                 let plan = plan.await.map_err(|_| RequestError::NoAnswer)??;
-                ((!dry_run).then(|| Command::Rebalance(plan.clone())), Answer::Plan(plan))
+                ((!dry_run).then(|| plan.clone().into()), Answer::Plan(plan))
             }
             Question::CancelMoves => {
                 let plan_id = node.feed.latest().map.plan_id();
@@ -215,7 +215,7 @@ impl Leader {
         Ok(answer)
     }
 
-    async fn commit(&self, command: Command) -> Result<(), RequestError> {
+    pub async fn commit(&self, command: Command) -> Result<(), RequestError> {
         let response = self.raft.client_write(command.into()).await;
         Ok(response.map_err(|_| RequestError::NoAnswer)?.data?)
     }

@@ -2,7 +2,7 @@
 
 use std::thread::sleep;
 
-use braidstream_cluster::{PlanError, Rebalance};
+use braidstream_cluster::{Command, PartitionStep, PlanError, Rebalance, Step};
 use braidstream_config::ClusterId;
 use braidstream_replication::NodeId;
 use openraft::EntryPayload;
@@ -15,6 +15,20 @@ fn add(cluster: &Cluster, ids: &[NodeId]) {
     let add = ids.iter().map(|&id| node_info(cluster.configs[id as usize].me())).collect();
     let request = Rebalance::EvenOut { add, remove: Vec::new() };
     cluster.on(0, async |control| control.rebalance(request, false).await).unwrap();
+}
+
+/// These nodes have no data path, so no move ever ends. Forced elections put the copies there instead.
+fn give_copies(cluster: &Cluster, ids: &[NodeId]) {
+    let leader = cluster.leader();
+    let map = cluster.map(leader);
+    let steps = map.partitions().map(|(partition, entry)| PartitionStep {
+        partition,
+        epoch: entry.assignment.epoch,
+        step: Step::Force { copies: ids.iter().copied().collect() },
+    });
+    let command = Command::Steps(steps.collect());
+    let leading = cluster.control(leader).node.leader.lock().clone().unwrap();
+    cluster.on(leader, async |_| leading.commit(command).await).unwrap();
 }
 
 #[test]
@@ -74,7 +88,7 @@ fn a_process_that_was_replaced_while_it_was_cut_off_stops() {
 }
 
 #[test]
-fn a_new_node_waits_until_it_is_added_and_then_becomes_a_voter() {
+fn a_new_node_waits_until_it_is_added_and_votes_once_it_has_a_copy() {
     let mut cluster = Cluster::new(3, 1);
     cluster.start(3);
     cluster.start_all(0..3);
@@ -82,6 +96,9 @@ fn a_new_node_waits_until_it_is_added_and_then_becomes_a_voter() {
     assert!(!cluster.map(3).is_bootstrapped());
     add(&cluster, &[3]);
     cluster.registered(3);
+    sleep(A_WHILE);
+    assert_eq!(cluster.control(0).raft_status().voters, [0, 1, 2]);
+    give_copies(&cluster, &[1, 2, 3]);
     cluster.await_voters(&[0, 1, 2, 3]);
 }
 
@@ -91,6 +108,7 @@ fn the_emptied_sole_founder_of_a_grown_cluster_rejoins_it() {
     cluster.start_all([0]);
     add(&cluster, &[1, 2]);
     let before = cluster.start_all(1..3);
+    give_copies(&cluster, &[0, 1, 2]);
     cluster.await_voters(&[0, 1, 2]);
     cluster.settle();
     cluster.kill_all();
@@ -133,6 +151,7 @@ fn one_of_two_voters_stays_until_its_replacement_runs() {
     sleep(A_WHILE);
     assert_eq!(cluster.control(1).raft_status().voters, [0, 1]);
     cluster.start_all([2]);
+    give_copies(&cluster, &[1, 2]);
     cluster.await_voters(&[1, 2]);
 }
 

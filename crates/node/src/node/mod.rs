@@ -331,6 +331,7 @@ impl<T: Table> Node<T> {
             links_up,
             space: self.space(),
             wall_lead_ms: self.time.wall_lead(),
+            clock_is_unconfirmed: self.time.is_unconfirmed(),
             lag_ms: links.iter().map(|link| link.live_lag).max().unwrap_or(0),
             delays: self.meter.take(&links, self.counters.writes + self.counters.reads, now),
         });

@@ -1,6 +1,6 @@
 //! Asks the members for their clocks, answers them, and keeps this node's clock with most of theirs.
 
-use braidstream_cluster::{Map, Member, MemberState};
+use braidstream_cluster::Map;
 use braidstream_replication::wire::{TimeAnswer, TimeMessage, TimeQuestion};
 use braidstream_replication::{Condition, NodeId, Outcome, Replicator, State};
 
@@ -74,10 +74,8 @@ impl Timekeeper {
         // A new lag sets steady clocks back, which outdates their readings.
         self.is_round_wanted |= self.estimate.lag != map.clock_lag();
         self.estimate.lag = map.clock_lag();
-        // A founder counts before it runs, so that the first few cannot agree on a time alone.
-        let has_joined = |member: &Member| member.incarnation > 0 || map.plan_id() == 0;
-        let counted = map.members().filter(|it| has_joined(it) && it.state != MemberState::Lost);
-        self.peers = counted.map(|member| member.info.id).filter(|&id| id != self.node).collect();
+        self.peers = map.counted().map(|it| it.info.id).filter(|&id| id != self.node).collect();
+        self.readings.omits_own = !map.counts(self.node);
         self.readings.latest.retain(|peer, _| self.peers.contains(peer));
         self.review();
     }
@@ -148,7 +146,7 @@ impl Timekeeper {
     }
 
     fn majority(&self) -> usize {
-        self.peers.len().div_ceil(2) + 1
+        (self.peers.len() + usize::from(!self.readings.omits_own)) / 2 + 1
     }
 
     fn review(&mut self) {
@@ -229,6 +227,13 @@ impl Timekeeper {
         let earlier_half = (readings.floor(self.majority(), own, Reading::greatest_offset))
             .filter(|_| readings.latest.len() == self.peers.len());
         self.own_lead(self.clocks) + earlier_half.map_or(0, |offset| (own - offset).max(0))
+    }
+
+    /// This node does not count yet, and might be ahead of most members. It gets no copy until then.
+    pub fn is_unconfirmed(&self) -> bool {
+        let (own, readings) = (self.estimate.own_offset, &self.readings);
+        let of_most = readings.floor(self.majority(), own, Reading::greatest_offset);
+        readings.omits_own && of_most.is_none_or(|most| own > most + START_TOLERANCE)
     }
 
     fn own_lead(&self, clocks: Clocks) -> Time {

@@ -46,12 +46,15 @@ impl Reading {
 #[derive(Default)]
 pub(super) struct Readings {
     pub latest: BTreeMap<NodeId, Reading>,
+    /// This node does not count, so its own clock has no say.
+    pub omits_own: bool,
 }
 
 impl Readings {
     /// The least bound that `count` readings lie at or below, with `own` counted among them.
     pub fn ceiling(&self, count: usize, own: Time, of: impl Fn(&Reading) -> Time) -> Option<Time> {
-        let mut values: Vec<_> = self.latest.values().map(of).chain([own]).collect();
+        let own = (!self.omits_own).then_some(own);
+        let mut values: Vec<_> = self.latest.values().map(of).chain(own).collect();
         (count <= values.len()).then(|| *values.select_nth_unstable(count - 1).1)
     }
 

@@ -163,7 +163,7 @@ impl World {
 
     pub fn rebalance(&mut self, request: Rebalance) -> Plan {
         let plan = plan_rebalance(&self.map, &request).unwrap();
-        self.apply(Command::Rebalance(plan.clone()));
+        self.apply(plan.clone().into());
         plan
     }
 
