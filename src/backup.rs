@@ -1,11 +1,13 @@
 //! `braidstream backup`: adds to a backup, or looks after it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
-use braidstream_backup::{Capture, Captured, Listing, Place, Time};
+use anyhow::{Result, ensure};
+use braidstream_backup::{Capture, Captured, Listing, Place};
 use braidstream_config::{ByteSize, LogFormat, default_memory_limit};
 use braidstream_runtime::logging;
+use signal_hook::consts::SIGHUP;
 
 use crate::tail::LinkTls;
 use crate::target::Target;
@@ -29,8 +31,8 @@ pub struct Args {
     #[arg(long, group = "action")]
     check: bool,
 
-    /// Only drop what is needed for nothing later than this long ago, such as 7d
-    #[arg(long, group = "action", value_name = "AGE", value_parser = humantime::parse_duration)]
+    /// Only drop the moments that are this much older than the backup's newest, such as 7d
+    #[arg(long, group = "action", value_name = "AGE", value_parser = parse_age)]
     drop_older_than: Option<Duration>,
 
     #[command(flatten)]
@@ -58,6 +60,10 @@ impl Memory {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    // It reads new passwords and certificates by itself, and a supervisor takes this for a clean stop.
+    if args.follow {
+        signal_hook::flag::register(SIGHUP, Arc::default())?;
+    }
     logging::start_writer()?;
     logging::subscribe("info", LogFormat::Text)?;
     let place = &Place::open(&args.to)?;
@@ -69,11 +75,19 @@ pub fn run(args: Args) -> Result<()> {
         listing
     } else if let Some(age) = args.drop_older_than {
         let memory = args.memory.bytes();
-        braidstream_backup::drop_before(place, Time::ago(age), memory, &progress_bar("steps"))?
+        braidstream_backup::drop_older_than(place, age, memory, &progress_bar("steps"))?
     } else {
         return capture(place, &args);
     };
     show(&listing)
+}
+
+/// A drop cannot be undone, and `6m` is as easily meant for months as for minutes.
+fn parse_age(text: &str) -> Result<Duration> {
+    let is_ambiguous = |unit: &str| unit.eq_ignore_ascii_case("m");
+    let mut units = text.split(|letter: char| !letter.is_alphabetic());
+    ensure!(!units.any(is_ambiguous), "write `min` for minutes, or `months`");
+    Ok(humantime::parse_duration(text)?)
 }
 
 fn capture(place: &Place, args: &Args) -> Result<()> {

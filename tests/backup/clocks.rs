@@ -1,23 +1,30 @@
-//! After the wall clocks were set forward, cluster time trails Unix time for good.
+//! Wrong clocks, on the nodes and on the backup's machine.
 
 use std::fs;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use braidstream_chaos::lab::{Knob, Lab};
-use braidstream_local::Plan;
+use braidstream_local::{Process, Signal};
 use serde_json::Value;
 
-use crate::rig::{BINARY, PATIENCE, Site, node, now, say, wait_for};
+use crate::rig::{PATIENCE, Site, contents, fill, node, now, say, wait_for};
 
 const STEP_MS: u64 = 2_000;
 const DEADLINE: i64 = 99_999_999_999_999;
 
+fn start(site: &Site, nodes: u32, partitions: u32) -> Lab {
+    let mut lab = Lab::without_proxies(site.plan(nodes, partitions)).unwrap();
+    lab.cluster.start_all().unwrap();
+    lab.cluster.wait_healthy(PATIENCE).unwrap();
+    lab
+}
+
+/// After the wall clocks were set forward, cluster time trails Unix time for good.
 #[test]
 fn backup_and_tail_give_unix_times_while_cluster_time_lags() {
     let site = Site::new();
-    let plan = Plan { nodes: Some(1), partitions: Some(2), ..Plan::new(BINARY, site.path("lab")) };
-    let mut lab = Lab::without_proxies(plan).unwrap();
-    lab.cluster.start_all().unwrap();
-    lab.cluster.wait_healthy(PATIENCE).unwrap();
+    let mut lab = start(&site, 1, 2);
     let source = node(&lab.cluster);
     let _follower = site.spawn(&format!("backup --to b --follow {source}"));
     site.wait_for_backup("b");
@@ -44,7 +51,7 @@ fn backup_and_tail_give_unix_times_while_cluster_time_lags() {
     let sent = wall();
     say(&lab.cluster, ["SET cart 1".into(), format!("SET seat ada PXAT {DEADLINE}")]);
     let (answered, moment) = (wall(), wait_for_backup());
-    std::thread::sleep(std::time::Duration::from_millis(100));
+    sleep(Duration::from_millis(100));
     say(&lab.cluster, ["SET seat bob PX 1"]);
     let [held, _, expired] = &lines(earlier + 3)[earlier..] else { panic!("cart was printed") };
     assert_eq!(held["effects"][0]["expires_at"], DEADLINE);
@@ -54,4 +61,30 @@ fn backup_and_tail_give_unix_times_while_cluster_time_lags() {
     wait_for_backup();
     let restored = site.restored(&format!("--from b --until {moment}"));
     assert_eq!(restored["seat"], (vec!["ada".to_owned()], DEADLINE));
+}
+
+#[test]
+fn a_frozen_follower_puts_no_later_write_into_an_earlier_moment() {
+    let site = Site::new();
+    let (source, mut machine) = (site.cluster(1, 16), site.machine());
+    let follow =
+        site.command_on(&mut machine, &format!("backup --to b --follow {}", node(&source)));
+    let mut follower = Process::spawn(follow).unwrap();
+    fill(&source, "a");
+    let (expected, (start, _)) = (contents(&source), site.wait_for_backup("b"));
+
+    follower.pause().unwrap();
+    let frozen_at = Instant::now();
+    sleep(Duration::from_millis(1_000));
+    let moment = now();
+    sleep(Duration::from_millis(200));
+    say(&source, expected.keys().map(|key| format!("DEL {key}")));
+    // These fill a segment before the follower can ask the time again.
+    say(&source, (0..60).map(|index| format!("SET cart:{index} {}", "x".repeat(100_000))));
+    for knob in [Knob::MonotonicMicros, Knob::WallMicros] {
+        machine.turn(0, knob, 1_000 - frozen_at.elapsed().as_micros() as i64).unwrap();
+    }
+    follower.signal(Signal::CONT).unwrap();
+    assert_eq!(site.wait_for_backup("b").0, start);
+    assert!(site.restored(&format!("--from b --until {moment}")) == expected);
 }

@@ -1,10 +1,14 @@
 //! `backup` and `restore`, against real node processes.
 
+mod bucket;
 mod clocks;
 mod fixture;
+mod histories;
 mod moments;
 mod outages;
+mod pace;
 mod refusals;
 mod rig;
 mod s3;
+mod signals;
 mod upkeep;

@@ -8,12 +8,18 @@ use std::time::{Duration, Instant};
 
 use braidstream_backup::Time;
 use braidstream_bench::client::Client;
+use braidstream_chaos::lab::Lab;
 use braidstream_local::{Cluster, Plan, Process};
 use braidstream_seats::resp::{OwnedReply, Value};
 use tempfile::TempDir;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_braidstream");
 pub const PATIENCE: Duration = Duration::from_secs(60);
+
+/// This version, unless `PROGRAM` names another.
+pub fn program() -> String {
+    std::env::var("PROGRAM").unwrap_or(BINARY.into())
+}
 
 /// A folder to run commands in. They inherit no credentials or proxy from the test's environment.
 pub struct Site {
@@ -30,17 +36,31 @@ impl Site {
         self.folder.path().join(name)
     }
 
+    pub fn plan(&self, nodes: u32, partitions: u32) -> Plan {
+        let plan = Plan::new(program(), self.path(&format!("cluster-{}", rand::random::<u32>())));
+        Plan { nodes: Some(nodes), partitions: Some(partitions), ..plan }
+    }
+
+    /// Its node never runs. A command that is given its environment has its clocks.
+    pub fn machine(&self) -> Lab {
+        Lab::without_proxies(self.plan(1, 1)).unwrap()
+    }
+
+    pub fn command_on(&self, machine: &mut Lab, line: &str) -> Command {
+        let mut command = self.command(line);
+        command.envs(&*machine.cluster.env(0).unwrap());
+        command
+    }
+
     pub fn cluster(&self, nodes: u32, partitions: u32) -> Cluster {
-        let plan = Plan::new(BINARY, self.path(&format!("cluster-{}", rand::random::<u32>())));
-        let plan = Plan { nodes: Some(nodes), partitions: Some(partitions), ..plan };
-        let mut cluster = Cluster::open(plan).unwrap();
+        let mut cluster = Cluster::open(self.plan(nodes, partitions)).unwrap();
         cluster.start_all().unwrap();
         cluster.wait_healthy(PATIENCE).unwrap();
         cluster
     }
 
     pub fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(BINARY);
+        let mut command = Command::new(program());
         command.current_dir(&self.folder).env_clear().envs(self.environment.clone());
         command.args(line.split(' '));
         command

@@ -4,6 +4,7 @@
 //! other settings is an `Option`, and the method of the same name gives the value in effect.
 
 mod check;
+mod duration;
 mod file;
 mod keys;
 mod machine;
@@ -60,7 +61,7 @@ pub struct Config {
     pub plaintext_clients: bool,
     pub memory_limit: Option<ByteSize>,
     /// How long a node stays dead before its copies are rebuilt elsewhere.
-    #[serde(default = "default_rebuild_delay", with = "humantime_serde")]
+    #[serde(default = "default_rebuild_delay", with = "duration")]
     pub rebuild_delay: Duration,
     pub client_threads: Option<usize>,
     pub table_threads: Option<usize>,

@@ -56,6 +56,7 @@ fn errors_name_the_file_the_key_and_the_fix() {
         (0, "partitons = 8", "line 3: `partitons`", "`partitions`"),
         (0, "password = 1234", "line 3: `password`", "in quotes"),
         (0, "rebuild_delay = 'soon'", "line 3: `rebuild_delay`", "a duration"),
+        (0, "rebuild_delay = '10M'", "line 3: `rebuild_delay`", "\"10m\""),
         (0, "[tls]", "line 3", "`ca` is missing"),
         (0, "partitions = 100", "`partitions`", "power of two"),
         (0, "memory_limit = 16", "`memory_limit`", "give a unit"),

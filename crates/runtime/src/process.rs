@@ -39,6 +39,8 @@ impl NodeArgs {
         open_application: impl FnOnce(&Config) -> Result<A>,
         open_port: impl FnOnce(PortContext) -> io::Result<P>,
     ) -> Result<()> {
+        // A reload that is asked for this early has nothing to do, and must not end the process.
+        signal_hook::flag::register(signal_hook::consts::SIGHUP, std::sync::Arc::default())?;
         logging::start_writer()?;
         let mut config = Config::load(&self.config)?;
         if self.check {

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::ScopedJoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
@@ -13,7 +14,7 @@ use indicatif::{HumanBytes, ProgressBar};
 
 use crate::catalog::{Catalog, HEAD, Head};
 use crate::goal::{Goal, Surveyor};
-use crate::segment::{Bounds, Builder};
+use crate::segment::Builder;
 use crate::timeline::{Point, Timeline};
 use crate::uploader::Uploader;
 use crate::{Place, Time, envelope};
@@ -26,8 +27,10 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(60);
 /// How long a follower that is told to stop waits for the last writes.
 const STOP_PATIENCE: Duration = Duration::from_secs(5);
-/// A single run that still gets snapshots after this many goals does without an exact moment.
-const MAX_GOALS: u32 = 5;
+/// A single run fails if it has no exact moment after this many goals.
+const MAX_GOALS: u32 = 10;
+
+const TOO_SLOW: &str = "it was too far behind the cluster's writes, and got snapshots";
 
 /// One run of `backup`.
 pub struct Capture<'a> {
@@ -41,7 +44,7 @@ pub struct Capture<'a> {
 }
 
 pub struct Captured {
-    /// The backup has every write that was acknowledged by then.
+    /// That moment can be restored.
     pub time: Time,
     pub received_bytes: u64,
     pub stored_bytes: u64,
@@ -61,8 +64,8 @@ struct Run<'scope, 'env> {
     attempt: Option<Attempt>,
     next_attempt_at: Instant,
     goals_reached: u32,
-    /// A time that the cluster had not passed at an instant.
-    clock: Option<(Time, Instant)>,
+    /// The listing of the place, until it has shown that no file is missing.
+    inspection: Option<ScopedJoinHandle<'scope, Result<()>>>,
     /// When a partition last reached a goal, and why there may be none.
     advanced_at: Instant,
     trouble: String,
@@ -73,7 +76,7 @@ struct Attempt {
     asked_at: Instant,
     /// The segments up to here were complete before that.
     after: u64,
-    /// No snapshot has come since.
+    /// Every change since has come by itself, and with its time.
     is_exact: bool,
     goal: Option<Goal>,
     partitions_reached: usize,
@@ -83,8 +86,14 @@ impl Capture<'_> {
     pub fn run(self) -> Result<Captured> {
         let Self { place, admin, transport, follows, .. } = self;
         let mut surveyor = Surveyor::new(admin.clone())?;
-        let (_, mut replace) = place.claim(HEAD)?;
-        let head = Catalog::load_if_any(place)?.map(|catalog| catalog.head);
+        let (head, mut replace) = place.claim(HEAD)?;
+        let head = head.map(|file| envelope::open_json::<Head>(HEAD, &file)).transpose()?;
+        // Listing a week's files takes longer than the nodes keep changes for a follower.
+        let (inspect, inspects_later) =
+            (|| Catalog::load_if_any(place).map(drop), follows && head.is_some());
+        if !inspects_later {
+            inspect()?;
+        }
         let position = head.as_ref().map(|head| head.position.clone());
         let consumer = Consumer::start(admin, transport, position);
         let consumer = consumer.map_err(explain)?;
@@ -121,19 +130,28 @@ impl Capture<'_> {
                 attempt: None,
                 next_attempt_at: now,
                 goals_reached: 0,
-                clock: None,
+                inspection: inspects_later.then(|| scope.spawn(inspect)),
                 advanced_at: now,
                 trouble: String::new(),
             };
             let is_finished = run.go_on(follows, self.is_stopping, self.progress)?;
             run.commit()?;
             let (stored_bytes, received_bytes) = (run.uploader.finish()?, run.received_bytes);
-            match run.head.timeline.complete.filter(|_| is_finished) {
-                Some(Point { time, .. }) => Ok(Captured { time, received_bytes, stored_bytes }),
-                None => bail!("stopped before catching up{}; run it again to go on", run.trouble),
+            run.inspection.map_or(Ok(()), join)?;
+            match run.head.timeline.newest().filter(|_| is_finished) {
+                Some(time) => Ok(Captured { time, received_bytes, stored_bytes }),
+                None => bail!(
+                    "stopped before catching up, so the present moment cannot be restored{}; run \
+                     it again to go on",
+                    run.trouble
+                ),
             }
         })
     }
+}
+
+fn join(inspection: ScopedJoinHandle<Result<()>>) -> Result<()> {
+    inspection.join().expect("it does not panic")
 }
 
 fn explain(error: anyhow::Error) -> anyhow::Error {
@@ -146,7 +164,7 @@ fn explain(error: anyhow::Error) -> anyhow::Error {
 }
 
 impl Run<'_, '_> {
-    /// Returns whether it has caught up.
+    /// Returns whether it has caught up, and added that moment.
     fn go_on(
         &mut self,
         follows: bool,
@@ -161,19 +179,18 @@ impl Run<'_, '_> {
             if stopped_at.is_some_and(|at| !follows || at.elapsed() > STOP_PATIENCE) {
                 return Ok(false);
             }
+            self.inspection.take_if(|it| it.is_finished()).map_or(Ok(()), join)?;
             self.set_goal()?;
             let batch = self.consumer.next_batch(POLL_INTERVAL);
             if let Some(batch) = batch.map_err(explain)? {
                 self.take(batch)?;
             }
             if let Some(Attempt { asked_at, is_exact, .. }) = self.check_goal(progress)? {
-                let is_done = match follows {
-                    true => stopped_at.is_some_and(|at| at <= asked_at),
-                    false => is_exact || self.goals_reached == MAX_GOALS,
-                };
-                if is_done {
+                if is_exact && (!follows || stopped_at.is_some_and(|at| at <= asked_at)) {
                     return Ok(true);
-                } else if follows && is_exact && stopped_at.is_none() {
+                } else if !follows && self.goals_reached == MAX_GOALS {
+                    return Ok(false);
+                } else if is_exact && stopped_at.is_none() {
                     self.next_attempt_at = asked_at + INTERVAL;
                 }
             } else if self.committed_at.elapsed() > INTERVAL {
@@ -205,7 +222,7 @@ impl Run<'_, '_> {
     fn take(&mut self, batch: Batch) -> Result<()> {
         Ok(batch.for_each_raw(|partition, raw| {
             match raw {
-                Raw::Snapshot { .. } => self.lose_detail(),
+                Raw::Snapshot { .. } => self.lose_detail(TOO_SLOW),
                 Raw::Changes(bytes) | Raw::Chunk(bytes) => {
                     // A large partition takes long to reach its goal.
                     if matches!(raw, Raw::Chunk(_)) {
@@ -222,9 +239,12 @@ impl Run<'_, '_> {
         })?)
     }
 
-    fn lose_detail(&mut self) {
+    fn lose_detail(&mut self, why: &str) {
         if let Some(span) = self.head.timeline.open_span().filter(|_| self.goals_reached > 0) {
-            tracing::warn!(after = %span.to, "fell behind; some moments cannot be restored");
+            tracing::warn!(after = %span.to, why, "some moments cannot be restored");
+        }
+        if self.goals_reached > 0 {
+            self.trouble = format!(" ({why})");
         }
         self.head.timeline.interrupt();
         self.attempt.iter_mut().for_each(|attempt| attempt.is_exact = false);
@@ -233,19 +253,18 @@ impl Run<'_, '_> {
     /// Returns the attempt once it has succeeded.
     fn check_goal(&mut self, progress: &ProgressBar) -> Result<Option<Attempt>> {
         let Some(mut attempt) = self.attempt.take() else { return Ok(None) };
-        match self.surveys.try_recv() {
-            Ok(Ok(goal)) => {
-                self.clock = Some((goal.time, attempt.asked_at));
-                (attempt.goal, self.trouble) = (Some(goal), String::new());
-            }
-            Ok(Err(error)) => {
+        let reached = self.surveys.try_recv().ok().transpose().and_then(|goal| {
+            attempt.goal = attempt.goal.take().or(goal);
+            attempt.goal.as_ref().map_or(Ok(0), |goal| goal.reached(&self.consumer))
+        });
+        let reached = match reached {
+            Ok(reached) => reached,
+            Err(error) => {
                 self.trouble = format!(" ({error:#})");
                 self.next_attempt_at = Instant::now() + RETRY_DELAY;
                 return Ok(None);
             }
-            Err(_) => {}
-        }
-        let reached = attempt.goal.as_ref().map_or(0, |it| it.reached(self.consumer.position()));
+        };
         if reached > attempt.partitions_reached {
             (attempt.partitions_reached, self.advanced_at) = (reached, Instant::now());
             progress.set_position(progress.position().max(reached as u64));
@@ -256,10 +275,26 @@ impl Run<'_, '_> {
             return Ok(None);
         };
         self.end_segment()?;
-        let Goal { time, clock_lag, memory_bytes, .. } = *goal;
-        let point = Point { time, whole: attempt.after, through: self.head.segments, clock_lag };
-        self.head.timeline.reach(point, attempt.is_exact);
-        attempt.is_exact = self.head.timeline.open_span().is_some();
+        let (through, &Goal { clock_lag, memory_bytes, .. }) = (self.head.segments, goal);
+        let timeline = &mut self.head.timeline;
+        match goal.time {
+            Ok(time) => {
+                timeline.reach(
+                    Point { time, whole: attempt.after, through, clock_lag },
+                    attempt.is_exact,
+                );
+                attempt.is_exact = timeline.open_span().is_some();
+            }
+            Err(ref error) => {
+                timeline.reach_untimed(through);
+                attempt.is_exact = false;
+                self.trouble = format!(" ({error:#})");
+                self.next_attempt_at = attempt.asked_at + INTERVAL;
+            }
+        }
+        if attempt.is_exact {
+            self.trouble.clear();
+        }
         self.head.peak_memory_bytes = self.head.peak_memory_bytes.max(memory_bytes);
         self.goals_reached += 1;
         self.commit()?;
@@ -276,12 +311,7 @@ impl Run<'_, '_> {
             head.runs.insert(head.segments, self.id);
         }
         let name = head.name(head.segments);
-        let now = self.clock.map(|(time, since)| Time(time.0 + since.elapsed().as_millis() as u64));
-        let bounds = Bounds {
-            covered: head.timeline.covered(),
-            ended_by: now.unwrap_or(Bounds::UNKNOWN.ended_by),
-        };
-        self.uploader.put(name, self.builder.finish(name, bounds))
+        self.uploader.put(name, self.builder.finish(name, head.timeline.covered()))
     }
 
     /// Only between batches, where no snapshot is half taken.

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use braidstream_tail::Position;
 use serde::{Deserialize, Serialize};
 
-use crate::segment::{Name, missing};
+use crate::segment::{Name, Segment, missing};
 use crate::timeline::{Point, Timeline};
 use crate::{Place, Time, envelope};
 
@@ -41,6 +41,13 @@ pub struct Base {
     pub parts: u64,
 }
 
+/// The error when a drop has deleted a file that a reader was still to read.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the backup is intact, but its older files were dropped while they were read; run this again"
+)]
+pub struct Dropped;
+
 pub struct Catalog {
     pub head: Head,
     pub base: Option<Base>,
@@ -52,6 +59,12 @@ impl Head {
     pub fn name(&self, number: u64) -> Name {
         let run = self.runs.range(..=number).next_back().map_or(0, |(_, &run)| run);
         Name { number, part: 0, run }
+    }
+}
+
+impl Base {
+    pub fn load(place: &Place) -> Result<Option<Self>> {
+        place.get(BASE)?.map(|file| envelope::open_json(BASE, &file)).transpose()
     }
 }
 
@@ -92,6 +105,15 @@ impl Catalog {
             bail!(missing(name));
         }
         Ok(Some(catalog))
+    }
+
+    pub fn segment(&self, place: &Place, name: Name) -> Result<Segment> {
+        if let Some(segment) = Segment::read(place, name, self.head.partitions)? {
+            return Ok(segment);
+        }
+        let base = Base::load(place)?;
+        ensure!(base.map(|it| it.run) == self.base.map(|it| it.run), Dropped);
+        bail!(missing(name))
     }
 
     /// The number of the last segment that has been dropped.

@@ -2,40 +2,46 @@
 //!
 //! The streams cannot say that: a partition that sends nothing may be idle, or out of reach.
 
-use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use braidstream_admin::{Admin, ClusterStatus, NodeState, PartitionStatus, Role};
-use braidstream_replication::{Assignment, Epoch, NodeId, Seqno};
+use anyhow::{Context, Result, bail, ensure};
+use braidstream_admin::{Admin, ClusterStatus, NodeState};
 use braidstream_seats::bulk::connect;
 use braidstream_seats::resp::OwnedReply;
-use braidstream_tail::Position;
+use braidstream_tail::{CommitPoint, Consumer, Progress};
 
 use crate::Time;
 use crate::restore::ensure_seat_store;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
-/// The middle of their times counts, so that no one wrong clock does.
-const CLOCKS: usize = 3;
+/// So many are asked the time at once, so that one that has just died holds nothing up.
+const NODES_ASKED: usize = 3;
+/// How far the time that most members vouch for can be ahead of the truth.
+const LEAD_MS: u64 = 60;
 /// How long one survey waits for partitions to get their actives.
 const PATIENCE: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 pub struct Goal {
-    pub time: Time,
+    /// A moment after the survey was asked for. There is none while the members' clocks disagree.
+    pub time: Result<Time>,
     pub clock_lag: u64,
     /// What one copy of the keys takes.
     pub memory_bytes: u64,
-    /// Each partition's commit point, read after `time`.
-    commits: Vec<(Epoch, Seqno)>,
+    /// Each partition's, read after `time`.
+    commits: Vec<CommitPoint>,
 }
 
 impl Goal {
-    /// How many partitions have got there.
-    pub fn reached(&self, position: &Position) -> usize {
-        let commits = (0..=u16::MAX).zip(&self.commits);
-        commits.filter(|&(id, &(epoch, seqno))| position.has_reached(id, epoch, seqno)).count()
+    /// How many partitions have got there. It fails if one never will.
+    pub fn reached(&self, consumer: &Consumer) -> Result<usize> {
+        let is_of_this_size = self.commits.len() == consumer.position().partitions();
+        ensure!(is_of_this_size, "another cluster answers");
+        (0..=u16::MAX).zip(&self.commits).try_fold(0, |reached, (id, &point)| {
+            let progress = consumer.progress(id, point);
+            ensure!(progress != Progress::Elsewhere, "partition {id} has another history");
+            Ok(reached + usize::from(progress == Progress::Reached))
+        })
     }
 }
 
@@ -55,7 +61,7 @@ impl Surveyor {
     /// During a rebalance some partition is always between actives. So each commit point is kept
     /// from the first answer that has it.
     pub fn survey(&mut self) -> Result<Goal> {
-        let (time, clock_lag) = (self.cluster_time(), self.status.clock_lag_ms());
+        let (time, clock_lag) = (self.let_a_moment_pass(), self.status.clock_lag_ms());
         let (started, mut commits) = (Instant::now(), Vec::new());
         loop {
             self.status = self.admin.status_of_the_living(true)?;
@@ -63,10 +69,9 @@ impl Surveyor {
             ensure!(map.is_bootstrapped(), "the cluster has not been founded");
             let is_same_time = self.status.clock_lag_ms() == clock_lag;
             ensure!(is_same_time, "the cluster's time has just been moved");
-            let copies = copies(&self.status);
-            commits.resize(copies.len(), None);
-            for (((_, entry), copies), commit) in map.partitions().zip(&copies).zip(&mut commits) {
-                *commit = commit.or_else(|| commit_point(&entry.assignment, copies));
+            commits.resize(map.partition_count(), None);
+            for (commit, found) in commits.iter_mut().zip(CommitPoint::all_in(&self.status)) {
+                *commit = commit.or(found);
             }
             if let Some(id) = commits.iter().position(Option::is_none) {
                 let is_patient = started.elapsed() < PATIENCE;
@@ -75,22 +80,35 @@ impl Surveyor {
                 continue;
             }
             let memory_bytes: u64 = nodes.iter().map(|node| node.usage.memory_bytes).sum();
-            let copy_count: usize = copies.iter().map(BTreeMap::len).sum();
+            let copies: usize = nodes.iter().map(|node| node.partitions.len()).sum();
             return Ok(Goal {
-                commits: commits.into_iter().flatten().collect(),
-                time: time?,
+                time,
                 clock_lag,
-                memory_bytes: memory_bytes / copy_count.div_ceil(copies.len()).max(1) as u64,
+                memory_bytes: memory_bytes / copies.div_ceil(commits.len()).max(1) as u64,
+                commits: commits.into_iter().flatten().collect(),
             });
         }
     }
 
-    /// It asks one more node than it needs, so that one that has just died holds nothing up.
+    /// A time that was not before the call, and has passed when it returns. The cluster says
+    /// both, since this machine's clocks may be frozen or leap.
+    fn let_a_moment_pass(&self) -> Result<Time> {
+        let moment = self.cluster_time()?;
+        for _ in 0..3 {
+            std::thread::sleep(Duration::from_millis(LEAD_MS));
+            if self.cluster_time()?.0 >= moment.0 + LEAD_MS {
+                return Ok(moment);
+            }
+        }
+        bail!("the cluster's time has gone back")
+    }
+
+    /// A node tells the time only if most members vouch for it, so the first answer is enough.
     fn cluster_time(&self) -> Result<Time> {
         let up = self.status.nodes.iter().filter(|node| node.state == NodeState::Up);
         let up = up.filter(|node| node.clock_lag_ms == self.status.clock_lag_ms());
         let (answer, answers) = crossbeam_channel::unbounded();
-        for address in up.filter_map(|node| self.status.address_of(node.id)).take(CLOCKS + 1) {
+        for address in up.filter_map(|node| self.status.address_of(node.id)).take(NODES_ASKED) {
             let (admin, answer) = (self.admin.clone(), answer.clone());
             std::thread::spawn(move || {
                 let reply = connect(&admin, &address, TIMEOUT).ok()?.call(&["TIME"]).ok()?;
@@ -98,36 +116,12 @@ impl Surveyor {
             });
         }
         drop(answer);
-        let mut times = Vec::from_iter(answers.iter().take(CLOCKS));
-        times.sort();
-        times.get(times.len().saturating_sub(1) / 2).copied().context("no node tells the time")
+        answers.recv().ok().context("no node can tell the time; `status` says if clocks disagree")
     }
-}
-
-/// Each partition's copies, by node.
-fn copies(status: &ClusterStatus) -> Vec<BTreeMap<NodeId, &PartitionStatus>> {
-    let mut copies = vec![BTreeMap::new(); status.map.partition_count()];
-    for node in status.nodes.iter().filter(|node| node.state != NodeState::Loading) {
-        for copy in &node.partitions {
-            copies.get_mut(usize::from(copy.partition)).map(|it| it.insert(node.id, copy));
-        }
-    }
-    copies
 }
 
 fn parse_time(reply: &OwnedReply) -> Option<Time> {
     let [seconds, micros] = reply.as_array()? else { return None };
     let number = |reply: &OwnedReply| reply.as_str()?.parse::<u64>().ok();
     Some(Time(number(seconds)?.checked_mul(1_000)? + number(micros)? / 1_000))
-}
-
-/// An active that was replaced unawares has no majority left in its epoch.
-fn commit_point(
-    assignment: &Assignment,
-    copies: &BTreeMap<NodeId, &PartitionStatus>,
-) -> Option<(Epoch, Seqno)> {
-    let in_epoch = |node| copies.get(&node).filter(|copy| copy.epoch == assignment.epoch);
-    let active = in_epoch(assignment.active?.node).filter(|copy| copy.role == Role::Active)?;
-    let has_majority = assignment.majority_value(|node| in_epoch(node).is_some().into()) > 0;
-    has_majority.then_some((active.epoch, active.seqno))
 }

@@ -22,4 +22,4 @@ pub use capture::{Capture, Captured};
 pub use place::Place;
 pub use restore::{Restored, restore};
 pub use time::Time;
-pub use upkeep::{Listing, check, drop_before, list};
+pub use upkeep::{Listing, check, drop_older_than, list};

@@ -2,17 +2,17 @@
 
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use braidstream_replication::{PartitionId, Snapshot, State};
 use braidstream_seats::table::{Table, change_time};
 use braidstream_tail::Raw;
 use indicatif::ProgressBar;
 use rayon::prelude::*;
 
-use crate::Place;
 use crate::catalog::Catalog;
 use crate::segment::{Segment, changes};
 use crate::timeline::Point;
+use crate::{Place, Time};
 
 /// So many segments are read side by side.
 const WINDOW: usize = 64;
@@ -73,16 +73,25 @@ impl Replay<'_> {
             (0, tables_bytes.min(self.memory_bytes.saturating_sub(tables_bytes)));
         start_stage(progress, names.len(), format!("reading, pass {} of {count}", index + 1));
         for window in names.chunks(WINDOW) {
-            let read = |&name| Segment::read(place, name, catalog.head.partitions);
+            let read = |&name| catalog.segment(place, name);
             let (results, mut segments) = (window.par_iter().map(read).collect::<Vec<_>>(), vec![]);
             for (name, segment) in window.iter().zip(results) {
                 let segment = segment?;
-                // A change from a node whose clock had leapt must not hold back all that follow it.
-                let is_whole = name.number <= whole
-                    || segment.bounds.ended_by <= point.time
-                    || segment.newest <= last_time;
-                let is_unneeded = name.number > whole && segment.bounds.covered >= point.time;
-                if is_unneeded || (self.takes_whole_segments && !is_whole) {
+                if name.number > whole && segment.covered >= point.time {
+                    break;
+                }
+                let mut is_whole = name.number <= whole || segment.newest <= last_time;
+                // In version 0.2.0 a change's time could leap, and so could the backup's guess.
+                if !is_whole && segment.ended_by <= point.time {
+                    is_whole = self.surely_ended_earlier(name.number, segment.covered)?;
+                    ensure!(
+                        is_whole || self.takes_whole_segments,
+                        "the backup cannot tell which writes were before {}, because a clock was \
+                         wrong then; try a time a few seconds away",
+                        point.time
+                    );
+                }
+                if self.takes_whole_segments && !is_whole {
                     break;
                 }
                 segments.push((Arc::new(segment), if is_whole { u64::MAX } else { last_time }));
@@ -109,6 +118,20 @@ impl Replay<'_> {
             }
         }
         Ok(Pass { partitions: ids.zip(partitions).collect(), through })
+    }
+
+    /// The second goal that was reached after a segment was also asked for after it.
+    fn surely_ended_earlier(&self, number: u64, mut covered: Time) -> Result<bool> {
+        let Self { place, catalog, point, .. } = *self;
+        let mut goals = 0;
+        for later in number + 1..=point.through {
+            let next = catalog.segment(place, catalog.head.name(later))?.covered;
+            goals += u32::from(std::mem::replace(&mut covered, next) < next);
+            if goals == 2 {
+                return Ok(covered <= point.time);
+            }
+        }
+        Ok(false)
     }
 }
 
@@ -171,11 +194,11 @@ mod tests {
     use serde_json::json;
 
     use super::*;
-    use crate::segment::{Bounds, Builder, Name};
-    use crate::{Time, envelope};
+    use crate::envelope;
+    use crate::segment::{Builder, Name};
 
     /// Each segment is given as when it was covered and ended, and its changes' cluster times.
-    fn keys_at(time: u64, clock_lag: u64, segments: &[(u64, u64, &[u64])]) -> usize {
+    fn keys_at(time: u64, clock_lag: u64, segments: &[(u64, u64, &[u64])]) -> Option<usize> {
         let folder = tempfile::tempdir().unwrap();
         let place = &Place::open(folder.path().to_str().unwrap()).unwrap();
         let (table, mut scratch, mut seqno) = (Table::default(), Scratch::default(), 0u64);
@@ -190,9 +213,11 @@ mod tests {
             }
             builder.push(0, Raw::Changes(&bytes));
             let name = Name { number, part: 0, run: 0 };
-            let bounds = Bounds { covered: Time(covered), ended_by: Time(ended_by) };
-            let file = envelope::seal(&builder.finish(name, bounds)).unwrap();
-            place.put(&name.to_string(), &file).unwrap();
+            let (mut content, mut unset) = (builder.finish(name, Time(covered)), Vec::new());
+            put_varint(&mut unset, u64::MAX);
+            content.truncate(content.len() - unset.len());
+            put_varint(&mut content, ended_by);
+            place.put(&name.to_string(), &envelope::seal(&content).unwrap()).unwrap();
         }
         let head = json!({
             "id": 0, "partitions": 1, "segments": segments.len(), "runs": {}, "peak_memory_bytes": 9_999,
@@ -215,7 +240,7 @@ mod tests {
                 memory_bytes,
                 progress: &ProgressBar::hidden(),
             };
-            replay.passes().next().unwrap().unwrap().partitions.remove(0).1.into_table().len()
+            Some(replay.passes().next()?.ok()?.partitions.remove(0).1.into_table().len())
         });
         assert_eq!(early, late);
         late
@@ -224,12 +249,24 @@ mod tests {
     #[test]
     fn a_partition_stops_at_its_first_later_change_in_unix_time() {
         let segments = [(0, 1_030, &[10, 20, 21, 19][..]), (1_015, 1_040, &[20])];
-        assert_eq!([1_019, 1_020, 1_021].map(|time| keys_at(time, 1_000, &segments)), [1, 2, 5]);
+        assert_eq!(
+            [1_019, 1_020, 1_021].map(|time| keys_at(time, 1_000, &segments)),
+            [1, 2, 5].map(Some)
+        );
     }
 
     #[test]
     fn one_wrong_clock_misplaces_a_change_only_within_its_segment() {
-        let segments = [(0, 20, &[10, 9_999][..]), (19, 40, &[25, 35]), (39, 60, &[1])];
-        assert_eq!([15, 30, 38].map(|time| keys_at(time, 0, &segments)), [1, 3, 4]);
+        let segments =
+            [(0, 20, &[10, 9_999][..]), (19, 40, &[25, 35]), (39, 60, &[45, 55]), (59, 80, &[1])];
+        let found = [15, 30, 40, 58].map(|time| keys_at(time, 0, &segments));
+        assert_eq!(found, [Some(1), None, Some(4), Some(6)]);
+    }
+
+    #[test]
+    fn a_frozen_followers_guess_takes_in_no_later_change() {
+        let segments = [(0, 20, &[10, 50][..]), (19, 21, &[55]), (60, 80, &[70])];
+        let found = [15, 30, 56].map(|time| keys_at(time, 0, &segments));
+        assert_eq!(found, [Some(1), None, Some(3)]);
     }
 }

@@ -45,19 +45,6 @@ impl Name {
     }
 }
 
-/// When a segment was made, by no one node's clock.
-#[derive(Clone, Copy)]
-pub struct Bounds {
-    /// Every write that was acknowledged by then is in earlier segments.
-    pub covered: Time,
-    /// None of its changes was made later, whatever time it carries.
-    pub ended_by: Time,
-}
-
-impl Bounds {
-    pub const UNKNOWN: Self = Self { covered: Time(0), ended_by: Time(u64::MAX) };
-}
-
 #[derive(Default)]
 pub struct Builder(Vec<u8>);
 
@@ -85,10 +72,10 @@ impl Builder {
         self.0.len() >= FULL_BYTES
     }
 
-    /// The file's content.
-    pub fn finish(&mut self, name: Name, bounds: Bounds) -> Vec<u8> {
+    /// The file's content. Earlier segments have every write that was acknowledged by `covered`.
+    pub fn finish(&mut self, name: Name, covered: Time) -> Vec<u8> {
         self.0.push(0);
-        for number in [name.number, name.part, name.run, bounds.covered.0, bounds.ended_by.0] {
+        for number in [name.number, name.part, name.run, covered.0, u64::MAX] {
             put_varint(&mut self.0, number);
         }
         std::mem::take(&mut self.0)
@@ -99,17 +86,20 @@ impl Builder {
 pub struct Segment {
     content: Vec<u8>,
     records: Vec<(PartitionId, u8, Range<usize>)>,
-    pub bounds: Bounds,
+    /// Every write that was acknowledged by then is in earlier segments.
+    pub covered: Time,
+    /// When it was made, as the backup's machine guessed. Only version 0.2.0 set it.
+    pub ended_by: Time,
     /// The latest cluster time of its changes.
     pub newest: u64,
 }
 
 impl Segment {
-    pub fn read(place: &Place, name: Name, partitions: usize) -> Result<Self> {
+    pub fn read(place: &Place, name: Name, partitions: usize) -> Result<Option<Self>> {
         let text = name.to_string();
-        let file = place.get(&text)?.with_context(|| missing(name))?;
+        let Some(file) = place.get(&text)? else { return Ok(None) };
         let segment = Self::parse(envelope::open(&text, &file)?, name, partitions);
-        segment.with_context(|| envelope::damaged(&text))
+        segment.map(Some).with_context(|| envelope::damaged(&text))
     }
 
     fn parse(content: Vec<u8>, name: Name, partitions: usize) -> Result<Self, Malformed> {
@@ -133,9 +123,13 @@ impl Segment {
             records.push((partition, kind, end - bytes.len()..end));
         }
         let own = Name { number: reader.varint()?, part: reader.varint()?, run: reader.varint()? };
-        let bounds = Bounds { covered: Time(reader.varint()?), ended_by: Time(reader.varint()?) };
+        let (covered, ended_by) = (Time(reader.varint()?), Time(reader.varint()?));
         reader.finish()?;
-        if own == name { Ok(Self { content, records, bounds, newest }) } else { Err(Malformed) }
+        if own == name {
+            Ok(Self { content, records, covered, ended_by, newest })
+        } else {
+            Err(Malformed)
+        }
     }
 
     pub fn bytes(&self) -> u64 {

@@ -14,8 +14,11 @@ pub struct Time(pub u64);
 impl Time {
     /// By this machine's clock.
     pub fn ago(age: Duration) -> Self {
-        let now = Duration::from_millis(Timestamp::now().as_millisecond().unsigned_abs());
-        Self(now.saturating_sub(age).as_millis() as u64)
+        Self(Timestamp::now().as_millisecond().unsigned_abs()).minus(age)
+    }
+
+    pub(crate) fn minus(self, age: Duration) -> Self {
+        Self(Duration::from_millis(self.0).saturating_sub(age).as_millis() as u64)
     }
 }
 

@@ -1,7 +1,8 @@
 //! The moments that a backup can restore.
 //!
 //! About twice a second, the backup learns that it has every write that was acknowledged by some
-//! time. Between two such times it can stop at any moment, unless a snapshot stood in for changes.
+//! time. Between two such times it can stop at any moment, unless a snapshot stood in for changes,
+//! or a change came whose time nobody vouches for.
 
 use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize};
@@ -13,8 +14,8 @@ pub struct Timeline {
     pub spans: Vec<Span>,
     /// No snapshot has come since the last span ended, so it can grow.
     is_open: bool,
-    /// The last time by which every write is held, even if snapshots have blurred that moment.
-    pub complete: Option<Point>,
+    /// The last time by which every write is held, even if that moment cannot be told apart.
+    complete: Option<Point>,
 }
 
 /// Any moment from `from` to `to` can be restored.
@@ -74,6 +75,16 @@ impl Timeline {
         }
     }
 
+    /// Notes that these segments hold every write up to a later time, which is not known.
+    pub fn reach_untimed(&mut self, through: u64) {
+        self.complete = self.complete.map(|point| Point { whole: through, through, ..point });
+    }
+
+    /// The moment that was added last.
+    pub fn newest(&self) -> Option<Time> {
+        self.spans.last().map(|span| span.to)
+    }
+
     /// The newest state, given that there are this many segments.
     pub fn latest(&self, segments: u64) -> Option<Point> {
         let all = |point| Point { whole: segments, through: segments, ..point };
@@ -103,8 +114,8 @@ impl Timeline {
         match (before, after) {
             (Some(point), _) if point.time == time => Ok(point),
             (Some(Point { time: before, .. }), Some(after)) => bail!(
-                "the backup lacks the detail for {time}, because it was away or behind and got a \
-                 snapshot; the nearest times that it has are {before} and {after}"
+                "the backup lacks the detail for {time}, because it was away or behind, or the \
+                 nodes' clocks disagreed; the nearest times that it has are {before} and {after}"
             ),
             (Some(Point { time: before, .. }), None) => {
                 bail!("the backup does not reach {time}; the nearest time that it has is {before}")

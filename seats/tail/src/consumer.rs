@@ -2,18 +2,22 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use braidstream_admin::Admin;
-use braidstream_config::ClusterId;
 use braidstream_net::Transport;
+use braidstream_replication::{History, PartitionId};
 use crossbeam_channel::{Receiver, RecvTimeoutError};
 
-use crate::follower::{Delivery, Follower, Message, Outbox};
-use crate::{Batch, Position};
+use crate::follower::{Delivery, Follower, MapWentBack, Message, Outbox, Start};
+use crate::{Batch, CommitPoint, Position, Progress};
 
 /// Follows every partition from threads of its own, which end when it is dropped.
 pub struct Consumer {
+    admin: Admin,
+    transport: Transport,
     position: Position,
+    /// The branches that each partition has been on since the start.
+    histories: Vec<History>,
     deliveries: Receiver<Result<Delivery>>,
     outbox: Outbox,
     has_batch: bool,
@@ -24,14 +28,12 @@ impl Consumer {
     /// one that the nodes' link ports accept.
     pub fn start(admin: Admin, transport: Transport, position: Option<Position>) -> Result<Self> {
         let status = admin.status()?;
-        let node = status.nodes.iter().find(|node| !node.cluster_id.is_empty());
-        let node = node.context("no member of the cluster answers")?;
-        let cluster = ClusterId::try_from(node.cluster_id.clone()).map_err(anyhow::Error::msg)?;
-        let partitions = node.cluster_partitions as usize;
-        let position = position.unwrap_or_else(|| Position::start(cluster, partitions));
-        let copies = position.restore(cluster, partitions)?;
-        let (outbox, deliveries) = Follower::spawn(admin, transport, cluster, copies)?;
-        Ok(Self { position, deliveries, outbox, has_batch: false })
+        let position = position.map_or_else(|| Position::start_of(&status), Ok)?;
+        position.check_cluster(&status)?;
+        let (outbox, deliveries) =
+            Follower::spawn(admin.clone(), transport.clone(), &position, Start::First)?;
+        let histories = position.histories();
+        Ok(Self { admin, transport, position, histories, deliveries, outbox, has_batch: false })
     }
 
     /// Waits up to `patience` for events. An error is final.
@@ -42,13 +44,23 @@ impl Consumer {
         if std::mem::take(&mut self.has_batch) {
             self.outbox.send(Message::Consumed);
         }
-        let Delivery { batch, places } = match self.deliveries.recv_timeout(patience) {
+        let Delivery { batch, places, histories } = match self.deliveries.recv_timeout(patience) {
+            // Only a new stream compares histories, and so shows whether the cluster has lost data.
+            Ok(Err(error)) if error.is::<MapWentBack>() => {
+                let (admin, transport) = (self.admin.clone(), self.transport.clone());
+                (self.outbox, self.deliveries) =
+                    Follower::spawn(admin, transport, &self.position, Start::Again)?;
+                return Ok(None);
+            }
             Ok(delivery) => delivery?,
             Err(RecvTimeoutError::Timeout) => return Ok(None),
             Err(RecvTimeoutError::Disconnected) => bail!("the consumer has already failed"),
         };
         for (&(partition, _), place) in batch.pieces.iter().zip(places) {
             self.position.advance(partition, place);
+        }
+        for (partition, history) in histories {
+            self.histories[usize::from(partition)] = history;
         }
         self.has_batch = true;
         Ok(Some(batch))
@@ -57,6 +69,14 @@ impl Consumer {
     /// The position after the last batch that was returned.
     pub fn position(&self) -> &Position {
         &self.position
+    }
+
+    /// Whether the batches so far hold all that `partition` had committed at `point`.
+    pub fn progress(&self, partition: PartitionId, point: CommitPoint) -> Progress {
+        match self.position.seqno(partition) {
+            Some(seqno) => point.progress(&self.histories[usize::from(partition)], seqno),
+            None => Progress::Elsewhere,
+        }
     }
 }
 

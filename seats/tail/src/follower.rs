@@ -3,22 +3,21 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
-use braidstream_admin::Admin;
+use anyhow::{Result, bail, ensure};
+use braidstream_admin::{Admin, ClusterStatus};
 use braidstream_cluster::Map;
-use braidstream_config::ClusterId;
 use braidstream_net::links::{Connection, Sockets};
 use braidstream_net::{Poller, Transport};
 use braidstream_replication::{
-    Assignment, Event, FIRST_OBSERVER_ID, Identity, Millis, NodeId, PartitionId, Replicator, Seqno,
-    Settings, StoredCopy,
+    Assignment, Epoch, Event, FIRST_OBSERVER_ID, History, Identity, Millis, NodeId, PartitionId,
+    Replicator, Settings,
 };
 use crossbeam_channel::{Receiver, Sender};
 
-use crate::Batch;
 use crate::feed::{Feed, Queue};
 use crate::position::{ForeignPosition, Place};
 use crate::reach::Reach;
+use crate::{Batch, CommitPoint, Position};
 
 /// Live changes gather for this long, since the application pays for a save with each batch.
 const BATCH_INTERVAL: Millis = 50;
@@ -31,7 +30,7 @@ const TROUBLE_LIMIT: Millis = 5_000;
 
 /// The queue needs no bound: each sender paces itself, and the follower never blocks.
 pub enum Message {
-    Map { map: Map, clock_lag: u64 },
+    Status { status: Box<ClusterStatus>, is_fresh: bool },
     Connected(Connection),
     Trouble(String),
     Consumed,
@@ -44,10 +43,26 @@ pub struct Delivery {
     pub batch: Batch,
     /// Where it leaves each of its partitions.
     pub places: Vec<Place>,
+    /// Of the partitions that it takes to another branch.
+    pub histories: Vec<(PartitionId, History)>,
+}
+
+/// The nodes have an older map than the follower. Either they are out of date, or the cluster has
+/// lost its data. A replicator cannot go back, so a new follower must take over.
+#[derive(Debug, thiserror::Error)]
+#[error("the cluster's map has gone back")]
+pub struct MapWentBack;
+
+#[derive(PartialEq)]
+pub enum Start {
+    First,
+    Again,
 }
 
 pub struct Follower {
     identity: Identity,
+    start: Start,
+    origin: Position,
     replicator: Replicator<Feed>,
     /// One for each partition. They outlive the feeds, which the replicator replaces.
     queues: Vec<Queue>,
@@ -63,8 +78,8 @@ pub struct Follower {
     /// The journal's newest batch, and the newest whose changes have been delivered.
     journaled: u64,
     delivered: u64,
-    /// Each partition's commit point at the last delivery.
-    commits: Vec<Seqno>,
+    /// Where the last delivery left each partition.
+    places: Vec<Place>,
     is_consumer_busy: bool,
     delivery_due: Millis,
     catch_up_bytes_delivered: u64,
@@ -78,12 +93,13 @@ impl Follower {
     pub fn spawn(
         admin: Admin,
         transport: Transport,
-        cluster: ClusterId,
-        copies: Vec<StoredCopy<Feed>>,
+        origin: &Position,
+        start: Start,
     ) -> Result<(Outbox, Receiver<Result<Delivery>>)> {
+        let copies = origin.copies()?;
         let node = rand::random_range(FIRST_OBSERVER_ID..=NodeId::MAX);
         let identity = Identity {
-            cluster: cluster.0,
+            cluster: origin.cluster().0,
             node,
             incarnation: 1,
             partitions: copies.len(),
@@ -96,6 +112,8 @@ impl Follower {
         let (deliveries, delivered) = crossbeam_channel::bounded(2);
         let mut follower = Self {
             identity,
+            start,
+            origin: origin.clone(),
             replicator,
             queues: (0..identity.partitions).map(|_| Queue::default()).collect(),
             poller,
@@ -108,7 +126,7 @@ impl Follower {
             now: 0,
             journaled: 0,
             delivered: 0,
-            commits: vec![0; identity.partitions],
+            places: origin.places().to_vec(),
             is_consumer_busy: false,
             delivery_due: 0,
             catch_up_bytes_delivered: 0,
@@ -132,9 +150,8 @@ impl Follower {
             self.replicator.handle_time(self.now);
             while let Some(message) = self.poller.inbox().receive() {
                 match message {
-                    Message::Map { map, clock_lag } => {
-                        self.clock_lag = self.clock_lag.max(clock_lag);
-                        self.follow_map(map);
+                    Message::Status { status, is_fresh } => {
+                        self.handle_status(*status, is_fresh)?
                     }
                     Message::Connected(connection) => {
                         self.sockets.add(connection, self.poller.registry(), &mut self.replicator);
@@ -172,14 +189,46 @@ impl Follower {
         Ok(())
     }
 
+    /// A fresh status, which is asked for only in trouble, can prove that waiting is in vain.
+    fn handle_status(&mut self, status: ClusterStatus, is_fresh: bool) -> Result<()> {
+        match self.origin.check_cluster(&status) {
+            Ok(()) => {}
+            Err(error) if is_fresh && error.is::<ForeignPosition>() => return Err(error),
+            Err(error) => {
+                self.last_trouble = error.to_string();
+                return Ok(());
+            }
+        }
+        for (partition, point) in (0..=PartitionId::MAX).zip(CommitPoint::all_in(&status)) {
+            let is_lost = point.is_some_and(|it| it.branch.epoch < self.first_epoch(partition));
+            ensure!(!is_lost, ForeignPosition::lost_by(partition));
+        }
+        self.clock_lag = self.clock_lag.max(status.clock_lag_ms());
+        if status.map.partition_count() != self.identity.partitions {
+            return Ok(());
+        }
+        // Requests that share an `Admin` can overtake each other, so an older map alone says nothing.
+        if is_fresh || status.map.version() > self.map.version() {
+            ensure!(can_follow(&status.map, &self.map), MapWentBack);
+            self.follow_map(status.map);
+        }
+        Ok(())
+    }
+
+    fn first_epoch(&self, partition: PartitionId) -> Epoch {
+        let place = self.origin.places().get(usize::from(partition));
+        place.and_then(|place| place.branch()).map_or(0, |branch| branch.id.epoch)
+    }
+
     /// The observer is a learner in a map of its own, which no node needs to know.
     fn follow_map(&mut self, map: Map) {
-        if map.version() <= self.map.version() || map.partition_count() != self.identity.partitions
-        {
-            return;
-        }
         for (partition, entry) in map.changed_since(&self.map) {
             let Assignment { epoch, active, forced_epoch, .. } = entry.assignment;
+            // That active lacks what was delivered, but it may just have been replaced unawares.
+            if epoch < self.first_epoch(partition) {
+                self.reach.ask_afresh();
+                continue;
+            }
             let learners = [self.identity.node].into_iter().collect();
             let own = Assignment { epoch, active, forced_epoch, learners, ..Assignment::default() };
             self.replicator.assign(partition, &own);
@@ -201,13 +250,7 @@ impl Follower {
                     self.attach_feed(partition);
                     self.replicator.state(partition).reset();
                 }
-                Event::Diverged { partition, commit, shared, .. } => {
-                    bail!(ForeignPosition(format!(
-                        "the position is at seqno {commit} of partition {partition}, but the cluster \
-                     shares only {shared} of those records; if it was restored from a backup, \
-                     start again without the position"
-                    )))
-                }
+                Event::Diverged { partition, .. } => bail!(ForeignPosition::lost_by(partition)),
                 _ => {}
             }
         }
@@ -233,14 +276,19 @@ impl Follower {
         (self.delivered, self.catch_up_bytes_delivered) = (self.journaled, catch_up_bytes);
         self.delivery_due = self.now + BATCH_INTERVAL;
         let batch = Batch::new(Vec::new(), self.clock_lag);
-        let mut delivery = Delivery { batch, places: Vec::new() };
+        let mut delivery = Delivery { batch, places: Vec::new(), histories: Vec::new() };
         for partition in (0..self.identity.partitions).map(|index| index as PartitionId) {
             let pieces = self.replicator.state(partition).take();
             let commit = self.replicator.commit(partition);
+            let history = self.replicator.history(partition);
+            let place = Place::new(commit, history);
+            let previous = std::mem::replace(&mut self.places[usize::from(partition)], place);
+            if place.branch() != previous.branch() {
+                delivery.histories.push((partition, history.up_to(commit)));
+            }
             // A branch record is no event, but the active frees it once it is acknowledged.
-            let previous = std::mem::replace(&mut self.commits[usize::from(partition)], commit);
-            if commit != previous || !pieces.is_empty() {
-                delivery.places.push(Place::new(commit, self.replicator.history(partition)));
+            if place != previous || !pieces.is_empty() {
+                delivery.places.push(place);
                 delivery.batch.pieces.push((partition, pieces));
             }
         }
@@ -269,11 +317,29 @@ impl Follower {
         if self.now >= self.report_due {
             self.report_due = self.now + TROUBLE_LIMIT;
             let trouble = &self.last_trouble;
-            if self.replicator.counters().links_opened == 0 && !trouble.is_empty() {
+            let was_let_in =
+                self.start == Start::Again || self.replicator.counters().links_opened > 0;
+            if !was_let_in && !trouble.is_empty() {
                 bail!("no node's link port lets this process in ({trouble}); does it need TLS?");
             }
             tracing::warn!(partitions = missing, trouble, "still waiting for an active");
+            self.reach.ask_afresh();
         }
         Ok(())
     }
+}
+
+/// Whether `map` can be `older`, or have come from it.
+fn can_follow(map: &Map, older: &Map) -> bool {
+    let keeps_epochs = map.changed_since(older).all(|(partition, entry)| {
+        let (now, Some(before)) = (&entry.assignment, older.assignment(partition)) else {
+            return true;
+        };
+        let keeps_active = before.active.is_none() || before.active == now.active;
+        now.epoch > before.epoch || (now.epoch == before.epoch && keeps_active)
+    });
+    let keeps_incarnations = older.members().all(|before| {
+        map.member(before.info.id).is_none_or(|now| now.incarnation >= before.incarnation)
+    });
+    map == older || (map.version() > older.version() && keeps_epochs && keeps_incarnations)
 }

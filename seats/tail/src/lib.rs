@@ -25,6 +25,7 @@
 #![warn(missing_docs)]
 
 mod batch;
+mod commit_point;
 mod consumer;
 mod feed;
 mod follower;
@@ -36,6 +37,7 @@ mod reach;
 
 pub use batch::{Batch, Change, Event, Raw};
 pub use braidstream_seats::table::{Effect, Entry, Value};
+pub use commit_point::{CommitPoint, Progress};
 pub use consumer::Consumer;
 pub use output::Output;
 pub use position::{ForeignPosition, Position};

@@ -1,6 +1,7 @@
 //! How far a consumer has got in every partition.
 
 use anyhow::{Context, Result, ensure};
+use braidstream_admin::ClusterStatus;
 use braidstream_config::ClusterId;
 use braidstream_replication::{Branch, Epoch, History, HistoryId, PartitionId, Seqno, StoredCopy};
 use serde::{Deserialize, Serialize};
@@ -18,7 +19,16 @@ pub struct Position {
 /// The error when a position is not in this cluster's history.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-pub struct ForeignPosition(pub(crate) String);
+pub struct ForeignPosition(String);
+
+impl ForeignPosition {
+    pub(crate) fn lost_by(partition: PartitionId) -> Self {
+        Self(format!(
+            "the cluster lacks records of partition {partition} that are before the position; if it \
+             was founded anew or went back to old data folders, start again without the position"
+        ))
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -37,10 +47,13 @@ impl Place {
         branch.map_or_else(Self::default, |it| Self(commit, it.id.epoch, it.id.tag, it.first))
     }
 
-    fn restore(self) -> Option<StoredCopy<Feed>> {
+    pub fn branch(self) -> Option<Branch> {
         let Self(commit, epoch, tag, first) = self;
-        let branch = (commit > 0).then_some(Branch { id: HistoryId { epoch, tag }, first });
-        StoredCopy::at(commit, History(branch.into_iter().collect()), Feed::default())
+        (commit > 0).then_some(Branch { id: HistoryId { epoch, tag }, first })
+    }
+
+    fn history(self) -> History {
+        History(self.branch().into_iter().collect())
     }
 }
 
@@ -55,12 +68,6 @@ impl Position {
         self.partitions.len()
     }
 
-    /// Whether all has been delivered that was committed when the active of `epoch` had `seqno` as
-    /// its commit point. That includes what it inherited, even if it had yet to commit that itself.
-    pub fn has_reached(&self, partition: PartitionId, epoch: Epoch, seqno: Seqno) -> bool {
-        self.partitions.get(usize::from(partition)).is_some_and(|it| (it.1, it.0) >= (epoch, seqno))
-    }
-
     pub(crate) fn start(cluster: ClusterId, partitions: usize) -> Self {
         Self { format: Format::V1, cluster, partitions: vec![Place::default(); partitions] }
     }
@@ -69,17 +76,42 @@ impl Position {
         self.partitions[usize::from(partition)] = place;
     }
 
-    pub(crate) fn restore(
-        &self,
-        cluster: ClusterId,
-        partitions: usize,
-    ) -> Result<Vec<StoredCopy<Feed>>> {
-        let saved = self.cluster;
+    pub(crate) fn cluster(&self) -> ClusterId {
+        self.cluster
+    }
+
+    pub(crate) fn places(&self) -> &[Place] {
+        &self.partitions
+    }
+
+    pub(crate) fn histories(&self) -> Vec<History> {
+        self.partitions.iter().map(|place| place.history()).collect()
+    }
+
+    pub(crate) fn copies(&self) -> Result<Vec<StoredCopy<Feed>>> {
+        let copy = |place: &Place| StoredCopy::at(place.0, place.history(), Feed::default());
+        self.partitions.iter().map(copy).collect::<Option<_>>().context("the position is damaged")
+    }
+
+    /// Fails unless it can be a position in the cluster that has answered.
+    pub(crate) fn check_cluster(&self, status: &ClusterStatus) -> Result<()> {
+        let (saved, found) = (self, Self::start_of(status)?);
+        let name = |it: &Self| format!("{} of {} partitions", it.cluster, it.partitions());
         ensure!(
-            saved == cluster,
-            ForeignPosition(format!("the position is in cluster {saved}, but this is {cluster}"))
+            (saved.cluster, saved.partitions()) == (found.cluster, found.partitions()),
+            ForeignPosition(format!(
+                "the position is in cluster {}, but this is {}",
+                name(saved),
+                name(&found)
+            ))
         );
-        let copies: Option<Vec<_>> = self.partitions.iter().map(|place| place.restore()).collect();
-        copies.filter(|copies| copies.len() == partitions).context("the position is damaged")
+        Ok(())
+    }
+
+    pub(crate) fn start_of(status: &ClusterStatus) -> Result<Self> {
+        let node = status.nodes.iter().find(|node| !node.cluster_id.is_empty());
+        let node = node.context("no member of the cluster answers")?;
+        let cluster = ClusterId::try_from(node.cluster_id.clone()).map_err(anyhow::Error::msg)?;
+        Ok(Self::start(cluster, node.cluster_partitions as usize))
     }
 }

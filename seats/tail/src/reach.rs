@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use braidstream_admin::Admin;
@@ -28,19 +30,26 @@ pub struct Reach {
     /// A task lasts as long as its connection.
     dials: BTreeMap<NodeId, JoinHandle<()>>,
     map_wanted: Sender<()>,
+    is_in_doubt: Arc<AtomicBool>,
 }
 
 impl Reach {
     pub fn new(admin: Admin, transport: Transport, outbox: Outbox) -> io::Result<Self> {
         let (map_wanted, wishes) = crossbeam_channel::bounded(1);
         let (maps, certificates) = (outbox.clone(), transport.clone());
+        let is_in_doubt = Arc::new(AtomicBool::new(false));
+        let doubt = Arc::clone(&is_in_doubt);
         std::thread::Builder::new().name("tail-map".into()).spawn(move || {
             let mut last_failure = None;
             loop {
-                maps.send(match admin.status_of_the_living(false) {
-                    Ok(status) => {
-                        Message::Map { clock_lag: status.clock_lag_ms(), map: status.map }
-                    }
+                let is_fresh = doubt.swap(false, Relaxed);
+                let status = if is_fresh {
+                    admin.status_afresh()
+                } else {
+                    admin.status_of_the_living(false)
+                };
+                maps.send(match status {
+                    Ok(status) => Message::Status { status: Box::new(status), is_fresh },
                     Err(error) => Message::Trouble(format!("{error:#}")),
                 });
                 let failure = certificates.reload().err().map(|error| error.to_string());
@@ -55,12 +64,18 @@ impl Reach {
             }
         })?;
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-        Ok(Self { transport, outbox, runtime, dials: BTreeMap::new(), map_wanted })
+        Ok(Self { transport, outbox, runtime, dials: BTreeMap::new(), map_wanted, is_in_doubt })
     }
 
     pub fn ask_for_map(&self) {
         // A full queue has asked already.
         self.map_wanted.try_send(()).ok();
+    }
+
+    /// Asks the nodes for their map and their copies, as if it had never met them.
+    pub fn ask_afresh(&self) {
+        self.is_in_doubt.store(true, Relaxed);
+        self.ask_for_map();
     }
 
     /// Dials the live members that have no connection.

@@ -3,15 +3,33 @@
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, fchown};
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use braidstream_config::open_private;
 
 use super::{Replacer, Store};
+use crate::catalog::HEAD;
 
 pub struct Folder(pub PathBuf);
+
+impl Folder {
+    /// The file goes to the backup's owner, who must still be able to read it after root has run a
+    /// command. It must be new, so that no link leads root to give another file away.
+    fn create(&self, name: &str) -> io::Result<File> {
+        let head = if_found(fs::symlink_metadata(self.0.join(HEAD)))?;
+        let file = open_private(File::options().write(true).create_new(true), &self.0.join(name))?;
+        let creator = file.metadata()?.uid();
+        if let Some(head) = head.filter(|head| head.uid() != creator) {
+            fchown(&file, Some(head.uid()), Some(head.gid())).map_err(|error| {
+                self.delete(name).ok();
+                io::Error::other(format!("the backup belongs to user {}: {error}", head.uid()))
+            })?;
+        }
+        Ok(file)
+    }
+}
 
 impl Store for Folder {
     fn list(&self) -> Result<BTreeMap<String, u64>> {
@@ -30,10 +48,11 @@ impl Store for Folder {
     }
 
     fn put(&self, name: &str, bytes: &[u8]) -> Result<()> {
-        let mut file =
-            open_private(File::options().write(true).truncate(true), &self.0.join(name))?;
-        file.write_all(bytes)?;
-        Ok(file.sync_data()?)
+        // A draft may be left from a run that was killed.
+        self.delete(name)?;
+        let mut file = self.create(name)?;
+        let written = file.write_all(bytes).and_then(|()| file.sync_all());
+        Ok(written.inspect_err(|_| drop(self.delete(name)))?)
     }
 
     fn delete(&self, name: &str) -> Result<()> {
@@ -41,17 +60,27 @@ impl Store for Folder {
     }
 
     fn claim(&self, name: &str) -> Result<(Option<Vec<u8>>, Replacer<'_>)> {
-        if !self.0.is_dir() {
-            DirBuilder::new().recursive(true).mode(0o700).create(&self.0)?;
-            File::open(self.0.join(".."))?.sync_all()?;
+        let whole_path = std::path::absolute(&self.0)?;
+        let new = Vec::from_iter(whole_path.ancestors().take_while(|folder| !folder.exists()));
+        DirBuilder::new().recursive(true).mode(0o700).create(&self.0)?;
+        for folder in new {
+            File::open(folder.join(".."))?.sync_all()?;
         }
-        let (path, draft) = (self.0.join(name), format!("{name}.new"));
-        let lock = open_private(File::options().write(true), &path.with_added_extension("lock"))?;
+        let (path, draft, lock) =
+            (self.0.join(name), format!("{name}.new"), format!("{name}.lock"));
+        let lock = match self.create(&lock) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                File::options().write(true).open(self.0.join(lock))?
+            }
+            created => created?,
+        };
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => bail!("another backup is using it"),
             locked => locked?,
         }
         let folder = File::open(&self.0)?;
+        // The last holder may have died before its replacement was durable.
+        folder.sync_all()?;
         let replace = move |bytes: &[u8]| {
             let _held = &lock;
             self.put(&draft, bytes)?;
@@ -61,6 +90,10 @@ impl Store for Folder {
             Ok(folder.sync_all()?)
         };
         Ok((self.get(name)?, Box::new(replace)))
+    }
+
+    fn has_locks(&self) -> bool {
+        true
     }
 }
 

@@ -23,6 +23,8 @@ trait Store: Send + Sync {
     fn delete(&self, name: &str) -> Result<()>;
     /// The file's contents, and the right to replace them.
     fn claim(&self, name: &str) -> Result<(Option<Vec<u8>>, Replacer<'_>)>;
+    /// Whether a claim shuts a rival out from the start, and not only once it replaces the file.
+    fn has_locks(&self) -> bool;
 }
 
 /// Replaces one file in one step. It fails if another process has taken the file over.
@@ -61,6 +63,10 @@ impl Place {
         let (contents, mut replace) =
             self.store.claim(name).with_context(|| self.unwritable(name))?;
         Ok((contents, Box::new(move |new| replace(new).with_context(|| self.unwritable(name)))))
+    }
+
+    pub(crate) fn has_locks(&self) -> bool {
+        self.store.has_locks()
     }
 
     fn unwritable(&self, name: &str) -> String {

@@ -47,6 +47,9 @@ impl S3 {
     pub fn new(location: &str) -> Result<Self> {
         let (name, prefix) = location.split_once('/').unwrap_or((location, ""));
         ensure!(!name.is_empty(), "name a bucket: s3://BUCKET/PREFIX");
+        // A URL drops these from a file's path, but not from a listing's query.
+        let is_plain = !location.split('/').any(|part| matches!(part, "." | ".."));
+        ensure!(is_plain, "no part of an s3:// URL may be `.` or `..`");
         let prefix = prefix.split('/').filter(|it| !it.is_empty()).map(|it| format!("{it}/"));
         let credentials = Credentials::from_env()
             .context("for S3, set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")?;
@@ -193,16 +196,32 @@ impl Store for S3 {
         };
         Ok((contents, Box::new(replace)))
     }
+
+    fn has_locks(&self) -> bool {
+        false
+    }
 }
 
 impl Answer {
     fn ok(self) -> Result<Self> {
-        if self.status.is_success() { Ok(self) } else { Err(self.refusal()) }
+        if self.error().is_none() && self.status.is_success() {
+            Ok(self)
+        } else {
+            Err(self.refusal())
+        }
+    }
+
+    /// A server that fails after it has sent its status can say so only in the body.
+    fn error(&self) -> Option<&str> {
+        let text = str::from_utf8(&self.body).ok()?.trim_start();
+        let is_error =
+            !self.status.is_success() || (text.starts_with('<') && text.contains("<Error"));
+        is_error.then_some(text)
     }
 
     fn may_pass(&self) -> bool {
         matches!(self.status.as_u16(), 408 | 409 | 429 | 500 | 502..=504)
-            || self.field("Code") == Some("RequestTimeout")
+            || matches!(self.field("Code"), Some("RequestTimeout" | "InternalError" | "SlowDown"))
     }
 
     /// The rest of an error's body may quote the request's token.
@@ -216,7 +235,6 @@ impl Answer {
     }
 
     fn field(&self, name: &str) -> Option<&str> {
-        let error = (!self.status.is_success()).then(|| str::from_utf8(&self.body).ok())??;
-        Some(error.split_once(&format!("<{name}>"))?.1.split_once('<')?.0)
+        Some(self.error()?.split_once(&format!("<{name}>"))?.1.split_once('<')?.0)
     }
 }

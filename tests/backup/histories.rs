@@ -1,0 +1,118 @@
+//! Observers beside a cluster that is not the one that they have followed, or seems not to be.
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use braidstream_chaos::lab::Lab;
+use braidstream_chaos::lab::network::Trouble;
+use braidstream_config::ClusterId;
+use braidstream_local::{Cluster, Process};
+use serde_json::Value;
+
+use crate::rig::{PATIENCE, Site, contents, fill, node, say, wait_for};
+
+fn restart(cluster: &mut Cluster) {
+    cluster.kill_all().unwrap();
+    cluster.start_all().unwrap();
+    cluster.wait_healthy(PATIENCE).unwrap();
+}
+
+fn wait_for_line(site: &Site, key: &str) {
+    wait_for(|| fs::read_to_string(site.path("lines")).ok().filter(|text| text.contains(key)));
+}
+
+/// The cluster that `replace` leaves has lower epochs and seqnos, so all seem to have been reached.
+fn observers_stop_and_claim_nothing(replace: impl FnOnce(&Site, &mut Cluster)) {
+    let site = Site::new();
+    let mut source = site.cluster(1, 4);
+    source.kill_all().unwrap();
+    let mut copy = Command::new("cp");
+    assert!(
+        copy.arg("-r").arg(source.data_dir(0)).arg(site.path("old")).status().unwrap().success()
+    );
+    (0..3).for_each(|_| restart(&mut source));
+    let (backup, tail) = ("backup --to b", "tail --output lines");
+    let [backup, tail] = [backup, tail].map(|line| format!("{line} {}", node(&source)));
+    let mut observers = [site.spawn(&format!("{backup} --follow")), site.spawn(&tail)];
+    fill(&source, "old");
+    say(&source, ["SET last 1"]);
+    wait_for_line(&site, "last");
+    site.wait_for_backup("b");
+    let expected = contents(&source);
+
+    source.kill_all().unwrap();
+    fs::remove_dir_all(source.data_dir(0)).unwrap();
+    let lost_at = crate::rig::now();
+    replace(&site, &mut source);
+    restart(&mut source);
+    say(&source, ["SET new 1"]);
+    let is_honest = || site.spans("b").iter().all(|&(_, to)| to <= lost_at);
+    for observer in &mut observers {
+        let exit = wait_for(|| {
+            assert!(is_honest(), "it is called complete, and lacks a write");
+            observer.try_wait().unwrap()
+        });
+        assert!(!exit.success());
+    }
+    site.refuses(&tail, "the position");
+    (0..5).for_each(|_| site.refuses(&backup, "back up to a new place"));
+    assert!(is_honest());
+    assert_eq!(site.restored("--from b"), expected);
+
+    site.run(&format!("backup --to new {}", node(&source)));
+    assert_eq!(site.restored("--from new"), contents(&source));
+}
+
+#[test]
+fn observers_stop_beside_a_cluster_that_was_founded_anew() {
+    observers_stop_and_claim_nothing(|_, _| {});
+}
+
+#[test]
+fn observers_stop_beside_a_cluster_that_went_back_to_old_folders() {
+    observers_stop_and_claim_nothing(|site, cluster| {
+        fs::rename(site.path("old"), cluster.data_dir(0)).unwrap();
+    });
+}
+
+#[test]
+fn observers_stop_beside_another_cluster_at_the_same_address() {
+    observers_stop_and_claim_nothing(|_, cluster| {
+        cluster.edit_config(0, |config| config.cluster_id = ClusterId(2)).unwrap();
+    });
+}
+
+#[test]
+fn a_tail_that_reaches_only_a_replaced_active_waits_for_the_others() {
+    let site = Site::new();
+    let mut lab = Lab::open(site.plan(3, 8)).unwrap();
+    restart(&mut lab.cluster);
+    lab.cluster.wait_until(PATIENCE, |status| status.is_settled()).unwrap();
+    lab.network.trouble(Trouble::Cut, |path| path.touches(0));
+    lab.cluster.wait_until(PATIENCE, |it| !it.map.is_alive(0) && it.without_active == 0).unwrap();
+    let tail = |cluster: &Cluster, id| -> Process {
+        site.spawn(&format!("tail --output lines --node {}", cluster.client_address(id)))
+    };
+    let first = tail(&lab.cluster, 1);
+    let map = lab.cluster.admin().status().unwrap().map;
+    wait_for(|| {
+        let saved: Value =
+            serde_json::from_slice(&fs::read(site.path("lines.position")).ok()?).ok()?;
+        let places = saved["position"]["partitions"].as_array()?;
+        let mut pairs = places.iter().zip(map.partitions());
+        pairs
+            .all(|(place, (_, entry))| place[1].as_u64() >= Some(entry.assignment.epoch))
+            .then_some(())
+    });
+    drop(first);
+
+    [1, 2].into_iter().for_each(|id| lab.cluster.kill(id).unwrap());
+    let mut second = tail(&lab.cluster, 0);
+    std::thread::sleep(Duration::from_secs(7));
+    assert_eq!(second.try_wait().unwrap(), None, "it took the cluster's data for lost");
+    lab.repair().unwrap();
+    lab.cluster.wait_healthy(PATIENCE).unwrap();
+    say(&lab.cluster, ["SET later 1"]);
+    wait_for_line(&site, "later");
+}
