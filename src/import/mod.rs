@@ -1,10 +1,14 @@
 //! `braidstream import`: copies a Valkey or Redis server, or a cluster of them, into this cluster.
 
+mod headroom;
+mod info;
+mod listing;
 mod login;
 mod reader;
 mod server;
 mod source;
 mod tally;
+mod writes;
 
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
@@ -13,16 +17,19 @@ use anyhow::{Context, Result, ensure};
 use braidstream_node::Application;
 use braidstream_runtime::admin::{Admin, NodeState};
 use braidstream_seats::Seats;
-use braidstream_seats::bulk::{self, BulkWriter};
+use braidstream_seats::bulk::{self, Run};
 use indicatif::ProgressBar;
+use serde_json::{Value, json};
 
+use self::headroom::Headroom;
+use self::listing::Listing;
 use self::login::{Login, SourceArgs};
 use self::reader::Reader;
-use self::server::{Server, time_in};
+use self::server::time_in;
 use self::source::{Primary, Source};
 use self::tally::Tally;
 use crate::target::Target;
-use crate::terminal::{print, progress_bar, warn};
+use crate::terminal::{print, progress_bar};
 
 /// Each thread waits for the source and the cluster in turn, so it takes several to keep both busy.
 const THREADS: usize = 24;
@@ -30,6 +37,7 @@ const MAX_THREADS_PER_PRIMARY: usize = 8;
 /// As for a node's own clock.
 const MAX_CLOCK_GAP_MILLIS: u64 = 500;
 const TIMEOUT: Duration = Duration::from_secs(10);
+const INCOMPLETE: &str = "the import is incomplete; run it again with --overwrite";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -52,53 +60,89 @@ pub struct Args {
     target: Target,
 }
 
-/// What one scan of the source does with the keys.
-#[derive(Clone, Copy)]
-enum Pass<'a> {
-    Check,
-    Copy { admin: &'a Admin, overwrite: bool },
+/// What one scan of the source has found.
+struct Scanned {
+    tally: Tally,
+    /// Each primary's count of keys.
+    listed: Vec<u64>,
+    /// How often it met a key again. The tally includes those.
+    repeats: u64,
 }
 
-/// Where the threads of one primary have come to. `None` once it is over, or the pass has failed.
-type Cursor = Mutex<Option<String>>;
+/// What the threads of one primary share.
+struct Part<'a> {
+    primary: &'a Primary,
+    headroom: Headroom,
+    listing: Mutex<Listing>,
+}
 
 pub fn run(args: Args) -> Result<()> {
     let (admin, login, started) = (args.target.admin()?, Login::new(&args.source)?, Instant::now());
     let node = live_node(&admin)?;
-    if !args.overwrite {
-        let keys = bulk::count_keys(&admin)?;
+    let approve = |marker: Option<&[u8]>| ensure_importable(&admin, marker, args.overwrite);
+    let survey = || {
+        let source = Source::survey(&login)?;
+        source.primaries.iter().try_for_each(|it| compare_clocks(&login, it, &admin, &node))?;
+        anyhow::Ok(source)
+    };
+    let refuse_unsupported = |tally: &Tally| {
+        let Some(list) = tally.unsupported() else { return Ok(()) };
+        ensure!(
+            args.skip_unsupported,
+            "the source has keys that Braidstream cannot take:\n{list}\n\
+             Give --skip-unsupported to leave them out."
+        );
+        Ok(print(&format!("left out:\n{list}"))?)
+    };
+    if args.dry_run {
+        approve(bulk::read_marker(&admin)?.as_deref())?;
+        let source = survey()?;
+        let Scanned { tally, .. } = scan(&login, &source, None)?;
+        source.ensure_unchanged(&login, None)?;
+        refuse_unsupported(&tally)?;
+        return Ok(print(&format!("would import {tally}"))?);
+    }
+
+    // It begins before the long check, so that a later run can end it if it stalls there.
+    let run = Run::begin(&admin, json!({"import": login.seed.to_string()}), approve)?;
+    let checked = survey().and_then(|source| {
+        if !args.skip_unsupported {
+            let Scanned { tally, listed, .. } = scan(&login, &source, None)?;
+            refuse_unsupported(&tally)?;
+            source.ensure_unchanged(&login, Some(&listed))?;
+        }
+        Ok(source)
+    });
+    let source = checked.or_else(|refusal| run.finish().and(Err(refusal)));
+    let source = source.context("Nothing was imported")?;
+    let copied = scan(&login, &source, Some(&run)).and_then(|scanned| {
+        source.ensure_unchanged(&login, Some(&scanned.listed))?;
+        refuse_unsupported(&scanned.tally).map(|()| scanned)
+    });
+    let Scanned { tally, repeats, .. } = run.end(copied, INCOMPLETE)?;
+    let (found, copied) = (bulk::count_keys(&admin)? as u64, tally.lasting.saturating_sub(repeats));
+    ensure!(
+        found >= copied,
+        "{INCOMPLETE}: {copied} keys were copied, and the cluster has {found}"
+    );
+    let seconds = started.elapsed().as_secs_f64();
+    let rate = tally.keys() as f64 / seconds;
+    Ok(print(&format!("imported {tally} in {seconds:.1} s, {rate:.0} keys/s"))?)
+}
+
+fn ensure_importable(admin: &Admin, marker: Option<&[u8]>, overwrite: bool) -> Result<()> {
+    let is_import =
+        |json| serde_json::from_slice::<Value>(json).is_ok_and(|it| it["import"].is_string());
+    ensure!(marker.is_none_or(is_import), "the cluster holds part of a restore; finish that first");
+    if !overwrite {
+        let keys = bulk::count_keys(admin)?;
         ensure!(
             keys == 0,
             "the cluster already holds {keys} keys; to import on top of them, as after an \
              interrupted import, give --overwrite"
         );
     }
-    let source = Source::survey(&login)?;
-    source.primaries.iter().try_for_each(|it| compare_clocks(&login, it, &admin, &node))?;
-
-    let refuse_unsupported = |tally: &Tally, outcome: &str| {
-        let Some(list) = tally.unsupported() else { return Ok(()) };
-        ensure!(
-            args.skip_unsupported,
-            "the source has keys that Braidstream cannot take:\n{list}\n\
-             {outcome} Give --skip-unsupported to leave them out."
-        );
-        Ok(print(&format!("left out:\n{list}"))?)
-    };
-    if args.dry_run || !args.skip_unsupported {
-        let tally = scan(&login, &source, Pass::Check)?;
-        refuse_unsupported(&tally, "Nothing was imported.")?;
-        if args.dry_run {
-            return Ok(print(&format!("would import {tally}"))?);
-        }
-    }
-    let tally = scan(&login, &source, Pass::Copy { admin: &admin, overwrite: args.overwrite });
-    let tally = tally.and_then(|tally| compare_surveys(&source, &login).map(|()| tally));
-    let tally = tally.context("the import is incomplete; run it again with --overwrite")?;
-    refuse_unsupported(&tally, "They appeared during the import, and the rest was imported.")?;
-    let seconds = started.elapsed().as_secs_f64();
-    let rate = tally.keys() as f64 / seconds;
-    Ok(print(&format!("imported {tally} in {seconds:.1} s, {rate:.0} keys/s"))?)
+    Ok(())
 }
 
 /// The client address of a node of the cluster that is up.
@@ -113,7 +157,7 @@ fn live_node(admin: &Admin) -> Result<String> {
 
 /// Expiry times are copied as they are, so a gap between the clocks would end holds early or late.
 fn compare_clocks(login: &Login, primary: &Primary, admin: &Admin, node: &str) -> Result<()> {
-    let mut server = Server::connect(login, &primary.address)?;
+    let mut server = primary.connect(login)?;
     let mut cluster = bulk::connect(admin, node, TIMEOUT)?;
     let mut cluster_time = || {
         let reply = cluster.call(&["TIME"])?;
@@ -131,61 +175,48 @@ fn compare_clocks(login: &Login, primary: &Primary, admin: &Admin, node: &str) -
     Ok(())
 }
 
-/// A scan is no snapshot, so it is exact only if the source has stood still.
-fn compare_surveys(before: &Source, login: &Login) -> Result<()> {
-    let after = Source::survey(login)?;
-    ensure!(before.has_same_slots(&after), "the source's slots changed hands meanwhile");
-    if after.was_written_since(before) {
-        warn("warning: the source took writes meanwhile, which may not have been copied");
-    }
-    Ok(())
-}
-
-fn scan(login: &Login, source: &Source, pass: Pass) -> Result<Tally> {
-    let bar = progress_bar(if matches!(pass, Pass::Check) { "keys checked" } else { "keys" });
-    bar.set_length(source.primaries.iter().map(|primary| primary.keys).sum());
-    let cursors = Vec::from_iter(source.primaries.iter().map(|_| Cursor::new(Some("0".into()))));
-    let threads = (THREADS / cursors.len()).clamp(2, MAX_THREADS_PER_PRIMARY);
-    let work = |primary: &Primary, cursor| {
-        let result = scan_part(login, primary, cursor, pass, &bar);
+/// Copies the keys if there is a run, and otherwise only counts them.
+fn scan(login: &Login, source: &Source, run: Option<&Run>) -> Result<Scanned> {
+    let bar = progress_bar(if run.is_some() { "keys" } else { "keys checked" });
+    bar.set_length(source.primaries.iter().map(Primary::keys).sum());
+    let threads = (THREADS / source.primaries.len()).clamp(2, MAX_THREADS_PER_PRIMARY);
+    let parts = source.primaries.iter().map(|primary| {
+        let headroom = Headroom::new(&primary.info, threads)?;
+        Ok(Part { primary, headroom, listing: Mutex::new(Listing::new()) })
+    });
+    let parts = parts.collect::<Result<Vec<_>>>()?;
+    let work = |part| {
+        let result = scan_part(login, part, run, &bar);
         if result.is_err() {
-            cursors.iter().for_each(|it| *it.lock().expect("no holder panics") = None);
+            parts.iter().for_each(|it| it.listing.lock().expect("no holder panics").stop());
         }
         result
     };
+    let mut tally = Tally::of_other_databases(source);
     std::thread::scope(|scope| {
-        let parts = source.primaries.iter().zip(&cursors).cycle().take(threads * cursors.len());
-        let parts = parts.map(|(primary, cursor)| scope.spawn(|| work(primary, cursor)));
-        let mut tally = Tally::of_other_databases(source);
-        for part in Vec::from_iter(parts) {
-            tally.add(part.join().expect("scanning does not panic")?);
+        let shares = parts.iter().flat_map(|it| std::iter::repeat_n(it, it.headroom.connections));
+        for thread in Vec::from_iter(shares.map(|part| scope.spawn(|| work(part)))) {
+            tally.add(thread.join().expect("scanning does not panic")?);
         }
-        Ok(tally)
-    })
+        anyhow::Ok(())
+    })?;
+    let listings = parts.into_iter().map(|it| it.listing.into_inner().expect("no holder panics"));
+    let (listed, repeats): (_, Vec<_>) =
+        listings.map(|it| (it.distinct_keys(), it.repeats)).unzip();
+    Ok(Scanned { tally, listed, repeats: repeats.iter().sum() })
 }
 
 /// Takes pages of one primary's keys until there are none left.
-fn scan_part(
-    login: &Login,
-    primary: &Primary,
-    cursor: &Cursor,
-    pass: Pass,
-    bar: &ProgressBar,
-) -> Result<Tally> {
-    let mut reader = Reader::new(Server::connect(login, &primary.address)?, primary);
-    let mut writer = match pass {
-        Pass::Check => None,
-        Pass::Copy { admin, overwrite } => Some((BulkWriter::new(admin), overwrite)),
-    };
-    loop {
-        let page = reader.next_page(&mut cursor.lock().expect("no holder panics"))?;
-        let Some(keys) = page else { break };
+fn scan_part(login: &Login, part: &Part, run: Option<&Run>, bar: &ProgressBar) -> Result<Tally> {
+    let mut reader = Reader::new(part.primary.connect(login)?, part.primary, &part.headroom);
+    let mut writer = run.map(Run::writer);
+    while let Some(keys) = reader.next_page(&part.listing)? {
         match &mut writer {
             None => reader.check(&keys)?,
-            Some((writer, overwrite)) => reader.copy(&keys, writer, *overwrite)?,
+            Some(writer) => reader.copy(&keys, writer)?,
         }
         bar.inc(keys.len() as u64);
     }
-    writer.map_or(Ok(()), |(mut writer, _)| writer.flush())?;
+    writer.map_or(Ok(()), |mut writer| writer.flush())?;
     Ok(reader.tally)
 }

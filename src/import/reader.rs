@@ -1,5 +1,7 @@
 //! Reads pages of keys from one server, in pipelines whose replies are small enough not to harm it.
 
+use std::sync::Mutex;
+
 use anyhow::Result;
 use braidstream_config::ByteSize;
 use braidstream_replication::codec::varint_len;
@@ -7,35 +9,45 @@ use braidstream_seats::bulk::BulkWriter;
 use braidstream_seats::resp::{Value, key_slot};
 use braidstream_seats::table::{MAX_KEY_BYTES, MAX_VALUE_BYTES, UnixMillis};
 
+use super::headroom::{Headroom, PIPELINE_BYTES};
+use super::listing::Listing;
 use super::server::Server;
 use super::source::Primary;
 use super::tally::Tally;
 
-/// Keys in a step of `SCAN`, and fields in a step of `HSCAN`.
-const PAGE_KEYS: &[u8] = b"1000";
-const PAGE_FIELDS: &[u8] = b"256";
-/// The server buffers all of a pipeline's replies. Strings are asked for up to this size.
-const PIPELINE_BYTES: usize = 1 << 20;
-/// A hash's size is not known until it is read.
-const PIPELINE_HASHES: usize = 64;
+/// Fields in a step of `HSCAN`.
+const PAGE_FIELDS: usize = 256;
 const FIELDS_PER_QUESTION: usize = 1024;
+/// What reading a key takes beside its name and value, and what a field takes beside its memory.
+const KEY_OVERHEAD_BYTES: usize = 128;
+const FIELD_OVERHEAD_BYTES: usize = 32;
 
 pub struct Reader<'a> {
     server: Server,
     primary: &'a Primary,
+    headroom: &'a Headroom,
     pub tally: Tally,
 }
 
 /// The keys of a page that may be taken.
-#[derive(Default)]
 struct Sorted<'k> {
-    /// Each with its length.
-    strings: Vec<(&'k [u8], usize)>,
-    hashes: Vec<&'k [u8]>,
+    strings: Vec<Weighed<'k>>,
+    hashes: Vec<Weighed<'k>>,
+}
+
+#[derive(Clone, Copy)]
+struct Weighed<'k> {
+    key: &'k [u8],
+    /// The most that the server buffers for it.
+    bytes: usize,
+    /// 0 for a string.
+    fields: usize,
 }
 
 struct Hash<'k> {
     key: &'k [u8],
+    /// The `COUNT` for `HSCAN`.
+    step: String,
     /// Names and values in turn.
     words: Vec<Vec<u8>>,
     /// As a table counts them.
@@ -51,56 +63,37 @@ enum Expiry {
 }
 
 impl<'a> Reader<'a> {
-    pub fn new(server: Server, primary: &'a Primary) -> Self {
-        Self { server, primary, tally: Tally::default() }
+    pub fn new(server: Server, primary: &'a Primary, headroom: &'a Headroom) -> Self {
+        Self { server, primary, headroom, tally: Tally::default() }
     }
 
-    /// Moves `cursor` on. `None` if the scan was over.
-    pub fn next_page(&mut self, cursor: &mut Option<String>) -> Result<Option<Vec<Vec<u8>>>> {
-        let Some(start) = cursor.take() else { return Ok(None) };
-        self.server.queue(&[b"SCAN", start.as_bytes(), b"COUNT", PAGE_KEYS]);
-        let (next, keys) = self.server.page()?;
-        *cursor = next;
-        Ok(Some(keys))
+    /// `None` if the scan was over.
+    pub fn next_page(&mut self, listing: &Mutex<Listing>) -> Result<Option<Vec<Vec<u8>>>> {
+        let _turn = self.headroom.reserve(&mut self.server, PIPELINE_BYTES)?;
+        listing.lock().expect("no holder panics").next_page(&mut self.server)
     }
 
     /// Counts the keys as [`Self::copy`] would.
     pub fn check(&mut self, keys: &[Vec<u8>]) -> Result<()> {
         let Sorted { strings, hashes } = self.sort(keys)?;
         self.tally.strings += strings.len() as u64;
-        for keys in hashes.chunks(PIPELINE_HASHES) {
+        let largest = strings.iter().map(|it| it.bytes).max().unwrap_or(0);
+        drop(self.headroom.reserve(&mut self.server, largest)?);
+        for keys in pipelines(&hashes) {
             self.tally.hashes += self.read_hashes(keys)?.len() as u64;
         }
         Ok(())
     }
 
-    pub fn copy(
-        &mut self,
-        keys: &[Vec<u8>],
-        writer: &mut BulkWriter,
-        overwrite: bool,
-    ) -> Result<()> {
+    pub fn copy(&mut self, keys: &[Vec<u8>], writer: &mut BulkWriter) -> Result<()> {
         let Sorted { strings, hashes } = self.sort(keys)?;
-        let mut strings = strings.into_iter().peekable();
-        while strings.peek().is_some() {
-            let (mut keys, mut bytes) = (Vec::new(), 0);
-            while let Some((key, length)) = strings.next_if(|_| bytes < PIPELINE_BYTES) {
-                keys.push(key);
-                bytes += length;
-            }
-            self.copy_strings(&keys, writer)?;
-        }
-        if overwrite && !hashes.is_empty() {
-            // The writer may reorder what it has not flushed.
-            hashes.iter().try_for_each(|key| writer.delete(key))?;
-            writer.flush()?;
-        }
-        hashes.chunks(PIPELINE_HASHES).try_for_each(|keys| self.copy_hashes(keys, writer))
+        pipelines(&strings).try_for_each(|keys| self.copy_strings(keys, writer))?;
+        pipelines(&hashes).try_for_each(|keys| self.copy_hashes(keys, writer))
     }
 
     /// Most keys are strings, so one question gives both their type and their length.
     fn sort<'k>(&mut self, keys: &'k [Vec<u8>]) -> Result<Sorted<'k>> {
-        let (mut sorted, mut others) = (Sorted::default(), Vec::new());
+        let (mut strings, mut hashes, mut others) = (Vec::new(), Vec::new(), Vec::new());
         keys.iter().for_each(|key| self.server.queue(&[b"STRLEN", key]));
         for key in keys {
             let length = self.server.reply_unless("WRONGTYPE")?;
@@ -108,7 +101,7 @@ impl<'a> Reader<'a> {
                 _ if key.len() > MAX_KEY_BYTES => self.refuse_size(key, "name", MAX_KEY_BYTES),
                 None => others.push(key),
                 Some(length) => match length? as usize {
-                    length @ ..=MAX_VALUE_BYTES => sorted.strings.push((key, length)),
+                    length @ ..=MAX_VALUE_BYTES => strings.push(Weighed::new(key, length, 0)),
                     _ => self.refuse_size(key, "value", MAX_VALUE_BYTES),
                 },
             }
@@ -117,15 +110,38 @@ impl<'a> Reader<'a> {
         for key in others {
             match self.server.reply()?.as_bytes().ok_or_else(|| self.server.malformed())? {
                 b"none" => {}
-                b"string" => sorted.strings.push((key, 0)),
-                b"hash" => sorted.hashes.push(key),
+                b"string" => strings.push(Weighed::new(key, MAX_VALUE_BYTES, 0)),
+                b"hash" => hashes.push(&key[..]),
                 other => self.tally.refuse(key, format!("of type {}", other.escape_ascii())),
             }
         }
-        Ok(sorted)
+        Ok(Sorted { strings, hashes: self.weigh_hashes(&hashes)? })
     }
 
-    fn copy_strings(&mut self, keys: &[&[u8]], writer: &mut BulkWriter) -> Result<()> {
+    fn weigh_hashes<'k>(&mut self, keys: &[&'k [u8]]) -> Result<Vec<Weighed<'k>>> {
+        keys.iter().for_each(|key| self.server.queue(&[b"HLEN", key]));
+        let mut counted = Vec::new();
+        for &key in keys {
+            // A field takes two bytes at least, and weighing a huge hash would stall the server.
+            match self.server.integer()? as usize {
+                fields if fields <= MAX_VALUE_BYTES / 2 => counted.push((key, fields)),
+                _ => self.refuse_size(key, "value", MAX_VALUE_BYTES),
+            }
+        }
+        for (key, _) in &counted {
+            self.server.queue(&[b"MEMORY", b"USAGE", key, b"SAMPLES", b"0"]);
+        }
+        let weigh = |(key, fields)| match self.server.reply()? {
+            Value::Integer(bytes) => Ok(Weighed::new(key, bytes as usize, fields)),
+            Value::Null => Ok(Weighed::new(key, 0, 0)),
+            _ => Err(self.server.malformed()),
+        };
+        counted.into_iter().map(weigh).collect()
+    }
+
+    fn copy_strings(&mut self, keys: &[Weighed], writer: &mut BulkWriter) -> Result<()> {
+        let turn = self.headroom.reserve(&mut self.server, weight(keys))?;
+        let keys = &Vec::from_iter(keys.iter().map(|it| it.key));
         // A cluster's `MGET` takes one slot, and Valkey scans slot by slot.
         let is_single = !self.primary.is_in_cluster;
         let runs = Vec::from_iter(keys.chunk_by(|a, b| is_single || key_slot(a) == key_slot(b)));
@@ -138,35 +154,45 @@ impl<'a> Reader<'a> {
                 _ => return Err(self.server.malformed()),
             }
         }
+        drop(turn);
         for ((key, value), expiry) in keys.iter().zip(values).zip(self.expiries(keys.len())?) {
             if let (Value::Bulk(value), Expiry::At(time)) = (value, expiry) {
                 writer.set(key, &value, time)?;
                 self.tally.strings += 1;
+                self.tally.lasting += u64::from(time.is_none());
             }
         }
         Ok(())
     }
 
-    fn copy_hashes(&mut self, keys: &[&[u8]], writer: &mut BulkWriter) -> Result<()> {
+    fn copy_hashes(&mut self, keys: &[Weighed], writer: &mut BulkWriter) -> Result<()> {
         let hashes = self.read_hashes(keys)?;
         self.ask_expiries(&Vec::from_iter(hashes.iter().map(|hash| hash.key)));
         for (hash, expiry) in hashes.iter().zip(self.expiries(hashes.len())?) {
             if let Expiry::At(time) = expiry {
                 writer.set_hash(hash.key, hash.fields(), time)?;
                 self.tally.hashes += 1;
+                self.tally.lasting += u64::from(time.is_none());
             }
         }
         Ok(())
     }
 
     /// Leaves out those that are gone, or cannot be taken. `HGETALL` of a huge one would stall the server.
-    fn read_hashes<'k>(&mut self, keys: &[&'k [u8]]) -> Result<Vec<Hash<'k>>> {
-        let unread = |&key| Hash { key, words: Vec::new(), bytes: 0, cursor: Some("0".into()) };
-        let mut hashes = Vec::from_iter(keys.iter().map(unread));
+    fn read_hashes<'k>(&mut self, keys: &[Weighed<'k>]) -> Result<Vec<Hash<'k>>> {
+        let _turn = self.headroom.reserve(&mut self.server, weight(keys))?;
+        let mut hashes = Vec::from_iter(keys.iter().copied().map(Hash::unread));
         while hashes.iter().any(|hash| hash.cursor.is_some()) {
-            for (key, cursor) in hashes.iter().filter_map(|it| Some((it.key, it.cursor.as_ref()?)))
-            {
-                self.server.queue(&[b"HSCAN", key, cursor.as_bytes(), b"COUNT", PAGE_FIELDS]);
+            for Hash { key, step, cursor, .. } in &hashes {
+                if let Some(cursor) = cursor {
+                    self.server.queue(&[
+                        b"HSCAN",
+                        key,
+                        cursor.as_bytes(),
+                        b"COUNT",
+                        step.as_bytes(),
+                    ]);
+                }
             }
             for hash in hashes.iter_mut().filter(|hash| hash.cursor.is_some()) {
                 let (cursor, words) = self.server.page()?;
@@ -180,7 +206,7 @@ impl<'a> Reader<'a> {
         for hash in hashes {
             if hash.bytes > MAX_VALUE_BYTES {
                 self.refuse_size(hash.key, "value", MAX_VALUE_BYTES);
-            } else if self.primary.has_expiring_fields && self.has_expiring_field(&hash)? {
+            } else if self.primary.has_expiring_fields() && self.has_expiring_field(&hash)? {
                 self.tally.refuse(hash.key, "with hash fields that expire".into());
             } else if !hash.words.is_empty() {
                 taken.push(hash);
@@ -226,7 +252,35 @@ impl<'a> Reader<'a> {
     }
 }
 
-impl Hash<'_> {
+impl<'k> Weighed<'k> {
+    fn new(key: &'k [u8], value_bytes: usize, fields: usize) -> Self {
+        let overhead = KEY_OVERHEAD_BYTES + fields * FIELD_OVERHEAD_BYTES;
+        Self { key, bytes: key.len() + value_bytes + overhead, fields }
+    }
+}
+
+fn weight(keys: &[Weighed]) -> usize {
+    keys.iter().map(|it| it.bytes).sum()
+}
+
+/// Each is within [`PIPELINE_BYTES`], or has one key.
+fn pipelines<'a, 'k>(mut keys: &'a [Weighed<'k>]) -> impl Iterator<Item = &'a [Weighed<'k>]> {
+    std::iter::from_fn(move || {
+        let mut bytes = 0;
+        let fitting = keys.iter().take_while(|it| {
+            bytes += it.bytes;
+            bytes <= PIPELINE_BYTES
+        });
+        keys.split_off(..fitting.count().max(1))
+    })
+}
+
+impl<'k> Hash<'k> {
+    fn unread(Weighed { key, bytes, fields }: Weighed<'k>) -> Self {
+        let step = (PIPELINE_BYTES * fields / bytes).clamp(1, PAGE_FIELDS).to_string();
+        Self { key, step, words: Vec::new(), bytes: 0, cursor: Some("0".into()) }
+    }
+
     fn fields(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
         self.words.as_chunks().0.iter().map(|[name, value]| (&name[..], &value[..]))
     }

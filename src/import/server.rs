@@ -6,10 +6,11 @@ use braidstream_runtime::admin::Stream;
 use braidstream_seats::resp::{Connection, OwnedReply, Value, write};
 use braidstream_seats::table::UnixMillis;
 
+use super::info::Info;
 use super::login::Login;
 
 pub struct Server {
-    address: Address,
+    pub address: Address,
     connection: Connection<Stream>,
     /// Requests that leave together, when the first reply is asked for.
     queued: Vec<u8>,
@@ -50,6 +51,10 @@ impl Server {
     pub fn text(&mut self, words: &[&[u8]]) -> Result<String> {
         let reply = self.call(words)?;
         Ok(String::from_utf8_lossy(reply.as_bytes().ok_or_else(|| self.malformed())?).into_owned())
+    }
+
+    pub fn info(&mut self, section: &str) -> Result<Info> {
+        Ok(Info::parse(&self.text(&[b"INFO", section.as_bytes()])?))
     }
 
     pub fn integer(&mut self) -> Result<i64> {

@@ -1,13 +1,18 @@
 //! Which servers hold the source's keys, and what they say of themselves.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use braidstream_config::Address;
 use braidstream_seats::resp::{SLOT_COUNT, slot_ranges};
 
+use super::info::Info;
 use super::login::Login;
 use super::server::Server;
+use super::writes;
+
+const ONE_SERVER: &str = "give --from an address of one primary, with no balancer before it";
 
 pub struct Source {
     /// In the order of their addresses.
@@ -19,22 +24,16 @@ pub struct Source {
 pub struct Primary {
     pub address: Address,
     pub is_in_cluster: bool,
-    /// In database 0.
-    pub keys: u64,
-    /// The name of each other database that is in use, and its count of keys.
-    pub other_databases: Vec<(String, u64)>,
-    pub has_expiring_fields: bool,
     /// `PEXPIRETIME` came with Redis 7.
     pub tells_expiry_times: bool,
-    unsaved_changes: u64,
+    pub info: Info,
 }
 
 impl Source {
     pub fn survey(login: &Login) -> Result<Self> {
         let mut seed = Server::connect(login, &login.seed)?;
-        if field(&seed.text(&[b"INFO"])?, "cluster_enabled") != Some("1") {
-            let primaries = vec![Primary::survey(login, login.seed.clone(), false)?];
-            return Ok(Self { primaries, owners: Vec::new() });
+        if seed.info("cluster")?.get("cluster_enabled") != Some("1") {
+            return Ok(Self { primaries: vec![Primary::survey(seed, &[])?], owners: Vec::new() });
         }
         let ranges = slot_ranges(&seed.call(&[b"CLUSTER", b"SLOTS"])?, &login.seed.to_string());
         let mut owners = vec![String::new(); SLOT_COUNT];
@@ -44,66 +43,109 @@ impl Source {
         let unserved = owners.iter().filter(|owner| owner.is_empty()).count();
         ensure!(unserved == 0, "no server of the source has {unserved} of its slots");
         let primaries = BTreeSet::from_iter(&owners).into_iter().map(|address| {
-            Primary::survey(login, address.parse().map_err(anyhow::Error::msg)?, true)
+            let server = Server::connect(login, &address.parse().map_err(anyhow::Error::msg)?)?;
+            let slots = (0..SLOT_COUNT).filter(|&slot| owners[slot] == *address);
+            Primary::survey(server, &Vec::from_iter(slots))
         });
         Ok(Self { primaries: primaries.collect::<Result<_>>()?, owners })
     }
 
-    pub fn has_same_slots(&self, other: &Self) -> bool {
-        self.owners == other.owners
-    }
-
-    /// A save sets the count back to 0, so writes just before one go unseen.
-    pub fn was_written_since(&self, before: &Self) -> bool {
-        let mut pairs = self.primaries.iter().zip(&before.primaries);
-        pairs.any(|(now, then)| ![0, then.unsaved_changes].contains(&now.unsaved_changes))
+    /// A scan is no snapshot, so it is exact only if the source has stood still. `listed` is how many
+    /// keys it found on each primary. Without them, the source may have taken writes.
+    pub fn ensure_unchanged(&self, login: &Login, listed: Option<&[u64]>) -> Result<()> {
+        let after = Self::survey(login)?;
+        ensure!(self.owners == after.owners, "the source's slots changed hands meanwhile");
+        for (index, (before, after)) in self.primaries.iter().zip(&after.primaries).enumerate() {
+            let verdict = before.compare(after, listed.map(|listed| listed[index]));
+            verdict
+                .with_context(|| format!("what was read from {} is in doubt", before.address))?;
+        }
+        Ok(())
     }
 }
 
 impl Primary {
-    fn survey(login: &Login, address: Address, is_in_cluster: bool) -> Result<Self> {
-        let mut server = Server::connect(login, &address)?;
-        let info = server.text(&[b"INFO"])?;
+    /// `slots` are those that its cluster lists under its address.
+    fn survey(mut server: Server, slots: &[usize]) -> Result<Self> {
+        let (address, is_in_cluster) = (server.address.clone(), !slots.is_empty());
+        let info = server.info("all")?;
         ensure!(
-            field(&info, "master_link_status") != Some("down"),
-            "{address} is a replica that has lost its primary, so its keys may be old"
+            info.text("role")? == "master",
+            "{address} is a replica, so its keys may be old; import from its primary"
         );
         if is_in_cluster {
             // Only a server's own line shows a slot that is on its way, in brackets.
             let nodes = server.text(&[b"CLUSTER", b"NODES"])?;
-            let is_moving = |word: &str| word.contains("->-") || word.contains("-<-");
+            // `CLUSTER MIGRATESLOTS` shows no brackets, but its connection takes memory.
+            let streams = ["mem_cluster_slot_export", "mem_cluster_slot_import"];
+            let is_streaming = streams.iter().any(|it| info.get(it).is_some_and(|it| it != "0"));
             ensure!(
-                !nodes.split(' ').any(is_moving),
+                !(is_streaming || nodes.contains("->-") || nodes.contains("-<-")),
                 "{address} is moving slots; let the source's resharding finish"
+            );
+            ensure!(
+                own_slots(&nodes).ok_or_else(|| server.malformed())? == slots,
+                "the server at {address} lacks slots that the source lists there, or has others; \
+                 each primary must announce an address of its own"
             );
         }
         // Without a key it fails either way, and says whether the command exists.
         let tells_expiry_times =
             server.error_of(&[b"PEXPIRETIME"])?.starts_with(b"ERR wrong number");
-        let databases = info.lines().filter_map(|line| line.strip_prefix("db")?.split_once(':'));
-        let others = databases.filter(|&(name, _)| name != "0");
-        let others = others.map(|(name, line)| (name.to_owned(), count(line, "keys")));
-        let own = field(&info, "db0").unwrap_or_default();
-        let unsaved_changes = field(&info, "rdb_changes_since_last_save");
-        Ok(Self {
-            address,
-            is_in_cluster,
-            keys: count(own, "keys"),
-            other_databases: others.filter(|&(_, keys)| keys > 0).collect(),
-            has_expiring_fields: count(own, "keys_with_volatile_items") + count(own, "subexpiry")
-                > 0,
-            tells_expiry_times,
-            unsaved_changes: unsaved_changes.and_then(|it| it.parse().ok()).unwrap_or(0),
-        })
+        Ok(Self { address, is_in_cluster, tells_expiry_times, info })
+    }
+
+    /// A cursor means nothing to another process, even one with the same keys.
+    pub fn connect(&self, login: &Login) -> Result<Server> {
+        let mut server = Server::connect(login, &self.address)?;
+        ensure!(
+            server.info("server")?.text("run_id")? == self.info.text("run_id")?,
+            "{} leads to more than one server, or has restarted; {ONE_SERVER}",
+            self.address
+        );
+        Ok(server)
+    }
+
+    /// In database 0.
+    pub fn keys(&self) -> u64 {
+        self.info.count("db0", "keys")
+    }
+
+    /// The name of each other database that is in use, and its count of keys.
+    pub fn other_databases(&self) -> impl Iterator<Item = (&str, u64)> {
+        let others = self.info.names_after("db").filter(|&name| name != "0");
+        let others = others.map(|name| (name, self.info.count(&format!("db{name}"), "keys")));
+        others.filter(|&(_, keys)| keys > 0)
+    }
+
+    pub fn has_expiring_fields(&self) -> bool {
+        ["keys_with_volatile_items", "subexpiry"].iter().any(|it| self.info.count("db0", it) > 0)
+    }
+
+    fn compare(&self, after: &Self, listed: Option<u64>) -> Result<()> {
+        let is_same = |name| anyhow::Ok(self.info.text(name)? == after.info.text(name)?);
+        ensure!(is_same("run_id")?, "another server answers there now; {ONE_SERVER}");
+        ensure!(is_same("evicted_keys")?, "it evicted keys meanwhile; raise its maxmemory");
+        let Some(listed) = listed else { return Ok(()) };
+        ensure!(is_same("master_replid")?, "it may have been a replica meanwhile");
+        writes::ensure_none(&self.info, &after.info)?;
+        // Keys may have expired, and a scan deletes the overdue ones that it meets.
+        let (most, least) = (self.keys(), after.keys());
+        ensure!(
+            (least..=most).contains(&listed),
+            "it listed {listed} keys, but counted {most} before and {least} after"
+        );
+        Ok(())
     }
 }
 
-fn field<'a>(info: &'a str, name: &str) -> Option<&'a str> {
-    info.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':'))
-}
-
-/// From a line such as `keys=5,expires=2`.
-fn count(line: &str, name: &str) -> u64 {
-    let value = line.split(',').find_map(|pair| pair.strip_prefix(name)?.strip_prefix('='));
-    value.and_then(|value| value.parse().ok()).unwrap_or(0)
+/// From the server's own line of `CLUSTER NODES`, in order.
+fn own_slots(nodes: &str) -> Option<Vec<usize>> {
+    let is_own = |line: &&str| line.split(' ').nth(2).is_some_and(|it| it.contains("myself"));
+    let range = |word: &str| -> Option<RangeInclusive<usize>> {
+        let (first, last) = word.split_once('-').unwrap_or((word, word));
+        Some(first.parse().ok()?..=last.parse().ok().filter(|&last| last < SLOT_COUNT)?)
+    };
+    let ranges = nodes.lines().find(is_own)?.split_whitespace().skip(8).map(range);
+    Some(ranges.collect::<Option<Vec<_>>>()?.into_iter().flatten().collect())
 }

@@ -5,12 +5,14 @@ use std::fmt;
 
 use braidstream_runtime::admin::HotKey;
 
-use super::source::Source;
+use super::source::{Primary, Source};
 
 #[derive(Default)]
 pub struct Tally {
     pub strings: u64,
     pub hashes: u64,
+    /// Of the keys that were copied, those that never expire.
+    pub lasting: u64,
     /// By the words that follow their count.
     unsupported: BTreeMap<String, Group>,
 }
@@ -25,7 +27,7 @@ impl Tally {
     /// No scan meets these keys.
     pub fn of_other_databases(source: &Source) -> Self {
         let mut tally = Self::default();
-        for (name, keys) in source.primaries.iter().flat_map(|it| &it.other_databases) {
+        for (name, keys) in source.primaries.iter().flat_map(Primary::other_databases) {
             tally.unsupported.entry(format!("in database {name}")).or_default().keys += keys;
         }
         tally
@@ -40,6 +42,7 @@ impl Tally {
     pub fn add(&mut self, other: Self) {
         self.strings += other.strings;
         self.hashes += other.hashes;
+        self.lasting += other.lasting;
         for (reason, Group { keys, example }) in other.unsupported {
             let group = self.unsupported.entry(reason).or_default();
             group.keys += keys;

@@ -1,10 +1,13 @@
 //! What arrives.
 
+use std::time::Duration;
+
 use braidstream_chaos::lab::Knob;
 use braidstream_runtime::admin::ClusterStatus;
 use braidstream_seats::resp::OwnedReply;
 
-use crate::rig::{PATIENCE, Rig, assert_says, outcome, until};
+use crate::line::Line;
+use crate::rig::{PATIENCE, Rig, assert_says, outcome};
 use crate::valkey::Valkey;
 
 /// Strings and hashes, of which half expire. Returns their keys.
@@ -63,21 +66,21 @@ fn a_valkey_cluster_with_tls_is_cut_over_exactly() {
 
 #[test]
 #[ignore = "needs valkey-server"]
-fn an_import_from_valkey_outlasts_a_node_and_says_that_the_source_changed() {
-    let (mut valkey, mut rig) = (Valkey::single(&[]), Rig::start(3));
+fn an_import_from_valkey_outlasts_a_node() {
+    let mut line = None;
+    let mut rig = Rig::prepared(3, |lab| line = Some(Line::to(&mut lab.cluster)));
+    let (mut valkey, line) = (Valkey::single(&[]), line.unwrap());
     let keys = fill(&mut valkey, 3000);
-    // Two stalled disks hold every write, so the import is under way when the node dies.
+    line.fail_at("seat:");
+    let import = rig.spawn(&valkey.flags());
+    line.wait_for_failure();
+    // Two stalled disks hold every write, so some are under way when the node dies.
     [1, 2].into_iter().for_each(|node| rig.lab.turn(node, Knob::Stalled, 1).unwrap());
-    let import = rig.command(&format!("{} --overwrite", valkey.flags()));
-    let import = std::thread::spawn(|| outcome(import));
-    until("the import reads", || {
-        valkey.say("INFO commandstats").as_str().unwrap().contains("cmdstat_mget:")
-    });
-    valkey.say("SET passing 1");
-    valkey.say("DEL passing");
+    line.mend();
+    std::thread::sleep(Duration::from_millis(300));
     rig.lab.cluster.kill(1).unwrap();
     rig.lab.turn(2, Knob::Stalled, 0).unwrap();
-    assert_says(&import.join().unwrap().unwrap(), "warning: the source took writes");
+    assert_says(&import.join().unwrap().unwrap(), "imported 3000 keys");
 
     rig.lab.repair().unwrap();
     rig.lab.cluster.wait_until(PATIENCE, ClusterStatus::is_settled).unwrap();

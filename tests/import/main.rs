@@ -1,6 +1,9 @@
 //! `braidstream import`, from real Valkey servers.
 
 mod copying;
+mod doubts;
+#[path = "../support/line.rs"]
+mod line;
 mod refusals;
 mod rig;
 mod valkey;

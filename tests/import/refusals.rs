@@ -62,3 +62,21 @@ fn a_valkey_that_is_locked_resharding_or_on_another_time_is_refused_with_the_cau
     assert_says(&rig.import(&valkey.flags()).unwrap_err(), "is moving slots");
     assert_eq!((rig.keys(), ahead.keys()), (0, 0));
 }
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn a_valkey_hash_that_is_left_out_stays_as_it_is_in_the_cluster() {
+    let (mut valkey, mut rig) = (Valkey::single(&[]), Rig::start(1));
+    for line in ["SET seat ada", "HSET cart a 1", "HEXPIRE cart 3600 FIELDS 1 a"] {
+        valkey.say(line);
+    }
+    let half = vec![b'k'; 4 << 20];
+    valkey.call(&[b"HSET", b"bulky", b"a", &half, b"b", &half]);
+    let keys = ["cart", "bulky"];
+    keys.into_iter().for_each(|key| drop(rig.say(&format!("HSET {key} own 1"))));
+    rig.import(&format!("{} --skip-unsupported --overwrite", valkey.flags())).unwrap();
+    rig.assert_copied(&mut valkey, b"seat");
+    for key in keys {
+        assert_eq!(rig.say(&format!("HGET {key} own")).as_str(), Some("1"), "{key}");
+    }
+}

@@ -1,6 +1,7 @@
 //! A cluster to import into, and the comparison with its source.
 
 use std::process::Command;
+use std::thread::JoinHandle;
 
 use braidstream_bench::client::Client;
 use braidstream_chaos::lab::Lab;
@@ -11,6 +12,7 @@ use braidstream_seats::bulk::count_keys;
 use braidstream_seats::resp::OwnedReply;
 use tempfile::TempDir;
 
+use crate::line::Line;
 use crate::valkey::Valkey;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_braidstream");
@@ -27,7 +29,12 @@ impl Rig {
         Self::prepared(nodes, |_| {})
     }
 
-    pub fn prepared(nodes: u32, prepare: impl FnOnce(&Lab)) -> Self {
+    pub fn behind_a_line() -> (Self, Line) {
+        let mut line = None;
+        (Self::prepared(1, |lab| line = Some(Line::to(&mut lab.cluster))), line.unwrap())
+    }
+
+    pub fn prepared(nodes: u32, prepare: impl FnOnce(&mut Lab)) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let plan =
             Plan { nodes: Some(nodes), partitions: Some(16), ..Plan::new(BINARY, folder.path()) };
@@ -40,7 +47,7 @@ impl Rig {
                 })
                 .unwrap();
         }
-        prepare(&lab);
+        prepare(&mut lab);
         lab.cluster.start_all().unwrap();
         lab.cluster.wait_until(PATIENCE, ClusterStatus::is_settled).unwrap();
         Self { lab, client: Client::new(Some(PASSWORD.into()), PATIENCE), _folder: folder }
@@ -56,6 +63,11 @@ impl Rig {
     /// Everything that it printed, as an error if it failed.
     pub fn import(&self, flags: &str) -> Result<String, String> {
         outcome(self.command(flags))
+    }
+
+    pub fn spawn(&self, flags: &str) -> JoinHandle<Result<String, String>> {
+        let import = self.command(flags);
+        std::thread::spawn(|| outcome(import))
     }
 
     pub fn keys(&self) -> i64 {

@@ -105,6 +105,13 @@ impl Valkey {
         self.client.call(node, &Vec::from_iter(line.split(' '))).unwrap()
     }
 
+    /// A field of the first server's `INFO`, or nothing.
+    pub fn info(&mut self, name: &str) -> String {
+        let info = self.tell(&self.nodes[0].clone(), "INFO all");
+        let mut lines = info.as_str().unwrap().lines();
+        lines.find_map(|line| line.strip_prefix(name)?.strip_prefix(':')).unwrap_or_default().into()
+    }
+
     /// Sends a command to the server that has its key. It must succeed.
     pub fn call(&mut self, words: &[&[u8]]) -> OwnedReply {
         let reply = self.client.call_via(&self.nodes[0], words).unwrap();

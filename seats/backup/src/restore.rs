@@ -2,10 +2,10 @@
 
 use std::sync::Mutex;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use braidstream_admin::{Admin, NodeStatus};
-use braidstream_seats::bulk::{BulkWriter, count_keys};
-use braidstream_seats::resp::{Value as Reply, key_slot};
+use braidstream_seats::bulk::{Run, count_keys, is_own_key, read_marker};
+use braidstream_seats::resp::key_slot;
 use braidstream_seats::table::{Entry, Table, Value, decode_chunk};
 use indicatif::ProgressBar;
 use rand::seq::SliceRandom;
@@ -15,9 +15,6 @@ use crate::catalog::Catalog;
 use crate::replay::{Partition, Replay, drain, start_stage, thread_pool};
 use crate::timeline::Point;
 use crate::{Place, Time};
-
-/// It is in the cluster from before the first key is written until after the last.
-const MARKER_KEY: &[u8] = b"braidstream:unfinished-restore";
 
 /// Lets a second run tell the first one's keys from a client's, and aim at the same state even if
 /// the backup has grown.
@@ -49,8 +46,8 @@ pub fn restore(
     let catalog = Catalog::load(place)?;
     let wanted = Marker { backup: catalog.head.id, until, point: catalog.point(until)? };
     ensure_seat_store(&admin.status()?.nodes)?;
-    let mut writer = BulkWriter::new(admin);
-    let earlier = earlier_attempt(admin, &mut writer, &wanted)?;
+    let found = read_marker(admin)?;
+    let earlier = earlier_attempt(admin, found.as_deref(), &wanted)?;
     let point = earlier.unwrap_or(wanted.point);
     ensure!(
         catalog.base.is_none_or(|base| base.point.time <= point.time || earlier.is_none()),
@@ -67,30 +64,34 @@ pub fn restore(
     };
     let total = Mutex::new(Restored { time: point.time, ..Restored::default() });
     thread_pool()?.install(|| {
-        for (index, pass) in replay.passes().enumerate() {
+        let mut passes = replay.passes();
+        let first = passes.next().transpose()?;
+        let run = Run::begin(admin, Marker { point, ..wanted }, |marker| {
+            // Reading the backup can have taken long.
+            let is_same =
+                marker == found.as_deref() && (found.is_some() || count_keys(admin)? == 0);
+            ensure!(is_same, "the cluster has changed; is a client or another restore using it?");
+            Ok(())
+        })?;
+        let written = first.map(Ok).into_iter().chain(passes).try_for_each(|pass| {
             let mut partitions = pass?.partitions;
             // Neighbouring partitions share their nodes, which would then work one at a time.
             partitions.shuffle(&mut rand::rng());
-            if index == 0 && earlier.is_none() {
-                mark(admin, &mut writer, &wanted)?;
-            }
             start_stage(progress, partitions.len(), "writing".into());
             let queue = Mutex::new(partitions.into_iter());
             let next = || Some(queue.lock().expect("no holder panics").next()?.1);
             let results = rayon::broadcast(|_| {
                 let tables = std::iter::from_fn(next).map(Partition::into_table);
                 let tables = tables.inspect(|_| progress.inc(1));
-                let result = write(admin, tables, point.clock_lag, &total);
+                let result = write(&run, tables, point.clock_lag, &total);
                 // After a failure this stops the other threads too.
                 while next().is_some() {}
                 result
             });
-            let unfinished = "the restore is unfinished; run it again to go on";
-            results.into_iter().collect::<Result<()>>().context(unfinished)?;
-        }
-        anyhow::Ok(())
+            results.into_iter().collect()
+        });
+        run.end(written, "the restore is unfinished; run it again to go on")
     })?;
-    writer.call(MARKER_KEY, &[b"DEL", MARKER_KEY])?;
     Ok(total.into_inner().expect("no holder panics"))
 }
 
@@ -105,14 +106,9 @@ pub fn ensure_seat_store(nodes: &[NodeStatus]) -> Result<()> {
 }
 
 /// Where an interrupted run was going. If there was none, the cluster must be empty.
-fn earlier_attempt(
-    admin: &Admin,
-    writer: &mut BulkWriter,
-    wanted: &Marker,
-) -> Result<Option<Point>> {
+fn earlier_attempt(admin: &Admin, marker: Option<&[u8]>, wanted: &Marker) -> Result<Option<Point>> {
     let keys = count_keys(admin)?;
-    let reply = writer.call(MARKER_KEY, &[b"GET", MARKER_KEY])?;
-    match reply.as_bytes().and_then(|json| serde_json::from_slice::<Marker>(json).ok()) {
+    match marker.and_then(|json| serde_json::from_slice::<Marker>(json).ok()) {
         Some(found) if (found.backup, found.until) == (wanted.backup, wanted.until) => {
             Ok(Some(found.point))
         }
@@ -125,32 +121,21 @@ fn earlier_attempt(
     }
 }
 
-fn mark(admin: &Admin, writer: &mut BulkWriter, marker: &Marker) -> Result<()> {
-    // Reading the backup can have taken long.
-    let is_empty = count_keys(admin)? == 0;
-    ensure!(is_empty, "the cluster is no longer empty; is a client or another restore using it?");
-    let json = serde_json::to_vec(marker)?;
-    let found = writer.call(MARKER_KEY, &[b"SET", MARKER_KEY, &json, b"NX", b"GET"])?;
-    let is_ours = found == Reply::Null || found.as_bytes() == Some(&json);
-    ensure!(is_ours, "another restore has just started on this cluster");
-    Ok(())
-}
-
 fn write(
-    admin: &Admin,
+    run: &Run,
     tables: impl Iterator<Item = Table>,
     clock_lag: u64,
     total: &Mutex<Restored>,
 ) -> Result<()> {
-    let (mut writer, now) = (BulkWriter::new(admin), Time::ago(Default::default()));
+    let (mut writer, now) = (run.writer(), Time::ago(Default::default()));
     for table in tables.filter(|table| !table.is_empty()) {
         drain(table, |chunk| {
             let (mut entries, mut expired_keys, mut bytes) = (Vec::new(), 0, 0);
             decode_chunk(chunk, |record| {
-                let entry = record.entry.filter(|_| record.key != MARKER_KEY);
+                let entry = record.entry.filter(|_| !is_own_key(record.key));
                 entries.extend(entry.map(|entry| (key_slot(record.key), record.key, entry)));
             })?;
-            entries.sort_unstable_by_key(|(slot, _, entry)| (entry.expires_at.is_some(), *slot));
+            entries.sort_unstable_by_key(|&(slot, ..)| slot);
             for &(_, key, Entry { value, expires_at }) in &entries {
                 let expires_at = expires_at.map(|time| time.saturating_add(clock_lag));
                 expired_keys += u64::from(expires_at.is_some_and(|time| time <= now.0));

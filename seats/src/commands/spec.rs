@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use crate::commands::call::Handler;
-use crate::commands::handlers::{bits, expiry, hashes, keys, publish, ranges, strings};
+use crate::commands::handlers::{bits, bulk, expiry, hashes, keys, publish, ranges, strings};
 use crate::commands::{CommandInfo, Keys};
 
 /// What word 1 of a script command holds.
@@ -128,6 +128,8 @@ pub static COMMANDS: &[Spec] = &[
     read("hvals", 2, KEY, hashes::hvals),
     read("hgetall", 2, KEY, hashes::hgetall),
     read("hscan", -3, KEY, hashes::hscan),
+    grow("bulkfence", -2, KEY, bulk::fence),
+    grow("bulkset", -8, Keys::Counted { at: 3, step: 4 }, bulk::set),
     message("publish", Keys::None, publish::publish),
     message("spublish", KEY, publish::spublish),
     script("eval", ScriptSource::Body, true),

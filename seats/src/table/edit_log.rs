@@ -15,6 +15,8 @@ use crate::table::{FieldEdits, Fields};
 
 /// Outdated edits may take this much, or else half as much as the fields.
 const MIN_WASTE_BYTES: usize = 1 << 10;
+/// Deleting fields must make room, so a stored hash is made anew once it has lost one part in this.
+const SHRINKAGE_DIVISOR: usize = 16;
 
 #[derive(Clone)]
 pub struct EditLog {
@@ -28,6 +30,8 @@ pub struct EditLog {
     /// How many fields the edited hash has, and what they would take packed.
     len: usize,
     byte_len: usize,
+    /// The most that the fields have taken since the log was made.
+    peak_byte_len: usize,
 }
 
 /// Where a field's edits are in the log.
@@ -49,6 +53,7 @@ impl EditLog {
             only_creates: true,
             len: below.len(),
             byte_len: below.byte_len(),
+            peak_byte_len: below.byte_len(),
         }
     }
 
@@ -90,6 +95,23 @@ impl EditLog {
         self.put(edit, below, true);
     }
 
+    /// The same for a log that is a whole stored hash. Nothing reads its edits, so a deletion need not
+    /// take the room for one.
+    pub fn edit_stored(&mut self, (name, value): Edit) {
+        if value.is_some() {
+            return self.edit((name, value), Fields::default());
+        }
+        let field_at = |offsets: &Offsets| edit_at(&self.bytes, offsets.latest).0;
+        let entry = self.index.find_entry(hash(&self.hasher, name), |it| field_at(it).0 == name);
+        if let Ok(entry) = entry
+            && let (_, Some(old)) = field_at(&entry.remove().0)
+        {
+            self.len -= 1;
+            self.byte_len -= packed_size((name, old));
+            self.only_creates = false;
+        }
+    }
+
     /// Makes an edit that can be retired later.
     pub fn append(&mut self, edit: Edit, below: Fields) {
         self.put(edit, below, false);
@@ -114,6 +136,7 @@ impl EditLog {
         let size = |value: Option<&[u8]>| value.map_or(0, |value| packed_size((name, value)));
         self.len = self.len + usize::from(value.is_some()) - usize::from(old.is_some());
         self.byte_len = self.byte_len + size(value) - size(old);
+        self.peak_byte_len = self.peak_byte_len.max(self.byte_len);
         self.only_creates &= old.is_none() && value.is_some();
         let needed = edit_size((name, value));
         if bytes.capacity() - bytes.len() < needed {
@@ -128,6 +151,10 @@ impl EditLog {
     /// Whether the edits take much more than their result, which [`Self::of`] would mend.
     pub fn is_wasteful(&self) -> bool {
         self.bytes.len() > self.byte_len + (self.byte_len / 2).max(MIN_WASTE_BYTES)
+    }
+
+    pub fn has_shrunk(&self) -> bool {
+        self.peak_byte_len - self.byte_len > self.peak_byte_len / SHRINKAGE_DIVISOR
     }
 
     /// Forgets the oldest appended edits, once they have been made to the fields below.

@@ -171,13 +171,13 @@ impl Outcome<'_> {
             Body::String(_) => unreachable!("only hashes are changed in place"),
             Body::Edits(log) => edits.for_each(|edit| log.append(edit, committed)),
             Body::Hash(log) => {
-                edits.for_each(|edit| log.edit(edit, Fields::default()));
+                edits.for_each(|edit| log.edit_stored(edit));
                 let fields = Fields::default().with(Layer::Stored, log);
                 if log.byte_len() <= MAX_PACKED_BYTES / 2 {
                     let mut packed = Vec::new();
                     fields.pack_into(&mut packed);
                     return self.packed_hash(&packed, update.expires_at);
-                } else if log.is_wasteful() {
+                } else if log.is_wasteful() || log.has_shrunk() {
                     *log = EditLog::of(fields, self.hasher);
                 }
             }

@@ -126,6 +126,31 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         Ok(())
     }
 
+    /// The same with a hash, which must have a field.
+    pub fn set_hash(
+        &mut self,
+        key: &[u8],
+        fields: Fields,
+        expires_at: Option<UnixMillis>,
+    ) -> Result<(), WriteError> {
+        let key = self.key(key);
+        self.check_room(key, fields.byte_len(), fields.byte_len())?;
+        if self.is_overdue(expires_at) {
+            self.bury(key);
+        } else {
+            let log = Box::new(EditLog::of(fields, &self.base.table.hasher.0));
+            self.scratch.put_edits(key, Content::NewHash, log, expires_at);
+        }
+        Ok(())
+    }
+
+    /// What a key held before this transaction, even if it is overdue, and the change that wrote it.
+    pub fn stored(&mut self, key: &[u8]) -> Option<(Value<'table>, Seqno)> {
+        let record = self.base.record(self.key(key))?;
+        self.depends_on = self.depends_on.max(record.seqno);
+        Some((record.entry?.value, record.seqno))
+    }
+
     /// Lets the change tell that a key had expired, if it is set without being read. Unlike a read,
     /// this never waits for a time that is in doubt: such a key counts as replaced.
     #[inline]

@@ -1,5 +1,6 @@
 //! What the comparison with Valkey cannot check: time, limits, the sandbox and atomicity.
 
+mod bulk;
 mod commands;
 mod limits;
 mod programs;

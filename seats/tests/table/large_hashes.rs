@@ -52,3 +52,22 @@ fn fields_keep_their_order_while_edits_are_committed_under_later_ones() {
     }
     assert!(table.memory_bytes() < 12_000, "outdated edits are kept: {}", table.memory_bytes());
 }
+
+#[test]
+fn deleting_fields_makes_room_and_never_takes_any() {
+    let (mut table, mut scratch) = (Table::default(), Scratch::default());
+    let names = Vec::from_iter((0..200).map(|seat| format!("seat{seat}")));
+    let mut txn = table.begin(0, &mut scratch);
+    txn.hash_set(b"hash", names.iter().map(|name| (name.as_bytes(), &[7; 100][..]))).unwrap();
+    table.apply(1, txn.finish().unwrap());
+    let full = table.memory_bytes();
+    for (seqno, name) in (2..).zip(&names[..50]) {
+        let (before, mut txn) = (table.memory_bytes(), table.begin(0, &mut scratch));
+        assert_eq!(txn.hash_delete(b"hash", [name.as_bytes()]), Ok(1));
+        table.apply(seqno, txn.finish().unwrap());
+        assert!(table.memory_bytes() <= before, "{before} bytes became {}", table.memory_bytes());
+    }
+    assert!(table.memory_bytes() < full * 85 / 100, "{full} bytes became {}", table.memory_bytes());
+    let left = fields(&mut table.begin(0, &mut scratch)).into_iter().map(|(name, _)| name);
+    assert!(left.eq(names[50..].iter().map(|name| name.as_bytes())));
+}

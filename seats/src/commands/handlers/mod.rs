@@ -1,6 +1,7 @@
 //! One function per command. Each checks everything that can fail before it writes.
 
 pub(crate) mod bits;
+pub(crate) mod bulk;
 pub(crate) mod expiry;
 pub(crate) mod hashes;
 pub(crate) mod keys;

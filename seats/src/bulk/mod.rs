@@ -1,0 +1,54 @@
+//! Writes many keys to a cluster, through failovers and moves.
+
+mod pipeline;
+mod run;
+mod writer;
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use braidstream_runtime::admin::{Admin, Stream};
+
+pub use self::run::{Run, is_own_key, read_marker};
+pub use self::writer::BulkWriter;
+use crate::resp::Connection;
+
+/// Longer than a node takes to answer, even with `AMBIGUOUS`.
+const TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Logs in to a node's client port.
+pub fn connect(admin: &Admin, node: &str, timeout: Duration) -> Result<Connection<Stream>> {
+    let mut connection = Connection::new(admin.open(node, timeout)?);
+    if let Some(password) = admin.password()? {
+        connection.authenticate(None, &password.0)?;
+    }
+    Ok(connection)
+}
+
+/// Counts a cluster's keys, at a moment when no partition changes hands.
+pub fn count_keys(admin: &Admin) -> Result<i64> {
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        match count_keys_once(admin) {
+            Err(_) if Instant::now() < deadline => std::thread::sleep(RETRY_DELAY),
+            result => return result.context("cannot count the cluster's keys"),
+        }
+    }
+}
+
+fn count_keys_once(admin: &Admin) -> Result<i64> {
+    let (before, mut keys, mut actives) = (admin.status()?, 0, 0);
+    for node in before.nodes.iter().filter(|node| node.actives > 0) {
+        let address = before.address_of(node.id).context("a node is not in the map")?;
+        let reply = connect(admin, &address, TIMEOUT)?.call(&["DBSIZE"])?;
+        keys += reply.as_integer().with_context(|| format!("{address} is not ready"))?;
+        actives += node.actives as usize * usize::from(node.map_version == before.map_version);
+    }
+    if actives == 0 || actives != before.partitions {
+        bail!("not every partition has an active; see `braidstream status`");
+    } else if admin.status()?.map_version != before.map_version {
+        bail!("partitions are changing hands");
+    }
+    Ok(keys)
+}

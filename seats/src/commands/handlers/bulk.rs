@@ -1,0 +1,92 @@
+//! The commands through which `restore` and `import` write. [`crate::bulk`] is their client.
+//!
+//! A fence is an ordinary string that names a run, so it outlasts whatever a key outlasts.
+
+use crate::resp::{Args, write};
+use crate::table::{Fields, Value};
+
+use super::SYNTAX;
+use super::expiry::Unit;
+use super::strings::string;
+use crate::commands::call::{Call, Failure, Outcome, integer, quoted};
+
+/// `BULKFENCE key` gives the key's string and version. `BULKFENCE key version value` sets it, unless
+/// it has changed since. Unlike `WATCH`, this can be pipelined.
+pub fn fence(call: &mut Call, args: Args) -> Outcome {
+    let key = &args[0];
+    match args.len() {
+        1 => {
+            write::array(call.out, 2);
+            write::bulk_or_null(call.out, call.protocol, string(call.txn.get(key))?);
+            let version = call.txn.version(key);
+            call.reply_integer(version as i64)
+        }
+        3 => {
+            let is_unchanged = !call.txn.changed_since(key, integer(&args[1])? as u64);
+            if is_unchanged {
+                call.txn.set(key, &args[2], None)?;
+            }
+            call.reply_integer(is_unchanged)
+        }
+        _ => Err(SYNTAX),
+    }
+}
+
+/// `BULKSET fence run numkeys (key string|hash unix-ms|0 value)...` replaces whole keys, while `fence`
+/// is in their partition and holds `run`. A hash's value is its packed fields.
+pub fn set(call: &mut Call, args: Args) -> Outcome {
+    // A key may be refused after earlier ones have been written.
+    set_all(call, args).map_err(|failure| Failure::Program(failure.as_bytes().into()))
+}
+
+fn set_all(call: &mut Call, args: Args) -> Outcome {
+    let (fence, run, words) = (&args[0], &args[1], args.skip(3));
+    if words.len() as i64 != integer(&args[2])? * 4 {
+        return Err(SYNTAX);
+    }
+    let opened = call.txn.stored(fence).filter(|&(value, _)| value == Value::String(run));
+    let (_, opened_at) = opened.ok_or(FENCED)?;
+    for at in (0..words.len()).step_by(4) {
+        let [key, kind, expiry, bytes] = [0, 1, 2, 3].map(|offset| &words[at + offset]);
+        let value = match kind {
+            b"string" => Value::String(bytes),
+            b"hash" => Value::Hash(Fields::checked(bytes).map_err(|_| SYNTAX)?),
+            _ => return Err(SYNTAX),
+        };
+        match call.txn.stored(key).filter(|&(_, seqno)| seqno > opened_at) {
+            // An earlier attempt has written it.
+            Some((newer, _)) if contains(newer, value) => {}
+            Some(_) => {
+                let text = format!("CONFLICT a client has written the key '{}'", quoted(key));
+                return Err(Failure::Command(text.into()));
+            }
+            None => replace(call, key, value, expiry)?,
+        }
+    }
+    call.reply_ok()
+}
+
+fn replace(call: &mut Call, key: &[u8], value: Value, expiry: &[u8]) -> Outcome {
+    let deadline = match expiry {
+        b"0" => None,
+        _ => Some(Unit::UNIX_MILLIS.positive_deadline(expiry, call.txn.time(), "bulkset")?),
+    };
+    let expires_at = deadline.map(|deadline| deadline.expires_at(call.txn));
+    call.txn.expire_before_overwrite(key);
+    Ok(match value {
+        Value::String(bytes) => call.txn.set(key, bytes, expires_at),
+        Value::Hash(fields) => call.txn.set_hash(key, fields, expires_at),
+    }?)
+}
+
+/// The order of a hash's fields does not count, since a source may give them in another.
+fn contains(whole: Value, part: Value) -> bool {
+    match (whole, part) {
+        (Value::Hash(whole), Value::Hash(part)) => {
+            whole == part || part.iter().all(|(name, value)| whole.get(name) == Some(value))
+        }
+        _ => whole == part,
+    }
+}
+
+const FENCED: Failure = Failure::text("FENCED this run is over, or another has taken its place");

@@ -1,0 +1,78 @@
+//! The commands of `restore` and `import`.
+
+use crate::assert_error;
+use crate::support::Session;
+
+fn opened() -> Session {
+    let mut session = Session::default();
+    session.now = 1_000;
+    session.expect("BULKFENCE fence => [nil 0]\nBULKFENCE fence 0 one => 1");
+    session
+}
+
+#[test]
+fn a_late_request_cannot_open_a_fence_again() {
+    let mut session = opened();
+    session.expect(
+        "BULKFENCE fence => [one 1]
+         BULKFENCE fence 1 two => 1
+         BULKFENCE fence 0 one => 0
+         BULKFENCE fence 1 one => 0",
+    );
+    assert_error(&session.say("BULKSET fence one 1 seat string 0 free"), "FENCED");
+    session.expect("BULKSET fence two 1 seat string 0 free => OK\nDELIFEQ fence two => 1");
+    while session.table.purge_tombstones(u64::MAX) {}
+    session.expect("BULKFENCE fence 1 two => 0\nDEL seat => 1");
+    assert_error(&session.say("BULKSET fence two 1 seat string 0 free"), "FENCED");
+    assert!(session.table.is_empty());
+}
+
+#[test]
+fn keys_are_replaced_whole_and_a_resend_writes_nothing() {
+    let mut session = Session::default();
+    session.now = 1_000;
+    session.expect(
+        "HSET {s}a old 1 => 1
+         SET {s}b old PX 50 => OK
+         SET {s}c old => OK
+         BULKFENCE fence 3 one => 1",
+    );
+    let request =
+        "BULKSET fence one 3 {s}a hash 9000 \x01f\x01v {s}b string 0 new {s}c hash 5 \x01f\x01v";
+    for _ in 0..2 {
+        assert_eq!(session.say(request), "OK");
+    }
+    session.expect(
+        "HGETALL {s}a => [f v]
+         PEXPIRETIME {s}a => 9000
+         GET {s}b => new
+         PTTL {s}b => -1
+         EXISTS {s}c => 0
+         HSET {s}a g w => 1
+         HGETALL {s}a => [f v g w]",
+    );
+    let seqno = session.seqno;
+    session.expect("BULKSET fence one 2 {s}a hash 9000 \x01f\x01v {s}b string 0 new => OK");
+    assert_eq!(session.seqno, seqno);
+}
+
+#[test]
+fn a_key_that_is_refused_undoes_those_before_it() {
+    let mut session = opened();
+    session.expect("SET {s}sold ada => OK");
+    for (last, error) in [
+        ("{s}sold string 0 free", "CONFLICT a client has written the key '{s}sold'"),
+        ("{s}b hash 0 \x01f", "syntax"),
+        ("{s}b hash 0 ", "syntax"),
+        ("{s}b list 0 x", "syntax"),
+        ("{s}b string -1 x", "invalid expire time"),
+        ("{s}b string 0 x y", "syntax"),
+    ] {
+        let request = format!("BULKSET fence one 2 {{s}}a string 0 x {last}");
+        assert_error(&session.say(&request), error);
+        session.expect("MULTI => OK");
+        session.say(&request);
+        assert_error(&session.say("EXEC"), error);
+    }
+    session.expect("MGET {s}a {s}b {s}sold => [nil nil ada]");
+}

@@ -1,0 +1,44 @@
+//! Whether a server has taken a write between two answers to `INFO all`.
+
+use anyhow::{Result, bail, ensure};
+use braidstream_seats::commands::lookup;
+
+use super::info::Info;
+
+/// These change no key, and nor do the seat store's own reads. What a script or a transaction runs is
+/// counted by itself. Replicas and monitors send some of them.
+const HARMLESS: &str = "acl auth bgrewriteaof bgsave client cluster command commandlog config|get \
+    config|rewrite config|set dbsize discard echo exec hello hpttl info keys lastsave latency memory \
+    multi object ping psubscribe psync publish pubsub punsubscribe quit readonly readwrite replconf \
+    role save scan script select slowlog spublish ssubscribe subscribe sunsubscribe sync time \
+    unsubscribe unwatch wait watch";
+
+pub fn ensure_none(before: &Info, after: &Info) -> Result<()> {
+    const CHANGES: &str = "rdb_changes_since_last_save";
+    const WROTE: &str = "it took writes meanwhile; stop them first";
+    let (old, new) = (before.number(CHANGES)?, after.number(CHANGES)?);
+    ensure!(new <= old, WROTE);
+    let has_saved = before.get("rdb_bgsave_in_progress") != Some("0")
+        || before.text("rdb_last_save_time")? != after.text("rdb_last_save_time")?
+        || before.get("rdb_saves") != after.get("rdb_saves");
+    if new == old && !has_saved {
+        return Ok(());
+    }
+    // A save has set that count back, so go by the commands that have run. `INFO` was one.
+    let calls = |info: &Info, name: &str| info.count(&format!("cmdstat_{name}"), "calls");
+    ensure!(calls(after, "info") > calls(before, "info"), "it has not counted its commands");
+    let mut names = before.names_after("cmdstat_").chain(after.names_after("cmdstat_"));
+    match names.find(|name| calls(before, name) != calls(after, name) && !is_harmless(name)) {
+        Some(name) => {
+            bail!("it ran {} meanwhile, so it may have taken writes", name.to_uppercase())
+        }
+        None => Ok(()),
+    }
+}
+
+/// `name` may be `command|subcommand`.
+fn is_harmless(name: &str) -> bool {
+    let command = name.split_once('|').map_or(name, |(command, _)| command);
+    HARMLESS.split(' ').any(|it| it == name || it == command)
+        || lookup(name.as_bytes()).is_some_and(|spec| !spec.writes || spec.script.is_some())
+}
