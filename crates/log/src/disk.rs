@@ -46,7 +46,13 @@ pub trait Disk: Send + Sync + 'static {
     /// Makes an empty file, or empties an existing one.
     fn create(&self, name: FileName) -> io::Result<Box<dyn File>>;
 
+    /// For the file's one writer.
     fn open(&self, name: FileName) -> io::Result<Box<dyn File>>;
+
+    /// For any number of readers, even while the file is being written.
+    fn open_to_read(&self, name: FileName) -> io::Result<Box<dyn File>> {
+        self.open(name)
+    }
 
     /// Replaces `to` in one atomic step.
     fn rename(&self, from: FileName, to: FileName) -> io::Result<()>;

@@ -59,9 +59,11 @@ pub struct Folder {
     inventory: Arc<Inventory>,
 }
 
+struct DirectFile(fs::File);
+
 /// A file that keeps its entry in the inventory true.
-struct OpenFile {
-    file: fs::File,
+struct WrittenFile {
+    file: DirectFile,
     entry: Entry,
 }
 
@@ -154,26 +156,26 @@ impl Folder {
         self.path.join(name.to_string())
     }
 
-    fn open_direct(&self, name: FileName, create: bool) -> io::Result<Box<dyn File>> {
+    fn open_direct(&self, name: FileName, options: &mut fs::OpenOptions) -> io::Result<DirectFile> {
+        let file = options.read(true).mode(0o600).open(self.path_of(name));
+        let file =
+            file.map_err(|error| io::Error::new(error.kind(), format!("{name}: {error}")))?;
+        match fcntl_setfl(&file, OFlags::DIRECT) {
+            // A file system without direct I/O says INVAL. Syncs make it just as durable.
+            Ok(()) | Err(Errno::INVAL) => Ok(DirectFile(file)),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn open_to_write(&self, name: FileName, create: bool) -> io::Result<Box<dyn File>> {
         let path = self.path_of(name);
         if create {
             self.inventory.take(&path);
         }
-        let file = fs::File::options()
-            .read(true)
-            .write(true)
-            .create(create)
-            .truncate(create)
-            .mode(0o600)
-            .open(&path)
-            .map_err(|error| io::Error::new(error.kind(), format!("{name}: {error}")))?;
-        match fcntl_setfl(&file, OFlags::DIRECT) {
-            // A file system without direct I/O says INVAL. Syncs make it just as durable.
-            Ok(()) | Err(Errno::INVAL) => {}
-            Err(error) => return Err(error.into()),
-        }
-        let entry = self.inventory.add(path, &file.metadata()?);
-        Ok(Box::new(OpenFile { file, entry }))
+        let file = self
+            .open_direct(name, fs::File::options().write(true).create(create).truncate(create))?;
+        let entry = self.inventory.add(path, &file.0.metadata()?);
+        Ok(Box::new(WrittenFile { file, entry }))
     }
 }
 
@@ -202,11 +204,16 @@ impl Disk for Folder {
     }
 
     fn create(&self, name: FileName) -> io::Result<Box<dyn File>> {
-        self.open_direct(name, true)
+        self.open_to_write(name, true)
     }
 
     fn open(&self, name: FileName) -> io::Result<Box<dyn File>> {
-        self.open_direct(name, false)
+        self.open_to_write(name, false)
+    }
+
+    /// Leaves the inventory to the writer, whose next write would otherwise look foreign.
+    fn open_to_read(&self, name: FileName) -> io::Result<Box<dyn File>> {
+        Ok(Box::new(self.open_direct(name, &mut fs::File::options())?))
     }
 
     fn rename(&self, from: FileName, to: FileName) -> io::Result<()> {
@@ -228,9 +235,9 @@ impl Disk for Folder {
     }
 }
 
-impl File for OpenFile {
+impl File for DirectFile {
     fn length(&self) -> io::Result<u64> {
-        Ok(self.file.metadata()?.len())
+        Ok(self.0.metadata()?.len())
     }
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
@@ -238,7 +245,7 @@ impl File for OpenFile {
         let mut filled = 0;
         // Not `read_exact_at`: a direct read must ask for whole blocks, even past the end.
         while filled < available {
-            match self.file.read_at(&mut buffer[filled..], offset + filled as u64)? {
+            match self.0.read_at(&mut buffer[filled..], offset + filled as u64)? {
                 0 => break,
                 count => filled += count,
             }
@@ -247,8 +254,30 @@ impl File for OpenFile {
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.0.write_all_at(bytes, offset)
+    }
+
+    fn truncate(&self, length: u64) -> io::Result<()> {
+        self.0.set_len(length)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+}
+
+impl File for WrittenFile {
+    fn length(&self) -> io::Result<u64> {
+        self.file.length()
+    }
+
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        self.file.read_at(buffer, offset)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.entry.lock().modified = None;
-        self.file.write_all_at(bytes, offset)?;
+        self.file.write_at(bytes, offset)?;
         let mut entry = self.entry.lock();
         entry.min_length = entry.min_length.max(offset + bytes.len() as u64);
         Ok(())
@@ -258,18 +287,18 @@ impl File for OpenFile {
         let mut entry = self.entry.lock();
         (entry.modified, entry.min_length) = (None, entry.min_length.min(length));
         drop(entry);
-        self.file.set_len(length)
+        self.file.truncate(length)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.file.sync_data()
+        self.file.sync()
     }
 }
 
-impl Drop for OpenFile {
+impl Drop for WrittenFile {
     fn drop(&mut self) {
         let was_written = self.entry.lock().modified.is_none();
-        if was_written && let Ok(metadata) = self.file.metadata() {
+        if was_written && let Ok(metadata) = self.file.0.metadata() {
             self.entry.lock().modified = FileStamp::of(&metadata).modified;
         }
     }

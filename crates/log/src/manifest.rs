@@ -68,7 +68,7 @@ pub(crate) struct Manifest {
 impl Manifest {
     /// Returns `None` if no copy is intact.
     pub fn read(disk: &dyn Disk, options: &Options) -> io::Result<Option<Self>> {
-        let file = disk.open(FileName::Manifest)?;
+        let file = disk.open_to_read(FileName::Manifest)?;
         let mut found = None;
         Scanner::new(options).scan(&*file, 0..file.length()?, TAG, |frame, _| {
             found = found.take().or_else(|| Self::decode(frame.payload).ok());

@@ -152,7 +152,7 @@ impl Carry {
     /// A layer may be larger than the memory that there is to spare.
     fn read_frame(&mut self, disk: &dyn Disk, layer: Layer) -> io::Result<Carried> {
         let (file, end) =
-            (disk.open(FileName::Checkpoint(layer.file))?, layer.offset + layer.length);
+            (disk.open_to_read(FileName::Checkpoint(layer.file))?, layer.offset + layer.length);
         let Some((stored, taken)) =
             self.scanner.first_frame(&*file, layer.offset..end, layer.file)?
         else {
@@ -175,7 +175,7 @@ impl Carry {
         manifest: &Manifest,
         segment: u64,
     ) -> io::Result<()> {
-        let file = disk.open(FileName::Segment(segment))?;
+        let file = disk.open_to_read(FileName::Segment(segment))?;
         let run = manifest.runs.partition_point(|run| run.start.segment <= segment) - 1;
         let feed = feed(&mut self.rebuild, &self.options, self.end);
         self.cursor

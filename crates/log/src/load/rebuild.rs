@@ -57,7 +57,8 @@ impl<R: Replay> Rebuild<R> {
             if !source.checkpoints.contains_key(&layer.file) {
                 return reset(name);
             }
-            let (file, advance) = (source.disk.open(name)?, |bytes| source.progress.advance(bytes));
+            let (file, advance) =
+                (source.disk.open_to_read(name)?, |bytes| source.progress.advance(bytes));
             match read_layer(copy, &*file, scanner, (partition, layer), advance)? {
                 Some(read) => copy = read,
                 None => return reset(name),

@@ -125,7 +125,7 @@ impl<V: FnMut(Stretch<&[u8]>)> LogReader<'_, V> {
         cursor.reached.segment = cursor.reached.segment.max(start.segment);
         self.tail_is_unreadable = false;
         for (&segment, &length) in segments.range(cursor.reached.segment..end.segment) {
-            let file = disk.open(FileName::Segment(segment))?;
+            let file = disk.open_to_read(FileName::Segment(segment))?;
             // A killed process may have written its last frame without syncing it. A durable state
             // keeps what is replayed, so that must not be lost afterwards.
             if end.position == Position::MAX {

@@ -162,3 +162,50 @@ fn a_folder_can_be_listed_and_checked_while_a_segment_is_renamed() {
         }
     });
 }
+
+#[test]
+fn a_checkpoint_beneath_an_arriving_snapshot_is_no_foreign_change() {
+    let root = tempfile::tempdir().unwrap();
+    let options = Options { log_floor_bytes: 128 << 10, ..Options::new(PARTITIONS, 1) };
+    let open = || {
+        let folder = Folder::open(root.path(), IDENTITY).unwrap();
+        (folder.watch(), load::<Digest, _>(folder, options, 1, &LoadProgress::default()).unwrap())
+    };
+    let (watch, Loaded { mut store, mut log, mut checkpointer, .. }) = open();
+    let (mut expected, mut token) = (Digest::default(), 0);
+    // The log stays in one segment, so each round reads the file that is being written.
+    while store.monitor().stats().checkpoints_done < 2 {
+        let kind = if token == 0 { kind::SNAPSHOT_START } else { kind::SNAPSHOT_CHUNK };
+        let (chunk, mut batch) = (entry(kind, token, 40_000), Vec::new());
+        put_entry(&mut batch, 0, &chunk);
+        expected.replay(&chunk).unwrap();
+        token += 1;
+        store.append(batch, token);
+        log.write().unwrap();
+        log.sync().unwrap();
+        while checkpointer.step().unwrap() {}
+        while let Some(wanted) = store.wanted_image().map(|it| it.partition) {
+            let is_start = |entry: &[u8]| entry[0] == kind::SNAPSHOT_START;
+            let offer = match wanted {
+                0 if store.takes_image_beneath() => Offer::Beneath(Box::new(expected), is_start),
+                0 => Offer::Busy,
+                _ => Offer::NoCopy,
+            };
+            store.supply_image(wanted, offer);
+        }
+        watch.check().expect("the store's own work is no change");
+    }
+    drop((store, log, checkpointer));
+    assert_eq!(open().1.copies[0], expected);
+}
+
+#[test]
+fn reading_a_file_hides_no_foreign_change() {
+    let root = tempfile::tempdir().unwrap();
+    let (folder, segment) = (Folder::open(&root, IDENTITY).unwrap(), FileName::Segment(1));
+    folder.create(segment).unwrap();
+    let foreign = fs::File::open(root.path().join(segment.to_string())).unwrap();
+    foreign.set_modified(std::time::UNIX_EPOCH).unwrap();
+    folder.open_to_read(segment).unwrap();
+    assert!(matches!(folder.watch().check(), Err(Error::Changed { how: "modified", .. })));
+}
