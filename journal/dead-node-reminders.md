@@ -1,5 +1,7 @@
 # Telling clients about a dead node
 
+The reminders described here are gone: they [reordered writes](k34-reminder-reorders-writes.md). The libraries' own settings replace them.
+
 ## The problem
 
 Several Redis Cluster libraries fetch the slot map only after a `MOVED`. A killed node sends none, so

@@ -120,6 +120,9 @@ impl Connection {
             self.publications.add(sequence, messages);
             reply = rest.into();
         }
+        if let Some(nil) = self.session.watched_execs.replacement(sequence, &reply) {
+            reply = nil.into();
+        }
         let passed_on = if is_open && !is_part { &reply[..] } else { &[] };
         dispatch.counters.errors.count_reply(passed_on);
         let reservation = reservation.filter(|_| !passed_on.is_empty());
@@ -361,7 +364,6 @@ impl Connection {
                 return self.phase = Phase::Closing;
             }
         };
-        let is_alone = request.consumed == self.input.len() && self.output.open_requests() == 0;
         self.consumed += request.consumed;
         self.needs_input = self.consumed == self.input.len();
         if !request.args.is_empty()
@@ -373,7 +375,7 @@ impl Connection {
             self.session.usage.last_request = dispatch.now;
             let mut sink = Sink { dispatch, output: &mut self.output, connection: index };
             let place = &mut socket.admission.place;
-            if self.session.handle(request.args, is_alone, place, &mut sink) == Flow::Close {
+            if self.session.handle(request.args, place, &mut sink) == Flow::Close {
                 self.phase = Phase::Closing;
             }
         }

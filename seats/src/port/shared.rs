@@ -14,7 +14,7 @@ use crate::port::counters::Counters;
 use crate::port::hot_keys::{self, HotKeys};
 use crate::port::scripts::ScriptCache;
 use crate::port::server::Config;
-use crate::port::session::{ClientList, RemindedHosts, SlowLog};
+use crate::port::session::{ClientList, SlowLog};
 use crate::port::topology::Topology;
 use crate::port::view::View;
 use crate::port::worker::Message;
@@ -26,12 +26,9 @@ pub(crate) struct Shared {
     pub started: Instant,
     pub clients: ClientList,
     pub budget: Budget,
-    pub reminded_hosts: RemindedHosts,
     slow_log: Mutex<SlowLog>,
     scripts: Mutex<ScriptCache>,
     view: Mutex<Arc<View>>,
-    /// The view's count of failovers, where it can be read without the lock.
-    failovers: AtomicU64,
     last_client_id: AtomicU64,
 }
 
@@ -75,11 +72,9 @@ impl Shared {
             threads,
             started: Instant::now(),
             clients: ClientList::start()?,
-            reminded_hosts: RemindedHosts::default(),
             slow_log: Mutex::default(),
             scripts: Mutex::default(),
             view: Mutex::default(),
-            failovers: AtomicU64::new(0),
             last_client_id: AtomicU64::new(0),
         })
     }
@@ -91,11 +86,6 @@ impl Shared {
     pub fn publish(&self, topology: Topology) {
         let mut view = lock(&self.view);
         *view = Arc::new(view.succeed(topology));
-        self.failovers.store(view.failovers, Ordering::Relaxed);
-    }
-
-    pub fn failovers(&self) -> u64 {
-        self.failovers.load(Ordering::Relaxed)
     }
 
     pub fn scripts(&self) -> MutexGuard<'_, ScriptCache> {

@@ -23,8 +23,6 @@ pub(crate) struct View {
     pub topology: Topology,
     /// The node that clients are sent to for each partition: its active, or the last one it had.
     listed: Vec<Option<u32>>,
-    /// Counts the changes that a client may miss because the node that it asks is dead.
-    pub failovers: u64,
     /// Counts the changes to the partitions for which this node is listed.
     pub reshuffles: u64,
     pub certainly_synced: Synced,
@@ -70,17 +68,9 @@ impl View {
             })
             .collect();
         next.certainly_synced = Synced::in_every_partition(&next.topology);
-        next.failovers = self.failovers + u64::from(next.is_failover_from(self));
         next.reshuffles =
             self.reshuffles + u64::from(next.my_partitions().ne(self.my_partitions()));
         next
-    }
-
-    fn is_failover_from(&self, previous: &Self) -> bool {
-        let was_alive = |id| previous.is_alive(id);
-        let died = self.topology.members.iter().any(|node| !node.alive && was_alive(node.id));
-        let mut changes = previous.listed.iter().zip(&self.listed).filter(|(old, new)| old != new);
-        died || changes.any(|(old, _)| old.is_some_and(|id| !self.is_alive(id)))
     }
 
     pub fn member(&self, id: u32) -> Option<&Member> {

@@ -107,6 +107,34 @@ fn a_watched_key_that_changes_cancels_the_transaction() {
 }
 
 #[test]
+fn a_refusal_never_invites_the_resend_of_a_watched_transaction() {
+    use braidstream_node::Refusal::*;
+
+    let node = Node::start();
+    let mut client = node.connect();
+    let refuse = |refusal| {
+        let partition = partition_of(key_slot(b"n"), PARTITIONS);
+        *node.engine.refusing.lock().unwrap() = Vec::from_iter(Some(partition).zip(refusal));
+    };
+    for refusal in [Moved(1), Unavailable, Overloaded, Loading, Ambiguous] {
+        assert_eq!(client.call("watch n"), "OK");
+        refuse(Some(refusal));
+        let expected = if refusal == Ambiguous { "| -AMBIGUOUS" } else { "| Null" };
+        assert!(client.call("multi\nincr n\nexec").contains(expected), "{refusal:?}");
+
+        assert!(client.call("watch n").starts_with('-'));
+        refuse(None);
+        assert!(client.call("watch {n}other\nmulti\nincr n\nexec").ends_with("| Null"));
+    }
+    assert!(client.call("watch n elsewhere\nmulti\nincr n\nexec").ends_with("| Null"));
+
+    refuse(Some(Moved(1)));
+    assert!(client.call("watch n\nmulti\nincr elsewhere\nexec").ends_with("| [1]"));
+    refuse(None);
+    assert!(client.call("watch n\nmulti\nincr n\nexec").ends_with("| [1]"));
+}
+
+#[test]
 fn a_script_is_known_to_every_thread_until_it_is_flushed() {
     let node = Node::with(Config { threads: 2, ..crate::node::config() });
     let (mut loader, mut runner) = (node.connect(), node.connect());

@@ -1,7 +1,6 @@
 //! What clients are told about the cluster.
 
 use braidstream_seats::port::{Topology, partition_of, slots_of};
-use braidstream_seats::resp::key_slot;
 
 use crate::node::{Node, topology};
 
@@ -84,26 +83,4 @@ fn wait_counts_only_the_copies_that_any_majority_must_include() {
         node.port.set_topology(map);
         assert_eq!(node.connect().call("wait 2 0\nwaitaof 1 2 0"), expected);
     }
-}
-
-#[test]
-fn libraries_that_miss_a_dead_node_get_a_redirection_outside_a_pipeline() {
-    let node = Node::start();
-    node.port.set_topology(topology(&[0, 0, 0, 2]));
-    let (mut blind, mut watchful) = (node.connect(), node.connect());
-    blind.call("client setinfo lib-name go-redis(,go1.25)");
-    watchful.call("client setinfo lib-name ioredis");
-    node.port.set_topology(topology(&[0, 0, 0, 1]));
-    assert_eq!(blind.call("incr k"), "1", "a planned move needs no reminder");
-
-    let mut map = topology(&[0, 0, 0, 2]);
-    map.members[1].alive = false;
-    node.port.set_topology(map);
-    assert_eq!(watchful.call("incr k"), "2");
-    assert_eq!(blind.call("incr k\nincr k"), "3 | 4");
-    assert_eq!(blind.call("incr k"), format!("-MOVED {} 127.0.0.1:7000", key_slot(b"k")));
-    assert_eq!(watchful.call("get k"), "4");
-    // On a slow machine, the next of the six reminders may be due already.
-    let served = (0..6).map(|_| blind.call("incr k")).find(|reply| !reply.starts_with("-MOVED"));
-    assert_eq!(served.as_deref(), Some("5"));
 }

@@ -20,9 +20,11 @@ const hold = defineScript({
 
 const client = createCluster({
   rootNodes: [{ socket: seed }],
+  // A dead node sends no `MOVED`, and by default it fetches the map only after 5 s of redialing.
+  topologyRefreshOnReconnectionAttemptStrategy: 100,
   defaults: {
     // By default it never reconnects after this timeout, which also ends idle connections.
-    socket: { socketTimeout: 2000, reconnectStrategy: 100 },
+    socket: { socketTimeout: 1500, reconnectStrategy: 100 },
     pingInterval: 500,
     disableOfflineQueue: true,
   },

@@ -13,7 +13,6 @@ impl Session {
         &mut self,
         spec: &Spec,
         args: Args,
-        is_alone: bool,
         sink: &mut Sink,
     ) -> Result<(), Failure> {
         let script = script::named_by(spec, args, &sink.dispatch.shared)?;
@@ -26,10 +25,6 @@ impl Session {
             return Ok(());
         }
         let route = encode::command(spec, args, script.as_deref(), &mut sink.dispatch.program)?;
-        if is_alone && let Some(redirection) = self.remind_of_failover(route, sink.dispatch) {
-            sink.dispatch.program.clear();
-            return Err(redirection);
-        }
         self.submit(route, sink);
         Ok(())
     }
@@ -57,17 +52,6 @@ impl Session {
         self.transaction_bytes += bytes;
         sink.output.push_with(|out| out.extend_from_slice(b"+QUEUED\r\n"));
     }
-
-    /// Not for a request in a pipeline, which the library would resend whole or reorder.
-    fn remind_of_failover(&mut self, route: Route, dispatch: &Dispatch) -> Option<Failure> {
-        let slot = route.slot.filter(|_| !self.is_watching)?;
-        let (failovers, library) = (dispatch.shared.failovers(), &self.identity.library);
-        let admit_host = || dispatch.shared.reminded_hosts.admit(self.address.ip(), dispatch.now);
-        let is_due = self.reminders.take_due(failovers, library, dispatch.now, admit_host);
-        let view = is_due.then(|| dispatch.shared.view())?;
-        let myself = view.myself_if_serving(slot)?;
-        Some(Failure(format!("MOVED {slot} {}:{}", myself.host, myself.port)))
-    }
 }
 
 pub(super) fn multi(session: &mut Session, _: Args, sink: &mut Sink) -> Result<(), Failure> {
@@ -81,7 +65,16 @@ pub(super) fn exec(session: &mut Session, _: Args, sink: &mut Sink) -> Result<()
         return Err("ERR EXEC without MULTI".into());
     }
     let outcome = session.transaction.finish(&mut sink.dispatch.program);
-    let outcome = outcome.map(|route| session.submit(route, sink));
+    let outcome = outcome.map(|route| {
+        if session.refused_watches.concern(route.slot) {
+            sink.dispatch.program.clear();
+            return sink.output.push_with(|out| write::null_array(out, session.protocol));
+        }
+        if session.is_watching {
+            session.watched_execs.add(sink.output.next_sequence(), session.protocol);
+        }
+        session.submit(route, sink);
+    });
     session.leave_transaction();
     Ok(outcome?)
 }

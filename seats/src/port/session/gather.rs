@@ -62,7 +62,9 @@ impl Session {
         let Some(gather) = self.gather.take_if(|gather| gather.missing == 0) else { return };
         sink.output.push_with(|out| {
             let outcome = match &gather.purpose {
-                Purpose::Watch { slot } => self.finish_watch(*slot, &gather.parts[0], out),
+                Purpose::Watch { slot } => self
+                    .finish_watch(*slot, &gather.parts[0], out)
+                    .inspect_err(|_| self.refused_watches.add(Some(*slot))),
                 Purpose::Relay => return out.extend_from_slice(&gather.parts[0]),
                 Purpose::CountKeys => finish_count(&gather.parts, out),
                 Purpose::Scan(step) => step.finish(&gather.parts, out),
@@ -87,7 +89,8 @@ impl Session {
 pub(super) const UNEXPECTED: &str = "ERR a partition gave an unexpected reply";
 
 pub(super) fn watch(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
-    let route = encode::watch(args, &mut sink.dispatch.program)?;
+    let route = encode::watch(args, &mut sink.dispatch.program);
+    let route = route.inspect_err(|_| session.refused_watches.add(None))?;
     // Only for the routing: the keys are not watched until the partition has answered.
     let was_watching = std::mem::replace(&mut session.is_watching, true);
     session.submit(route, sink);

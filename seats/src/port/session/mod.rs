@@ -7,13 +7,13 @@ mod cluster;
 mod data;
 mod gather;
 mod own;
-mod reminder;
 mod scan;
 mod script;
 mod server;
 mod slow_log;
 mod subscriptions;
 mod tracking;
+mod watches;
 
 use std::io;
 use std::net::SocketAddr;
@@ -31,11 +31,10 @@ pub(crate) use self::client_list::{Buffers, ClientList};
 use self::client_list::{Client, Listing, Usage};
 use self::gather::Gather;
 use self::own::{Action, Own};
-pub(crate) use self::reminder::RemindedHosts;
-use self::reminder::Reminders;
 pub(crate) use self::slow_log::SlowLog;
 use self::subscriptions::Subscriptions;
 use self::tracking::Tracking;
+use self::watches::{RefusedWatches, WatchedExecs};
 use crate::port::dispatch::Sink;
 use crate::port::shared::Shared;
 
@@ -82,12 +81,13 @@ pub(crate) struct Session {
     /// Between `MULTI` and `EXEC`.
     is_queueing: bool,
     is_watching: bool,
+    refused_watches: RefusedWatches,
+    pub watched_execs: WatchedExecs,
     transaction: Transaction,
     /// About what `transaction` holds.
     transaction_bytes: usize,
     /// The command that is waiting for partitions. No later one starts meanwhile.
     gather: Option<Box<Gather>>,
-    reminders: Reminders,
     tracking: Tracking,
     subscriptions: Option<Box<Subscriptions>>,
 }
@@ -110,10 +110,11 @@ impl Session {
             reads_stale: false,
             is_queueing: false,
             is_watching: false,
+            refused_watches: RefusedWatches::default(),
+            watched_execs: WatchedExecs::default(),
             transaction: Transaction::default(),
             transaction_bytes: 0,
             gather: None,
-            reminders: Reminders::new(shared.failovers(), now),
             tracking: Tracking::Off,
             subscriptions: None,
         };
@@ -135,19 +136,13 @@ impl Session {
         self.transaction_bytes + self.subscriptions.as_ref().map_or(0, |it| it.bytes)
     }
 
-    /// Acts on a request of at least one word. `is_alone` says that it is not part of a pipeline.
-    pub fn handle(
-        &mut self,
-        args: Args,
-        is_alone: bool,
-        place: &mut Place,
-        sink: &mut Sink,
-    ) -> Flow {
+    /// Acts on a request of at least one word.
+    pub fn handle(&mut self, args: Args, place: &mut Place, sink: &mut Sink) -> Flow {
         if self.is_killed() {
             return Flow::Close;
         }
         if place.is_client() {
-            return self.execute(args, is_alone, sink);
+            return self.execute(args, sink);
         }
         let is_operator = OPERATOR_COMMANDS.iter().any(|name| args[0].eq_ignore_ascii_case(name));
         if self.is_authenticated() && !is_operator && !place.become_client() {
@@ -155,18 +150,18 @@ impl Session {
             sink.fail("ERR max number of clients reached");
             return Flow::Close;
         }
-        let flow = self.execute(args, is_alone, sink);
+        let flow = self.execute(args, sink);
         if self.is_authenticated() {
             place.trust();
         }
         flow
     }
 
-    fn execute(&mut self, args: Args, is_alone: bool, sink: &mut Sink) -> Flow {
+    fn execute(&mut self, args: Args, sink: &mut Sink) -> Flow {
         let outcome = match lookup(&args[0]) {
             Some(spec) if self.is_authenticated() && !self.only_listens() => {
                 self.usage.last_command = spec.info.name;
-                self.data_command(spec, args, is_alone, sink).map(|()| Flow::Continue)
+                self.data_command(spec, args, sink).map(|()| Flow::Continue)
             }
             _ => self.own_command(args, sink),
         };
@@ -190,6 +185,7 @@ impl Session {
 
     fn leave_transaction(&mut self) {
         (self.is_queueing, self.is_watching, self.transaction_bytes) = (false, false, 0);
+        self.refused_watches = RefusedWatches::default();
     }
 
     fn own_command(&mut self, args: Args, sink: &mut Sink) -> Result<Flow, Failure> {

@@ -35,10 +35,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     let runtime = Runtime::new()?;
     for worker in 0..WORKERS {
         let (client, runtime) = (client.clone(), runtime.handle().clone());
-        // A timeout does not make it fetch the slot map, so only new connections leave a frozen node.
+        // Only `MOVED` makes it fetch the slot map, so only new connections leave a failed node.
         thread::spawn(move || {
             loop {
-                let Err(error) = work_until_timeout(worker, &client, runtime.clone());
+                let Err(error) = work_until_io_error(worker, &client, runtime.clone());
                 report(&error);
             }
         });
@@ -53,7 +53,7 @@ fn report(error: &RedisError) {
     println!("{}", json!({"kind": "error", "detail": error.to_string()}));
 }
 
-fn work_until_timeout(
+fn work_until_io_error(
     worker: usize,
     client: &ClusterClient,
     runtime: Handle,
@@ -64,7 +64,7 @@ fn work_until_timeout(
         Batches { connection: runtime.block_on(client.get_async_connection())?, runtime };
     loop {
         match round(worker, &mut connection, &mut batches, &script) {
-            Err(error) if error.is_timeout() => return Err(error),
+            Err(error) if error.is_io_error() => return Err(error),
             Err(error) => report(&error),
             Ok(()) => {}
         }

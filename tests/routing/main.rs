@@ -1,0 +1,24 @@
+//! What a client is told when its keys are elsewhere, or cannot be reached, on real nodes.
+
+mod order;
+#[allow(dead_code)]
+#[path = "../events/rig.rs"]
+mod rig;
+mod watches;
+
+use braidstream_seats::port::partition_of;
+use braidstream_seats::resp::key_slot;
+
+use crate::rig::Rig;
+
+impl Rig {
+    /// The nodes that hold a key's copies, the active first.
+    fn holders(&self, key: &str) -> Vec<u32> {
+        let map = self.cluster.admin().status().unwrap().map;
+        let partition = partition_of(key_slot(key.as_bytes()), map.partitions().count());
+        let assignment = map.assignment(partition).unwrap();
+        let mut holders = assignment.copies.to_vec();
+        holders.sort_by_key(|&node| Some(node) != assignment.active.map(|it| it.node));
+        holders
+    }
+}

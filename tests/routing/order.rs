@@ -1,0 +1,26 @@
+//! A node cannot know what a client has sent behind a request, so a needless refusal reorders them.
+
+use crate::rig::{PATIENCE, Rig};
+
+#[test]
+fn a_failover_elsewhere_refuses_nothing_whatever_the_library() {
+    let mut rig = Rig::start(4);
+    let key = (0..).map(|n| format!("price:{n}")).find(|key| !rig.holders(key).contains(&3));
+    let key = key.unwrap();
+    let mut clients = ["node-redis", "redis-rs", "go-redis(,go1.25)"].map(|library| {
+        let mut client = rig.connect(rig.holders(&key)[0]);
+        assert_eq!(client.call(&format!("client setinfo lib-name {library}")), "OK");
+        client
+    });
+    rig.cluster.kill(3).unwrap();
+    let is_led_by_3 =
+        |it: &braidstream_cluster::Partition| it.active().is_none_or(|node| node == 3);
+    rig.cluster
+        .wait_until(PATIENCE, |it| !it.map.partitions().any(|it| is_led_by_3(it.1)))
+        .unwrap();
+    for n in 0..300 {
+        let client = &mut clients[n % 3];
+        assert_eq!(client.call(&format!("incr {key}")), (n + 1).to_string());
+        assert_eq!(client.call(&format!("get {key}")), (n + 1).to_string());
+    }
+}
