@@ -4,6 +4,10 @@ mod bucket;
 mod clocks;
 mod fixture;
 mod histories;
+mod large_hashes;
+mod late_writes;
+#[path = "../support/line.rs"]
+mod line;
 mod moments;
 mod outages;
 mod pace;

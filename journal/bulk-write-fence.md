@@ -1,0 +1,28 @@
+# A fence for the writes of `restore` and `import`
+
+**The problem.** These commands send blind writes, and send them again when an answer is missing. A request can wait in a kernel, a proxy or a paused process for any
+time. It must not take effect once clients have been let in ([K14](k14-late-bulk-writes.md), [K15](k15-stalled-restore-wakes.md)).
+
+| Option | Verdict |
+|---|---|
+| Reset the socket, or give requests a deadline | A proxy has the bytes already, a paused process sends new ones, and a deadline rests on clocks. |
+| `SET NX` | Cannot overwrite, and brings back a key that a client has deleted. |
+| `WATCH` or a script, on a key in each slot | No change to the nodes, but 16,384 keys. `WATCH` costs a round trip for each transaction, and a script has 50 ms. |
+| A token in each table, beside its keys | Invisible to clients, but a new kind of change and of snapshot, for the log, checkpoints, `tail` and backups. |
+| **An ordinary key in each partition, and a command that checks it** | Chosen. It is replicated, stored and recovered as any key is, so no format changes. |
+
+**How it works.** `seats/src/bulk/run.rs` has the steps. One marker decides which run is current, and each partition's fence repeats that where it can be checked in the
+same step as a write.
+
+- Opening a fence is a write too, and can be late too. A first sketch used `SET`, which would open a closed fence again. So it is conditional on the key's version, read
+  before the marker is checked. Closing is `DELIFEQ`, which is harmless when late.
+- Attempts need no numbers. A write is one whole key with an absolute expiry, so all attempts in a run are the same.
+- A killed run closes nothing. So `BULKSET` also leaves alone any value that is newer than the fence. The same rule makes a resent hash cheap, and turns a client's write
+  during a run into an error, where it was overwritten in silence.
+- Both commands use one marker, under the name that `restore` had. With one each, a run that stalled between its check and its claim would miss a whole run of the other.
+
+**What it does not stop.** If a run is killed or cut off for good, and nobody runs it again, its late writes can still create keys that are absent, also those that a client
+has deleted. A deletion cannot be told from an expiry, and its tombstone is not kept. Such a cluster still has the marker, and the manual says to run the command again.
+
+**Cost.** A read and two writes for each partition, all pipelined, and two more words for each key. While a run lasts its keys show in `DBSIZE`, `SCAN` and `tail`, and after
+a kill they stay until the next run. A restore leaves them out of a backup that has them. The nodes must be of this release. Throughput was not measured again.
