@@ -8,7 +8,7 @@ use braidstream_chaos::lab::{Knob, Lab};
 use braidstream_local::{Process, Signal};
 use serde_json::Value;
 
-use crate::rig::{PATIENCE, Site, contents, fill, node, now, say, wait_for};
+use crate::rig::{Contents, PATIENCE, Site, contents, fill, node, now, say, wait_for};
 
 const STEP_MS: u64 = 2_000;
 const DEADLINE: i64 = 99_999_999_999_999;
@@ -87,4 +87,24 @@ fn a_frozen_follower_puts_no_later_write_into_an_earlier_moment() {
     follower.signal(Signal::CONT).unwrap();
     assert_eq!(site.wait_for_backup("b").0, start);
     assert!(site.restored(&format!("--from b --until {moment}")) == expected);
+}
+
+#[test]
+fn a_time_that_came_twice_is_refused_and_the_others_are_not() {
+    let site = Site::new();
+    let lab = start(&site, 1, 2);
+    let _follower = site.spawn(&format!("backup --to b --follow {}", node(&lab.cluster)));
+    say(&lab.cluster, ["SET seat ada"]);
+    let (expected, (_, early)) = (contents(&lab.cluster), site.wait_for_backup("b"));
+    sleep(Duration::from_secs(5));
+    let (_, last) = site.wait_for_backup("b");
+    lab.turn(0, Knob::ClockSeconds, -4).unwrap();
+    sleep(Duration::from_millis(300));
+    say(&lab.cluster, ["DEL seat"]);
+    let (_, later) = site.wait_for_backup("b");
+
+    let target = site.cluster(1, 2);
+    site.refuses(&format!("restore --from b --until {last} {}", node(&target)), "came twice");
+    assert_eq!(site.restored(&format!("--from b --until {early}")), expected);
+    assert_eq!(site.restored(&format!("--from b --until {later}")), Contents::new());
 }

@@ -1,12 +1,13 @@
 //! Observers beside a cluster that is not the one that they have followed, or seems not to be.
 
 use std::fs;
+use std::net::TcpListener;
 use std::process::Command;
 use std::time::Duration;
 
 use braidstream_chaos::lab::Lab;
 use braidstream_chaos::lab::network::Trouble;
-use braidstream_config::ClusterId;
+use braidstream_config::{ClusterId, Config};
 use braidstream_local::{Cluster, Process};
 use serde_json::Value;
 
@@ -81,6 +82,30 @@ fn observers_stop_beside_another_cluster_at_the_same_address() {
     observers_stop_and_claim_nothing(|_, cluster| {
         cluster.edit_config(0, |config| config.cluster_id = ClusterId(2)).unwrap();
     });
+}
+
+/// No stream shows that the histories differ, so the survey must.
+#[test]
+fn a_run_that_reaches_no_link_of_a_cluster_that_was_founded_anew_is_not_complete() {
+    let site = Site::new();
+    let mut source = site.cluster(1, 4);
+    let backup = format!("backup --to b {}", node(&source));
+    fill(&source, "old");
+    site.run(&backup);
+    let spans = site.spans("b");
+
+    source.kill_all().unwrap();
+    fs::remove_dir_all(source.data_dir(0)).unwrap();
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let announce_silence = |config: &mut Config| {
+        config.listen.link = Some(config.link_listen());
+        config.members[0].link = silent.local_addr().unwrap().into();
+    };
+    source.edit_config(0, announce_silence).unwrap();
+    restart(&mut source);
+    say(&source, ["SET new 1"]);
+    site.refuses(&backup, "error");
+    assert_eq!(site.spans("b"), spans);
 }
 
 #[test]

@@ -23,7 +23,8 @@ use crate::{Place, Time, envelope};
 const INTERVAL: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-/// A single run gives up, and a follower warns, when no partition has caught up for this long.
+/// A single run gives up when no partition has caught up for this long, and a follower warns when it
+/// has added no moment.
 const PATIENCE: Duration = Duration::from_secs(60);
 /// How long a follower that is told to stop waits for the last writes.
 const STOP_PATIENCE: Duration = Duration::from_secs(5);
@@ -31,6 +32,7 @@ const STOP_PATIENCE: Duration = Duration::from_secs(5);
 const MAX_GOALS: u32 = 10;
 
 const TOO_SLOW: &str = "it was too far behind the cluster's writes, and got snapshots";
+const SET_BACK: &str = "the cluster's clocks were set back, and this time has come before";
 
 /// One run of `backup`.
 pub struct Capture<'a> {
@@ -138,7 +140,7 @@ impl Capture<'_> {
             run.commit()?;
             let (stored_bytes, received_bytes) = (run.uploader.finish()?, run.received_bytes);
             run.inspection.map_or(Ok(()), join)?;
-            match run.head.timeline.newest().filter(|_| is_finished) {
+            match run.head.timeline.open_span().map(|span| span.to).filter(|_| is_finished) {
                 Some(time) => Ok(Captured { time, received_bytes, stored_bytes }),
                 None => bail!(
                     "stopped before catching up, so the present moment cannot be restored{}; run \
@@ -171,7 +173,7 @@ impl Run<'_, '_> {
         is_stopping: &AtomicBool,
         progress: &ProgressBar,
     ) -> Result<bool> {
-        let mut stopped_at = None;
+        let (mut stopped_at, mut warn_at) = (None, Instant::now() + PATIENCE);
         loop {
             if is_stopping.load(Relaxed) && stopped_at.is_none() {
                 (stopped_at, self.next_attempt_at) = (Some(Instant::now()), Instant::now());
@@ -191,17 +193,17 @@ impl Run<'_, '_> {
                 } else if !follows && self.goals_reached == MAX_GOALS {
                     return Ok(false);
                 } else if is_exact && stopped_at.is_none() {
-                    self.next_attempt_at = asked_at + INTERVAL;
+                    (self.next_attempt_at, warn_at) =
+                        (asked_at + INTERVAL, Instant::now() + PATIENCE);
                 }
             } else if self.committed_at.elapsed() > INTERVAL {
                 self.commit()?;
             }
-            if self.advanced_at.elapsed() > PATIENCE {
-                if !follows {
-                    return Ok(false);
-                }
-                tracing::warn!("the backup is falling behind{}", self.trouble);
-                self.advanced_at = Instant::now();
+            if !follows && self.advanced_at.elapsed() > PATIENCE {
+                return Ok(false);
+            } else if follows && warn_at < Instant::now() {
+                tracing::warn!("the backup is adding no moments{}", self.trouble);
+                warn_at = Instant::now() + PATIENCE;
             }
         }
     }
@@ -277,22 +279,22 @@ impl Run<'_, '_> {
         self.end_segment()?;
         let (through, &Goal { clock_lag, memory_bytes, .. }) = (self.head.segments, goal);
         let timeline = &mut self.head.timeline;
-        match goal.time {
+        let doubt = match goal.time {
             Ok(time) => {
-                timeline.reach(
-                    Point { time, whole: attempt.after, through, clock_lag },
-                    attempt.is_exact,
-                );
-                attempt.is_exact = timeline.open_span().is_some();
+                let point = Point { time, whole: attempt.after, through, clock_lag };
+                timeline.reach(point, attempt.is_exact);
+                timeline.came_twice(time).then(|| SET_BACK.into())
             }
             Err(ref error) => {
                 timeline.reach_untimed(through);
-                attempt.is_exact = false;
-                self.trouble = format!(" ({error:#})");
-                self.next_attempt_at = attempt.asked_at + INTERVAL;
+                Some(format!("{error:#}"))
             }
-        }
-        if attempt.is_exact {
+        };
+        attempt.is_exact = doubt.is_none() && timeline.open_span().is_some();
+        if let Some(doubt) = doubt {
+            (self.trouble, self.next_attempt_at) =
+                (format!(" ({doubt})"), attempt.asked_at + INTERVAL);
+        } else if attempt.is_exact {
             self.trouble.clear();
         }
         self.head.peak_memory_bytes = self.head.peak_memory_bytes.max(memory_bytes);
@@ -311,7 +313,8 @@ impl Run<'_, '_> {
             head.runs.insert(head.segments, self.id);
         }
         let name = head.name(head.segments);
-        self.uploader.put(name, self.builder.finish(name, head.timeline.covered()))
+        let content = self.builder.finish(name, head.timeline.covered());
+        self.upload(|uploader, _| uploader.put(name, content))
     }
 
     /// Only between batches, where no snapshot is half taken.
@@ -319,6 +322,14 @@ impl Run<'_, '_> {
         self.end_segment()?;
         self.head.position.clone_from(self.consumer.position());
         self.committed_at = Instant::now();
-        self.uploader.commit(&self.head)
+        self.upload(|uploader, head| uploader.commit(head))
+    }
+
+    /// The place has its own patience, so a wait for it does not use up the cluster's.
+    fn upload(&mut self, send: impl FnOnce(&mut Uploader, &Head) -> Result<()>) -> Result<()> {
+        let started = Instant::now();
+        send(&mut self.uploader, &self.head)?;
+        self.advanced_at += started.elapsed();
+        Ok(())
     }
 }

@@ -4,6 +4,8 @@
 //! time. Between two such times it can stop at any moment, unless a snapshot stood in for changes,
 //! or a change came whose time nobody vouches for.
 
+use std::ops::RangeInclusive;
+
 use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize};
 
@@ -80,9 +82,27 @@ impl Timeline {
         self.complete = self.complete.map(|point| Point { whole: through, through, ..point });
     }
 
-    /// The moment that was added last.
-    pub fn newest(&self) -> Option<Time> {
-        self.spans.last().map(|span| span.to)
+    /// The stretches that can be restored, in the order in which they were added. A time that came
+    /// twice, because the clocks were set back, is in none.
+    pub fn moments(&self) -> Vec<RangeInclusive<Time>> {
+        let mut moments = Vec::new();
+        for (index, span) in self.spans.iter().enumerate() {
+            let others = self.spans[..index].iter().chain(&self.spans[index + 1..]);
+            let mut rivals =
+                Vec::from_iter(others.filter(|it| it.from <= span.to && span.from <= it.to));
+            rivals.sort_by_key(|rival| rival.from);
+            let mut from = span.from;
+            for rival in rivals {
+                moments.extend((from < rival.from).then(|| from..=Time(rival.from.0 - 1)));
+                from = from.max(Time(rival.to.0 + 1));
+            }
+            moments.extend((from <= span.to).then_some(from..=span.to));
+        }
+        moments
+    }
+
+    pub fn came_twice(&self, time: Time) -> bool {
+        self.spans.iter().filter(|span| (span.from..=span.to).contains(&time)).count() > 1
     }
 
     /// The newest state, given that there are this many segments.
@@ -109,15 +129,25 @@ impl Timeline {
     }
 
     pub fn at(&self, time: Time) -> Result<Point> {
-        let before = self.at_or_before(time);
-        let after = self.spans.iter().map(|span| span.from).filter(|&from| from > time).min();
+        let twice = self.came_twice(time);
+        if let Some(point) = self.at_or_before(time).filter(|it| it.time == time && !twice) {
+            return Ok(point);
+        }
+        let moments = self.moments();
+        let before = moments.iter().map(|it| *it.end()).filter(|&to| to < time).max();
+        let after = moments.iter().map(|it| *it.start()).filter(|&from| from > time).min();
         match (before, after) {
-            (Some(point), _) if point.time == time => Ok(point),
-            (Some(Point { time: before, .. }), Some(after)) => bail!(
+            _ if twice => bail!(
+                "{time} came twice, because the cluster's clocks were set back; the nearest times \
+                 that the backup has are {}",
+                Vec::from_iter(before.into_iter().chain(after).map(|it| it.to_string()))
+                    .join(" and ")
+            ),
+            (Some(before), Some(after)) => bail!(
                 "the backup lacks the detail for {time}, because it was away or behind, or the \
                  nodes' clocks disagreed; the nearest times that it has are {before} and {after}"
             ),
-            (Some(Point { time: before, .. }), None) => {
+            (Some(before), None) => {
                 bail!("the backup does not reach {time}; the nearest time that it has is {before}")
             }
             (None, Some(after)) => {
@@ -163,12 +193,14 @@ mod tests {
     }
 
     #[test]
-    fn a_time_that_came_twice_means_the_later() {
+    fn a_time_that_came_twice_is_refused() {
         let mut line = Timeline::default();
         for (segment, time) in (0..).zip([10, 30, 11, 12, 20]) {
             line.reach(point(time, segment, segment + 1), true);
         }
-        assert_eq!(line.at(Time(15)).unwrap(), point(15, 3, 5));
+        assert_eq!(line.moments(), [Time(10)..=Time(11), Time(21)..=Time(30)]);
+        let refusal = line.at(Time(15)).unwrap_err().to_string();
+        assert!(refusal.ends_with(&format!("are {} and {}", Time(11), Time(21))), "{refusal}");
         assert_eq!(line.at(Time(25)).unwrap(), point(25, 0, 2));
     }
 }

@@ -27,10 +27,10 @@ pub struct Listing {
 
 impl From<&Catalog> for Listing {
     fn from(catalog: &Catalog) -> Self {
-        let timeline = catalog.timeline();
+        let spans = catalog.timeline().moments();
         Self {
-            complete_to: timeline.newest(),
-            spans: timeline.spans.iter().map(|span| span.from..=span.to).collect(),
+            complete_to: spans.last().map(|span| *span.end()),
+            spans,
             files: catalog.files.len(),
             bytes: catalog.files.values().sum(),
         }
@@ -79,7 +79,9 @@ pub fn drop_older_than(
         let is_left = |name: &Name| name.part > 0 && base.is_none_or(|base| base.run != name.run);
         delete(place, catalog.files.keys().copied().filter(is_left), progress)?;
     }
-    if let Some(point) = timeline.newest().and_then(|time| timeline.at_or_before(time.minus(age))) {
+    if let Some(point) =
+        timeline.spans.last().and_then(|it| timeline.at_or_before(it.to.minus(age)))
+    {
         let replay =
             Replay { place, catalog, point, takes_whole_segments: true, memory_bytes, progress };
         let mut last = Name { number: 0, part: 0, run: rand::random() };

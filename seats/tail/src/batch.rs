@@ -90,7 +90,8 @@ impl View<'_> {
 }
 
 impl Change<'_> {
-    /// When it was evaluated, in Unix time. `None` if an older version logged it.
+    /// When it was evaluated, in Unix time. `None` if the members could not vouch for its time, or
+    /// an older version logged it.
     pub fn time(self) -> Option<UnixMillis> {
         change_time(self.bytes).map(|time| time.saturating_add(self.view.clock_lag))
     }

@@ -1,7 +1,8 @@
 //! JSON lines, and the file that says where they end.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File, Metadata, Permissions, TryLockError};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -61,20 +62,20 @@ impl Output {
         let file = open_private(File::options().append(true), path);
         let file = file.and_then(|file| file.set_len(kept).map(|()| file));
         let file = file.with_context(|| format!("cannot write {name}"))?;
-        bookmark.save(Some(kept), position.as_ref())?;
+        bookmark.save(Some(&file.metadata()?), position.as_ref())?;
         Ok((Self { file: Some((file, path.to_owned())), bookmark: Some(bookmark) }, position))
     }
 
     /// Writes a batch, and then saves the position that follows it.
     pub fn write(&mut self, batch: Batch, position: &Position) -> Result<()> {
-        let output_bytes = match &self.file {
+        let output = match &self.file {
             None => write_lines(batch, io::stdout()).map(|()| None)?,
             Some((file, path)) => write_lines(batch, file)
                 .and_then(|()| file.sync_data())
-                .and_then(|()| Ok(Some(file.metadata()?.len())))
+                .and_then(|()| file.metadata().map(Some))
                 .with_context(|| format!("cannot write {}", path.display()))?,
         };
-        self.bookmark.iter().try_for_each(|bookmark| bookmark.save(output_bytes, Some(position)))
+        self.bookmark.iter().try_for_each(|bookmark| bookmark.save(output.as_ref(), Some(position)))
     }
 }
 
@@ -102,10 +103,15 @@ impl Bookmark {
             .with_context(|| format!("{name} is not a position that this version saved"))
     }
 
-    fn save(&self, output_bytes: Option<u64>, position: Option<&Position>) -> Result<()> {
+    fn save(&self, output: Option<&Metadata>, position: Option<&Position>) -> Result<()> {
         let replace = || -> io::Result<()> {
             let draft_path = self.path.with_added_extension("new");
             let mut draft = open_private(File::options().write(true).truncate(true), &draft_path)?;
+            // Whoever may read the output needs its length. Only root can give a file to any group.
+            if let Some(output) = output.filter(|it| fchown(&draft, None, Some(it.gid())).is_ok()) {
+                draft.set_permissions(Permissions::from_mode(0o600 | output.mode() & 0o040))?;
+            }
+            let output_bytes = output.map(Metadata::len);
             draft.write_all(&serde_json::to_vec(&Saved { output_bytes, position })?)?;
             draft.sync_data()?;
             fs::rename(draft_path, &self.path)?;
@@ -143,6 +149,18 @@ mod tests {
 
         assert_eq!(Output::file(&path).unwrap().1, Some(position));
         assert_eq!(fs::read_to_string(&path).unwrap(), saved);
+    }
+
+    #[test]
+    fn the_position_is_shared_as_the_file_is() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("changes");
+        let mut output = Output::file(&path).unwrap().0;
+        for mode in [0o640, 0o600] {
+            fs::set_permissions(&path, Permissions::from_mode(mode)).unwrap();
+            write_reset(&mut output);
+            assert_eq!(path.with_extension("position").metadata().unwrap().mode() & 0o777, mode);
+        }
     }
 
     #[test]
