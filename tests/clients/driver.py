@@ -41,6 +41,8 @@ FLOWS = {
     "predis": ["php", str(HERE / "flow.php"), "predis"],
     "redis-rb": ["ruby", str(HERE / "flow.rb")],
 }
+# These also run with every key on the node that fails, so that no other node can redirect them.
+AIMED = ["redis-py", "node-redis", "redis-rs"]
 IN_CI = ["redis-py", "valkey-glide", "phpredis", "ioredis", "node-redis", "redis-rs"]
 
 
@@ -66,9 +68,11 @@ def run(*command: object) -> str:
 
 
 @contextmanager
-def process(command: list[str]) -> Iterator["subprocess.Popen[str]"]:
+def process(command: list[str], tag: str = "") -> Iterator["subprocess.Popen[str]"]:
     pipe = subprocess.PIPE
-    child = subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True)
+    child = subprocess.Popen(
+        command, stdin=pipe, stdout=pipe, text=True, env={**os.environ, "TAG": tag}
+    )
     try:
         yield child
     finally:
@@ -189,12 +193,23 @@ def thawed_afterwards(binary: str, port: int, node: int, pid: int) -> Iterator[N
     wait_until("the node to get slots", lambda: port + node in ports_by_slot(port).values())
 
 
-def map_on_node(port: int, node: int, name: str, recheck_s: float) -> LiveMap:
-    """A seat map of a new show on that node."""
+def show_on_node(port: int, node: int, name: str) -> str:
     ports = ports_by_slot(port)
     shows = (f"{name}[{number}]" for number in range(10_000))
-    show = next(show for show in shows if ports[key_slot(show.encode())] == port + node)
-    live_map = LiveMap(lambda: connect(port), show, recheck_s)
+    return next(show for show in shows if ports[key_slot(show.encode())] == port + node)
+
+
+def expect_crash(flow: Flow) -> None:
+    """Known bug: phpredis 5.3 crashes when it is redirected to a node that its map lacks."""
+    what = "phpredis to crash; if that known bug is gone, expect it no longer"
+    wait_until(what, lambda: flow.child.poll() == -signal.SIGSEGV)
+    flow.reader.join()
+    print("known bug: phpredis crashed when the node returned")
+
+
+def map_on_node(port: int, node: int, name: str, recheck_s: float) -> LiveMap:
+    """A seat map of a new show on that node."""
+    live_map = LiveMap(lambda: connect(port), show_on_node(port, node, name), recheck_s)
     live_map.exercise(wait_until)
     return live_map
 
@@ -255,33 +270,41 @@ def main() -> None:
         check_tools(port)
         check_seat_maps(binary, port)
 
-        def start(libraries: list[str]) -> list[Flow]:
-            commands = {library: [*FLOWS[library], HOST, str(port)] for library in libraries}
-            flows = [Flow(it, stack.enter_context(process(commands[it]))) for it in libraries]
+        def start(libraries: list[str], tag: str = "") -> list[Flow]:
+            flows = []
+            for library in libraries:
+                child = stack.enter_context(process([*FLOWS[library], HOST, str(port)], tag))
+                flows.append(Flow(f"{library} {tag}".strip(), child))
             for flow in flows:
                 flow.wait_for_sales()
             return flows
+
+        def fail(node: int, blow: signal.Signals, limit_s: float) -> list[Flow]:
+            """Returns the flows that it aimed at the node, which have ended."""
+            tag = "{" + show_on_node(port, node, "aimed") + "}"
+            aimed = start([it for it in AIMED if it in arguments.libraries], tag)
+            check_failover(port, flows + aimed, node, pid_of(folder, node), blow, limit_s)
+            for flow in aimed:
+                flow.stop()
+            return aimed
 
         flows = start(arguments.libraries)
         live_map = map_on_node(port, FROZEN_NODE, "shuffled", recheck_s=1)
         check_rebalance(binary, port, flows)
         live_map.exercise(wait_until)
-        pid = pid_of(folder, FROZEN_NODE)
-        with thawed_afterwards(binary, port, FROZEN_NODE, pid):
-            check_failover(port, flows, FROZEN_NODE, pid, signal.SIGSTOP, FREEZE_LIMIT_S)
-            # It crashes when it is redirected to a node that its map lacks, as the thawed one is.
-            stopped = [flow for flow in flows if flow.library == "phpredis"]
-            for flow in stopped:
-                flow.stop()
-                flows.remove(flow)
-        flows += start([flow.library for flow in stopped])
+        with thawed_afterwards(binary, port, FROZEN_NODE, pid_of(folder, FROZEN_NODE)):
+            ended = fail(FROZEN_NODE, signal.SIGSTOP, FREEZE_LIMIT_S)
+        for flow in [flow for flow in flows if flow.library == "phpredis"]:
+            expect_crash(flow)
+            ended.append(flow)
+            flows.remove(flow)
+            flows += start([flow.library])
         live_map = map_on_node(port, KILLED_NODE, "killed", recheck_s=1)
-        pid = pid_of(folder, KILLED_NODE)
-        check_failover(port, flows, KILLED_NODE, pid, signal.SIGKILL, KILL_LIMIT_S)
+        ended += fail(KILLED_NODE, signal.SIGKILL, KILL_LIMIT_S)
         live_map.exercise(wait_until)
         for flow in flows:
             flow.stop()
-        check_holds(port, flows + stopped)
+        check_holds(port, flows + ended)
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
 """The seat-hold flow on redis-py. See README.md."""
 
 import json
+import os
 import random
 import sys
 import threading
@@ -15,6 +16,7 @@ from redis.retry import Retry
 
 WORKERS, SHOWS, SEATS, HOLD_MS, PAUSE_S = 4, 64, 32, 600_000, 0.01
 TIMEOUT_S = 1.5
+TAG = os.environ.get("TAG")
 RETRY = Retry(ConstantBackoff(0.1), retries=20)
 PRINTING = threading.Lock()
 
@@ -31,6 +33,8 @@ class Flow:
             port=port,
             decode_responses=True,
             socket_timeout=TIMEOUT_S,
+            socket_connect_timeout=TIMEOUT_S,
+            reinitialize_steps=1,
             retry=RETRY,
             topology_refresh_min_interval=0.1,
         )
@@ -39,7 +43,7 @@ class Flow:
     def work(self) -> None:
         while True:
             try:
-                self.round()
+                self.transaction_round() if TAG else self.round()
             except (RedisError, RedisClusterException) as error:
                 report("error", detail=repr(error))
             time.sleep(PAUSE_S)
@@ -56,6 +60,12 @@ class Flow:
         self.confirm(seats, order, token)
         self.read_back(seats, order, token)
         self.number_ticket(show, token)
+        report("sold", key=order, worker=threading.get_native_id())
+
+    def transaction_round(self) -> None:
+        """Sends nothing but a transaction, which fetches the slot map by rules of its own."""
+        order = f"{TAG}:order:{uuid.uuid4().hex}"
+        self.confirm([], order, order)
         report("sold", key=order, worker=threading.get_native_id())
 
     def hold(self, seats: list[str], token: str) -> bool:
@@ -93,7 +103,7 @@ class Flow:
 
 def main() -> None:
     flow = Flow(sys.argv[1], int(sys.argv[2]))
-    for _ in range(WORKERS):
+    for _ in range(1 if TAG else WORKERS):
         threading.Thread(target=flow.work, daemon=True).start()
     sys.stdin.read()
     PRINTING.acquire()

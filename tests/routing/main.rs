@@ -1,6 +1,9 @@
 //! What a client is told when its keys are elsewhere, or cannot be reached, on real nodes.
 
+mod differences;
+mod maps;
 mod order;
+mod redirections;
 #[allow(dead_code)]
 #[path = "../events/rig.rs"]
 mod rig;

@@ -6,7 +6,7 @@
 use crate::resp::{Args, key_slot};
 use braidstream_replication::codec::{put_bytes, put_varint};
 
-use crate::commands::program::{COUNT, NO_SLOT, SCAN, WATCH};
+use crate::commands::program::{COUNT, NO_SLOT, REPLY, SCAN, WATCH};
 use crate::commands::{MAX_KEY_BYTES, Refusal, Script, Spec};
 
 /// Where a program has to run.
@@ -33,7 +33,14 @@ pub fn command(
     let key_count = keys.len();
     let slot = common_slot(keys)?;
     if spec.script.is_some() {
-        let script = script.ok_or(Refusal::NoScript)?;
+        let Some(script) = script else {
+            // Only the key's own node says so. A client loads the script where it was told.
+            slot.ok_or(Refusal::NoScript)?;
+            let mut refusal = Vec::new();
+            Refusal::NoScript.write(&mut refusal);
+            reply(&refusal, out);
+            return Ok(Route { slot, writes: spec.writes });
+        };
         put_head(out, spec, key_count);
         put_varint(out, slot.unwrap_or(NO_SLOT).into());
         out.extend_from_slice(script.sha().as_bytes());
@@ -44,6 +51,12 @@ pub fn command(
         put_words(out, args.skip(1));
     }
     Ok(Route { slot, writes: spec.writes })
+}
+
+/// A step whose reply is already known.
+pub(crate) fn reply(reply: &[u8], out: &mut Vec<u8>) {
+    out.push(REPLY);
+    put_bytes(out, reply);
 }
 
 /// The partition's part of `WATCH key...`.

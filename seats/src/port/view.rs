@@ -82,6 +82,10 @@ impl View {
         self.member(id).is_some_and(|member| member.alive)
     }
 
+    pub fn has_map(&self) -> bool {
+        self.partitions() > 0
+    }
+
     pub fn partitions(&self) -> usize {
         self.topology.placements.len()
     }

@@ -25,6 +25,9 @@ pub const SCAN_CURSOR_BITS: u32 = PAGE_BITS + u16::BITS;
 /// The low bits of a cursor, which are a position among the keys. The rest names the process.
 pub const SCAN_POSITION_BITS: u32 = PAGE_BITS;
 
+/// The most bytes of keys that one step of a scan visits.
+const SCAN_STEP_BYTES: usize = 1 << 20;
+
 /// This process's cursor for a position.
 pub fn scan_cursor_at(position: u64) -> u64 {
     u64::from(KeyHasher::default().fingerprint()) << PAGE_BITS | position
@@ -251,7 +254,20 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         let origin = u64::from(table.hasher.fingerprint());
         let is_ours = cursor >> PAGE_BITS == origin;
         let position = if is_ours { cursor as u32 & ((1 << PAGE_BITS) - 1) } else { 0 };
-        let mask = table.items.page_mask(position);
+        let keys_under = |mask: u32| {
+            let committed = table.items.page(position).slots().filter_map(Slot::key);
+            let is_here = move |key: &Key| (key.hash ^ position) & mask == 0;
+            let uncommitted =
+                base.pending_keys().filter(is_here).filter(|key| table.items.get(*key).is_none());
+            committed.filter(is_here).chain(uncommitted)
+        };
+        // A page of long keys takes several steps, so a position can be inside a page.
+        let mut mask = table.items.page_mask(position) | ((position + 1).next_power_of_two() - 1);
+        while mask.count_ones() < PAGE_BITS
+            && keys_under(mask).map(|key| key.bytes.len()).sum::<usize>() > SCAN_STEP_BYTES
+        {
+            mask = mask << 1 | 1;
+        }
         let is_here = |key: &Key| (key.hash ^ position) & mask == 0;
 
         for write in self.scratch.writes().iter().filter(|write| is_here(&write.key())) {
@@ -259,10 +275,7 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
                 visit(write.key().bytes, entry);
             }
         }
-        let committed = table.items.page(position).slots().filter_map(Slot::key);
-        let uncommitted =
-            base.pending_keys().filter(is_here).filter(|key| table.items.get(*key).is_none());
-        for key in committed.chain(uncommitted) {
+        for key in keys_under(mask) {
             if self.scratch.position(key).is_none()
                 && let Some(entry) = self.touch(key)
             {

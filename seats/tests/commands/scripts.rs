@@ -87,3 +87,19 @@ fn an_unknown_command_is_named() {
     let reply = Session::default().eval("return redis.call('zadd')", "0");
     assert_error(&reply, "ERR Unknown command called from script: 'zadd'");
 }
+
+#[test]
+fn a_table_that_is_collected_while_it_is_returned_gives_one_whole_reply() {
+    let mut session = Session::default();
+    for shape in ["weak", "{map = weak}", "{set = weak}"] {
+        let script = format!(
+            "local weak, kept = setmetatable({{}}, {{__mode = 'v'}}), {{}}
+             for n = 1, ARGV[1] do kept[n] = {{}} weak[n] = kept[n] end
+             return {shape}"
+        );
+        for size in (500..3_000).step_by(250) {
+            // The session checks that the bytes are exactly one reply.
+            assert!(session.eval(&script, &format!("0 {size}")).starts_with('['));
+        }
+    }
+}

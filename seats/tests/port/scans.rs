@@ -82,3 +82,20 @@ fn clusterscan_takes_one_slot_and_starts_it_again_from_another_process_s_cursor(
     }
     assert_eq!(found, wanted);
 }
+
+#[test]
+fn a_scan_returns_the_longest_keys_in_replies_of_bounded_size() {
+    let node = Node::start();
+    let mut client = node.connect();
+    let keys = BTreeSet::from_iter((0..300).map(|n| format!("{{s}}{n:060000}")));
+    keys.iter().for_each(|key| assert_eq!(client.call(&format!("set {key} v")), "OK"));
+    let (mut found, mut cursor) = (BTreeSet::new(), "0".to_owned());
+    loop {
+        let page = client.call(&format!("clusterscan {cursor} count 1"));
+        assert!(page.len() < 2 << 20, "a page of {} bytes", page.len());
+        cursor = read(&page, &mut found);
+        if cursor == "0" {
+            return assert!(found == keys);
+        }
+    }
+}

@@ -70,7 +70,11 @@ fn an_election_leaves_no_slot_uncovered() {
 fn a_node_without_a_map_says_so() {
     let node = Node::start();
     node.port.set_topology(Topology::default());
-    assert_eq!(listing(&node, "cluster slots\nwait 1 0"), "[] | 0");
+    let listings = ["cluster slots", "cluster copies", "cluster shards", "cluster nodes"];
+    for command in listings.into_iter().chain(["dbsize", "scan 0"]) {
+        assert!(listing(&node, command).starts_with("-CLUSTERDOWN"), "{command}");
+    }
+    assert_eq!(listing(&node, "wait 1 0"), "0");
     assert!(listing(&node, "cluster info").contains("cluster_state:fail"));
 }
 

@@ -9,6 +9,7 @@ const WORKERS = 4;
 const SHOWS = 64;
 const SEATS = 32;
 const PAUSE_MS = 10;
+const TAG = process.env.TAG ?? "";
 
 export const HOLD_MS = 600_000;
 export const HOLD_SCRIPT = readFileSync(new URL("../hold.lua", import.meta.url), "utf8");
@@ -33,7 +34,7 @@ function report(event) {
  * @param {number} worker
  */
 async function round(steps, worker) {
-  const show = `{show:${Math.floor(Date.now() / 1000)}:${randomInt(SHOWS)}}`;
+  const show = `${TAG}{show:${Math.floor(Date.now() / 1000)}:${randomInt(SHOWS)}}`;
   const [first, token] = [randomInt(SEATS), randomUUID()];
   const seats = Array.from({ length: randomInt(1, 3) }, (_, i) => `${show}:seat:${first + i}`);
   const isHeld =

@@ -45,39 +45,50 @@ impl ReplyWriter<'_> {
             self.check_limits(text.as_bytes().len())?;
             write::simple(self.out, &*text.as_bytes());
         } else if table.raw_len() > 0 || !self.typed_table(table, depth)? {
-            write::array(self.out, count(self.budget, table.sequence_values::<Value>())?);
-            table.sequence_values().try_for_each(|item| self.value(&item?, depth))?;
+            self.collection(write::array, table.sequence_values().map(|item| Ok([item?])), depth)?;
         }
         Ok(())
     }
 
     /// Writes `{double = ..}`, `{map = ..}` or `{set = ..}`. Returns false for any other table.
     fn typed_table(&mut self, table: &Table, depth: usize) -> Result<bool> {
+        let protocol = self.protocol;
         if let number @ (Value::Integer(_) | Value::Number(_)) = table.raw_get("double")? {
             let integer = number.as_integer().map(|integer| integer as f64);
-            write::double(self.out, self.protocol, integer.or(number.as_f64()).unwrap_or_default());
+            write::double(self.out, protocol, integer.or(number.as_f64()).unwrap_or_default());
         } else if let Value::Table(map) = table.raw_get("map")? {
-            write::map(self.out, self.protocol, count(self.budget, map.pairs::<Value, Value>())?);
-            for pair in map.pairs() {
-                let (key, value) = pair?;
-                self.value(&key, depth)?;
-                self.value(&value, depth)?;
-            }
+            let pairs = map.pairs::<Value, Value>().map(|pair| pair.map(<[Value; 2]>::from));
+            self.collection(|out, count| write::map(out, protocol, count), pairs, depth)?;
         } else if let Value::Table(set) = table.raw_get("set")? {
-            write::set(self.out, self.protocol, count(self.budget, set.pairs::<Value, Value>())?);
-            set.pairs::<Value, Value>().try_for_each(|pair| self.value(&pair?.0, depth))?;
+            let members = set.pairs::<Value, Value>().map(|pair| Ok([pair?.0]));
+            self.collection(|out, count| write::set(out, protocol, count), members, depth)?;
         } else {
             return Ok(false);
         }
         Ok(true)
     }
 
+    /// The header goes in last, since the collector can empty a weak table meanwhile.
+    fn collection<const N: usize>(
+        &mut self,
+        write_header: impl FnOnce(&mut Vec<u8>, usize),
+        entries: impl Iterator<Item = Result<[Value; N]>>,
+        depth: usize,
+    ) -> Result<()> {
+        let (start, mut count) = (self.out.len(), 0);
+        for entry in entries {
+            entry?.iter().try_for_each(|value| self.value(value, depth))?;
+            count += 1;
+        }
+        let end = self.out.len();
+        write_header(self.out, count);
+        let header_bytes = self.out.len() - end;
+        self.out[start..].rotate_right(header_bytes);
+        Ok(())
+    }
+
     fn check_limits(&self, next_bytes: usize) -> Result<()> {
         ReplyTooLarge::check(self.out.len() - self.start + next_bytes).map_err(Error::runtime)?;
         Ok(self.budget.check()?)
     }
-}
-
-fn count(budget: &Budget, mut items: impl Iterator) -> Result<usize> {
-    Ok(items.try_fold(0, |count, _| budget.check().map(|()| count + 1))?)
 }

@@ -9,6 +9,9 @@ use crate::port::dispatch::Dispatch;
 use crate::port::topology::{Member, slots_of};
 use crate::port::view::{Listing, Run, View};
 
+/// A library takes an empty listing for the truth, and forgets every node.
+pub(super) const NO_MAP: &str = "CLUSTERDOWN this node has no slot map yet";
+
 pub(super) fn cluster(
     session: &mut Session,
     args: Args,
@@ -21,6 +24,9 @@ pub(super) fn cluster(
         if dispatch.shared.config.access.tls().is_some() { "tls-port" } else { "port" };
     let list = |listing, out: &mut Vec<u8>| list(view, listing, protocol, port_field, out);
     match (subcommand.name(), args.len()) {
+        ("slots" | "copies" | "shards" | "nodes", 2) if !view.has_map() => {
+            return Err(NO_MAP.into());
+        }
         ("slots", 2) => list(Listing::Slots, out),
         ("copies", 2) => list(Listing::Copies, out),
         ("shards", 2) => list(Listing::Shards, out),

@@ -3,6 +3,7 @@
 use crate::commands::{Route, encode};
 use crate::resp::{Args, Reply, Value, parse_reply, write};
 
+use super::cluster::NO_MAP;
 use super::scan::Step;
 use super::{Failure, Session};
 use crate::port::dispatch::Sink;
@@ -101,6 +102,9 @@ pub(super) fn watch(session: &mut Session, args: Args, sink: &mut Sink) -> Resul
 
 pub(super) fn count_keys(session: &mut Session, _: Args, sink: &mut Sink) -> Result<(), Failure> {
     let view = sink.dispatch.shared.view();
+    if !view.has_map() {
+        return Err(NO_MAP.into());
+    }
     for partition in view.my_partitions() {
         encode::key_count(&mut sink.dispatch.program);
         session.submit(read_of(partition, view.partitions()), sink);

@@ -7,6 +7,7 @@ use crate::commands::{Route, encode};
 use crate::resp::{Args, ArgsBuf, SLOT_COUNT, Value, key_slot, parse_integer, write};
 use crate::table::{SCAN_POSITION_BITS, scan_cursor_at};
 
+use super::cluster::NO_MAP;
 use super::gather::{Purpose, UNEXPECTED, decode, has_moved};
 use super::{Failure, Session};
 use crate::port::dispatch::Sink;
@@ -62,6 +63,9 @@ enum Scope {
 pub(super) fn scan(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
     let cursor = number(&args[1]).ok_or("ERR invalid cursor")?;
     let view = sink.dispatch.shared.view();
+    if !view.has_map() {
+        return Err(NO_MAP.into());
+    }
     let stamp = (u64::from(*PROCESS) + view.reshuffles) % (1 << STAMP_BITS);
     if cursor != 0 && cursor >> STAMP_SHIFT != stamp {
         return Err(MOVED_MEANWHILE.into());

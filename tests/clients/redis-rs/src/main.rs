@@ -79,7 +79,8 @@ fn round(
     script: &Script,
 ) -> RedisResult<()> {
     let second = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-    let show = format!("{{show:{second}:{}}}", fastrand::u32(..SHOWS));
+    let tag = env::var("TAG").unwrap_or_default();
+    let show = format!("{tag}{{show:{second}:{}}}", fastrand::u32(..SHOWS));
     let (first, token) = (fastrand::u32(..SEATS), format!("{:x}", fastrand::u128(..)));
     let numbers = first..first + fastrand::u32(1..=2);
     let seats: Vec<_> = numbers.map(|number| format!("{show}:seat:{number}")).collect();

@@ -1,0 +1,29 @@
+//! `MOVED` comes before any other refusal, and only for a request with a key.
+
+use crate::rig::{Rig, until};
+
+#[test]
+fn an_unknown_script_is_redirected_before_it_is_refused() {
+    let rig = Rig::start(3);
+    let request = format!("evalsha {} 1 lock", "0".repeat(40));
+    for (rank, node) in rig.holders("lock").into_iter().enumerate() {
+        let mut client = rig.connect(node);
+        let expected = if rank == 0 { "-NOSCRIPT" } else { "-MOVED" };
+        assert!(client.call(&request).starts_with(expected));
+        assert_eq!([client.call("multi"), client.call(&request)], ["OK", "QUEUED"]);
+        assert!(client.call("exec").starts_with(expected));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_node_with_no_actives_serves_commands_with_no_key() {
+    let rig = Rig::start(3);
+    let mut client = rig.connect(1);
+    assert_eq!(client.call("publish released A12"), "0");
+    rig.run("drain 1");
+    let port = rig.cluster.client_address(1).split_once(':').unwrap().1.to_owned();
+    until("it knows", || !client.call("cluster slots").contains(&format!("127.0.0.1 {port} ")));
+    let replies = [client.call("publish released A12"), client.call("eval 'return 1' 0")];
+    assert_eq!(replies, ["0", "1"], "known bug: they are redirected");
+}
