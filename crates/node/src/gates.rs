@@ -28,6 +28,8 @@ pub(crate) struct Gates {
     stalls: Stalls,
     /// The nodes that no commit or election can count on now. This one may be among them.
     gone: BTreeSet<NodeId>,
+    /// So many members are gone that no question about the time is on its way to an answer (rule H3).
+    lacks_members: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -53,7 +55,8 @@ impl Gates {
         let gate = Gate::closed(settings.hold_limit);
         let entry = Entry { gate, last_tenure: 0, awaits_close: false, hold_until: None };
         let (unreachable, stalls, gone) = Default::default();
-        Self { node, settings, entries: vec![entry; partitions], unreachable, stalls, gone }
+        let entries = vec![entry; partitions];
+        Self { node, settings, entries, unreachable, stalls, gone, lacks_members: false }
     }
 
     #[inline]
@@ -74,8 +77,7 @@ impl Gates {
     /// review.
     pub fn note_reachable(&mut self, reachable: &[Progress], map: &Map, now: Millis) -> bool {
         let before = std::mem::take(&mut self.unreachable);
-        let mut gone =
-            BTreeSet::from_iter(self.stalls.review(reachable, self.settings.stuck_after, now));
+        let mut gone = BTreeSet::new();
         for member in map.members() {
             let id = member.info.id;
             if reachable.iter().all(|it| it.node != id) {
@@ -86,7 +88,12 @@ impl Gates {
                 gone.extend((is_dead || now >= since + self.settings.gone_after).then_some(id));
             }
         }
-        std::mem::replace(&mut self.gone, gone) != self.gone
+        let lacks_members = !map.most_members(|id| !gone.contains(&id));
+        // These still answer questions.
+        gone.extend(self.stalls.review(reachable, self.settings.stuck_after, now));
+        let has_changed = (&gone, lacks_members) != (&self.gone, self.lacks_members);
+        (self.gone, self.lacks_members) = (gone, lacks_members);
+        has_changed
     }
 
     /// Whether so many copies are gone that no commit or election is on its way (rule H3).
@@ -100,8 +107,9 @@ impl Gates {
     pub fn review<T: Table>(&mut self, partition: PartitionId, review: Review<T>) {
         let Review { replicator, outbox, waiters, now } = review;
         let assignment = replicator.assignment(partition);
-        let is_stuck =
-            self.lacks_majority(&assignment.copies) || self.lacks_majority(&assignment.next_copies);
+        let is_stuck = self.lacks_members
+            || self.lacks_majority(&assignment.copies)
+            || self.lacks_majority(&assignment.next_copies);
         let entry = &mut self.entries[usize::from(partition)];
         let is_open = !is_stuck && replicator.takes_prepares(partition);
         let (was_open, last) = (entry.gate.tenure().is_some(), replicator.last_seqno(partition));
@@ -109,7 +117,7 @@ impl Gates {
             return;
         }
         entry.awaits_close |= was_open;
-        let has_redos = entry.awaits_close || waiters.awaits_abort(partition);
+        let has_redos = entry.awaits_close;
         let admission = match replicator.admission(partition) {
             replication::Admission::Elsewhere(node) => Admission::Moved(node),
             _ if is_open && !has_redos && replicator.commit(partition) == last => {

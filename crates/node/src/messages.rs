@@ -8,7 +8,7 @@ use braidstream_cluster::Space;
 use braidstream_replication::{Fullness, Millis, NodeId, PartitionId, Seqno};
 
 use crate::frozen::Frozen;
-use crate::time::Time;
+use crate::time::Round;
 use crate::{Reply, Request, RequestBatch, Table};
 
 /// What applying a change is taken to cost beside its bytes, so that a backlog of small ones counts.
@@ -85,7 +85,7 @@ pub(crate) enum Order<T: Table> {
     },
     /// Whether writes wait, so that a copy can catch up (rule D1).
     Throttle(bool),
-    /// Its result named a tenure that has ended, or rested on a start that was not confirmed.
+    /// Its result named a tenure that has ended.
     Redo(Queued),
     /// Of the other nodes that hold a copy.
     FullestPeer(Fullness),
@@ -178,8 +178,8 @@ pub struct Results {
     pub(crate) changes: Vec<u8>,
     pub(crate) batches: Vec<Arc<RequestBatch>>,
     pub(crate) answers_ping: bool,
-    /// A request waits for the members' clocks.
-    pub(crate) wants_time: bool,
+    /// The shard waits for most members to answer this round of questions about the time.
+    pub(crate) wanted_round: Option<Round>,
     /// The weight of all the tasks that the shard has done.
     pub(crate) weight_done: u64,
     pub(crate) usage: Usage,
@@ -223,8 +223,6 @@ pub(crate) struct Evaluation {
     pub index: u32,
     pub request: Request,
     pub reply: Reply,
-    /// What its holds count from, if the members have yet to confirm that.
-    pub start: Option<Time>,
 }
 
 /// What a shard holds, and its totals since it was made.

@@ -144,6 +144,11 @@ impl<T: Table> ShardOutbox<T> {
         (tasks.is_ping, tasks.is_urgent) = (true, true);
     }
 
+    /// Has the shard look at the time again.
+    pub fn wake(&mut self, shard: usize) {
+        self.shards[shard].open.is_urgent = true;
+    }
+
     pub fn set_pressure(&mut self, pressure: Pressure) {
         if std::mem::replace(&mut self.pressure, pressure) != pressure {
             self.shards.iter_mut().for_each(|shard| shard.open.is_urgent = true);

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use crate::Reservation;
 use crate::messages::of_like_size;
-use crate::time::Time;
+use crate::time::Round;
 
 /// Names a request until it is answered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -52,8 +52,8 @@ pub struct Request {
 pub struct RequestBatch {
     /// When the oldest of them reached the port.
     pub arrived_at: Millis,
-    /// All of them were here by then, by the clock that dates questions about the time.
-    pub(crate) seen_at: Time,
+    /// The first round of questions about the time that is asked after all of them were here.
+    pub(crate) round: Round,
     entries: Vec<(Request, Range<usize>)>,
     bodies: Vec<u8>,
 }
@@ -126,8 +126,10 @@ impl From<Vec<u8>> for Reply {
 pub enum Refusal {
     /// This other node is the active.
     Moved(NodeId),
-    /// The partition cannot commit now.
+    /// The partition cannot commit now, or most members do not answer.
     Unavailable,
+    /// It depends on the time, and the members that answer disagree about that.
+    TimeInDoubt,
     /// The request's turn did not come in time, or there was no memory for its reply.
     Overloaded,
     /// This copy has not caught up.
@@ -144,6 +146,9 @@ impl Refusal {
         match self {
             Self::Moved(_) | Self::Unavailable => {
                 "TRYAGAIN the partition has no majority now; nothing was applied"
+            }
+            Self::TimeInDoubt => {
+                "TRYAGAIN the clocks of the nodes that answer disagree; nothing was applied"
             }
             Self::Overloaded => {
                 "TRYAGAIN slow requests or large replies are in the way; nothing was applied"

@@ -3,9 +3,8 @@
 use std::collections::VecDeque;
 
 use braidstream_replication::prefetch::{prefetch_all, prefetch_at};
-use braidstream_replication::{Condition, Epoch, Millis, PartitionId, ReadTicket, Seqno};
+use braidstream_replication::{Epoch, Millis, PartitionId, ReadTicket, Seqno};
 
-use crate::messages::Queued;
 use crate::{Reply, Request};
 
 /// An empty queue keeps room for this many.
@@ -15,36 +14,26 @@ const PREFETCHED_WAITERS: usize = 3;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Awaited {
-    Commit {
-        epoch: Epoch,
-        seqno: Seqno,
-    },
+    Commit { epoch: Epoch, seqno: Seqno },
     Confirmation(ReadTicket),
-    /// Its result was undone by the abort at this place. Once that commits, the request is redone.
-    Abort {
-        epoch: Epoch,
-        seqno: Seqno,
-    },
 }
 
 impl Awaited {
     /// The last record that must commit first.
     #[inline]
-    pub fn record(self) -> (Epoch, Seqno) {
+    pub fn seqno(self) -> Seqno {
         match self {
-            Self::Commit { epoch, seqno } | Self::Abort { epoch, seqno } => (epoch, seqno),
-            Self::Confirmation(ticket) => (ticket.epoch, ticket.seqno),
+            Self::Commit { seqno, .. } => seqno,
+            Self::Confirmation(ticket) => ticket.seqno,
         }
     }
 }
 
 pub(crate) struct Waiter {
     pub request: Request,
-    pub queued: Queued,
+    pub arrived_at: Millis,
     pub evaluated_at: Millis,
     pub awaited: Awaited,
-    /// The start of its holds, which must be confirmed too.
-    pub claim: Option<Condition>,
     pub reply: Reply,
 }
 
@@ -81,7 +70,7 @@ impl Waiters {
     pub fn push(&mut self, partition: PartitionId, waiter: Waiter) {
         let queue = &mut self.queues[usize::from(partition)];
         let oldest = if queue.waiters.is_empty() { Millis::MAX } else { queue.oldest };
-        queue.oldest = oldest.min(waiter.queued.batch.arrived_at);
+        queue.oldest = oldest.min(waiter.arrived_at);
         self.oldest = self.oldest.min(queue.oldest);
         queue.waiters.push_back(waiter);
         self.count += 1;
@@ -90,27 +79,6 @@ impl Waiters {
     #[inline]
     pub fn first(&self, partition: PartitionId) -> Option<&Waiter> {
         self.queues[usize::from(partition)].waiters.front()
-    }
-
-    /// Whether a request is still to be redone. Those are the last in the queue.
-    pub fn awaits_abort(&self, partition: PartitionId) -> bool {
-        let last = self.queues[usize::from(partition)].waiters.back();
-        last.is_some_and(|waiter| matches!(waiter.awaited, Awaited::Abort { .. }))
-    }
-
-    /// The records of `epoch` after `commit` are undone by the abort at `seqno`.
-    pub fn note_abort(
-        &mut self,
-        partition: PartitionId,
-        epoch: Epoch,
-        commit: Seqno,
-        seqno: Seqno,
-    ) {
-        for waiter in &mut self.queues[usize::from(partition)].waiters {
-            if waiter.awaited.record() > (epoch, commit) {
-                (waiter.awaited, waiter.claim) = (Awaited::Abort { epoch, seqno }, None);
-            }
-        }
     }
 
     /// A hint that the partition's first waiters are looked at soon.
@@ -150,7 +118,7 @@ impl Waiters {
         if queue.oldest > time {
             return 0;
         }
-        let arrivals = queue.waiters.iter().map(|waiter| waiter.queued.batch.arrived_at);
+        let arrivals = queue.waiters.iter().map(|waiter| waiter.arrived_at);
         queue.oldest = arrivals.clone().min().unwrap_or(Millis::MAX);
         arrivals.into_iter().rposition(|arrived_at| arrived_at <= time).map_or(0, |last| last + 1)
     }

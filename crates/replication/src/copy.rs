@@ -8,8 +8,7 @@ use crate::outbound::Outbound;
 use crate::sending::Interrupted;
 use crate::wire::{Resume, StreamId};
 use crate::{
-    Assignment, Condition, Epoch, LinkId, Millis, NodeId, Position, Progress, Seqno, State,
-    StoredCopy,
+    Assignment, Epoch, LinkId, Millis, NodeId, Position, Progress, Seqno, State, StoredCopy,
 };
 
 /// A node has one of these for every partition. Those that it does not hold are empty and idle.
@@ -84,8 +83,6 @@ pub(crate) struct Active<S: State> {
     pub misses_a_stream: bool,
     /// When a handover's pause ends by itself.
     pub paused_until: Option<Millis>,
-    /// The first prepare that rests on each condition, in order.
-    pub conditional: VecDeque<(Seqno, Condition)>,
 }
 
 impl<S: State> Active<S> {

@@ -6,9 +6,6 @@ pub type NodeId = u32;
 pub type PartitionId = u16;
 /// A record's place in its partition's log. The first record is 1, so 0 means "nothing".
 pub type Seqno = u64;
-
-/// Names something that the host must confirm before a prepare may commit.
-pub type Condition = u64;
 /// A partition's generation. It only grows, and has at most one active. The first is 1.
 pub type Epoch = u64;
 /// One run of a node's process. Each run has a higher one than the last.

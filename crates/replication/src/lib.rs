@@ -44,9 +44,7 @@ pub use assignment::{Appointment, Assignment, MAX_COPIES, NodeList, Position, Pr
 pub use codec::Malformed;
 pub use event::{Event, LinkError, LinkId, Side};
 pub use history::{Branch, History, HistoryId};
-pub use ids::{
-    Condition, Epoch, FIRST_OBSERVER_ID, Incarnation, Millis, NodeId, PartitionId, Seqno,
-};
+pub use ids::{Epoch, FIRST_OBSERVER_ID, Incarnation, Millis, NodeId, PartitionId, Seqno};
 pub use record::Changes;
 pub use replicator::{
     Admission, Checkpoint, CopyStatus, Counters, Fullness, LinkStatus, Outcome, ReadTicket,

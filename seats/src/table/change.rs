@@ -1,7 +1,7 @@
 //! The bytes of a change: its cluster time, then one or more effects, each on a different key.
 //!
 //! The time is 6 bytes, big-endian, of which the top two bits are `10`. A change of version 0 has
-//! none, and starts with a bit of 0.
+//! none, and starts with a bit of 0. A time of all ones means that the members vouched for none.
 //!
 //! An effect is `tag, key, [expiry], [body]`, or `tag, token` for a digest mark. Numbers are
 //! varints, and byte strings follow their lengths.
@@ -37,6 +37,8 @@ const HAD_EXPIRED: u8 = 1 << 7;
 const TIME_BYTES: usize = 6;
 const TIME_BITS: u32 = 46;
 const MAX_TIME: UnixMillis = (1 << TIME_BITS) - 1;
+/// In place of the time of a change that was made while the members' clocks disagreed.
+const UNVOUCHED: UnixMillis = MAX_TIME;
 /// The bits above the time.
 const VERSION_1: u64 = 0b10;
 
@@ -172,9 +174,21 @@ pub fn decode_change(change: &[u8], mut visit: impl FnMut(Effect)) -> Result<(),
     decode_change_with_expiries(change, |effect, _| visit(effect))
 }
 
-/// The cluster time at which a change was evaluated. Marks and changes of version 0 have none.
+/// A cluster time that had come when the change was evaluated. Unless the change is the search's for
+/// overdue keys, it is at most 60 ms before its request came. Marks, changes of version 0 and
+/// [unvouched](is_unvouched) ones have none.
 #[inline]
 pub fn change_time(change: &[u8]) -> Option<UnixMillis> {
+    time_field(change).filter(|&time| time != UNVOUCHED)
+}
+
+/// Whether the change was made while the members that answered could agree on no time.
+pub fn is_unvouched(change: &[u8]) -> bool {
+    time_field(change) == Some(UNVOUCHED)
+}
+
+#[inline]
+fn time_field(change: &[u8]) -> Option<UnixMillis> {
     let mut header = [0; 8];
     header[8 - TIME_BYTES..].copy_from_slice(change.get(..TIME_BYTES)?);
     let header = u64::from_be_bytes(header);
@@ -204,7 +218,7 @@ fn decode(
     joined_key: Option<&mut JoinedKey>,
     mut visit: impl FnMut(Effect, bool),
 ) -> Result<(), Malformed> {
-    let time = change_time(change);
+    let time = time_field(change);
     let mut decoder = Decoder {
         reader: Reader(if time.is_some() { &change[TIME_BYTES..] } else { change }),
         time,
@@ -351,6 +365,18 @@ mod tests {
         for bad in [&new[..TIME_BYTES], &new[TIME_BYTES..], b"\x03\x01k\x83\x01l", &later_version] {
             assert_eq!(describe(bad), Err(Malformed), "{bad:?}");
         }
+    }
+
+    #[test]
+    fn an_unvouched_change_has_no_time_and_keeps_its_expiry() {
+        let hold = |txn: &mut Txn| txn.set(b"k", b"v", Some(NOW)).unwrap();
+        let (mut encoder, mut unvouched) = (Encoder::new(UNVOUCHED), Vec::new());
+        let entry = Entry { value: Value::String(b"v"), expires_at: Some(NOW) };
+        encoder.push(&mut unvouched, Effect::Put { key: b"k", entry }, false);
+        let vouched = change(&Table::default(), NOW, hold);
+        assert_eq!((change_time(&unvouched), describe(&unvouched)), (None, describe(&vouched)));
+        assert!(is_unvouched(&unvouched) && !is_unvouched(&vouched));
+        assert!(!is_unvouched(&digest_mark(1)));
     }
 
     #[test]

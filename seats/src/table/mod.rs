@@ -40,7 +40,9 @@ mod state;
 mod txn;
 mod writer;
 
-pub use change::{Effect, change_time, decode_change, decode_change_with_expiries, digest_mark};
+pub use change::{
+    Effect, change_time, decode_change, decode_change_with_expiries, digest_mark, is_unvouched,
+};
 pub use fields::{FieldEdits, Fields};
 pub use hasher::set_hash_seed;
 pub use item::{Entry, Record, Value};

@@ -1,19 +1,18 @@
 //! Once the faults are over, cluster time must mend itself, and holds must end on time.
 
-use anyhow::{Context, Result, ensure};
-use braidstream_replication::{Millis, PartitionId};
+use anyhow::{Context, Result, bail, ensure};
+use braidstream_replication::{Millis, NodeId, PartitionId};
 
 use crate::check::{Command, Lifetime};
 use crate::coverage::Reached;
+use crate::healing::WRITE_ATTEMPTS;
 use crate::world::World;
 
 /// What a few rounds of questions and a change of the map may take.
 const MENDING_TIME: Millis = 1_500;
-/// The longest that an error of most clocks is disbelieved.
-const MAX_DISBELIEF: Millis = 600_000;
 /// How far a node's `TIME` may be from the wall clocks, and how much longer a hold may last.
 const MAX_LATENESS: Millis = 200;
-const MAX_LEAD: Millis = 40;
+pub const MAX_LEAD: i64 = 40;
 const CHECK_INTERVAL: Millis = 50;
 
 impl<const DURABLE: bool> World<DURABLE> {
@@ -24,16 +23,22 @@ impl<const DURABLE: bool> World<DURABLE> {
         }
         self.wait_for_mending()?;
         self.wrong_clocks.clear();
-        self.history.holds.set_outvoted(false, self.now);
+        self.history.holds.note_mended(self.now);
         let partition = self.dice.index(self.shape.partitions) as PartitionId;
-        self.check_holds_end(partition)?;
-        self.settle()
+        for _ in 0..WRITE_ATTEMPTS {
+            let is_served = self.check_holds_end(partition)?;
+            self.settle()?;
+            if is_served {
+                return Ok(());
+            }
+        }
+        bail!("partition {partition} takes no hold")
     }
 
     fn wait_for_mending(&mut self) -> Result<()> {
-        let wrong = &self.wrong_clocks;
-        let error = if wrong.have_most_gone_wrong() { wrong.total_error } else { 0 };
-        let give_up_at = self.now + MENDING_TIME + 2 * error.min(MAX_DISBELIEF);
+        // The lag may have to be raised twice: for the wall clocks, and then for two halves.
+        let rounds = if self.wrong_clocks.have_most_gone_wrong() { 2 } else { 1 };
+        let give_up_at = self.now + rounds * MENDING_TIME;
         // It must stay mended while every answer from before is replaced.
         let mut mended_at = self.now;
         while self.now < mended_at + MENDING_TIME / 2 {
@@ -49,21 +54,28 @@ impl<const DURABLE: bool> World<DURABLE> {
     }
 
     fn check_mended(&self) -> Result<()> {
-        let unix_time = self.history.holds.unix_time(self.now);
         for id in self.control.map.members().map(|member| member.info.id) {
-            let machine = &self.machines[id as usize];
-            let (Some(process), Some(node)) = (&machine.process, machine.node()) else { continue };
+            let node = self.machines[id as usize].node();
+            let (Some(node), Some(error)) = (node, self.time_error(id)) else { continue };
             let problem = node.clock_status(self.read_clocks(id)).problem;
             ensure!(problem.is_none(), "node {id} {problem:?}");
-            let time = process.clock.unix_time(self.read_clocks(id));
-            let is_right = (unix_time - MAX_LATENESS..=unix_time + MAX_LEAD).contains(&time);
-            ensure!(is_right, "node {id} has the time {time}, not {unix_time}");
+            let is_right = (-(MAX_LATENESS as i64)..=MAX_LEAD).contains(&error);
+            ensure!(is_right, "node {id}'s time is off by {error} ms");
         }
         Ok(())
     }
 
+    /// How far a running node's own opinion of the time is ahead of most wall clocks.
+    pub fn time_error(&self, node: NodeId) -> Option<i64> {
+        let machine = &self.machines[node as usize];
+        let time =
+            machine.node().and(machine.process.as_ref())?.clock.unix_time(self.read_clocks(node));
+        Some(time as i64 - self.history.holds.unix_time(self.now) as i64)
+    }
+
     /// Takes two seats, and sees them free soon after their time, whether they are read or not.
-    fn check_holds_end(&mut self, partition: PartitionId) -> Result<()> {
+    /// Returns false if a request was refused.
+    fn check_holds_end(&mut self, partition: PartitionId) -> Result<bool> {
         let millis = 200 + self.dice.up_to(200);
         let lifetimes = [
             Lifetime::For(millis),
@@ -74,14 +86,14 @@ impl<const DURABLE: bool> World<DURABLE> {
             commands.extend(self.retake(partition, key, lifetime));
         }
         if !self.try_write(partition, commands)? {
-            return Ok(());
+            return Ok(false);
         }
         self.run_for(millis + MAX_LATENESS)?;
         if self.dice.percent(70) {
             if !self
                 .try_write(partition, vec![Command::Get(0), Command::Get(1), Command::Increment])?
             {
-                return Ok(());
+                return Ok(false);
             }
         } else {
             self.run_for(self.shape.node.expiry_interval + MENDING_TIME / 2)?;
@@ -89,10 +101,10 @@ impl<const DURABLE: bool> World<DURABLE> {
         let seats = &self.ledgers[usize::from(partition)].latest_state()[..lifetimes.len()];
         ensure!(seats.iter().all(Option::is_none), "holds have outlasted their time: {seats:?}");
         self.coverage.count(Reached::HoldsEndedOnTime);
-        Ok(())
+        Ok(true)
     }
 
-    /// Returns as soon as it is answered. A shape's limits can be too short for a write to succeed.
+    /// Returns as soon as it is answered.
     fn try_write(&mut self, partition: PartitionId, commands: Vec<Command>) -> Result<bool> {
         let active = self.control.map.partition(partition).and_then(|entry| entry.active());
         let active = active.context("a settled partition has an active")?;

@@ -180,7 +180,10 @@ impl<const DURABLE: bool> World<DURABLE> {
             self.add_to_fingerprint(reply.unwrap_or_default());
             let is_failure = matches!(
                 reply,
-                Err(Refusal::Ambiguous | Refusal::Unavailable | Refusal::Overloaded)
+                Err(Refusal::Ambiguous
+                    | Refusal::Unavailable
+                    | Refusal::TimeInDoubt
+                    | Refusal::Overloaded)
             );
             ensure!(
                 !(is_failure && self.shape.is_gentle),

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use braidstream_cluster::MemberState;
 use braidstream_replication::{Millis, NodeId};
 
+use crate::calm::MAX_LEAD;
 use crate::dice::Dice;
 use crate::faults::Fault;
 use crate::world::{Event, World};
@@ -47,14 +47,14 @@ pub struct WrongClocks {
     struck: BTreeSet<NodeId>,
     /// How far behind each machine's process may be.
     behind: BTreeMap<NodeId, Millis>,
-    /// Those that have started a process since most wall clocks stepped.
+    /// Those that have started a process while the map lacked a step of most wall clocks.
     restarted: BTreeSet<NodeId>,
     have_most_stepped: bool,
     /// What most wall clocks show, minus true time.
     most_walls: i64,
+    /// When the last of them has made its step.
+    stepped_by: Millis,
     pub was_outvoted: bool,
-    /// The sum of the faults' sizes.
-    pub total_error: Millis,
 }
 
 impl WrongClocks {
@@ -85,11 +85,19 @@ impl<const DURABLE: bool> World<DURABLE> {
 
     /// Notes that a process starts, and returns its machine's monotonic time.
     pub fn start_clocks(&mut self, node: NodeId) -> Millis {
-        if self.wrong_clocks.have_most_stepped {
+        if self.wrong_clocks.have_most_stepped && !self.is_step_recorded() {
             self.wrong_clocks.restarted.insert(node);
             self.count_wrong_clocks();
         }
         self.machines[node as usize].clock.monotonic(self.now)
+    }
+
+    /// Whether the processes whose clocks are right tell the time on most wall clocks.
+    fn is_step_recorded(&self) -> bool {
+        let WrongClocks { struck, restarted, stepped_by, .. } = &self.wrong_clocks;
+        let right = self.node_ids().filter(|it| !struck.contains(it) && !restarted.contains(it));
+        let mut errors = right.filter_map(|node| self.time_error(node)).peekable();
+        self.now > *stepped_by && errors.peek().is_some() && errors.all(|it| it.abs() <= MAX_LEAD)
     }
 
     pub fn jump_clock(&mut self, node: NodeId) -> Option<()> {
@@ -151,12 +159,10 @@ impl<const DURABLE: bool> World<DURABLE> {
         trace!(self, "most wall clocks step by {size}");
         let wrong = &mut self.wrong_clocks;
         (wrong.most_walls, wrong.have_most_stepped) = (wrong.most_walls + size, true);
-        wrong.total_error += size.unsigned_abs();
-        // Nodes go by one another's answers for up to twice the time that a reply may take.
-        let known_by = self.now + STEP_SPREAD + 2 * self.shape.node.answer_limit + 500;
-        self.history.holds.note_walls(wrong.most_walls, self.now, known_by);
-        self.history.times.note_outvoted();
         let spread = self.dice.pick(&[0, 20, STEP_SPREAD]);
+        wrong.stepped_by = wrong.stepped_by.max(self.now + spread);
+        self.history.holds.note_walls(wrong.most_walls, self.now, self.now + spread);
+        self.history.times.note_outvoted();
         for node in self.node_ids() {
             if !self.wrong_clocks.struck.contains(&node) {
                 let delay = self.dice.up_to(spread);
@@ -188,7 +194,6 @@ impl<const DURABLE: bool> World<DURABLE> {
     fn note_error(&mut self, node: NodeId, error: i64) {
         trace!(self, "a clock of node {node} moves by {error}");
         self.history.times.note_error(error);
-        self.wrong_clocks.total_error += error.unsigned_abs();
         *self.wrong_clocks.behind.entry(node).or_default() += error.min(0).unsigned_abs();
     }
 
@@ -198,17 +203,12 @@ impl<const DURABLE: bool> World<DURABLE> {
         if !self.are_a_minority(&(struck | restarted)) {
             self.wrong_clocks.was_outvoted = true;
             self.history.times.note_outvoted();
-            self.history.holds.set_outvoted(true, self.now);
+            self.history.holds.note_outvoted(self.now);
         }
     }
 
-    /// A member that was given up for lost has no say, nor has an added one before it first runs.
     fn are_a_minority(&self, nodes: &BTreeSet<NodeId>) -> bool {
-        let map = &self.control.map;
-        let has_say = |it: &&braidstream_cluster::Member| {
-            it.state != MemberState::Lost && (it.incarnation > 0 || map.plan_id() == 0)
-        };
-        let members = map.members().filter(has_say);
+        let members = self.control.map.counted();
         let (wrong, right): (Vec<_>, Vec<_>) = members.partition(|it| nodes.contains(&it.info.id));
         wrong.is_empty() || wrong.len() < right.len()
     }

@@ -14,7 +14,7 @@ use crate::world::{Event, World};
 const SETTLE_LIMIT: Millis = 60_000;
 const CHECK_INTERVAL: Millis = 40;
 /// A late command from before the healing can still move an active once or twice.
-const WRITE_ATTEMPTS: usize = 5;
+pub const WRITE_ATTEMPTS: usize = 5;
 
 impl<const DURABLE: bool> World<DURABLE> {
     pub fn heal(&mut self) -> Result<()> {
@@ -36,10 +36,12 @@ impl<const DURABLE: bool> World<DURABLE> {
         }
         self.schedule(0, Event::Control(ControlEvent::ElectLeader));
         self.settle()?;
-        // A shape's `answer_limit` can be shorter than its slowest round trip with no fault.
-        let slowest_write = 4 * (self.shape.network_delay + self.shape.sync_delay);
-        if self.shape.node.answer_limit < slowest_write {
-            (self.shape.network_delay, self.shape.sync_delay) = (1, 1);
+        // A shape's limits can be shorter than its slowest round trips with no fault.
+        let shape = &mut self.shape;
+        let slowest_question = 3 * (shape.network_delay + shape.queue_delay);
+        let slowest_write = slowest_question + 4 * (shape.network_delay + shape.sync_delay);
+        if shape.node.hold_limit < slowest_question || shape.node.answer_limit < slowest_write {
+            (shape.network_delay, shape.sync_delay, shape.queue_delay) = (1, 1, 1);
         }
         self.partition_ids().try_for_each(|partition| self.write_to(partition, Self::settle))?;
         self.check_time_in_calm()

@@ -108,6 +108,8 @@ pub struct Wiring {
     pub newest_greeting: Vec<ConnectionId>,
     /// For each peer, when its latest frame arrived.
     pub heard_at: Vec<Millis>,
+    /// The members that count by the node's map, and since when.
+    pub counted: (Vec<NodeId>, Millis),
     /// For each partition, since when the node must have known that it lacks a majority.
     pub stuck_since: Vec<Option<Millis>>,
     pub heartbeat_at: Millis,

@@ -161,6 +161,9 @@ impl<const DURABLE: bool> World<DURABLE> {
             };
             if let Some(request) = job.request() {
                 let is_redone = self.history.note_evaluation(request.ticket)?;
+                if let Some(running) = &process.running {
+                    self.check_fence(&running.wiring, request)?;
+                }
                 self.coverage.count_if(is_redone, Reached::RedoneRequests);
             }
             if let Some(time) = self.draw_slow_job(node, job.partition()) {

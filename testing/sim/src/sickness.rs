@@ -111,7 +111,9 @@ impl<const DURABLE: bool> World<DURABLE> {
             ensure!(is_replaced || !is_replaceable, "node {sick}'s partition {id} was not rebuilt");
         }
         self.is_storming = false;
-        for id in self.partition_ids() {
+        // Without most members nothing is served, which `check_refusals` sees to.
+        let has_members = self.control.map.most_members(|node| !is_down(node));
+        for id in self.partition_ids().filter(|_| has_members) {
             let copies = &self.control.map.assignment(id).expect("it is in range").copies;
             if copies.iter().filter(|&&node| is_down(node)).count() < 2 {
                 self.write_to(id, |world| world.run_for(CHECK_INTERVAL * 5))

@@ -2,7 +2,9 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use braidstream_cluster::{Reporter, Vitals};
-use braidstream_node::{Answer, Clocks, Host, Input, Node, Replies, ShardInput, Tasks, shard_of};
+use braidstream_node::{
+    Answer, Clocks, Host, Input, Node, Replies, Request, ShardInput, Tasks, shard_of,
+};
 use braidstream_replication::{
     Admission, Event as Happening, Identity, Millis, NodeId, PartitionId, Report, State,
 };
@@ -88,6 +90,21 @@ impl<const DURABLE: bool> Host<WatchedTable<DURABLE>> for Turn<'_, DURABLE> {
 }
 
 impl<const DURABLE: bool> World<DURABLE> {
+    /// No request is evaluated unless most members have been heard since it was sent (T2).
+    pub fn check_fence(&self, wiring: &Wiring, request: Request) -> Result<()> {
+        let sent_at = self.history.operation(request.ticket).sent_at;
+        let (members, since) = &wiring.counted;
+        let is_heard = |&&peer: &&NodeId| {
+            peer == wiring.identity.node || wiring.heard_at[peer as usize] >= sent_at
+        };
+        let is_backed = 2 * members.iter().filter(is_heard).count() > members.len();
+        ensure!(
+            is_backed || request.allows_stale || sent_at <= *since,
+            "{request:?} is evaluated, though most members have been silent since it was sent"
+        );
+        Ok(())
+    }
+
     pub fn turn(&mut self, node: NodeId) -> Result<()> {
         self.machine(node).turn_at = NEVER;
         self.with_process(node, Self::run_process)
@@ -141,6 +158,7 @@ impl<const DURABLE: bool> World<DURABLE> {
             dial_at: vec![0; self.machines.len()],
             newest_greeting: vec![0; self.machines.len()],
             heard_at: vec![self.now; self.machines.len()],
+            counted: Default::default(),
             stuck_since: vec![None; partitions],
             heartbeat_at: 0,
             checked_commits: vec![0; partitions],
@@ -176,6 +194,10 @@ impl<const DURABLE: bool> World<DURABLE> {
         self.wake_storage(process);
         self.take_answers(process, answers)?;
         self.history.check_deadlines(process.id.node, now)?;
+        let counted = || node.map().counted().map(|it| it.info.id);
+        if !counted().eq(wiring.counted.0.iter().copied()) {
+            wiring.counted = (counted().collect(), now);
+        }
         self.check_refusals(wiring, node.replicator(), node.map())?;
         self.check_links(wiring, node.replicator())?;
         for (partition, before) in (0..).zip(commits_before) {
@@ -290,7 +312,8 @@ impl<const DURABLE: bool> World<DURABLE> {
         Ok(())
     }
 
-    /// A partition with half of its copies long silent refuses requests at once (H3).
+    /// A partition refuses requests at once if half of its copies, or of the members, have long been
+    /// silent (H3).
     fn check_refusals(
         &mut self,
         wiring: &mut Wiring,
@@ -310,9 +333,12 @@ impl<const DURABLE: bool> World<DURABLE> {
         let is_silent = |&&peer: &&NodeId| {
             peer != node && now >= wiring.heard_at[peer as usize].max(paused_until) + time_to_notice
         };
+        let lacks_members = now >= wiring.counted.1 + time_to_notice
+            && !map.most_members(|peer| !is_silent(&&peer));
         for (partition, stuck_since) in (0..).zip(&mut wiring.stuck_since) {
             let copies = &replicator.assignment(partition).copies;
-            let is_stuck = 2 * copies.iter().filter(is_silent).count() >= copies.len().max(1);
+            let is_stuck =
+                lacks_members || 2 * copies.iter().filter(is_silent).count() >= copies.len().max(1);
             let stopped_until =
                 self.machine(node).stopped_until(shard_of(partition, settings.shards));
             *stuck_since = is_stuck.then(|| stuck_since.unwrap_or(now).max(stopped_until));

@@ -4,12 +4,14 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use braidstream_chaos::lab::Lab;
+use braidstream_chaos::lab::network::Trouble;
 use braidstream_seats::resp::{Connection, OwnedReply, Value, write};
 
 use super::mending::assert_mends;
 use super::sale::{FIVE_MINUTES, Order, Sale, Terms};
-use super::{TOLERANCE_MS, delay_control, lose, unix_millis, wait_for_time};
-use crate::rig::{PATIENCE, Rig};
+use super::seats::{SEAT, Seats, assert_left, ends_of, is_error};
+use super::{TOLERANCE_MS, delay_control, lose, unix_millis, wait_for_time, while_paused};
+use crate::rig::{PATIENCE, Rig, eventually};
 
 /// Too short for a failover.
 const SHORT_FREEZE: Duration = Duration::from_millis(300);
@@ -88,19 +90,63 @@ fn hold_across_a_thaw(
     replies
 }
 
-/// Runs `work` while `nodes` answer nothing.
-fn while_paused(rig: &mut Rig, nodes: &[u32], work: impl FnOnce(&mut Rig)) {
-    nodes.iter().for_each(|&node| rig.lab.cluster.pause(node).unwrap());
-    work(rig);
-    nodes.iter().for_each(|&node| rig.lab.cluster.resume(node).unwrap());
-}
-
 #[test]
-fn the_holds_that_a_frozen_node_started_too_early_are_made_again() {
+fn the_holds_that_a_node_wakes_to_are_whole_and_not_ambiguous() {
     let replies = hold_across_a_thaw(Rig::running(3), &[1], |rig| rig.lab.thaw(1).unwrap());
     let is_ambiguous =
         |it: &&_| matches!(it, Value::Error::<Vec<u8>>(text) if text.starts_with(b"AMBIGUOUS"));
     assert_eq!(replies.iter().filter(is_ambiguous).count(), 0);
+}
+
+/// Its successor commits whatever it has logged, and a buyer who asks again finds that to be theirs.
+#[test]
+fn a_frozen_node_that_dies_before_it_hears_the_time_leaves_no_short_hold() {
+    const LIFE_MS: i64 = 60_000;
+    let mut rig = Rig::open(3, Lab::open);
+    rig.start_all();
+    let mut seats = Seats::of(&mut rig, &[0], "seat");
+    rig.lab.freeze(0).unwrap();
+    sleep(SHORT_FREEZE);
+    rig.lab.network.trouble(Trouble::Cut, |path| path.to == 0);
+    let sent_at = unix_millis();
+    seats.send(&["SET", SEAT, "ada", "NX", "PX", &LIFE_MS.to_string()]);
+    rig.lab.thaw(0).unwrap();
+    sleep(3 * A_MOMENT);
+    rig.lab.cluster.kill(0).unwrap();
+    rig.lab.network.heal();
+
+    for key in &seats.keys {
+        rig.call(&["SET", key, "ada", "NX", "PX", &LIFE_MS.to_string()]);
+    }
+    let ends = ends_of(sent_at..=unix_millis(), LIFE_MS);
+    assert_eq!(seats.assert_whole_or_absent(&rig, ends), seats.keys.len());
+}
+
+#[test]
+fn a_node_that_wakes_to_reads_knows_how_much_time_has_passed() {
+    let mut rig = Rig::running(3);
+    // A busy machine may take the freeze for a failure, and then nothing is answered.
+    eventually("a node answers after its thaw", || {
+        rig.start_all();
+        let [mut long, mut brief] = ["long", "brief"].map(|row| Seats::of(&mut rig, &[1], row));
+        let (ends, brief_ends) = (long.hold(60_000), brief.hold(200));
+        rig.lab.freeze(1).unwrap();
+        sleep(SHORT_FREEZE + A_MOMENT);
+        let sent_at = unix_millis();
+        assert!(sent_at > *brief_ends.end());
+        long.send(&["PTTL", SEAT]);
+        brief.send(&["EXISTS", SEAT]);
+        // Its peers' answers would otherwise race the reads.
+        while_paused(&mut rig, &[0, 2], |rig| {
+            rig.lab.thaw(1).unwrap();
+            sleep(A_MOMENT);
+        });
+        let (left, found) = (long.receive(), brief.receive());
+        assert_left(&left, sent_at..=unix_millis(), &ends);
+        assert!(found.iter().all(|it| it.as_integer() != Some(1)), "an overdue hold is there");
+        rig.lab.set_clock_right(1).unwrap();
+        (!left.iter().chain(&found).any(is_error)).then_some(())
+    });
 }
 
 /// Its answer of 0 would promise that the hold lasts that long already.

@@ -6,7 +6,8 @@ use std::time::Duration;
 use braidstream_chaos::lab::Lab;
 
 use super::sale::{ABSOLUTE, BRIEF, FIVE_MINUTES, Sale};
-use super::{TEN_MINUTES, delay_control, lose, wait_for_time};
+use super::seats::{SEAT, Seats, ends_of};
+use super::{TEN_MINUTES, delay_control, lose, timed, wait_for_time, while_paused};
 use crate::rig::Rig;
 
 /// No node may stop, and once the fault ends the cluster has the true time.
@@ -28,6 +29,24 @@ const FAR: Duration = Duration::from_secs(TEN_MINUTES as u64);
 #[test]
 fn a_leap_of_one_node_ends_no_hold() {
     leap(Rig::running(3), &[1], FAR);
+}
+
+#[test]
+fn a_leap_lengthens_no_hold_that_comes_before_the_node_hears_of_it() {
+    const LIFE_MS: i64 = 60_000;
+    let mut rig = Rig::running(3);
+    let mut seats = Seats::of(&mut rig, &[1], "seat");
+    let hold = ["SET", SEAT, "ada", "NX", "PX", &LIFE_MS.to_string()];
+    let (_, made) = timed(|| {
+        while_paused(&mut rig, &[0, 2], |rig| {
+            rig.lab.leap(1, Duration::from_millis(600)).unwrap();
+            seats.send(&hold);
+            sleep(Duration::from_millis(50));
+        });
+        seats.receive();
+        seats.insist(&hold)
+    });
+    assert_eq!(seats.assert_whole_or_absent(&rig, ends_of(made, LIFE_MS)), seats.keys.len());
 }
 
 #[test]

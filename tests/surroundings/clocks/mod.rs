@@ -1,10 +1,13 @@
 //! Rules T1 to T3, as clients see them. The test's own clocks are the truth.
 
+mod doubt;
 mod freezes;
 mod leaps;
+mod links;
 mod mending;
 mod restarts;
 mod sale;
+mod seats;
 mod stale_reads;
 mod steps;
 
@@ -65,4 +68,11 @@ fn delay_control(rig: &Rig, node: u32) {
 fn lose(rig: &mut Rig, node: u32) {
     rig.lab.cluster.kill(node).unwrap();
     rig.wait_until(|status| !status.map.is_alive(node) && status.without_active == 0);
+}
+
+/// Runs `work` while `nodes` answer nothing.
+fn while_paused(rig: &mut Rig, nodes: &[u32], work: impl FnOnce(&mut Rig)) {
+    nodes.iter().for_each(|&node| rig.lab.cluster.pause(node).unwrap());
+    work(rig);
+    nodes.iter().for_each(|&node| rig.lab.cluster.resume(node).unwrap());
 }

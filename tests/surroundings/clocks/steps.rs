@@ -138,7 +138,11 @@ fn two_nodes_whose_clocks_disagree_after_a_restart_say_so_and_end_no_hold() {
     set_clock(&rig, 0, HOUR);
     rig.lab.cluster.start_all().unwrap();
     rig.wait_until(|status| status.problems.iter().any(|it| it.contains("too few to outvote")));
-    holds.check_old(&rig);
+    // Neither clock can be outvoted, and by one of them every hold is over.
+    for (seat, _) in &holds.0 {
+        let replies = [0, 1].map(|node| rig.ask(node, &["SET", seat, "bob", "NX"]).unwrap());
+        assert!(replies.iter().all(|it| matches!(it, OwnedReply::Error(_))), "{replies:?}");
+    }
     set_clock(&rig, 0, 0);
     wait_for_time(&mut rig, 0);
     holds.check(&rig);

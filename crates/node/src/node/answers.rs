@@ -17,8 +17,8 @@ const TIMEOUT_CHECK_INTERVAL: Millis = 50;
 
 impl<T: Table> Node<T> {
     pub(super) fn handle_results(&mut self, results: Results) -> io::Result<()> {
-        if results.wants_time {
-            self.time.ask_all();
+        if let Some(round) = results.wanted_round {
+            self.time.want(results.shard, round);
         }
         let Results {
             shard,
@@ -67,24 +67,19 @@ impl<T: Table> Node<T> {
                         let proposed = self.replicator.propose(partition, &changes[change]);
                         assert_eq!(proposed, seqno, "a change was staged out of place");
                     }
-                    let Some(Evaluation { batch, index, request, reply, start }) = request else {
+                    let Some(Evaluation { batch, request, reply, .. }) = request else {
                         continue;
                     };
-                    let claim = start.map(|start| self.time.claim(start));
-                    if let Some(claim) = claim {
-                        self.replicator.make_conditional(partition, claim);
-                    }
                     // A reply waits for its own change, or else for all that it may have seen (W5).
                     let awaited = match is_change {
                         true => Awaited::Commit { epoch: self.replicator.epoch(partition), seqno },
                         false => Awaited::Confirmation(self.replicator.begin_read(partition)),
                     };
-                    let queued = queued(batch, index);
-                    self.meter
-                        .note_evaluated(request, self.now.saturating_sub(queued.batch.arrived_at));
+                    let arrived_at = batches[batch as usize].arrived_at;
+                    self.meter.note_evaluated(request, self.now.saturating_sub(arrived_at));
                     self.waiters.push(
                         partition,
-                        Waiter { request, queued, evaluated_at: self.now, awaited, claim, reply },
+                        Waiter { request, arrived_at, evaluated_at: self.now, awaited, reply },
                     );
                     if !is_change {
                         self.waiters.watch(partition);
@@ -120,37 +115,6 @@ impl<T: Table> Node<T> {
         Ok(())
     }
 
-    /// A hold commits once its start is confirmed, and is aborted and redone otherwise (rule T2).
-    pub(super) fn settle_starts(&mut self) {
-        while let Some(claim) = self.time.poll_decided() {
-            match self.time.outcome(claim) {
-                Outcome::Pending => continue,
-                Outcome::Committed => {}
-                Outcome::Unknown => {
-                    let resting = self.replicator.resting_on(claim);
-                    resting.into_iter().for_each(|partition| self.redo_pending(partition));
-                    debug_assert!(self.replicator.resting_on(claim).is_empty(), "it would commit");
-                }
-            }
-            self.replicator.settle(claim);
-        }
-    }
-
-    /// The requests are evaluated again once the abort has committed, so that none can apply twice.
-    fn redo_pending(&mut self, partition: PartitionId) {
-        if self.replicator.abort_pending(partition) {
-            let (epoch, commit) =
-                (self.replicator.epoch(partition), self.replicator.commit(partition));
-            self.waiters.note_abort(
-                partition,
-                epoch,
-                commit,
-                self.replicator.last_seqno(partition),
-            );
-            self.review_gate(partition);
-        }
-    }
-
     /// Releases the replies that have become safe to send, and gives up those that are overdue.
     pub(super) fn answer(&mut self) {
         self.answer_committed();
@@ -181,15 +145,9 @@ impl<T: Table> Node<T> {
     }
 
     fn outcome(&self, partition: PartitionId, waiter: &Waiter) -> Outcome {
-        let outcome = match waiter.awaited {
-            Awaited::Commit { epoch, seqno } | Awaited::Abort { epoch, seqno } => {
-                self.replicator.outcome(partition, epoch, seqno)
-            }
+        match waiter.awaited {
+            Awaited::Commit { epoch, seqno } => self.replicator.outcome(partition, epoch, seqno),
             Awaited::Confirmation(ticket) => self.replicator.read_outcome(partition, ticket),
-        };
-        match waiter.claim {
-            Some(claim) if outcome == Outcome::Committed => self.time.outcome(claim),
-            _ => outcome,
         }
     }
 
@@ -198,7 +156,7 @@ impl<T: Table> Node<T> {
             let outcome = self.outcome(partition, waiter);
             if outcome == Outcome::Pending {
                 // A deposed active learns its writes' fate as a consumer, which nothing announces.
-                let awaits_commit = waiter.awaited.record().1 > self.replicator.commit(partition);
+                let awaits_commit = waiter.awaited.seqno() > self.replicator.commit(partition);
                 if !awaits_commit || !self.replicator.is_active(partition) {
                     self.waiters.watch(partition);
                 }
@@ -212,14 +170,11 @@ impl<T: Table> Node<T> {
     }
 
     fn reply_to_first(&mut self, partition: PartitionId, outcome: Outcome) {
-        let Some(Waiter { request, queued, evaluated_at, awaited, reply, .. }) =
+        let Some(Waiter { request, evaluated_at, awaited, reply, .. }) =
             self.waiters.pop(partition)
         else {
             return;
         };
-        if outcome == Outcome::Committed && matches!(awaited, Awaited::Abort { .. }) {
-            return self.outbox.lock().queue(partition, Order::Redo(queued), &[]);
-        }
         // A read can log too, but only the expiry of a key that it touched.
         let is_write = request.may_write && !matches!(awaited, Awaited::Confirmation(_));
         let outcome = match (outcome, is_write) {

@@ -165,8 +165,7 @@ impl<T: Table> Node<T> {
             self.replicator.handle_synced(self.last_synced);
         }
         host.receive(&mut self.replicator);
-        self.time.exchange(&mut self.replicator, host.clocks());
-        self.settle_starts();
+        self.time.exchange(&mut self.replicator, || host.clocks());
         self.share_fullness();
         self.answer();
         host.send_replies(&mut self.replies);
@@ -349,6 +348,9 @@ impl<T: Table> Node<T> {
         });
         self.outbox.lock().release_synced(self.last_issued, self.last_synced);
         for shard in 0..self.settings.shards {
+            if self.time.take_news_for(shard) {
+                self.outbox.lock().wake(shard);
+            }
             let tasks = self.outbox.lock().take_due(shard, self.now);
             tasks.into_iter().for_each(|tasks| host.send_tasks(shard, tasks));
         }

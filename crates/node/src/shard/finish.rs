@@ -36,7 +36,7 @@ impl<T: Table> Shard<T> {
                 self.usage.stale_reads += 1;
                 self.replies.push(queued.request(), Ok(reply));
             }
-            Ok(Outcome::Evaluated { queued, reply, start, .. }) => match position {
+            Ok(Outcome::Evaluated { queued, reply, .. }) => match position {
                 Some(position) => {
                     let (request, index) = (queued.request(), queued.index as u32);
                     let batch = self.keep_batch(queued.batch);
@@ -44,13 +44,18 @@ impl<T: Table> Shard<T> {
                         partition,
                         position,
                         change,
-                        Some(Evaluation { batch, index, request, reply, start }),
+                        Some(Evaluation { batch, index, request, reply }),
                     );
                 }
                 None => drop(self.set_aside(queued)),
             },
-            Ok(Outcome::InDoubt(queued)) => {
-                self.results.wants_time = true;
+            Ok(Outcome::InDoubt { queued, shortfall })
+                if self.time.timeline.is_hopeless(shortfall, self.settings.hold_limit) =>
+            {
+                self.replies.push(queued.request(), Err(Refusal::TimeInDoubt));
+            }
+            Ok(Outcome::InDoubt { queued, .. }) => {
+                self.time.want(self.time.next_round());
                 self.set_aside(queued).awaits = Some(Blocker::Time(self.time.version()));
             }
             Ok(Outcome::NoRoomForReply { queued, bytes }) => {

@@ -5,9 +5,10 @@
 //! connection's later requests to that partition then have a flow of their own.
 //!
 //! A flow stands in line at the partition of its first request. In a lane the partitions take turns,
-//! so a crowd at one of them does not delay the others.
+//! so a crowd at one of them does not delay the others. Before that, it waits until most members have
+//! answered the round of questions that its first request needs (rule T2).
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use braidstream_replication::PartitionId;
@@ -17,6 +18,7 @@ use super::lanes::Lane;
 use super::slot_of;
 use crate::messages::Queued;
 use crate::request::ClientId;
+use crate::time::Round;
 use crate::{Request, RequestBatch};
 
 /// A request is copied out of a batch that is larger than this, so as not to keep it alive.
@@ -54,6 +56,7 @@ pub(super) struct Flows {
     rings: [Ring; Lane::ALL.len()],
     /// By slot.
     blocked: Vec<Vec<FlowId>>,
+    unanswered: BTreeMap<Round, Vec<FlowId>>,
 }
 
 struct Ring {
@@ -65,9 +68,9 @@ struct Ring {
 impl Flows {
     pub fn new(slots: usize, shards: usize) -> Self {
         let ring = |_| Ring { slots: VecDeque::new(), flows: vec![VecDeque::new(); slots] };
-        let (flows, unused, of_clients, aside) = Default::default();
+        let (flows, unused, of_clients, aside, unanswered) = Default::default();
         let (rings, blocked) = (Lane::ALL.map(ring), vec![Vec::new(); slots]);
-        Self { shards, flows, unused, of_clients, aside, rings, blocked }
+        Self { shards, flows, unused, of_clients, aside, rings, blocked, unanswered }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -84,7 +87,7 @@ impl Flows {
         let (request, body) = queued.batch.get(queued.index);
         if queued.batch.body_bytes() - body.len() > MAX_PINNED_BYTES {
             let mut alone = RequestBatch::default();
-            (alone.arrived_at, alone.seen_at) = (queued.batch.arrived_at, queued.batch.seen_at);
+            (alone.arrived_at, alone.round) = (queued.batch.arrived_at, queued.batch.round);
             alone.push(request, body);
             queued = Queued { batch: Arc::new(alone), index: 0 };
         }
@@ -98,7 +101,10 @@ impl Flows {
         let id = *self.of_clients.entry(client).or_insert(vacant);
         if id == vacant {
             self.open(client, None);
-            self.enter(id, lane(), request.partition);
+            match request.allows_stale {
+                true => self.enter(id, lane(), request.partition),
+                false => self.await_round(id, queued.batch.round),
+            }
         }
         self.flows[id].requests.push_back(queued);
     }
@@ -192,6 +198,20 @@ impl Flows {
         }
     }
 
+    /// Keeps the flow until that round is released.
+    #[inline]
+    pub fn await_round(&mut self, id: FlowId, round: Round) {
+        self.unanswered.entry(round).or_default().push(id);
+    }
+
+    pub fn release_through(&mut self, round: Round, lane_of: impl Fn(ClientId) -> Lane) {
+        while let Some(first) = self.unanswered.first_entry().filter(|it| *it.key() <= round) {
+            for id in first.remove() {
+                self.requeue(id, lane_of(self.flows[id].client));
+            }
+        }
+    }
+
     /// Some of them may be unused, and so empty.
     pub fn ids(&self) -> std::ops::Range<FlowId> {
         0..self.flows.len()
@@ -239,6 +259,7 @@ mod tests {
         for index in 0..batch.len() {
             flows.add(Queued { batch: Arc::clone(&batch), index }, || Lane::Quick);
         }
+        flows.release_through(batch.round, |_| Lane::Quick);
         while let Some(id) = flows.pop(Lane::Quick) {
             let request = flows[id].requests.pop_front().unwrap().request();
             order.push((request.ticket.connection, request.partition));

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use braidstream_replication::prefetch::prefetch_all;
 use braidstream_replication::{Millis, PartitionId};
 
-use super::flows::{Flow, FlowId};
+use super::flows::{Blocker, Flow, FlowId};
 use super::job::{Tables, TaskWithBytes};
 use super::slot::Verdict;
 use super::{Shard, ShardHost, ShardInput};
 use crate::messages::{Admission, Gate, Order, Queued, Report};
+use crate::time::Round;
 use crate::{Refusal, RequestBatch, Table, Tasks};
 
 /// No further input is taken past this many requests and tasks, until some jobs have run.
@@ -30,7 +31,7 @@ impl<T: Table> Shard<T> {
         {
             match input {
                 ShardInput::Requests(mut batch) => {
-                    batch.seen_at = host.clocks().monotonic;
+                    batch.round = self.time.next_round();
                     items += batch.len();
                     self.take_requests(batch);
                 }
@@ -40,10 +41,9 @@ impl<T: Table> Shard<T> {
                 }
             }
         }
-        // Read after the requests arrived. By an older time an expired hold would still refuse a
-        // buyer, and a new one would end early.
         if items > 0 || self.millis() > self.time.read_at {
-            self.time.read(self.millis(), || host.clocks());
+            self.time.read(self.millis(), host.clocks());
+            self.release_through(self.time.answered());
         }
         if self.millis() >= self.sweep_due && self.has_requests() {
             self.sweep();
@@ -61,9 +61,18 @@ impl<T: Table> Shard<T> {
             self.lanes.note_arrival(request.ticket);
             match self.judge(&queued) {
                 Verdict::Refuse(refusal) => self.replies.push(request, Err(refusal)),
-                _ => self.flows.add(queued, || self.lanes.lane_of(request.ticket.client())),
+                verdict => {
+                    if verdict != (Verdict::Run { is_stale_read: true }) {
+                        self.time.want(batch.round);
+                    }
+                    self.flows.add(queued, || self.lanes.lane_of(request.ticket.client()));
+                }
             }
         }
+    }
+
+    fn release_through(&mut self, round: Round) {
+        self.flows.release_through(round, |client| self.lanes.lane_of(client));
     }
 
     pub(super) fn set_aside(&mut self, queued: Queued) -> &mut Flow {
@@ -126,6 +135,8 @@ impl<T: Table> Shard<T> {
         (slot.gate, slot.tasks_before_gate) = (gate, slot.tasks.len());
         if let Admission::Open { after, .. } = gate.admission {
             (slot.staged, slot.applied, slot.staged_weight) = (after, after, 0);
+            slot.opened_before = self.time.next_round();
+            self.time.want(slot.opened_before);
             // Its turn may have come while the gate was shut.
             self.expiry.come_back_to(index);
         }
@@ -158,8 +169,15 @@ impl<T: Table> Shard<T> {
                 self.replies.push(request, Err(refusal));
             }
         }
+        let mut has_refused = false;
         for id in self.flows.ids() {
+            let waiting = self.flows[id].requests.len();
             self.judge_first(id);
+            has_refused |= self.flows[id].requests.len() < waiting;
+        }
+        // What followed a refused request may need no round, and the round may never be answered.
+        if has_refused {
+            self.release_through(Round::MAX);
         }
         (0..self.slots.len()).for_each(|index| self.unblock(index));
     }
@@ -177,7 +195,16 @@ impl<T: Table> Shard<T> {
         loop {
             let first = self.flows[id].requests.front()?;
             match self.judge(first) {
-                Verdict::Refuse(refusal) => self.replies.push(first.request(), Err(refusal)),
+                Verdict::Refuse(refusal) => {
+                    let is_unanswered =
+                        first.batch.round > self.time.answered() && !first.request().allows_stale;
+                    let refusal = match (refusal, self.flows[id].awaits) {
+                        (Refusal::Overloaded, Some(Blocker::Time(_))) => Refusal::TimeInDoubt,
+                        (Refusal::Overloaded, _) if is_unanswered => Refusal::Unavailable,
+                        _ => refusal,
+                    };
+                    self.replies.push(first.request(), Err(refusal));
+                }
                 verdict => return Some(verdict),
             }
             self.flows[id].requests.pop_front();

@@ -11,7 +11,6 @@ use smallvec::SmallVec;
 use crate::arrival::Arrival;
 use crate::frozen::WeakFrozen;
 use crate::messages::{Generation, Queued, Task, Tenure, weight};
-use crate::time::Time;
 use crate::{Call, Moment, Reply, ReplyMemory, Request, Settings, Spools, Table};
 
 /// A reply buffer that a large reply grew past this is given back.
@@ -84,10 +83,12 @@ pub(super) enum Outcome {
         queued: Queued,
         reply: Reply,
         is_stale_read: bool,
-        start: Option<Time>,
     },
     /// Nothing was staged.
-    InDoubt(Queued),
+    InDoubt {
+        queued: Queued,
+        shortfall: u64,
+    },
     /// Nor here.
     NoRoomForReply {
         queued: Queued,
@@ -195,10 +196,12 @@ fn evaluate<'w, T: Table>(
     let call = Call { request, body, now: time.passed(), time, is_stale_read, is_memory_full };
     let change = table.evaluate(call, application, reply)?;
     assert!(change.is_empty() || !is_stale_read, "a stale read made a change");
-    if time.is_in_doubt.get() && !is_stale_read {
-        return Ok((Outcome::InDoubt(queued), &[]));
+    if !change.is_empty() {
+        time.note_change();
     }
-    let start = time.unconfirmed_start().filter(|_| !change.is_empty());
+    if let shortfall @ 1.. = time.shortfall() {
+        return Ok((Outcome::InDoubt { queued, shortfall }, &[]));
+    }
     let reply = if reply.len() <= *large_reply_bytes {
         Reply { bytes: SmallVec::from_slice(reply), reservation: None }
     } else if let Some(reservation) = memory.reserve(request.ticket, reply.len()) {
@@ -208,7 +211,7 @@ fn evaluate<'w, T: Table>(
     } else {
         return Ok((Outcome::NoRoomForReply { queued, bytes: std::mem::take(reply).len() }, &[]));
     };
-    Ok((Outcome::Evaluated { queued, reply, is_stale_read, start }, change))
+    Ok((Outcome::Evaluated { queued, reply, is_stale_read }, change))
 }
 
 impl<T: Table> Tables<T> {

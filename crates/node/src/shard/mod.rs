@@ -197,7 +197,8 @@ impl<T: Table> Shard<T> {
         let unreported = self.weight_done - self.weight_reported;
         let is_worth_reporting =
             unreported > self.settings.backlog_bytes / 16 / self.settings.shards as u64;
-        let is_awaited = self.results.answers_ping || self.results.wants_time;
+        self.results.wanted_round = self.time.take_wanted();
+        let is_awaited = self.results.answers_ping || self.results.wanted_round.is_some();
         if self.results.reports.is_empty() && !is_awaited && !is_worth_reporting {
             return;
         }

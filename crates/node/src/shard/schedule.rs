@@ -138,7 +138,13 @@ impl<T: Table> Shard<T> {
                 self.flows.block(id, self.slot_of(job.partition));
                 return None;
             }
-            let partition = self.flows[id].requests[0].request().partition;
+            let first = &self.flows[id].requests[0];
+            let (partition, round) = (first.request().partition, first.batch.round);
+            if verdict == (Verdict::Run { is_stale_read: false }) && round > self.time.answered() {
+                self.time.want(round);
+                self.flows.await_round(id, round);
+                return None;
+            }
             if let Verdict::Run { is_stale_read } = verdict
                 && !self.flows.is_behind_others(id, partition)
                 && self.has_what_it_awaits(id)
@@ -189,8 +195,10 @@ impl<T: Table> Shard<T> {
     }
 
     fn next_chore(&mut self) -> Option<(usize, Work<T>)> {
-        let readiness =
-            |index: usize| self.slots[index].readiness_for_expiry(self.pressure, &self.settings);
+        let (answered, pressure) = (self.time.answered(), self.pressure);
+        let readiness = |index: usize| {
+            self.slots[index].readiness_for_expiry(answered, pressure, &self.settings)
+        };
         let expiring = self.expiry.next(self.millis(), self.pressure.is_memory_short, readiness);
         expiring.map(|index| (index, Work::Expire)).or_else(|| {
             let index = self.compaction.next(|index| self.slots[index].tables.is_some())?;
@@ -229,12 +237,13 @@ impl<T: Table> Shard<T> {
         let slot = &mut self.slots[index];
         let tables = slot.tables.take().expect("the table is at hand");
         slot.taken_at = taken_at;
-        let (mut position, mut unanswered, mut seen_at) = (slot.position(), None, None);
+        let (mut position, mut unanswered, mut round) = (slot.position(), None, None);
         match &work {
-            Work::Request { queued, .. } => {
+            Work::Request { queued, is_stale_read } => {
                 unanswered = Some((queued.request(), queued.batch.arrived_at));
-                seen_at = Some(queued.batch.seen_at);
+                round = (!is_stale_read).then_some(queued.batch.round);
             }
+            Work::Expire => round = Some(slot.opened_before),
             Work::Task(TaskWithBytes { task: Task::Mark { tenure, .. }, .. }) => {
                 position = position.filter(|(open, _)| open == tenure);
             }
@@ -244,6 +253,10 @@ impl<T: Table> Shard<T> {
         let (started, was_overtaken) = (self.now, false);
         self.running.push(Running { partition, lane, ticket, unanswered, started, was_overtaken });
         let is_memory_full = slot.fullness(self.pressure) == Fullness::Full;
-        Job { partition, tables, work, position, time: self.time.moment(seen_at), is_memory_full }
+        let time = match round {
+            Some(round) => self.time.timeline.moment(round).expect("the round has been answered"),
+            None => self.time.unvouched(),
+        };
+        Job { partition, tables, work, position, time, is_memory_full }
     }
 }

@@ -8,6 +8,7 @@ use super::expiry::Readiness;
 use super::job::{Tables, TaskWithBytes};
 use super::load::Load;
 use crate::messages::{Admission, Gate, Pressure, StaleReads, Tenure};
+use crate::time::Round;
 use crate::{Refusal, Request, Settings, Table};
 
 pub(super) struct Slot<T: Table> {
@@ -17,6 +18,9 @@ pub(super) struct Slot<T: Table> {
     /// When the latest job took the table.
     pub taken_at: Millis,
     pub gate: Gate,
+    /// The first round of questions about the time since the tenure opened. An earlier active may
+    /// have taken holds by clocks that were set back after the answers to earlier ones (rule T3).
+    pub opened_before: Round,
     pub fullest_peer: Fullness,
     pub is_throttled: bool,
     /// The last change that was staged in this tenure, and the last that was applied.
@@ -40,6 +44,7 @@ pub(super) struct Slot<T: Table> {
 }
 
 /// What becomes of a request now.
+#[derive(PartialEq, Eq)]
 pub(super) enum Verdict {
     Run { is_stale_read: bool },
     Wait,
@@ -53,6 +58,7 @@ impl<T: Table> Slot<T> {
             is_loaded: false,
             taken_at: 0,
             gate: Gate::closed(settings.hold_limit),
+            opened_before: 0,
             fullest_peer: Fullness::HasRoom,
             is_throttled: false,
             staged: 0,
@@ -88,10 +94,16 @@ impl<T: Table> Slot<T> {
     }
 
     /// Deletions leave half of what may be staged to requests.
-    pub fn readiness_for_expiry(&self, pressure: Pressure, settings: &Settings) -> Readiness {
+    pub fn readiness_for_expiry(
+        &self,
+        answered: Round,
+        pressure: Pressure,
+        settings: &Settings,
+    ) -> Readiness {
+        let has_room = self.staged_weight <= settings.table_backlog_bytes / 2;
         if self.gate.tenure().is_none() || pressure.hold_until.is_some() {
             Readiness::NotActive
-        } else if self.is_current() && self.staged_weight <= settings.table_backlog_bytes / 2 {
+        } else if self.is_current() && has_room && self.opened_before <= answered {
             Readiness::Ready
         } else {
             Readiness::Busy

@@ -1,10 +1,12 @@
 //! Cluster time as a node's threads read it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 
-use super::{END_TOLERANCE, Moment, Time};
+use super::{Bounds, Round, Time};
 use crate::UnixMillis;
 
 /// A machine's clocks in milliseconds, read in this order.
@@ -17,29 +19,30 @@ pub struct Clocks {
 
 /// Clones share it.
 #[derive(Clone, Debug)]
-pub struct ClusterClock(pub(super) Arc<Mutex<Estimate>>);
+pub struct ClusterClock(Arc<Shared>);
 
-/// What the members' readings allow. Offsets are from this node's monotonic clock.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Debug)]
+struct Shared {
+    estimate: Mutex<Estimate>,
+    /// The last round that has begun.
+    asked: AtomicU64,
+}
+
+/// What the members' answers allow.
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Estimate {
-    /// Rises with each reading. 0 until the node has a map.
+    /// Rises with each answer. 0 until the node has a map.
     pub version: u64,
+    /// The steady clock minus the monotonic one.
     pub own_offset: Time,
-    /// One that most members' clocks are not ahead of.
-    pub start_offset: Option<Time>,
-    /// Most members, asked at this time or later, have shown no time beyond such a start.
-    pub start_vouched_at: Time,
-    /// Most members can be expected to confirm a start afterwards, in time.
-    pub is_prompt: bool,
-    /// Of the time that most members may have reached, if this node's clock has run true since.
-    pub likely_offset: Time,
-    /// What that could become, while some members have yet to answer for the first time.
-    pub awaited_offset: Option<Time>,
-    /// The time that most members have said they reached. No clock of this node's moves it.
-    pub passed: Time,
-    /// Most members have answered a question from this time or later.
-    pub asked_at: Time,
     pub lag: u64,
+    /// Up to the latest round that most members have answered. Each has fewer answers than the last.
+    pub bounds: SmallVec<[Bounds; 4]>,
+    /// How far apart the steady clocks surely are, where too few answer to outvote either side. It
+    /// only tells what is worth waiting for.
+    pub steady_gap: u64,
+    /// The same, with the wall clocks that are behind.
+    pub gap: u64,
 }
 
 impl ClusterClock {
@@ -47,43 +50,49 @@ impl ClusterClock {
     /// long for its first map, and must not take up a step that the others have let pass meanwhile.
     pub fn new(Clocks { monotonic, wall }: Clocks) -> Self {
         let estimate = Estimate { own_offset: wall - monotonic, ..Estimate::default() };
-        Self(Arc::new(Mutex::new(estimate)))
+        Self(Arc::new(Shared { estimate: Mutex::new(estimate), asked: AtomicU64::new(0) }))
     }
 
     /// This node's own opinion, or 0 until it has one.
     pub fn unix_time(&self, clocks: Clocks) -> UnixMillis {
-        match self.estimate() {
+        match &*self.0.estimate.lock() {
             Estimate { version: 0, .. } => 0,
-            estimate => estimate.at(clocks.monotonic).likely + estimate.lag,
+            estimate => estimate.own_time(clocks) + estimate.lag,
         }
     }
 
-    pub(crate) fn estimate(&self) -> Estimate {
-        *self.0.lock()
+    pub(super) fn estimate(&self) -> Estimate {
+        self.0.estimate.lock().clone()
+    }
+
+    pub(crate) fn estimate_after(&self, version: u64) -> Option<Estimate> {
+        let estimate = self.0.estimate.lock();
+        (estimate.version > version).then(|| estimate.clone())
+    }
+
+    pub(super) fn publish(&self, estimate: &Estimate) {
+        self.0.estimate.lock().clone_from(estimate);
+    }
+
+    /// No clock has been read for this round yet, here or on any member.
+    pub(crate) fn next_round(&self) -> Round {
+        self.0.asked.load(SeqCst) + 1
+    }
+
+    pub(super) fn begin_round(&self) -> Round {
+        self.0.asked.fetch_add(1, SeqCst) + 1
     }
 }
 
 impl Estimate {
-    pub fn at(&self, monotonic: Time) -> Moment {
-        let own = monotonic + self.own_offset;
-        let within_own = |time: Time| own.min(time.saturating_add(END_TOLERANCE)).max(0) as u64;
-        let likely = within_own(self.passed.max(monotonic.saturating_add(self.likely_offset)));
-        let awaited = self.awaited_offset.map_or(0, |offset| monotonic.saturating_add(offset));
-        Moment {
-            passed: within_own(self.passed),
-            likely,
-            possible: likely.max(awaited.max(0) as u64),
-            start: self.start_offset.map(|offset| (monotonic + offset).max(0) as u64),
-            lag: self.lag,
-            ..Moment::from(0)
-        }
+    /// By this node's steady clock alone.
+    pub fn own_time(&self, clocks: Clocks) -> UnixMillis {
+        (clocks.monotonic + self.own_offset).max(0) as u64
     }
 
-    /// Only a question that was asked after a request was here says anything about when it was sent.
+    /// The latest round that most members have answered, or 0.
     #[inline]
-    pub fn for_request(&self, moment: Moment, seen_at: Time) -> Moment {
-        let is_start_vouched = seen_at < self.start_vouched_at;
-        let start = moment.start.filter(|_| is_start_vouched || self.is_prompt);
-        Moment { start, is_start_vouched, is_fresh: seen_at < self.asked_at, ..moment }
+    pub fn answered(&self) -> Round {
+        self.bounds.last().map_or(0, |it| it.round)
     }
 }

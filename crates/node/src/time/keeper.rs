@@ -2,12 +2,12 @@
 
 use braidstream_cluster::Map;
 use braidstream_replication::wire::{TimeAnswer, TimeMessage, TimeQuestion};
-use braidstream_replication::{Condition, NodeId, Outcome, Replicator, State};
+use braidstream_replication::{NodeId, Replicator, State};
+use smallvec::SmallVec;
 
-use super::claims::Claims;
 use super::clock::Estimate;
 use super::readings::{Reading, Readings};
-use super::{Clocks, ClusterClock, SLACK, START_TOLERANCE, Time};
+use super::{Bounds, Clocks, ClusterClock, Round, SLACK, TOLERANCE, Time};
 use crate::Settings;
 
 /// A wall clock further than this from cluster time is reported.
@@ -17,6 +17,7 @@ const MAX_SKEW: Time = 500;
 const PAUSE_PER_MEMBER: Time = 25;
 /// When something does, rounds are this far apart for every 8 peers, for a like reason.
 const GAP_PER_EIGHT_PEERS: Time = 2;
+const MAX_GAP: Time = 15;
 
 pub(crate) struct Timekeeper {
     node: NodeId,
@@ -25,17 +26,24 @@ pub(crate) struct Timekeeper {
     clocks: Clocks,
     /// No reply waits longer than this.
     patience: Time,
-    /// When it got its first map.
-    started_at: Time,
+    /// A member that leaves a question unanswered for this long is not waited for.
+    unresponsive_after: Time,
     /// The other members whose clocks count.
     peers: Vec<NodeId>,
     readings: Readings,
-    claims: Claims,
     /// The last round of questions, and when it was asked.
-    round: u64,
+    round: Round,
     asked_at: Time,
     is_round_wanted: bool,
     reviewed_at: Time,
+    shards: Vec<Awaited>,
+}
+
+/// The round that a shard waits for, and the last that it was woken for.
+#[derive(Clone, Copy, Default)]
+struct Awaited {
+    wanted: Round,
+    told: Round,
 }
 
 /// A node's wall clock, judged against cluster time.
@@ -55,21 +63,20 @@ impl Timekeeper {
             clock,
             clocks,
             patience: 2 * settings.answer_limit as Time,
-            started_at: clocks.monotonic,
+            unresponsive_after: settings.unresponsive_after as Time,
             peers: Vec::new(),
             readings: Readings::default(),
-            claims: Claims::default(),
             round: 0,
             asked_at: clocks.monotonic,
             is_round_wanted: false,
             reviewed_at: clocks.monotonic,
+            shards: vec![Awaited::default(); settings.shards],
         }
     }
 
     pub fn handle_map(&mut self, map: &Map) {
         if self.estimate.version == 0 {
             self.estimate.own_offset -= map.clock_lag() as Time;
-            self.started_at = self.clocks.monotonic;
         }
         // A new lag sets steady clocks back, which outdates their readings.
         self.is_round_wanted |= self.estimate.lag != map.clock_lag();
@@ -80,51 +87,55 @@ impl Timekeeper {
         self.review();
     }
 
-    /// A request is in doubt, or a link has come up.
+    /// A link has come up, which has missed the last round.
     pub fn ask_all(&mut self) {
         self.is_round_wanted = true;
     }
 
-    /// Notes that a hold counts from `start`. Returns the claim to ask the outcome of.
-    #[inline]
-    pub fn claim(&mut self, start: Time) -> Condition {
-        self.is_round_wanted = true;
-        self.claims.make(self.round + 1, start, self.clocks.monotonic)
+    pub fn want(&mut self, shard: usize, round: Round) {
+        self.shards[shard].wanted = round;
+        self.is_round_wanted |= round > self.round;
     }
 
-    #[inline]
-    pub fn outcome(&self, claim: Condition) -> Outcome {
-        self.claims.outcome(claim)
+    /// Whether a round has been answered that the shard may be waiting for.
+    pub fn take_news_for(&mut self, shard: usize) -> bool {
+        let (Awaited { wanted, told }, answered) =
+            (&mut self.shards[shard], self.estimate.answered());
+        let has_news = *told < answered.min(*wanted);
+        if has_news {
+            *told = answered;
+        }
+        has_news
     }
 
-    /// A claim whose [`outcome`](Self::outcome) is no longer pending.
-    pub fn poll_decided(&mut self) -> Option<Condition> {
-        self.claims.decided.pop()
-    }
-
-    /// Deals with the peers' messages, and asks what is due. `clocks` must be read after they came.
-    pub fn exchange<S: State>(&mut self, replicator: &mut Replicator<S>, clocks: Clocks) {
-        self.clocks = clocks;
-        let (now, mut has_news) = (clocks.monotonic, false);
+    /// Deals with the peers' messages, and asks what is due.
+    pub fn exchange<S: State>(
+        &mut self,
+        replicator: &mut Replicator<S>,
+        mut read_clocks: impl FnMut() -> Clocks,
+    ) {
+        self.clocks = read_clocks();
+        let (Clocks { monotonic: now, wall }, mut has_news) = (self.clocks, false);
         while let Some((peer, message)) = replicator.poll_time_message() {
             match message {
                 TimeMessage::Question(question) => {
                     let [steady, wall] =
-                        [now + self.estimate.own_offset, clocks.wall].map(|it| it.max(0) as u64);
+                        [now + self.estimate.own_offset, wall].map(|it| it.max(0) as u64);
                     replicator.answer_time(peer, TimeAnswer { question, steady, wall });
                 }
-                TimeMessage::Answer(answer) if self.peers.contains(&peer) => {
-                    let reading = Reading::new(answer, now);
-                    self.claims.note_answer(peer, reading.round.min(self.round), reading.steady);
-                    self.readings.latest.insert(peer, reading);
-                    has_news = true;
+                TimeMessage::Answer(answer) => {
+                    if self.peers.contains(&peer) && answer.question.round <= self.round {
+                        self.readings.latest.insert(peer, Reading::new(answer, now));
+                        has_news = true;
+                    }
                 }
-                TimeMessage::Answer(_) => {}
             }
         }
         if self.time_to_next_round() == 0 {
-            (self.round, self.asked_at, self.is_round_wanted) = (self.round + 1, now, false);
-            replicator.ask_time(TimeQuestion { round: self.round, asked_at: now as u64 });
+            // This node's own answer, too, must be read after the requests that the round is for.
+            (self.round, self.clocks) = (self.clock.begin_round(), read_clocks());
+            (self.asked_at, self.is_round_wanted) = (self.clocks.monotonic, false);
+            replicator.ask_time(TimeQuestion { round: self.round, asked_at: self.asked_at as u64 });
             // Old answers must be dropped even if no new one comes.
             has_news |= self.reviewed_at + self.routine_pause() <= now || self.peers.is_empty();
         }
@@ -136,8 +147,7 @@ impl Timekeeper {
     /// From the last exchange.
     pub fn time_to_next_round(&self) -> u64 {
         let gap = GAP_PER_EIGHT_PEERS * (self.peers.len() / 8) as Time;
-        let pause =
-            if self.is_round_wanted { gap.min(START_TOLERANCE / 4) } else { self.routine_pause() };
+        let pause = if self.is_round_wanted { gap.min(MAX_GAP) } else { self.routine_pause() };
         (self.asked_at + pause - self.clocks.monotonic).max(0) as u64
     }
 
@@ -150,56 +160,60 @@ impl Timekeeper {
     }
 
     fn review(&mut self) {
-        let Clocks { monotonic, wall } = self.clocks;
-        let oldest = monotonic - self.patience;
-        let last_asked = oldest - self.routine_pause();
-        self.reviewed_at = monotonic;
+        let last_asked = self.clocks.monotonic - self.patience - self.routine_pause();
+        self.reviewed_at = self.clocks.monotonic;
         self.readings.latest.retain(|_, reading| reading.answered_at >= last_asked);
-        self.claims.forget_before(oldest);
-        let (own, majority) = (self.corrected_offset(), self.majority());
-        let (readings, lag) = (&self.readings, self.estimate.lag as Time);
+        self.estimate.version += 1;
+        self.estimate.own_offset = self.corrected_offset();
+        let (own, lag) = (self.own_reading(), self.estimate.lag as Time);
+        self.estimate.bounds = self.bounds(&own);
+        self.estimate.steady_gap = self.gap(&own, |it| it.steady);
+        self.estimate.gap = self.gap(&own, |it| it.reached(lag));
+        self.clock.publish(&self.estimate);
+    }
 
-        // Those whose first answers are still to come may outvote a wrong clock, either way.
-        let is_new = self.started_at >= oldest;
-        let unheard = if is_new { self.peers.len() - readings.latest.len() } else { 0 };
-        let heard = majority.saturating_sub(unheard);
+    fn own_reading(&self) -> Reading {
+        let Clocks { monotonic, wall } = self.clocks;
+        let steady = monotonic + self.estimate.own_offset;
+        Reading { round: self.round, steady, wall, asked_at: monotonic, answered_at: monotonic }
+    }
 
-        // While nobody can be outvoted, holds start by the later clock.
-        let start_by = |count| readings.ceiling(count, own, Reading::least_offset);
-        let is_settled =
-            |&it: &Time| unheard == 0 || Some(it - START_TOLERANCE) <= start_by(heard.max(1));
-        let start_offset = start_by(majority).map(|it| it.max(own)).filter(is_settled);
-        let start = start_offset.unwrap_or(own);
-        let latest_allowed = monotonic + start + START_TOLERANCE;
-        let vouched_at = |it: &Reading| if it.steady <= latest_allowed { it.asked_at } else { 0 };
-        let reach = readings.ceiling(majority, own, Reading::greatest_offset);
-        let answered = readings.floor(majority, Time::MAX, |it| it.round.min(self.round) as Time);
-        self.claims.decide(majority, answered.unwrap_or(0) as u64, monotonic, start);
-        // After a refutation the members are asked first, until they have vouched for a start again.
-        let start_vouched_at = readings.floor(majority, monotonic, vouched_at).unwrap_or(0);
-        let is_prompt = reach.is_some_and(|reach| reach <= start + START_TOLERANCE / 2)
-            && self.claims.refuted_at < Some(start_vouched_at);
-
-        // A wall clock that is behind may be one of most that were set back, so it holds ends back.
-        let own_wall = if wall - lag + SLACK < monotonic + own { wall - lag } else { Time::MAX };
-        let own_end = own.min(own_wall.saturating_sub(monotonic));
-        let reached_by = |count| match count {
-            0 => Some(Time::MAX),
-            _ => readings.floor(count, own_end, |it| it.reached(lag) - it.asked_at),
+    /// It compares the times in the answers as they are. By clocks' offsets, a leap could hide a freeze.
+    fn bounds(&self, own: &Reading) -> SmallVec<[Bounds; 4]> {
+        let (readings, majority, lag) =
+            (&self.readings, self.majority(), self.estimate.lag as Time);
+        let rounds = readings.latest.values().map(|it| (it.round, it.asked_at));
+        let mut rounds: SmallVec<[_; 8]> = rounds.chain([(self.round, self.asked_at)]).collect();
+        rounds.sort_unstable();
+        rounds.dedup_by_key(|it| it.0);
+        let bounds_from = |(round, asked_at)| {
+            let fresh = readings.those(|it| it.round >= round);
+            // This node's clock was read both when it asked and now, and either is an answer.
+            let when_asked = asked_at + self.estimate.own_offset;
+            let lead = |it: &Reading| it.wall - lag - it.steady;
+            Some(Bounds {
+                round,
+                // A single wall clock is doubted only once `status` names it.
+                is_lag_in_doubt: fresh.floor(majority, lead(own), lead)? > TOLERANCE as Time
+                    || fresh.ceiling(majority, lead(own), lead)? > MAX_SKEW,
+                upper: fresh.ceiling(majority, when_asked, |it| it.steady)?,
+                reached: fresh.floor(majority, own.steady, |it| it.steady)?,
+                // A wall clock that is behind may be one of most that were set back (rule T3).
+                passed: fresh.floor(majority, own.reached(lag), |it| it.reached(lag))?,
+            })
         };
-        self.estimate = Estimate {
-            version: self.estimate.version + 1,
-            own_offset: own,
-            start_offset,
-            start_vouched_at,
-            is_prompt,
-            asked_at: readings.floor(majority, monotonic, |it| it.asked_at).unwrap_or(0),
-            likely_offset: reached_by(majority).unwrap_or(own),
-            awaited_offset: if unheard == 0 { None } else { reached_by(heard) },
-            passed: readings.floor(majority, own_wall, |it| it.reached(lag)).unwrap_or(0),
-            lag: self.estimate.lag,
-        };
-        *self.clock.0.lock() = self.estimate;
+        rounds.into_iter().map_while(bounds_from).collect()
+    }
+
+    /// How far the least start that most members would allow is surely ahead of the greatest `time`
+    /// that most have reached, even once all that are still responsive have answered.
+    fn gap(&self, own: &Reading, time: impl Fn(&Reading) -> Time) -> u64 {
+        let lately = own.answered_at - self.unresponsive_after - self.routine_pause();
+        let (heard, majority) =
+            (self.readings.those(|it| it.answered_at >= lately), self.majority());
+        let start = heard.ceiling(majority, own.least_offset(), Reading::least_offset);
+        let reached = heard.floor(majority, time(own) - own.asked_at, |it| time(it) - it.asked_at);
+        start.zip(reached).map_or(0, |(start, reached)| (start - reached).max(0) as u64)
     }
 
     /// Moves only as far as most members show to be needed, so never past a right clock. Going back
@@ -233,7 +247,7 @@ impl Timekeeper {
     pub fn is_unconfirmed(&self) -> bool {
         let (own, readings) = (self.estimate.own_offset, &self.readings);
         let of_most = readings.floor(self.majority(), own, Reading::greatest_offset);
-        readings.omits_own && of_most.is_none_or(|most| own > most + START_TOLERANCE)
+        readings.omits_own && of_most.is_none_or(|most| own > most + TOLERANCE as Time)
     }
 
     fn own_lead(&self, clocks: Clocks) -> Time {
@@ -242,18 +256,16 @@ impl Timekeeper {
 
     pub fn status(&self, clocks: Clocks) -> ClockStatus {
         let (readings, lag) = (&self.readings, self.estimate.lag as Time);
-        let (own, own_lead) = (self.estimate.own_offset, self.own_lead(clocks));
+        let (gap, own_lead) = (self.estimate.gap as Time, self.own_lead(clocks));
         let skew_ms = own_lead - lag;
-        let latest = readings.ceiling(self.majority(), own, Reading::least_offset);
-        let gap = latest.map_or(0, |latest| latest - self.estimate.likely_offset);
         let most_lead = readings.floor(self.majority(), own_lead, |it| it.wall - it.steady);
         let side = if skew_ms > 0 { "ahead of" } else { "behind" };
         let skewed = format!("has a clock {} {side} cluster time", seconds(skew_ms));
         let problem = if gap > MAX_SKEW {
             Some(format!(
-                "hears clocks that are {} apart, and too few to outvote either side; holds \
-                 last that much longer until more nodes answer, or the wrong ones are set right \
-                 and restarted",
+                "hears clocks that are {} apart, and too few to outvote either side; requests \
+                 that depend on the difference are refused until more nodes answer, or the wrong \
+                 ones are set right and restarted",
                 seconds(gap)
             ))
         } else if skew_ms.abs() <= MAX_SKEW {
@@ -272,90 +284,4 @@ fn seconds(millis: Time) -> String {
 }
 
 #[cfg(test)]
-mod tests {
-    use braidstream_cluster::{Command, NodeInfo};
-
-    use super::*;
-    use crate::Moment;
-
-    const NOW: Time = 1_000_000;
-
-    /// Node 0 of a new cluster. Its monotonic clock stays at 0.
-    fn founder(founders: NodeId) -> Timekeeper {
-        let info = |id| NodeInfo { id, client_address: format!("node:{id}"), ..Default::default() };
-        let (mut map, members) = (Map::default(), (0..founders).map(info).collect());
-        map.apply(&Command::Bootstrap { members, partitions: 1 }).unwrap();
-        let clocks = Clocks { monotonic: 0, wall: NOW };
-        let mut keeper =
-            Timekeeper::new(0, ClusterClock::new(clocks), &Settings::default(), clocks);
-        keeper.handle_map(&map);
-        keeper
-    }
-
-    fn hear(keeper: &mut Timekeeper, peer: NodeId, wall: Time) -> Moment {
-        keeper.readings.latest.insert(peer, Reading { steady: NOW, wall, ..Reading::default() });
-        keeper.review();
-        keeper.estimate.at(0)
-    }
-
-    #[test]
-    fn the_first_founders_to_run_start_no_hold_alone() {
-        let mut keeper = founder(5);
-        assert_eq!(hear(&mut keeper, 1, NOW).start, None);
-        assert_eq!(hear(&mut keeper, 2, NOW).start, Some(NOW as u64));
-    }
-
-    #[test]
-    fn a_key_is_in_doubt_while_first_answers_could_outvote_a_slow_clock() {
-        let is_in_doubt =
-            |time: Moment| !time.is_after(NOW as u64 - 1_000) && time.is_in_doubt.get();
-        let mut keeper = founder(3);
-        assert!(is_in_doubt(hear(&mut keeper, 1, NOW - 60_000)));
-        keeper.started_at -= keeper.patience + 1;
-        assert!(!is_in_doubt(hear(&mut keeper, 1, NOW - 60_000)));
-    }
-
-    #[test]
-    fn no_hold_starts_while_first_answers_could_outvote_a_fast_clock() {
-        for (own_lead, peer_lead) in [(0, 60_000), (60_000, 0)] {
-            let mut keeper = founder(3);
-            keeper.estimate.own_offset += own_lead;
-            keeper.clocks.wall += own_lead;
-            let time = NOW + peer_lead;
-            keeper
-                .readings
-                .latest
-                .insert(1, Reading { steady: time, wall: time, ..Reading::default() });
-            keeper.review();
-            assert_eq!(keeper.estimate.start_offset, None);
-            assert_eq!(hear(&mut keeper, 2, NOW).start, Some(NOW as u64));
-        }
-    }
-
-    #[test]
-    fn on_a_slow_network_the_members_are_asked_before_a_hold_starts() {
-        let mut keeper = founder(2);
-        keeper.clocks = Clocks { monotonic: 300, wall: NOW + 300 };
-        let mut start_after = |way_there, seen_at| {
-            let time = NOW + 100 + way_there;
-            let reading =
-                Reading { round: 0, steady: time, wall: time, asked_at: 100, answered_at: 300 };
-            keeper.readings.latest.insert(1, reading);
-            keeper.review();
-            let moment = keeper.estimate.for_request(keeper.estimate.at(300), seen_at);
-            moment.start();
-            (moment.is_in_doubt.get(), moment.unconfirmed_start())
-        };
-        assert_eq!(start_after(10, 100), (false, Some(NOW + 300)));
-        assert_eq!(start_after(90, 100), (true, None));
-        assert_eq!(start_after(90, 99), (false, None));
-    }
-
-    /// The node that is down may have been set back too.
-    #[test]
-    fn a_wall_clock_that_went_back_holds_ends_back_until_it_is_outvoted() {
-        let (mut keeper, deadline) = (founder(3), NOW as u64 - 1_000);
-        assert!(!hear(&mut keeper, 1, NOW - 60_000).is_after(deadline));
-        assert!(hear(&mut keeper, 2, NOW).is_after(deadline));
-    }
-}
+mod tests;

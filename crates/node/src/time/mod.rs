@@ -1,18 +1,21 @@
 //! Cluster time, by which holds expire (rules T1 to T3).
 //!
-//! Each node keeps a steady clock, and none is trusted alone. A hold ends only at a time that most
-//! members have said they reached. It is acknowledged only once most of them, asked after its
-//! request came, have said that its start was not in their past.
+//! No node's clock is trusted alone. A request is evaluated only once most members have answered a
+//! question about their clocks that was asked after it came. Every majority has a right clock, and
+//! that was read between the request and its reply. So whatever most answers say was true at some
+//! moment of the request, however the other clocks have stepped, leapt or stood still.
 //!
-//! The [`Timekeeper`] gathers those readings over the links, and publishes what they allow in a
-//! [`ClusterClock`]. Each request is evaluated at a [`Moment`] taken from that.
+//! The [`Timekeeper`] asks, and publishes the [`Bounds`] that the answers set in a [`ClusterClock`].
+//! Each request is evaluated at a [`Moment`] taken from those.
 
-mod claims;
+mod bounds;
 mod clock;
 mod keeper;
 mod moment;
 mod readings;
 
+use bounds::Bounds;
+pub(crate) use bounds::Timeline;
 pub(crate) use clock::Estimate;
 pub use clock::{Clocks, ClusterClock};
 pub use keeper::ClockStatus;
@@ -22,10 +25,11 @@ pub use moment::Moment;
 /// Milliseconds, signed: a time, or what a time is ahead of this node's monotonic clock.
 pub(crate) type Time = i64;
 
-/// A hold may end 100 ms early. This much of that is for its start, and covers a message's way to
-/// the members that confirm it.
-const START_TOLERANCE: Time = 60;
-/// And this much for its end, so that a busy node need not wait for a reading.
-const END_TOLERANCE: Time = 30;
-/// The rest is for the rounding of readings.
+/// Counts a process's questions about the time. Each goes to every member.
+pub(crate) type Round = u64;
+
+/// A hold may be 100 ms off. This much of that is for the doubt about its start, and the rest for
+/// what right clocks differ by.
+const TOLERANCE: u64 = 60;
+/// For the rounding of readings.
 const SLACK: Time = 5;

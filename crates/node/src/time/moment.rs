@@ -1,123 +1,119 @@
-//! The time of one request, and what the request has relied on.
+//! The time of one request, and whether the request has asked what is in doubt.
 
 use std::cell::Cell;
 
-use super::{END_TOLERANCE, START_TOLERANCE, Time};
+use super::TOLERANCE;
 use crate::UnixMillis;
 
 /// Deadlines in a table are in cluster time. Clients speak Unix time, which is ahead of that by
 /// however much most wall clocks have ever been set forward.
 ///
-/// A request that asks what is in doubt is dropped, and evaluated again once the members have been
-/// asked. One that starts a hold is answered only when they have confirmed its start.
+/// If a request asks what the members' answers leave in doubt, its result is dropped. It is
+/// evaluated again with later answers, or refused.
 #[derive(Clone, Debug)]
 pub struct Moment {
-    /// Most members have reached this.
+    /// Most members have reached this by both of their clocks.
     pub(super) passed: UnixMillis,
-    /// They have probably reached this.
-    pub(super) likely: UnixMillis,
-    /// They may turn out to have reached this.
-    pub(super) possible: UnixMillis,
-    /// `None` if the members must be asked first.
-    pub(super) start: Option<UnixMillis>,
-    /// They have been, so that it needs no confirming.
-    pub(super) is_start_vouched: bool,
+    /// And this by their steady clocks.
+    pub(super) reached: UnixMillis,
+    /// Most members' steady clocks were not past this when the request came. It is not before `passed`.
+    pub(super) now: UnixMillis,
     pub(super) lag: u64,
-    /// Most members were asked after the request arrived.
-    pub(super) is_fresh: bool,
-    pub(crate) is_in_doubt: Cell<bool>,
-    pub(super) needs_confirming: Cell<bool>,
+    pub(super) is_lag_in_doubt: bool,
+    /// The steady clocks are known to disagree, so no stamp is worth waiting for.
+    pub(super) is_split: bool,
+    /// How far the clocks that are behind must go on before nothing that was asked is in doubt.
+    pub(super) shortfall: Cell<u64>,
 }
 
 /// A time that is not in doubt, as in a test.
 impl From<UnixMillis> for Moment {
     fn from(now: UnixMillis) -> Self {
-        let (is_in_doubt, needs_confirming) = Default::default();
-        Self {
-            passed: now,
-            likely: now,
-            possible: now,
-            start: Some(now),
-            is_start_vouched: true,
-            lag: 0,
-            is_fresh: true,
-            is_in_doubt,
-            needs_confirming,
-        }
+        let (lag, is_lag_in_doubt, is_split, shortfall) = Default::default();
+        Self { passed: now, reached: now, now, lag, is_lag_in_doubt, is_split, shortfall }
     }
 }
 
 impl Moment {
+    /// One node's own opinion.
+    pub(crate) fn unvouched(now: UnixMillis, lag: u64) -> Self {
+        Self { lag, ..now.into() }
+    }
+
     /// Whatever ended before this is surely overdue.
     #[inline]
     pub fn passed(&self) -> UnixMillis {
         self.passed
     }
 
-    /// For showing what is left of a hold. Decide nothing by it.
-    #[inline]
-    pub fn likely(&self) -> UnixMillis {
-        self.likely
-    }
-
-    /// Whether a hold whose last millisecond is `deadline` has ended.
+    /// Whether a hold whose last millisecond is `deadline` has ended. Either answer needs most members.
     #[inline]
     pub fn is_after(&self, deadline: UnixMillis) -> bool {
-        if (self.passed..self.possible).contains(&deadline) {
-            self.is_in_doubt.set(true);
+        if (self.passed..self.now).contains(&deadline) {
+            self.doubt(deadline + 1 - self.passed);
         }
         deadline < self.passed
     }
 
-    /// The same for a deadline that the request itself names. Wall clocks may have been set back
-    /// since the last readings, and its sender may be going by them already.
-    pub fn is_after_stated(&self, deadline: UnixMillis) -> bool {
-        let is_after = self.is_after(deadline);
-        self.is_in_doubt.update(|it| it || (is_after && !self.is_fresh));
-        is_after
-    }
-
-    /// Where a hold that begins now counts from.
+    /// Where a hold that begins now counts from, and what is left of one that goes on.
     #[inline]
     pub fn start(&self) -> UnixMillis {
-        self.needs_confirming.set(true);
-        self.start.unwrap_or_else(|| {
-            self.is_in_doubt.set(true);
-            self.likely
-        })
+        self.doubt(self.lead_over(self.reached));
+        self.now
     }
 
-    /// Only a change has its start confirmed. This is for a reply that rests on the start without one.
-    pub fn rely_on_start(&self) {
-        self.is_in_doubt.update(|it| it || !self.is_start_vouched);
-    }
-
-    /// The start that the request has used, if the members have yet to confirm it.
-    #[inline]
-    pub(crate) fn unconfirmed_start(&self) -> Option<Time> {
-        let start = self.start.filter(|_| self.needs_confirming.get() && !self.is_start_vouched);
-        start.map(u64::cast_signed)
-    }
-
-    /// The Unix time, for a request that may both start and end holds by it. While the members' clocks
-    /// are far apart, no one time is safe for both.
+    /// The Unix time, for a request that may both start and end holds by it.
     pub fn unix_time(&self) -> UnixMillis {
-        let is_split = self.start() > self.likely + START_TOLERANCE.unsigned_abs();
-        self.is_in_doubt.update(|it| it || is_split);
-        self.is_after(self.passed + END_TOLERANCE.unsigned_abs());
-        self.passed + self.lag
+        self.doubt(self.lead_over(self.passed));
+        self.now + self.lag()
+    }
+
+    /// The time to record in a change: one that has come, and that is at most 60 ms before the
+    /// request did. `None` if the members that answer cannot agree on any.
+    #[inline]
+    pub fn stamp(&self) -> Option<UnixMillis> {
+        (self.lead_over(self.reached) == 0).then(|| self.now.min(self.reached))
+    }
+
+    #[doc(hidden)]
+    pub fn likely(&self) -> UnixMillis {
+        self.stamp().unwrap_or(UnixMillis::MAX)
     }
 
     /// Unix time minus cluster time.
     #[inline]
     pub fn lag(&self) -> u64 {
+        self.doubt(self.is_lag_in_doubt.into());
         self.lag
     }
 
     /// Takes over what a clone was asked.
     #[inline]
     pub fn merge(&self, clone: &Self) {
-        self.is_in_doubt.update(|it| it | clone.is_in_doubt.get());
-        self.needs_confirming.update(|it| it | clone.needs_confirming.get());
+        self.doubt(clone.shortfall());
+    }
+
+    /// A change goes without a stamp only if the clocks are to blame, and not the network's delays.
+    #[inline]
+    pub(crate) fn note_change(&self) {
+        if !self.is_split {
+            self.start();
+        }
+    }
+
+    /// 0 unless the request has asked what is in doubt.
+    #[inline]
+    pub(crate) fn shortfall(&self) -> u64 {
+        self.shortfall.get()
+    }
+
+    #[inline]
+    fn lead_over(&self, time: UnixMillis) -> u64 {
+        self.now.saturating_sub(time).saturating_sub(TOLERANCE)
+    }
+
+    #[inline]
+    fn doubt(&self, shortfall: u64) {
+        self.shortfall.update(|it| it.max(shortfall));
     }
 }

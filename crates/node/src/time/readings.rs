@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use braidstream_replication::NodeId;
 use braidstream_replication::wire::TimeAnswer;
+use smallvec::SmallVec;
 
-use super::Time;
+use super::{Round, Time};
 
 /// Far beyond any real time, and far from overflowing.
 const MAX_TIME: u64 = 1 << 56;
@@ -14,7 +15,7 @@ const MAX_TIME: u64 = 1 << 56;
 /// this gives, and cannot move them away from the truth.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Reading {
-    pub round: u64,
+    pub round: Round,
     pub steady: Time,
     pub wall: Time,
     /// By this node's monotonic clock.
@@ -51,10 +52,30 @@ pub(super) struct Readings {
 }
 
 impl Readings {
+    pub fn those<F: Fn(&Reading) -> bool>(&self, are_chosen: F) -> Selection<'_, F> {
+        Selection { readings: self, are_chosen }
+    }
+
+    pub fn ceiling(&self, count: usize, own: Time, of: impl Fn(&Reading) -> Time) -> Option<Time> {
+        self.those(|_| true).ceiling(count, own, of)
+    }
+
+    pub fn floor(&self, count: usize, own: Time, of: impl Fn(&Reading) -> Time) -> Option<Time> {
+        self.those(|_| true).floor(count, own, of)
+    }
+}
+
+pub(super) struct Selection<'a, F> {
+    readings: &'a Readings,
+    are_chosen: F,
+}
+
+impl<F: Fn(&Reading) -> bool> Selection<'_, F> {
     /// The least bound that `count` readings lie at or below, with `own` counted among them.
     pub fn ceiling(&self, count: usize, own: Time, of: impl Fn(&Reading) -> Time) -> Option<Time> {
-        let own = (!self.omits_own).then_some(own);
-        let mut values: Vec<_> = self.latest.values().map(of).chain(own).collect();
+        let own = (!self.readings.omits_own).then_some(own);
+        let chosen = self.readings.latest.values().filter(|it| (self.are_chosen)(it));
+        let mut values: SmallVec<[_; 16]> = chosen.map(of).chain(own).collect();
         (count <= values.len()).then(|| *values.select_nth_unstable(count - 1).1)
     }
 

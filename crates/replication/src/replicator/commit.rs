@@ -96,9 +96,6 @@ impl<S: State> Replicator<S> {
             && !log.has_pending_abort();
         if can_abort {
             self.append_own(partition, Record::Abort { first: log.commit() + 1 });
-            if let Role::Active(active) = &mut self.copies[usize::from(partition)].role {
-                active.conditional.clear();
-            }
             self.counters.aborts += 1;
         }
         can_abort
@@ -170,11 +167,7 @@ impl<S: State> Replicator<S> {
                 None if node == self.identity.node => active.synced,
                 None => 0,
             });
-            let limit = active.commit_limit(&self.open_conditions);
-            if limit < synced {
-                self.awaiting_conditions.insert(partition);
-            }
-            let commit = log.commit_point_within(synced.min(limit));
+            let commit = log.commit_point_within(synced);
             // Earlier epochs' records commit only together with this one's branch (rule W2).
             if commit > log.commit() && commit >= active.branch {
                 if !active.is_established(log) {

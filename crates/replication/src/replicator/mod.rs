@@ -2,7 +2,6 @@
 
 mod apply;
 mod commit;
-mod conditions;
 mod consumer;
 mod fullness;
 mod inspect;
@@ -27,9 +26,7 @@ use crate::copy::Copy;
 use crate::link::{Link, LinkName};
 use crate::prefetch::prefetch_all;
 use crate::wire::StreamId;
-use crate::{
-    Condition, Event, Identity, LinkId, Millis, NodeId, PartitionId, Report, Settings, State,
-};
+use crate::{Event, Identity, LinkId, Millis, NodeId, PartitionId, Report, Settings, State};
 use journaling::Journal;
 
 /// How many partitions are prefetched together.
@@ -86,9 +83,6 @@ pub struct Replicator<S: State> {
     became_readable: BTreeSet<PartitionId>,
     /// Actives whose progress may have changed since they last reported it.
     unreported: BTreeSet<PartitionId>,
-    open_conditions: BTreeSet<Condition>,
-    /// The partitions that would commit more, were it not for an open condition.
-    awaiting_conditions: BTreeSet<PartitionId>,
     /// Actives whose writes had outrun a copy's snapshot at the last sweep.
     outrun: Vec<PartitionId>,
     events: VecDeque<Event>,
@@ -135,8 +129,6 @@ impl<S: State> Replicator<S> {
             advanced: VecDeque::new(),
             became_readable: BTreeSet::new(),
             unreported: BTreeSet::new(),
-            open_conditions: BTreeSet::new(),
-            awaiting_conditions: BTreeSet::new(),
             outrun: Vec::new(),
             events: VecDeque::new(),
             snapshot_steps_left: timers::SNAPSHOT_STEPS_PER_TURN,

@@ -107,7 +107,6 @@ impl<S: State> Replicator<S> {
             synced: 0,
             misses_a_stream: true,
             paused_until: None,
-            conditional: Default::default(),
         });
         let abandoned = copy.abandon_snapshot();
         self.proposed.push(partition);

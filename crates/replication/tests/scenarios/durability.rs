@@ -291,22 +291,3 @@ fn a_copy_that_was_deleted_writes_no_delta_on_its_old_image() {
     cluster.run(50);
     assert_eq!(cluster.on(2).checkpointed(0), None);
 }
-
-#[test]
-fn a_conditional_prepare_commits_only_once_it_is_settled() {
-    let mut cluster = Cluster::new(1);
-    let free = cluster.propose(0, "free=1");
-    for (condition, change) in [(1, "first=1"), (2, "second=1")] {
-        cluster.propose(0, change);
-        cluster.node(0).replicator.make_conditional(0, condition);
-    }
-    cluster.run(500);
-    assert_eq!(cluster.on(0).commit(0), free);
-
-    cluster.node(0).replicator.settle(1);
-    assert_eq!((cluster.on(0).commit(0), cluster.on(0).resting_on(2)), (free + 1, vec![0]));
-    assert!(cluster.node(0).replicator.abort_pending(0));
-    cluster.commit(0, "next=1");
-    cluster.settle();
-    assert_eq!(cluster.text(1, 0), "first=1 free=1 next=1");
-}

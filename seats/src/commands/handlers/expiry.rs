@@ -49,7 +49,7 @@ impl Deadline {
     pub fn expires_at(self, txn: &Txn) -> UnixMillis {
         u64::try_from(self.0)
             .ok()
-            .filter(|&time| time > 0 && !txn.time().is_after_stated(time - 1))
+            .filter(|&time| time > 0 && !txn.time().is_after(time - 1))
             .unwrap_or(0)
     }
 }
@@ -83,9 +83,6 @@ fn set_expiry(call: &mut Call, args: Args, unit: Unit, command: &str) -> Outcome
     });
     if allowed {
         call.txn.set_expiry(&args[0], Some(deadline.expires_at(call.txn)));
-    } else if gt && unit.from_now {
-        // The reply says that the key lasts at least that long from now.
-        call.txn.time().rely_on_start();
     }
     call.reply_integer(allowed)
 }
@@ -136,12 +133,12 @@ pub fn pexpiretime(call: &mut Call, args: Args) -> Outcome {
 }
 
 fn read_expiry(call: &mut Call, args: Args, unit: Unit) -> Outcome {
-    let (now, millis) = (call.txn.time(), unit.millis as u64);
-    let shift = if unit.from_now { -(now.likely() as i64) } else { now.lag() as i64 };
     let answer = match call.txn.get(&args[0]).map(|entry| entry.expires_at) {
         None => -2,
         Some(None) => -1,
         Some(Some(time)) => {
+            let (now, millis) = (call.txn.time(), unit.millis as u64);
+            let shift = if unit.from_now { -(now.start() as i64) } else { now.lag() as i64 };
             (time.saturating_add_signed(shift).saturating_add(millis / 2) / millis) as i64
         }
     };

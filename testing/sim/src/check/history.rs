@@ -225,7 +225,7 @@ impl History {
     }
 
     fn give_up(&mut self, serial: Serial, operation: Operation, now: Millis) {
-        self.holds.note_releases(&operation, operation.floor + 1..Seqno::MAX);
+        self.holds.note_unknown(&operation);
         let window = self.times.window(operation.sent_at, now);
         self.unknown.insert(serial, (operation, window));
     }
@@ -245,6 +245,7 @@ impl History {
         match reply {
             Err(Refusal::Moved(_)) => coverage.count(Reached::Redirections),
             Err(Refusal::Unavailable) => coverage.count(Reached::UnavailableReplies),
+            Err(Refusal::TimeInDoubt) => coverage.count(Reached::TimeInDoubtReplies),
             Err(Refusal::Overloaded) => coverage.count(Reached::OverloadedReplies),
             Err(Refusal::Loading) => coverage.count(Reached::LoadingReplies),
             Err(Refusal::TooLarge) => bail!("a small change was refused as too large"),
@@ -261,9 +262,35 @@ impl History {
                 *self.writes_answered.entry(operation.partition).or_default() +=
                     u64::from(matches!(place.kind, Reached::AnsweredWrites));
                 self.holds.note_reply(&operation, reply, place.floor, now);
+                self.check_times(&operation, &place, ledger, coverage)?;
                 coverage.count(place.kind);
                 self.keep_order(serial, &operation, &place);
             }
+        }
+        Ok(())
+    }
+
+    /// Checks the time of the request's change, and notes the holds that it found and left alone.
+    fn check_times(
+        &mut self,
+        operation: &Operation,
+        place: &Place,
+        ledger: &Ledger,
+        coverage: &mut Coverage,
+    ) -> Result<()> {
+        let [one, other] = [place.floor, place.ceiling].map(|it| &ledger.committed[it as usize]);
+        for key in operation.commands.iter().map(Command::key).filter(|_| !operation.is_stale) {
+            if let Some(item) = one.state[key].as_ref().filter(|it| it.expires_at.is_some())
+                && one.state[key] == other.state[key]
+            {
+                self.holds.note_found(&item.value, operation.sent_at);
+            }
+        }
+        // A request that only found a key overdue can be put down to the search's deletion of it.
+        if matches!(place.kind, Reached::AnsweredWrites) && !is_expiry(other, one) {
+            coverage.count_if(one.time.is_none(), Reached::UnvouchedChanges);
+            (self.times.check_change(one.time, operation.sent_at, one.stamp.at))
+                .with_context(|| format!("the change of {operation:?}"))?;
         }
         Ok(())
     }

@@ -1,18 +1,18 @@
-//! Checks by true time that no acknowledged hold ends early (rules T2 and T3).
+//! Checks by true time that a hold lasts its time, acknowledged or not (rules T2 and T3).
 //!
-//! It reads no deadline and no node's clock. A hold counts from when its client sent it, and ends
-//! when a commit takes its value away without its owner having asked.
+//! It reads no deadline and no node's clock. A hold counts from some moment between its sending and
+//! its commit. It ends when a commit takes its value away without its owner having asked, and no
+//! request that is sent after its time may find it.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use braidstream_replication::{Millis, PartitionId, Seqno};
 
 use super::model::{self, Command, Lifetime, Value};
-use super::{FIRST_UNIX_TIME, Ledger, Operation};
+use super::{FIRST_UNIX_TIME, Ledger, Operation, TOLERANCE};
 use crate::coverage::{Coverage, Reached};
-
-const MAX_EARLINESS: Millis = 100;
 
 #[derive(Debug)]
 struct Hold {
@@ -20,20 +20,42 @@ struct Hold {
     key: usize,
     value: Value,
     lifetime: Lifetime,
-    /// The state that its request left.
-    seqno: Seqno,
     sent_at: Millis,
-    acknowledged_at: Millis,
+    /// The state that its request left, or if its outcome is unknown, one from before.
+    seqno: Seqno,
+    acknowledged_at: Option<Millis>,
+}
+
+/// Stretches of true time. The last may be open.
+#[derive(Default)]
+struct Spans(Vec<Range<Millis>>);
+
+impl Spans {
+    fn set(&mut self, is_within: bool, now: Millis) {
+        match self.0.last_mut().filter(|it| it.end == Millis::MAX) {
+            None if is_within => self.0.push(now..Millis::MAX),
+            Some(open) if !is_within => open.end = now,
+            _ => {}
+        }
+    }
+
+    fn touch(&self, from: Millis, to: Millis) -> bool {
+        self.0.iter().any(|it| it.start <= to && from < it.end)
+    }
 }
 
 #[derive(Default)]
 pub struct Holds {
-    acknowledged: Vec<Hold>,
+    holds: Vec<Hold>,
     /// The values that owners gave up or replaced, each with the seqnos that may have done it.
     released: Vec<(Value, Range<Seqno>)>,
+    /// For each hold, when the last request that found it was sent.
+    found: BTreeMap<Value, Millis>,
     /// When half of the clocks or more may have been wrong, so that nothing is promised.
-    outvoted: Vec<Range<Millis>>,
-    /// Most wall clocks minus true time, and when the cluster may have gone by each earlier value.
+    outvoted: Spans,
+    /// From a step of most wall clocks until the time is mended. Holds may then last longer.
+    stepped: Spans,
+    /// Most wall clocks minus true time, and when they showed each earlier value.
     wall_offset: i64,
     earlier_walls: Vec<(i64, Range<Millis>)>,
     walls_set_at: Millis,
@@ -41,24 +63,39 @@ pub struct Holds {
 
 impl Holds {
     pub fn note_reply(&mut self, operation: &Operation, reply: &[u8], seqno: Seqno, now: Millis) {
-        let Operation { partition, sent_at, .. } = *operation;
         self.note_releases(operation, seqno..seqno + 1);
         for (command, line) in operation.commands.iter().zip(model::first_lines(reply)) {
-            if let (Command::Hold { key, value, lifetime }, b"+OK") = (command.clone(), line) {
-                self.acknowledged.push(Hold {
-                    partition,
-                    key,
-                    value,
-                    lifetime,
-                    seqno,
-                    sent_at,
-                    acknowledged_at: now,
-                });
+            if line == b"+OK" {
+                self.note_hold(operation, command, seqno, Some(now));
             }
         }
     }
 
-    pub fn note_releases(&mut self, operation: &Operation, seqnos: Range<Seqno>) {
+    pub fn note_unknown(&mut self, operation: &Operation) {
+        self.note_releases(operation, operation.floor + 1..Seqno::MAX);
+        let commands = operation.commands.iter();
+        commands.for_each(|command| self.note_hold(operation, command, operation.floor, None));
+    }
+
+    fn note_hold(
+        &mut self,
+        &Operation { partition, sent_at, .. }: &Operation,
+        command: &Command,
+        seqno: Seqno,
+        acknowledged_at: Option<Millis>,
+    ) {
+        if let Command::Hold { key, value, lifetime } = command.clone() {
+            let hold = Hold { partition, key, value, lifetime, sent_at, seqno, acknowledged_at };
+            self.holds.push(hold);
+        }
+    }
+
+    pub fn note_found(&mut self, value: &Value, sent_at: Millis) {
+        let latest = self.found.entry(value.clone()).or_default();
+        *latest = sent_at.max(*latest);
+    }
+
+    fn note_releases(&mut self, operation: &Operation, seqnos: Range<Seqno>) {
         for command in &operation.commands {
             if let Command::Swap { expected, .. } | Command::Release { expected, .. } = command {
                 self.released.push((expected.clone(), seqnos.clone()));
@@ -66,18 +103,20 @@ impl Holds {
         }
     }
 
-    pub fn set_outvoted(&mut self, is_outvoted: bool, now: Millis) {
-        match self.outvoted.last_mut().filter(|it| it.end == Millis::MAX) {
-            None if is_outvoted => self.outvoted.push(now..Millis::MAX),
-            Some(open) if !is_outvoted => open.end = now,
-            _ => {}
-        }
+    pub fn note_outvoted(&mut self, now: Millis) {
+        self.outvoted.set(true, now);
     }
 
-    /// Most wall clocks are being set to `offset`. The cluster must know it by `known_by`.
-    pub fn note_walls(&mut self, offset: i64, now: Millis, known_by: Millis) {
-        self.earlier_walls.push((self.wall_offset, self.walls_set_at..known_by));
+    pub fn note_mended(&mut self, now: Millis) {
+        self.outvoted.set(false, now);
+        self.stepped.set(false, now);
+    }
+
+    /// Most wall clocks are being set to `offset`, and the last of them is by `done_by`.
+    pub fn note_walls(&mut self, offset: i64, now: Millis, done_by: Millis) {
+        self.earlier_walls.push((self.wall_offset, self.walls_set_at..done_by + 1));
         (self.wall_offset, self.walls_set_at) = (offset, now);
+        self.stepped.set(true, now);
     }
 
     /// The time on most wall clocks.
@@ -86,42 +125,72 @@ impl Holds {
     }
 
     pub fn finish(&self, ledgers: &[Ledger], coverage: &mut Coverage) -> Result<()> {
-        for hold in &self.acknowledged {
-            let Some(ended_at) = self.end_of(hold, &ledgers[usize::from(hold.partition)]) else {
+        for hold in &self.holds {
+            let committed = &ledgers[usize::from(hold.partition)].committed;
+            let is_there = |seqno: &usize| {
+                committed[*seqno].state[hold.key].as_ref().is_some_and(|it| it.value == hold.value)
+            };
+            let mut seqnos = hold.seqno as usize..committed.len();
+            let Some(first) = seqnos.find(|it| hold.acknowledged_at.is_some() || is_there(it))
+            else {
                 continue;
             };
-            if self.outvoted.iter().any(|it| it.start <= ended_at && hold.sent_at < it.end) {
+            if !is_there(&first) {
+                // Its time was taken to have passed.
+                self.check_end(hold, hold.acknowledged_at.expect("it was searched for"), coverage)?;
                 continue;
             }
-            let early_by = self.due_at(hold, ended_at).saturating_sub(ended_at);
-            ensure!(
-                early_by <= MAX_EARLINESS,
-                "a hold ended {early_by} ms early, at {ended_at} (T2, T3): {hold:?}"
-            );
-            coverage.count(match hold.lifetime {
-                Lifetime::For(_) => Reached::HoldsThatLasted,
-                Lifetime::Until(_) => Reached::AbsoluteHoldsThatLasted,
-            });
+            self.check_found(hold, committed[first].stamp.at, coverage)?;
+            if let Some(end) = seqnos.find(|it| !is_there(it)) {
+                let is_released = |(value, seqnos): &(Value, Range<Seqno>)| {
+                    *value == hold.value && seqnos.contains(&(end as Seqno))
+                };
+                if !self.released.iter().any(is_released) {
+                    self.check_end(hold, committed[end].stamp.at, coverage)?;
+                }
+            }
         }
         Ok(())
     }
 
-    /// `None` if it is still held, or if its owner ended it.
-    fn end_of(&self, hold: &Hold, ledger: &Ledger) -> Option<Millis> {
-        let (seqno, end) =
-            (hold.seqno..).zip(&ledger.committed[hold.seqno as usize..]).find(|(_, it)| {
-                it.state[hold.key].as_ref().is_none_or(|item| item.value != hold.value)
-            })?;
-        let is_released = |(value, seqnos): &(Value, Range<Seqno>)| {
-            *value == hold.value && seqnos.contains(&seqno)
-        };
-        let ended_at = end.stamp.at.max(hold.acknowledged_at);
-        (!self.released.iter().any(is_released)).then_some(ended_at)
+    fn check_end(&self, hold: &Hold, ended_at: Millis, coverage: &mut Coverage) -> Result<()> {
+        if self.outvoted.touch(hold.sent_at, ended_at) {
+            return Ok(());
+        }
+        let early_by = self.due_at(hold, hold.sent_at, ended_at).saturating_sub(ended_at);
+        ensure!(
+            early_by <= TOLERANCE,
+            "a hold ended {early_by} ms early, at {ended_at} (T2, T3): {hold:?}"
+        );
+        coverage.count(match (hold.acknowledged_at, hold.lifetime) {
+            (None, _) => Reached::UnacknowledgedHoldsThatLasted,
+            (_, Lifetime::For(_)) => Reached::HoldsThatLasted,
+            (_, Lifetime::Until(_)) => Reached::AbsoluteHoldsThatLasted,
+        });
+        Ok(())
     }
 
-    fn due_at(&self, hold: &Hold, ended_at: Millis) -> Millis {
+    fn check_found(&self, hold: &Hold, began_by: Millis, coverage: &mut Coverage) -> Result<()> {
+        let is_judged = |&&at: &&Millis| {
+            [&self.outvoted, &self.stepped]
+                .iter()
+                .all(|it| !it.touch(hold.sent_at, at.max(began_by)))
+        };
+        if let Some(&found_at) = self.found.get(&hold.value).filter(is_judged) {
+            let late_by = found_at.saturating_sub(self.due_at(hold, began_by, began_by));
+            ensure!(
+                late_by <= TOLERANCE,
+                "a hold was found {late_by} ms after its time, at {found_at} (T2): {hold:?}"
+            );
+            coverage.count(Reached::HoldsFoundInTime);
+        }
+        Ok(())
+    }
+
+    /// If it counts from `start`, and by the latest that most wall clocks have shown until `ended_at`.
+    fn due_at(&self, hold: &Hold, start: Millis, ended_at: Millis) -> Millis {
         match hold.lifetime {
-            Lifetime::For(millis) => hold.sent_at + millis,
+            Lifetime::For(millis) => start + millis,
             Lifetime::Until(time) => {
                 let present = (self.wall_offset, self.walls_set_at..Millis::MAX);
                 let latest_walls = (self.earlier_walls.iter().chain([&present]))

@@ -9,7 +9,7 @@ use braidstream_replication::{
     Assignment, Epoch, Millis, NodeId, PartitionId, Position, Replicator, Seqno,
     State as Replicated,
 };
-use braidstream_seats::table::{Table, UnixMillis};
+use braidstream_seats::table::{Table, UnixMillis, change_time};
 
 use super::Outline;
 use super::model::{self, State};
@@ -40,6 +40,8 @@ pub(super) struct Committed {
     /// The state after this record.
     pub state: State,
     pub stamp: Stamp,
+    /// The time that its change carries.
+    pub time: Option<UnixMillis>,
     /// A reply has been put down to this record.
     pub is_claimed: bool,
 }
@@ -225,11 +227,12 @@ impl Ledger {
         for seqno in settled + 1..=commit {
             let epoch = log.epoch_at(seqno).context("an uncommitted branch was forgotten")?;
             let encoded = self.records.get(&(epoch, seqno)).context("no disk has a commit")?;
-            let mut state = self.latest_state().clone();
+            let (mut state, mut time) = (self.latest_state().clone(), None);
             match Record::read(&mut Reader(encoded))? {
                 Record::Branch(_) => {}
                 Record::Prepare(change) => {
                     model::apply_change(&mut state, change)?;
+                    time = change_time(change);
                     coverage.count(Reached::Commits);
                     coverage.count_if(epoch < self.committing_epoch, Reached::InheritedCommits);
                 }
@@ -246,7 +249,7 @@ impl Ledger {
                     coverage.count(Reached::Aborts);
                 }
             }
-            self.committed.push(Committed { epoch, state, stamp, ..Committed::default() });
+            self.committed.push(Committed { epoch, state, stamp, time, ..Committed::default() });
         }
         Ok(())
     }

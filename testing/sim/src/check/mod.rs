@@ -19,3 +19,6 @@ pub use model::{COUNTER, Command, KEYS, Lifetime, Value};
 pub use outline::Outline;
 pub use snapshot_watch::SnapshotWatch;
 pub use time_bounds::FIRST_UNIX_TIME;
+
+/// How far a hold may end from its time.
+const TOLERANCE: braidstream_replication::Millis = 100;

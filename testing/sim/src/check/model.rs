@@ -10,7 +10,7 @@ use braidstream_seats::table::{Effect, Entry, Scratch, Table, UnixMillis, decode
 pub const KEYS: [&str; 4] = ["{k}a", "{k}b", "{k}c", "{k}n"];
 pub const COUNTER: usize = 3;
 
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Value(Rc<[u8]>);
 
 impl From<Vec<u8>> for Value {
@@ -67,7 +67,7 @@ pub enum Command {
 }
 
 impl Command {
-    fn key(&self) -> usize {
+    pub fn key(&self) -> usize {
         match *self {
             Self::Get(key)
             | Self::Hold { key, .. }

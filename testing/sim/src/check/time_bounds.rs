@@ -8,6 +8,8 @@ use anyhow::{Result, ensure};
 use braidstream_replication::Millis;
 use braidstream_seats::table::UnixMillis;
 
+use super::TOLERANCE;
+
 /// The true time when a run starts.
 pub const FIRST_UNIX_TIME: UnixMillis = 1 << 40;
 /// A node whose clock is ahead may end a hold this long before the others would.
@@ -55,11 +57,36 @@ impl TimeBounds {
         FIRST_UNIX_TIME + now + most_ahead + self.ahead.min(END_SLACK)
     }
 
+    /// What clocks that were given `error` in all can have done to a request's time.
+    fn effect_of(&self, error: Millis) -> Millis {
+        if self.was_outvoted { error } else { error.min(TOLERANCE) }
+    }
+
+    /// A restore to a point in time goes by the time that a change carries.
+    pub fn check_change(
+        &self,
+        time: Option<UnixMillis>,
+        sent_at: Millis,
+        committed_at: Millis,
+    ) -> Result<()> {
+        let allowed = *self.window(sent_at, sent_at).now.start()
+            - TOLERANCE.saturating_sub(self.behind)
+            ..=self.latest(committed_at);
+        match time {
+            Some(time) => ensure!(allowed.contains(&time), "its time is {time}, not {allowed:?}"),
+            None => {
+                ensure!(self.behind + self.ahead > 0, "it has no time, though no clock is wrong")
+            }
+        }
+        Ok(())
+    }
+
     pub fn window(&self, sent_at: Millis, ended_at: Millis) -> Window {
         let lag = self.lags.last().unwrap_or(&0);
         Window {
-            now: FIRST_UNIX_TIME + sent_at - self.behind - lag..=self.latest(ended_at),
-            latest_start: FIRST_UNIX_TIME + ended_at + self.ahead,
+            now: FIRST_UNIX_TIME + sent_at - self.effect_of(self.behind) - lag
+                ..=self.latest(ended_at),
+            latest_start: FIRST_UNIX_TIME + ended_at + self.effect_of(self.ahead),
             lags: self.lags.iter().copied().chain([0]).collect(),
         }
     }

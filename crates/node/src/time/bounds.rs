@@ -1,0 +1,79 @@
+//! What most members' answers say of the time, for a request that came before a given round.
+
+use std::collections::BTreeMap;
+
+use super::{Estimate, Moment, Round, TOLERANCE, Time};
+
+/// They differ by a millisecond at least, so these reach further back than any request waits.
+const MAX_UPPERS: usize = 4096;
+
+/// From the latest answers of the members that have answered `round` or a later one.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Bounds {
+    pub round: Round,
+    /// Most of their steady clocks were at or before this.
+    pub upper: Time,
+    /// Most of them had reached this.
+    pub reached: Time,
+    /// Most members had reached this by both of their clocks.
+    pub passed: Time,
+    /// Most wall clocks may have been set forward, by more than the map has recorded.
+    pub is_lag_in_doubt: bool,
+}
+
+/// The latest estimate, and what is still of use from earlier ones.
+#[derive(Default)]
+pub(crate) struct Timeline {
+    estimate: Estimate,
+    /// The least upper bound that each round has had. A request keeps it while it waits, so the
+    /// lower bounds catch up with it, however far apart the members' answers were given.
+    uppers: BTreeMap<Round, Time>,
+}
+
+impl Timeline {
+    pub fn estimate(&self) -> &Estimate {
+        &self.estimate
+    }
+
+    pub fn advance(&mut self, estimate: Estimate) {
+        for &Bounds { round, upper, .. } in &estimate.bounds {
+            if self.upper(round).is_none_or(|known| upper < known) {
+                while let Some((&earlier, _)) =
+                    self.uppers.range(..=round).next_back().filter(|it| *it.1 >= upper)
+                {
+                    self.uppers.remove(&earlier);
+                }
+                self.uppers.insert(round, upper);
+            }
+        }
+        // A later round's bound holds for the earlier ones too, and is as good once it has passed.
+        let passed = estimate.bounds.first().map_or(0, |it| it.passed);
+        while self.uppers.len() > MAX_UPPERS
+            || self.uppers.values().nth(1).is_some_and(|&next| next <= passed)
+        {
+            self.uppers.pop_first();
+        }
+        self.estimate = estimate;
+    }
+
+    #[inline]
+    fn upper(&self, round: Round) -> Option<Time> {
+        self.uppers.range(round..).next().map(|(_, &upper)| upper)
+    }
+
+    /// `None` until most members have answered `round` or a later one.
+    #[inline]
+    pub fn moment(&self, round: Round) -> Option<Moment> {
+        let bounds = self.estimate.bounds.iter().find(|it| it.round >= round)?;
+        let [passed, reached, upper] =
+            [bounds.passed, bounds.reached, self.upper(round)?].map(|it| it.max(0) as u64);
+        let (lag, is_split) = (self.estimate.lag, self.estimate.steady_gap > TOLERANCE);
+        let (is_lag_in_doubt, now) = (bounds.is_lag_in_doubt, upper.max(passed));
+        Some(Moment { passed, reached, lag, is_lag_in_doubt, is_split, ..now.into() })
+    }
+
+    /// Whether waiting for `patience` cannot settle what a request found in doubt.
+    pub fn is_hopeless(&self, shortfall: u64, patience: u64) -> bool {
+        shortfall.min(self.estimate.gap) > patience
+    }
+}

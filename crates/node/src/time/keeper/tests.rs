@@ -1,0 +1,144 @@
+use braidstream_cluster::{Command, NodeInfo};
+
+use super::*;
+use crate::Moment;
+use crate::time::Timeline;
+
+const NOW: Time = 1_000_000;
+const MINUTE: Time = 60_000;
+
+/// Node 0 of a new cluster, and one of its shards. Times are given as distances from `NOW`.
+struct Asker(Timekeeper, Timeline);
+
+impl Asker {
+    /// It has just asked round 1.
+    fn one_of(founders: NodeId) -> Self {
+        let info = |id| NodeInfo { id, client_address: format!("node:{id}"), ..Default::default() };
+        let (mut map, members) = (Map::default(), (0..founders).map(info).collect());
+        map.apply(&Command::Bootstrap { members, partitions: 1 }).unwrap();
+        let clocks = Clocks { monotonic: 0, wall: NOW };
+        let mut keeper =
+            Timekeeper::new(0, ClusterClock::new(clocks), &Settings::default(), clocks);
+        keeper.handle_map(&map);
+        keeper.round = 1;
+        Self(keeper, Timeline::default())
+    }
+
+    fn wait_until(&mut self, time: Time) {
+        self.0.clocks = Clocks { monotonic: time, wall: NOW + time };
+    }
+
+    fn ask(&mut self) {
+        (self.0.round, self.0.asked_at) = (self.0.round + 1, self.0.clocks.monotonic);
+    }
+
+    /// Takes an answer to the last round.
+    fn hear(&mut self, peer: NodeId, steady: Time, wall: Time) {
+        let Timekeeper { round, asked_at, clocks, .. } = self.0;
+        let (steady, wall, answered_at) = (NOW + steady, NOW + wall, clocks.monotonic);
+        self.0.readings.latest.insert(peer, Reading { round, steady, wall, asked_at, answered_at });
+        self.0.review();
+        self.1.advance(self.0.estimate.clone());
+    }
+
+    /// What a request that came before `round` is told. `None` if it must wait.
+    fn tell<R>(&self, round: Round, ask: impl Fn(&Moment) -> R) -> Option<R> {
+        let moment = self.1.moment(round)?;
+        Some(ask(&moment)).filter(|_| moment.shortfall() == 0)
+    }
+
+    fn start(&self, round: Round) -> Option<Time> {
+        self.tell(round, |it| it.start() as Time - NOW)
+    }
+
+    fn is_after(&self, round: Round, deadline: Time) -> Option<bool> {
+        self.tell(round, |it| it.is_after((NOW + deadline) as u64))
+    }
+
+    fn stamp(&self, round: Round) -> Option<Option<Time>> {
+        self.tell(round, |it| {
+            it.note_change();
+            it.stamp().map(|time| time as Time - NOW)
+        })
+    }
+}
+
+#[test]
+fn the_first_founders_to_run_start_no_hold_alone() {
+    let mut asker = Asker::one_of(5);
+    asker.hear(1, 0, 0);
+    assert_eq!(asker.start(1), None);
+    asker.hear(2, 0, 0);
+    assert_eq!(asker.start(1), Some(0));
+}
+
+/// The machine may have been frozen in between.
+#[test]
+fn an_answer_to_an_earlier_question_decides_nothing() {
+    let mut asker = Asker::one_of(3);
+    asker.hear(1, 0, 0);
+    asker.ask();
+    assert_eq!(asker.start(2), None);
+    asker.hear(2, 600, 600);
+    assert_eq!((asker.start(2), asker.is_after(2, 300), asker.stamp(2)), (None, None, None));
+    asker.hear(1, 600, 600);
+    assert_eq!((asker.start(2), asker.is_after(2, 300)), (Some(600), Some(true)));
+    assert_eq!(asker.stamp(2), Some(Some(600)));
+}
+
+#[test]
+fn a_bare_majority_whose_steady_clocks_disagree_starts_no_hold_and_stamps_no_change() {
+    for lead in [MINUTE, -MINUTE] {
+        let mut asker = Asker::one_of(3);
+        asker.hear(1, lead, lead);
+        assert_eq!((asker.start(1), asker.is_after(1, lead / 2)), (None, None));
+        assert_eq!(asker.stamp(1), Some(None));
+        assert_eq!(asker.is_after(1, 2 * MINUTE), Some(false));
+        assert_eq!(asker.is_after(1, -2 * MINUTE), Some(true));
+        asker.hear(2, 0, 0);
+        assert_eq!((asker.start(1), asker.stamp(1)), (Some(0), Some(Some(0))));
+    }
+}
+
+/// The node that is down may have been set back too.
+#[test]
+fn a_wall_clock_that_went_back_leaves_ends_in_doubt_until_it_is_outvoted() {
+    let mut asker = Asker::one_of(3);
+    asker.hear(1, 0, -MINUTE);
+    assert_eq!((asker.is_after(1, -1_000), asker.tell(1, Moment::unix_time)), (None, None));
+    assert_eq!((asker.start(1), asker.stamp(1)), (Some(0), Some(Some(0))));
+    asker.hear(2, 0, 0);
+    assert_eq!(asker.is_after(1, -1_000), Some(true));
+}
+
+#[test]
+fn a_slow_link_costs_one_round_trip() {
+    let mut asker = Asker::one_of(3);
+    asker.wait_until(150);
+    asker.hear(1, 75, 75);
+    assert_eq!(asker.tell(1, Moment::unix_time), Some(NOW as u64 + 75));
+}
+
+#[test]
+fn answers_that_were_given_far_apart_cost_a_second_round_and_no_stamp() {
+    let mut asker = Asker::one_of(5);
+    for asked_at in [0, 400] {
+        assert_eq!((asker.start(1), asker.stamp(1)), (None, None));
+        asker.hear(1, asked_at, asked_at);
+        asker.wait_until(asked_at + 400);
+        asker.hear(2, asked_at + 200, asked_at + 200);
+        asker.ask();
+    }
+    assert_eq!((asker.start(1), asker.stamp(1)), (Some(400), Some(Some(400))));
+}
+
+#[test]
+fn no_unix_time_is_converted_while_most_wall_clocks_may_be_ahead_of_the_lag() {
+    let mut asker = Asker::one_of(3);
+    asker.hear(1, 0, MINUTE);
+    assert_eq!((asker.tell(1, Moment::lag), asker.start(1)), (None, Some(0)));
+    asker.hear(2, 0, 0);
+    assert_eq!(asker.tell(1, Moment::lag), Some(0));
+    asker.hear(2, 0, 100);
+    assert_eq!(asker.tell(1, Moment::lag), None);
+}

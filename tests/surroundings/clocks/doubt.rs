@@ -1,0 +1,106 @@
+//! One node of three does not answer, so the other two cannot outvote a wrong clock.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use braidstream_chaos::lab::Lab;
+use braidstream_chaos::lab::network::Trouble;
+
+use super::seats::{SEAT, Seats, assert_left, assert_refused, is_error};
+use super::{TOLERANCE_MS, lose, set_clock, time_error, timed, unix_millis, wait_for_time};
+use crate::rig::Rig;
+
+const ERROR_SECONDS: i64 = 90;
+const LONG_MS: i64 = 600_000;
+/// Until the last answers of a node that has died are forgotten.
+const FORGETTING_TIME: Duration = Duration::from_secs(5);
+
+#[test]
+fn two_nodes_with_right_clocks_refuse_nothing_even_after_one_restarts() {
+    let mut rig = Rig::running(3);
+    let mut seats = Seats::of(&mut rig, &[0], "seat");
+    let mut sell = || {
+        seats.insist(&["INCR", SEAT]);
+        seats.call(&["DEL", SEAT]);
+        for _ in 0..100 {
+            let replies = seats.call(&["SET", SEAT, "1", "NX", "PX", "3"]);
+            assert!(!replies.iter().any(is_error), "{replies:?}");
+        }
+    };
+    lose(&mut rig, 2);
+    sell();
+    sleep(FORGETTING_TIME);
+    rig.lab.cluster.kill(1).unwrap();
+    rig.lab.cluster.start(1).unwrap();
+    sell();
+}
+
+/// Two wall clocks are set back, and node 0 hears that from only one of them.
+#[test]
+fn an_absolute_hold_is_not_judged_by_an_answer_from_before_a_step_back() {
+    let mut rig = Rig::open(3, Lab::open);
+    (0..3).for_each(|node| set_clock(&rig, node, ERROR_SECONDS));
+    rig.start_all();
+    let mut seats = Seats::of(&mut rig, &[0], "seat");
+    seats.hold(1);
+    rig.lab.network.trouble(Trouble::Cut, |path| (path.from, path.to) == (2, 0));
+    sleep(Duration::from_millis(50));
+    [1, 2].into_iter().for_each(|node| set_clock(&rig, node, 0));
+
+    let end = unix_millis() + ERROR_SECONDS * 1_000 / 2;
+    seats.send(&["SET", SEAT, "ada", "PXAT", &end.to_string()]);
+    sleep(Duration::from_millis(300));
+    rig.lab.network.heal();
+    let granted = seats.receive().iter().filter(|it| !is_error(it)).count();
+    let held = seats.assert_whole_or_absent(&rig, end..=end);
+    assert!(held >= granted, "of {granted} holds that were granted, {held} are there");
+
+    rig.start_all();
+    seats.insist(&["SET", SEAT, "ada", "PXAT", &end.to_string()]);
+    assert_eq!(seats.assert_whole_or_absent(&rig, end..=end), seats.keys.len());
+}
+
+#[test]
+fn a_slow_wall_clock_keeps_no_hold_past_its_time_and_moves_no_time() {
+    let mut rig = Rig::running(3);
+    set_clock(&rig, 1, -ERROR_SECONDS);
+    lose(&mut rig, 2);
+    let [mut brief, mut long] = ["brief", "long"].map(|row| Seats::of(&mut rig, &[0], row));
+    let ends = long.hold(LONG_MS);
+    brief.hold(100);
+    sleep(FORGETTING_TIME);
+
+    for node in [0, 1] {
+        let error = time_error(0, || rig.ask(node, &["TIME"]));
+        assert!(error.is_none_or(|it| it.abs() <= TOLERANCE_MS), "TIME is off by {error:?} ms");
+    }
+    assert_refused(&brief.call(&["SET", SEAT, "bob", "NX"]));
+    let (left, asked) = timed(|| long.insist(&["PTTL", SEAT]));
+    assert_left(&left, asked, &ends);
+
+    rig.start_all();
+    brief.keys.iter().for_each(|key| assert_eq!(rig.call(&["PTTL", key]).as_integer(), Some(-2)));
+}
+
+#[test]
+fn a_fast_steady_clock_lengthens_no_hold_and_stops_no_other_request() {
+    let mut rig = Rig::running(3);
+    lose(&mut rig, 2);
+    let [mut old, mut new] = ["old", "new"].map(|row| Seats::of(&mut rig, &[0], row));
+    let ends = old.hold(LONG_MS);
+    rig.lab.leap(1, Duration::from_secs(ERROR_SECONDS as u64)).unwrap();
+    sleep(FORGETTING_TIME);
+
+    assert_refused(&new.call(&["SET", SEAT, "ada", "PX", "3000"]));
+    let (left, asked) = timed(|| old.call(&["PTTL", SEAT]));
+    assert_left(&left, asked, &ends);
+    assert!(old.insist(&["GET", SEAT]).iter().all(|it| it.as_str() == Some("ada")));
+    assert!(new.insist(&["INCR", SEAT]).iter().all(|it| it.as_integer().is_some()));
+
+    rig.lab.repair().unwrap();
+    wait_for_time(&mut rig, 0);
+    rig.start_all();
+    let mut new = Seats::of(&mut rig, &[1], "new");
+    let ends = new.hold(LONG_MS);
+    assert_eq!(new.assert_whole_or_absent(&rig, ends), new.keys.len());
+}

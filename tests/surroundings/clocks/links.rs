@@ -1,0 +1,71 @@
+//! Every clock is right, and the members' answers are late, or do not come.
+
+use std::time::Duration;
+
+use braidstream_chaos::lab::Lab;
+use braidstream_chaos::lab::network::{Plane, Trouble};
+
+use super::seats::{SEAT, Seats, assert_refused};
+use super::{TOLERANCE_MS, time_error};
+use crate::rig::{Rig, eventually};
+
+fn behind_proxies(nodes: u32) -> Rig {
+    let mut rig = Rig::open(nodes, Lab::open);
+    rig.start_all();
+    rig
+}
+
+#[test]
+fn a_script_is_told_the_time_over_slow_links() {
+    let mut rig = behind_proxies(3);
+    let key = Seats::of(&mut rig, &[0], "seat").keys.remove(0);
+    let delay = Trouble::Delay(Duration::from_millis(75));
+    rig.lab.network.trouble(delay, |path| path.plane == Plane::Link);
+    std::thread::sleep(Duration::from_secs(1));
+    for _ in 0..5 {
+        let script = ["EVAL", "return redis.call('TIME')", "1", &key];
+        let error = time_error(0, || Some(rig.call(&script))).unwrap();
+        assert!(error.abs() <= TOLERANCE_MS, "it is off by {error} ms");
+    }
+}
+
+/// The other three may have given them up, and gone on.
+#[test]
+fn two_nodes_of_five_serve_only_stale_reads_though_they_have_most_copies() {
+    let mut rig = behind_proxies(5);
+    let entry = rig.start_all().map.partition(0).unwrap().clone();
+    let active = entry.active().unwrap();
+    let pair = [active, *entry.assignment.copies.iter().find(|&&it| it != active).unwrap()];
+    let [mut seats, mut stale] = ["seat"; 2].map(|row| Seats::of(&mut rig, &pair, row));
+    seats.insist(&["SET", SEAT, "ada"]);
+    stale.call(&["READONLY", "STALE"]);
+
+    rig.lab.network.trouble(Trouble::Cut, |it| pair.contains(&it.from) != pair.contains(&it.to));
+    std::thread::sleep(Duration::from_millis(50));
+    for _ in 0..2 {
+        assert_refused(&seats.call(&["SET", SEAT, "bob"]));
+        assert_refused(&seats.call(&["GET", SEAT]));
+    }
+    assert!(stale.insist(&["GET", SEAT]).iter().all(|it| it.as_str() == Some("ada")));
+
+    rig.lab.network.heal();
+    for key in &seats.keys {
+        assert_eq!(rig.call(&["SET", key, "cy", "GET"]).as_str(), Some("ada"));
+    }
+}
+
+#[test]
+fn holds_start_and_end_with_no_raft_leader() {
+    let mut rig = behind_proxies(3);
+    let mut seats = Seats::of(&mut rig, &[0], "seat");
+    rig.lab.network.trouble(Trouble::Cut, |path| path.plane == Plane::Control);
+    for node in rig.lab.cluster.ids() {
+        let (admin, address) = (rig.lab.cluster.admin(), rig.lab.cluster.client_address(node));
+        eventually("no leader", || {
+            admin.node_status(&address, false).ok().filter(|it| it.raft_leader.is_none())
+        });
+    }
+    seats.hold(100);
+    std::thread::sleep(Duration::from_millis(100 + TOLERANCE_MS as u64));
+    assert!(seats.insist(&["PTTL", SEAT]).iter().all(|it| it.as_integer() == Some(-2)));
+}
