@@ -217,7 +217,7 @@ pub enum Note {
         connection: u32,
         made_by: Micros,
     },
-    /// From a freeze or a leap until the cluster was healthy again. Holds may then last longer.
+    /// Release 0.2.0 noted the time from a freeze or a leap until it was healed. That excuses nothing.
     Doubt(Range<Micros>),
     /// The witness is one subscriber's connection, or one scan.
     Sightings {

@@ -136,16 +136,13 @@ fn a_hold_does_not_end_over_100_ms_late() {
 }
 
 #[test]
-fn in_doubt_a_hold_may_end_late_but_not_early() {
-    let judge = |doubt, sent_at, reply| {
-        let notes = [Note::Doubt(doubt), final_read(seen([0, 0], 0)), end(true)];
-        broken_with(after_a_timed_hold(sent_at, Read, reply), &notes)
-    };
-    let (held, late) = (seen([1, 0], 0), 5 * SECOND);
-    assert_eq!(judge(0..1, late, held), PASS, "it started in doubt");
-    assert_eq!(judge(SECOND..late + 1, late, held), PASS);
-    assert_eq!(judge(SECOND..late, late, held), [Promise::Expiry]);
-    assert_eq!(judge(0..late, 849_999, seen([0, 0], 0)), [Promise::Expiry]);
+fn a_freeze_or_a_leap_excuses_no_hold() {
+    let late = 5 * SECOND;
+    let notes = [Note::Doubt(0..2 * late), final_read(seen([0, 0], 0)), end(true)];
+    for (sent_at, reply) in [(late, seen([1, 0], 0)), (849_999, seen([0, 0], 0))] {
+        let history = after_a_timed_hold(sent_at, Read, reply);
+        assert_eq!(broken_with(history, &notes), [Promise::Expiry]);
+    }
 }
 
 #[test]

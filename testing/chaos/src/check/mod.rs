@@ -7,7 +7,6 @@ mod model;
 mod sightings;
 
 use std::collections::HashMap;
-use std::ops::Range;
 use std::path::Path;
 use std::sync::Mutex;
 
@@ -15,8 +14,7 @@ use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 
 use crate::history::{
-    BlockKind, FIRST_CHART, Life, MAX_OPERATIONS, Micros, Note, Operation, Reply, Request, Section,
-    blocks,
+    BlockKind, FIRST_CHART, Life, MAX_OPERATIONS, Note, Operation, Reply, Request, Section, blocks,
 };
 use chart::Chart;
 use findings::TrialFindings;
@@ -29,7 +27,6 @@ use sightings::Sightings;
 struct Notes {
     final_reads: HashMap<u64, Reply>,
     excuses: Excuses,
-    doubts: Vec<Range<Micros>>,
     sightings: Sightings,
 }
 
@@ -105,7 +102,7 @@ fn read_notes(path: &Path, findings: &mut Findings) -> Result<Notes> {
             Note::Fault { kind, during, .. } => {
                 *findings.faults.entry(kind).or_default().entry(during).or_default() += 1;
             }
-            Note::Doubt(time) => notes.doubts.push(time),
+            Note::Doubt(_) => {}
             Note::Sightings { witness, sightings } => notes.sightings.add(witness, sightings),
             Note::Scanned { witness, from } => notes.sightings.scans.push((witness, from)),
             Note::Trial(trial) => findings.trials.push(TrialFindings::new(trial)),
@@ -138,17 +135,17 @@ fn broken_promise<O: Object>(section: &Section, notes: &Notes) -> Option<Promise
         sent_at: END_OF_TIME,
         took: 0,
     });
-    match judge::<O>(&operations, &notes.doubts) {
+    match judge::<O>(&operations) {
         // A run that stopped before its final reads is reported once, not for each section.
         Verdict::Legal if notes.final_reads.is_empty() => None,
         Verdict::Legal => final_read.is_none().then_some(Promise::Complete),
         Verdict::Unfinished => Some(Promise::Complete),
-        Verdict::Illegal => Some(diagnose::<O>(&operations, &notes.doubts)),
+        Verdict::Illegal => Some(diagnose::<O>(&operations)),
     }
 }
 
 /// Names the first promise without which the history would be legal.
-fn diagnose<O: Object>(operations: &[Operation], doubts: &[Range<Micros>]) -> Promise {
+fn diagnose<O: Object>(operations: &[Operation]) -> Promise {
     let waive = |promise, index: usize, mut it: Operation| {
         match (promise, it.request, it.reply) {
             (Promise::Expiry, ..) => {
@@ -168,7 +165,7 @@ fn diagnose<O: Object>(operations: &[Operation], doubts: &[Range<Micros>]) -> Pr
     };
     let explains = |&promise: &Promise| {
         let waived = operations.iter().enumerate().map(|(index, &it)| waive(promise, index, it));
-        judge::<O>(&waived.collect::<Vec<_>>(), doubts) == Verdict::Legal
+        judge::<O>(&waived.collect::<Vec<_>>()) == Verdict::Legal
     };
     let suspects = [
         Promise::StaleReads,

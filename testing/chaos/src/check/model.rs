@@ -3,7 +3,6 @@
 //! - A hold's time runs from some moment between its request and its reply. A request answered
 //!   before it can be up must find the hold, and one sent after it must be up must not. Once gone,
 //!   it never comes back. Only a stale read may still show an overdue hold, until it has gone.
-//! - While the time is in doubt no hold need end, and one that starts then may last any longer.
 //! - A write of unknown outcome never returns. To put it after everything else is to drop it.
 //! - A stale read is called at the start of time: it must show a state that existed by its reply.
 //! - Order on a connection, and on a replica, is kept through the set of steps already taken.
@@ -12,7 +11,6 @@ use std::cell::Cell;
 use std::fmt::Debug;
 use std::hash::Hash;
 use std::marker::PhantomData;
-use std::ops::Range;
 
 use porcupine_rs::Model;
 
@@ -83,7 +81,6 @@ impl Span {
 pub struct Step {
     /// When the node read its clock for this request.
     time: Span,
-    is_in_doubt: bool,
     pub index: u8,
     pub request: Request,
     /// `None` if the outcome is unknown.
@@ -94,12 +91,11 @@ pub struct Step {
 }
 
 /// `operations` are in the order in which they were sent.
-pub fn judge<O: Object>(operations: &[Operation], doubts: &[Range<Micros>]) -> Verdict {
+pub fn judge<O: Object>(operations: &[Operation]) -> Verdict {
     let matters =
         |it: &Operation| it.reply.is_answer() || it.request.is_write() && it.reply.is_unknown();
     let indexed = operations.iter().enumerate().filter(|(_, it)| matters(it));
-    let history: Vec<_> =
-        indexed.map(|(index, _)| describe::<O>(operations, index, doubts)).collect();
+    let history: Vec<_> = indexed.map(|(index, _)| describe::<O>(operations, index)).collect();
     STEPS_LEFT.set(MAX_STEPS);
     match porcupine_rs::check_operations(&history) {
         true => Verdict::Legal,
@@ -111,7 +107,6 @@ pub fn judge<O: Object>(operations: &[Operation], doubts: &[Range<Micros>]) -> V
 fn describe<O: Object>(
     operations: &[Operation],
     index: usize,
-    doubts: &[Range<Micros>],
 ) -> porcupine_rs::Operation<SectionModel<O>> {
     let this = operations[index];
     let is_stale = this.request == Request::StaleRead;
@@ -126,20 +121,11 @@ fn describe<O: Object>(
     // A stale read may be of any age, and the time of the final read is not recorded.
     let from = if is_stale || this.sent_at == END_OF_TIME { 0 } else { this.sent_at };
     let time = Span { from, until: if reply.is_some() { this.ended_at() } else { END_OF_TIME } };
-    let is_in_doubt = doubts.iter().any(|it| it.start <= this.ended_at() && this.sent_at < it.end);
     porcupine_rs::Operation {
         client_id: None,
         call_time: if is_stale { 0 } else { this.sent_at as i64 },
         return_time: if reply.is_some() { this.ended_at() as i64 } else { i64::MAX },
-        op: Step {
-            time,
-            is_in_doubt,
-            index: index as u8,
-            request: this.request,
-            reply,
-            earlier,
-            later,
-        },
+        op: Step { time, index: index as u8, request: this.request, reply, earlier, later },
         metadata: None,
     }
 }
@@ -169,11 +155,10 @@ impl Object for Seats {
         Self { contents: Contents::default(), expiries: [Span::NEVER; 2] }
     }
 
-    fn apply(&mut self, &Step { time, is_in_doubt, index, request, reply, .. }: &Step) -> bool {
+    fn apply(&mut self, &Step { time, index, request, reply, .. }: &Step) -> bool {
         let me = index + 1;
-        let start = if is_in_doubt { Span { until: END_OF_TIME, ..time } } else { time };
         let refused = reply == Some(Reply::Applied(false));
-        for expiry in self.expiries.iter_mut().filter(|it| it.until < time.from && !is_in_doubt) {
+        for expiry in self.expiries.iter_mut().filter(|it| it.until < time.from) {
             *expiry = Span::OVERDUE;
         }
         match request {
@@ -182,12 +167,12 @@ impl Object for Seats {
             }
             Request::Hold { seat, life } => {
                 let is_free = self.may_be_free(seat, time);
-                self.put_if(is_free, &[seat], me, start.expiry(life)) || reply.is_none()
+                self.put_if(is_free, &[seat], me, time.expiry(life)) || reply.is_none()
             }
             Request::HoldBoth { .. } if refused => [0, 1].map(|it| self.holder(it)) != [FREE; 2],
             Request::HoldBoth { life } => {
                 let are_free = self.may_be_free(0, time) && self.may_be_free(1, time);
-                self.put_if(are_free, &[0, 1], me, start.expiry(life)) || reply.is_none()
+                self.put_if(are_free, &[0, 1], me, time.expiry(life)) || reply.is_none()
             }
             Request::Confirm { seat, holder } | Request::Release { seat, holder } if refused => {
                 // Its holder is told that a hold is over only once that is logged.

@@ -35,7 +35,6 @@ impl Nemesis {
     pub(super) fn upset_all_clocks(&mut self, nodes: &[u32], is_leap: bool) -> Result<()> {
         let choices = if is_leap { LEAP_MILLIS } else { FREEZE_MILLIS };
         let millis = *choices.choose(&mut self.random).expect("it is not empty");
-        self.in_doubt_since.get_or_insert(self.history.now());
         if is_leap {
             let by = Duration::from_millis(millis);
             return nodes.iter().try_for_each(|&node| self.lab.leap(node, by));

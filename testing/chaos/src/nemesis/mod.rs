@@ -36,7 +36,6 @@ pub struct Nemesis {
     random: ChaCha8Rng,
     interrupted: Arc<AtomicBool>,
     paused_since: BTreeMap<u32, Micros>,
-    in_doubt_since: Option<Micros>,
     /// The latest status in which the cluster was healthy.
     healthy: ClusterStatus,
 }
@@ -55,7 +54,6 @@ impl Nemesis {
             random: ChaCha8Rng::seed_from_u64(seed),
             interrupted,
             paused_since: BTreeMap::new(),
-            in_doubt_since: None,
             healthy: ClusterStatus::default(),
         };
         nemesis.heal()?;
@@ -84,9 +82,6 @@ impl Nemesis {
         self.repair()?;
         self.healthy =
             self.wait_until("become healthy", |it| it.healthy && it.raft_leader.is_some())?;
-        if let Some(from) = self.in_doubt_since.take() {
-            self.history.note(&Note::Doubt(from..self.history.now()))?;
-        }
         Ok(())
     }
 
