@@ -19,6 +19,8 @@ pub struct Args {
     #[arg(long, value_name = "PLACE", alias = "from")]
     to: String,
 
+    // Off, since it never exits, and raised writes' p99 by 19% on one machine. Turn it on, as a
+    // service, if the writes since the last run must not be lost. See journal/backup.md.
     /// Go on with every change until SIGTERM, so that any moment can be restored
     #[arg(long, group = "action")]
     follow: bool,

@@ -20,10 +20,14 @@ const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Args {
+    // Off, since it needs a file of its own, and syncs it; use it when a change must not be seen
+    // twice. Cost not measured by itself. See journal/tail.md.
     /// Append to this file, each change exactly once, and keep the position in FILE.position
     #[arg(long, value_name = "FILE", conflicts_with = "position")]
     output: Option<PathBuf>,
 
+    // Spares a restart the snapshots, and may repeat changes. Off, since it needs a file; use it
+    // when the reader of a pipe keeps its state. Gain not measured. See journal/tail.md.
     /// Resume from the position in this file, and keep it up to date
     #[arg(long, value_name = "FILE")]
     position: Option<PathBuf>,
@@ -41,6 +45,8 @@ pub struct Args {
 
 #[derive(clap::Args)]
 pub struct LinkTls {
+    // Off, since it needs a certificate; give it whenever the nodes have `[tls]`. Cost not
+    // measured. See journal/access.md.
     /// For links with TLS: the `observer` folder that `init` wrote
     #[arg(long, value_name = "DIR")]
     link_tls: Option<PathBuf>,

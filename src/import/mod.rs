@@ -41,10 +41,15 @@ const INCOMPLETE: &str = "the import is incomplete; run it again with --overwrit
 
 #[derive(clap::Args)]
 pub struct Args {
+    // It also skips the first pass, which took 2.9 s of a 10 s import. Off, since keys are left
+    // behind; turn it on once a dry run has listed only keys that may go. See journal/import.md.
     /// Leave out the keys that Braidstream cannot take, such as lists, and import the rest
     #[arg(long)]
     skip_unsupported: bool,
 
+    // Finishes an interrupted import. Off, since it replaces live keys, and leaves those that the
+    // source has since deleted; turn it on only while no application uses the cluster. Nothing to
+    // measure. See journal/import.md.
     /// Import although the cluster holds keys, replacing those with the same names
     #[arg(long)]
     overwrite: bool,

@@ -44,14 +44,20 @@ pub struct Args {
     #[arg(long, default_value_t = DEFAULT_PARTITIONS)]
     partitions: u32,
 
+    // Tries clients with TLS before a deployment. Off, since loopback has no eavesdropper, and
+    // other hosts get TLS anyway. Cost not measured. See journal/audit.md.
     /// Use TLS on the client port even if every host is this machine's loopback
     #[arg(long)]
     client_tls: bool,
 
+    // Sets `plaintext_clients`, whose comment says why it is off and when to use it. The gain was
+    // not measured. See journal/audit.md.
     /// Use no TLS on the client port. Whoever can read the network then sees the password
     #[arg(long, conflicts_with_all = ["client_tls", "add"])]
     plaintext_clients: bool,
 
+    // Off, since anyone could then read them; turn it on for Prometheus or a load balancer on
+    // another machine. Nothing to measure. See journal/audit.md.
     /// Let other machines reach the metrics and health checks, which need no password
     #[arg(long)]
     public_metrics: bool,

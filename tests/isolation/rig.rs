@@ -65,6 +65,8 @@ pub struct Rig {
 
 impl Rig {
     pub fn start(nodes: u32, turn: Turn) -> Self {
+        // Keeps other programs' disk load out of the result. Off, since it also hides the nodes'
+        // own; set it on a shared disk. Gain not measured. See journal/noisy-clients.md.
         let disk = if env::var_os("PRIVATE_DISKS").is_some() { Disk::Private } else { Disk::Real };
         Self::start_with(nodes, turn, disk, |_| {})
     }

@@ -50,12 +50,21 @@ pub struct Config {
     /// [`Config::load`] resolves this, and every other path, against the file's folder.
     #[serde(default = "default_data_dir")]
     pub data_dir: PathBuf,
+    // Lets a script signal the node. Off, since systemd needs none; set it under a supervisor that
+    // does. Nothing to measure. See journal/switches.md.
     /// Where `braidstream node` writes its process id.
     pub pid_file: Option<PathBuf>,
+    // Keeps strangers out. Off, so that a loopback cluster needs no set-up. Set it before listening
+    // anywhere else, which is refused without it. Cost not measured. See journal/access.md.
     /// What clients must send with `AUTH`.
     pub password: Option<Passwords>,
+    // Keeps an application from moving or forcing partitions. Off, like `password`; set it wherever
+    // applications and operators differ, as `init` does. Cost not measured. See journal/access.md.
     /// What a command that changes the cluster must send.
     pub admin_password: Option<Passwords>,
+    // Admits clients that speak no TLS, such as `bench` and `chaos record`. Off, since it shows the
+    // password and the data to the network; turn it on only on a trusted one. The gain in CPU was
+    // not measured. See journal/audit.md.
     /// Lets other machines reach a client port that has no TLS.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub plaintext_clients: bool,
@@ -67,18 +76,27 @@ pub struct Config {
     pub table_threads: Option<usize>,
     #[serde(default = "default_max_connections")]
     pub max_connections: usize,
+    // JSON spares a log collector the parsing. Off, since people read the log first; turn it on
+    // where a collector does. Nothing measured. See journal/switches.md.
     #[serde(default)]
     pub log_format: LogFormat,
     #[serde(default)]
     pub listen: Listen,
+    // Keeps other machines from reading the streams or posing as a node. Off, since it needs
+    // certificates. Set it before listening off loopback, which is refused without it. Cost not
+    // measured by itself. See journal/access.md.
     /// Mutual TLS on the link and control ports.
     pub tls: Option<NodeTls>,
+    // Hides the password and the data from the network. Off, since it needs a certificate; set it
+    // for clients on other machines, as `init` does. Cost not measured. See journal/audit.md.
     /// TLS on the client port.
     pub client_tls: Option<ClientTls>,
     /// This node, if it is not one of `members`. It founds nothing, and waits to be added.
     pub join: Option<Member>,
     /// The nodes that founded the cluster. The list is the same in every file.
     pub members: Vec<Member>,
+    // Reaches a peer through NAT or a proxy. None by default, since the advertised addresses
+    // usually work; add one where they do not. Nothing to measure. See journal/tls-provider.md.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub routes: Vec<Route>,
 }
@@ -91,6 +109,9 @@ pub struct Member {
     pub client: Address,
     pub link: Address,
     pub control: Address,
+    // With three racks, any one may be lost. Unset, since only the operator knows what fails
+    // together; set it whenever nodes share power or a switch. With racks of unequal size, nodes
+    // were up to 21% apart in copies. See journal/placement.md.
     pub rack: Option<String>,
 }
 
@@ -101,6 +122,8 @@ pub struct Listen {
     pub client: Option<SocketAddr>,
     pub link: Option<SocketAddr>,
     pub control: Option<SocketAddr>,
+    // Off, since it needs no password; set it for Prometheus or a load balancer. `init` sets it, on
+    // loopback. Its own cost was not measured. See journal/monitoring.md.
     /// Metrics and health checks. Unset means no HTTP port.
     pub http: Option<SocketAddr>,
 }

@@ -26,6 +26,8 @@ pub struct NodeArgs {
     #[arg(long)]
     check: bool,
 
+    // Shows more than the usual lines. Off, since it floods the log; turn it on to trace a fault.
+    // Cost not measured. See journal/switches.md.
     /// What to log, as in "debug" or "info,openraft=warn"
     #[arg(long, value_name = "FILTER", env = "BRAIDSTREAM_LOG")]
     #[arg(default_value = "info,openraft=off")]

@@ -80,6 +80,8 @@ pub(super) fn read_only(
 ) -> Result<(), Failure> {
     match args.len() {
         1 => {}
+        // Spreads reads over the replicas; the gain was not measured. Off, since such a read may be
+        // of any age. Use it for a seat map, never to decide a sale. See journal/switches.md.
         2 if args[1].eq_ignore_ascii_case(b"stale") => session.reads_stale = true,
         _ => return Err("ERR syntax error".into()),
     }
