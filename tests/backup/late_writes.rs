@@ -116,7 +116,8 @@ fn a_killed_restore_undoes_no_later_write_even_if_it_is_never_run_again() {
 #[test]
 fn a_hash_arrives_whole_with_its_expiry_and_a_restore_outlasts_a_restart() {
     let fields = (0..2_000).map(|seat| format!(" seat{seat} {}", "x".repeat(500)));
-    let hash = format!("HSET map{} end last-field", String::from_iter(fields));
+    // The mark is there twice, so that one is whole wherever the line divides the bytes.
+    let hash = format!("HSET map{} last-field last-field", String::from_iter(fields));
     let mut restore = Restore::of([hash, "EXPIRE map 3600".into()]);
     let process = restore.start("last-field");
     restore.target.kill_all().unwrap();

@@ -105,11 +105,12 @@ fn carry(state: &Mutex<State>, client: TcpStream, mut server: TcpStream) {
         back.shutdown(Shutdown::Both).ok();
     });
     for requests in chunks(&client) {
-        let text = state.lock().unwrap().fails_at;
-        if text.is_some_and(|text| String::from_utf8_lossy(&requests).contains(text)) {
+        let mut state = state.lock().unwrap();
+        if state.fails_at.is_some_and(|text| String::from_utf8_lossy(&requests).contains(text)) {
             client.shutdown(Shutdown::Both).ok();
-            return state.lock().unwrap().held.push(Held { server, requests, replies });
+            return state.held.push(Held { server, requests, replies });
         }
+        drop(state);
         server.write_all(&requests).ok();
     }
     server.shutdown(Shutdown::Both).ok();
