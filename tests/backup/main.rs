@@ -4,7 +4,7 @@ mod bucket;
 mod clocks;
 mod fixture;
 mod histories;
-mod large_hashes;
+mod large_values;
 mod late_writes;
 #[path = "../support/line.rs"]
 mod line;

@@ -14,13 +14,19 @@ use crate::segment::{Segment, changes};
 use crate::timeline::Point;
 use crate::{Place, Time};
 
-/// So many segments are read side by side.
+/// At most so many segments are read side by side.
 const WINDOW: usize = 64;
+/// A segment or a batch of writes, with its copies, takes about this much when values are large.
+const WORKING_BYTES: u64 = 16 << 20;
 /// Even on few cores, since they mostly wait for the place or the cluster.
 const MIN_THREADS: usize = 16;
 
 pub fn thread_pool() -> Result<rayon::ThreadPool> {
-    let threads = braidstream_config::cores().clamp(MIN_THREADS, WINDOW);
+    pool_of_at_most(WINDOW)
+}
+
+fn pool_of_at_most(threads: usize) -> Result<rayon::ThreadPool> {
+    let threads = braidstream_config::cores().max(MIN_THREADS).min(threads);
     Ok(rayon::ThreadPoolBuilder::new().num_threads(threads).build()?)
 }
 
@@ -60,6 +66,15 @@ impl Replay<'_> {
         (0..count).map(move |index| self.pass(index, count))
     }
 
+    pub fn thread_pool(&self) -> Result<rayon::ThreadPool> {
+        pool_of_at_most(self.width())
+    }
+
+    /// How many segments or partitions may be worked on side by side.
+    fn width(&self) -> usize {
+        (self.memory_bytes / WORKING_BYTES).clamp(1, WINDOW as u64) as usize
+    }
+
     fn pass(&self, index: usize, count: usize) -> Result<Pass> {
         let Self { place, catalog, point, progress, .. } = *self;
         let ids = (index..catalog.head.partitions).step_by(count).map(|id| id as PartitionId);
@@ -72,7 +87,7 @@ impl Replay<'_> {
         let (mut held, room) =
             (0, tables_bytes.min(self.memory_bytes.saturating_sub(tables_bytes)));
         start_stage(progress, names.len(), format!("reading, pass {} of {count}", index + 1));
-        for window in names.chunks(WINDOW) {
+        for window in names.chunks(self.width()) {
             let read = |&name| catalog.segment(place, name);
             let (results, mut segments) = (window.par_iter().map(read).collect::<Vec<_>>(), vec![]);
             for (name, segment) in window.iter().zip(results) {

@@ -12,7 +12,7 @@ use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Catalog;
-use crate::replay::{Partition, Replay, drain, start_stage, thread_pool};
+use crate::replay::{Partition, Replay, drain, start_stage};
 use crate::timeline::Point;
 use crate::{Place, Time};
 
@@ -63,7 +63,7 @@ pub fn restore(
         progress,
     };
     let total = Mutex::new(Restored { time: point.time, ..Restored::default() });
-    thread_pool()?.install(|| {
+    replay.thread_pool()?.install(|| {
         let mut passes = replay.passes();
         let first = passes.next().transpose()?;
         let run = Run::begin(admin, Marker { point, ..wanted }, |marker| {

@@ -86,7 +86,7 @@ pub fn drop_older_than(
             Replay { place, catalog, point, takes_whole_segments: true, memory_bytes, progress };
         let mut last = Name { number: 0, part: 0, run: rand::random() };
         let fold = || std::thread::scope(|scope| fold(&replay, &mut last, scope));
-        let folded = thread_pool()?.install(fold);
+        let folded = replay.thread_pool()?.install(fold);
         let take_back =
             || delete(place, (1..=last.part).map(|part| Name { part, ..last }), progress);
         if let Some(new) = folded.inspect_err(|_| drop(take_back()))? {
