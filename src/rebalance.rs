@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use braidstream_cluster::{Map, NodeInfo, Partition, Plan, Rebalance, name_nodes};
+use braidstream_cluster::{
+    CommandError, Map, NodeInfo, Partition, Plan, PlanError, Rebalance, name_nodes, plan_rebalance,
+};
 use braidstream_config::Address;
 use braidstream_control::node_info;
 use braidstream_runtime::admin::{Admin, ClusterStatus};
@@ -17,7 +19,8 @@ use crate::waiting::Progress;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a new node that a script has only just started may take to answer.
 const STARTING_TIME: Duration = Duration::from_secs(3);
-/// How long after the last move to wait for its streams to be in step.
+/// How long after the last move to wait for its streams to be in step, and how long earlier moves
+/// may stand still before a request that could help them goes ahead.
 const SETTLING_TIME: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
@@ -62,19 +65,41 @@ pub fn run(args: Args) -> Result<()> {
     }
     if before.moves.remaining() > 0 {
         print(&format!("waiting for {} earlier moves", before.moves.remaining()))?;
-        before = watch(&admin, |_| true)?;
+        before = await_turn(&admin, &request)?;
     }
     let started = Instant::now();
-    let plan = admin.rebalance(request, false)?;
+    let plan = loop {
+        // An earlier move may have reached its switch-over since the plan was made.
+        match admin.rebalance(request.clone(), false) {
+            Err(error) if is_stale(&error) && started.elapsed() < SETTLING_TIME => {
+                std::thread::sleep(POLL_INTERVAL)
+            }
+            plan => break plan?,
+        }
+    };
     print(&summary(&plan))?;
     warn_of_racks(&before.map, &plan)?;
     if plan.moves.is_empty() && plan.added.is_empty() && plan.removed.is_empty() {
         return Ok(());
     }
-    let after = watch(&admin, |status| status.map.plan_id() > before.map.plan_id())?;
+    let after = watch(&admin, |status, stalled_for| {
+        status.map.plan_id() > before.map.plan_id() && is_over(status, stalled_for)
+    })?;
     check_outcome(&plan, &after)?;
     let seconds = started.elapsed().as_secs_f64();
     Ok(print(&format!("moved {} partitions in {seconds:.1} s", plan.moves.len()))?)
+}
+
+/// Waits for the earlier moves, unless they are stuck and `request` may be what they need.
+fn await_turn(admin: &Admin, request: &Rebalance) -> Result<ClusterStatus> {
+    let must_wait = |map: &Map| matches!(plan_rebalance(map, request), Err(PlanError::Busy(_)));
+    watch(admin, |status, stalled_for| {
+        is_over(status, stalled_for) || (stalled_for > SETTLING_TIME && !must_wait(&status.map))
+    })
+}
+
+fn is_stale(error: &anyhow::Error) -> bool {
+    format!("{error:#}").contains(&CommandError::Stale.to_string())
 }
 
 fn warn_of_racks(map: &Map, plan: &Plan) -> Result<()> {
@@ -85,8 +110,17 @@ fn warn_of_racks(map: &Map, plan: &Plan) -> Result<()> {
 
 fn cancel(admin: &Admin, before: &ClusterStatus) -> Result<()> {
     admin.cancel_moves()?;
-    watch(admin, |status| status.map.plan_id() > before.map.plan_id())?;
-    Ok(print(&format!("cancelled {} moves", before.moves.remaining()))?)
+    let after = watch(admin, |status, stalled_for| {
+        let is_turning_back = status.map.partitions().any(|(_, it)| it.is_joint());
+        status.map.plan_id() > before.map.plan_id()
+            && (is_over(status, stalled_for) || (stalled_for > SETTLING_TIME && !is_turning_back))
+    })?;
+    let (queued, left) = (before.moves.remaining(), after.moves.remaining());
+    print(&format!("cancelled {} moves", queued.saturating_sub(left)))?;
+    if left > 0 {
+        print(&format!("{left} moves rebuild missing copies, and cannot be cancelled"))?;
+    }
+    Ok(())
 }
 
 /// Asks a new node who it is.
@@ -109,25 +143,38 @@ fn newcomer(admin: &Admin, cluster: &ClusterStatus, address: &Address) -> Result
         "{address} runs the application {:?}, and this cluster does not",
         node.application
     );
+    ensure!(
+        node.cluster_partitions as usize == cluster.partitions,
+        "{address} has `partitions = {}`, and this cluster has {}; write its config with `init --add`",
+        node.cluster_partitions,
+        cluster.partitions
+    );
     ensure!(cluster.map.member(node.id).is_none(), "node {} is already a member", node.id);
     Ok(node_info(&node.member.context("the new node did not give its addresses")?))
 }
 
-/// Shows progress until a map that `has_begun` has no move or removal left.
-fn watch(admin: &Admin, has_begun: impl Fn(&ClusterStatus) -> bool) -> Result<ClusterStatus> {
+/// Shows progress until a status `is_done`, given how long the moves have stood still.
+fn watch(
+    admin: &Admin,
+    is_done: impl Fn(&ClusterStatus, Duration) -> bool,
+) -> Result<ClusterStatus> {
     let mut progress = Progress::new("moves");
     loop {
         let status = admin.status().context("lost sight of the moves, which go on regardless")?;
-        let is_over = status.moves.remaining() == 0 && !status.map.members().any(|m| m.removing);
-        if has_begun(&status) {
-            progress.set(status.moves.done(), status.moves.total);
-            if is_over && (status.is_settled() || progress.stalled_for() > SETTLING_TIME) {
-                return Ok(status);
-            }
+        progress.set(status.moves.done(), status.moves.total);
+        if is_done(&status, progress.stalled_for()) {
+            return Ok(status);
         }
         progress.explain(&status, || awaited(&status.map));
         std::thread::sleep(POLL_INTERVAL);
     }
+}
+
+/// No move or removal is left, and the cluster has had its time to settle.
+fn is_over(status: &ClusterStatus, stalled_for: Duration) -> bool {
+    status.moves.remaining() == 0
+        && !status.map.members().any(|member| member.removing)
+        && (status.is_settled() || stalled_for > SETTLING_TIME)
 }
 
 /// What the moves that are left are waiting for. It is never nothing.

@@ -140,8 +140,19 @@ pub fn notes(status: &ClusterStatus) -> Vec<String> {
         notes.push(format!("moves: {done} of {total} done, {running} running"));
     } else if status.away_from_home > 0 {
         notes.push(format!("{} actives are away from their home node", status.away_from_home));
+        notes.extend(kept_waiting(status).into_iter().map(|node| {
+            format!("node {node} gets its actives back once it has stayed well for a while: at most 32 s, after repeated faults")
+        }));
     }
     notes
+}
+
+/// The nodes that lack some of their actives, though the cluster is healthy.
+fn kept_waiting(status: &ClusterStatus) -> BTreeSet<u32> {
+    let away = status.map.partitions().filter(|(_, it)| it.active() != Some(it.home));
+    away.map(|(_, it)| it.home)
+        .filter(|&home| status.healthy && !status.map.is_drained(home))
+        .collect()
 }
 
 /// One cell for each of [`NODE_COLUMNS`], or fewer for a node that is down.

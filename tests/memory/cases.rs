@@ -2,12 +2,12 @@
 
 use std::io::Write;
 use std::net::TcpStream;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use braidstream_bench::client::Client;
-use braidstream_cluster::Rebalance;
 use braidstream_config::Config;
-use braidstream_control::node_info;
+use braidstream_local::Process;
 use braidstream_seats::resp::Value;
 
 use crate::huge_pages;
@@ -203,9 +203,15 @@ pub fn a_rebuild_waits_for_room(size: Size) {
 
     let id = rig.cluster.add_node().unwrap();
     rig.cluster.start(id).unwrap();
-    let add = vec![node_info(rig.cluster.config(id).me())];
-    let request = Rebalance::EvenOut { add, remove: vec![3] };
-    rig.cluster.admin().rebalance(request, false).unwrap();
+    let rebalance = |words: &[&str]| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_braidstream"));
+        command.args(["rebalance", "--node", &rig.cluster.client_address(0)]).args(words);
+        let mut process = Process::spawn(command).unwrap();
+        wait_for("the command ends", || process.try_wait().unwrap().is_some());
+        assert!(process.try_wait().unwrap().unwrap().success(), "{words:?}");
+    };
+    rebalance(&["--cancel"]);
+    rebalance(&["--add", &rig.cluster.client_address(id), "--remove", "3"]);
     rig.cluster.wait_until(PATIENCE, |status| status.is_settled()).unwrap();
     rig.check_peak_resident();
 }

@@ -3,6 +3,7 @@
 mod bad_sectors;
 mod clocks;
 mod lost_files;
+mod members;
 mod pipes;
 mod rig;
 mod text_files;

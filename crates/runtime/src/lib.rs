@@ -155,7 +155,12 @@ async fn serve<A: Application, P: ClientPort>(
         control: control.clone(),
         hand_over: Arc::new(move |connection| links.send(Message::Connected(connection))),
     };
-    tokio::spawn(follow_maps(Arc::clone(&admin), dialer, link_listener));
+    let following = follow_maps(Arc::clone(&admin), dialer, link_listener);
+    // It ends without an error only with the control plane, which has the reason.
+    tasks.spawn(async {
+        following.await?;
+        std::future::pending().await
+    });
 
     tokio::select! {
         () = signals.stop_cleanly(&admin) => {}
@@ -197,15 +202,21 @@ async fn follow_maps<T: Table>(
     admin: Arc<Admin<T>>,
     dialer: Dialer,
     listener: tokio::net::TcpListener,
-) {
-    let Ok(incarnation) = admin.control.registered().await else { return };
+) -> anyhow::Result<()> {
+    let Ok(incarnation) = admin.control.registered().await else { return Ok(()) };
     tracing::info!(incarnation, "registered");
     let (config, mut maps) = (dialer.config.clone(), admin.control.maps());
+    let partitions = maps.borrow().partition_count();
+    anyhow::ensure!(
+        partitions == config.partitions as usize,
+        "the config has `partitions = {}`, and the cluster has {partitions}; correct it, and empty `data_dir`",
+        config.partitions
+    );
     let identity = Identity {
         cluster: config.cluster_id.0,
         node: config.node_id,
         incarnation,
-        partitions: config.partitions as usize,
+        partitions,
         random: rand::random(),
     };
     tokio::spawn(dialer.clone().accept(listener));
@@ -223,7 +234,7 @@ async fn follow_maps<T: Table>(
             }
         });
         if maps.changed().await.is_err() {
-            return;
+            return Ok(());
         }
     }
 }

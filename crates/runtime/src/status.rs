@@ -29,7 +29,7 @@ pub fn fill_status<T: Table>(
     status.clock_lag_ms = node.map().clock_lag();
     fill_links(node, status);
     fill_counters(node, wiring, status);
-    for (partition, _) in node.map().partitions() {
+    for (partition, entry) in node.map().partitions() {
         let Some(copy) = partition_status(node, partition) else { continue };
         match copy.role {
             Role::Active => {
@@ -39,6 +39,8 @@ pub fn fill_status<T: Table>(
             Role::Replica => {
                 status.replicas += 1;
                 status.unproven += u32::from(!copy.in_step);
+                let is_catching_up = replicator.copy_status(partition).is_catching_up;
+                status.behind += u32::from(is_catching_up || !entry.assignment.counts(status.id));
             }
             Role::Learner => status.learners += 1,
         }
@@ -93,6 +95,8 @@ fn fill_links<T: Table>(node: &Node<T>, status: &mut NodeStatus) {
         })
     });
     status.links = statuses.collect();
+    let is_linked = |id| id == status.id || links.iter().any(|link| link.peer == id);
+    status.outnumbered = !node.map().most_members(is_linked);
 }
 
 fn fill_counters<T: Table>(node: &Node<T>, wiring: &Wiring<T>, status: &mut NodeStatus) {

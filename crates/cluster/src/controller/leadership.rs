@@ -21,9 +21,10 @@ impl Reconciler<'_> {
         if let Some(&copy) = assignment.excluded.iter().find(|copy| in_step.contains(copy)) {
             return Decision::Batched(Step::Readmit(view.process(copy)));
         }
-        if !partition.has_majority(|copy| assignment.counts(copy) && view.are_linked(active, copy))
-        {
-            return self.rescue_from_cut(active);
+        let can_commit =
+            partition.has_majority(|copy| assignment.counts(copy) && view.are_linked(active, copy));
+        if !can_commit || (view.outnumbered.contains(&active) && self.has_better_copy(active)) {
+            return self.rescue_from_cut(active, can_commit);
         }
         self.timers.cut_off_since = None;
         if !view.progress(id, partition).is_some_and(|progress| progress.established) {
@@ -41,24 +42,26 @@ impl Reconciler<'_> {
         }
     }
 
-    /// The active is alive, but lacks links to a majority of the copies that count (F6).
-    fn rescue_from_cut(&mut self, active: NodeId) -> Decision {
+    /// The active is alive, but lacks links to a majority of the copies that count, or of the
+    /// members (F6).
+    fn rescue_from_cut(&mut self, active: NodeId, can_commit: bool) -> Decision {
         let Reconciler { view, partition, .. } = *self;
         let cut_off_since = *self.timers.cut_off_since.get_or_insert(view.now);
         if view.now - cut_off_since < view.settings.cut_off_timeout {
             return Decision::Requeue;
         }
         let can_help = |&&copy: &&NodeId| view.is_loaded(copy) && view.are_linked(active, copy);
-        if let Some(&copy) = partition.assignment.excluded.iter().find(can_help) {
+        if !can_commit && let Some(&copy) = partition.assignment.excluded.iter().find(can_help) {
             return Decision::Urgent(Step::Readmit(view.process(copy)));
         }
-        let would_do_better = |&copy: &NodeId| {
+        if self.has_better_copy(active) { self.replace_active() } else { Decision::Idle }
+    }
+
+    fn has_better_copy(&self, active: NodeId) -> bool {
+        let Reconciler { view, partition, .. } = *self;
+        partition.all_copies().iter().any(|&copy| {
             copy != active && view.is_loaded(copy) && view.reaches_majority(partition, copy)
-        };
-        if !partition.all_copies().iter().any(would_do_better) {
-            return Decision::Idle;
-        }
-        self.replace_active()
+        })
     }
 
     /// Calls an election that the active takes no part in, if the others can decide it.

@@ -47,6 +47,8 @@ pub struct Controller {
     next_batch: Millis,
     /// When a change of state was last proposed for a member, and for which of its revisions.
     state_proposals: BTreeMap<NodeId, (Millis, u64)>,
+    /// The members or their links have changed since the last poll.
+    links_changed: bool,
     /// Placement may need repair.
     review_wanted: bool,
     next_review: Millis,
@@ -55,7 +57,13 @@ pub struct Controller {
 impl Controller {
     pub fn new(settings: Settings, map: Map, now: Millis) -> Self {
         let mut controller = Self {
-            view: View { settings, map: Map::default(), now, nodes: BTreeMap::new() },
+            view: View {
+                settings,
+                map: Map::default(),
+                now,
+                nodes: BTreeMap::new(),
+                outnumbered: BTreeSet::new(),
+            },
             outliers: OutlierDetector::new(now),
             wall_clocks: WallClocks::default(),
             timers: Vec::new(),
@@ -64,6 +72,7 @@ impl Controller {
             requeued: BTreeSet::new(),
             next_batch: now,
             state_proposals: BTreeMap::new(),
+            links_changed: false,
             review_wanted: false,
             next_review: now,
         };
@@ -88,6 +97,7 @@ impl Controller {
         for member in changed {
             self.dirty.extend(map.partitions_using(member.info.id));
         }
+        self.links_changed |= map.members_changed_since(&older);
         self.review_wanted = true;
     }
 
@@ -102,6 +112,7 @@ impl Controller {
         self.dirty.extend(tracker.take(heartbeat));
         if tracker.condition() != condition {
             self.dirty.extend(self.view.map.partitions_using(node));
+            self.links_changed = true;
         }
         HeartbeatReply { wants_all: is_current && !tracker.has_all_reports }
     }
@@ -135,6 +146,11 @@ impl Controller {
     pub fn poll(&mut self, now: Millis) -> Vec<Command> {
         self.view.advance_to(now);
         self.view.note_returns();
+        if std::mem::take(&mut self.links_changed) {
+            for node in self.view.review_links() {
+                self.dirty.extend(self.view.map.partitions_using(node));
+            }
+        }
         let mut commands = Vec::from_iter(self.wall_clocks.poll(&self.view));
         commands.extend(self.decide_members());
         commands.extend(self.outliers.poll(&self.view));
@@ -230,7 +246,7 @@ impl Controller {
             return Vec::new();
         }
         let map = &view.map;
-        let mut plan = plan_repair(map);
+        let mut plan = plan_repair(map, |node| view.is_catching_up(node));
         let all_stable = map.members().all(|m| !m.is_staying() || view.is_stable(m.info.id));
         if plan.is_none() && map.is_share_owed() && all_stable {
             plan = plan_share(map, |node| reservations::is_full(view, node));

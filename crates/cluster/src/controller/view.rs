@@ -1,6 +1,6 @@
 //! What the controller knows: the map, and what each node last said.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use braidstream_replication::{
     Appointment, Epoch, Incarnation, Millis, NodeId, NodeList, PartitionId, Position, Progress,
@@ -13,8 +13,9 @@ use crate::{Heartbeat, Map, MemberState, Partition, Settings, Vitals};
 /// A delay that doubles with each failure does so at most this many times.
 const MAX_DOUBLINGS: u32 = 5;
 
-/// The same for a node that was slow, which may be well only for as long as it has no actives.
-const MAX_RELAPSE_DOUBLINGS: u32 = 8;
+/// The same for the wait of a node that keeps dying or turning slow. Its actives are due back within
+/// a minute of its repair.
+const MAX_RETURN_DOUBLINGS: u32 = 4;
 /// A node that turns slow again within this time has relapsed.
 const PROBATION: Millis = 30 * 60 * 1000;
 
@@ -95,6 +96,8 @@ pub(super) struct View {
     pub now: Millis,
     /// One entry for each member.
     pub nodes: BTreeMap<NodeId, NodeTracker>,
+    /// The live nodes that lack links to most members, while some other node has them.
+    pub outnumbered: BTreeSet<NodeId>,
 }
 
 impl View {
@@ -239,15 +242,14 @@ impl View {
     /// Whether a node has been up and well for long enough to be given work back.
     pub fn is_stable(&self, node: NodeId) -> bool {
         let Some(tracker) = self.nodes.get(&node) else { return false };
-        let (History { flaps, relapses, recovered_at, .. }, delay) =
-            (tracker.history, self.settings.return_delay);
+        let History { flaps, relapses, recovered_at, .. } = tracker.history;
+        let wait = |faults: u32| self.settings.return_delay << faults.min(MAX_RETURN_DOUBLINGS);
         self.is_up(node)
             && self.is_loaded(node)
             && !self.is_slow(node)
             && self.now >= tracker.busy_until
-            && self.now - tracker.state_since >= backed_off(delay, flaps.saturating_sub(1))
-            && recovered_at
-                .is_none_or(|at| self.now - at >= delay << relapses.min(MAX_RELAPSE_DOUBLINGS))
+            && self.now - tracker.state_since >= wait(flaps.saturating_sub(1))
+            && recovered_at.is_none_or(|at| self.now - at >= wait(relapses))
     }
 
     /// Whether two live nodes have a link, unless either says that they have not.
@@ -259,9 +261,24 @@ impl View {
         a == b || (claims(a, b) && claims(b, a))
     }
 
-    /// Whether `node` has links to enough copies to commit, if they all counted.
+    /// Whether `node` has links to enough copies to commit, if they all counted, and to enough
+    /// members to serve.
     pub fn reaches_majority(&self, partition: &Partition, node: NodeId) -> bool {
         partition.has_majority(|copy| self.are_linked(node, copy))
+            && !self.outnumbered.contains(&node)
+    }
+
+    /// Works out [`Self::outnumbered`] anew, and returns the nodes for which that changed.
+    pub fn review_links(&mut self) -> Vec<NodeId> {
+        let alive = self.nodes.keys().copied().filter(|&node| self.map.is_alive(node));
+        let (linked, mut outnumbered): (BTreeSet<_>, _) =
+            alive.partition(|&node| self.map.most_members(|peer| self.are_linked(node, peer)));
+        // No place is better than another then, and nodes must still be able to hand over and stop.
+        if linked.is_empty() {
+            outnumbered.clear();
+        }
+        let before = std::mem::replace(&mut self.outnumbered, outnumbered);
+        before.symmetric_difference(&self.outnumbered).copied().collect()
     }
 
     pub fn max_lag(&self) -> Millis {

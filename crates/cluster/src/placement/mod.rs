@@ -62,12 +62,13 @@ pub fn plan_rebalance(map: &Map, request: &Rebalance) -> Result<Plan, PlanError>
     if !map.is_bootstrapped() {
         return Err(CommandError::NotBootstrapped.into());
     }
-    let is_rebuilding =
-        map.members().any(|it| it.state == MemberState::Lost && map.uses(it.info.id));
+    let is_emptying = map.members().any(|it| !it.is_staying() && map.uses(it.info.id));
     match (map.move_counts().remaining(), request) {
         (0, Rebalance::EvenOut { add, remove }) => plan_even_out(map, add, remove),
-        // A rebuild cannot be cancelled, and may be waiting for the memory that these nodes bring.
-        (_, Rebalance::EvenOut { add, remove }) if is_rebuilding && !add.is_empty() => {
+        // The earlier moves may be waiting for the memory that these nodes bring, or for a dead node.
+        (_, Rebalance::EvenOut { add, remove })
+            if (is_emptying && !add.is_empty()) || remove.iter().any(|&it| !map.is_alive(it)) =>
+        {
             plan_even_out(map, add, remove)
         }
         (0, Rebalance::Shuffle(count)) => {
@@ -123,9 +124,10 @@ fn destinations(map: &Map) -> impl Iterator<Item = Placement> {
 
 /// The moves that rebuild the copies of lost or leaving nodes, and any that are missing.
 ///
-/// When a lost node has returned, the moves that would still take copies off it are withdrawn. They
-/// may be waiting for room that no other node has, and its share is planned only after them.
-pub(crate) fn plan_repair(map: &Map) -> Option<Plan> {
+/// When a lost node has returned and caught up, the moves that would still take copies off it are
+/// withdrawn. They may be waiting for room that no other node has, and its share is planned only
+/// after them. A mere start is not enough, or a crash loop would undo the rebuild each time round.
+pub(crate) fn plan_repair(map: &Map, is_catching_up: impl Fn(NodeId) -> bool) -> Option<Plan> {
     let wanted = COPIES.min(map.members().count());
     let is_short = map.partitions().any(|(_, entry)| entry.assignment.copies.len() < wanted);
     if !is_short && !map.is_share_owed() && map.members().all(Member::is_staying) {
@@ -133,7 +135,8 @@ pub(crate) fn plan_repair(map: &Map) -> Option<Plan> {
     }
     let layout = map.partitions().map(|(_, partition)| {
         let (from, to) = (partition.placement(), partition.destination());
-        let stays = |node| map.member(node).is_some_and(Member::is_staying);
+        let stays =
+            |node| map.member(node).is_some_and(Member::is_staying) && !is_catching_up(node);
         let is_needless = from.copies.iter().any(|&node| stays(node) && !to.copies.contains(&node));
         if map.is_share_owed() && is_needless && !partition.is_joint() { from } else { to }
     });

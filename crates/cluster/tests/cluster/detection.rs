@@ -149,6 +149,18 @@ fn a_flapping_node_waits_ever_longer_for_its_actives() {
 }
 
 #[test]
+fn however_often_a_node_has_died_its_actives_are_back_in_33_s() {
+    let mut world = World::running(3, 3);
+    for _ in 0..12 {
+        world.kill(0);
+        world.run(100);
+        world.start(0);
+        world.run(500);
+    }
+    assert!(world.settle() <= 33_000);
+}
+
+#[test]
 fn a_returned_node_rests_after_catching_up_before_it_gets_its_actives() {
     let settings = Settings { return_delay: 0, ..Settings::default() };
     let mut world = World::running_with(8, 64, settings);

@@ -218,6 +218,38 @@ fn an_empty_and_a_damaged_copy_wait_for_the_operator() {
 }
 
 #[test]
+fn copies_that_are_all_behind_a_committed_epoch_wait_for_the_operator() {
+    let gone_back = || {
+        let mut world = World::running(3, 1);
+        let old = world.node(0).disk.clone();
+        world.kill(0);
+        world.run(500);
+        let latest = world.node(1).disk.clone();
+        (1..3).for_each(|node| world.node(node).disk = old.clone());
+        (0..3).for_each(|node| world.start(node));
+        assert_waits(&mut world, WaitReason::CopiesLost, &[1, 2]);
+        (world, latest)
+    };
+    let (mut world, latest) = gone_back();
+    world.node(1).disk = latest;
+    world.start(1);
+    world.settle();
+
+    let (mut world, _) = gone_back();
+    assert!(force(&mut world).contains("without nodes 1, 2: writes after seqno"));
+    world.settle();
+}
+
+#[test]
+fn an_epoch_that_was_published_and_never_logged_strands_nothing() {
+    let mut world = World::running(3, 1);
+    world.kill(0);
+    world.run_until(500, |world| world.partition(0).active().is_some_and(|node| node != 0));
+    (0..3).for_each(|node| world.start(node));
+    world.run_until(500, World::all_serve);
+}
+
+#[test]
 fn a_forced_election_replaces_dead_copies_with_live_nodes() {
     let mut world = with_node_2_behind(5);
     world.kill(0);

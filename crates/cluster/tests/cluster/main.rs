@@ -4,6 +4,7 @@ mod detection;
 mod drain;
 mod elections;
 mod map;
+mod members;
 mod model;
 mod moves;
 mod placement;

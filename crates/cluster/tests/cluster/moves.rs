@@ -238,6 +238,39 @@ fn a_lost_node_that_returns_keeps_the_copies_for_which_no_other_had_room() {
 }
 
 #[test]
+fn a_node_that_keeps_dying_before_it_has_caught_up_does_not_undo_its_rebuild() {
+    let mut world = World::running(4, 20);
+    world.settings.rebuild_delay = 1000;
+    world.change_leader();
+    world.full.extend([0, 2, 3]);
+    world.kill(1);
+    world.run(2000);
+    let queued = world.map.move_counts().queued;
+    assert!(queued > 0);
+    world.stalled.insert(1);
+    for _ in 0..3 {
+        world.start(1);
+        world.run(1000);
+        assert_eq!(world.map.move_counts().queued, queued);
+        world.kill(1);
+        world.run(500);
+    }
+    world.start(1);
+    world.full.clear();
+    world.run_until(1500, |world| !world.map.uses(1));
+}
+
+#[test]
+fn a_new_node_that_has_died_can_be_removed_while_moves_wait_for_it() {
+    let mut world = World::running(3, 20);
+    world.rebalance(Rebalance::EvenOut { add: vec![info(3)], remove: vec![] });
+    world.run(1000);
+    world.rebalance(Rebalance::EvenOut { add: vec![], remove: vec![3] });
+    world.settle();
+    assert!(world.map.member(3).is_none());
+}
+
+#[test]
 fn a_long_dead_node_keeps_its_copies_when_no_other_can_take_them() {
     let mut world = World::running(3, 6);
     world.settings.rebuild_delay = 500;

@@ -137,15 +137,15 @@ fn a_node_that_is_sick_every_other_5_s_gives_up_its_actives_once() {
 }
 
 #[test]
-fn each_relapse_doubles_the_wait_for_the_actives() {
+fn each_relapse_doubles_the_wait_for_the_actives_up_to_32_s() {
     let mut world = World::running(3, 3);
-    let waits = [(); 4].map(|()| {
+    let waits = [(); 6].map(|()| {
         world.hang_disk(SICK);
         world.run_until(1200, is_evicted);
         world.end_sickness();
         world.settle() / 1000
     });
-    assert_eq!(waits, [7 + 2, 7 + 4, 7 + 8, 7 + 16]);
+    assert_eq!(waits, [7 + 2, 7 + 4, 7 + 8, 7 + 16, 7 + 32, 7 + 32]);
 }
 
 #[test]

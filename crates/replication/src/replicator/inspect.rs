@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::Replicator;
+use crate::copy::Role;
 use crate::{
     Assignment, Epoch, History, Incarnation, LinkId, Millis, NodeId, PartitionId, Position,
     Progress, Seqno, State,
@@ -34,6 +35,8 @@ pub struct CopyStatus {
     pub position: Position,
     /// Its commit point.
     pub commit: Seqno,
+    /// It has a stream, and lacks some of what the active had when that opened.
+    pub is_catching_up: bool,
     /// `Some` on the active.
     pub progress: Option<Progress>,
     /// On the active: the worst lag of the holders that have a stream.
@@ -134,7 +137,12 @@ impl<S: State> Replicator<S> {
         let copy = self.copy(partition);
         let streams = copy.active().into_iter().flat_map(|active| &active.streams);
         let to_holders = streams.filter(|stream| copy.assignment.is_held_by(stream.peer));
+        let log_end = match &copy.role {
+            Role::Consumer(inbound) => inbound.log_end,
+            _ => None,
+        };
         CopyStatus {
+            is_catching_up: log_end.is_some_and(|end| copy.stored.log.last() < end),
             position: copy.position(),
             commit: copy.stored.log.commit(),
             progress: copy.progress(self.identity.node),

@@ -73,7 +73,7 @@ impl ClusterStatus {
                 Err(why) => Some(format!("is down ({why})")),
             };
             if let Some(fault) = fault {
-                status.healthy &= !status.map.uses(id);
+                status.healthy &= !status.map.uses(id) && !status.map.counts(id);
                 status.problems.push(format!("node {id} {fault}"));
             }
             let down = || NodeStatus { id, state: NodeState::Down, ..NodeStatus::default() };
@@ -113,6 +113,8 @@ impl ClusterStatus {
             || (node.actives as usize + node.replicas as usize) < copies
         {
             Some(format!("has not yet taken up map version {}", self.map_version))
+        } else if node.outnumbered {
+            Some("has no links to most members, and can serve nothing without them".into())
         } else {
             None
         }

@@ -56,6 +56,10 @@ pub struct NodeStatus {
     pub learners: u32,
     /// Copies here, learners aside, that have not caught up or been elected since the start.
     pub unproven: u32,
+    /// Replicas here that are catching up, or that missed an election and do not count yet.
+    pub behind: u32,
+    /// It lacks links to most of the members that count, so its actives cannot serve.
+    pub outnumbered: bool,
     /// Actives here that are not established, or that have a copy, learners aside, not in step.
     pub not_in_step: u32,
     pub links: Vec<LinkStatus>,
@@ -219,14 +223,15 @@ impl NodeStatus {
         let unfit = self.conditions().into_iter().find(|it| it.kind.makes_unready());
         let cut_off = self.is_cut_off().then(|| "is cut off from the other nodes".into());
         // A slow node looks cut off while the others take its actives.
-        self.absence().or(unfit.map(|condition| condition.detail)).or(cut_off)
+        let behind = (self.behind > 0).then(|| not_caught_up(self.behind));
+        self.absence().or(unfit.map(|condition| condition.detail)).or(cut_off).or(behind)
     }
 
     /// An active needs a stream to answer anything. Its links can outlast its streams, if only the
     /// control plane is cut and the others have taken its actives.
     fn is_cut_off(&self) -> bool {
         let is_useful = |link: &LinkStatus| link.up && (self.actives == 0 || link.streams_out > 0);
-        !self.links.is_empty() && !self.links.iter().any(is_useful)
+        self.outnumbered || (!self.links.is_empty() && !self.links.iter().any(is_useful))
     }
 
     /// Why the node is not a full member of its cluster, if it is not.
@@ -238,12 +243,14 @@ impl NodeStatus {
             NodeState::Up if self.incarnation == 0 || self.map_version == 0 => {
                 Some("has not registered with the Raft group".into())
             }
-            NodeState::Up if self.unproven > 0 => {
-                Some(format!("has {} copies that have not caught up", self.unproven))
-            }
+            NodeState::Up if self.unproven > 0 => Some(not_caught_up(self.unproven)),
             NodeState::Up => None,
         }
     }
+}
+
+fn not_caught_up(copies: u32) -> String {
+    format!("has {copies} copies that have not caught up")
 }
 
 impl fmt::Display for NodeState {

@@ -41,6 +41,10 @@ pub struct World {
     pub lag_ms: Millis,
     /// Nodes that have no room for another copy.
     pub full: BTreeSet<NodeId>,
+    /// Each node's wall clock minus its steady clock.
+    pub wall_leads_ms: BTreeMap<NodeId, i64>,
+    /// Nodes whose clocks most members have not confirmed.
+    pub unconfirmed: BTreeSet<NodeId>,
     /// The chance that any one message is late, lost or repeated.
     pub trouble: f64,
     /// The chance that an active takes a write in a tick.
@@ -87,6 +91,8 @@ impl World {
             late_ms: BTreeMap::new(),
             lag_ms: 0,
             full: BTreeSet::new(),
+            wall_leads_ms: BTreeMap::new(),
+            unconfirmed: BTreeSet::new(),
             trouble: 0.0,
             write_rate: 0.1,
             applied: Vec::new(),

@@ -96,7 +96,8 @@ impl World {
             lag_ms,
             delays,
             space: Space { room, largest_other: 1, ..Space::default() },
-            ..<_>::default()
+            wall_lead_ms: self.wall_leads_ms.get(&node).copied().unwrap_or(0),
+            clock_is_unconfirmed: self.unconfirmed.contains(&node),
         });
         if reporter.has_news() || process.next_heartbeat <= self.now {
             process.next_heartbeat = self.now + self.settings.heartbeat_interval;

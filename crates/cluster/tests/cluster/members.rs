@@ -1,0 +1,83 @@
+//! Which members count, and what follows from most of them.
+
+use std::collections::BTreeSet;
+
+use braidstream_cluster::{Command, Map, Rebalance, plan_rebalance, voters};
+use braidstream_replication::NodeId;
+
+use crate::model::{World, info};
+
+fn counted(map: &Map) -> Vec<NodeId> {
+    map.counted().map(|member| member.info.id).collect()
+}
+
+#[test]
+fn an_added_node_counts_and_votes_only_once_its_clock_agrees_and_it_has_a_copy() {
+    let (mut world, founders) = (World::running(3, 12), BTreeSet::from([0, 1, 2]));
+    world.unconfirmed.insert(3);
+    world.start(3);
+    world.rebalance(Rebalance::EvenOut { add: vec![info(3)], remove: vec![] });
+    world.run(3000);
+    assert!(world.map.is_alive(3) && world.map.move_counts().running > 0);
+    let stored: Map = postcard::from_bytes(&postcard::to_stdvec(&world.map).unwrap()).unwrap();
+    assert_eq!((counted(&stored), voters(&stored, &founders)), (vec![0, 1, 2], founders.clone()));
+    world.unconfirmed.clear();
+    world.settle();
+    assert_eq!(counted(&world.map), [0, 1, 2, 3]);
+    assert_eq!(voters(&world.map, &founders), [0, 1, 2, 3].into());
+}
+
+/// Nodes replay such an entry from different points, and must still end with the same map.
+#[test]
+fn a_node_that_an_earlier_release_added_counts_once_it_has_run() {
+    let mut world = World::running(3, 12);
+    let request = Rebalance::EvenOut { add: vec![info(3)], remove: vec![] };
+    world.apply(Command::Rebalance(plan_rebalance(&world.map, &request).unwrap()));
+    world.cancel_moves();
+    assert_eq!(counted(&world.map), [0, 1, 2]);
+    world.start(3);
+    world.run_until(500, |world| world.map.counts(3));
+}
+
+#[test]
+fn one_of_three_voters_keeps_its_vote_until_its_replacement_counts() {
+    let (mut world, founders) = (World::running(3, 12), BTreeSet::from([0, 1, 2]));
+    world.rebalance(Rebalance::EvenOut { add: vec![info(3)], remove: vec![2] });
+    world.run(1000);
+    assert_eq!(voters(&world.map, &founders), founders);
+    world.start(3);
+    world.run_until(1000, |world| world.map.counts(3));
+    assert_eq!(voters(&world.map, &founders), [0, 1, 3].into());
+}
+
+#[test]
+fn the_lag_follows_most_wall_clocks_within_half_a_second_and_a_minority_never() {
+    let mut world = World::running(5, 5);
+    world.wall_leads_ms.extend([(0, 3_600_000), (1, 3_600_000)]);
+    world.run(5000);
+    assert_eq!(world.map.clock_lag(), 0);
+    world.wall_leads_ms.insert(2, 3_600_000);
+    world.run_until(500, |world| world.map.clock_lag() == 3_600_000);
+}
+
+#[test]
+fn an_active_without_links_to_most_members_moves_once_and_comes_home_with_them() {
+    let mut world = World::running(5, 1);
+    (2..5).for_each(|peer| world.cut(0, peer));
+    world.run_until(1000, |world| world.actives_on(0) == 0 && world.all_serve());
+    world.run(200);
+    world.applied.clear();
+    world.run(10_000);
+    assert_eq!(world.applied, []);
+    world.cuts.clear();
+    world.settle();
+    assert_eq!(world.actives_on(0), 1);
+}
+
+#[test]
+fn no_active_moves_when_no_copy_has_links_to_most_members() {
+    let mut world = World::running(7, 1);
+    (0..3).for_each(|copy| (3..7).for_each(|other| world.cut(copy, other)));
+    world.run(10_000);
+    assert_eq!(world.applied, []);
+}

@@ -1,0 +1,182 @@
+//! Members that are new, cut off, behind or set up wrongly, and what `status` and `/ready` say.
+
+use std::fs;
+use std::process::Command;
+use std::thread::sleep;
+use std::time::{Duration, SystemTime};
+
+use braidstream_chaos::lab::network::{Plane, Trouble};
+use braidstream_chaos::lab::{Knob, Lab};
+use braidstream_cluster::{Rebalance, WaitReason};
+use braidstream_control::node_info;
+
+use crate::rig::{Rig, SEATS, attempt, eventually};
+
+fn with_proxies(nodes: u32) -> Rig {
+    let mut rig = Rig::open(nodes, Lab::open);
+    rig.start_all();
+    rig
+}
+
+fn hold_seats(rig: &Rig) {
+    for seat in 0..SEATS {
+        rig.call(&["SET", &format!("seat{seat}"), "ada", "PX", "60000"]);
+    }
+}
+
+/// What `/ready` goes by.
+fn unready_reason(rig: &Rig, node: u32) -> Option<String> {
+    let address = rig.lab.cluster.client_address(node);
+    rig.lab.cluster.admin().node_status(&address, false).unwrap().unready_reason()
+}
+
+fn run(rig: &Rig, line: &str) -> (bool, String) {
+    attempt(".".as_ref(), &format!("{line} --node {}", rig.lab.cluster.client_address(0)))
+}
+
+#[test]
+fn added_nodes_that_never_got_a_copy_stop_no_hold_and_no_failover() {
+    let mut rig = Rig::open(3, Lab::open);
+    rig.lab.cluster.start_all().unwrap();
+    let added = [(); 3].map(|()| rig.lab.add_node().unwrap());
+    // From their next start, the founders reach the new nodes through proxies.
+    rig.lab.cluster.kill_all().unwrap();
+    rig.lab
+        .network
+        .trouble(Trouble::Severed, |it| it.plane == Plane::Link && it.to.max(it.from) > 2);
+    rig.lab.cluster.start_stopped().unwrap();
+    rig.wait_until(|status| status.is_settled());
+    let add = added.iter().map(|&node| node_info(rig.lab.cluster.config(node).me())).collect();
+    rig.lab.cluster.admin().rebalance(Rebalance::EvenOut { add, remove: vec![] }, false).unwrap();
+    rig.wait_until(|status| added.iter().all(|&node| status.map.is_alive(node)));
+    hold_seats(&rig);
+    assert!(run(&rig, "rebalance --cancel").0);
+    added.iter().chain(&[2]).for_each(|&node| rig.lab.cluster.kill(node).unwrap());
+    hold_seats(&rig);
+}
+
+#[test]
+fn a_node_without_links_to_most_members_loses_its_actives_and_is_named() {
+    let mut rig = with_proxies(5);
+    let is_cut = |a, b| a == 0 && b > 1;
+    rig.lab.network.trouble(Trouble::Severed, |it| {
+        it.plane == Plane::Link && (is_cut(it.from, it.to) || is_cut(it.to, it.from))
+    });
+    let status = rig.wait_until(|status| {
+        let is_moved = |active: Option<u32>| active.is_some_and(|node| node != 0);
+        status.map.partitions().all(|(_, partition)| is_moved(partition.active()))
+            && status.problems.iter().any(|it| it.contains("node 0 has no links to most members"))
+    });
+    assert!(!status.healthy);
+    hold_seats(&rig);
+    rig.lab.network.heal();
+    rig.wait_until(|status| status.is_settled());
+}
+
+#[test]
+fn two_nodes_that_are_cut_off_together_are_not_ready() {
+    let mut rig = with_proxies(5);
+    rig.lab.network.trouble(Trouble::Severed, |it| (it.from > 2) != (it.to > 2));
+    for node in [3, 4] {
+        eventually("it is cut off", || {
+            unready_reason(&rig, node).filter(|it| it.contains("cut off"))
+        });
+    }
+    rig.lab.network.heal();
+    rig.wait_until(|status| status.is_settled());
+    eventually("it is ready", || unready_reason(&rig, 4).is_none().then_some(()));
+}
+
+#[test]
+fn a_node_that_was_paused_is_not_ready_while_its_copies_are_behind() {
+    let mut rig = with_proxies(3);
+    rig.lab.cluster.pause(2).unwrap();
+    rig.wait_until(|status| !status.map.is_alive(2) && status.without_active == 0);
+    // It then has one good link, and the copies that node 0 feeds stay behind.
+    rig.lab.network.trouble(Trouble::Severed, |it| it.plane == Plane::Link && !it.touches(1));
+    rig.lab.cluster.resume(2).unwrap();
+    let is_behind = |reason: &String| reason.contains("have not caught up");
+    eventually("it is behind", || unready_reason(&rig, 2).filter(is_behind));
+    sleep(Duration::from_secs(1));
+    assert!(unready_reason(&rig, 2).is_some());
+    rig.lab.network.heal();
+    eventually("it is ready", || unready_reason(&rig, 2).is_none().then_some(()));
+}
+
+#[test]
+fn a_node_with_another_partition_count_is_not_added_and_does_not_run() {
+    let mut rig = Rig::running(3);
+    let node = rig.lab.add_node().unwrap();
+    rig.lab.cluster.edit_config(node, |config| config.partitions *= 2).unwrap();
+    rig.lab.cluster.start(node).unwrap();
+    let (is_added, text) =
+        run(&rig, &format!("rebalance --add {}", rig.lab.cluster.client_address(node)));
+    assert!(!is_added && text.contains("`partitions = 32`, and this cluster has 16"), "{text}");
+
+    rig.lab.cluster.kill(2).unwrap();
+    fs::remove_dir_all(rig.lab.cluster.data_dir(2)).unwrap();
+    rig.lab.cluster.edit_config(2, |config| config.partitions /= 2).unwrap();
+    rig.lab.cluster.start(2).unwrap();
+    let log = rig.wait_for_failure(2);
+    assert!(log.contains("`partitions = 8`, and the cluster has 16"), "{log}");
+    fs::remove_dir_all(rig.lab.cluster.data_dir(2)).unwrap();
+    rig.lab.cluster.edit_config(2, |config| config.partitions *= 2).unwrap();
+    rig.lab.cluster.start(2).unwrap();
+    rig.wait_until(|status| status.healthy);
+}
+
+#[test]
+fn two_old_disks_make_their_partitions_wait_until_the_latest_are_back() {
+    let mut rig = Rig::running(5);
+    let data = [1, 2].map(|node| rig.lab.cluster.data_dir(node));
+    for (node, data) in (1..).zip(&data) {
+        rig.lab.cluster.kill(node).unwrap();
+        let mut copy = Command::new("cp");
+        assert!(
+            copy.arg("-a").arg(data).arg(data.with_extension("other")).status().unwrap().success()
+        );
+        rig.start_all();
+    }
+    rig.lab.cluster.kill(0).unwrap();
+    rig.wait_until(|status| !status.map.is_alive(0) && status.without_active == 0);
+    rig.fill();
+    // Actives tell the leader what they have committed with their next heartbeat.
+    sleep(Duration::from_secs(2));
+    // The Raft group forgets nothing.
+    let swap_disks = |rig: &mut Rig| {
+        [1, 2].into_iter().for_each(|node| rig.lab.cluster.kill(node).unwrap());
+        for data in &data {
+            let [other, aside] = ["other", "aside"].map(|name| data.with_extension(name));
+            let raft = |folder: &std::path::Path| folder.join("raft");
+            let swap = [(data.clone(), other.clone()), (raft(data), raft(&other))];
+            for (a, b) in &swap {
+                [(a, &aside), (b, a), (&aside, b)]
+                    .iter()
+                    .for_each(|(from, to)| fs::rename(from, to).unwrap());
+            }
+        }
+        rig.lab.cluster.start_stopped().unwrap();
+    };
+    swap_disks(&mut rig);
+    let status = rig.wait_until(|status| {
+        status.waiting.iter().any(|it| it.reason == WaitReason::CopiesLost && it.nodes == [1, 2])
+    });
+    assert!(!status.healthy);
+    let (_, text) = run(&rig, "status");
+    assert!(text.contains("has gone back to an older state"), "{text}");
+    swap_disks(&mut rig);
+    rig.start_all();
+    rig.assert_filled();
+}
+
+#[test]
+fn an_absolute_hold_after_a_step_of_all_clocks_ends_at_its_time() {
+    let mut rig = Rig::running(3);
+    (0..3).for_each(|node| rig.lab.turn(node, Knob::ClockSeconds, 30).unwrap());
+    sleep(Duration::from_secs(2));
+    let end = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64 + 600_000;
+    rig.call(&["SET", "seat", "ada", "PXAT", &end.to_string()]);
+    rig.wait_until(|status| status.healthy && status.clock_lag_ms() > 0);
+    let late = rig.call(&["PEXPIRETIME", "seat"]).as_integer().unwrap() - end;
+    assert!(late.abs() <= 100, "it ends {late} ms late");
+}
