@@ -1,0 +1,15 @@
+# While a replacement waits, three nodes have two Raft voters
+
+Rank 2. Fixed.
+
+`rebalance --add NEW --remove 2` waited for a new node behind a firewall. Node 2 had already lost its vote, so one death stopped a third of the partitions.
+
+**Found by** an independent tester of the operator's tools (a model).
+
+**Cause.** A member stopped being a voter as soon as its removal was planned.
+
+**Fix.** A live voter that is leaving keeps its vote while it has copies, if there would otherwise be fewer than three.
+
+**Cost.** None.
+
+**Test.** `one_of_three_voters_keeps_its_vote_until_its_replacement_counts` in `crates/cluster/tests/cluster/members.rs`.
