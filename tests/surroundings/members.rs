@@ -173,7 +173,6 @@ fn two_old_disks_make_their_partitions_wait_until_the_latest_are_back() {
 fn an_absolute_hold_after_a_step_of_all_clocks_ends_at_its_time() {
     let mut rig = Rig::running(3);
     (0..3).for_each(|node| rig.lab.turn(node, Knob::ClockSeconds, 30).unwrap());
-    sleep(Duration::from_secs(2));
     let end = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64 + 600_000;
     rig.call(&["SET", "seat", "ada", "PXAT", &end.to_string()]);
     rig.wait_until(|status| status.healthy && status.clock_lag_ms() > 0);
