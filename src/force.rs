@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use braidstream_cluster::{PossibleLoss, WaitReason, name_nodes, nothing_is_lost_unless};
-use braidstream_control::Takeover;
+use braidstream_control::{Forcing, Takeover};
 use braidstream_runtime::admin::{Admin, ClusterStatus, NodeState, NodeStatus};
 
 use crate::target::Target;
@@ -21,6 +21,8 @@ const UNCHANGED: &str = "nothing was changed. Starting the missing nodes ends th
 
 #[derive(clap::Args)]
 pub struct Args {
+    // It gains service without the lost nodes, at once. It is off because acknowledged writes may go.
+    // Turn it on once the dry run has been read: journal/k43-force-beside-running-nodes.md.
     /// Go ahead. Without this, only list what may be lost
     #[arg(long)]
     accept_data_loss: bool,
@@ -31,23 +33,29 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let admin = args.target.admin()?;
-    let mut status = await_leader(&admin)?;
-    let takes_over = status.raft_leader.is_none();
-    if takes_over {
-        status = take_over(&admin, &status, args.accept_data_loss)?;
-    }
-    let dead: Vec<u32> = status.map.dead_that_stop_holds().iter().map(|it| it.info.id).collect();
-    let losses = admin.force_elections(!args.accept_data_loss)?;
-    if losses.is_empty() && dead.is_empty() && !takes_over {
+    let takeover = match await_leader(&admin)?.raft_leader {
+        Some(_) => None,
+        None => Some(take_over(&admin, args.accept_data_loss)?),
+    };
+    let forcing = admin.plan_force()?;
+    if forcing == Forcing::default() && takeover.is_none() {
         return Ok(print("no partition is waiting for a lost copy; nothing was changed")?);
     }
-    print_losses(&losses)?;
-    if !dead.is_empty() {
-        let dead = name_nodes(&dead);
+    print_losses(&forcing.losses)?;
+    if !forcing.uncounted.is_empty() {
+        let dead = name_nodes(&forcing.uncounted);
         print(&format!("holds go on without the clocks of {dead}, whose copies are rebuilt"))?;
     }
     ensure!(args.accept_data_loss, UNCHANGED);
-    Ok(print(&format!("forced the elections of {} partitions", losses.len()))?)
+    let survivors = takeover.iter().flat_map(|it| &it.survivors);
+    if let Some(id) = survivors.into_iter().find(|id| forcing.left_out.contains_key(id)) {
+        bail!(
+            "node {id} has died since the takeover, which did not list that loss; start it, and run this again"
+        );
+    }
+    let count = forcing.losses.len();
+    admin.force(forcing)?;
+    Ok(print(&format!("forced the elections of {count} partitions"))?)
 }
 
 /// Just after a loss, the leader has yet to declare the deaths, or to find that it has no majority.
@@ -67,15 +75,12 @@ fn await_leader(admin: &Admin) -> Result<ClusterStatus> {
 
 /// Gives the survivors a Raft group of their own. Returns when their elections have gone as far as
 /// they can unforced.
-fn take_over(admin: &Admin, before: &ClusterStatus, is_accepted: bool) -> Result<ClusterStatus> {
-    let plan = admin.take_over(None)?;
-    let is_running = |&&id: &&u32| before.node(id).is_some_and(|it| it.state != NodeState::Down);
-    if let Some(id) = plan.given_up.iter().find(is_running) {
-        bail!("node {id} runs, but the other nodes cannot reach it; connect it, or stop it");
-    }
-    print(&describe(&plan))?;
+fn take_over(admin: &Admin, is_accepted: bool) -> Result<Takeover> {
+    let planned = admin.plan_takeover()?;
+    print(&describe(&planned.takeover))?;
     ensure!(is_accepted, UNCHANGED);
-    admin.take_over(Some(plan.survivors.clone()))?;
+    admin.take_over(&planned)?;
+    let plan = planned.takeover;
     let mut progress = Progress::new("nodes");
     loop {
         let status = admin.status()?;
@@ -86,7 +91,7 @@ fn take_over(admin: &Admin, before: &ClusterStatus, is_accepted: bool) -> Result
         let ready = plan.survivors.iter().filter(is_ready).count();
         progress.set(ready, plan.survivors.len());
         if ready == plan.survivors.len() && has_only_lasting_waits(&status, &plan) {
-            return Ok(status);
+            return Ok(plan);
         }
         progress.explain(&status, || vec!["if a survivor has died, run this command again".into()]);
         sleep(POLL_INTERVAL);
@@ -110,11 +115,18 @@ fn describe(plan: &Takeover) -> String {
             name_nodes(&plan.given_up)
         ));
     }
+    let moved = plan.left_out.iter().filter(|(id, _)| plan.survivors.contains(id));
+    lines.extend(
+        moved.map(|(id, old)| format!("node {id} has moved. Make sure that it is off at {old}")),
+    );
+    // The survivors cannot open their copies until they have a leader, so those have not been seen.
+    let unseen = format!(
+        "keep most of their copies: writes may be lost if a disk of {} was replaced, restored or \
+         damaged, or if other nodes have gone on without them",
+        name_nodes(&plan.survivors)
+    );
     let outcomes = [
-        (
-            plan.with_majority,
-            format!("keep most of their copies: {}", nothing_is_lost_unless(&plan.survivors)),
-        ),
+        (plan.with_majority, unseen),
         (plan.with_minority, "keep too few copies: their last writes may be lost".into()),
         (plan.with_no_copy, "keep no copy: all their keys are lost".into()),
     ];

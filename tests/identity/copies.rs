@@ -8,6 +8,7 @@ use braidstream_config::Member;
 use braidstream_peer::Peer;
 use braidstream_replication::wire::Hello;
 
+use crate::lost_site::force;
 use crate::site::{PATIENCE, Site, eventually};
 
 const IN_USE: &str = "still runs as node";
@@ -86,6 +87,32 @@ fn a_restore_drill_runs_beside_the_live_cluster() {
 }
 
 #[test]
+#[should_panic(expected = "known bug:")]
+fn a_data_folder_from_a_drill_is_refused_by_the_live_cluster() {
+    let mut live = Site::running(3, 0);
+    live.kill_all().unwrap();
+    let mut copy = copy_of(&live);
+    copy.start_all().unwrap();
+    copy.settle();
+    copy.kill_all().unwrap();
+    live.start_all().unwrap();
+    live.settle();
+
+    live.wipe(2);
+    std::fs::rename(copy.data_dir(2), live.data_dir(2)).unwrap();
+    live.start(2).unwrap();
+    let (admin, address) = (live.admin(), live.client_address(2));
+    let mut has_a_leader = false;
+    eventually("it is taken in or turned away", || {
+        let status = admin.node_status(&address, false).unwrap_or_default();
+        has_a_leader = status.raft_leader.is_some();
+        let is_refused = status.waiting_reason.is_some_and(|it| it.contains("not admitted"));
+        has_a_leader || is_refused || !live.is_running(2)
+    });
+    assert!(!has_a_leader, "known bug: the drill's node has joined the live Raft group");
+}
+
+#[test]
 fn a_drill_does_not_take_the_name_of_a_live_node_that_is_down() {
     let mut live = Site::running(3, 2);
     let mut copy = copy_of(&live);
@@ -148,6 +175,47 @@ fn a_paused_node_keeps_its_name_and_a_dead_one_may_move() {
     live.settle();
     live.start(2).unwrap();
     live.wait_for_log(2, IN_USE);
+}
+
+#[test]
+fn a_moved_voter_that_the_others_need_waits_for_the_operators_word() {
+    let mut live = Site::running(2, 0);
+    live.kill(1).unwrap();
+    let mut copy = copy_of(&live);
+    keep_addresses(&mut copy, &live, &[1]);
+    copy.start(1).unwrap();
+    copy.wait_for_log(1, "has moved, and has no vote");
+    // The original could start again at any time.
+    std::thread::sleep(Duration::from_secs(2));
+    assert_eq!(live.admin().status().unwrap().raft_leader, None);
+
+    let dry_run = force(&live, 0);
+    assert!(dry_run.contains("node 1 has moved") && !dry_run.contains("given up"), "{dry_run}");
+    assert_eq!(live.settle().address_of(1), Some(copy.client_address(1)));
+    live.run(0, "verify");
+    let status = live.admin().status().unwrap();
+    assert!(status.nodes.iter().all(|node| node.actives > 0));
+}
+
+#[test]
+fn the_founders_move_in_turn_while_the_later_nodes_keep_their_configs() {
+    let mut site = Site::running(3, 2);
+    for founder in 0..3 {
+        site.stop(founder, PATIENCE).unwrap();
+        let mut moved = site.config(founder).me().clone();
+        for address in [&mut moved.client, &mut moved.link, &mut moved.control] {
+            address.port += 100;
+        }
+        for id in site.ids() {
+            site.edit_config(id, |config| config.members[founder as usize] = moved.clone())
+                .unwrap();
+        }
+        site.edit_config(founder, |config| config.listen = Default::default()).unwrap();
+        site.start(founder).unwrap();
+        site.settle();
+    }
+    site.run(3, "status --wait-healthy 60");
+    site.assert_seats_are_held(3);
 }
 
 #[test]

@@ -2,10 +2,13 @@
 
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::Duration;
 
+use braidstream_cluster::Rebalance;
+use braidstream_runtime::admin::ClusterStatus;
 use braidstream_seats::resp::{Connection, OwnedReply, key_slot};
 
 use crate::site::{PATIENCE, Site, eventually};
@@ -30,7 +33,7 @@ fn verify(site: &Site) {
 }
 
 /// Returns what the dry run said.
-fn force(site: &Site, via: u32) -> String {
+pub fn force(site: &Site, via: u32) -> String {
     eventually("the node answers", || site.attempt(via, "status").0);
     let (succeeded, dry_run) = site.attempt(via, "force-election");
     assert!(!succeeded && dry_run.contains("nothing was changed"), "{dry_run}");
@@ -38,7 +41,7 @@ fn force(site: &Site, via: u32) -> String {
     dry_run
 }
 
-fn await_members(site: &mut Site, members: usize) {
+pub fn await_members(site: &mut Site, members: usize) {
     site.wait_until(PATIENCE, |it| it.is_settled() && it.map.members().count() == members).unwrap();
 }
 
@@ -57,7 +60,7 @@ fn the_survivors_take_over_and_the_lost_site_never_comes_back() {
     EAST.for_each(|node| site.pause(node).unwrap());
     let dry_run = force(&site, 5);
     assert!(dry_run.contains("given up for good: nodes 0, 1, 2"), "{dry_run}");
-    assert!(dry_run.contains("nothing is lost unless") && dry_run.contains("may be lost"));
+    assert!(dry_run.contains("keep most of their") && dry_run.contains("keep too few"));
     await_members(&mut site, 3);
     site.await_seats(3);
 
@@ -145,6 +148,72 @@ fn one_restarted_node_takes_over_and_grows_again() {
 }
 
 #[test]
+fn a_sole_survivor_whose_disk_went_back_waits_for_the_nodes_that_joined_it() {
+    let mut site = Site::running(3, 0);
+    verify(&site);
+    (0..2).for_each(|node| drop(site.release(node)));
+    force(&site, 2);
+    await_members(&mut site, 1);
+    site.kill(2).unwrap();
+    let (disk, old_disk) = (site.data_dir(2), site.data_dir(2).with_extension("old"));
+    assert!(Command::new("cp").arg("-a").args([&disk, &old_disk]).status().unwrap().success());
+
+    // It is still alone, but only the operator knows that.
+    site.start(2).unwrap();
+    site.wait_for_log(2, "is the only Raft voter");
+    assert_eq!(site.hold_seats(2, "second"), 0);
+    force(&site, 2);
+    site.await_seats(2);
+    let added = [(); 2].map(|()| site.add_node().unwrap());
+    site.start_each(added);
+    site.run(2, &format!("rebalance --add {}", added.map(|id| site.client_address(id)).join(",")));
+    await_members(&mut site, 3);
+    let sell = |site: &Site, buyer| site.call(2, &["SET", "last seat", buyer, "NX"]);
+    assert_eq!(sell(&site, "first").as_str(), Some("OK"));
+
+    site.kill_all().unwrap();
+    site.wipe(2);
+    std::fs::rename(old_disk, disk).unwrap();
+    site.start(2).unwrap();
+    site.wait_for_log(2, "is the only Raft voter");
+    sleep(Duration::from_secs(2));
+    assert!(matches!(sell(&site, "second"), OwnedReply::Error(_)));
+    site.start_each(added);
+    await_members(&mut site, 3);
+    assert_eq!(site.call(2, &["GET", "last seat"]).as_str(), Some("first"));
+}
+
+#[test]
+fn of_two_sides_that_gave_each_other_up_one_stops_when_they_meet() {
+    let mut site = Site::in_racks("eeww");
+    verify(&site);
+    for side in [0..2, 2..4] {
+        site.kill_all().unwrap();
+        site.start_each(side.clone());
+        force(&site, side.start);
+    }
+    site.start_each(0..2);
+    assert_stays_out(&mut site, 2..4);
+    await_members(&mut site, 2);
+    site.await_seats(0);
+}
+
+#[test]
+fn nodes_that_took_over_stop_when_they_meet_the_cluster_that_removed_them() {
+    let mut site = Site::running(4, 0);
+    verify(&site);
+    site.kill(3).unwrap();
+    site.run(0, "rebalance --remove 3");
+    site.kill_all().unwrap();
+    site.start(3).unwrap();
+    force(&site, 3);
+    site.start_each(0..3);
+    assert_stays_out(&mut site, 3..4);
+    await_members(&mut site, 3);
+    site.await_seats(0);
+}
+
+#[test]
 fn nodes_that_never_voted_take_over_after_a_restart() {
     let mut site = Site::running(7, 0);
     verify(&site);
@@ -164,14 +233,35 @@ fn nodes_that_never_voted_take_over_after_a_restart() {
 }
 
 #[test]
+fn a_node_that_never_voted_keeps_the_copies_that_it_gained_just_before_the_loss() {
+    let mut site = Site::running(5, 0);
+    let added = site.add_node().unwrap();
+    site.start(added).unwrap();
+    let add = vec![braidstream_control::node_info(site.config(added).me())];
+    site.admin().rebalance(Rebalance::EvenOut { add, remove: Vec::new() }, false).unwrap();
+    let is_done = |it: &ClusterStatus| it.is_settled() && it.map.uses(added);
+    let map = site.wait_until(PATIENCE, is_done).unwrap().map;
+    site.kill_all().unwrap();
+    site.start(added).unwrap();
+    force(&site, added);
+    await_members(&mut site, 1);
+    let mut seats = Vec::from_iter((0..64).map(|seat| format!("seat{seat}")));
+    seats.retain(|seat| map.assignment(partition_of(seat)).unwrap().is_held_by(added));
+    assert!(!seats.is_empty());
+    for seat in seats {
+        assert_eq!(site.call(added, &["GET", &seat]).as_str(), Some("first"), "{seat}");
+    }
+}
+
+#[test]
 fn after_a_power_cut_one_dead_machine_of_three_costs_nothing() {
     let mut site = Site::running(3, 0);
     site.kill_all().unwrap();
     site.start_each(0..2);
     let dry_run = force(&site, 0);
     let words =
-        "32 partitions keep most of their copies: nothing is lost unless a disk of nodes 0, 1";
-    assert!(dry_run.contains(words) && !dry_run.contains("may be lost"), "{dry_run}");
+        "32 partitions keep most of their copies: writes may be lost if a disk of nodes 0, 1";
+    assert!(dry_run.contains(words) && !dry_run.contains("keep too few"), "{dry_run}");
     await_members(&mut site, 2);
     site.await_seats(0);
 }
@@ -192,4 +282,15 @@ fn the_site_with_the_leader_goes_on_and_the_other_may_return() {
     site.wait_until(PATIENCE, |it| it.is_settled() && it.nodes.iter().all(|it| it.actives > 0))
         .unwrap();
     site.await_seats(3);
+}
+
+#[test]
+fn a_clean_restart_just_after_a_death_strands_nothing() {
+    let mut site = Site::running(3, 0);
+    site.kill(2).unwrap();
+    site.wait_until(PATIENCE, |it| it.without_active == 0 && !it.map.is_alive(2)).unwrap();
+    site.stop(1, PATIENCE).unwrap();
+    site.start(1).unwrap();
+    site.wait_until(PATIENCE, |it| it.without_active == 0 && it.map.is_alive(1)).unwrap();
+    site.await_seats(0);
 }

@@ -1,7 +1,9 @@
-//! Rules N1 to N3 on real nodes: who may found a cluster or go on with it, and who may speak for a node.
+//! Rules N1 to N4 on real nodes: who may found a cluster or go on with it, and who may speak for a node.
 
 mod copies;
+mod forcing;
 mod founding;
+mod late_commands;
 mod lost_site;
 mod racks;
 mod site;

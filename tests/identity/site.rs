@@ -5,6 +5,7 @@ use std::ops::{Deref, DerefMut};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+use braidstream_chaos::lab::network::{Network, Trouble};
 use braidstream_local::{Cluster, Plan};
 use braidstream_runtime::admin::ClusterStatus;
 use braidstream_seats::resp::{Connection, OwnedReply};
@@ -16,6 +17,7 @@ const SEATS: usize = 64;
 
 pub struct Site {
     cluster: Cluster,
+    network: Network,
     _folder: TempDir,
 }
 
@@ -29,7 +31,7 @@ impl Site {
         let _folder = tempfile::tempdir().unwrap();
         let plan = Plan::new(BINARY, _folder.path());
         let plan = Plan { nodes: Some(founders), partitions: Some(32), base_port, ..plan };
-        Self { cluster: Cluster::open(plan).unwrap(), _folder }
+        Self { cluster: Cluster::open(plan).unwrap(), network: Network::default(), _folder }
     }
 
     /// A settled cluster whose seats are held.
@@ -61,6 +63,24 @@ impl Site {
         site.settle();
         assert_eq!(site.hold_seats(0, "first"), SEATS);
         site
+    }
+
+    /// Restarts the nodes, with proxies between them.
+    pub fn interpose(&mut self) {
+        self.kill_all().unwrap();
+        self.network.interpose(&mut self.cluster).unwrap();
+        self.start_stopped().unwrap();
+        self.settle();
+    }
+
+    /// Cuts the proxies between these nodes and the rest. Clients and commands still reach all.
+    pub fn cut_off(&self, side: &[u32]) {
+        self.network
+            .trouble(Trouble::Severed, |it| side.contains(&it.from) != side.contains(&it.to));
+    }
+
+    pub fn mend(&self) {
+        self.network.heal();
     }
 
     pub fn settle(&mut self) -> ClusterStatus {

@@ -185,7 +185,7 @@ fn changes_that_a_forced_election_lost_are_withdrawn() {
     cluster.start_all().unwrap();
     let admin = cluster.admin();
     wait_for(|| {
-        admin.force_elections(false).ok()?;
+        admin.force(admin.plan_force().ok()?).ok()?;
         admin.status().ok()?.healthy.then_some(())
     });
     let replay = wait_for_exact_contents(folder, &node);

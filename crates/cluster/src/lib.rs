@@ -26,7 +26,7 @@ pub use controller::{
     nothing_is_lost_unless,
 };
 pub use heartbeat::{Delays, Heartbeat, HeartbeatReply, Reporter, Vitals};
-pub use map::{COPIES, MAX_PARTITIONS, Map, MoveCounts};
+pub use map::{COPIES, MAX_PARTITIONS, Map, MoveCounts, Split};
 pub use member::{Member, MemberState, NodeInfo};
 pub use partition::{Move, Partition, Placement, Step, is_majority};
 pub use placement::{Plan, PlanError, Rebalance, plan_rebalance};

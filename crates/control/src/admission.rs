@@ -8,7 +8,8 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use braidstream_config::Config;
+use braidstream_cluster::Map;
+use braidstream_config::{Config, Member};
 use braidstream_net::HANDSHAKE_TIMEOUT;
 use braidstream_replication::NodeId;
 use futures_util::future::join_all;
@@ -22,6 +23,7 @@ use crate::framing::{self, invalid};
 use crate::guard::RunId;
 use crate::handshake::{self, Denial, Introduction, OtherProtocol};
 use crate::host::{Connection, Host};
+use crate::rivals::Side;
 use crate::route::Route;
 use crate::storage::{Change, Store};
 use crate::types::FoundingId;
@@ -42,6 +44,10 @@ pub struct Admission {
     store: Store,
     feed: Feed,
     route: Arc<Route>,
+    /// The newest that the disk had. It may be old, or never have been committed.
+    pub map_at_start: Map,
+    /// Whatever still runs at that map's addresses is of another deployment.
+    has_cluster_moved: bool,
     has_heard_of_cluster: AtomicBool,
     /// Held while the founding id is being set.
     founding_lock: tokio::sync::Mutex<()>,
@@ -68,8 +74,17 @@ impl Admission {
         host: Arc<dyn Host>,
         run: RunId,
         (store, feed, route): (Store, Feed, Arc<Route>),
+        map_at_start: Map,
     ) -> Self {
+        let has_stayed = |it: &Member| {
+            map_at_start
+                .member(it.id)
+                .is_some_and(|old| old.info.control_address == it.control.to_string())
+        };
+        let has_cluster_moved = !config.members.iter().chain([config.me()]).any(has_stayed);
         Self {
+            has_cluster_moved,
+            map_at_start,
             directory: Directory::new(&config),
             superseded: CancellationToken::new(),
             removed: CancellationToken::new(),
@@ -119,6 +134,9 @@ impl Admission {
         match &verdict {
             Ok(()) => drop(self.denial.lock().take_if(|(by, _)| *by == node)),
             Err(Denial::Superseded) => self.superseded.cancel(),
+            // There is no feed yet to say so, but a node that was removed has no say here.
+            Err(Denial::GivenUp)
+                if self.feed.next_index() == 0 && self.map_at_start.was_removed(node) => {}
             Err(Denial::GivenUp) => self.given_up.cancel(),
             Err(Denial::Removed { map_version }) if self.registered_before(*map_version) => {
                 self.removed.cancel()
@@ -141,15 +159,19 @@ impl Admission {
         is_probe: bool,
     ) -> io::Result<Introduction> {
         let (node, run) = (self.config.node_id, self.run);
+        let map = self.feed.latest().map;
+        let incarnation = map.incarnation_of(node, run).unwrap_or(0);
+        let is_registered = incarnation != 0;
         let own = Introduction {
             node,
             run,
             application: self.application.into(),
-            incarnation: self.feed.latest().map.incarnation_of(node, run).unwrap_or(0),
+            incarnation,
             address: self.config.me().control.to_string(),
-            founders: self.founders().collect(),
+            founders: self.founders(),
             founding: self.founding_to_send(),
             is_probe,
+            side: self.route.fresh_leader().map(|_| Side::of(&map)).filter(|_| is_registered),
         };
         handshake::exchange(stream, self.config.cluster_id, &own).await
     }
@@ -192,7 +214,7 @@ impl Admission {
             return Err(Denial::OtherApplication { theirs, own });
         }
         // A cluster's configs list the same founders, give or take a few that have moved.
-        if !self.founders().any(|address| peer.founders.contains(&address)) {
+        if !self.founders().iter().any(|address| peer.founders.contains(address)) {
             return Err(Denial::OtherDeployment);
         }
         self.check_founding(peer.founding)
@@ -258,18 +280,24 @@ impl Admission {
         }
     }
 
-    /// Whether `peer` has a new address, and a process may still run at the recorded one, though
-    /// out of reach. Where all the founders have moved, such a process is refused anyway.
+    /// Whether `peer` has a new address. A process at the recorded one may be out of reach, and if
+    /// there is none, one may start there at any time.
     pub async fn may_have_twin(&self, peer: &Introduction) -> bool {
-        let has_stayed =
-            |id, address: &str| self.directory.recorded(id).is_some_and(|it| it == address);
-        let some_stayed =
-            self.config.members.iter().any(|it| has_stayed(it.id, &it.control.to_string()));
-        let old =
-            self.directory.recorded(peer.node).filter(|old| *old != peer.address && some_stayed);
-        let Some(old) = old else { return false };
+        let at_start = self.map_at_start.member(peer.node).map(|it| &it.info.control_address);
+        let left_behind = at_start.filter(|_| self.has_cluster_moved);
+        let has_moved = |old: &String| *old != peer.address && Some(old) != left_behind;
+        let Some(old) = self.directory.recorded(peer.node).filter(has_moved) else { return false };
         let occupant = self.probe(peer.node, &self.config.control_route(peer.node, &old)).await;
-        occupant != Occupant::None && occupant != Occupant::Run(peer.run)
+        occupant != Occupant::Run(peer.run)
+    }
+
+    /// The side of the process that runs as `node` at `address`, if it follows a leader.
+    pub async fn side_at(&self, node: NodeId, address: &str) -> Option<Side> {
+        let opening = self.host.connect(&self.config.control_route(node, address)).await.ok()?;
+        let ask = async { self.introduce(&mut opening.await?, true).await };
+        let found = timeout(HANDSHAKE_TIMEOUT, ask).await.ok()?.ok()?;
+        let is_it = found.node == node && self.check_deployment(&found).is_ok();
+        found.side.filter(|_| is_it)
     }
 
     async fn probe(&self, node: NodeId, address: &str) -> Occupant {
@@ -302,8 +330,15 @@ impl Admission {
         routes
     }
 
-    fn founders(&self) -> impl Iterator<Item = String> {
-        self.config.members.iter().map(|founder| founder.control.to_string())
+    /// Their addresses in the config, and where they have been found since it was read.
+    fn founders(&self) -> Vec<String> {
+        let founders = &self.config.members;
+        let mut found = self.directory.found();
+        found.retain(|(id, at)| {
+            founders.iter().any(|it| it.id == *id && it.control.to_string() != *at)
+        });
+        let listed = founders.iter().map(|founder| founder.control.to_string());
+        listed.chain(found.into_iter().map(|(_, address)| address)).collect()
     }
 
     /// Every message passes here, since a connection may outlast its peer's claim to the name, or

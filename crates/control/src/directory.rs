@@ -19,6 +19,8 @@ struct Entry {
     /// Where a peer has found it. Two nodes that moved at once have no other way to meet.
     reported: Option<String>,
     admitted: Option<RunId>,
+    /// The number of that process's latest request.
+    latest_call: u64,
     /// Set if the last dial found a build that this one cannot talk to.
     is_incompatible: bool,
 }
@@ -74,8 +76,20 @@ impl Directory {
     pub fn admit(&self, node: NodeId, run: RunId, address: &str) {
         let mut entries = self.0.lock();
         let entry = entries.entry(node).or_default();
+        if entry.admitted != Some(run) {
+            entry.latest_call = 0;
+        }
         (entry.admitted, entry.address, entry.reported) = (Some(run), Some(address.into()), None);
         entry.is_incompatible = false;
+    }
+
+    /// Returns false for a request that a later one has overtaken. A connection that its dialer
+    /// has closed still delivers what it held.
+    pub fn note_call(&self, node: NodeId, call: u64) -> bool {
+        let mut entries = self.0.lock();
+        let latest = &mut entries.entry(node).or_default().latest_call;
+        *latest = call.max(*latest);
+        *latest == call
     }
 
     pub fn set_incompatible(&self, node: NodeId, is_incompatible: bool) {

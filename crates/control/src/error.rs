@@ -8,6 +8,8 @@ use braidstream_config::ClusterId;
 use braidstream_replication::NodeId;
 use serde::{Deserialize, Serialize};
 
+use crate::tickets::TICKET_LIFETIME;
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     #[error("cannot open the control port: {0}")]
@@ -57,7 +59,9 @@ pub enum RequestError {
         "this node finds no Raft leader, so nothing was changed; start or reconnect the voters {0:?}"
     )]
     NoLeader(Vec<NodeId>),
-    #[error("the Raft leader did not answer, so the outcome is unknown; check `status`")]
+    #[error(
+        "the Raft leader did not answer, so the outcome is unknown; check `status` after {TICKET_LIFETIME:?}"
+    )]
     NoAnswer,
     #[error("the founders {0:?} do not answer, so nothing was changed; founding needs them all")]
     FoundersMissing(Vec<NodeId>),
@@ -67,8 +71,14 @@ pub enum RequestError {
     Plan(#[from] PlanError),
     #[error("the Raft group has a leader again, so nothing was taken over")]
     HasLeader,
-    #[error("other nodes answer than a moment ago, so nothing was changed; try again")]
-    SurvivorsChanged,
+    #[error("it would no longer do what was listed, so nothing was changed; try again")]
+    PlanChanged,
     #[error("node {0} did not confirm the takeover; check `status`, and try again")]
     Unconfirmed(NodeId),
+    #[error(
+        "the command came late, after another, or to a new leader, so nothing was changed; try again"
+    )]
+    Late,
+    #[error("one rebalance may add {limit} nodes at most, and remove as many")]
+    TooManyNodes { limit: usize },
 }

@@ -16,6 +16,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use crate::framing::{self, invalid};
 use crate::guard::RunId;
 use crate::host::Connection;
+use crate::rivals::Side;
 use crate::types::FoundingId;
 
 const MAGIC: [u8; 8] = *b"BRAIDCTL";
@@ -39,6 +40,8 @@ pub struct Introduction {
     pub founding: Option<FoundingId>,
     /// The dialer only wants to know who listens here.
     pub is_probe: bool,
+    /// Set while it is registered and follows a leader.
+    pub side: Option<Side>,
 }
 
 /// Why a process may not speak for the node that it names (N2).

@@ -25,6 +25,7 @@ mod leader;
 mod node;
 mod peers;
 mod registration;
+mod rivals;
 mod route;
 mod server;
 mod storage;
@@ -32,14 +33,16 @@ mod system;
 mod takeover;
 #[cfg(test)]
 mod tests;
+mod tickets;
 mod types;
 mod voter;
 mod waiting;
 mod wire;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use braidstream_cluster::{Health, Map, NodeInfo, Overload, Plan, PossibleLoss, Rebalance, Vitals};
+use braidstream_cluster::{Health, Map, NodeInfo, Overload, Plan, Rebalance, Vitals};
 use braidstream_config::{Config, Member};
 use braidstream_net::Transport;
 use braidstream_replication::{Incarnation, NodeId, PartitionId, Report};
@@ -48,16 +51,19 @@ use tokio::sync::watch;
 
 pub use crate::error::{Error, RequestError};
 use crate::host::{Callers, Disk, Host};
+pub use crate::leader::Forcing;
 use crate::node::Node;
 use crate::storage::Folder;
 use crate::system::System;
 pub use crate::takeover::Takeover;
-use crate::wire::{Answer, Question};
+pub use crate::tickets::Ticket;
+use crate::wire::{Answer, Order, Question};
 
 /// A node's control plane. Clones share it, and its plain functions may be called from any thread.
 #[derive(Clone)]
 pub struct Control {
     node: Arc<Node>,
+    ticket: Option<Ticket>,
 }
 
 /// The Raft group as one node sees it.
@@ -94,7 +100,8 @@ impl Control {
         callers: Callers,
         disk: Box<dyn Disk>,
     ) -> Result<Self, Error> {
-        Ok(Self { node: Node::start(config, application, host, callers, disk).await? })
+        let node = Node::start(config, application, host, callers, disk).await?;
+        Ok(Self { node, ticket: None })
     }
 
     /// Waits until Raft has given this process its incarnation (F2), and the map shows it. A node
@@ -122,6 +129,19 @@ impl Control {
     /// backwards. Versions may be skipped. Clone it out of the borrow, which is cheap.
     pub fn maps(&self) -> watch::Receiver<Map> {
         self.node.map.subscribe()
+    }
+
+    /// The members' client addresses in the newest map that this node has, even before it registers.
+    pub fn known_members(&self) -> BTreeMap<NodeId, String> {
+        let heard = self.node.feed.latest().map;
+        let map = if heard.is_bootstrapped() { &heard } else { &self.node.admission.map_at_start };
+        let members = map.members().filter(|member| !map.was_given_up(member.info.id));
+        members.map(|it| (it.info.id, it.info.client_address.clone())).collect()
+    }
+
+    /// Whether this node has already [confirmed](Self::confirm) `member`.
+    pub fn has_confirmed(&self, member: &braidstream_cluster::Member) -> bool {
+        self.node.admission.directory.admitted(member.info.id) == Some(member.token)
     }
 
     /// Whether the process that the map names as `member` is the one that speaks for it in this
@@ -172,38 +192,72 @@ impl Control {
         }
     }
 
+    /// The leader's ticket for one command (N4).
+    pub async fn ticket(&self) -> Result<Ticket, RequestError> {
+        match self.node.ask(Question::Ticket).await? {
+            Answer::Ticket(ticket) => Ok(ticket),
+            _ => Err(RequestError::NoAnswer),
+        }
+    }
+
+    /// This node's own ticket, since a takeover has no leader.
+    pub fn takeover_ticket(&self) -> Ticket {
+        self.node.tickets.issue()
+    }
+
+    /// For a command that took its ticket before it came here. Any other takes one as it starts.
+    pub fn with_ticket(&self, ticket: Ticket) -> Self {
+        Self { node: self.node.clone(), ticket: Some(ticket) }
+    }
+
+    async fn order(&self, order: Order) -> Result<Answer, RequestError> {
+        let ticket = match self.ticket {
+            Some(ticket) => ticket,
+            None => self.ticket().await?,
+        };
+        self.node.ask(Question::Order(ticket, order)).await
+    }
+
     /// Plans a rebalance and, unless this is a dry run, queues its moves.
     pub async fn rebalance(&self, request: Rebalance, dry_run: bool) -> Result<Plan, RequestError> {
-        match self.node.ask(Question::Rebalance { request, dry_run }).await? {
+        let answer = match dry_run {
+            true => self.node.ask(Question::PlanMoves(request)).await?,
+            false => self.order(Order::Rebalance(request)).await?,
+        };
+        match answer {
             Answer::Plan(plan) => Ok(plan),
             _ => Err(RequestError::NoAnswer),
         }
     }
 
     pub async fn cancel_moves(&self) -> Result<(), RequestError> {
-        self.node.ask(Question::CancelMoves).await.map(drop)
+        self.order(Order::CancelMoves).await.map(drop)
     }
 
     /// Keeps actives off `node`, or lets it have them again. It does not wait for them to move.
     pub async fn set_drained(&self, node: NodeId, drained: bool) -> Result<(), RequestError> {
-        self.node.ask(Question::Drain { node, drained }).await.map(drop)
+        self.order(Order::Drain { node, drained }).await.map(drop)
     }
 
-    /// Says what forcing the elections of waiting partitions may lose and, unless this is a dry
-    /// run, forces them.
-    pub async fn force(&self, dry_run: bool) -> Result<Vec<PossibleLoss>, RequestError> {
-        match self.node.ask(Question::Force { dry_run }).await? {
-            Answer::Losses(losses) => Ok(losses),
+    /// Says what forcing the elections of waiting partitions may lose.
+    pub async fn plan_force(&self) -> Result<Forcing, RequestError> {
+        match self.node.ask(Question::PlanForce).await? {
+            Answer::Forcing(forcing) => Ok(forcing),
             _ => Err(RequestError::NoAnswer),
         }
     }
 
+    /// Forces them, if that would still do just what was `accepted`.
+    pub async fn force(&self, accepted: Forcing) -> Result<(), RequestError> {
+        self.order(Order::Force(accepted)).await.map(drop)
+    }
+
     /// Plans how the nodes that answer would go on without a Raft group that is lost (N3). Given
-    /// the survivors of that plan as `confirmed`, carries it out.
-    pub async fn take_over(
-        &self,
-        confirmed: Option<Vec<NodeId>>,
-    ) -> Result<Takeover, RequestError> {
+    /// that plan as `confirmed`, carries it out, unless it has changed.
+    pub async fn take_over(&self, confirmed: Option<Takeover>) -> Result<Takeover, RequestError> {
+        if let Some(ticket) = self.ticket {
+            drop(self.node.tickets.redeem(ticket).await?);
+        }
         takeover::run(&self.node, confirmed).await
     }
 

@@ -22,9 +22,10 @@ use crate::leader::Leader;
 use crate::peers::{CallError, Peers};
 use crate::route::Route;
 use crate::storage::Store;
+use crate::tickets::Tickets;
 use crate::voter::{self, Voter};
 use crate::wire::{Answer, Question, Reply, Request};
-use crate::{Error, RequestError, registration, server, takeover, waiting};
+use crate::{Error, RequestError, registration, rivals, server, takeover, waiting};
 
 /// Long enough for an election after a silent failure.
 const LEADER_SEARCH: Duration = Duration::from_millis(1200);
@@ -34,7 +35,6 @@ const QUESTION_PATIENCE: Duration = Duration::from_secs(5);
 pub struct Node {
     pub id: NodeId,
     pub run: RunId,
-    pub started_at: Instant,
     pub config: Arc<Config>,
     pub host: Arc<dyn Host>,
     pub settings: Settings,
@@ -51,6 +51,9 @@ pub struct Node {
     /// 0 until this process has registered.
     pub incarnation: watch::Sender<Incarnation>,
     pub map: watch::Sender<Map>,
+    pub tickets: Tickets,
+    /// When a peer's request last arrived.
+    pub called_at: Mutex<Instant>,
     pub failure: OnceLock<Error>,
     pub stopped: CancellationToken,
 }
@@ -65,9 +68,14 @@ impl Node {
     ) -> Result<Arc<Self>, Error> {
         let config = Arc::new(config.clone());
         let owner = config.clone();
-        let (store, writer) = host.blocking(move || Store::open(&owner, disk)).await??;
+        let open = move || {
+            let (store, writer) = Store::open(&owner, disk)?;
+            let map = store.state().newest().map;
+            Ok((store, writer, map))
+        };
+        let (store, writer, map) = host.blocking(open).await??;
 
-        let node = Arc::new(Self::new(config, application, store, host.clone()));
+        let node = Arc::new(Self::new(config, application, store, map, host.clone()));
         for (id, voter) in node.store.state().membership().nodes() {
             node.peers.suggest_address(*id, &voter.addr);
         }
@@ -80,6 +88,7 @@ impl Node {
         node.spawn(server::serve(node.clone(), callers));
         node.spawn(heartbeats::send(node.clone()));
         node.spawn(feed::follow(node.clone()));
+        node.spawn(rivals::watch(node.clone()));
         node.spawn(waiting::log(node.clone()));
         Ok(node)
     }
@@ -88,18 +97,24 @@ impl Node {
         config: Arc<Config>,
         application: &'static str,
         store: Store,
+        map_at_start: Map,
         host: Arc<dyn Host>,
     ) -> Self {
         let stopped = CancellationToken::new();
         let rebuild_delay = config.rebuild_delay.as_millis().try_into().unwrap_or(u64::MAX);
         let (run, feed, route) = (rand::random(), Feed::default(), Arc::<Route>::default());
         let view = (store.clone(), feed.clone(), route.clone());
-        let admission =
-            Arc::new(Admission::new(config.clone(), application, host.clone(), run, view));
+        let admission = Arc::new(Admission::new(
+            config.clone(),
+            application,
+            host.clone(),
+            run,
+            view,
+            map_at_start,
+        ));
         Self {
             id: config.node_id,
             run,
-            started_at: Instant::now(),
             settings: Settings { rebuild_delay, ..Settings::default() },
             store,
             peers: Arc::new(Peers::new(admission.clone(), stopped.clone())),
@@ -108,10 +123,12 @@ impl Node {
             feed,
             outbox: Outbox::default(),
             broadcasts: Broadcasts::default(),
-            voter: Voter::new(run),
+            voter: Voter::new(run, config.members.len()),
             leader: Mutex::new(None),
             incarnation: watch::Sender::new(0),
             map: watch::Sender::default(),
+            tickets: Tickets::new(),
+            called_at: Mutex::new(Instant::now()),
             failure: OnceLock::new(),
             config,
             host,
@@ -137,7 +154,7 @@ impl Node {
         });
     }
 
-    /// Asks the leader, and waits until this node's feed is as new as the answer.
+    /// Asks the leader, and waits until this node's feed, and any map, are as new as the answer.
     pub async fn ask(&self, question: Question) -> Result<Answer, RequestError> {
         let give_up = Instant::now() + LEADER_SEARCH;
         while Instant::now() < give_up {
@@ -149,17 +166,24 @@ impl Node {
                 };
                 match reply {
                     Ok(Reply::Leader { next_index, answer, .. }) => {
-                        let caught_up = timeout(QUESTION_PATIENCE, self.feed.reach(next_index));
+                        let caught_up = timeout(QUESTION_PATIENCE, self.catch_up(next_index));
                         return caught_up.await.map_err(|_| RequestError::NoAnswer).and(answer);
                     }
                     Ok(Reply::Nothing) => {}
-                    _ if matches!(question, Question::Health) => {}
+                    _ if matches!(question, Question::Health | Question::Ticket) => {}
                     _ => return Err(RequestError::NoAnswer),
                 }
             }
             sleep(LEADER_SEARCH_STEP).await;
         }
         Err(RequestError::NoLeader(self.store.state().membership().voter_ids().collect()))
+    }
+
+    async fn catch_up(&self, next_index: u64) {
+        self.feed.reach(next_index).await;
+        let version = self.feed.latest().map.version();
+        let is_current = |map: &Map| !map.is_bootstrapped() || map.version() >= version;
+        self.map.subscribe().wait_for(is_current).await.ok();
     }
 
     /// Puts a question to `via`, which may be this node.

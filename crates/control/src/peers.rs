@@ -107,13 +107,14 @@ impl Peers {
 
 impl Dialer {
     async fn serve(self: Arc<Self>, node: NodeId, mut calls: mpsc::Receiver<Call>) {
+        let mut id = 0;
         while let Some(first) = calls.recv().await {
             let unanswered = Mutex::default();
             let (cause, undialed) = match self.admission.dial(node).await {
                 Ok((stream, peer)) => {
                     let (reader, writer) = tokio::io::split(stream);
                     let Err(cause) = tokio::select! {
-                        ended = self.send_calls(writer, first, &mut calls, &unanswered) => ended,
+                        ended = self.send_calls(writer, &mut id, first, &mut calls, &unanswered) => ended,
                         ended = self.receive_replies(reader, &peer, &unanswered) => ended,
                     };
                     (cause, None)
@@ -136,17 +137,17 @@ impl Dialer {
     async fn send_calls(
         &self,
         mut writer: WriteHalf<Connection>,
-        first: Call,
+        id: &mut u64,
+        mut call: Call,
         calls: &mut mpsc::Receiver<Call>,
         unanswered: &Mutex<Unanswered>,
     ) -> io::Result<Infallible> {
-        let (mut id, mut call) = (0, first);
         loop {
             let (request, answer) = call;
             if !answer.is_closed() {
-                id += 1;
-                unanswered.lock().add(id, answer, request.is_answered_promptly())?;
-                let request = self.admission.seal(id, request);
+                *id += 1;
+                unanswered.lock().add(*id, answer, request.is_answered_promptly())?;
+                let request = self.admission.seal(*id, request);
                 timeout(MAX_SILENCE, framing::write(&mut writer, &request)).await??;
             }
             call = calls.recv().await.ok_or(ErrorKind::Interrupted)?;

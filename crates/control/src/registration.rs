@@ -12,7 +12,7 @@ use crate::node::Node;
 use crate::node_info;
 use crate::storage::Change;
 use crate::wire::Question;
-use crate::{Error, RequestError, voter};
+use crate::{Error, RequestError, takeover, voter};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 const VOTER_CHECK_INTERVAL: Duration = Duration::from_millis(10);
@@ -21,8 +21,10 @@ const VOTER_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 pub async fn register_and_publish(node: Arc<Node>) -> Result<Infallible, Error> {
     let has_moved = register(&node).await?;
     let mut feed = node.feed.subscribe();
+    let mut kept = node.admission.map_at_start.clone();
     loop {
-        let map = feed.borrow_and_update().applied.map.clone();
+        let applied = feed.borrow_and_update().applied.clone();
+        let map = applied.map.clone();
         map.member(node.id).ok_or(Error::Removed)?;
         let incarnation = map.incarnation_of(node.id, node.run).ok_or(Error::Superseded)?;
         let is_first = *node.incarnation.borrow() == 0;
@@ -33,6 +35,8 @@ pub async fn register_and_publish(node: Arc<Node>) -> Result<Infallible, Error> 
             sleep(RETRY_DELAY).await;
             continue;
         }
+        takeover::keep_new_copies(&node, &kept, &applied).await?;
+        kept = applied.map;
         if map.version() > node.map.borrow().version() {
             node.map.send_replace(map);
         }
@@ -80,7 +84,11 @@ async fn register(node: &Node) -> Result<bool, Error> {
         let (info, replaces) = (node_info(node.config.me()), member.incarnation);
         let has_moved = info.control_address != member.info.control_address;
         match node.ask(Question::Register { info, token: node.run, replaces }).await {
-            Ok(_) => return Ok(has_moved),
+            Ok(_) if node.feed.latest().map.incarnation_of(node.id, node.run).is_some() => {
+                return Ok(has_moved);
+            }
+            // A takeover has replaced the map since.
+            Ok(_) => {}
             Err(RequestError::Refused(refusal @ CommandError::AddressTaken { .. })) => {
                 return Err(Error::Refused(refusal));
             }

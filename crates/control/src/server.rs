@@ -10,7 +10,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::io::{BufReader, ReadHalf, WriteHalf};
 use tokio::sync::{Semaphore, mpsc};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::framing::{self, invalid};
 use crate::handshake::Introduction;
@@ -79,6 +79,11 @@ async fn read_requests(
     loop {
         let request = timeout(MAX_IDLE, framing::read_envelope(&mut reader)).await??;
         let request = node.admission.open(caller, request).await?;
+        if !node.admission.directory.note_call(caller.node, request.0) {
+            return Err(io::Error::other("its caller has gone on with a newer connection"));
+        }
+        *node.called_at.lock() = Instant::now();
+        node.voter.set_deaf(false);
         requests.send(request).await.map_err(|_| io::ErrorKind::Interrupted)?;
     }
 }
@@ -122,7 +127,7 @@ async fn handle(node: &Node, caller: &Introduction, request: Request) -> Reply {
         }
         Request::Found(founding) => founding::answer(node, founding).await,
         Request::Remains => takeover::remains(node),
-        Request::TakeOver(start) => takeover::accept(node, start).await,
+        Request::TakeOver { start, ticket } => takeover::accept(node, start, ticket).await,
         Request::Broadcast(notes) => node.broadcasts.receive(&notes),
         Request::Ping => Reply::Nothing,
         Request::Feed(from) => node.feed.serve(from).await,

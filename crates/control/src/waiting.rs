@@ -36,6 +36,15 @@ pub fn reason(node: &Node) -> Option<String> {
         "is blank, and waits to hear from its cluster; \
          if the cluster is new, start all its founders and run `braidstream found`"
             .into()
+    } else if node.voter.awaits_word() {
+        "is the only Raft voter that its disk knows of, and cannot tell whether the cluster has \
+         grown since; if it has, start the other nodes, and if not, run `braidstream force-election`"
+            .into()
+    } else if node.voter.may_have_twin() && node.route.fresh_leader().is_none() {
+        "has moved, and has no vote until a Raft leader has registered it; if the other voters are \
+         too few for that, make sure that it is off at its old address, and run \
+         `braidstream force-election`"
+            .into()
     } else if !voter::is_ready(node) && !missing.is_empty() {
         format!("waits to hear from the Raft voters {missing:?}")
     } else {

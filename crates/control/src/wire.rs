@@ -13,9 +13,7 @@
 
 use std::time::Duration;
 
-use braidstream_cluster::{
-    Health, Heartbeat, HeartbeatReply, NodeInfo, Plan, PossibleLoss, Rebalance,
-};
+use braidstream_cluster::{Health, Heartbeat, HeartbeatReply, NodeInfo, Plan, Rebalance};
 use braidstream_replication::{Incarnation, NodeId};
 use openraft::raft::{
     AppendEntriesRequest, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse,
@@ -23,9 +21,10 @@ use openraft::raft::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::RequestError;
 use crate::guard::{RunId, Stamp};
+use crate::tickets::Ticket;
 use crate::types::{Applied, Ballot, DurableState, Entry, FoundingId, LogId, Types, Vote};
+use crate::{Forcing, RequestError};
 
 /// How long a node holds a call that waits for something to happen.
 pub const HOLD: Duration = Duration::from_secs(5);
@@ -34,6 +33,7 @@ pub const HELD_CALL_PATIENCE: Duration = Duration::from_secs(7);
 /// A request or its reply.
 #[derive(Serialize, Deserialize)]
 pub struct Envelope<T> {
+    /// Rises from each request to the next, also across connections.
     pub call: u64,
     pub founding: Option<FoundingId>,
     pub body: T,
@@ -58,7 +58,11 @@ pub enum Request {
     Ping,
     /// Asks for the newest map that the node has, for a takeover (N3).
     Remains,
-    TakeOver(Applied),
+    /// The first survivor's copy carries that node's ticket. The others only follow its lead.
+    TakeOver {
+        start: Applied,
+        ticket: Option<Ticket>,
+    },
     /// Notes for the application.
     Broadcast(Vec<bytes::Bytes>),
 }
@@ -73,6 +77,8 @@ pub enum Reply {
         found: Vec<(NodeId, String)>,
         stamp: Stamp,
     },
+    /// To a recovery: the asker has moved, and its earlier process may still vote.
+    MayHaveTwin,
     Raft(RaftReply, Stamp),
     Entries(Vec<Entry>),
     /// In place of entries that the node no longer has.
@@ -89,16 +95,23 @@ pub enum Reply {
     RelayFailed,
     /// From a founder that knows of no cluster.
     Blank(RunId),
-    Remains {
-        newest: Applied,
-        has_leader: bool,
-    },
+    Remains(Box<Remains>),
     /// `is_news` is false if the node already had this takeover, or another in its place.
     TakenOver {
         is_news: bool,
     },
     /// The request is from a later version.
     NotUnderstood,
+}
+
+/// What a survivor brings to a takeover.
+#[derive(Serialize, Deserialize)]
+pub struct Remains {
+    pub newest: Applied,
+    pub has_leader: bool,
+    /// Where it runs now.
+    pub info: NodeInfo,
+    pub ticket: Ticket,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -130,18 +143,19 @@ pub enum Question {
         replaces: Incarnation,
     },
     Health,
-    Rebalance {
-        request: Rebalance,
-        dry_run: bool,
-    },
+    PlanMoves(Rebalance),
+    PlanForce,
+    Ticket,
+    Order(Ticket, Order),
+}
+
+/// An operator's change.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Order {
+    Rebalance(Rebalance),
     CancelMoves,
-    Force {
-        dry_run: bool,
-    },
-    Drain {
-        node: NodeId,
-        drained: bool,
-    },
+    Force(Forcing),
+    Drain { node: NodeId, drained: bool },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -150,7 +164,8 @@ pub enum Answer {
     Heartbeat(HeartbeatReply),
     Health(Health),
     Plan(Plan),
-    Losses(Vec<PossibleLoss>),
+    Forcing(Forcing),
+    Ticket(Ticket),
 }
 
 impl Request {

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use crate::admin::{Digest, NodeStatus, Operation, Request, Response};
 use anyhow::Context;
 use braidstream_cluster::Rebalance;
-use braidstream_control::{Control, RequestError};
+use braidstream_control::Control;
 use braidstream_net::Login;
 use braidstream_net::mailbox::Outbox;
 use braidstream_node::Table;
@@ -22,6 +22,9 @@ use crate::{AdminAnswer, ClientPort, Credentials};
 
 /// Commands that wait to be started. Further ones get an error.
 pub const MAX_QUEUED_COMMANDS: usize = 256;
+
+/// Room for a list of all partitions, or for what a forced election may lose in each.
+const MAX_REQUEST_BYTES: usize = 4 << 20;
 
 const SOLE_FOUNDER: &str = "a cluster of one node cannot grow: with its disk restored to before then, \
     that node would know of no others, and would serve old data; found one with at least 3 nodes";
@@ -55,6 +58,10 @@ impl<T: Table> Admin<T> {
     }
 
     async fn answer(self: Arc<Self>, json: &[u8], login: &Login) -> anyhow::Result<Response> {
+        anyhow::ensure!(
+            json.len() <= MAX_REQUEST_BYTES,
+            "an admin request may have {MAX_REQUEST_BYTES} bytes at most"
+        );
         let request = Request::from_json(json).context("not an admin request")?;
         if request.needs_admin_password() {
             self.credentials.access.require_admin(login)?;
@@ -65,19 +72,19 @@ impl<T: Table> Admin<T> {
             }
             Request::Map => Response::Map(self.control.maps().borrow().clone()),
             Request::Found { dry_run } => Response::Founded(self.control.found(dry_run).await?),
-            Request::TakeOver { confirmed } => {
-                Response::Takeover(self.control.take_over(confirmed).await?)
+            Request::Members => Response::Members(self.control.known_members()),
+            Request::TakeOver { confirmed: None } => {
+                Response::Takeover(self.control.take_over(None).await?)
             }
-            Request::Operate(Operation::Rebalance {
-                request: Rebalance::EvenOut { add, .. },
-                ..
-            }) if !add.is_empty()
-                && self.blank_status.founders.len() == 1
-                && self.control.maps().borrow().members().count() == 1 =>
-            {
-                anyhow::bail!(SOLE_FOUNDER)
+            Request::TakeOver { confirmed: Some((ticket, plan)) } => {
+                Response::Takeover(self.control.with_ticket(ticket).take_over(Some(plan)).await?)
             }
-            Request::Operate(operation) => self.operate(operation).await?,
+            Request::TakeoverTicket => Response::Ticket(self.control.takeover_ticket()),
+            Request::Ticket => Response::Ticket(self.control.ticket().await?),
+            Request::Operate(operation) => self.operate(&self.control, operation).await?,
+            Request::Order(ticket, operation) => {
+                self.operate(&self.control.with_ticket(ticket), operation).await?
+            }
             Request::Mark { token, partitions } => {
                 T::digest_mark(token).context("its application has no digests to compare")?;
                 let mut partitions = self.checked(partitions)?;
@@ -94,18 +101,30 @@ impl<T: Table> Admin<T> {
         })
     }
 
-    async fn operate(&self, operation: Operation) -> Result<Response, RequestError> {
-        match operation {
+    async fn operate(&self, control: &Control, operation: Operation) -> anyhow::Result<Response> {
+        Ok(match operation {
+            Operation::Rebalance { request: Rebalance::EvenOut { add, .. }, .. }
+                if !add.is_empty()
+                    && self.blank_status.founders.len() == 1
+                    && control.maps().borrow().members().count() == 1 =>
+            {
+                anyhow::bail!(SOLE_FOUNDER)
+            }
             Operation::Rebalance { request, dry_run } => {
-                self.control.rebalance(request, dry_run).await.map(Response::Plan)
+                Response::Plan(control.rebalance(request, dry_run).await?)
             }
-            Operation::CancelMoves => self.control.cancel_moves().await.map(|()| Response::Done),
+            Operation::CancelMoves => control.cancel_moves().await.map(|()| Response::Done)?,
             Operation::Drain { node, drained } => {
-                self.control.set_drained(node, drained).await.map(|()| Response::Done)
+                control.set_drained(node, drained).await.map(|()| Response::Done)?
             }
-            Operation::Health => self.control.health().await.map(Response::Health),
-            Operation::Force { dry_run } => self.control.force(dry_run).await.map(Response::Losses),
-        }
+            Operation::Health => Response::Health(control.health().await?),
+            Operation::Force { dry_run: true, .. } => {
+                Response::Forcing(control.plan_force().await?)
+            }
+            Operation::Force { accepted, .. } => {
+                control.force(accepted).await.map(|()| Response::Done)?
+            }
+        })
     }
 
     fn checked(&self, partitions: Vec<PartitionId>) -> anyhow::Result<Vec<PartitionId>> {
@@ -129,7 +148,13 @@ impl<T: Table> Admin<T> {
         status.incompatible_peers = raft.incompatible_peers;
         status.credentials = self.credentials.status();
         status.overload = self.control.overload();
-        status.take_marks_from(&self.control.maps().borrow());
+        let map = self.control.maps().borrow().clone();
+        status.take_marks_from(&map);
+        // The config was read before these founders moved.
+        for member in map.members().filter(|member| self.control.has_confirmed(member)) {
+            let address = &member.info.client_address;
+            status.founders.entry(member.info.id).and_modify(|it| it.clone_from(address));
+        }
         status.loaded_bytes = self.storage.progress.bytes_done();
         status.bytes_to_load = self.storage.progress.bytes_total();
         status.usage.client_connections = self.port.connections();

@@ -3,10 +3,11 @@
 use std::io;
 use std::time::Duration;
 
+use braidstream_cluster::Map;
 use braidstream_node::{Input, Table};
 use braidstream_replication::NodeId;
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::admin::NodeStatus;
 use crate::admin_server::Admin;
@@ -14,7 +15,9 @@ use crate::link_thread::{Message, call};
 
 /// A stopping node waits this long for its actives to be handed over, which needs a Raft leader.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(20);
-/// It then goes on answering for this long, so that busy clients hear of the new actives.
+/// Of that, it waits this long for dead voters to be demoted.
+const DEMOTION_LIMIT: Duration = Duration::from_secs(6);
+/// A node that has handed over goes on answering for this long, so that busy clients hear of the new actives.
 const REDIRECT_TIME: Duration = Duration::from_millis(500);
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -52,10 +55,12 @@ async fn hand_over<T: Table>(admin: &Admin<T>) {
     if call(&admin.outbox, |_, _| ()).await.is_none() {
         return;
     }
-    admin.outbox.send(Message::Input(Input::Stop));
     let mut maps = admin.control.maps();
-    let handed_over =
-        async { maps.wait_for(|map| map.may_exit(admin.blank_status.id)).await.is_ok() };
+    let handed_over = async {
+        timeout(DEMOTION_LIMIT, await_demotions(admin)).await.ok();
+        admin.outbox.send(Message::Input(Input::Stop));
+        maps.wait_for(|map| map.may_exit(admin.blank_status.id)).await.is_ok()
+    };
     tokio::select! {
         _ = handed_over => sleep(REDIRECT_TIME).await,
         () = leader_is_out_of_reach(admin) => {
@@ -68,6 +73,26 @@ async fn leader_is_out_of_reach<T: Table>(admin: &Admin<T>) {
     while may_have_leader(&admin.status(false).await) {
         sleep(CHECK_INTERVAL).await;
     }
+}
+
+async fn await_demotions<T: Table>(admin: &Admin<T>) {
+    let maps = admin.control.maps();
+    while needs_dead_voter_to_restart(&admin.status(false).await, &maps.borrow()) {
+        sleep(CHECK_INTERVAL).await;
+    }
+}
+
+/// A restarted voter must hear from half of the voters, itself aside (F5). If too many are dead for
+/// that, the leader demotes them within seconds, but only while this node still votes.
+fn needs_dead_voter_to_restart(status: &NodeStatus, map: &Map) -> bool {
+    let voters = &status.raft_voters;
+    let is_unlinked = |voter| status.links.iter().any(|link| link.peer == voter && !link.up);
+    let is_dead = |voter| !map.is_alive(voter) || is_unlinked(voter);
+    let others = voters.iter().filter(|&&voter| voter != status.id && !is_dead(voter));
+    status.incarnation != 0
+        && voters.len() > 2
+        && voters.contains(&status.id)
+        && others.count() * 2 < voters.len()
 }
 
 /// With most voters in reach, an election will end soon.

@@ -75,18 +75,16 @@ pub struct Storm<'a> {
 
 impl<'a> Storm<'a> {
     pub fn new(world: &'a mut World) -> Self {
+        let map = world.history.newest();
+        let members = map.members().filter(|member| !map.was_given_up(member.info.id)).count();
         Self {
-            may_forget: world.founders.len() > 1,
+            // A sole member's disk is the only one.
+            may_forget: world.founders.len() > 1 && members != 1,
             may_move: true,
             lasts_until: Instant::now(),
             world,
             repairs: Vec::new(),
         }
-    }
-
-    /// After a takeover there may be one node, and no disk may go back to before it.
-    pub fn without_forgetting(self) -> Self {
-        Self { may_forget: false, may_move: false, ..self }
     }
 
     /// Each storm has only some kinds of fault, so that each kind meets few others often.

@@ -1,6 +1,7 @@
 //! One run: a founding, storms, and sometimes a disaster.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use braidstream_cluster::Rebalance;
@@ -13,6 +14,7 @@ use crate::disk::MemoryDisk;
 use crate::faults::{Fault, Storm};
 use crate::history::History;
 use crate::network::{MachineId, machine_at};
+use crate::process::Process;
 use crate::tally::{self, Event, Tally};
 use crate::world::{CHECK_INTERVAL, World, member};
 
@@ -135,9 +137,9 @@ async fn copy_cluster(world: &mut World) {
     let (first, count) = (world.machines.len(), machines.len());
     let nodes: Vec<_> = machines.iter().map(|&it| world.machines[it].config.node_id).collect();
     let mut founders = world.founders.clone();
-    // The copies find each other through a founder.
+    // The copies find each other through a founder, so with none left the configs list the members.
     if !founders.iter().any(|founder| nodes.contains(&founder.id)) {
-        return;
+        founders = machines.iter().map(|&it| world.machines[it].config.me().clone()).collect();
     }
     for founder in &mut founders {
         // A founder that has left gets an address where nothing runs.
@@ -150,6 +152,7 @@ async fn copy_cluster(world: &mut World) {
     for &machine in &machines {
         let mut twin = world.twin_of(machine);
         (twin.config.members, twin.history) = (founders.clone(), copy.clone());
+        twin.config.join.take_if(|me| founders.contains(me));
         world.add(twin);
     }
     machines.iter().filter(|_| percent(30)).for_each(|&it| world.kill(it));
@@ -161,6 +164,7 @@ async fn copy_cluster(world: &mut World) {
 }
 
 /// Rule N3. Half of the voters or more are lost, the rest take over, and the lost ones return.
+/// Sometimes those have taken over too.
 async fn lose_site(world: &mut World) {
     // By then the map is on every disk, however slow.
     sleep(A_WHILE).await;
@@ -175,7 +179,10 @@ async fn lose_site(world: &mut World) {
         return;
     }
     tracing::info!(?lost, "are lost");
-    for_each_pair(&lost, &world.in_use(), |from, to| world.network.cut(from, to));
+    let rest: Vec<_> = world.in_use().into_iter().filter(|it| !lost.contains(it)).collect();
+    for_each_pair(&lost, &rest, |from, to| world.network.cut(from, to));
+    let has_rivals = percent(25);
+    let rival = history.fork();
     for &machine in &lost {
         world.leavers.insert(world.machines[machine].config.node_id);
         world.kill(machine);
@@ -185,18 +192,49 @@ async fn lose_site(world: &mut World) {
         world.kill(machine);
         world.start(machine);
     }
+    take_over(world, &left, &lost, &history).await;
+    tally::count(Event::Takeover);
 
+    if has_rivals {
+        return meet_rivals(world, [(&left, history), (&lost, rival)]).await;
+    }
+    for_each_pair(&lost, &world.in_use(), |from, to| world.network.mend(from, to));
+    for &machine in left.iter().filter(|_| percent(30)) {
+        world.kill(machine);
+    }
+    let give_up = Instant::now() + PATIENCE;
+    while let Some(machine) = lost.iter().find(|it| world.in_use().contains(it)) {
+        assert!(Instant::now() < give_up, "machine {machine} was given up, and does not stop");
+        world.in_use().into_iter().for_each(|it| world.start(it));
+        sleep(CHECK_INTERVAL).await;
+    }
+    world.settle(&history).await;
+    if percent(50) {
+        sleep(A_WHILE).await;
+        let force = async |it: Arc<Process>, _| {
+            it.control()?.force(it.control()?.plan_force().await.ok()?).await.ok()
+        };
+        world.on(pick(&left), force).await.ok();
+        Storm::new(world).rage(&[Fault::AddNode, Fault::AddNode, Fault::Kill]).await;
+        world.settle(&history).await;
+        Storm::new(world).rage(&[Fault::KillAll, Fault::OldDisk, Fault::Isolate]).await;
+        world.settle(&history).await;
+    }
+}
+
+/// An operator tries until `left` have given up `lost`, while one of them may crash.
+async fn take_over(world: &mut World, left: &[MachineId], lost: &[MachineId], history: &History) {
     let give_up = Instant::now() + PATIENCE;
     for attempt in 0.. {
         left.iter().for_each(|&it| world.start(it));
         sleep(CHECK_INTERVAL).await;
         if attempt == 0 && percent(40) {
-            world.process(pick(&left)).inspect(|it| it.kill_after_write());
+            world.process(pick(left)).inspect(|it| it.kill_after_write());
         }
         let take_over = || {
-            world.on(pick(&left), async |process, _| {
+            world.on(pick(left), async |process, _| {
                 let plan = process.control()?.take_over(None).await.ok()?;
-                process.control()?.take_over(Some(plan.survivors)).await.ok()
+                process.control()?.take_over(Some(plan)).await.ok()
             })
         };
         let operators: Vec<_> = (0..pick(&[1, 1, 2])).map(|_| take_over()).collect();
@@ -215,23 +253,36 @@ async fn lose_site(world: &mut World) {
         }
         assert!(Instant::now() < give_up, "no takeover succeeds");
     }
-    tally::count(Event::Takeover);
+}
 
-    for_each_pair(&lost, &world.in_use(), |from, to| world.network.mend(from, to));
-    for &machine in left.iter().filter(|_| percent(30)) {
-        world.kill(machine);
+/// The second side takes over too, unless it has a leader. Once they meet, just one side must stop.
+async fn meet_rivals(world: &mut World, sides: [(&[MachineId], History); 2]) {
+    let [(left, history), (lost, rival)] = &sides;
+    for &machine in *lost {
+        world.machines[machine].history = rival.clone();
+        rival.allow(machine);
     }
+    world.settle(history).await;
+    lost.iter().for_each(|&it| world.start(it));
+    sleep(A_WHILE * 2).await;
+    if !lost.iter().any(|&it| world.follows_leader(it)) {
+        take_over(world, lost, left, rival).await;
+        world.settle(rival).await;
+        world.leavers.extend(left.iter().map(|&it| world.machines[it].config.node_id));
+        tally::count(Event::RivalTakeover);
+    }
+    for_each_pair(lost, &world.in_use(), |from, to| world.network.mend(from, to));
     let give_up = Instant::now() + PATIENCE;
-    while let Some(machine) = lost.iter().find(|it| world.in_use().contains(it)) {
-        assert!(Instant::now() < give_up, "machine {machine} was given up, and does not stop");
+    let count_in_use = |world: &World, side: &[MachineId]| {
+        side.iter().filter(|it| world.in_use().contains(it)).count()
+    };
+    while sides.iter().all(|(side, _)| count_in_use(world, side) > 0) {
+        assert!(Instant::now() < give_up, "two sides that gave each other up both go on");
         world.in_use().into_iter().for_each(|it| world.start(it));
         sleep(CHECK_INTERVAL).await;
     }
-    world.settle(&history).await;
-    if percent(50) {
-        sleep(A_WHILE).await;
-        world.on(pick(&left), async |it, _| it.control()?.force(false).await.ok()).await.ok();
-        Storm::new(world).without_forgetting().rage(THEMES[0]).await;
-        world.settle(&history).await;
-    }
+    sleep(A_WHILE).await;
+    world.in_use().into_iter().for_each(|it| world.start(it));
+    let whole = sides.iter().find(|(side, _)| count_in_use(world, side) == side.len());
+    world.settle(&whole.expect("nodes of both sides stopped").1).await;
 }

@@ -18,6 +18,8 @@ pub enum Event {
     SplitFounding,
     ClusterCopied,
     Takeover,
+    RivalTakeover,
+    OperatorsWord,
     MemberAdded,
     TwinTookName,
     TwinRefused,
@@ -40,7 +42,8 @@ thread_local! {
 impl Tally {
     /// The events and faults that a search of this many seeds must reach.
     pub fn expected_kinds(seeds: usize) -> Vec<String> {
-        let rare = ["SplitFounding", "StoppedAsSuperseded", "Burst"];
+        let rare =
+            ["SplitFounding", "RivalTakeover", "OperatorsWord", "StoppedAsSuperseded", "Burst"];
         let events = Event::iter().map(|it| format!("{it:?}"));
         let kinds = events.chain(Fault::iter().map(|it| format!("{it:?}")));
         kinds.filter(|kind| seeds >= 100_000 || !rare.contains(&kind.as_str())).collect()

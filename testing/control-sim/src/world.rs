@@ -21,6 +21,8 @@ use crate::workload;
 
 /// How long a cluster without faults may take to become healthy.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// How long a cluster has no leader before the operator does what a node asks for.
+const OPERATORS_DELAY: Duration = Duration::from_secs(5);
 pub const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
@@ -202,6 +204,7 @@ impl World {
 
     pub async fn try_to_settle(&mut self, history: &History) -> Result<(), String> {
         let give_up = Instant::now() + PATIENCE;
+        let mut led_at = Instant::now();
         loop {
             self.of_cluster(history).into_iter().for_each(|it| self.start(it));
             sleep(CHECK_INTERVAL).await;
@@ -209,6 +212,12 @@ impl World {
             let asked = choose(self.of_cluster(history)).expect("a cluster has a machine");
             if !history.newest().is_bootstrapped() {
                 self.on(asked, workload::found).await.ok();
+            }
+            if self.of_cluster(history).into_iter().any(|it| self.follows_leader(it)) {
+                led_at = Instant::now();
+            } else if led_at.elapsed() > OPERATORS_DELAY {
+                self.give_word(history).await;
+                led_at = Instant::now();
             }
             // A request that was held up may commit just before this one.
             let commits = self.problem(history).is_none()
@@ -226,6 +235,40 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    pub fn follows_leader(&self, machine: MachineId) -> bool {
+        let control = self.process(machine).and_then(|it| it.control());
+        control.is_some_and(|it| it.raft_status().leader.is_some())
+    }
+
+    /// Runs the takeover that a node asks for, if it leaves nobody out and no node runs twice.
+    async fn give_word(&self, history: &History) {
+        let asks = |&it: &MachineId| {
+            let reason = self.process(it).and_then(|it| it.control()?.waiting_reason());
+            reason.is_some_and(|reason| reason.contains("force-election"))
+        };
+        let asker = self.of_cluster(history).into_iter().find(asks);
+        let Some(asker) = asker.filter(|_| !self.has_twins(history)) else { return };
+        let nodes = Vec::from_iter(
+            self.of_cluster(history).into_iter().map(|it| self.machines[it].config.node_id),
+        );
+        let take_over = async move |process: Arc<Process>, history: History| {
+            let (plan, map) = (process.control()?.take_over(None).await.ok()?, history.newest());
+            let is_wanted = |id: &&NodeId| map.member(**id).is_some() && !map.was_given_up(**id);
+            let leaves_nobody_out =
+                nodes.iter().filter(is_wanted).all(|id| plan.survivors.contains(id));
+            process.control()?.take_over(Some(leaves_nobody_out.then_some(plan)?)).await.ok()
+        };
+        if let Ok(Some(_)) = self.on(asker, take_over).await {
+            tally::count(Event::OperatorsWord);
+        }
+    }
+
+    fn has_twins(&self, history: &History) -> bool {
+        let machines = self.of_cluster(history);
+        let nodes = machines.iter().map(|&it| self.machines[it].config.node_id);
+        BTreeSet::from_iter(nodes).len() < machines.len()
     }
 
     /// Of two processes of one node, the operator stops one that waits. If both have registered, the
@@ -256,10 +299,7 @@ impl World {
         if !map.is_bootstrapped() {
             return Some("nobody has a map".into());
         }
-        let machines = self.of_cluster(history);
-        let nodes =
-            BTreeSet::from_iter(machines.iter().map(|&it| self.machines[it].config.node_id));
-        if nodes.len() < machines.len() {
+        if self.has_twins(history) {
             return Some("a node has two processes".into());
         }
         let mut members = map.members().map(|member| member.info.id);

@@ -16,6 +16,8 @@ use crate::{Command, Partition, PartitionStep, Step};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ForcePlan {
     pub losses: Vec<PossibleLoss>,
+    /// How many more partitions may come to need it, once their live copies have all answered.
+    pub undecided: usize,
     pub command: Command,
 }
 
@@ -35,10 +37,12 @@ pub struct PossibleLoss {
 
 pub(super) fn plan_force(view: &View) -> ForcePlan {
     let mut losses = Vec::new();
-    let mut steps = Vec::new();
+    let (mut steps, mut undecided) = (Vec::new(), 0);
     for (id, partition) in view.map.partitions().filter(|(_, entry)| entry.active().is_none()) {
         let (reason, _) = wait_cause(view, id, partition);
+        let votes = Votes::collect(view, id, partition);
         if matches!(reason, WaitReason::Electing | WaitReason::Loading) {
+            undecided += usize::from(!votes.is_decisive());
             continue;
         }
         let epoch = partition.assignment.epoch;
@@ -50,7 +54,6 @@ pub(super) fn plan_force(view: &View) -> ForcePlan {
         if copies.is_empty() {
             continue;
         }
-        let votes = Votes::collect(view, id, partition);
         let mut missing: Vec<NodeId> = votes.silent().into_iter().chain(votes.lost()).collect();
         missing.sort_unstable();
         let survivor = present.first().copied().filter(|(_, position)| position.branch_epoch != 0);
@@ -58,7 +61,7 @@ pub(super) fn plan_force(view: &View) -> ForcePlan {
         losses.push(PossibleLoss { partition: id, survivor, missing, safe_unless });
         steps.push(PartitionStep { partition: id, epoch, step: Step::Force { copies } });
     }
-    ForcePlan { losses, command: Command::Steps(steps) }
+    ForcePlan { losses, undecided, command: Command::Steps(steps) }
 }
 
 /// The holders that are present, best first. If they are no majority, other live nodes join them
@@ -89,13 +92,16 @@ fn forced_copies(
     copies
 }
 
+/// Nothing here shows whether the missing nodes have been forced to go on by themselves.
 pub fn nothing_is_lost_unless(doubted: &[NodeId]) -> String {
+    let went_on = "`force-election` has been run on the missing nodes' side";
     let disk = match doubted {
-        [] => return "nothing is lost".into(),
+        [] => return format!("nothing is lost unless {went_on}"),
         [_] => "the disk of",
         _ => "a disk of",
     };
-    format!("nothing is lost unless {disk} {} was replaced or restored", name_nodes(doubted))
+    let nodes = name_nodes(doubted);
+    format!("nothing is lost unless {disk} {nodes} was replaced or restored, or {went_on}")
 }
 
 impl fmt::Display for PossibleLoss {

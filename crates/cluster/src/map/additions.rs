@@ -6,6 +6,8 @@ use std::sync::Arc;
 use braidstream_replication::NodeId;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
+use super::Split;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Additions {
@@ -17,6 +19,8 @@ pub struct Additions {
     pub clock_lag: u64,
     /// The survivors took the cluster over without them. They never come back.
     pub given_up: Arc<BTreeSet<NodeId>>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub splits: Arc<Vec<Split>>,
 }
 
 /// Version 0.1.0 stored `share_owed` here. Its `false` and `true` read as the first two variants.

@@ -11,6 +11,7 @@ use braidstream_replication::{Assignment, Incarnation, NodeId, PartitionId};
 use serde::{Deserialize, Serialize};
 
 use self::additions::Additions;
+pub use self::takeover::Split;
 use crate::{Member, MemberState, Partition, Slowness};
 
 pub const MAX_PARTITIONS: u32 = 16_384;

@@ -1,28 +1,56 @@
 //! The map with which the survivors of a lost Raft group go on (N3).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use braidstream_replication::NodeId;
+use serde::{Deserialize, Serialize};
 
 use super::Map;
 use crate::partition::Witnesses;
-use crate::{MemberState, Partition};
+use crate::{MemberState, NodeInfo, Partition};
+
+/// The two sides of a takeover.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Split {
+    pub survivors: BTreeSet<NodeId>,
+    /// With their control addresses.
+    pub given_up: BTreeMap<NodeId, String>,
+}
 
 impl Map {
-    /// Gives up all members but `survivors`, and calls an election in every partition.
+    pub fn given_up(&self) -> &BTreeSet<NodeId> {
+        &self.additions.given_up
+    }
+
+    /// The takeovers that gave nodes up. Those of 0.2.0 were not recorded.
+    pub fn splits(&self) -> &[Split] {
+        &self.additions.splits
+    }
+
+    /// Gives up all members but `survivors`, records where those run now, and calls an election
+    /// in every partition.
     ///
     /// The lost nodes may have changed the map further than any survivor knows. So the version, the
     /// incarnations and the epochs all jump to `start`, which must be beyond their reach.
-    pub fn take_over(&mut self, survivors: &BTreeSet<NodeId>, start: u64) {
+    pub fn take_over(&mut self, survivors: &[NodeInfo], start: u64) {
         self.drop_moves();
         (self.version, self.last_incarnation) = (start, start);
-        for (id, member) in Arc::make_mut(&mut self.members) {
-            if !survivors.contains(id) {
-                (member.state, member.revision, member.removing) = (MemberState::Lost, start, true);
-                member.slow = None;
-                Arc::make_mut(&mut self.additions.given_up).insert(*id);
+        let mut split = Split::default();
+        for (&id, member) in Arc::make_mut(&mut self.members) {
+            if let Some(info) = survivors.iter().find(|info| info.id == id) {
+                member.info = info.clone();
+                split.survivors.insert(id);
+                continue;
             }
+            (member.state, member.revision, member.removing) = (MemberState::Lost, start, true);
+            member.slow = None;
+            if Arc::make_mut(&mut self.additions.given_up).insert(id) {
+                split.given_up.insert(id, member.info.control_address.clone());
+            }
+        }
+        if !split.given_up.is_empty() {
+            Arc::make_mut(&mut self.additions.splits).push(split);
         }
         let restart = |partition: &mut Partition| {
             // Observers may have seen commits that are gone, so the election is published as

@@ -281,7 +281,8 @@ fn a_dry_run_tells_a_doubted_disk_from_a_real_loss() {
         world.run(1500);
         world.controller.plan_force().losses.remove(0)
     };
-    let words = "nothing is lost unless a disk of nodes 1, 2 was replaced or restored";
+    let words = "nothing is lost unless a disk of nodes 1, 2 was replaced or restored, \
+        or `force-election` has been run on the missing nodes' side";
     assert!(dry_run_without(&[0]).to_string().ends_with(words));
     assert_eq!(dry_run_without(&[0, 1]).safe_unless, None);
 }
@@ -300,4 +301,16 @@ fn forcing_leaves_alone_what_will_be_decided_anyway() {
     (0..3).for_each(|node| world.start_loading(node, 5000));
     world.run(1000);
     assert_eq!(world.controller.plan_force().losses, []);
+}
+
+#[test]
+fn a_dry_run_counts_the_partitions_that_it_cannot_judge_yet() {
+    let mut world = World::running(5, 1);
+    (0..2).for_each(|node| world.kill(node));
+    world.start_loading(2, 5000);
+    world.run(1500);
+    assert_eq!(world.controller.plan_force().undecided, 1);
+    world.run(5000);
+    let plan = world.controller.plan_force();
+    assert_eq!((plan.undecided, plan.losses.len()), (0, 1));
 }

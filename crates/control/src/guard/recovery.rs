@@ -80,6 +80,13 @@ impl<B: Ord + Copy, L: Ord + Copy> Recovery<B, L> {
             })
     }
 
+    /// Whether a log that ends at `last_log` has this node as its only voter. [`Self::allows`] then
+    /// rests on no other node's word.
+    pub fn is_alone(&self, last_log: L) -> bool {
+        let no_newer = self.answers.values().filter(|answer| answer.last_log <= last_log);
+        self.newest(no_newer).voter_sets.iter().flatten().all(|&voter| voter == self.me)
+    }
+
     fn newest<'a>(
         &'a self,
         answers: impl Iterator<Item = &'a DurableState<B, L>>,

@@ -1,5 +1,6 @@
 //! What a node does while it leads: runs the controller, and answers the other nodes.
 
+mod orders;
 mod voters;
 mod watch;
 
@@ -9,18 +10,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::node_info;
-use braidstream_cluster::{
-    Command, CommandError, Controller, Map, MemberState, NodeInfo, PlanError, Rebalance,
-    plan_rebalance,
-};
+use braidstream_cluster::{Command, CommandError, Controller, NodeInfo};
 use braidstream_replication::{Millis, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
+pub use self::orders::Forcing;
 pub use self::watch::hand_over;
 use crate::node::Node;
 use crate::route::Path;
+use crate::tickets::Tickets;
 use crate::types::{Ballot, LogId, Raft};
 use crate::wire::{Answer, Question, Reply};
 use crate::{Error, RequestError};
@@ -33,6 +33,9 @@ pub struct Leader {
     /// When each node's last heartbeat came.
     heard_at: Mutex<BTreeMap<NodeId, Millis>>,
     has_input: Notify,
+    tickets: Tickets,
+    /// Held while a rebalance is planned.
+    planning: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// Leads until `ballot` is replaced or abandoned. Afterwards it is abandoned either way.
@@ -69,6 +72,8 @@ async fn act(node: &Arc<Node>, raft: &Raft, ballot: Ballot) -> Result<Infallible
         controller: Mutex::new(controller),
         heard_at: Mutex::default(),
         has_input: Notify::new(),
+        tickets: Tickets::new(),
+        planning: Arc::default(),
     });
     tracing::info!(term = ballot.term, "now the Raft leader");
     *node.leader.lock() = Some(leader.clone());
@@ -100,15 +105,6 @@ async fn bootstrap(node: &Node, raft: &Raft) -> Result<(), Error> {
 fn evicts_voter(node: &Node, command: &Command) -> bool {
     let Command::Forget { node: leaver } = command else { return false };
     node.feed.latest().membership.voter_ids().any(|voter| voter == *leaver)
-}
-
-/// A certificate names its node's id, so to take a removed id back would revive that node's key.
-fn check_keys_are_valid(node: &Node, map: &Map, request: &Rebalance) -> Result<(), PlanError> {
-    let Rebalance::EvenOut { add, .. } = request else { return Ok(()) };
-    let is_revoked =
-        |id| map.was_given_up(id) || (node.config.tls.is_some() && map.was_removed(id));
-    let revoked = add.iter().find(|new| is_revoked(new.id));
-    revoked.map_or(Ok(()), |new| Err(PlanError::Removed(new.id)))
 }
 
 impl Leader {
@@ -171,48 +167,25 @@ impl Leader {
     }
 
     async fn decide(&self, node: &Node, question: Question) -> Result<Answer, RequestError> {
-        let (command, answer) = match question {
-            Question::Heartbeat(None) => (None, Answer::Done),
+        Ok(match question {
+            Question::Heartbeat(None) => Answer::Done,
             Question::Heartbeat(Some(heartbeat)) => {
                 self.heard_at.lock().insert(heartbeat.node, self.now());
-                let reply = self.tell(|to| to.handle_heartbeat(heartbeat, self.now()));
-                (None, Answer::Heartbeat(reply))
+                Answer::Heartbeat(self.tell(|to| to.handle_heartbeat(heartbeat, self.now())))
             }
             Question::Register { info, token, replaces } => {
                 if self.displaces_live_process(node, &info, token).await {
                     return Err(CommandError::Stale.into());
                 }
-                (Some(Command::Register { info, token, replaces }), Answer::Done)
+                self.commit(Command::Register { info, token, replaces }).await?;
+                Answer::Done
             }
-            Question::Health => (None, Answer::Health(self.controller.lock().health())),
-            Question::Rebalance { request, dry_run } => {
-                let map = node.feed.latest().map;
-                check_keys_are_valid(node, &map, &request)?;
-                let plan = node.host.blocking(move || plan_rebalance(&map, &request));
-                let plan = plan.await.map_err(|_| RequestError::NoAnswer)??;
-                ((!dry_run).then(|| plan.clone().into()), Answer::Plan(plan))
-            }
-            Question::CancelMoves => {
-                let plan_id = node.feed.latest().map.plan_id();
-                (Some(Command::CancelMoves { plan_id }), Answer::Done)
-            }
-            Question::Drain { node, drained } => {
-                (Some(Command::SetDrained { node, drained }), Answer::Done)
-            }
-            Question::Force { dry_run } => {
-                let (plan, map) = (self.controller.lock().plan_force(), node.feed.latest().map);
-                for dead in map.dead_that_stop_holds().into_iter().filter(|_| !dry_run) {
-                    let (node, revision) = (dead.info.id, dead.revision);
-                    self.commit(Command::SetState { node, revision, state: MemberState::Lost })
-                        .await?;
-                }
-                ((!dry_run).then_some(plan.command), Answer::Losses(plan.losses))
-            }
-        };
-        if let Some(command) = command {
-            self.commit(command).await?;
-        }
-        Ok(answer)
+            Question::Health => Answer::Health(self.controller.lock().health()),
+            Question::PlanMoves(request) => Answer::Plan(self.plan_moves(node, request).await?),
+            Question::PlanForce => Answer::Forcing(self.plan_force(node).0),
+            Question::Ticket => Answer::Ticket(self.tickets.issue()),
+            Question::Order(ticket, order) => self.obey(node, ticket, order).await?,
+        })
     }
 
     pub async fn commit(&self, command: Command) -> Result<(), RequestError> {

@@ -22,6 +22,8 @@ use crate::wire::{HELD_CALL_PATIENCE, Request};
 pub const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Three of Raft's heartbeats, and some slack.
 const QUORUM_SILENCE: Duration = Duration::from_millis(900);
+/// Every node sends ten heartbeats in this time.
+const CALLERS_SILENCE: Duration = Duration::from_secs(1);
 const MAX_DISK_LAG: Duration = Duration::from_millis(500);
 /// Raft takes no writes during a transfer, so one that fails must not be waited out.
 const TRANSFER_PATIENCE: Duration = Duration::from_millis(300);
@@ -46,6 +48,10 @@ pub async fn until_unfit(node: &Node, raft: &Raft, ballot: Ballot) -> &'static s
         }
         if has_lost_quorum(raft, since) {
             return "a majority of the voters does not answer";
+        }
+        if is_deaf(node, raft, since) {
+            node.voter.set_deaf(true);
+            return "no other node's calls arrive";
         }
         let is_slow = feed.borrow_and_update().applied.map.slowness(node.id).is_some();
         if (is_slow || disk.is_far_behind(node, raft)) && hand_over(node, raft).await {
@@ -94,6 +100,14 @@ fn has_lost_quorum(raft: &Raft, since: Instant) -> bool {
         None => since.elapsed() > QUORUM_SILENCE * 4,
     };
     is_silent && metrics.membership_config.voter_ids().count() > 1
+}
+
+/// Its own calls are answered, so the voters go on backing it, but it hears no heartbeat.
+fn is_deaf(node: &Node, raft: &Raft, since: Instant) -> bool {
+    // The others must first learn who leads, and dial it.
+    let heard_at = (*node.called_at.lock()).max(since + QUORUM_SILENCE * 2);
+    heard_at.elapsed() > CALLERS_SILENCE
+        && raft.metrics().borrow_watched().membership_config.voter_ids().count() > 1
 }
 
 /// Starts a transfer to a voter that is not slow and has synced everything committed. Returns

@@ -80,7 +80,8 @@ impl Stored {
             Change::Snapshot(snapshot) => self.keep_snapshot(snapshot),
             Change::Membership(membership) => self.heard_membership = membership,
             Change::Founding(founding) => self.founding = Some(founding),
-            Change::Heard(applied) => self.heard = applied,
+            Change::Heard(applied) if applied.log_id > self.heard.log_id => self.heard = applied,
+            Change::Heard(_) => {}
         }
     }
 

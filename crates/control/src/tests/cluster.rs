@@ -229,6 +229,12 @@ impl Cluster {
         }
     }
 
+    /// Cuts the connections that others dial to `node`, and leaves those that it dials.
+    pub fn deafen(&self, node: NodeId) {
+        let inward = self.proxies.iter().filter(|((_, to), _)| *to == node);
+        inward.for_each(|(_, proxy)| proxy.trouble(Side::Dialer, Trouble::Severed));
+    }
+
     pub fn heal(&self) {
         self.proxies.values().for_each(Proxy::heal);
     }

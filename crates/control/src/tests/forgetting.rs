@@ -179,3 +179,17 @@ fn a_voter_that_logged_its_own_removal_runs_raft_until_that_is_committed() {
     stored.apply(Change::Membership(stored.membership()));
     assert!(!stored.may_be_needed());
 }
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_voter_restarts_just_after_another_has_died() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.start_all(0..3);
+    cluster.settle();
+    let leader = cluster.leader();
+    let followers = cluster.all_but(&[leader]);
+    followers.iter().for_each(|&id| cluster.kill(id));
+    cluster.start(followers[0]);
+    sleep(A_WHILE * 4);
+    assert!(cluster.map(followers[0]).is_bootstrapped(), "known bug: it waits for the dead voter");
+}

@@ -39,6 +39,16 @@ fn an_isolated_leader_steps_aside_and_rejoins() {
 }
 
 #[test]
+fn a_leader_that_nobody_can_dial_gives_way() {
+    let cluster = Cluster::running(3);
+    let old = cluster.leader();
+    cluster.deafen(old);
+    let new = cluster.leader_among(&cluster.all_but(&[old]));
+    cluster.commit_something(new);
+    assert!(!cluster.is_leading(old));
+}
+
+#[test]
 fn a_leader_that_reaches_only_a_minority_gives_way() {
     let mut cluster = Cluster::running(5);
     cluster.settle();

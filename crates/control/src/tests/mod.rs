@@ -2,6 +2,7 @@
 
 mod cluster;
 mod forgetting;
+mod late;
 mod leadership;
 mod membership;
 mod pinned;

@@ -13,7 +13,7 @@ use serde_json::Value;
 
 use crate::handshake::{Denial, Introduction};
 use crate::types::Applied;
-use crate::wire::{Answer, Envelope, Question, RaftReply, RaftRequest, Reply, Request};
+use crate::wire::{Answer, Envelope, Order, Question, RaftReply, RaftRequest, Reply, Request};
 use crate::{RequestError, framing};
 
 const PINS: &str = include_str!("pinned.txt");
@@ -87,6 +87,7 @@ fn every_message_has_its_pinned_bytes() {
         repin::<RaftRequest>("RaftRequest", false),
         repin::<RaftReply>("RaftReply", false),
         repin::<Question>("Question", false),
+        repin::<Order>("Order", false),
         repin::<Answer>("Answer", false),
         repin::<RequestError>("RequestError", false),
         repin::<CommandError>("CommandError", false),

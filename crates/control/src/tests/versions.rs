@@ -22,10 +22,14 @@ fn a_later_versions_fields_are_skipped_and_its_requests_cost_no_connection() {
             assert_eq!(reply.call, call);
             reply.body
         };
-        assert!(matches!(call(1, json!({ "NewRequest": { "x": 1 } })).await, Reply::NotUnderstood));
-        let question = json!({ "Force": { "dry_run": true, "new": "field" } });
+        assert!(matches!(
+            call(u64::MAX - 1, json!({ "NewRequest": { "x": 1 } })).await,
+            Reply::NotUnderstood
+        ));
+        let question =
+            json!({ "PlanMoves": { "EvenOut": { "add": [], "remove": [], "new": "field" } } });
         let request = json!({ "Leader": { "new": 1, "question": question, "may_relay": true } });
-        assert!(!matches!(call(2, request).await, Reply::NotUnderstood));
+        assert!(!matches!(call(u64::MAX, request).await, Reply::NotUnderstood));
     });
 }
 

@@ -44,11 +44,18 @@ pub struct Voter {
     /// Held while Raft reads the store to start.
     starting: tokio::sync::Mutex<()>,
     is_retiring: AtomicBool,
+    /// It led while no peer could call it, and none has since. It would win again.
+    is_deaf: AtomicBool,
     may_found: AtomicBool,
+    /// A sole voter cannot tell its disk from one that went back to before the cluster grew. So it
+    /// needs the operator's word in each run, unless it is the only founder, which may not grow.
+    may_lead_alone: AtomicBool,
+    /// A peer has refused to help this node to a vote, because it has moved.
+    may_have_twin: AtomicBool,
 }
 
 impl Voter {
-    pub fn new(run: RunId) -> Self {
+    pub fn new(run: RunId, founders: usize) -> Self {
         Self {
             raft: OnceLock::new(),
             filter: Arc::default(),
@@ -58,7 +65,10 @@ impl Voter {
             yielded_at: Mutex::new(None),
             starting: tokio::sync::Mutex::default(),
             is_retiring: AtomicBool::new(false),
+            is_deaf: AtomicBool::new(false),
             may_found: AtomicBool::new(false),
+            may_lead_alone: AtomicBool::new(founders == 1),
+            may_have_twin: AtomicBool::new(false),
         }
     }
 
@@ -68,18 +78,44 @@ impl Voter {
         self.recovery.send_modify(|_| {});
     }
 
-    /// A group may go on from a blank log only when it is being founded (N1).
-    fn may_build_on(&self, last_log: Option<LogId>) -> bool {
-        last_log > Some(FOUNDING) || self.may_found.load(Ordering::Relaxed)
+    pub fn allow_leading_alone(&self) {
+        self.may_lead_alone.store(true, Ordering::Relaxed);
+        self.recovery.send_modify(|_| {});
+    }
+
+    /// Whether only the operator's word keeps this sole voter from leading.
+    pub fn awaits_word(&self) -> bool {
+        let is_alone =
+            self.recovery.borrow().as_ref().is_some_and(|it| it.other_voters().is_empty());
+        is_alone && !self.may_lead_alone.load(Ordering::Relaxed)
+    }
+
+    pub fn may_have_twin(&self) -> bool {
+        self.may_have_twin.load(Ordering::Relaxed)
+    }
+
+    /// A group may go on from a blank log only when it is being founded (N1). A sole voter may go on
+    /// only on the operator's word, and while no peer knows of other voters.
+    fn may_build_on(&self, recovery: &Recovery, last_log: Option<LogId>) -> bool {
+        let may_be_alone =
+            self.may_lead_alone.load(Ordering::Relaxed) && recovery.other_voters().is_empty();
+        (last_log > Some(FOUNDING) || self.may_found.load(Ordering::Relaxed))
+            && (may_be_alone || !recovery.is_alone(last_log))
     }
 
     fn allows(&self, last_log: Option<LogId>) -> bool {
-        self.may_build_on(last_log)
-            && self.recovery.borrow().as_ref().is_some_and(|recovery| recovery.allows(last_log))
+        let allows = |it: &Recovery| self.may_build_on(it, last_log) && it.allows(last_log);
+        self.recovery.borrow().as_ref().is_some_and(allows)
     }
 
     fn may_lead(&self, last_log: Option<LogId>) -> bool {
-        self.allows(last_log) && !self.is_retiring.load(Ordering::Relaxed)
+        self.allows(last_log)
+            && !self.is_retiring.load(Ordering::Relaxed)
+            && !self.is_deaf.load(Ordering::Relaxed)
+    }
+
+    pub fn set_deaf(&self, is_deaf: bool) {
+        self.is_deaf.store(is_deaf, Ordering::Relaxed);
     }
 }
 

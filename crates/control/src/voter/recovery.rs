@@ -1,6 +1,7 @@
 //! Asks and answers the questions of a starting voter (F5).
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use braidstream_replication::NodeId;
@@ -20,18 +21,16 @@ const LATE_RETRY_DELAY: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(2);
 /// A recovery that takes this long starts again, in case the voters have changed meanwhile.
 const MAX_LENGTH: Duration = Duration::from_secs(3);
-/// A sole voter has nobody to ask, though the group may have grown since its disk was current.
-/// If it has, its members dial this node well within this time, and are then asked.
+/// Version 0.1.0 let a cluster of one founder grow. If it has, the other members dial the founder
+/// within this time, and are asked too.
 const SOLE_VOTER_WAIT: Duration = Duration::from_millis(500);
-/// A group that has had no leader for this long may need the vote of a node that has moved.
-const MOVED_VOTER_WAIT: Duration = Duration::from_secs(30);
 
 /// F5 takes a node's earlier process for dead, and two that both vote can elect two leaders. So a
 /// node that may have a twin gets no answer. The others demote it, and it registers without voting.
+/// If they have no majority, only a takeover records its new address.
 pub async fn answer(node: &Node, caller: &Introduction, run: RunId) -> Reply {
-    let led_at = node.route.last_heard().map_or(node.started_at, |(_, at)| at);
-    if led_at.elapsed() < MOVED_VOTER_WAIT && node.admission.may_have_twin(caller).await {
-        return Reply::Nothing;
+    if node.admission.may_have_twin(caller).await {
+        return Reply::MayHaveTwin;
     }
     let stamp = {
         let mut stamp = node.voter.stamp.lock();
@@ -58,7 +57,7 @@ pub async fn hold(node: &Node) -> Ballot {
         let enough = async {
             sleep_until(earliest_end).await;
             let ballot = |recovery: &Option<Recovery>| {
-                let usable = |it: &&Recovery| node.voter.may_build_on(it.newest_log());
+                let usable = |it: &&Recovery| node.voter.may_build_on(it, it.newest_log());
                 recovery.as_ref().filter(usable)?.ballot_to_promise()
             };
             ballot(&*answers.wait_for(|recovery| ballot(recovery).is_some()).await.ok()?)
@@ -114,12 +113,28 @@ pub fn missing(node: &Node) -> Vec<NodeId> {
 /// Returns whether `peer` answered.
 async fn ask(node: &Node, peer: NodeId) -> bool {
     let reply = node.peers.call(peer, Request::Recovery(node.run), PATIENCE).await;
+    if matches!(reply, Ok(Reply::MayHaveTwin)) {
+        node.voter.may_have_twin.store(true, Ordering::Relaxed);
+    }
     let Ok(Reply::Recovery { durable_state, addresses, found, stamp }) = reply else {
         return false;
     };
     node.voter.filter.meet(&stamp);
+    // A disk from before a voter's move would have this node take that voter for a twin.
+    let own = node.store.state().durable_state();
+    let is_news = !own.is_blank
+        && node.feed.next_index() == 0
+        && node
+            .voter
+            .recovery
+            .borrow()
+            .as_ref()
+            .is_some_and(|it| durable_state.last_log > it.newest_log());
     for (voter, address) in addresses {
-        node.peers.suggest_address(voter, &address);
+        match is_news {
+            true => node.admission.directory.record(voter, &address),
+            false => node.peers.suggest_address(voter, &address),
+        }
     }
     for (other, address) in found {
         node.admission.directory.report(other, address);

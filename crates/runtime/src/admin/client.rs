@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
-use braidstream_cluster::{Map, Plan, PossibleLoss, Rebalance};
+use braidstream_cluster::{Map, Plan, Rebalance};
 use braidstream_config::{Address, Secret, read_password};
 use braidstream_replication::NodeId;
 use rustls::pki_types::ServerName;
@@ -78,35 +78,41 @@ impl Admin {
 
     /// Queues the moves, unless it is a dry run, and returns without waiting for them.
     pub fn rebalance(&self, request: Rebalance, dry_run: bool) -> Result<Plan> {
-        self.operate(Operation::Rebalance { request, dry_run })
+        let operation = Operation::Rebalance { request, dry_run };
+        match dry_run {
+            true => self.call(&self.way_to_leader()?, &Request::Operate(operation), SLOW_TIMEOUT),
+            false => self.order(operation),
+        }
     }
 
     pub fn cancel_moves(&self) -> Result<()> {
-        self.operate(Operation::CancelMoves)
+        self.order(Operation::CancelMoves)
     }
 
     /// Keeps actives off a node, or lets it have them again. Returns without waiting for them.
     pub fn set_drained(&self, node: NodeId, drained: bool) -> Result<()> {
-        self.operate(Operation::Drain { node, drained })
-    }
-
-    /// Ends the wait of partitions that have too few copies to elect an active safely.
-    pub fn force_elections(&self, dry_run: bool) -> Result<Vec<PossibleLoss>> {
-        self.operate(Operation::Force { dry_run })
+        self.order(Operation::Drain { node, drained })
     }
 
     /// Sent once only, since a request that timed out may still have taken effect.
-    fn operate<T: DeserializeOwned>(&self, operation: Operation) -> Result<T> {
+    pub(crate) fn order<T: DeserializeOwned>(&self, operation: Operation) -> Result<T> {
+        let via = self.way_to_leader()?;
+        let ticket =
+            self.call(&via, &Request::Ticket, SLOW_TIMEOUT).context("nothing was changed")?;
+        self.call(&via, &Request::Order(ticket, operation), SLOW_TIMEOUT)
+    }
+
+    /// The address of a node that follows the leader.
+    pub(crate) fn way_to_leader(&self) -> Result<String> {
         let status = self.status()?;
         let knows_leader = |node: &&NodeStatus| {
             node.state != NodeState::Down && node.raft_leader == status.raft_leader
         };
         let via = status.nodes.iter().find(knows_leader).filter(|_| status.raft_leader.is_some());
         let address = via.and_then(|node| status.address_of(node.id));
-        let address = address.with_context(|| {
+        address.with_context(|| {
             format!("the Raft group has no leader: {}", status.problems.join("; "))
-        })?;
-        self.call(&address, &Request::Operate(operation), SLOW_TIMEOUT)
+        })
     }
 
     pub(crate) fn call<T: DeserializeOwned>(
@@ -127,7 +133,12 @@ impl Admin {
             .with_context(|| format!("cannot understand {address}; is it another version?"))
     }
 
-    fn exchange(&self, address: &str, request: &Request, timeout: Duration) -> Result<Reply> {
+    pub(crate) fn exchange(
+        &self,
+        address: &str,
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<Reply> {
         let password = self.password()?;
         let reply = converse(self.open(address, timeout)?, password.as_ref(), request);
         reply.map_err(|error| match error.kind() {

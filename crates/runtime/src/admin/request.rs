@@ -1,7 +1,9 @@
 //! The requests and their answers.
 
-use braidstream_cluster::{Health, Map, Plan, PossibleLoss, Rebalance};
-use braidstream_control::Takeover;
+use std::collections::BTreeMap;
+
+use braidstream_cluster::{Health, Map, Plan, Rebalance};
+use braidstream_control::{Forcing, Takeover, Ticket};
 use braidstream_replication::{NodeId, PartitionId, Seqno};
 use serde::{Deserialize, Serialize};
 
@@ -21,12 +23,20 @@ pub enum Request {
     Status { partitions: bool },
     /// Gives [`Response::Map`]: this node's own, however old.
     Map,
+    /// Gives [`Response::Members`]: their client addresses, also before the node has registered.
+    Members,
     /// Gives [`Response::Founded`]: false if the cluster exists already.
     Found { dry_run: bool },
-    /// Gives [`Response::Takeover`]. It only plans, unless `confirmed` has that plan's survivors.
-    TakeOver { confirmed: Option<Vec<NodeId>> },
-    /// Forwarded to the Raft leader.
+    /// Gives [`Response::Takeover`]. It only plans, unless `confirmed` has that plan.
+    TakeOver { confirmed: Option<(Ticket, Takeover)> },
+    /// Gives this node's [`Response::Ticket`], for a takeover through it.
+    TakeoverTicket,
+    /// Forwarded to the Raft leader. A change is carried out however late it reaches this node.
     Operate(Operation),
+    /// Gives the leader's [`Response::Ticket`], for an order.
+    Ticket,
+    /// As [`Self::Operate`], but refused if it is late (N4).
+    Order(Ticket, Operation),
     /// Logs a digest mark in those of the partitions that are active here. Gives
     /// [`Response::Marked`] without waiting for the commit.
     Mark { token: u64, partitions: Vec<PartitionId> },
@@ -44,8 +54,13 @@ pub enum Operation {
     CancelMoves,
     /// Gives [`Response::Health`].
     Health,
-    /// Forces the elections of the waiting partitions. Gives [`Response::Losses`].
-    Force { dry_run: bool },
+    /// A dry run gives [`Response::Forcing`]. With that as `accepted`, it forces the elections of
+    /// the waiting partitions, and gives [`Response::Done`].
+    Force {
+        dry_run: bool,
+        #[serde(default)]
+        accepted: Forcing,
+    },
     /// Gives [`Response::Done`], once the map says so. The actives move afterwards.
     Drain { node: NodeId, drained: bool },
 }
@@ -60,7 +75,9 @@ pub enum Response {
     Takeover(Takeover),
     Plan(Plan),
     Health(Health),
-    Losses(Vec<PossibleLoss>),
+    Members(BTreeMap<NodeId, String>),
+    Ticket(Ticket),
+    Forcing(Forcing),
     Marked(Vec<PartitionId>),
     Digests(Vec<Digest>),
     Done,
@@ -81,13 +98,14 @@ impl Request {
             self,
             Self::Status { .. }
                 | Self::Map
+                | Self::Members
                 | Self::TakeOver { confirmed: None }
                 | Self::Mark { .. }
                 | Self::Digests { .. }
                 | Self::Operate(
                     Operation::Health
                         | Operation::Rebalance { dry_run: true, .. }
-                        | Operation::Force { dry_run: true }
+                        | Operation::Force { dry_run: true, .. }
                 )
         )
     }

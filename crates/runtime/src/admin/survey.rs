@@ -11,6 +11,8 @@ use crate::admin::{Admin, ClusterStatus, NodeState, NodeStatus, Operation, Reque
 
 /// By the address asked.
 type Answers = BTreeMap<String, Result<NodeStatus>>;
+/// The nodes' client addresses.
+type Addresses = BTreeMap<NodeId, String>;
 
 impl Admin {
     /// Fails only if no node answers.
@@ -39,7 +41,11 @@ impl Admin {
     /// Like [`Self::status_with_partitions`], but from now on goes by the map that the nodes have,
     /// even if it has seen a later one. A cluster that has lost its data counts its maps anew.
     pub fn status_afresh(&self) -> Result<ClusterStatus> {
-        let known = addresses(&self.newest_map.lock().expect("no holder panics"), &Answers::new());
+        let known = addresses(
+            &self.newest_map.lock().expect("no holder panics"),
+            &Addresses::new(),
+            &Answers::new(),
+        );
         let mut fresh = self.clone();
         fresh.seeds.extend(known.into_values().filter(|address| !self.seeds.contains(address)));
         fresh.newest_map = Default::default();
@@ -54,7 +60,8 @@ impl Admin {
     fn survey(&self, partitions: bool, mut answers: Answers) -> Result<ClusterStatus> {
         let mut map = self.newest_map.lock().expect("no holder panics").clone();
         let mut to_ask: BTreeSet<_> = self.seeds.iter().cloned().collect();
-        to_ask.extend(addresses(&map, &answers).into_values());
+        let mut stored = Addresses::new();
+        to_ask.extend(addresses(&map, &stored, &answers).into_values());
         to_ask.retain(|address| !answers.contains_key(address));
         while !to_ask.is_empty() {
             answers.extend(in_parallel(to_ask, |address| {
@@ -63,13 +70,17 @@ impl Admin {
             }));
             refuse_strangers(&self.seeds, &mut answers);
             self.refresh_map(&mut map, &answers);
-            to_ask = addresses(&map, &answers).into_values().collect();
+            if !map.is_bootstrapped() && stored.is_empty() {
+                stored = self.stored_members(&answers);
+            }
+            to_ask = addresses(&map, &stored, &answers).into_values().collect();
+            to_ask.extend(founders(&answers).into_values().filter(|_| !map.is_bootstrapped()));
             to_ask.retain(|address| !answers.contains_key(address));
         }
         if answers.values().all(Result::is_err) {
             return Err(all_failed(self.seeds.iter().filter_map(|it| answers.remove(it)?.err())));
         }
-        let nodes = addresses(&map, &answers).into_iter().map(|(id, address)| {
+        let nodes = addresses(&map, &stored, &answers).into_iter().map(|(id, address)| {
             let answer = answers.values().flatten().find(|status| status.id == id).cloned();
             (id, answer.ok_or_else(|| why_missing(&answers, &address)))
         });
@@ -101,6 +112,15 @@ impl Admin {
         }
     }
 
+    /// A node that has not registered shows no map, and its config's founders may all be gone.
+    fn stored_members(&self, answers: &Answers) -> Addresses {
+        let answered = answers.iter().filter(|(_, answer)| answer.is_ok());
+        let lists = in_parallel(answered, |(address, _)| {
+            self.call::<Addresses>(address, &Request::Members, STATUS_TIMEOUT)
+        });
+        lists.into_iter().flatten().flatten().collect()
+    }
+
     /// Only the leader hears the answers to an election.
     fn ask_leader_why(&self, status: &ClusterStatus) -> Option<Health> {
         let leader =
@@ -110,11 +130,18 @@ impl Admin {
     }
 }
 
-/// The members' client addresses: from the map, or before there is one from the nodes' configs.
-fn addresses(map: &Map, answers: &Answers) -> BTreeMap<NodeId, String> {
+/// The members: by the map, or else by the nodes' disks, or before there is either by their configs.
+fn addresses(map: &Map, stored: &Addresses, answers: &Answers) -> Addresses {
     if map.is_bootstrapped() {
-        return map.members().map(|m| (m.info.id, m.info.client_address.clone())).collect();
+        map.members().map(|m| (m.info.id, m.info.client_address.clone())).collect()
+    } else if stored.is_empty() {
+        founders(answers)
+    } else {
+        stored.clone()
     }
+}
+
+fn founders(answers: &Answers) -> Addresses {
     answers.values().flatten().flat_map(|status| status.founders.clone()).collect()
 }
 
@@ -123,15 +150,16 @@ fn addresses(map: &Map, answers: &Answers) -> BTreeMap<NodeId, String> {
 fn refuse_strangers(seeds: &[String], answers: &mut Answers) {
     let mut seeds = seeds.iter().filter_map(|seed| answers.get(seed)?.as_ref().ok());
     let Some(ours) = seeds.next().cloned() else { return };
-    let is_stranger = |status: &NodeStatus| {
-        let is_shared = |(id, address)| ours.founders.get(id) == Some(address);
-        status.cluster_id != ours.cluster_id || !status.founders.iter().any(is_shared)
-    };
     for (address, answer) in answers {
-        if answer.as_ref().is_ok_and(is_stranger) {
+        if answer.as_ref().is_ok_and(|status| !is_same_deployment(&ours, status)) {
             *answer = Err(anyhow!("{address} belongs to another cluster"));
         }
     }
+}
+
+pub(crate) fn is_same_deployment(ours: &NodeStatus, other: &NodeStatus) -> bool {
+    let is_shared = |(id, address)| ours.founders.get(id) == Some(address);
+    other.cluster_id == ours.cluster_id && other.founders.iter().any(is_shared)
 }
 
 fn why_missing(answers: &Answers, address: &str) -> String {

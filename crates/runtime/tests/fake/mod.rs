@@ -123,10 +123,15 @@ fn converse(id: NodeId, socket: TcpStream, world: &Mutex<World>) {
 impl World {
     fn answer(&mut self, id: NodeId, request: Request) -> Option<Response> {
         Some(match request {
-            Request::Found { .. } | Request::TakeOver { .. } => Response::Founded(false),
+            Request::Members => Response::Members(Default::default()),
             Request::Status { .. } => Response::Status(Box::new(self.statuses[&id].clone())),
             Request::Map => Response::Map(self.map.clone()),
-            Request::Operate(_) => return None,
+            Request::Found { .. }
+            | Request::TakeOver { .. }
+            | Request::TakeoverTicket
+            | Request::Ticket
+            | Request::Order(..)
+            | Request::Operate(_) => return None,
             Request::Mark { token, partitions } => {
                 self.most_marks_at_once = self.most_marks_at_once.max(partitions.len());
                 partitions.iter().for_each(|&it| self.marks.entry(it).or_default().push(token));

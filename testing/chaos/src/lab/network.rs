@@ -26,7 +26,7 @@ pub struct Network(Vec<(Path, Proxy)>);
 
 impl Network {
     /// Gives every pair of nodes that lacks them proxies, which each uses from its next start.
-    pub(super) fn interpose(&mut self, cluster: &mut Cluster) -> Result<()> {
+    pub fn interpose(&mut self, cluster: &mut Cluster) -> Result<()> {
         for from in cluster.ids() {
             let mut routes = Vec::new();
             for to in cluster.ids().into_iter().filter(|&to| to != from) {

@@ -1,0 +1,115 @@
+//! What the leader does for an operator.
+
+use std::collections::BTreeMap;
+
+use braidstream_cluster::{
+    Command, Map, MemberState, Plan, PlanError, PossibleLoss, Rebalance, plan_rebalance,
+};
+use braidstream_replication::NodeId;
+use serde::{Deserialize, Serialize};
+
+use super::Leader;
+use crate::RequestError;
+use crate::node::Node;
+use crate::tickets::Ticket;
+use crate::wire::{Answer, Order};
+
+/// A plan's memory grows with the square of the nodes.
+const MAX_NODES_PER_REBALANCE: usize = 256;
+
+/// What forcing the waiting partitions' elections would do.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Forcing {
+    pub losses: Vec<PossibleLoss>,
+    /// How many more partitions may lose writes, once their live copies have all answered.
+    pub undecided: usize,
+    /// The dead members that would stop counting, so that holds go on.
+    pub uncounted: Vec<NodeId>,
+    /// The nodes that are taken for dead, with their client addresses.
+    pub left_out: BTreeMap<NodeId, String>,
+}
+
+impl Leader {
+    pub(super) async fn obey(
+        &self,
+        node: &Node,
+        ticket: Ticket,
+        order: Order,
+    ) -> Result<Answer, RequestError> {
+        let (commands, answer) = match order {
+            Order::Rebalance(request) => {
+                let plan = self.plan_moves(node, request).await?;
+                (vec![plan.clone().into()], Answer::Plan(plan))
+            }
+            Order::CancelMoves => {
+                let plan_id = node.feed.latest().map.plan_id();
+                (vec![Command::CancelMoves { plan_id }], Answer::Done)
+            }
+            Order::Drain { node, drained } => {
+                (vec![Command::SetDrained { node, drained }], Answer::Done)
+            }
+            Order::Force(accepted) => match self.plan_force(node) {
+                (forcing, commands) if forcing == accepted => (commands, Answer::Done),
+                _ => return Err(RequestError::PlanChanged),
+            },
+        };
+        // Planning can take long. Each command names the state that it was planned for.
+        let _turn = self.tickets.redeem(ticket).await?;
+        for command in commands {
+            self.commit(command).await?;
+        }
+        Ok(answer)
+    }
+
+    /// One at a time, even if its asker gives up, since anyone may ask for a dry run.
+    pub(super) async fn plan_moves(
+        &self,
+        node: &Node,
+        request: Rebalance,
+    ) -> Result<Plan, RequestError> {
+        if let Rebalance::EvenOut { add, remove } = &request
+            && add.len().max(remove.len()) > MAX_NODES_PER_REBALANCE
+        {
+            return Err(RequestError::TooManyNodes { limit: MAX_NODES_PER_REBALANCE });
+        }
+        let turn = self.planning.clone().lock_owned().await;
+        let map = node.feed.latest().map;
+        check_keys_are_valid(node, &map, &request)?;
+        let staying = map.members().filter(|member| member.is_staying()).count();
+        let plan = node.host.blocking(move || (plan_rebalance(&map, &request), turn).0);
+        let plan = plan.await.map_err(|_| RequestError::NoAnswer)??;
+        // A voter leaves only if two others stay, so a sole survivor's removal would never end.
+        if staying == 1 && plan.added.len() == 1 && !plan.removed.is_empty() {
+            return Err(PlanError::TooFewNodes { left: 1, copies: 2 }.into());
+        }
+        Ok(plan)
+    }
+
+    pub(super) fn plan_force(&self, node: &Node) -> (Forcing, Vec<Command>) {
+        let (plan, map) = (self.controller.lock().plan_force(), node.feed.latest().map);
+        let dead = map.dead_that_stop_holds();
+        let uncounted: Vec<_> = dead.iter().map(|member| member.info.id).collect();
+        let missing = plan.losses.iter().flat_map(|loss| &loss.missing).chain(&uncounted);
+        let left_out = (missing.filter_map(|&id| map.member(id)))
+            .filter(|member| !member.state.is_alive())
+            .map(|member| (member.info.id, member.info.client_address.clone()))
+            .collect();
+        let state = MemberState::Lost;
+        let commands = (dead.iter())
+            .map(|it| Command::SetState { node: it.info.id, revision: it.revision, state })
+            .chain([plan.command]);
+        (
+            Forcing { losses: plan.losses, undecided: plan.undecided, uncounted, left_out },
+            commands.collect(),
+        )
+    }
+}
+
+/// A certificate names its node's id, so to take a removed id back would revive that node's key.
+fn check_keys_are_valid(node: &Node, map: &Map, request: &Rebalance) -> Result<(), PlanError> {
+    let Rebalance::EvenOut { add, .. } = request else { return Ok(()) };
+    let is_revoked =
+        |id| map.was_given_up(id) || (node.config.tls.is_some() && map.was_removed(id));
+    let revoked = add.iter().find(|new| is_revoked(new.id));
+    revoked.map_or(Ok(()), |new| Err(PlanError::Removed(new.id)))
+}

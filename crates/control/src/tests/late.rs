@@ -1,0 +1,65 @@
+//! What an abandoned connection still delivers.
+
+use std::sync::mpsc;
+
+use super::cluster::{A_WHILE, Cluster, eventually};
+use crate::wire::{Envelope, Reply, Request};
+use crate::{Control, RequestError};
+use crate::{founding, framing};
+
+#[test]
+fn a_note_that_a_later_one_has_overtaken_is_dropped() {
+    let mut cluster = Cluster::new(2, 0);
+    cluster.start_all(0..2);
+    let (listener, heard) = mpsc::channel();
+    cluster.control(1).on_broadcast(move |note| listener.send(note.to_vec()).unwrap());
+    cluster.on(0, async |control| {
+        let admission = &control.node.admission;
+        let (old, new) = (admission.dial(1).await.unwrap().0, admission.dial(1).await.unwrap().0);
+        // The numbers are beyond those of the node's own calls.
+        for (mut stream, call, note) in [(new, u64::MAX, "second"), (old, u64::MAX - 1, "first")] {
+            let request = admission.seal(call, Request::Broadcast(vec![note.into()]));
+            framing::write(&mut stream, &request).await.unwrap();
+            framing::read::<Envelope<Reply>>(&mut stream).await.ok();
+        }
+    });
+    assert_eq!(Vec::from_iter(heard.try_iter()), [b"second"]);
+}
+
+#[test]
+fn a_command_is_refused_after_a_later_one_and_by_the_next_leader() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.start_all(0..3);
+    let leader = cluster.leader();
+    let asker = cluster.all_but(&[leader])[0];
+    let drain = |cluster: &Cluster, ticket| {
+        cluster.on(asker, async |it| it.with_ticket(ticket).set_drained(asker, true).await)
+    };
+    let ticket = cluster.on(asker, Control::ticket).unwrap();
+    cluster.commit_something(leader);
+    assert_eq!(drain(&cluster, ticket), Err(RequestError::Late));
+
+    let ticket = cluster.on(asker, Control::ticket).unwrap();
+    cluster.kill(leader);
+    cluster.leader();
+    assert_eq!(drain(&cluster, ticket), Err(RequestError::Late));
+    assert_eq!(drain(&cluster, cluster.on(asker, Control::ticket).unwrap()), Ok(()));
+}
+
+/// A founder restarts between two attempts to found, which therefore have different ids. The first
+/// reaches one founder after the second has.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn two_attempts_to_found_end_in_one_cluster() {
+    let mut cluster = Cluster::new(2, 0);
+    (0..2).for_each(|id| cluster.start(id));
+    for id in 0..2 {
+        cluster
+            .on(id, async |control| drop(founding::answer(&control.node, Some(id.into())).await));
+    }
+    let has_logged = |id| cluster.control(id).node.store.state().has_history();
+    eventually("a founder is elected", || (0..2).any(has_logged).then_some(()));
+    cluster.found(0).ok();
+    std::thread::sleep(A_WHILE * 2);
+    assert!(cluster.map(0).is_bootstrapped(), "known bug: the founders refuse each other");
+}

@@ -1,0 +1,88 @@
+//! `force-election` looks for the nodes that it would leave out, and promises only what it has seen.
+
+use std::os::unix::fs::FileExt;
+
+use crate::lost_site::{await_members, force};
+use crate::site::{PATIENCE, Site, eventually};
+
+const ACCEPT: &str = "force-election --accept-data-loss";
+
+#[test]
+fn it_does_not_go_on_without_copies_that_answer_the_operator() {
+    let mut site = Site::running(5, 0);
+    site.interpose();
+    site.cut_off(&[3, 4]);
+    site.wait_until(PATIENCE, |it| it.waiting.iter().any(|waiting| waiting.nodes == [3, 4]))
+        .unwrap();
+    for command in ["force-election", ACCEPT] {
+        let (succeeded, said) = site.attempt(0, command);
+        assert!(!succeeded && said.contains("cannot reach nodes 3, 4"), "{said}");
+    }
+    assert!(site.admin().status().unwrap().without_active > 0);
+
+    (3..5).for_each(|node| site.kill(node).unwrap());
+    site.run(0, ACCEPT);
+    site.await_seats(0);
+}
+
+#[test]
+fn it_accepts_only_the_losses_that_it_listed() {
+    let mut site = Site::running(7, 0);
+    let lose = |site: &mut Site, nodes: [u32; 2]| {
+        nodes.into_iter().for_each(|node| site.pause(node).unwrap());
+        nodes.into_iter().for_each(|node| site.kill(node).unwrap());
+    };
+    let plan_without = |site: &Site, node| {
+        let plan = || site.admin().plan_force().ok().filter(|it| it.left_out.contains_key(&node));
+        braidstream_local::eventually("partitions wait", plan)
+    };
+    lose(&mut site, [5, 6]);
+    let listed = plan_without(&site, 5);
+    site.kill(4).unwrap();
+    plan_without(&site, 4);
+    let refusal = site.admin().force(listed).unwrap_err().to_string();
+    assert!(refusal.contains("no longer do what was listed"), "{refusal}");
+
+    site.start_each(4..7);
+    site.settle();
+    site.assert_seats_are_held(0);
+}
+
+#[test]
+fn a_cut_off_node_whose_founders_are_gone_does_not_take_over_a_live_cluster() {
+    let mut site = Site::running(3, 3);
+    site.run(3, "rebalance --remove 0,1,2");
+    (0..3).for_each(|node| drop(site.release(node)));
+    site.interpose();
+    site.kill(3).unwrap();
+    site.cut_off(&[3]);
+    site.start(3).unwrap();
+    eventually("node 3 answers", || site.attempt(3, "status").0);
+    let (_, said) = site.attempt(3, ACCEPT);
+    assert!(said.contains("nothing was changed"), "{said}");
+
+    site.mend();
+    await_members(&mut site, 3);
+    site.await_seats(3);
+}
+
+#[test]
+fn a_takeover_promises_nothing_of_copies_that_it_has_not_seen() {
+    let mut site = Site::running(3, 0);
+    site.kill_all().unwrap();
+    let files = walk(&site.data_dir(1));
+    let is_segment =
+        |it: &&std::path::PathBuf| it.file_name().unwrap().to_string_lossy().starts_with("log-");
+    let segment = files.iter().filter(is_segment).min().unwrap();
+    let segment = std::fs::File::options().write(true).open(segment).unwrap();
+    segment.write_all_at(&[0xAA; 4096], 8192).unwrap();
+    site.start_each(0..2);
+    let dry_run = force(&site, 0);
+    assert!(dry_run.contains("may be lost") && !dry_run.contains("nothing is lost"), "{dry_run}");
+    await_members(&mut site, 2);
+}
+
+fn walk(path: &std::path::Path) -> Vec<std::path::PathBuf> {
+    let Ok(entries) = std::fs::read_dir(path) else { return vec![path.into()] };
+    entries.flat_map(|entry| walk(&entry.unwrap().path())).collect()
+}
