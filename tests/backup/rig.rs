@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use braidstream_backup::Time;
 use braidstream_bench::client::Client;
 use braidstream_chaos::lab::Lab;
-use braidstream_local::{Cluster, Plan, Process};
+use braidstream_local::{Cluster, Plan, Process, Turn};
 use braidstream_seats::resp::{OwnedReply, Value};
 use tempfile::TempDir;
 
@@ -25,11 +25,14 @@ pub fn program() -> String {
 pub struct Site {
     folder: TempDir,
     pub environment: Vec<(&'static str, String)>,
+    /// A test holds ports while it waits for more, so too many at once would wait for each other.
+    _turn: Turn,
 }
 
 impl Site {
     pub fn new() -> Self {
-        Self { folder: tempfile::tempdir().unwrap(), environment: Vec::new() }
+        let _turn = Turn::shared();
+        Self { folder: tempfile::tempdir().unwrap(), environment: Vec::new(), _turn }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
