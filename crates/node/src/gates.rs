@@ -64,6 +64,10 @@ impl Gates {
         self.entries[usize::from(partition)].gate.tenure()
     }
 
+    pub fn lacks_members(&self) -> bool {
+        self.lacks_members
+    }
+
     pub fn note_closed(&mut self, partition: PartitionId) {
         self.entries[usize::from(partition)].awaits_close = false;
     }

@@ -41,7 +41,7 @@ pub use restore::Restored;
 pub use settings::Settings;
 pub use shard::{Finished, Job, Load, Nanos, Shard, ShardHost, ShardInput, Workspace, shard_of};
 pub use spool::{SpoolFile, Spools};
-pub use time::{ClockStatus, Clocks, ClusterClock, Moment};
+pub use time::{ClockStatus, Clocks, ClusterClock, Moment, TimeReply};
 
 /// Milliseconds since the Unix epoch, by cluster time.
 pub type UnixMillis = u64;

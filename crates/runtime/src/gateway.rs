@@ -5,11 +5,13 @@ use std::time::{Duration, Instant};
 
 use braidstream_control::Control;
 use braidstream_net::Login;
-use braidstream_node::{ClusterClock, RequestBatch, ShardInput, Table, UnixMillis};
+use braidstream_net::mailbox::Outbox;
+use braidstream_node::{ClusterClock, RequestBatch, ShardInput, Table, TimeReply, UnixMillis};
 use braidstream_replication::Millis;
 use tokio::sync::mpsc;
 
 use crate::admin_server::Command;
+use crate::link_thread::Message;
 use crate::table_threads::ShardQueue;
 use crate::timing::{Timing, read_clocks};
 use crate::{AdminAnswer, Gateway};
@@ -17,6 +19,7 @@ use crate::{AdminAnswer, Gateway};
 pub struct NodeGateway<T: Table> {
     pub shards: Vec<Arc<ShardQueue<T>>>,
     pub commands: mpsc::Sender<Command>,
+    pub link: Outbox<Message<T>>,
     pub control: Control,
     pub timing: Arc<Timing>,
     pub clock: ClusterClock,
@@ -48,6 +51,11 @@ impl<T: Table> Gateway for NodeGateway<T> {
 
     fn unix_time(&self) -> UnixMillis {
         self.clock.unix_time(read_clocks())
+    }
+
+    fn ask_time(&self, reply: TimeReply) {
+        let arrived_at = self.timing.millis(Instant::now());
+        self.link.send(Message::Call(Box::new(move |node, _| node.ask_time(arrived_at, reply))));
     }
 
     fn send_period(&self) -> Duration {

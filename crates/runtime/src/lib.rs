@@ -96,6 +96,7 @@ async fn serve<A: Application, P: ClientPort>(
     let gateway = Arc::new(NodeGateway {
         shards: shards.clone(),
         commands: command_sender,
+        link: outbox.clone(),
         control: control.clone(),
         timing: timing.clone(),
         clock: clock.clone(),

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use braidstream_cluster::Map;
 use braidstream_config::Config;
 use braidstream_net::{ClientAccess, Login};
-use braidstream_node::{Answer, Replies, Request, RequestBatch, UnixMillis};
+use braidstream_node::{Answer, Replies, Request, RequestBatch, TimeReply, UnixMillis};
 use braidstream_replication::Millis;
 
 use crate::admin::ClientActivity;
@@ -45,8 +45,12 @@ pub trait Gateway: Send + Sync + 'static {
     fn broadcast(&self, _note: Vec<u8>) {}
     /// The reading to date a batch with.
     fn millis(&self, instant: Instant) -> Millis;
-    /// Cluster time, or 0 while it is not known.
+    /// This node's own opinion of the time, or 0 while it has none. Decide nothing by it.
     fn unix_time(&self) -> UnixMillis;
+    /// Has most members vouch for the time. Call it only once the node has an opinion.
+    fn ask_time(&self, reply: TimeReply) {
+        reply(Ok(self.unix_time()));
+    }
     /// The period for a [`Holdback`](braidstream_net::Holdback).
     fn send_period(&self) -> Duration;
 }

@@ -8,7 +8,7 @@ use braidstream_replication::codec::{Reader, put_bytes, put_varint};
 use crate::commands::call::{Call, Failure, Limits, Outcome, check_reply_size};
 use crate::commands::handlers::keys;
 use crate::commands::lua::{Invocation, ScriptRunner};
-use crate::commands::program::{COUNT, EXEC, Head, REPLY, SCAN, WATCH, read_words};
+use crate::commands::program::{COUNT, EXEC, Head, REPLY, SCAN, TIME, WATCH, read_words};
 use crate::commands::script_host::ScriptHost;
 
 /// Evaluates programs against any number of partitions, on one thread.
@@ -94,6 +94,10 @@ impl Executor {
     fn step(&mut self, call: &mut Call, tag: u8, reader: &mut Reader) -> Outcome {
         if tag == REPLY {
             call.out.extend_from_slice(reader.bytes()?);
+            return Ok(());
+        }
+        if tag == TIME {
+            write::time(call.out, call.txn.time().unix_time());
             return Ok(());
         }
         let Head { spec, key_count, script } = Head::read(tag, reader)?;

@@ -4,7 +4,7 @@
 //!
 //! ```text
 //! program := step | EXEC bytes(watches) count step* | WATCH words | SCAN cursor words | COUNT
-//! step    := REPLY bytes(reply) | command-id key-count [slot sha bytes(body)] words
+//! step    := REPLY bytes(reply) | TIME | command-id key-count [slot sha bytes(body)] words
 //! words   := count bytes(word)*
 //! ```
 //!
@@ -23,6 +23,7 @@ pub(crate) const WATCH: u8 = 254;
 pub(crate) const SCAN: u8 = 253;
 pub(crate) const COUNT: u8 = 252;
 pub(crate) const REPLY: u8 = 251;
+pub(crate) const TIME: u8 = 250;
 
 /// Stands for the slot of a script that declares no key.
 pub(crate) const NO_SLOT: u16 = u16::MAX;

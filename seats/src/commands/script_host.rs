@@ -49,8 +49,7 @@ impl<'a, 'table, 'scratch> ScriptHost<'a, 'table, 'scratch> {
     }
 
     fn time(&self, out: &mut Vec<u8>) -> Outcome {
-        let now = self.txn.time().unix_time();
-        write::request(out, &[now / 1000, now % 1000 * 1000].map(|part| part.to_string()));
+        write::time(out, self.txn.time().unix_time());
         Ok(())
     }
 }

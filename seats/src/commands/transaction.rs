@@ -3,7 +3,7 @@
 use crate::resp::Args;
 use braidstream_replication::codec::{put_bytes, put_varint};
 
-use crate::commands::program::EXEC;
+use crate::commands::program::{EXEC, TIME};
 use crate::commands::{Refusal, Route, Script, Spec, encode};
 
 /// The most that one connection's watched keys and queued commands may take.
@@ -62,6 +62,12 @@ impl Transaction {
     /// Queues a command whose reply is already known, such as `PING`.
     pub fn queue_reply(&mut self, reply: &[u8]) -> Result<(), Refusal> {
         encode::reply(reply, &mut self.steps);
+        self.step_count += 1;
+        self.check_size()
+    }
+
+    pub fn queue_time(&mut self) -> Result<(), Refusal> {
+        self.steps.push(TIME);
         self.step_count += 1;
         self.check_size()
     }

@@ -139,3 +139,8 @@ fn line(out: &mut Vec<u8>, kind: u8, text: &[u8]) {
     out.extend(text.iter().map(|&byte| if matches!(byte, b'\r' | b'\n') { b' ' } else { byte }));
     out.extend_from_slice(b"\r\n");
 }
+
+/// The reply to `TIME`: seconds and microseconds.
+pub fn time(out: &mut Vec<u8>, unix_millis: u64) {
+    request(out, &[unix_millis / 1000, unix_millis % 1000 * 1000].map(|part| part.to_string()));
+}

@@ -38,7 +38,7 @@ const TIME_BYTES: usize = 6;
 const TIME_BITS: u32 = 46;
 const MAX_TIME: UnixMillis = (1 << TIME_BITS) - 1;
 /// In place of the time of a change that was made while the members' clocks disagreed.
-const UNVOUCHED: UnixMillis = MAX_TIME;
+pub(super) const UNVOUCHED: UnixMillis = MAX_TIME;
 /// The bits above the time.
 const VERSION_1: u64 = 0b10;
 

@@ -6,7 +6,7 @@ use braidstream_node::Moment;
 use braidstream_replication::{MAX_CHANGE_BYTES, Seqno};
 use foldhash::quality::SeedableRandomState;
 
-use crate::table::change::EFFECT_OVERHEAD_BYTES;
+use crate::table::change::{EFFECT_OVERHEAD_BYTES, UNVOUCHED};
 use crate::table::edit_log::EditLog;
 use crate::table::fields::{Edit, Layer, edit_size};
 use crate::table::hasher::{Key, KeyHasher};
@@ -317,7 +317,7 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         if scratch.bytes > MAX_CHANGE_BYTES {
             return Err(WriteError::ChangeTooLarge);
         }
-        Ok(scratch.encode(self.time.likely(), |key| self.base.entry(key)))
+        Ok(scratch.encode(self.time.stamp().unwrap_or(UNVOUCHED), |key| self.base.entry(key)))
     }
 
     #[inline]

@@ -6,7 +6,7 @@ use std::time::Duration;
 use braidstream_chaos::lab::Lab;
 use braidstream_chaos::lab::network::Trouble;
 
-use super::seats::{SEAT, Seats, assert_left, assert_refused, is_error};
+use super::seats::{SEAT, Seats, assert_left, assert_refused, ends_of, is_error};
 use super::{TOLERANCE_MS, lose, set_clock, time_error, timed, unix_millis, wait_for_time};
 use crate::rig::Rig;
 
@@ -14,6 +14,14 @@ const ERROR_SECONDS: i64 = 90;
 const LONG_MS: i64 = 600_000;
 /// Until the last answers of a node that has died are forgotten.
 const FORGETTING_TIME: Duration = Duration::from_secs(5);
+
+#[track_caller]
+fn assert_no_wrong_time(rig: &Rig) {
+    for node in [0, 1] {
+        let error = time_error(0, || rig.ask(node, &["TIME"]));
+        assert!(error.is_none_or(|it| it.abs() <= TOLERANCE_MS), "TIME is off by {error:?} ms");
+    }
+}
 
 #[test]
 fn two_nodes_with_right_clocks_refuse_nothing_even_after_one_restarts() {
@@ -26,9 +34,11 @@ fn two_nodes_with_right_clocks_refuse_nothing_even_after_one_restarts() {
             let replies = seats.call(&["SET", SEAT, "1", "NX", "PX", "3"]);
             assert!(!replies.iter().any(is_error), "{replies:?}");
         }
+        assert!(!seats.call(&["TIME"]).iter().any(is_error));
     };
     lose(&mut rig, 2);
     sell();
+    // The Raft voters must have gone on without it too.
     sleep(FORGETTING_TIME);
     rig.lab.cluster.kill(1).unwrap();
     rig.lab.cluster.start(1).unwrap();
@@ -52,30 +62,37 @@ fn an_absolute_hold_is_not_judged_by_an_answer_from_before_a_step_back() {
     sleep(Duration::from_millis(300));
     rig.lab.network.heal();
     let granted = seats.receive().iter().filter(|it| !is_error(it)).count();
-    let held = seats.assert_whole_or_absent(&rig, end..=end);
+    let held = seats.assert_whole_or_absent(&rig, ends_of(end..=end, 0));
     assert!(held >= granted, "of {granted} holds that were granted, {held} are there");
 
     rig.start_all();
     seats.insist(&["SET", SEAT, "ada", "PXAT", &end.to_string()]);
-    assert_eq!(seats.assert_whole_or_absent(&rig, end..=end), seats.keys.len());
+    assert_eq!(seats.assert_whole_or_absent(&rig, ends_of(end..=end, 0)), seats.keys.len());
 }
 
 #[test]
-fn a_slow_wall_clock_keeps_no_hold_past_its_time_and_moves_no_time() {
+fn a_slow_wall_clock_moves_no_time_that_a_node_tells() {
     let mut rig = Rig::running(3);
     set_clock(&rig, 1, -ERROR_SECONDS);
     lose(&mut rig, 2);
+    sleep(FORGETTING_TIME);
+    assert_no_wrong_time(&rig);
+    set_clock(&rig, 1, 0);
+    assert!(time_error(0, || Some(rig.call(&["TIME"]))).unwrap().abs() <= TOLERANCE_MS);
+}
+
+#[test]
+fn a_slow_wall_clock_keeps_no_hold_past_its_time() {
+    let mut rig = Rig::running(3);
     let [mut brief, mut long] = ["brief", "long"].map(|row| Seats::of(&mut rig, &[0], row));
+    set_clock(&rig, 1, -ERROR_SECONDS);
+    lose(&mut rig, 2);
     let ends = long.hold(LONG_MS);
     brief.hold(100);
     sleep(FORGETTING_TIME);
 
-    for node in [0, 1] {
-        let error = time_error(0, || rig.ask(node, &["TIME"]));
-        assert!(error.is_none_or(|it| it.abs() <= TOLERANCE_MS), "TIME is off by {error:?} ms");
-    }
-    assert_refused(&brief.call(&["SET", SEAT, "bob", "NX"]));
     let (left, asked) = timed(|| long.insist(&["PTTL", SEAT]));
+    assert_refused(&brief.call(&["SET", SEAT, "bob", "NX"]));
     assert_left(&left, asked, &ends);
 
     rig.start_all();
@@ -85,16 +102,17 @@ fn a_slow_wall_clock_keeps_no_hold_past_its_time_and_moves_no_time() {
 #[test]
 fn a_fast_steady_clock_lengthens_no_hold_and_stops_no_other_request() {
     let mut rig = Rig::running(3);
-    lose(&mut rig, 2);
     let [mut old, mut new] = ["old", "new"].map(|row| Seats::of(&mut rig, &[0], row));
+    lose(&mut rig, 2);
     let ends = old.hold(LONG_MS);
     rig.lab.leap(1, Duration::from_secs(ERROR_SECONDS as u64)).unwrap();
     sleep(FORGETTING_TIME);
 
+    assert!(old.insist(&["GET", SEAT]).iter().all(|it| it.as_str() == Some("ada")));
+    assert_no_wrong_time(&rig);
     assert_refused(&new.call(&["SET", SEAT, "ada", "PX", "3000"]));
     let (left, asked) = timed(|| old.call(&["PTTL", SEAT]));
     assert_left(&left, asked, &ends);
-    assert!(old.insist(&["GET", SEAT]).iter().all(|it| it.as_str() == Some("ada")));
     assert!(new.insist(&["INCR", SEAT]).iter().all(|it| it.as_integer().is_some()));
 
     rig.lab.repair().unwrap();

@@ -10,7 +10,9 @@ use braidstream_seats::resp::{Connection, OwnedReply, Value, write};
 use super::mending::assert_mends;
 use super::sale::{FIVE_MINUTES, Order, Sale, Terms};
 use super::seats::{SEAT, Seats, assert_left, ends_of, is_error};
-use super::{TOLERANCE_MS, delay_control, lose, unix_millis, wait_for_time, while_paused};
+use super::{
+    TOLERANCE_MS, delay_control, error_of, lose, timed, unix_millis, wait_for_time, while_paused,
+};
 use crate::rig::{PATIENCE, Rig, eventually};
 
 /// Too short for a failover.
@@ -146,6 +148,32 @@ fn a_node_that_wakes_to_reads_knows_how_much_time_has_passed() {
         assert!(found.iter().all(|it| it.as_integer() != Some(1)), "an overdue hold is there");
         rig.lab.set_clock_right(1).unwrap();
         (!left.iter().chain(&found).any(is_error)).then_some(())
+    });
+}
+
+#[test]
+fn a_node_that_wakes_to_a_request_for_the_time_does_not_tell_its_own() {
+    let mut rig = Rig::running(3);
+    let key = Seats::of(&mut rig, &[1], "seat").keys.remove(0);
+    let mut connection = Connection::connect(rig.lab.cluster.client_address(1), PATIENCE).unwrap();
+    eventually("a node tells the time after its thaw", || {
+        rig.start_all();
+        for queued in [&["MULTI"][..], &["TIME"], &["GET", &key]] {
+            connection.call(queued).unwrap();
+        }
+        rig.lab.freeze(1).unwrap();
+        sleep(SHORT_FREEZE);
+        let ((in_transaction, alone), asked) = timed(|| {
+            connection.send_raw(b"EXEC\r\nTIME\r\n").unwrap();
+            rig.lab.thaw(1).unwrap();
+            (connection.receive().unwrap(), connection.receive().unwrap())
+        });
+        rig.lab.set_clock_right(1).unwrap();
+        for reply in [in_transaction.as_array()?.first()?, &alone] {
+            let error = error_of(reply, 0, &asked)?;
+            assert!(error.abs() <= TOLERANCE_MS, "TIME is off by {error} ms");
+        }
+        Some(())
     });
 }
 

@@ -40,7 +40,11 @@ fn set_clock(rig: &Rig, node: u32, seconds: i64) {
 /// By how many milliseconds, at least, a reply to `TIME` is off the true time plus an offset.
 fn time_error(offset_seconds: i64, call: impl FnOnce() -> Option<OwnedReply>) -> Option<i64> {
     let (reply, asked) = timed(call);
-    let part = |at: usize| reply.as_ref()?.as_array()?[at].as_str()?.parse::<i64>().ok();
+    error_of(&reply?, offset_seconds, &asked)
+}
+
+fn error_of(reply: &OwnedReply, offset_seconds: i64, asked: &RangeInclusive<i64>) -> Option<i64> {
+    let part = |at: usize| reply.as_array()?[at].as_str()?.parse::<i64>().ok();
     let time = (part(0)? - offset_seconds) * 1_000 + part(1)? / 1_000;
     Some(time - time.clamp(*asked.start(), *asked.end()))
 }

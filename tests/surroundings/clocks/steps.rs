@@ -163,8 +163,9 @@ fn holds_last_while_there_is_no_raft_leader() {
     });
     set_clock(&rig, node, HOUR);
     let_clocks_act();
-    assert_time(0, || rig.ask(node, &["TIME"]).unwrap());
+    assert!(matches!(rig.ask(node, &["TIME"]), Some(OwnedReply::Error(_))), "nobody can vouch");
     paused.iter().for_each(|&node| rig.lab.cluster.resume(node).unwrap());
+    assert_time(0, || rig.call(&["TIME"]));
     rig.start_all();
     holds.check(&rig);
 }

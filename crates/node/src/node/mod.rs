@@ -20,11 +20,12 @@ use crate::messages::{Order, Pressure, Task};
 use crate::meter::Meter;
 use crate::remote::{ShardOutbox, SharedOutbox};
 use crate::stalls::Progress;
-use crate::time::Timekeeper;
+use crate::time::{Queries, Timekeeper};
 use crate::tombstones::Tombstones;
 use crate::waiters::Waiters;
 use crate::{
-    ClockStatus, Clocks, ClusterClock, RemoteTable, Replies, Results, Settings, Table, Tasks, Usage,
+    ClockStatus, Clocks, ClusterClock, RemoteTable, Replies, Results, Settings, Table, Tasks,
+    TimeReply, Usage,
 };
 
 /// Whatever drives a [`Node`]. None of these may wait (rule I1).
@@ -72,6 +73,7 @@ pub struct Node<T: Table> {
     map: Map,
     is_stopping: bool,
     time: Timekeeper,
+    time_queries: Queries,
 
     /// `None` while the node is loading.
     store: Option<Store>,
@@ -123,6 +125,7 @@ impl<T: Table> Node<T> {
             now,
             map: Map::default(),
             is_stopping: false,
+            time_queries: Queries::new(clock.clone()),
             time: Timekeeper::new(identity.node, clock, &settings, clocks),
             store: None,
             spare_batch: Vec::new(),
@@ -166,6 +169,9 @@ impl<T: Table> Node<T> {
         }
         host.receive(&mut self.replicator);
         self.time.exchange(&mut self.replicator, || host.clocks());
+        if self.time_queries.answer(now, self.gates.lacks_members()) {
+            self.time.ask_all();
+        }
         self.share_fullness();
         self.answer();
         host.send_replies(&mut self.replies);
@@ -190,6 +196,7 @@ impl<T: Table> Node<T> {
         let timeouts = self.next_timeouts();
         let tasks = self.outbox.lock().next_deadline();
         let round = self.now + self.time.time_to_next_round();
+        let round = round.min(self.time_queries.next_deadline());
         self.replicator.next_deadline().min(round).min(timeouts).min(tasks).min(self.vitals_due)
     }
 
@@ -375,6 +382,13 @@ impl<T: Table> Node<T> {
     /// How long replies have lately waited for the other copies. Zero if there were none.
     pub fn confirmation_time(&self) -> std::time::Duration {
         self.meter.confirmation_time
+    }
+
+    /// Tells the time once most members have answered a question from after this call. A step must
+    /// follow.
+    pub fn ask_time(&mut self, arrived_at: Millis, reply: TimeReply) {
+        self.time_queries.add(reply, arrived_at + self.settings.hold_limit);
+        self.time.ask_all();
     }
 
     pub fn clock_status(&self, clocks: Clocks) -> ClockStatus {

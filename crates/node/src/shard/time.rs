@@ -21,9 +21,7 @@ impl ShardTime {
     }
 
     pub fn read(&mut self, now: Millis, clocks: Clocks) {
-        if let Some(estimate) = self.clock.estimate_after(self.version()) {
-            self.timeline.advance(estimate);
-        }
+        self.timeline.follow(&self.clock);
         (self.own, self.read_at) = (self.timeline.estimate().own_time(clocks), now);
     }
 

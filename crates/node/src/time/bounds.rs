@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Estimate, Moment, Round, TOLERANCE, Time};
+use super::{ClusterClock, Estimate, Moment, Round, TOLERANCE, Time};
 
 /// They differ by a millisecond at least, so these reach further back than any request waits.
 const MAX_UPPERS: usize = 4096;
@@ -35,7 +35,13 @@ impl Timeline {
         &self.estimate
     }
 
-    pub fn advance(&mut self, estimate: Estimate) {
+    pub fn follow(&mut self, clock: &ClusterClock) {
+        if let Some(estimate) = clock.estimate_after(self.estimate.version) {
+            self.advance(estimate);
+        }
+    }
+
+    fn advance(&mut self, estimate: Estimate) {
         for &Bounds { round, upper, .. } in &estimate.bounds {
             if self.upper(round).is_none_or(|known| upper < known) {
                 while let Some((&earlier, _)) =

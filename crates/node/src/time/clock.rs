@@ -65,7 +65,7 @@ impl ClusterClock {
         self.0.estimate.lock().clone()
     }
 
-    pub(crate) fn estimate_after(&self, version: u64) -> Option<Estimate> {
+    pub(super) fn estimate_after(&self, version: u64) -> Option<Estimate> {
         let estimate = self.0.estimate.lock();
         (estimate.version > version).then(|| estimate.clone())
     }

@@ -87,7 +87,6 @@ impl Timekeeper {
         self.review();
     }
 
-    /// A link has come up, which has missed the last round.
     pub fn ask_all(&mut self) {
         self.is_round_wanted = true;
     }

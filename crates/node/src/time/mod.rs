@@ -12,6 +12,7 @@ mod bounds;
 mod clock;
 mod keeper;
 mod moment;
+mod queries;
 mod readings;
 
 use bounds::Bounds;
@@ -21,6 +22,8 @@ pub use clock::{Clocks, ClusterClock};
 pub use keeper::ClockStatus;
 pub(crate) use keeper::Timekeeper;
 pub use moment::Moment;
+pub(crate) use queries::Queries;
+pub use queries::TimeReply;
 
 /// Milliseconds, signed: a time, or what a time is ahead of this node's monotonic clock.
 pub(crate) type Time = i64;

@@ -75,11 +75,6 @@ impl Moment {
         (self.lead_over(self.reached) == 0).then(|| self.now.min(self.reached))
     }
 
-    #[doc(hidden)]
-    pub fn likely(&self) -> UnixMillis {
-        self.stamp().unwrap_or(UnixMillis::MAX)
-    }
-
     /// Unix time minus cluster time.
     #[inline]
     pub fn lag(&self) -> u64 {

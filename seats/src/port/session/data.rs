@@ -48,7 +48,7 @@ impl Session {
         Ok(())
     }
 
-    fn mark_queued(&mut self, bytes: usize, sink: &mut Sink) {
+    pub(super) fn mark_queued(&mut self, bytes: usize, sink: &mut Sink) {
         self.transaction_bytes += bytes;
         sink.output.push_with(|out| out.extend_from_slice(b"+QUEUED\r\n"));
     }

@@ -78,7 +78,7 @@ static OWN: &[Own] = &[
     own("command", -1, ANYWHERE, Action::Reply(command)),
     own("info", -1, ANYWHERE, Action::Reply(server::info)),
     own("config", -2, ANYWHERE, Action::Reply(server::config)),
-    own("time", 1, ANYWHERE, Action::Reply(server::time)),
+    own("time", 1, ANYWHERE, Action::Control(server::time)),
     own("script", -2, NO_MULTI, Action::Reply(script::script)),
     own("slowlog", -2, NO_MULTI, Action::Reply(slow_log::slow_log)),
     own("scan", -2, KEYSPACE, Action::Control(scan::scan)),

@@ -1,7 +1,6 @@
 //! Commands about the node.
 
 use std::fmt::Write;
-use std::time::Duration;
 
 use braidstream_runtime::SLOW_REQUEST;
 
@@ -24,19 +23,24 @@ pub(super) fn admin(session: &mut Session, args: Args, sink: &mut Sink) -> Resul
     Ok(())
 }
 
-pub(super) fn time(
-    _: &mut Session,
-    _: Args,
-    dispatch: &mut Dispatch,
-    out: &mut Vec<u8>,
-) -> Result<(), Failure> {
-    let now = Duration::from_millis(dispatch.shared.gateway.unix_time());
-    if now.is_zero() {
+pub(super) fn time(session: &mut Session, _: Args, sink: &mut Sink) -> Result<(), Failure> {
+    if session.is_queueing {
+        session.transaction.queue_time()?;
+        session.mark_queued(1, sink);
+        return Ok(());
+    }
+    if sink.dispatch.shared.gateway.unix_time() == 0 {
         return Err("LOADING the node has not learnt the cluster's time yet".into());
     }
-    write::array(out, 2);
-    write::bulk(out, now.as_secs().to_string());
-    write::bulk(out, now.subsec_micros().to_string());
+    let send = sink.defer();
+    sink.dispatch.shared.gateway.ask_time(Box::new(|outcome| {
+        let mut reply = Vec::new();
+        match outcome {
+            Ok(now) => write::time(&mut reply, now),
+            Err(refusal) => write::error(&mut reply, refusal.message()),
+        }
+        send(reply);
+    }));
     Ok(())
 }
 

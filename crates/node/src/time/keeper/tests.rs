@@ -38,7 +38,7 @@ impl Asker {
         let (steady, wall, answered_at) = (NOW + steady, NOW + wall, clocks.monotonic);
         self.0.readings.latest.insert(peer, Reading { round, steady, wall, asked_at, answered_at });
         self.0.review();
-        self.1.advance(self.0.estimate.clone());
+        self.1.follow(&self.0.clock);
     }
 
     /// What a request that came before `round` is told. `None` if it must wait.
