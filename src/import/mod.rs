@@ -14,10 +14,12 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use braidstream_config::ByteSize;
 use braidstream_node::Application;
 use braidstream_runtime::admin::{Admin, NodeState};
 use braidstream_seats::Seats;
 use braidstream_seats::bulk::{self, Run};
+use braidstream_seats::port::slots_of;
 use indicatif::ProgressBar;
 use serde_json::{Value, json};
 
@@ -105,6 +107,7 @@ pub fn run(args: Args) -> Result<()> {
         let Scanned { tally, .. } = scan(&login, &source, None)?;
         source.ensure_unchanged(&login, None)?;
         refuse_unsupported(&tally)?;
+        ensure_room(&admin, &tally)?;
         return Ok(print(&format!("would import {tally}"))?);
     }
 
@@ -114,6 +117,7 @@ pub fn run(args: Args) -> Result<()> {
         if !args.skip_unsupported {
             let Scanned { tally, listed, .. } = scan(&login, &source, None)?;
             refuse_unsupported(&tally)?;
+            ensure_room(&admin, &tally)?;
             source.ensure_unchanged(&login, Some(&listed))?;
         }
         Ok(source)
@@ -145,6 +149,25 @@ fn ensure_importable(admin: &Admin, marker: Option<&[u8]>, overwrite: bool) -> R
             keys == 0,
             "the cluster already holds {keys} keys; to import on top of them, as after an \
              interrupted import, give --overwrite"
+        );
+    }
+    Ok(())
+}
+
+/// Fails only if the keys surely do not fit, whichever of the cluster's own they replace.
+fn ensure_room(admin: &Admin, tally: &Tally) -> Result<()> {
+    let status = admin.status()?;
+    for node in status.nodes.iter().filter(|node| node.state == NodeState::Up) {
+        let held =
+            status.map.partitions().filter(|(_, it)| it.assignment.copies.contains(&node.id));
+        let slots =
+            held.flat_map(|(id, _)| tally.bytes_by_slot.range(slots_of(id, status.partitions)));
+        let needed = ByteSize::b(slots.map(|(_, bytes)| bytes).sum());
+        let limit = ByteSize::b(node.usage.memory_limit_bytes);
+        ensure!(
+            needed <= limit,
+            "node {} would hold at least {needed} of these keys, and its memory_limit is {limit}",
+            node.id
         );
     }
     Ok(())

@@ -38,8 +38,7 @@ struct Sorted<'k> {
 #[derive(Clone, Copy)]
 struct Weighed<'k> {
     key: &'k [u8],
-    /// The most that the server buffers for it.
-    bytes: usize,
+    value_bytes: usize,
     /// 0 for a string.
     fields: usize,
 }
@@ -77,10 +76,14 @@ impl<'a> Reader<'a> {
     pub fn check(&mut self, keys: &[Vec<u8>]) -> Result<()> {
         let Sorted { strings, hashes } = self.sort(keys)?;
         self.tally.strings += strings.len() as u64;
-        let largest = strings.iter().map(|it| it.bytes).max().unwrap_or(0);
+        strings.iter().for_each(|it| self.tally.weigh(it.key, it.value_bytes));
+        let largest = strings.iter().map(Weighed::bytes).max().unwrap_or(0);
         drop(self.headroom.reserve(&mut self.server, largest)?);
         for keys in pipelines(&hashes) {
-            self.tally.hashes += self.read_hashes(keys)?.len() as u64;
+            for hash in self.read_hashes(keys)? {
+                self.tally.hashes += 1;
+                self.tally.weigh(hash.key, hash.bytes);
+            }
         }
         Ok(())
     }
@@ -254,13 +257,17 @@ impl<'a> Reader<'a> {
 
 impl<'k> Weighed<'k> {
     fn new(key: &'k [u8], value_bytes: usize, fields: usize) -> Self {
-        let overhead = KEY_OVERHEAD_BYTES + fields * FIELD_OVERHEAD_BYTES;
-        Self { key, bytes: key.len() + value_bytes + overhead, fields }
+        Self { key, value_bytes, fields }
+    }
+
+    /// The most that the server buffers for it.
+    fn bytes(&self) -> usize {
+        self.key.len() + self.value_bytes + KEY_OVERHEAD_BYTES + self.fields * FIELD_OVERHEAD_BYTES
     }
 }
 
 fn weight(keys: &[Weighed]) -> usize {
-    keys.iter().map(|it| it.bytes).sum()
+    keys.iter().map(Weighed::bytes).sum()
 }
 
 /// Each is within [`PIPELINE_BYTES`], or has one key.
@@ -268,7 +275,7 @@ fn pipelines<'a, 'k>(mut keys: &'a [Weighed<'k>]) -> impl Iterator<Item = &'a [W
     std::iter::from_fn(move || {
         let mut bytes = 0;
         let fitting = keys.iter().take_while(|it| {
-            bytes += it.bytes;
+            bytes += it.bytes();
             bytes <= PIPELINE_BYTES
         });
         keys.split_off(..fitting.count().max(1))
@@ -276,9 +283,9 @@ fn pipelines<'a, 'k>(mut keys: &'a [Weighed<'k>]) -> impl Iterator<Item = &'a [W
 }
 
 impl<'k> Hash<'k> {
-    fn unread(Weighed { key, bytes, fields }: Weighed<'k>) -> Self {
-        let step = (PIPELINE_BYTES * fields / bytes).clamp(1, PAGE_FIELDS).to_string();
-        Self { key, step, words: Vec::new(), bytes: 0, cursor: Some("0".into()) }
+    fn unread(hash: Weighed<'k>) -> Self {
+        let step = (PIPELINE_BYTES * hash.fields / hash.bytes()).clamp(1, PAGE_FIELDS).to_string();
+        Self { key: hash.key, step, words: Vec::new(), bytes: 0, cursor: Some("0".into()) }
     }
 
     fn fields(&self) -> impl Iterator<Item = (&[u8], &[u8])> {

@@ -4,8 +4,12 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use braidstream_runtime::admin::HotKey;
+use braidstream_seats::resp::key_slot;
 
 use super::source::{Primary, Source};
+
+/// A table takes at least this for a key, beside its name and value.
+const ITEM_OVERHEAD_BYTES: usize = 42;
 
 #[derive(Default)]
 pub struct Tally {
@@ -13,6 +17,8 @@ pub struct Tally {
     pub hashes: u64,
     /// Of the keys that were copied, those that never expire.
     pub lasting: u64,
+    /// The least memory that the keys which were checked would take.
+    pub bytes_by_slot: BTreeMap<u16, u64>,
     /// By the words that follow their count.
     unsupported: BTreeMap<String, Group>,
 }
@@ -39,10 +45,18 @@ impl Tally {
         group.example.get_or_insert_with(|| HotKey::text_of(key));
     }
 
+    pub fn weigh(&mut self, key: &[u8], value_bytes: usize) {
+        let bytes = key.len() + value_bytes + ITEM_OVERHEAD_BYTES;
+        *self.bytes_by_slot.entry(key_slot(key)).or_default() += bytes as u64;
+    }
+
     pub fn add(&mut self, other: Self) {
         self.strings += other.strings;
         self.hashes += other.hashes;
         self.lasting += other.lasting;
+        for (slot, bytes) in other.bytes_by_slot {
+            *self.bytes_by_slot.entry(slot).or_default() += bytes;
+        }
         for (reason, Group { keys, example }) in other.unsupported {
             let group = self.unsupported.entry(reason).or_default();
             group.keys += keys;

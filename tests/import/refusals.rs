@@ -1,6 +1,7 @@
 //! What stops an import before it has written anything.
 
 use braidstream_chaos::lab::Knob;
+use braidstream_config::ByteSize;
 
 use crate::rig::{Rig, assert_says};
 use crate::valkey::Valkey;
@@ -79,4 +80,22 @@ fn a_valkey_hash_that_is_left_out_stays_as_it_is_in_the_cluster() {
     for key in keys {
         assert_eq!(rig.say(&format!("HGET {key} own")).as_str(), Some("1"), "{key}");
     }
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn a_valkey_that_does_not_fit_is_refused_in_the_rehearsal() {
+    let limit = Some(ByteSize::mib(32));
+    let rig =
+        Rig::prepared(1, |lab| lab.cluster.edit_config(0, |it| it.memory_limit = limit).unwrap());
+    let mut valkey = Valkey::single(&[]);
+    (0..20).for_each(|poster| drop(valkey.say(&format!("SETRANGE poster:{poster} 1000000 x"))));
+    (0..20).for_each(|map| drop(valkey.say(&format!("HSET map:{map} a {}", "x".repeat(1 << 20)))));
+    for flags in [format!("{} --dry-run", valkey.flags()), valkey.flags()] {
+        assert_says(&rig.import(&flags).unwrap_err(), "its memory_limit is 32.0 MiB");
+        assert_eq!(rig.keys(), 0);
+    }
+    (0..20).for_each(|map| drop(valkey.say(&format!("DEL map:{map}"))));
+    rig.import(&valkey.flags()).unwrap();
+    assert_eq!(rig.keys(), 20);
 }
