@@ -5,11 +5,9 @@ use std::fmt;
 
 use braidstream_runtime::admin::HotKey;
 use braidstream_seats::resp::key_slot;
+use braidstream_seats::table::ITEM_OVERHEAD_BYTES;
 
 use super::source::{Primary, Source};
-
-/// A table takes at least this for a key, beside its name and value.
-const ITEM_OVERHEAD_BYTES: usize = 42;
 
 #[derive(Default)]
 pub struct Tally {

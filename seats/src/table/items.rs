@@ -17,7 +17,7 @@ const ITEMS_PER_PAGE: usize = 128;
 /// Bits in a page's number.
 pub const PAGE_BITS: u32 = 24;
 /// What an item costs beside its own bytes: its slot, its header and the allocator's rounding.
-const ITEM_OVERHEAD_BYTES: usize = 42;
+pub const ITEM_OVERHEAD_BYTES: usize = 42;
 /// Tombstones may always take this much, and otherwise as much as the live items.
 const TOMBSTONE_ALLOWANCE_BYTES: usize = 64 << 10;
 /// While they are spared, they may take this many times as much. By then, the live items are less

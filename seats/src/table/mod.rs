@@ -46,6 +46,7 @@ pub use change::{
 pub use fields::{FieldEdits, Fields};
 pub use hasher::set_hash_seed;
 pub use item::{Entry, Record, Value};
+pub use items::ITEM_OVERHEAD_BYTES;
 pub use prefetch::Prefetcher;
 pub use scratch::Scratch;
 pub use snapshot::{ChunkHeader, TableSnapshot, decode_chunk};
