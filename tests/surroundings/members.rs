@@ -7,8 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use braidstream_chaos::lab::network::{Plane, Trouble};
 use braidstream_chaos::lab::{Knob, Lab};
-use braidstream_cluster::{Rebalance, WaitReason};
-use braidstream_control::node_info;
+use braidstream_cluster::WaitReason;
 
 use crate::rig::{Rig, SEATS, attempt, eventually};
 
@@ -36,22 +35,11 @@ fn run(rig: &Rig, line: &str) -> (bool, String) {
 
 #[test]
 fn added_nodes_that_never_got_a_copy_stop_no_hold_and_no_failover() {
-    let mut rig = Rig::open(3, Lab::open);
-    rig.lab.cluster.start_all().unwrap();
-    let added = [(); 3].map(|()| rig.lab.add_node().unwrap());
-    // From their next start, the founders reach the new nodes through proxies.
-    rig.lab.cluster.kill_all().unwrap();
-    rig.lab
-        .network
-        .trouble(Trouble::Severed, |it| it.plane == Plane::Link && it.to.max(it.from) > 2);
-    rig.lab.cluster.start_stopped().unwrap();
-    rig.wait_until(|status| status.is_settled());
-    let add = added.iter().map(|&node| node_info(rig.lab.cluster.config(node).me())).collect();
-    rig.lab.cluster.admin().rebalance(Rebalance::EvenOut { add, remove: vec![] }, false).unwrap();
-    rig.wait_until(|status| added.iter().all(|&node| status.map.is_alive(node)));
+    let mut rig = Rig::with_spares(3);
+    rig.add_spares_unlinked();
     hold_seats(&rig);
     assert!(run(&rig, "rebalance --cancel").0);
-    added.iter().chain(&[2]).for_each(|&node| rig.lab.cluster.kill(node).unwrap());
+    (2..6).for_each(|node| rig.lab.cluster.kill(node).unwrap());
     hold_seats(&rig);
 }
 
@@ -110,7 +98,7 @@ fn a_node_with_another_partition_count_is_not_added_and_does_not_run() {
     rig.lab.cluster.edit_config(node, |config| config.partitions *= 2).unwrap();
     rig.lab.cluster.start(node).unwrap();
     let (is_added, text) =
-        run(&rig, &format!("rebalance --add {}", rig.lab.cluster.client_address(node)));
+        run(&rig, &format!("rebalance --dry-run --add {}", rig.lab.cluster.client_address(node)));
     assert!(!is_added && text.contains("`partitions = 32`, and this cluster has 16"), "{text}");
 
     rig.lab.cluster.kill(2).unwrap();

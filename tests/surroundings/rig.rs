@@ -6,6 +6,9 @@ use std::path::Path;
 use std::process::{Command, Output};
 
 use braidstream_chaos::lab::Lab;
+use braidstream_chaos::lab::network::{Plane, Trouble};
+use braidstream_cluster::Rebalance;
+use braidstream_control::node_info;
 use braidstream_local::Plan;
 pub use braidstream_local::{PATIENCE, eventually};
 use braidstream_runtime::admin::ClusterStatus;
@@ -39,6 +42,29 @@ impl Rig {
         let mut rig = Self::new(nodes);
         rig.start_all();
         rig
+    }
+
+    /// Three founders run. The other nodes have configs, but do not run and are no members.
+    pub fn with_spares(spares: u32) -> Self {
+        let mut rig = Self::open(3, Lab::open);
+        (0..spares).for_each(|_| assert!(rig.lab.add_node().unwrap() > 2));
+        (0..3).for_each(|node| rig.lab.cluster.start(node).unwrap());
+        rig.lab.cluster.found().unwrap();
+        rig.wait_until(ClusterStatus::is_settled);
+        rig
+    }
+
+    /// Starts and adds the spares. Until the network heals, they have no links to the founders.
+    pub fn add_spares_unlinked(&mut self) {
+        let Lab { network, cluster, .. } = &mut self.lab;
+        network.trouble(Trouble::Severed, |it| {
+            it.plane == Plane::Link && (it.from > 2) != (it.to > 2)
+        });
+        cluster.start_stopped().unwrap();
+        let spares = cluster.ids().split_off(3);
+        let add = spares.iter().map(|&node| node_info(cluster.config(node).me())).collect();
+        cluster.admin().rebalance(Rebalance::EvenOut { add, remove: vec![] }, false).unwrap();
+        self.wait_until(|status| spares.iter().all(|&node| status.map.is_alive(node)));
     }
 
     /// Returns once every active is at home and every copy in step, whatever the clocks say.

@@ -232,18 +232,12 @@ fn a_clean_stop_right_after_a_step_moves_no_hold() {
 
 #[test]
 fn nodes_that_join_after_a_step_end_no_hold() {
-    let mut rig = Rig::running(3);
+    let mut rig = Rig::with_spares(4);
     let mut holds = step_all_clocks(&rig);
-    let mut line = format!("rebalance --node {}", rig.lab.cluster.client_address(0));
-    for _ in 0..4 {
-        let node = rig.lab.add_node().unwrap();
-        set_clock(&rig, node, HOUR);
-        rig.lab.cluster.start(node).unwrap();
-        line += &format!(" --add {}", rig.lab.cluster.client_address(node));
-    }
-    let (has_grown, text) = attempt(".".as_ref(), &line);
-    assert!(has_grown, "{text}");
-    holds.check(&rig);
-    assert_eq!(rig.start_all().map.counted().count(), 7);
+    // So that all four are members before any of them hears a founder's time.
+    rig.add_spares_unlinked();
+    rig.lab.network.heal();
+    let status = rig.wait_until(|status| status.moves.remaining() == 0);
+    assert_eq!(status.map.counted().count(), 7);
     holds.check(&rig);
 }
