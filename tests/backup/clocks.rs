@@ -1,11 +1,16 @@
 //! Wrong clocks, on the nodes and on the backup's machine.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use braidstream_backup::Time;
+use braidstream_bench::client::Client;
 use braidstream_chaos::lab::{Knob, Lab};
 use braidstream_local::{Process, Signal};
+use braidstream_seats::resp::Value as Reply;
 use serde_json::Value;
 
 use crate::rig::{Contents, PATIENCE, Site, contents, fill, node, now, say, wait_for};
@@ -107,4 +112,128 @@ fn a_time_that_came_twice_is_refused_and_the_others_are_not() {
     site.refuses(&format!("restore --from b --until {last} {}", node(&target)), "came twice");
     assert_eq!(site.restored(&format!("--from b --until {early}")), expected);
     assert_eq!(site.restored(&format!("--from b --until {later}")), Contents::new());
+}
+
+/// Restores `moment`, and returns `None` if that is refused for want of detail.
+fn restore_if_possible(site: &Site, moment: Time) -> Option<Contents> {
+    let target = site.cluster(1, 2);
+    match site.attempt(&format!("restore --from b --until {moment} {}", node(&target))) {
+        Ok(_) => Some(contents(&target)),
+        Err(error) => {
+            assert!(error.contains("lacks the detail"), "{error}");
+            None
+        }
+    }
+}
+
+/// A seat in each of many slots, so that every node has some.
+fn seats() -> impl Iterator<Item = String> {
+    (0..60).map(|index| format!("seat:{index}"))
+}
+
+fn for_all_seats(lab: &Lab, via: u32, command: &str, rest: &[&str]) {
+    let (mut client, seed) = (Client::new(None, PATIENCE), lab.cluster.client_address(via));
+    for seat in seats() {
+        let words = [&[command, &seat], rest].concat();
+        wait_for(|| {
+            client.call_via(&seed, &words).ok().filter(|it| !matches!(it, Reply::Error(_)))
+        });
+    }
+}
+
+#[test]
+fn a_slow_clock_in_a_bare_majority_puts_no_later_write_into_an_earlier_moment() {
+    let site = Site::new();
+    let mut lab = start(&site, 3, 8);
+    let _follower = site.spawn(&format!("backup --to b --follow {}", node(&lab.cluster)));
+    for_all_seats(&lab, 0, "SET", &["sold"]);
+    let (expected, (_, early)) = (contents(&lab.cluster), site.wait_for_backup("b"));
+    lab.turn(2, Knob::ClockSeconds, -20).unwrap();
+    sleep(Duration::from_secs(1));
+    lab.cluster.kill(0).unwrap();
+    // Its last answer counts for a while.
+    sleep(Duration::from_secs(5));
+    let moment = now();
+    sleep(Duration::from_millis(200));
+    for_all_seats(&lab, 1, "DEL", &[]);
+    lab.cluster.start(0).unwrap();
+    let (_, later) = site.wait_for_backup("b");
+
+    assert_eq!(restore_if_possible(&site, early).as_ref(), Some(&expected));
+    assert!(restore_if_possible(&site, moment).is_none_or(|found| found == expected));
+    assert_eq!(restore_if_possible(&site, later), Some(Contents::new()));
+}
+
+#[test]
+fn writes_whose_time_nobody_vouches_for_leave_a_gap_and_are_in_the_newest_state() {
+    let site = Site::new();
+    let mut lab = start(&site, 3, 8);
+    let _follower = site.spawn(&format!("backup --to b --follow {}", node(&lab.cluster)));
+    let (_, early) = site.wait_for_backup("b");
+    lab.cluster.kill(0).unwrap();
+    lab.cluster.wait_until(PATIENCE, |it| !it.map.is_alive(0) && it.without_active == 0).unwrap();
+    site.wait_for_backup("b");
+    // A frozen machine wakes with all its clocks behind, and nobody can say whose are right.
+    lab.freeze(2).unwrap();
+    sleep(Duration::from_millis(600));
+    lab.thaw(2).unwrap();
+    sleep(Duration::from_millis(200));
+    let before = now();
+    sleep(Duration::from_millis(200));
+    for_all_seats(&lab, 1, "SET", &["sold"]);
+    sleep(Duration::from_millis(50));
+    let after = now();
+    wait_for(|| (site.restored("--from b").len() == seats().count()).then_some(()));
+
+    lab.repair().unwrap();
+    let (_, later) = site.wait_for_backup("b");
+    let count_at = |moment| restore_if_possible(&site, moment).map(|found| found.len());
+    assert!(count_at(before).is_none_or(|count| count == 0));
+    assert!(count_at(after).is_none_or(|count| count == seats().count()));
+    assert_eq!([early, later].map(count_at), [Some(0), Some(seats().count())]);
+}
+
+/// `upset` does something to the clocks of node 1, which is paused while the deletions reach it.
+fn deletions_fall_between_the_moments_around_them(upset: impl Fn(&mut Lab)) {
+    let site = Site::new();
+    let mut lab = start(&site, 3, 8);
+    lab.cluster.wait_until(PATIENCE, |status| status.is_settled()).unwrap();
+    let _follower = site.spawn(&format!("backup --to b --follow {}", node(&lab.cluster)));
+    for_all_seats(&lab, 0, "SET", &["sold"]);
+    let (expected, _) = (contents(&lab.cluster), site.wait_for_backup("b"));
+    let mut deploy = TcpStream::connect(lab.cluster.client_address(1)).unwrap();
+    let mut replies = BufReader::new(deploy.try_clone().unwrap()).lines();
+    deploy.write_all(b"PING\r\n").unwrap();
+    replies.next();
+
+    lab.freeze(1).unwrap();
+    sleep(Duration::from_millis(250));
+    let before = now();
+    sleep(Duration::from_millis(200));
+    deploy
+        .write_all(String::from_iter(seats().map(|it| format!("DEL {it}\r\n"))).as_bytes())
+        .unwrap();
+    upset(&mut lab);
+    lab.thaw(1).unwrap();
+    assert_eq!(replies.take(seats().count()).count(), seats().count());
+    for_all_seats(&lab, 0, "DEL", &[]);
+    sleep(Duration::from_millis(20));
+    let after = now();
+    let (_, later) = site.wait_for_backup("b");
+
+    assert!(restore_if_possible(&site, before).is_none_or(|found| found == expected));
+    assert!(restore_if_possible(&site, after).is_none_or(|found| found.is_empty()));
+    assert_eq!(restore_if_possible(&site, later), Some(Contents::new()));
+}
+
+#[test]
+fn a_frozen_node_puts_no_later_write_into_an_earlier_moment() {
+    deletions_fall_between_the_moments_around_them(|_| {});
+}
+
+#[test]
+fn a_node_whose_clocks_leap_hides_no_acknowledged_write() {
+    deletions_fall_between_the_moments_around_them(|lab| {
+        lab.leap(1, Duration::from_secs(3_600)).unwrap();
+    });
 }

@@ -8,13 +8,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, bail};
 use braidstream_admin::Admin;
 use braidstream_net::Transport;
+use braidstream_seats::table::is_unvouched;
 use braidstream_tail::{Batch, Consumer, ForeignPosition, Raw};
 use crossbeam_channel::{Receiver, Sender};
 use indicatif::{HumanBytes, ProgressBar};
 
 use crate::catalog::{Catalog, HEAD, Head};
 use crate::goal::{Goal, Surveyor};
-use crate::segment::Builder;
+use crate::segment::{Builder, changes};
 use crate::timeline::{Point, Timeline};
 use crate::uploader::Uploader;
 use crate::{Place, Time, envelope};
@@ -32,6 +33,7 @@ const STOP_PATIENCE: Duration = Duration::from_secs(5);
 const MAX_GOALS: u32 = 10;
 
 const TOO_SLOW: &str = "it was too far behind the cluster's writes, and got snapshots";
+const UNVOUCHED: &str = "the nodes' clocks disagree, so a change has no time";
 const SET_BACK: &str = "the cluster's clocks were set back, and this time has come before";
 
 /// One run of `backup`.
@@ -225,11 +227,16 @@ impl Run<'_, '_> {
         Ok(batch.for_each_raw(|partition, raw| {
             match raw {
                 Raw::Snapshot { .. } => self.lose_detail(TOO_SLOW),
-                Raw::Changes(bytes) | Raw::Chunk(bytes) => {
-                    // A large partition takes long to reach its goal.
-                    if matches!(raw, Raw::Chunk(_)) {
-                        self.advanced_at = Instant::now();
+                Raw::Changes(bytes) => {
+                    if changes(bytes).map_while(Result::ok).any(|(_, change)| is_unvouched(change))
+                    {
+                        self.lose_detail(UNVOUCHED);
                     }
+                    self.received_bytes += bytes.len() as u64;
+                }
+                Raw::Chunk(bytes) => {
+                    // A large partition takes long to reach its goal.
+                    self.advanced_at = Instant::now();
                     self.received_bytes += bytes.len() as u64;
                 }
             }

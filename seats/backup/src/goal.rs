@@ -106,6 +106,7 @@ impl Surveyor {
     /// A node tells the time only if most members vouch for it, so the first answer is enough.
     fn cluster_time(&self) -> Result<Time> {
         let up = self.status.nodes.iter().filter(|node| node.state == NodeState::Up);
+        let up = up.filter(|node| self.status.map.is_alive(node.id));
         let up = up.filter(|node| node.clock_lag_ms == self.status.clock_lag_ms());
         let (answer, answers) = crossbeam_channel::unbounded();
         for address in up.filter_map(|node| self.status.address_of(node.id)).take(NODES_ASKED) {
