@@ -130,3 +130,42 @@ fn the_version_is_the_newest_in_the_changelog() {
     let newest = include_str!("../CHANGELOG.md").lines().find_map(|line| line.strip_prefix("## "));
     assert_eq!(version.split_whitespace().nth(1), newest.unwrap().split(' ').next());
 }
+
+#[test]
+fn a_host_may_end_in_a_dot() {
+    let folder = tempfile::tempdir().unwrap();
+    braidstream(folder.path(), "init --dir c --hosts a.test.").unwrap();
+    braidstream(folder.path(), "node --check --config c/node0/config.toml").unwrap();
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn the_address_of_a_removed_founder_can_be_used_again() {
+    let folder = tempfile::tempdir().unwrap();
+    braidstream(folder.path(), "init --dir c --hosts a.test,b.test,c.test,d.test").unwrap();
+    fs::remove_dir_all(folder.path().join("c/node0")).unwrap();
+    if let Err(refusal) = braidstream(folder.path(), "init --dir c --add --hosts a.test:7000") {
+        assert!(!refusal.contains("share a port with node 0"), "known bug: {refusal}");
+        panic!("{refusal}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_ca_may_repeat_an_attribute_in_its_name() {
+    use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, KeyPair};
+
+    let init_with = |attributes: &[DnType]| {
+        let (folder, key) = (tempfile::tempdir().unwrap(), KeyPair::generate().unwrap());
+        let mut ca = CertificateParams::default();
+        ca.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        attributes.iter().for_each(|it| ca.distinguished_name.push(it.clone(), "tickets"));
+        fs::write(folder.path().join("ca.pem"), ca.self_signed(&key).unwrap().pem()).unwrap();
+        fs::write(folder.path().join("ca.key"), key.serialize_pem()).unwrap();
+        braidstream(folder.path(), "init --dir . --hosts a.test")
+    };
+    // The same attribute twice: by its name, and by its number.
+    let units = [DnType::OrganizationalUnitName, DnType::CustomDnType(vec![2, 5, 4, 11])];
+    init_with(&units[..1]).unwrap();
+    init_with(&units).expect("known bug: the CA is refused");
+}

@@ -172,7 +172,9 @@ impl Subject<'_> {
             params.extended_key_usages = vec![ClientAuth];
             return Ok(params);
         };
-        let (own_name, host) = (name_of_node(config.node_id), config.me().client.host.as_str());
+        // A name in a certificate has no final dot.
+        let host = config.me().client.host.trim_end_matches('.');
+        let own_name = name_of_node(config.node_id);
         // redis-py turns this name into its address before it checks the certificate.
         let alias = (host == "localhost").then_some("127.0.0.1");
         let names = [NODE_NAME, &own_name, host].into_iter().chain(alias).map(String::from);

@@ -1,6 +1,6 @@
 //! `MOVED` comes before any other refusal, and only for a request with a key.
 
-use crate::rig::{Rig, until};
+use crate::rig::{Rig, run, until};
 
 #[test]
 fn an_unknown_script_is_redirected_before_it_is_refused() {
@@ -26,4 +26,21 @@ fn a_node_with_no_actives_serves_commands_with_no_key() {
     until("it knows", || !client.call("cluster slots").contains(&format!("127.0.0.1 {port} ")));
     let replies = [client.call("publish released A12"), client.call("eval 'return 1' 0")];
     assert_eq!(replies, ["0", "1"], "known bug: they are redirected");
+}
+
+#[test]
+fn a_removed_node_redirects_its_clients_until_they_have_left() {
+    let mut rig = Rig::start(4);
+    let leaver = rig.holders("seat")[0];
+    let mut client = rig.connect(leaver);
+    assert_eq!(client.call("set seat ann"), "OK");
+    run(&rig.cluster.client_address((leaver + 1) % 4), &format!("rebalance --remove {leaver}"));
+    // This client is slow to notice.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let redirection = client.call("get seat");
+    let active = rig.holders("seat")[0];
+    assert!(redirection.ends_with(&rig.cluster.client_address(active)), "{redirection}");
+    assert_eq!(rig.connect(active).call("get seat"), "ann");
+    // It stays connected, which must not keep the node running.
+    until("the node exits", || !rig.cluster.is_running(leaver));
 }

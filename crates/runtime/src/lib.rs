@@ -166,7 +166,10 @@ async fn serve<A: Application, P: ClientPort>(
     tokio::select! {
         () = signals.stop_cleanly(&admin) => {}
         error = control.failed() => match error {
-            braidstream_control::Error::Removed => tracing::info!("{error}"),
+            braidstream_control::Error::Removed => {
+                tracing::info!("{error}");
+                stopping::see_clients_off(&*port).await;
+            }
             error => return Err(error.into()),
         },
         Some(failed) = tasks.join_next() => return failed?,

@@ -9,6 +9,7 @@ use braidstream_replication::NodeId;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::{sleep, timeout};
 
+use crate::ClientPort;
 use crate::admin::NodeStatus;
 use crate::admin_server::Admin;
 use crate::link_thread::{Message, call};
@@ -19,6 +20,8 @@ const HANDOVER_LIMIT: Duration = Duration::from_secs(20);
 const DEMOTION_LIMIT: Duration = Duration::from_secs(6);
 /// A node that has handed over goes on answering for this long, so that busy clients hear of the new actives.
 const REDIRECT_TIME: Duration = Duration::from_millis(500);
+/// A removed node is not coming back, so it gives its clients longer.
+const FAREWELL_LIMIT: Duration = Duration::from_secs(10);
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Signals {
@@ -67,6 +70,16 @@ async fn hand_over<T: Table>(admin: &Admin<T>) {
             tracing::info!("no handover is possible, since most Raft voters are gone");
         }
     }
+}
+
+/// Goes on redirecting until the clients have left. Some learn of a move in no other way.
+pub async fn see_clients_off(port: &dyn ClientPort) {
+    let all_have_left = async {
+        while port.connections() > 0 {
+            sleep(CHECK_INTERVAL).await;
+        }
+    };
+    _ = timeout(FAREWELL_LIMIT, all_have_left).await;
 }
 
 async fn leader_is_out_of_reach<T: Table>(admin: &Admin<T>) {
