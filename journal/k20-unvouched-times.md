@@ -27,5 +27,9 @@ without `--until` keeps getting the newest writes.
 
 **Tests.** In `tests/backup/clocks.rs`: `a_slow_clock_in_a_bare_majority…`, `a_frozen_node…` and `writes_whose_time_nobody_vouches_for…`.
 
+**Under load.** Eight clients wrote for 70 s to three nodes, while the nodes and the follower were frozen, leapt and killed, and a wall clock was slow beside a
+dead node. Each restore was judged against the clients' record. In two runs 183 moments were tried, mostly around the faults: none was wrong, and one, in a
+killed follower's gap, was refused. Without faults none of 22 was refused. In one such run of version 0.2.0, 67 of 111 were wrong.
+
 **A lead that was not shown.** A node whose clocks leap an hour might have hidden acknowledged writes, by stamping a change far ahead.
 `a_node_whose_clocks_leap_hides_no_acknowledged_write` passes on version 0.2.0 too. A vouched time cannot be ahead, and the test stays as a guard.
