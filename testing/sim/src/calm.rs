@@ -1,6 +1,6 @@
 //! Once the faults are over, cluster time must mend itself, and holds must end on time.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
 use crate::check::{Command, Lifetime};
@@ -107,7 +107,7 @@ impl<const DURABLE: bool> World<DURABLE> {
     /// Returns as soon as it is answered.
     fn try_write(&mut self, partition: PartitionId, commands: Vec<Command>) -> Result<bool> {
         let active = self.control.map.partition(partition).and_then(|entry| entry.active());
-        let active = active.context("a settled partition has an active")?;
+        let Some(active) = active else { return Ok(false) };
         let written = self.history.writes_answered(partition);
         self.send_requests(active, (0, 0), vec![(partition, commands, false)])?;
         while !self.history.is_idle() {

@@ -4,13 +4,14 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use braidstream_chaos::lab::Lab;
-use braidstream_chaos::lab::network::Trouble;
+use braidstream_chaos::lab::network::{Plane, Trouble};
 
 use super::seats::{SEAT, Seats, assert_left, assert_refused, ends_of, is_error};
 use super::{TOLERANCE_MS, lose, set_clock, time_error, timed, unix_millis, wait_for_time};
 use crate::rig::Rig;
 
 const ERROR_SECONDS: i64 = 90;
+const WITHIN_THE_ERROR_MS: i64 = 75_000;
 const LONG_MS: i64 = 600_000;
 /// Until the last answers of a node that has died are forgotten.
 const FORGETTING_TIME: Duration = Duration::from_secs(5);
@@ -45,19 +46,44 @@ fn two_nodes_with_right_clocks_refuse_nothing_even_after_one_restarts() {
     sell();
 }
 
-/// Two wall clocks are set back, and node 0 hears that from only one of them.
-#[test]
-fn an_absolute_hold_is_not_judged_by_an_answer_from_before_a_step_back() {
+fn with_all_clocks_ahead() -> Rig {
     let mut rig = Rig::open(3, Lab::open);
     (0..3).for_each(|node| set_clock(&rig, node, ERROR_SECONDS));
     rig.start_all();
+    rig
+}
+
+/// Node 1 keeps the old time, and the last that it has heard of node 0 is the old time too.
+#[test]
+fn a_new_active_deletes_no_hold_by_an_answer_from_before_a_step_back() {
+    let mut rig = with_all_clocks_ahead();
+    let mut seats = Seats::of(&mut rig, &[0], "seat");
+    seats.hold(1);
+    rig.lab.network.trouble(Trouble::Cut, |it| (it.from, it.to, it.plane) == (1, 0, Plane::Link));
+    sleep(Duration::from_millis(50));
+    [0, 2].into_iter().for_each(|node| set_clock(&rig, node, 0));
+    let end = unix_millis() + WITHIN_THE_ERROR_MS;
+    for key in &seats.keys {
+        rig.call(&["SET", key, "ada", "PXAT", &end.to_string()]);
+    }
+    lose(&mut rig, 0);
+    sleep(Duration::from_secs(1));
+
+    rig.lab.repair().unwrap();
+    assert_eq!(seats.assert_whole_or_absent(&rig, ends_of(end..=end, 0)), seats.keys.len());
+}
+
+/// Two wall clocks are set back, and node 0 hears that from only one of them.
+#[test]
+fn an_absolute_hold_is_not_judged_by_an_answer_from_before_a_step_back() {
+    let mut rig = with_all_clocks_ahead();
     let mut seats = Seats::of(&mut rig, &[0], "seat");
     seats.hold(1);
     rig.lab.network.trouble(Trouble::Cut, |path| (path.from, path.to) == (2, 0));
     sleep(Duration::from_millis(50));
     [1, 2].into_iter().for_each(|node| set_clock(&rig, node, 0));
 
-    let end = unix_millis() + ERROR_SECONDS * 1_000 / 2;
+    let end = unix_millis() + WITHIN_THE_ERROR_MS;
     seats.send(&["SET", SEAT, "ada", "PXAT", &end.to_string()]);
     sleep(Duration::from_millis(300));
     rig.lab.network.heal();

@@ -262,7 +262,7 @@ impl History {
                 *self.writes_answered.entry(operation.partition).or_default() +=
                     u64::from(matches!(place.kind, Reached::AnsweredWrites));
                 self.holds.note_reply(&operation, reply, place.floor, now);
-                self.check_times(&operation, &place, ledger, coverage)?;
+                self.check_times(&operation, &place, now, ledger, coverage)?;
                 coverage.count(place.kind);
                 self.keep_order(serial, &operation, &place);
             }
@@ -275,6 +275,7 @@ impl History {
         &mut self,
         operation: &Operation,
         place: &Place,
+        now: Millis,
         ledger: &Ledger,
         coverage: &mut Coverage,
     ) -> Result<()> {
@@ -283,7 +284,7 @@ impl History {
             if let Some(item) = one.state[key].as_ref().filter(|it| it.expires_at.is_some())
                 && one.state[key] == other.state[key]
             {
-                self.holds.note_found(&item.value, operation.sent_at);
+                self.holds.note_found(&item.value, operation.sent_at, now);
             }
         }
         // A request that only found a key overdue can be put down to the search's deletion of it.

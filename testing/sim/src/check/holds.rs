@@ -90,9 +90,15 @@ impl Holds {
         }
     }
 
-    pub fn note_found(&mut self, value: &Value, sent_at: Millis) {
-        let latest = self.found.entry(value.clone()).or_default();
-        *latest = sent_at.max(*latest);
+    pub fn note_found(&mut self, value: &Value, sent_at: Millis, now: Millis) {
+        if self.is_end_promised(sent_at, now) {
+            let latest = self.found.entry(value.clone()).or_default();
+            *latest = sent_at.max(*latest);
+        }
+    }
+
+    fn is_end_promised(&self, from: Millis, to: Millis) -> bool {
+        !self.outvoted.touch(from, to) && !self.stepped.touch(from, to)
     }
 
     fn note_releases(&mut self, operation: &Operation, seqnos: Range<Seqno>) {
@@ -171,11 +177,7 @@ impl Holds {
     }
 
     fn check_found(&self, hold: &Hold, began_by: Millis, coverage: &mut Coverage) -> Result<()> {
-        let is_judged = |&&at: &&Millis| {
-            [&self.outvoted, &self.stepped]
-                .iter()
-                .all(|it| !it.touch(hold.sent_at, at.max(began_by)))
-        };
+        let is_judged = |&&at: &&Millis| self.is_end_promised(hold.sent_at, at.max(began_by));
         if let Some(&found_at) = self.found.get(&hold.value).filter(is_judged) {
             let late_by = found_at.saturating_sub(self.due_at(hold, began_by, began_by));
             ensure!(
