@@ -36,6 +36,8 @@ impl<const DURABLE: bool> World<DURABLE> {
     }
 
     fn wait_for_mending(&mut self) -> Result<()> {
+        // A proposal that the storm has delayed would undo the mending.
+        self.run_for(self.control.lag_is_raised_by.saturating_sub(self.now))?;
         // The lag may have to be raised twice: for the wall clocks, and then for two halves.
         let rounds = if self.wrong_clocks.have_most_gone_wrong() { 2 } else { 1 };
         let give_up_at = self.now + rounds * MENDING_TIME;
