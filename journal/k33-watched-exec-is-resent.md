@@ -21,9 +21,7 @@ The same mistake was in `WATCH` itself: a refused one watched nothing, and a pip
 
 **Cost.** A watched transaction may answer nil once more than before.
 
-**What no node can fix.** If a library sends the `EXEC` on a new connection, or to another node, that node sees a plain transaction, byte for byte.
-Refusing a watched connection's reads with an error that is no redirection would catch one way there, but not a map refreshed by another caller,
-and it would give errors to libraries that handle the `MOVED` rightly. Valkey has the same limit. The manual names the libraries that should use a script.
+**What remains.** An `EXEC` that a library sends [on another connection](new-watch-left-behind.md) is not covered, so `WATCH` is still not safe with ioredis.
 
 **Tests.** `tests/routing/watches.rs` on real nodes (a drain, no majority, a refused `WATCH`): all three failed before the fix.
 `a_refusal_never_invites_the_resend_of_a_watched_transaction` goes through every refusal. The tester's case passes with ioredis, after a drain and in a stall.

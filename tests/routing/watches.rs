@@ -59,3 +59,35 @@ fn a_transaction_whose_watch_was_refused_answers_nil() {
     assert_eq!(take_seat(ann), "Null");
     assert_bob_has_the_seat_and_watches_work(&mut rig);
 }
+
+/// A connection of a library that sends `EXEC` wherever its newest map says.
+fn roaming_buyer(rig: &Rig) -> Wire {
+    let mut ann = rig.connect(rig.holders("seat")[0]);
+    assert_eq!(ann.call("client setinfo lib-name ioredis"), "OK");
+    ann
+}
+
+#[test]
+fn a_library_that_would_leave_its_watch_behind_is_not_redirected() {
+    let mut rig = Rig::start(3);
+    let mut ann = roaming_buyer(&rig);
+    assert_eq!([ann.call("watch seat"), rig.say("set seat bob nx")], ["OK", "OK"]);
+    rig.run(&format!("drain {}", rig.holders("seat")[0]));
+    let reply = ann.call("get {seat}price");
+    assert!(reply.starts_with("-ERR") && reply.ends_with("start again from WATCH"), "{reply}");
+    assert_eq!(take_seat(&mut ann), "Null");
+    assert!(ann.call("watch seat").starts_with("-MOVED"));
+    assert_bob_has_the_seat_and_watches_work(&mut rig);
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_library_that_replaces_a_lost_connection_sells_no_seat_twice() {
+    let mut rig = Rig::start(3);
+    let mut ann = roaming_buyer(&rig);
+    let is_watching = ann.call("watch seat") == "OK";
+    assert_eq!(rig.say("set seat bob nx"), "OK");
+    // The library does this by itself, and tells the application nothing.
+    ann = roaming_buyer(&rig);
+    assert!(!is_watching || take_seat(&mut ann) != "OK", "known bug: Ann has Bob's seat");
+}

@@ -120,8 +120,8 @@ impl Connection {
             self.publications.add(sequence, messages);
             reply = rest.into();
         }
-        if let Some(nil) = self.session.watched_execs.replacement(sequence, &reply) {
-            reply = nil.into();
+        if let Some(safer) = self.session.safer_reply(sequence, &reply) {
+            reply = safer.into();
         }
         let passed_on = if is_open && !is_part { &reply[..] } else { &[] };
         dispatch.counters.errors.count_reply(passed_on);

@@ -82,7 +82,7 @@ pub(crate) struct Session {
     is_queueing: bool,
     is_watching: bool,
     refused_watches: RefusedWatches,
-    pub watched_execs: WatchedExecs,
+    watched_execs: WatchedExecs,
     transaction: Transaction,
     /// About what `transaction` holds.
     transaction_bytes: usize,

@@ -5,10 +5,16 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use super::Session;
 use crate::resp::{Protocol, write};
 
+const MOVED: &[u8] = b"-MOVED ";
 /// The errors after which a request may be sent again.
-const RETRYABLE: [&[u8]; 4] = [b"-MOVED ", b"-TRYAGAIN ", b"-LOADING ", b"-CLUSTERDOWN "];
+const RETRYABLE: [&[u8]; 4] = [MOVED, b"-TRYAGAIN ", b"-LOADING ", b"-CLUSTERDOWN "];
+/// These follow a `MOVED` while they watch, and then send the `EXEC` to the new node too.
+const ROAMING_LIBRARIES: [&str; 2] = ["ioredis", "iovalkey"];
+const WATCH_LEFT_BEHIND: &str =
+    "ERR keys have moved while some were watched; start again from WATCH";
 
 /// The slots of the `WATCH`es that were refused since the last transaction ended.
 #[derive(Default)]
@@ -29,20 +35,37 @@ impl RefusedWatches {
 
 /// The watched `EXEC`s that the node has yet to answer, by sequence number.
 #[derive(Default)]
-pub(crate) struct WatchedExecs(VecDeque<(u32, Protocol)>);
+pub(super) struct WatchedExecs(VecDeque<(u32, Protocol)>);
 
 impl WatchedExecs {
-    pub(super) fn add(&mut self, sequence: u32, protocol: Protocol) {
+    pub fn add(&mut self, sequence: u32, protocol: Protocol) {
         self.0.push_back((sequence, protocol));
     }
 
-    /// The nil that takes this reply's place, if it would invite a resend of one of them.
-    pub fn replacement(&mut self, sequence: u32, reply: &[u8]) -> Option<Vec<u8>> {
-        let (_, protocol) = self.0.remove(self.0.iter().position(|it| it.0 == sequence)?)?;
-        RETRYABLE.iter().any(|code| reply.starts_with(code)).then(|| {
-            let mut nil = Vec::new();
-            write::null_array(&mut nil, protocol);
-            nil
-        })
+    fn take(&mut self, sequence: u32) -> Option<Protocol> {
+        self.0.remove(self.0.iter().position(|it| it.0 == sequence)?).map(|it| it.1)
+    }
+}
+
+impl Session {
+    /// What to send in place of a reply after which the client would go on without its watch.
+    pub fn safer_reply(&mut self, sequence: u32, reply: &[u8]) -> Option<Vec<u8>> {
+        let mut safer = Vec::new();
+        if let Some(protocol) = self.watched_execs.take(sequence) {
+            RETRYABLE.iter().find(|code| reply.starts_with(code))?;
+            write::null_array(&mut safer, protocol);
+        } else if self.is_watching
+            && reply.starts_with(MOVED)
+            && !self.is_gathering(sequence)
+            && ROAMING_LIBRARIES.iter().any(|name| self.identity.library.starts_with(name))
+        {
+            // Only once, or the library would never learn where the keys are.
+            self.is_watching = false;
+            self.refused_watches.add(None);
+            write::error(&mut safer, WATCH_LEFT_BEHIND);
+        } else {
+            return None;
+        }
+        Some(safer)
     }
 }
