@@ -7,8 +7,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::Duration;
 
-use braidstream_cluster::Rebalance;
-use braidstream_runtime::admin::ClusterStatus;
 use braidstream_seats::resp::{Connection, OwnedReply, key_slot};
 
 use crate::site::{PATIENCE, Site, eventually};
@@ -237,10 +235,8 @@ fn a_node_that_never_voted_keeps_the_copies_that_it_gained_just_before_the_loss(
     let mut site = Site::running(5, 0);
     let added = site.add_node().unwrap();
     site.start(added).unwrap();
-    let add = vec![braidstream_control::node_info(site.config(added).me())];
-    site.admin().rebalance(Rebalance::EvenOut { add, remove: Vec::new() }, false).unwrap();
-    let is_done = |it: &ClusterStatus| it.is_settled() && it.map.uses(added);
-    let map = site.wait_until(PATIENCE, is_done).unwrap().map;
+    site.run(0, &format!("rebalance --add {}", site.client_address(added)));
+    let map = site.settle().map;
     site.kill_all().unwrap();
     site.start(added).unwrap();
     force(&site, added);

@@ -3,10 +3,12 @@
 use std::io::{Read, Write};
 use std::net::TcpListener;
 
+use braidstream_config::ClusterId;
 use serde_json::json;
 
 use super::cluster::{Cluster, eventually};
 use crate::framing;
+use crate::storage::{Folder, Store};
 use crate::wire::{Envelope, Reply};
 
 #[test]
@@ -49,4 +51,23 @@ fn a_node_says_that_it_waits_because_of_its_version() {
     drop(earlier);
     cluster.start_all([1]);
     assert_eq!(cluster.control(0).raft_status().incompatible_peers, [0; 0]);
+}
+
+/// Node 1 of four was drained, nodes 0 and 1 took over, and node 4 was added.
+#[test]
+fn an_earlier_raft_file_with_a_takeover_opens_whole() {
+    let mut cluster = Cluster::new(4, 0);
+    cluster.configs[0].cluster_id = ClusterId(0xc0ffee);
+    std::fs::create_dir_all(cluster.log_file(0).parent().unwrap()).unwrap();
+    std::fs::write(cluster.log_file(0), include_bytes!("raft-9a762b6.bin")).unwrap();
+    // The first opening writes the file anew.
+    for _ in 0..2 {
+        let config = &cluster.configs[0];
+        let (store, _) = Store::open(config, Box::new(Folder::new(config))).unwrap();
+        let map = store.state().newest().map;
+        assert_eq!(map.version(), 1_000_000_000_019);
+        assert_eq!(Vec::from_iter(map.counted().map(|it| it.info.id)), [0, 1, 4]);
+        assert_eq!(map.given_up(), &[2, 3].into());
+        assert!(map.is_drained(1) && map.partitions().all(|(_, it)| it.active().is_some()));
+    }
 }
