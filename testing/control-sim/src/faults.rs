@@ -75,8 +75,7 @@ pub struct Storm<'a> {
 
 impl<'a> Storm<'a> {
     pub fn new(world: &'a mut World) -> Self {
-        let map = world.history.newest();
-        let members = map.members().filter(|member| !map.was_given_up(member.info.id)).count();
+        let members = world.history.newest().counted().count();
         Self {
             // A sole member's disk is the only one.
             may_forget: world.founders.len() > 1 && members != 1,

@@ -268,7 +268,8 @@ async fn meet_rivals(world: &mut World, sides: [(&[MachineId], History); 2]) {
     if !lost.iter().any(|&it| world.follows_leader(it)) {
         take_over(world, lost, left, rival).await;
         world.settle(rival).await;
-        world.leavers.extend(left.iter().map(|&it| world.machines[it].config.node_id));
+        // A node that waits to be added follows a side, and stops with it.
+        world.leavers.extend(world.machines.iter().map(|it| it.config.node_id));
         tally::count(Event::RivalTakeover);
     }
     for_each_pair(lost, &world.in_use(), |from, to| world.network.mend(from, to));
