@@ -248,3 +248,53 @@ fn a_link_from_a_process_that_the_map_does_not_name_displaces_nothing() {
         assert!(impostor.and_then(|mut peer| peer.round_trip()).is_err());
     });
 }
+
+#[test]
+fn a_node_that_was_removed_while_it_was_dead_exits_when_it_starts() {
+    let mut site = Site::running(4, 0);
+    site.kill(3).unwrap();
+    site.run(0, "rebalance --remove 3");
+    site.start(3).unwrap();
+    site.wait_for_log(3, "this node has been removed");
+    eventually("it exits", || !site.is_running(3));
+    site.await_seats(0);
+}
+
+/// Stops the cluster, and starts it with each of `nodes` at the addresses of the next.
+fn trade_addresses(site: &mut Site, nodes: &[u32]) {
+    site.kill_all().unwrap();
+    let mut members = site.config(0).members.clone();
+    for (&id, &next) in nodes.iter().zip(nodes.iter().cycle().skip(1)) {
+        members[id as usize] = Member { id, ..site.config(next).me().clone() };
+    }
+    for id in site.ids() {
+        let change = |config: &mut braidstream_config::Config| {
+            (config.members, config.listen) = (members.clone(), Default::default());
+        };
+        site.edit_config(id, change).unwrap();
+    }
+    site.start_all().unwrap();
+}
+
+#[test]
+fn a_cluster_whose_nodes_have_all_traded_addresses_starts_on_the_operators_word() {
+    let mut site = Site::running(3, 0);
+    trade_addresses(&mut site, &[0, 1, 2]);
+    site.wait_for_log(0, "has moved, and has no vote");
+    force(&site, 0);
+    site.settle();
+    site.await_seats(0);
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn two_nodes_of_five_trade_addresses() {
+    let mut site = Site::running(5, 0);
+    trade_addresses(&mut site, &[3, 4]);
+    let admin = site.admin();
+    let is_back = || admin.status().is_ok_and(|status| status.healthy);
+    eventually("they register or exit", || is_back() || !site.is_running(3) || !site.is_running(4));
+    let is_refused = [3, 4].iter().any(|&id| site.log_tail(id).contains("already belongs to"));
+    assert!(!is_refused, "known bug: each waits for the other to give up its address");
+    site.settle();
+}

@@ -2,6 +2,8 @@
 
 use std::os::unix::fs::FileExt;
 
+use braidstream_runtime::admin::ClusterStatus;
+
 use crate::lost_site::{await_members, force};
 use crate::site::{PATIENCE, Site, eventually};
 
@@ -85,4 +87,41 @@ fn a_takeover_promises_nothing_of_copies_that_it_has_not_seen() {
 fn walk(path: &std::path::Path) -> Vec<std::path::PathBuf> {
     let Ok(entries) = std::fs::read_dir(path) else { return vec![path.into()] };
     entries.flat_map(|entry| walk(&entry.unwrap().path())).collect()
+}
+
+#[test]
+fn the_survivors_of_a_site_are_not_filled_past_their_memory_limit() {
+    const LIMIT: u64 = 30 << 20;
+    let mut site = Site::in_racks("eeewww");
+    site.kill_all().unwrap();
+    for id in site.ids() {
+        site.edit_config(id, |config| config.memory_limit = Some(braidstream_config::ByteSize::b(LIMIT)))
+            .unwrap();
+    }
+    site.start_all().unwrap();
+    site.settle();
+    let fullest = |site: &Site| {
+        let nodes = site.admin().status().unwrap().nodes;
+        nodes.iter().map(|node| node.usage.memory_bytes * 100 / LIMIT).max().unwrap()
+    };
+    let (value, mut keys) = ("x".repeat(20_000), 0..);
+    while fullest(&site) < 58 {
+        for key in keys.by_ref().take(40) {
+            eventually("it is set", || {
+                site.call(0, &["SET", &key.to_string(), &value]).as_str() == Some("OK")
+            });
+        }
+    }
+    site.run(0, "verify");
+    (0..3).for_each(|node| site.kill(node).unwrap());
+    site.run(3, ACCEPT);
+    // Three copies of everything do not fit, so the moves go on until they have to wait.
+    let is_stuck = |it: &ClusterStatus| {
+        it.moves.running == 0
+            && it.problems.iter().any(|problem| problem.contains("wait for memory"))
+    };
+    site.wait_until(PATIENCE, |it| is_stuck(it) || it.nodes.iter().any(|it| it.usage.is_full))
+        .unwrap();
+    assert!(fullest(&site) < 100, "{}%", fullest(&site));
+    site.await_seats(3);
 }

@@ -76,12 +76,10 @@ impl Admission {
         (store, feed, route): (Store, Feed, Arc<Route>),
         map_at_start: Map,
     ) -> Self {
-        let has_stayed = |it: &Member| {
-            map_at_start
-                .member(it.id)
-                .is_some_and(|old| old.info.control_address == it.control.to_string())
+        let is_old = |it: &Member| {
+            map_at_start.members().any(|old| old.info.control_address == it.control.to_string())
         };
-        let has_cluster_moved = !config.members.iter().chain([config.me()]).any(has_stayed);
+        let has_cluster_moved = !config.members.iter().chain([config.me()]).any(is_old);
         Self {
             has_cluster_moved,
             map_at_start,
@@ -138,7 +136,7 @@ impl Admission {
             Err(Denial::GivenUp)
                 if self.feed.next_index() == 0 && self.map_at_start.was_removed(node) => {}
             Err(Denial::GivenUp) => self.given_up.cancel(),
-            Err(Denial::Removed { map_version }) if self.registered_before(*map_version) => {
+            Err(Denial::Removed { map_version }) if self.was_member_before(*map_version) => {
                 self.removed.cancel()
             }
             Err(denial) => *self.denial.lock() = Some((node, denial.clone())),
@@ -203,9 +201,13 @@ impl Admission {
     }
 
     /// A node that was added again may meet a peer whose map still shows the removal.
-    fn registered_before(&self, map_version: u64) -> bool {
-        let map = self.feed.latest().map;
-        map.incarnation_of(self.config.node_id, self.run).is_some() && map.version() < map_version
+    fn was_member_before(&self, map_version: u64) -> bool {
+        let (node, heard) = (self.config.node_id, self.feed.latest().map);
+        if heard.is_bootstrapped() {
+            return heard.member(node).is_some() && heard.version() < map_version;
+        }
+        let stored = &self.map_at_start;
+        stored.was_removed(node) || stored.member(node).is_some() && stored.version() < map_version
     }
 
     fn check_deployment(&self, peer: &Introduction) -> Result<(), Denial> {

@@ -65,7 +65,8 @@ pub(super) fn plan_force(view: &View) -> ForcePlan {
 }
 
 /// The holders that are present, best first. If they are no majority, other live nodes join them
-/// with empty copies, so that later writes are still on two disks where that is possible.
+/// with empty copies, so that later writes are still on two disks where that is possible. Any
+/// further copy is left to a move, which waits for room.
 fn forced_copies(
     view: &View,
     id: PartitionId,
@@ -82,7 +83,7 @@ fn forced_copies(
             .collect();
         let turn = usize::from(id) % spare.len().max(1);
         spare.rotate_left(turn);
-        copies.extend(spare.into_iter().take(old.len() - copies.len()));
+        copies.extend(spare.into_iter().take(majority_of(old) - copies.len()));
     }
     if copies.len() >= majority_of(old) {
         let absent =

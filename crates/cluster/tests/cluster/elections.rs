@@ -256,8 +256,12 @@ fn a_forced_election_replaces_dead_copies_with_live_nodes() {
     world.kill(1);
     world.run(100);
     assert!(force(&mut world).contains("without nodes 0, 1"));
-    assert_eq!(world.partition(0).assignment.copies[..], [2, 3, 4]);
+    assert_eq!(world.partition(0).assignment.copies[..], [2, 3, 0]);
     assert_eq!(world.partition(0).active(), Some(2));
+    world.run_until(2 * Settings::default().rebuild_delay, |world| {
+        world.partition(0).assignment.copies.iter().all(|node| (2..5).contains(node))
+    });
+    assert_eq!(world.partition(0).assignment.copies.len(), 3);
 }
 
 #[test]

@@ -95,9 +95,13 @@ impl Leader {
             .map(|member| (member.info.id, member.info.client_address.clone()))
             .collect();
         let state = MemberState::Lost;
-        let commands = (dead.iter())
-            .map(|it| Command::SetState { node: it.info.id, revision: it.revision, state })
-            .chain([plan.command]);
+        let uncount = (dead.iter()).map(|it| Command::SetState {
+            node: it.info.id,
+            revision: it.revision,
+            state,
+        });
+        // The elections go first, since their copies must have room before any rebuild.
+        let commands = [plan.command].into_iter().chain(uncount);
         (
             Forcing { losses: plan.losses, undecided: plan.undecided, uncounted, left_out },
             commands.collect(),
