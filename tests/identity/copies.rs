@@ -252,8 +252,7 @@ fn a_link_from_a_process_that_the_map_does_not_name_displaces_nothing() {
 #[test]
 fn a_node_that_was_removed_while_it_was_dead_exits_when_it_starts() {
     let mut site = Site::running(4, 0);
-    site.kill(3).unwrap();
-    site.run(0, "rebalance --remove 3");
+    site.remove_while_dead(3);
     site.start(3).unwrap();
     site.wait_for_log(3, "this node has been removed");
     eventually("it exits", || !site.is_running(3));

@@ -95,8 +95,10 @@ fn the_survivors_of_a_site_are_not_filled_past_their_memory_limit() {
     let mut site = Site::in_racks("eeewww");
     site.kill_all().unwrap();
     for id in site.ids() {
-        site.edit_config(id, |config| config.memory_limit = Some(braidstream_config::ByteSize::b(LIMIT)))
-            .unwrap();
+        site.edit_config(id, |config| {
+            config.memory_limit = Some(braidstream_config::ByteSize::b(LIMIT))
+        })
+        .unwrap();
     }
     site.start_all().unwrap();
     site.settle();

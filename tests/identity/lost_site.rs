@@ -200,8 +200,7 @@ fn of_two_sides_that_gave_each_other_up_one_stops_when_they_meet() {
 fn nodes_that_took_over_stop_when_they_meet_the_cluster_that_removed_them() {
     let mut site = Site::running(4, 0);
     verify(&site);
-    site.kill(3).unwrap();
-    site.run(0, "rebalance --remove 3");
+    site.remove_while_dead(3);
     site.kill_all().unwrap();
     site.start(3).unwrap();
     force(&site, 3);

@@ -141,6 +141,13 @@ impl Site {
         nodes.into_iter().for_each(|node| self.start(node).unwrap());
     }
 
+    pub fn remove_while_dead(&mut self, node: u32) {
+        self.kill(node).unwrap();
+        self.wait_until(PATIENCE, |it| it.raft_leader.is_some() && !it.map.is_alive(node)).unwrap();
+        self.run(0, &format!("rebalance --remove {node}"));
+        self.run(0, "verify");
+    }
+
     pub fn wipe(&mut self, node: u32) {
         self.kill(node).unwrap();
         fs::remove_dir_all(self.data_dir(node)).unwrap();

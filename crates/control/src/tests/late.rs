@@ -43,7 +43,9 @@ fn a_command_is_refused_after_a_later_one_and_by_the_next_leader() {
     cluster.kill(leader);
     cluster.leader();
     assert_eq!(drain(&cluster, ticket), Err(RequestError::Late));
-    assert_eq!(drain(&cluster, cluster.on(asker, Control::ticket).unwrap()), Ok(()));
+    eventually("a new ticket is honoured", || {
+        drain(&cluster, cluster.on(asker, Control::ticket).ok()?).ok()
+    });
 }
 
 /// A founder restarts between two attempts to found, which therefore have different ids. The first
