@@ -11,6 +11,7 @@ Those could be two different majorities, and the second included a dead node's a
 
 **Fix.** One set of answers, all to questions from after the request, decides. Here they say neither "over" nor "alive", so the request waits for
 the late node, or gets `TRYAGAIN`. The search for overdue keys had the same fault across a failover: a new active could delete a hold by answers that
-were older than those its predecessor had taken it by. It now uses none from before its tenure. [Asking first](ask-first.md) has the design and its costs.
+were older than those its predecessor had taken it by. It now uses none from before its tenure, and nor does a request that
+waited for the election. [Asking first](ask-first.md) has the design and its costs.
 
 **Test.** `cargo test --test surroundings an_absolute_hold_is_not_judged` and `a_new_active_deletes_no_hold`. The simulator no longer allows 4 s for a step to be known.

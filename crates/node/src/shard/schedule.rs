@@ -139,7 +139,8 @@ impl<T: Table> Shard<T> {
                 return None;
             }
             let first = &self.flows[id].requests[0];
-            let (partition, round) = (first.request().partition, first.batch.round);
+            let partition = first.request().partition;
+            let round = self.slots[self.slot_of(partition)].round_for(&first.batch);
             if verdict == (Verdict::Run { is_stale_read: false }) && round > self.time.answered() {
                 self.time.want(round);
                 self.flows.await_round(id, round);
@@ -241,7 +242,7 @@ impl<T: Table> Shard<T> {
         match &work {
             Work::Request { queued, is_stale_read } => {
                 unanswered = Some((queued.request(), queued.batch.arrived_at));
-                round = (!is_stale_read).then_some(queued.batch.round);
+                round = (!is_stale_read).then(|| slot.round_for(&queued.batch));
             }
             Work::Expire => round = Some(slot.opened_before),
             Work::Task(TaskWithBytes { task: Task::Mark { tenure, .. }, .. }) => {

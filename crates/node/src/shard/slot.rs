@@ -9,7 +9,7 @@ use super::job::{Tables, TaskWithBytes};
 use super::load::Load;
 use crate::messages::{Admission, Gate, Pressure, StaleReads, Tenure};
 use crate::time::Round;
-use crate::{Refusal, Request, Settings, Table};
+use crate::{Refusal, Request, RequestBatch, Settings, Table};
 
 pub(super) struct Slot<T: Table> {
     /// `None` until it is loaded, and while a job has it.
@@ -91,6 +91,12 @@ impl<T: Table> Slot<T> {
     #[inline]
     pub fn fullness(&self, pressure: Pressure) -> Fullness {
         self.fullest_peer.max(pressure.fullness)
+    }
+
+    /// The round that must be answered before a request of this batch is evaluated.
+    #[inline]
+    pub fn round_for(&self, batch: &RequestBatch) -> Round {
+        batch.round.max(self.opened_before)
     }
 
     /// Deletions leave half of what may be staged to requests.
