@@ -186,6 +186,7 @@ impl<'a> Storm<'a> {
             }
             Fault::BlankDisk | Fault::OldDisk => {
                 self.may_forget = false;
+                self.may_move &= self.has_two_founders();
                 self.restart(victim);
                 let disk = &mut self.world.machines[victim].disk;
                 *disk =
@@ -215,6 +216,7 @@ impl<'a> Storm<'a> {
             }
             Fault::NewAddress => {
                 self.may_move = false;
+                self.may_forget &= self.has_two_founders();
                 let moved = self.world.twin_of(victim);
                 self.world.retire(victim);
                 self.launch(moved);
@@ -247,6 +249,12 @@ impl<'a> Storm<'a> {
             Fault::Burst => exists && percent(10),
             _ => true,
         }
+    }
+
+    /// A node that has both moved and forgotten can find its cluster only through another founder.
+    fn has_two_founders(&self) -> bool {
+        let map = self.world.history.newest();
+        self.world.founders.iter().filter(|founder| map.counts(founder.id)).count() > 1
     }
 
     fn change_members(&mut self, fault: Fault, victim: MachineId, asked: MachineId) {
