@@ -1,6 +1,6 @@
 //! The entries of the Raft log.
 
-use braidstream_replication::{Epoch, Incarnation, NodeId, PartitionId};
+use braidstream_replication::{Epoch, Incarnation, Millis, NodeId, PartitionId};
 use serde::{Deserialize, Serialize};
 
 use crate::placement::first_layout;
@@ -41,6 +41,8 @@ pub enum Command {
     Found { members: Vec<NodeInfo>, layout: Vec<Placement> },
     /// As [`Self::Rebalance`], and the nodes that it adds count only once they are given a copy.
     Grow(Plan),
+    /// Saves [`Map::absence`](crate::Map::absence), if the member is still at `revision`.
+    SetAbsence { node: NodeId, revision: u64, absence: Millis },
 }
 
 impl From<Plan> for Command {

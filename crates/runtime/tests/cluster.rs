@@ -2,7 +2,7 @@
 
 mod fake;
 
-use braidstream_cluster::{Command, MemberState};
+use braidstream_cluster::{Command, MemberState, PartitionStep, Step};
 use braidstream_runtime::admin::{MARKS_PER_NODE, NodeState, NodeStatus};
 use fake::{FakeCluster, PARTITIONS};
 
@@ -42,6 +42,24 @@ fn any_doubt_about_one_node_makes_the_cluster_unhealthy() {
         let problem = &status.problems[0];
         assert!(problem.contains(expected), "{problem}");
     }
+}
+
+#[test]
+fn a_partition_that_lacks_a_copy_makes_the_cluster_unhealthy() {
+    let cluster = FakeCluster::start();
+    {
+        let map = &mut cluster.world().map;
+        let before = map.assignment(0).unwrap().clone();
+        let (epoch, active) = (before.epoch, before.active.unwrap());
+        let copies = before.copies.iter().copied().take(2).collect();
+        let publish = Step::Publish { active, excluded: Default::default() };
+        let steps = (epoch..).zip([Step::Raise, Step::Force { copies }, publish]);
+        let steps = steps.map(|(epoch, step)| PartitionStep { partition: 0, epoch, step });
+        map.apply(&Command::Steps(steps.collect())).unwrap();
+    }
+    let status = cluster.admin().status().unwrap();
+    assert!(!status.healthy);
+    assert_eq!(status.problems, ["1 partitions have fewer than 3 copies"]);
 }
 
 #[test]

@@ -1,9 +1,11 @@
 //! Decides which nodes are dead, back, or free to exit.
 
-use braidstream_replication::NodeId;
+use braidstream_replication::{Millis, NodeId};
 
 use super::view::{NodeTracker, View};
-use crate::{Member, MemberState};
+use crate::{Command, Member, MemberState};
+
+const LEAST_SAVED_ABSENCE: Millis = 1000;
 
 /// The state that `member` should change to, if any. Nobody should exit while a step of the wall
 /// clocks is unrecorded.
@@ -18,7 +20,7 @@ pub(super) fn next_state(
     let tracker = view.nodes.get(&node)?;
     let settings = &view.settings;
     let in_state_for = view.now - tracker.state_since;
-    let absent_for = tracker.history.absent_since.map_or(0, |since| view.now - since);
+    let absent_for = tracker.history.absent_for(view.now);
     let wants_to_stop = tracker.vitals.as_ref().is_some_and(|vitals| vitals.stopping);
     // A heartbeat that was already on its way when the node died does not bring it back.
     let is_back = view.is_responsive(tracker)
@@ -36,6 +38,20 @@ pub(super) fn next_state(
         Down | Stopped if absent_for >= settings.rebuild_delay => Some(Lost),
         _ => None,
     }
+}
+
+/// Saves each tenth of the rebuild delay that a member has been absent, and the end of its absence.
+/// Otherwise the delay would start again with each Raft leader.
+pub(super) fn note_absence(view: &View, member: &Member) -> Option<Command> {
+    let (node, delay) = (member.info.id, view.settings.rebuild_delay);
+    let absence = view.nodes.get(&node)?.history.absent_for(view.now);
+    let saved = view.map.absence(node);
+    let is_due = if view.is_catching_up(node) {
+        saved < delay && absence >= saved + (delay / 10).max(LEAST_SAVED_ABSENCE)
+    } else {
+        saved > 0
+    };
+    is_due.then_some(Command::SetAbsence { node, revision: member.revision, absence })
 }
 
 /// Overload makes heartbeats late but breaks no link, so only broken links shorten the wait.

@@ -47,6 +47,7 @@ pub struct Controller {
     next_batch: Millis,
     /// When a change of state was last proposed for a member, and for which of its revisions.
     state_proposals: BTreeMap<NodeId, (Millis, u64)>,
+    next_absence_note: Millis,
     /// The members or their links have changed since the last poll.
     links_changed: bool,
     /// Placement may need repair.
@@ -72,6 +73,7 @@ impl Controller {
             requeued: BTreeSet::new(),
             next_batch: now,
             state_proposals: BTreeMap::new(),
+            next_absence_note: now,
             links_changed: false,
             review_wanted: false,
             next_review: now,
@@ -194,6 +196,10 @@ impl Controller {
                 self.state_proposals.insert(node, (view.now, revision));
                 commands.push(Command::SetState { node, revision, state });
             }
+        }
+        if view.now >= self.next_absence_note {
+            self.next_absence_note = view.now + view.settings.proposal_timeout;
+            commands.extend(view.map.members().filter_map(|it| liveness::note_absence(view, it)));
         }
         commands
     }

@@ -51,7 +51,9 @@ pub(super) struct History {
     /// How many times in a row the node died soon after coming back.
     flaps: u32,
     /// When it died, if it has not caught up since. Starts that get no further change nothing.
-    pub absent_since: Option<Millis>,
+    absent_since: Option<Millis>,
+    /// How much of that absence earlier controllers had counted.
+    absent_before: Millis,
     /// How many times in a row it turned slow soon after recovering.
     relapses: u32,
     /// When it last stopped being slow.
@@ -59,6 +61,10 @@ pub(super) struct History {
 }
 
 impl History {
+    pub fn absent_for(&self, now: Millis) -> Millis {
+        self.absent_since.map_or(0, |since| now - since + self.absent_before)
+    }
+
     fn is_on_probation(&self, now: Millis) -> bool {
         self.recovered_at.is_some_and(|at| now - at < PROBATION)
     }
@@ -117,7 +123,10 @@ impl View {
                 let is_flap = self.now - tracker.state_since < stable_after;
                 history.flaps = if is_flap { history.flaps + 1 } else { 0 };
             }
-            history.absent_since.get_or_insert(self.now);
+            if history.absent_since.is_none() {
+                history.absent_since = Some(self.now);
+                history.absent_before = before.map_or(self.map.absence(member.info.id), |_| 0);
+            }
             if tracker.incarnation != member.incarnation {
                 // A process that has just registered is known to be loading.
                 let vitals = before.map(|_| Vitals::default());

@@ -1,9 +1,9 @@
 //! What the map has gained since its stored layout was fixed. A new field needs only a default.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use braidstream_replication::NodeId;
+use braidstream_replication::{Millis, NodeId};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
 use super::Split;
@@ -21,6 +21,8 @@ pub struct Additions {
     pub given_up: Arc<BTreeSet<NodeId>>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub splits: Arc<Vec<Split>>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub absences: Arc<BTreeMap<NodeId, Millis>>,
 }
 
 /// Version 0.1.0 stored `share_owed` here. Its `false` and `true` read as the first two variants.

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use braidstream_replication::{Appointment, FIRST_OBSERVER_ID, Incarnation, NodeId, PartitionId};
+use braidstream_replication::{
+    Appointment, FIRST_OBSERVER_ID, Incarnation, Millis, NodeId, PartitionId,
+};
 
 use super::{CHUNK, MAX_PARTITIONS, Map};
 use crate::placement::ring_layout;
@@ -43,6 +45,9 @@ impl Map {
                 self.set_slow(*node, *incarnation, *slow)?
             }
             Command::SetDrained { node, drained } => self.set_drained(*node, *drained)?,
+            Command::SetAbsence { node, revision, absence } => {
+                self.set_absence(*node, *revision, *absence)?
+            }
             Command::RaiseClockLag { to } => self.additions.clock_lag = self.clock_lag().max(*to),
         }
         self.version += 1;
@@ -157,6 +162,21 @@ impl Map {
         Ok(())
     }
 
+    fn set_absence(
+        &mut self,
+        node: NodeId,
+        revision: u64,
+        absence: Millis,
+    ) -> Result<(), CommandError> {
+        if self.member(node).ok_or(CommandError::UnknownNode(node))?.revision != revision {
+            return Err(CommandError::Stale);
+        }
+        let absences = Arc::make_mut(&mut self.additions.absences);
+        absences.insert(node, absence);
+        absences.retain(|_, absence| *absence > 0);
+        Ok(())
+    }
+
     fn set_drained(&mut self, node: NodeId, drained: bool) -> Result<(), CommandError> {
         let is_drained = |&copy: &NodeId| copy == node || self.is_drained(copy);
         let stranded = self.partitions().find(|(_, partition)| {
@@ -183,6 +203,7 @@ impl Map {
             return Err(CommandError::Stale);
         }
         Arc::make_mut(&mut self.members).remove(&node);
+        Arc::make_mut(&mut self.additions.absences).remove(&node);
         Arc::make_mut(&mut self.additions.removed).insert(node);
         Ok(())
     }

@@ -7,7 +7,7 @@ mod takeover;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use braidstream_replication::{Assignment, Incarnation, NodeId, PartitionId};
+use braidstream_replication::{Assignment, Incarnation, Millis, NodeId, PartitionId};
 use serde::{Deserialize, Serialize};
 
 use self::additions::Additions;
@@ -121,6 +121,11 @@ impl Map {
     /// How far cluster time is behind Unix time, in milliseconds (T3).
     pub fn clock_lag(&self) -> u64 {
         self.additions.clock_lag
+    }
+
+    /// At least how long `node` has been dead or not caught up. A new Raft leader counts on from it.
+    pub fn absence(&self, node: NodeId) -> Millis {
+        self.additions.absences.get(&node).copied().unwrap_or(0)
     }
 
     pub fn is_alive(&self, node: NodeId) -> bool {

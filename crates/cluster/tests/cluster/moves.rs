@@ -1,6 +1,6 @@
 //! Moves, their cancellation, and rebuilding.
 
-use braidstream_cluster::{MemberState, Placement, Rebalance};
+use braidstream_cluster::{MemberState, Placement, Rebalance, Settings};
 
 use crate::model::{TICK, World, info};
 
@@ -262,12 +262,49 @@ fn a_node_that_keeps_dying_before_it_has_caught_up_does_not_undo_its_rebuild() {
 
 #[test]
 fn a_new_node_that_has_died_can_be_removed_while_moves_wait_for_it() {
-    let mut world = World::running(3, 20);
-    world.rebalance(Rebalance::EvenOut { add: vec![info(3)], remove: vec![] });
-    world.run(1000);
-    world.rebalance(Rebalance::EvenOut { add: vec![], remove: vec![3] });
+    for new in [2, 3] {
+        let mut world = World::running(new, 20);
+        world.rebalance(Rebalance::EvenOut { add: vec![info(new)], remove: vec![] });
+        world.run(1000);
+        world.rebalance(Rebalance::EvenOut { add: vec![], remove: vec![new] });
+        world.settle();
+        assert!(world.map.member(new).is_none());
+    }
+}
+
+#[test]
+fn moves_to_a_new_node_end_when_it_is_lost_and_begin_again_when_it_starts() {
+    for new in [2, 3] {
+        let settings = Settings { rebuild_delay: 2000, ..Settings::default() };
+        let mut world = World::running_with(new, 20, settings);
+        world.rebalance(Rebalance::EvenOut { add: vec![info(new)], remove: vec![] });
+        world.run(4000);
+        assert_eq!(world.map.move_counts().remaining(), 0);
+        world.start(new);
+        world.run_until(5000, |world| world.actives_on(new) >= 5);
+    }
+}
+
+#[test]
+fn the_rebuild_delay_goes_on_across_leaders_and_starts_again_after_a_return() {
+    let settings = Settings { rebuild_delay: 20_000, ..Settings::default() };
+    let mut world = World::running_with(4, 4, settings);
+    let run_under_leaders = |world: &mut World, leaders| {
+        for _ in 0..leaders {
+            world.change_leader();
+            world.run(4500);
+        }
+    };
+    world.kill(3);
+    run_under_leaders(&mut world, 4);
+    assert_eq!(world.state(3), MemberState::Down);
+    world.start(3);
     world.settle();
-    assert!(world.map.member(3).is_none());
+    world.kill(3);
+    run_under_leaders(&mut world, 4);
+    assert_eq!(world.state(3), MemberState::Down);
+    run_under_leaders(&mut world, 1);
+    assert_eq!(world.state(3), MemberState::Lost);
 }
 
 #[test]

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use braidstream_cluster::{Map, MoveCounts, Partition, RackRisk, Waiting, name_nodes, rack_risks};
+use braidstream_cluster::{
+    COPIES, Map, MoveCounts, Partition, RackRisk, Waiting, name_nodes, rack_risks,
+};
 use braidstream_replication::NodeId;
 use serde::Serialize;
 
@@ -178,6 +180,11 @@ impl ClusterStatus {
                 problem += &format!("; waiting for {}", name_nodes(&behind));
             }
             problems.push(problem);
+        }
+        let wanted = COPIES.min(self.map.members().filter(|member| member.is_staying()).count());
+        let lacking = count(&self.map, |entry| entry.assignment.copies.len() < wanted);
+        if lacking > 0 {
+            problems.push(format!("{lacking} partitions have fewer than {wanted} copies"));
         }
         self.healthy &= problems.is_empty();
         self.problems.extend(problems);
