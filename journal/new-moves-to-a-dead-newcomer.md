@@ -8,7 +8,9 @@ A cluster of two was given a third node, which never started. The moves outlaste
 
 **Cause.** A lost target was replaced only if another node could take its place. And the empty node counted toward the three that a removal must leave.
 
-**Fix.** A lost node is dropped from the moves that would fill it, and gets its share if it starts later. A node that never had a copy can always be removed.
+**Fix.** A lost node is dropped from the moves that would only add a copy on it, and gets its share if it starts later. A node that never had a copy can be removed, unless it is to replace one.
+
+The first try left every empty node out of that count. Two of the simulator's seeds then removed two of three full nodes, and never finished.
 
 **Cost.** None.
 

@@ -110,6 +110,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         let health = self.control.leader.as_ref().context("there is no leader")?.1.health();
         ensure!(health.healthy && health.away_from_home == 0, "{health:?}");
         ensure!(map.move_counts().remaining() == 0, "{:?}", map.move_counts());
+        ensure!(!map.is_share_owed(), "a node that was lost has yet to get its share");
         ensure!(self.history.is_idle(), "requests are unanswered");
         for member in map.members() {
             let (id, node) = (member.info.id, &self.machines[member.info.id as usize]);

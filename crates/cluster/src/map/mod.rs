@@ -212,7 +212,8 @@ impl Map {
         self.partitions().filter(move |(_, partition)| uses(partition)).map(|(id, _)| id)
     }
 
-    pub(crate) fn is_share_owed(&self) -> bool {
+    /// A lost node has returned, and moves will be planned for it.
+    pub fn is_share_owed(&self) -> bool {
         self.additions.share_owed
     }
 }

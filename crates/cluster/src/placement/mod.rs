@@ -91,7 +91,10 @@ fn plan_even_out(map: &Map, add: &[NodeInfo], remove: &[NodeId]) -> Result<Plan,
     let members = map.members_with(&added)?;
     let stays = |member: &Member| member.is_staying() && !remove.contains(&member.info.id);
     let left = members.values().filter(|member| stays(member)).count();
-    let copies = map.members().filter(|it| !it.removing && !it.is_new).count().clamp(1, COPIES);
+    // A node that never had a copy may go again, unless it is to replace one.
+    let none_leaves = map.members().all(|member| !member.removing);
+    let is_spare = |it: &Member| it.is_new && none_leaves && remove.contains(&it.info.id);
+    let copies = map.members().filter(|it| !it.removing && !is_spare(it)).count().clamp(1, COPIES);
     if left < copies {
         return Err(PlanError::TooFewNodes { left, copies });
     }
@@ -144,8 +147,11 @@ pub(crate) fn plan_repair(map: &Map, is_catching_up: impl Fn(NodeId) -> bool) ->
     draft.avoid(|node| map.member(node).is_none_or(|member| member.state != MemberState::Up));
     for (id, partition) in map.partitions().filter(|(_, partition)| !partition.is_joint()) {
         draft.replace_leavers(id.into(), partition.last_active);
+        // A move that only adds copies can do without one. Any other must wait, to lose none.
+        let (copies, to) = (&partition.assignment.copies, partition.destination().copies);
         let is_gone_target = |node| {
-            !partition.assignment.copies.contains(&node)
+            copies.iter().all(|copy| to.contains(copy))
+                && !copies.contains(&node)
                 && map.member(node).is_some_and(|it| !it.is_staying())
         };
         draft.drop_copies(id.into(), |node| map.was_given_up(node) || is_gone_target(node));

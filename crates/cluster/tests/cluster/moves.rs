@@ -286,6 +286,15 @@ fn moves_to_a_new_node_end_when_it_is_lost_and_begin_again_when_it_starts() {
 }
 
 #[test]
+fn a_node_keeps_its_copies_when_its_replacement_is_lost() {
+    let settings = Settings { rebuild_delay: 2000, ..Settings::default() };
+    let mut world = World::running_with(3, 20, settings);
+    world.rebalance(Rebalance::EvenOut { add: vec![info(3)], remove: vec![0] });
+    world.run(5000);
+    assert!(world.map.partitions().all(|(_, it)| it.assignment.copies.contains(&0)));
+}
+
+#[test]
 fn the_rebuild_delay_goes_on_across_leaders_and_starts_again_after_a_return() {
     let settings = Settings { rebuild_delay: 20_000, ..Settings::default() };
     let mut world = World::running_with(4, 4, settings);
