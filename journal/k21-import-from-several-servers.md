@@ -14,6 +14,6 @@ line, the distinct keys that a scan listed must lie between the server's own cou
 the copied keys that never expire.
 
 **Cost.** A replica can no longer be the source, even one that is in step: nothing on it proves that. Counting distinct keys takes 10 to 30 bytes of the
-command's memory for each. A source under `CLIENT PAUSE` counts overdue keys that it does not list, so it can be refused.
+command's memory for each. A source under `CLIENT PAUSE` counts overdue keys that it does not list, so it is refused unless its `INFO` [says that it is paused](new-import-from-a-paused-source.md).
 
 **Test.** `a_valkey_replica_and_a_balancer_before_two_servers_are_refused` in `tests/import/doubts.rs`, which fails with the program of `9a762b6`.

@@ -131,9 +131,13 @@ impl Primary {
         writes::ensure_none(&self.info, &after.info)?;
         // Keys may have expired, and a scan deletes the overdue ones that it meets.
         let (most, least) = (self.keys(), after.keys());
+        // A paused server hides them, and goes on counting them.
+        let is_paused = after.info.get("paused_actions").is_some_and(|it| it != "none");
+        let hidden = if is_paused { after.info.count("db0", "expires") } else { 0 };
         ensure!(
-            (least..=most).contains(&listed),
-            "it listed {listed} keys, but counted {most} before and {least} after"
+            (least.saturating_sub(hidden)..=most).contains(&listed),
+            "it listed {listed} keys, but counted {most} before and {least} after; if it is under \
+             CLIENT PAUSE, stop its writes with min-replicas-to-write instead"
         );
         Ok(())
     }

@@ -114,6 +114,33 @@ fn a_time_that_came_twice_is_refused_and_the_others_are_not() {
     assert_eq!(site.restored(&format!("--from b --until {later}")), Contents::new());
 }
 
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_time_that_came_twice_while_the_follower_was_away_is_refused() {
+    let site = Site::new();
+    let lab = start(&site, 1, 2);
+    let follow = || site.spawn(&format!("backup --to b --follow {}", node(&lab.cluster)));
+    let mut follower = follow();
+    site.wait_for_backup("b");
+    sleep(Duration::from_secs(2));
+    site.wait_for_backup("b");
+    follower.signal(Signal::TERM).unwrap();
+    wait_for(|| follower.try_wait().unwrap());
+    // The two keys are in different partitions.
+    let twice = Time(now().0 - 500);
+    say(&lab.cluster, ["SET a first"]);
+    lab.turn(0, Knob::ClockSeconds, -2).unwrap();
+    sleep(Duration::from_millis(500));
+    say(&lab.cluster, ["SET b second"]);
+    sleep(Duration::from_secs(2));
+    let _follower = follow();
+    site.wait_for_backup("b");
+
+    let target = site.cluster(1, 2);
+    let outcome = site.attempt(&format!("restore --from b --until {twice} {}", node(&target)));
+    assert!(outcome.is_err(), "known bug: it restored {:?}", contents(&target));
+}
+
 /// Restores `moment`, and returns `None` if that is refused for want of detail.
 fn restore_if_possible(site: &Site, moment: Time) -> Option<Contents> {
     let target = site.cluster(1, 2);

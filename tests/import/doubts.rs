@@ -134,6 +134,18 @@ fn an_import_fails_if_valkey_takes_a_write_or_evicts_but_not_if_it_saves_or_keys
 
 #[test]
 #[ignore = "needs valkey-server"]
+fn a_valkey_whose_writes_are_paused_is_imported_although_it_keeps_overdue_keys() {
+    let (mut valkey, rig) = (Valkey::single(&[]), Rig::start(1));
+    fill(&mut valkey, 100);
+    valkey.say("SET brief 1 PX 1000");
+    valkey.say("CLIENT PAUSE 600000 WRITE");
+    until("the key is overdue", || valkey.say("EXISTS brief").as_integer() == Some(0));
+    assert_says(&rig.import(&valkey.flags()).unwrap(), "imported");
+    assert_eq!(rig.keys(), 100);
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
 fn late_writes_of_an_import_from_valkey_change_nothing() {
     let (mut valkey, (mut rig, line)) = (Valkey::single(&[]), Rig::behind_a_line());
     let keys = Vec::from_iter((0..50).map(|order| format!("order:{order}")));
