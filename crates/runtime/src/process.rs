@@ -10,7 +10,7 @@ use braidstream_config::{Config, DEFAULT_MAX_CONNECTIONS};
 use braidstream_node::Application;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::{ClientPort, Credentials, PortContext, logging, owner};
+use crate::{ClientPort, Credentials, PortContext, logging, owner, storage};
 
 /// Files and sockets other than clients' connections.
 const OWN_FILES: u64 = 1024;
@@ -52,6 +52,10 @@ impl NodeArgs {
         let _pid_file = config.pid_file.as_deref().map(claim_pid_file).transpose()?;
         config.max_connections = make_room_for_connections(config.max_connections)?;
         owner::check(&config.data_dir, A::NAME)?;
+        // The application may write to the folder, so one that is foreign or in use is refused first.
+        if config.data_dir.exists() {
+            storage::open(&config)?;
+        }
         let application = open_application(&config)?;
         crate::run(&self.config, config, application, open_port)
     }

@@ -93,3 +93,29 @@ fn a_seat_stores_folder_is_refused_before_the_ledger_writes_to_it() {
     assert!(refusal(ledger).contains(r#"holds data of the application "seats""#));
     assert!(!site.state_dir(0).exists());
 }
+
+#[test]
+fn another_nodes_folder_is_refused_before_the_ledger_opens_its_files() {
+    let mut site = Site::start(2, 4);
+    site.cluster.kill(0).unwrap();
+    site.cluster.kill(1).unwrap();
+    let (own, foreign) = (site.cluster.data_dir(0), site.cluster.data_dir(1));
+    let aside = site.folder.path().join("aside");
+    fs::rename(&own, &aside).unwrap();
+    fs::rename(&foreign, &own).unwrap();
+    let files = |site: &Site| {
+        let paths = fs::read_dir(site.state_dir(0)).unwrap().map(|entry| entry.unwrap().path());
+        Vec::from_iter(paths.map(|path| fs::read(path).unwrap()))
+    };
+    let before = files(&site);
+
+    let mut ledger = Command::new(LEDGER);
+    ledger.args(["node", "--config"]).arg(site.cluster.folder().config_path(0));
+    assert!(refusal(ledger).contains("belongs to node 1"));
+    assert!(!before.is_empty() && files(&site) == before, "the other node's files have changed");
+
+    fs::rename(&own, &foreign).unwrap();
+    fs::rename(&aside, &own).unwrap();
+    site.cluster.start_all().unwrap();
+    site.settle();
+}
