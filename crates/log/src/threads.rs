@@ -11,6 +11,8 @@ use crate::{Checkpointer, Error, Log};
 /// How long a checkpointer with nothing to do sleeps, unless an image arrives.
 const IDLE_WAIT: Duration = Duration::from_millis(200);
 const PACING_WAIT: Duration = Duration::from_millis(2);
+/// The first wait for a table to freeze an image. A round waits once for every few partitions.
+const FIRST_IMAGE_WAIT: Duration = Duration::from_micros(50);
 
 /// What the threads tell the link thread.
 #[derive(Debug)]
@@ -103,15 +105,19 @@ fn run_log(mut log: Log, notify: &Notify) -> Result<(), Error> {
 fn run_checkpointer(mut checkpointer: Checkpointer, notify: &Notify) -> Result<(), Error> {
     let shared = Arc::clone(&checkpointer.shared);
     let mut pacer = Pacer::new(Instant::now());
+    let mut image_wait = FIRST_IMAGE_WAIT;
     while !shared.has_failed() {
         let worked = checkpointer.step()?;
         if shared.state.lock().wanted_image().is_some() {
             notify(Event::ImageWanted);
         }
         let mut state = shared.state.lock();
-        if !worked && !state.stopping {
+        if worked {
+            image_wait = FIRST_IMAGE_WAIT;
+        } else if !state.stopping {
             // An image that came since the step has already sent its wake-up.
-            let wait = if state.supplied.is_empty() { IDLE_WAIT } else { PACING_WAIT };
+            let wait = if state.supplied.is_empty() { IDLE_WAIT } else { image_wait };
+            image_wait = PACING_WAIT.min(2 * image_wait);
             shared.checkpointer_has_work.wait_for(&mut state, wait);
         }
         while !state.stopping && pacer.must_wait(shared.stats(&state), Instant::now()) {

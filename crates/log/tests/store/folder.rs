@@ -3,13 +3,13 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::sync::mpsc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use braidstream_log::{
     Disk, Error, Event, FakeDisk, FileName, Folder, Identity, LoadProgress, Loaded, Offer, Options,
     Threads, load,
 };
-use braidstream_replication::journal::{Replay, put_entry};
+use braidstream_replication::journal::{Image, Replay, put_entry};
 
 use crate::model::{Digest, PARTITIONS, entry, kind, load_tiny};
 
@@ -64,6 +64,46 @@ fn threads_log_checkpoint_and_reload_on_real_files() {
         let stats = store.monitor().stats();
         assert_eq!(stats.syncs, token);
         assert!(stats.sync_micros > 0);
+    }
+}
+
+/// It is ready when it is asked for the fourth time, and then tells how soon that followed the third.
+struct LateImage {
+    asked_at: Vec<Instant>,
+    waits: mpsc::Sender<Duration>,
+}
+
+impl Image for LateImage {
+    fn is_ready(&mut self) -> bool {
+        self.asked_at.push(Instant::now());
+        self.asked_at.len() >= 4
+    }
+
+    fn next_entry(&mut self, out: &mut Vec<u8>) -> bool {
+        _ = self.waits.send(self.asked_at[3] - self.asked_at[2]);
+        Digest::default().next_entry(out)
+    }
+}
+
+/// A busy machine can lengthen any wait, so one short one is enough.
+#[test]
+fn a_round_does_not_sleep_for_milliseconds_on_each_image() {
+    let Loaded { mut store, log, checkpointer, .. } = load_tiny(&FakeDisk::new(), 1, 1).unwrap();
+    let _threads = Threads::spawn(log, checkpointer, |_| {}).unwrap();
+    let ((sender, waits), began) = (mpsc::channel(), Instant::now());
+    for token in 1.. {
+        let mut batch = Vec::new();
+        put_entry(&mut batch, 0, &entry(kind::CHANGE, token, 4096));
+        store.append(batch, token);
+        std::thread::sleep(Duration::from_millis(10));
+        if store.wanted_image().is_some() {
+            let image = LateImage { asked_at: Vec::new(), waits: sender.clone() };
+            store.supply_image(0, Offer::Image(Box::new(image)));
+            if waits.recv_timeout(PATIENCE).unwrap() < Duration::from_millis(2) {
+                return;
+            }
+        }
+        assert!(began.elapsed() < PATIENCE, "every wait for an image took 2 ms or more");
     }
 }
 
