@@ -46,6 +46,9 @@ pub struct Delays {
     pub round_trips_ms: Vec<(NodeId, Millis)>,
     /// The requests that the node's actives answered.
     pub requests: u64,
+    /// What the node sent on all its links. Pings wait behind it.
+    #[serde(default)]
+    pub sent_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

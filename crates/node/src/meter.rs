@@ -26,6 +26,7 @@ pub(crate) struct Meter {
     queueing: Queueing,
     pub confirmation_time: Duration,
     requests_reported: u64,
+    bytes_reported: u64,
 }
 
 impl Meter {
@@ -39,6 +40,7 @@ impl Meter {
             queueing: Queueing::new(),
             confirmation_time,
             requests_reported: 0,
+            bytes_reported: 0,
         }
     }
 
@@ -85,8 +87,14 @@ impl Meter {
         self.worst.process_ms = self.worst.process_ms.max(now.saturating_sub(deadline));
     }
 
-    /// The delays since the last call. `requests` is a running total.
-    pub fn take(&mut self, links: &[LinkStatus], requests: u64, now: Millis) -> Delays {
+    /// The delays since the last call. `requests` and `sent_bytes` are running totals.
+    pub fn take(
+        &mut self,
+        links: &[LinkStatus],
+        requests: u64,
+        sent_bytes: u64,
+        now: Millis,
+    ) -> Delays {
         self.note_oldest_unsynced(now);
         let (count, waits) = std::mem::take(&mut self.confirmed);
         self.confirmation_time = Duration::from_millis(waits) / count.max(1);
@@ -94,6 +102,7 @@ impl Meter {
             queue_ms: self.queueing.take_median(),
             round_trips_ms: links.iter().map(|link| (link.peer, link.round_trip)).collect(),
             requests: requests - std::mem::replace(&mut self.requests_reported, requests),
+            sent_bytes: sent_bytes - std::mem::replace(&mut self.bytes_reported, sent_bytes),
             ..std::mem::take(&mut self.worst)
         }
     }

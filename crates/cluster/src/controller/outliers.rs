@@ -30,10 +30,11 @@ fn limit(cause: SlowCause) -> Limit {
 const RECOVERY_RATIO: u64 = 2;
 /// A node that has much more to do than its peers may take this many times longer.
 const BUSY_ALLOWANCE: u64 = 4;
-/// A node is busy if it answers this many times the requests of any other...
+/// A node is busy if it has this many times its peers' requests, or bytes to send...
 const BUSY_RATIO: u64 = 2;
 /// ...and at least this many between two vitals.
 const BUSY_REQUESTS: u64 = 1000;
+const BUSY_BYTES: u64 = 128 << 10;
 /// Time within the limits cancels this many times as much outside them, so noise adds up to nothing.
 const FORGIVENESS: u64 = 2;
 /// What a former leader's two stalls count for. The rest is time to hear whether its peers stalled too.
@@ -203,7 +204,9 @@ fn excess(
     let &(_, peers_ms) = peers.take(COPIES - 1).last()?;
     let threshold = if view.is_slow(node) {
         peers_ms.saturating_mul(RECOVERY_RATIO)
-    } else if cause != SlowCause::Process && is_busy(view, node) {
+    } else if (cause != SlowCause::Process && is_busy(view, node))
+        || (cause == SlowCause::Network && sends_bulk(view, node))
+    {
         peers_ms.saturating_mul(ratio).max(floor_ms * BUSY_ALLOWANCE)
     } else {
         peers_ms.saturating_mul(ratio)
@@ -219,4 +222,16 @@ fn is_busy(view: &View, node: NodeId) -> bool {
     requests(node) >= usual.max(BUSY_REQUESTS)
         || view.is_catching_up(node)
         || view.map.partitions().any(|(_, entry)| entry.assignment.learners.contains(&node))
+}
+
+/// Whether the node sends far more than its peers, as it does a snapshot or large values. Its pings
+/// then wait behind its own data, and another active's would too. Two nodes may do so at once, and
+/// three are as slow as each other.
+fn sends_bulk(view: &View, node: NodeId) -> bool {
+    let sent = |node| Some(view.vitals(node)?.delays.sent_bytes);
+    let peers = view.nodes.keys().filter(|&&peer| peer != node && !view.is_slow(peer));
+    let mut peers_bytes = Vec::from_iter(peers.filter_map(|&peer| sent(peer)));
+    peers_bytes.sort_unstable();
+    let usual = peers_bytes.into_iter().rev().take(COPIES - 1).min().unwrap_or(0);
+    sent(node).is_some_and(|bytes| bytes >= usual.saturating_mul(BUSY_RATIO).max(BUSY_BYTES))
 }

@@ -205,6 +205,51 @@ fn a_node_with_the_hot_partition_may_be_slower_but_not_stuck() {
     world.run_until(1200, is_evicted);
 }
 
+/// The nodes' pings wait for `queue_ms` behind what they send.
+fn send_bulk(nodes: NodeId, senders: &[NodeId], sent_bytes: u64, queue_ms: Millis) -> World {
+    let mut world = World::running(nodes, 16);
+    for &sender in senders {
+        world.delays.insert(sender, Delays { sent_bytes, ..Delays::default() });
+        world.late_ms.insert(sender, queue_ms);
+    }
+    world.run(10_000);
+    world
+}
+
+#[test]
+fn a_node_whose_pings_wait_behind_its_own_bulk_is_not_slow_unless_it_is_stuck() {
+    // A hot tag on 1 Gbit/s, and a snapshot on 50 Mbit/s.
+    for (sent_bytes, queue_ms) in [(12_500_000, 70), (625_000, 83)] {
+        for (nodes, senders) in [(3, &[SICK][..]), (8, &[SICK]), (8, &[SICK, 1])] {
+            let mut world = send_bulk(nodes, senders, sent_bytes, queue_ms);
+            assert_eq!(world.applied, []);
+            world.late_ms.insert(SICK, 500);
+            world.run_until(1500, is_evicted);
+        }
+    }
+}
+
+#[test]
+fn a_late_node_that_sends_as_much_as_its_peers_is_slow() {
+    let mut world = send_bulk(3, &[0, 1, 2], 12_500_000, 0);
+    world.late_ms.insert(SICK, 50);
+    world.run_until(1200, is_evicted);
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_hot_tag_that_fills_a_line_of_200_mbit_moves_nothing() {
+    let slow = slow_nodes(&send_bulk(3, &[SICK], 2_500_000, 335));
+    assert!(slow.is_empty(), "known bug: its own writes made a well node slow: {slow:?}");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_snapshot_that_fills_a_line_of_20_mbit_moves_nothing() {
+    let slow = slow_nodes(&send_bulk(3, &[SICK], 250_000, 210));
+    assert!(slow.is_empty(), "known bug: its own snapshot made a well node slow: {slow:?}");
+}
+
 #[test]
 fn hiccups_add_up_to_nothing() {
     let mut world = World::running(8, 8);

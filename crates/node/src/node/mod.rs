@@ -331,6 +331,8 @@ impl<T: Table> Node<T> {
         }
         let supply = self.memory.supply(self.usage());
         self.tombstones.visit_due(&self.replicator, &self.outbox, &settings, supply, now);
+        let requests = self.counters.writes + self.counters.reads;
+        let sent_bytes = self.replicator.counters().wire_bytes_sent;
         host.set_vitals(Vitals {
             loaded: self.replicator.is_loaded(),
             stopping: self.is_stopping,
@@ -339,7 +341,7 @@ impl<T: Table> Node<T> {
             wall_lead_ms: self.time.wall_lead(),
             clock_is_unconfirmed: self.time.is_unconfirmed(),
             lag_ms: links.iter().map(|link| link.live_lag).max().unwrap_or(0),
-            delays: self.meter.take(&links, self.counters.writes + self.counters.reads, now),
+            delays: self.meter.take(&links, requests, sent_bytes, now),
         });
     }
 
