@@ -153,6 +153,21 @@ impl<S: State> Copy<S> {
         })
     }
 
+    /// Whether the stream goes to one of the copies, and too few of them follow the log of this
+    /// active, on `own_node`, for it to commit.
+    pub fn awaits_snapshot(&self, own_node: NodeId, link: LinkId, id: StreamId) -> bool {
+        let Some(active) = self.active() else { return false };
+        let base = self.stored.log.tail.base();
+        let follows = |node| {
+            node == own_node
+                || active.stream_to(node).is_some_and(|it| !it.has_lost_its_place(base))
+        };
+        let Assignment { copies, next_copies, .. } = &self.assignment;
+        let mut voters = copies.iter().chain(next_copies).filter_map(|&it| active.stream_to(it));
+        voters.any(|stream| (stream.link, stream.id) == (link, id))
+            && self.assignment.majority_value(|node| follows(node).into()) == 0
+    }
+
     pub fn position(&self) -> Position {
         Position {
             branch_epoch: self.stored.log.history().last_epoch(),

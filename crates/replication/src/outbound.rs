@@ -9,7 +9,9 @@ use crate::sending::SendingSnapshot;
 use crate::tail::Tail;
 use crate::throttle::{Throttle, Totals};
 use crate::wire::{Data, Open, SnapshotName, StreamId, put_data};
-use crate::{FIRST_OBSERVER_ID, LinkId, Millis, NodeId, PartitionId, Seqno, Snapshot, State};
+use crate::{
+    FIRST_OBSERVER_ID, LinkId, Millis, NodeId, PartitionId, Seqno, Settings, Snapshot, State,
+};
 
 /// Samples kept of a lagging stream. Past this they are thinned out.
 const MAX_LAG_SAMPLES: usize = 32;
@@ -86,7 +88,7 @@ impl<T: Snapshot> Outbound<T> {
     }
 
     /// Starts, judges or ends the slowing of its partition. An observer slows nobody.
-    pub fn review_throttle(&mut self, tail: &Tail, window_bytes: u64, now: Millis) {
+    pub fn review_throttle(&mut self, tail: &Tail, settings: &Settings, now: Millis) {
         let totals = self.totals(tail);
         let is_outrun = self.has_had_snapshot && self.needs_after(tail.base()).is_none();
         if self.is_in_step || self.peer >= FIRST_OBSERVER_ID {
@@ -94,7 +96,7 @@ impl<T: Snapshot> Outbound<T> {
         } else if let Some(throttle) = &mut self.throttle {
             throttle.review(totals, now);
         } else if is_outrun {
-            self.throttle = Some(Box::new(Throttle::new(window_bytes, totals, now)));
+            self.throttle = Some(Box::new(Throttle::new(settings, totals, now)));
         }
     }
 
@@ -149,7 +151,11 @@ impl<T: Snapshot> Outbound<T> {
     /// Freezes a snapshot, if none is under way. Returns whether its next message is ready.
     pub fn prepare_snapshot<S: State<Snapshot = T>>(&mut self, log: &Log<S>, now: Millis) -> bool {
         self.has_had_snapshot = true;
+        let totals = self.totals(&log.tail);
         let sending = self.sending.get_or_insert_with(|| {
+            if let Some(throttle) = &mut self.throttle {
+                throttle.note_snapshot(totals);
+            }
             // A consumer from before the remembered branches cannot be compared with this log.
             let is_comparable = self.told_commit > log.history().forgotten_up_to();
             let snapshot = log.state.snapshot(if is_comparable { self.told_commit } else { 0 });

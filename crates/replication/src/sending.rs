@@ -48,6 +48,13 @@ impl<T: Snapshot> SendingSnapshot<T> {
         self.first_kept + self.kept.len() as u64
     }
 
+    /// Whether the next message has to be read from the state. The others cost next to nothing.
+    pub fn reads_next(&self) -> bool {
+        matches!(self.stage, Stage::Started(_))
+            && self.unread.is_some()
+            && self.next == self.chunks_read()
+    }
+
     pub fn is_ready(&mut self) -> bool {
         self.next < self.chunks_read() || self.unread.as_mut().is_none_or(Snapshot::is_ready)
     }

@@ -99,6 +99,7 @@ impl<S: State> Replicator<S> {
             }
         }
         self.enforce_retention_budget(&keepers, &replicas);
+        self.put_awaited_snapshots_first();
     }
 
     /// Half a snapshot takes memory on both sides, so it is not kept for long, or by a full node.
@@ -129,8 +130,7 @@ impl<S: State> Replicator<S> {
             if stream.has_lost_its_place(copy.stored.log.tail.base()) && stream.fall_out_of_step() {
                 self.unreported.insert(partition);
             }
-            let window_bytes = self.settings.stream_window_bytes;
-            stream.review_throttle(&copy.stored.log.tail, window_bytes, self.now);
+            stream.review_throttle(&copy.stored.log.tail, &self.settings, self.now);
         }
         if active.streams.iter().any(Outbound::is_outrun) {
             self.outrun.push(partition);

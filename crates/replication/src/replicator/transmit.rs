@@ -11,6 +11,10 @@ use crate::{Event, LinkId, Millis, Settings, State};
 const SNAPSHOT_LEAD: u64 = 4;
 /// A snapshot whose state is busy for this long lets the next one go first.
 const SNAPSHOT_PATIENCE: Millis = 100;
+/// How many snapshots that commits wait for are frozen at a time...
+const FROZEN_AHEAD: usize = 16;
+/// ...if their copies lack at most this many records. A state may read each ahead into memory.
+const FEW_RECORDS: u64 = 256;
 
 impl<S: State> Replicator<S> {
     /// Appends one frame for the link, and returns whether there was anything to send.
@@ -119,6 +123,32 @@ impl<S: State> Replicator<S> {
         }
     }
 
+    /// A snapshot that commits wait for goes before all others, even one that is under way (rule S7).
+    pub(super) fn put_awaited_snapshots_first(&mut self) {
+        for (&id, link) in &mut self.links {
+            link.catching_up.make_contiguous().sort_by_cached_key(|&(partition, stream)| {
+                !self.copies[usize::from(partition)].awaits_snapshot(self.identity.node, id, stream)
+            });
+        }
+    }
+
+    /// After a failover a thousand may be needed, and each would wait for its state's thread in turn.
+    /// Their partitions commit nothing meanwhile, so they pin no old values.
+    fn freeze_awaited_snapshots(&mut self, id: LinkId) {
+        for &(partition, stream_id) in self.links[&id].catching_up.iter().take(FROZEN_AHEAD) {
+            let copy = &mut self.copies[usize::from(partition)];
+            if copy.awaits_snapshot(self.identity.node, id, stream_id)
+                && let Role::Active(active) = &mut copy.role
+                && let Some(stream) = active.stream(id, stream_id)
+                && stream.told_commit > 0
+                && stream.told_commit + FEW_RECORDS >= copy.stored.log.commit()
+            {
+                copy.stored.log.apply();
+                stream.prepare_snapshot(&copy.stored.log, self.now);
+            }
+        }
+    }
+
     /// Sends snapshots, one at a time, so that few are pinned and each is soon of use.
     fn put_catch_up(&mut self, id: LinkId, out: &mut Vec<u8>, full: usize) {
         let link = self.links.get_mut(&id).expect("it is being served");
@@ -149,9 +179,10 @@ impl<S: State> Replicator<S> {
                 if self.now - since >= SNAPSHOT_PATIENCE {
                     link.catching_up.rotate_left(1);
                 }
-                break;
+                return self.freeze_awaited_snapshots(id);
             }
-            self.snapshot_steps_left -= 1;
+            let reads = stream.sending.as_ref().is_some_and(|sending| sending.reads_next());
+            self.snapshot_steps_left -= u32::from(reads);
             let kept = self.settings.stream_window_bytes;
             let (bytes, finished) = stream.put_snapshot_step(out, partition, log, kept, self.now);
             self.events.extend(finished.map(|snapshot| Event::Retired(Box::new(snapshot))));

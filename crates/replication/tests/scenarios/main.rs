@@ -10,4 +10,5 @@ mod observers;
 mod order;
 mod resuming;
 mod rollback;
+mod sharing;
 mod throttling;

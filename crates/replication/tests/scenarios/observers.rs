@@ -1,6 +1,6 @@
 //! Observers follow streams, count for nothing, and cost the copies nothing.
 
-use braidstream_replication::{FIRST_OBSERVER_ID as OBSERVER, Outcome};
+use braidstream_replication::{FIRST_OBSERVER_ID as OBSERVER, Outcome, Settings};
 
 use crate::harness::{Cluster, Message, small_settings};
 
@@ -227,4 +227,48 @@ fn a_handover_does_not_wait_for_a_notice_to_send_an_observer_its_records() {
     cluster.edit(0, |entry| entry.handover_to = Some(2));
     (0..2).for_each(|_| cluster.turn());
     assert_eq!(cluster.text(OBSERVER, 0), "seat=ada");
+}
+
+/// An observer reads a quarter of a byte a millisecond, and returns credit once it has read all that
+/// it had. Returns how often the snapshot of partition 8, which is 20 s of reading, was begun.
+fn attempts_for_a_slow_reader(others_are_written: bool) -> usize {
+    let settings = small_settings();
+    let retained_bytes = 4 * settings.link_window_bytes as usize;
+    let mut cluster = Cluster::with_settings(9, Settings { retained_bytes, ..settings });
+    cluster.overflow_memory(8);
+    cluster.add_node(OBSERVER);
+    cluster.node(OBSERVER).is_disk_stalled = true;
+    cluster.run(10);
+    while cluster.now < 300_000 && cluster.text(OBSERVER, 8) != cluster.text(0, 8) {
+        let link = cluster.link(OBSERVER, 0);
+        for _ in 0..(4 * (link.credit_received - link.credit_freed)).div_ceil(100).max(1) {
+            if others_are_written {
+                let partition = (cluster.now / 100 % 8) as u16;
+                cluster.propose(partition, &format!("k={}", "v".repeat(100)));
+            }
+            cluster.run(100);
+        }
+        while cluster.link(OBSERVER, 0).credit_freed < link.credit_received
+            && cluster.node(OBSERVER).sync_one_batch()
+        {}
+        cluster.run(5);
+    }
+    assert_eq!(cluster.text(OBSERVER, 8), cluster.text(0, 8));
+    let start = Message::SnapshotStart { since: 0 };
+    cluster.sent(0, OBSERVER).filter(|sent| (sent.partition, sent.message) == (8, start)).count()
+}
+
+#[test]
+fn a_slow_reader_gets_a_snapshot_on_a_quiet_link() {
+    assert_eq!(attempts_for_a_slow_reader(false), 1);
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_slow_reader_gets_a_snapshot_beside_live_changes() {
+    let attempts = attempts_for_a_slow_reader(true);
+    assert!(
+        attempts == 1,
+        "known bug: the reader never paused, and its snapshot began {attempts} times"
+    );
 }

@@ -1,6 +1,6 @@
 //! A partition is slowed for a copy that it outruns, and for nothing else (rule D1).
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, Message};
 
 /// Node 2 takes a window every `period` ms. Partition 0 is offered 100 bytes a millisecond, over
 /// 10 kB of keys. Returns for how many of the milliseconds it was throttled.
@@ -41,6 +41,25 @@ fn a_copy_that_is_slower_than_the_writes_gets_in_step_and_then_slows_nobody() {
     cluster.node(2).is_disk_stalled = false;
     cluster.settle();
     assert_eq!(cluster.text(2, 0), cluster.text(0, 0));
+}
+
+#[test]
+fn a_copy_gets_in_step_although_its_snapshots_do_not_shrink() {
+    for keys in [200, 1_000] {
+        let mut cluster = with_node_2_behind();
+        for key in 0..keys {
+            cluster.commit(0, &format!("cold{key}={}", "v".repeat(100)));
+        }
+        while !cluster.progress(0).in_step.contains(&2) {
+            // Without its tombstones, a state can only be sent whole.
+            cluster.node(0).replicator.state_mut(0).purge_tombstones();
+            write_beside_a_slow_copy(&mut cluster, 15, 10);
+            let snapshots = cluster.count(0, 2, Message::SnapshotEnd);
+            assert!(snapshots <= 5 && cluster.now < 30_000, "snapshots follow each other for ever");
+        }
+        assert_eq!(write_beside_a_slow_copy(&mut cluster, 1, 1_000), 0);
+        cluster.settle();
+    }
 }
 
 #[test]

@@ -87,6 +87,7 @@ impl Cluster {
     /// One millisecond, in which a frame crosses a wire and a batch is synced.
     pub fn turn(&mut self) {
         self.now += 1;
+        pairs::NOW.set(self.now);
         for node in self.nodes.iter_mut().filter(|node| node.is_running) {
             let id = node.identity.node;
             node.replicator.handle_time(self.now);

@@ -1,9 +1,15 @@
 //! A small state machine. The change `k=v` sets a key, and `k=` deletes it.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use braidstream_replication::codec::{Reader, put_varint};
-use braidstream_replication::{Malformed, Seqno, Snapshot, State};
+use braidstream_replication::{Malformed, Millis, Seqno, Snapshot, State};
+
+thread_local! {
+    /// The time of this test's cluster.
+    pub static NOW: Cell<Millis> = const { Cell::new(0) };
+}
 
 #[derive(Clone, Default)]
 pub struct Pairs {
@@ -15,6 +21,8 @@ pub struct Pairs {
     /// After a snapshot's end it has no room, until the test says so.
     pub is_slow_to_install: bool,
     pub is_installing: bool,
+    /// How long its snapshots take to become ready, as if it were on another thread.
+    pub freeze_time: Millis,
 }
 
 impl Pairs {
@@ -57,7 +65,7 @@ impl State for Pairs {
         let since = if since < self.purged { 0 } else { since };
         let newer = self.items.iter().filter(|(_, (seqno, _))| *seqno > since);
         let items = newer.map(|(key, (seqno, value))| (*seqno, format!("{key}={value}")));
-        Frozen { since, items: items.collect() }
+        Frozen { since, ready_at: NOW.get() + self.freeze_time, items: items.collect() }
     }
 
     fn fork(&self) -> Self {
@@ -84,10 +92,15 @@ impl State for Pairs {
 /// One item to a chunk, so that a snapshot of a few items takes many steps.
 pub struct Frozen {
     since: Seqno,
+    ready_at: Millis,
     items: Vec<(Seqno, String)>,
 }
 
 impl Snapshot for Frozen {
+    fn is_ready(&mut self) -> bool {
+        NOW.get() >= self.ready_at
+    }
+
     fn since(&self) -> Seqno {
         self.since
     }
