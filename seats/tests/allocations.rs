@@ -2,15 +2,22 @@
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
+use std::io::{ErrorKind, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
 
+use braidstream_net::Stream;
 use braidstream_replication::{Seqno, State};
 use braidstream_seats::commands::{Executor, encode, lookup};
 use braidstream_seats::resp::{Protocol, RequestParser, write};
 use braidstream_seats::table::{Scratch, Table, Txn};
+use rustls::pki_types::PrivateKeyDer;
+use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, StreamOwned};
 
 struct Counting;
 
 thread_local!(static ALLOCATED_BYTES: Cell<usize> = const { Cell::new(0) });
+thread_local!(static FREED_BYTES: Cell<usize> = const { Cell::new(0) });
 
 // SAFETY: every call is passed on to the system's allocator.
 unsafe impl GlobalAlloc for Counting {
@@ -21,6 +28,7 @@ unsafe impl GlobalAlloc for Counting {
     }
 
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        FREED_BYTES.set(FREED_BYTES.get() + layout.size());
         // SAFETY: as above.
         unsafe { System.dealloc(pointer, layout) }
     }
@@ -28,6 +36,12 @@ unsafe impl GlobalAlloc for Counting {
 
 #[global_allocator]
 static ALLOCATOR: Counting = Counting;
+
+fn bytes_held_by(owner: impl Sized) -> usize {
+    let before = FREED_BYTES.get();
+    drop(owner);
+    FREED_BYTES.get() - before
+}
 
 #[test]
 fn seat_hold_commands_allocate_nothing_once_the_buffers_have_grown() {
@@ -100,4 +114,37 @@ fn a_small_change_does_not_copy_a_large_value() {
     // Either value has 1 MB. The hash's log grows once in each table.
     let bytes_per_round = (ALLOCATED_BYTES.get() - before) / 1_000;
     assert!(bytes_per_round < 10_000, "{bytes_per_round}");
+}
+
+/// No budget counts this, and a node has up to 20,000 of them by default.
+#[test]
+fn an_idle_tls_connection_holds_little() {
+    let identity = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+    let key = PrivateKeyDer::Pkcs8(identity.signing_key.serialize_der().into());
+    let (cert, mut roots) = (identity.cert.der(), RootCertStore::empty());
+    roots.add(cert.clone()).unwrap();
+    let server = ServerConfig::builder().with_no_client_auth();
+    let server = Arc::new(server.with_single_cert(vec![cert.clone()], key).unwrap());
+    let trust = ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+    let session = ClientConnection::new(trust.into(), "localhost".try_into().unwrap()).unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let client = std::thread::spawn(|| {
+        let mut client = StreamOwned::new(session, socket);
+        client.write_all(&[7; 40_000]).unwrap();
+        client
+    });
+
+    let socket = listener.accept().unwrap().0;
+    socket.set_nonblocking(true).unwrap();
+    let socket = Arc::new(mio::net::TcpStream::from_std(socket));
+    let (mut stream, mut left) = (Stream::accept(socket, Some(&server)).unwrap(), 40_000);
+    while left > 0 {
+        match stream.read(&mut [0; 64 << 10]) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => std::thread::yield_now(),
+            count => left -= count.unwrap(),
+        }
+    }
+    let (_client, bytes) = (client.join().unwrap(), bytes_held_by(stream));
+    assert!(bytes < 10 << 10, "{bytes}");
 }

@@ -7,6 +7,7 @@ mod default_limit;
 mod hot_tag;
 mod huge_pages;
 mod rig;
+mod uncounted;
 mod writer;
 
 use rig::Size;

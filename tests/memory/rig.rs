@@ -121,8 +121,13 @@ impl Rig {
         self.cluster.ids().into_iter().filter_map(|id| self.cluster.pid(id)).map(of).max().unwrap()
     }
 
+    /// The most that a process may hold.
+    pub fn bound(&self) -> u64 {
+        self.limit * 13 / 10 + 512 * MIB
+    }
+
     pub fn check_peak_resident(&self) {
-        let (peak, bound) = (self.most_bytes("VmHWM:"), self.limit * 13 / 10 + 512 * MIB);
+        let (peak, bound) = (self.most_bytes("VmHWM:"), self.bound());
         println!("resident at most: {} MiB, of {} allowed", peak / MIB, bound / MIB);
         assert!(peak < bound, "a node held too much");
     }

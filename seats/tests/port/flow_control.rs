@@ -115,3 +115,17 @@ fn requests_that_never_end_cannot_outgrow_the_budget() {
     node.wait_for(|counters| counters.connections_evicted >= 20);
     assert_eq!(bystander.call("incr n"), "1");
 }
+
+#[test]
+fn queued_scripts_count_by_their_length_and_not_by_their_names() {
+    let node = Node::start();
+    let (mut bystander, script) = (node.connect(), format!("return 1 --{}", "x".repeat(60_000)));
+    bystander.0.send(&["script", "load", &script]).unwrap();
+    let call = format!("evalsha {} 0", bystander.receive());
+    // Each queues 15 MB, so the budget has room for eight.
+    let mut queues: Vec<_> = (0..20).map(|_| node.connect()).collect();
+    queues.iter_mut().for_each(|client| assert_eq!(client.call("multi"), "OK"));
+    queues.iter().for_each(|client| flood(client, &call, 250));
+    node.wait_for(|counters| counters.connections_evicted >= 12);
+    assert_eq!(bystander.call(&format!("multi\n{call}\nexec")), "OK | QUEUED | [1]");
+}

@@ -115,3 +115,40 @@ impl Expiry {
         if is_behind { self.credited_at + 1 } else { Millis::MAX }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SLOTS: usize = 4_096;
+    const CROWDED: usize = 7;
+    const KEYS_PER_SEARCH: u64 = 256;
+
+    /// How often each table is searched in ten seconds, if one never runs out of overdue keys.
+    fn searches(is_urgent: bool, jobs_per_milli: usize) -> Vec<u64> {
+        let mut expiry = Expiry::new(SLOTS, &Settings { shards: 4, ..Settings::default() });
+        let mut searches = vec![0; SLOTS];
+        for now in (0..10_000).flat_map(|now| std::iter::repeat_n(now, jobs_per_milli)) {
+            let Some(slot) = expiry.next(now, is_urgent, |_| Readiness::Ready) else { continue };
+            searches[slot] += 1;
+            let is_crowded = slot == CROWDED;
+            expiry.note_expired(slot, KEYS_PER_SEARCH * u64::from(is_crowded), is_crowded);
+        }
+        searches
+    }
+
+    #[test]
+    fn a_table_with_many_overdue_keys_does_not_delay_the_others() {
+        for is_urgent in [false, true] {
+            let searches = searches(is_urgent, 100);
+            assert!(searches.iter().all(|&count| count >= 9), "a table missed its turns");
+            let pace = 10_000 * EXPIRIES_PER_MILLI / 4;
+            assert!(searches[CROWDED] * KEYS_PER_SEARCH >= pace, "{}", searches[CROWDED]);
+        }
+    }
+
+    #[test]
+    fn rounds_that_are_always_behind_leave_turns_to_an_unfinished_search() {
+        assert!(searches(true, 10)[CROWDED] > 300);
+    }
+}

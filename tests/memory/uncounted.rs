@@ -1,0 +1,174 @@
+//! What requests, observers and a returning node make a process hold beside its tables.
+
+use std::time::{Duration, Instant};
+
+use braidstream_peer::Peer;
+use braidstream_replication::wire::{Hello, Open, ToProducer};
+use braidstream_replication::{FIRST_OBSERVER_ID, History};
+use braidstream_seats::resp::{Connection, MAX_VALUE_BYTES, Value};
+
+use crate::rig::{MIB, PATIENCE, Rig, Size, wait_for};
+use crate::writer::Request;
+
+const LIMIT: u64 = Size::SHORT.limit;
+
+fn connect(rig: &Rig, node: u32) -> Connection {
+    Connection::connect(rig.cluster.client_address(node), PATIENCE).unwrap()
+}
+
+/// Gives a tag about this many bytes of data, and returns how many writes got `OOM`.
+fn fill_tag(rig: &Rig, tag: u32, bytes: u64) -> u64 {
+    let value = "v".repeat(16_000);
+    rig.send(bytes / 16_100, |it| Some(Request::set(&format!("{{{tag}}}{it}"), &value)))
+}
+
+#[test]
+fn one_value_for_many_keys_waits_for_stalled_replicas_within_the_bound() {
+    // With two of five paused, most members still answer questions about the time.
+    let mut rig = Rig::start(5, 8, LIMIT, |_| {});
+    let entry = rig.map.partition(0).unwrap();
+    let active = entry.active().unwrap();
+    let replicas = Vec::from_iter(entry.assignment.copies.iter().copied().filter(|&it| it != active));
+    let script = "for n = 1, 100 do redis.call('SET', KEYS[1] .. n, string.rep('v', 1e5)) end";
+    let (mut client, keys) = (connect(&rig, active), (0..200).map(|it| rig.key("section", it * 8)));
+    let keys = Vec::from_iter(keys);
+
+    replicas.iter().for_each(|&it| rig.cluster.pause(it).unwrap());
+    keys.iter().for_each(|key| client.send(&["EVAL", script, "1", &format!("{key}:")]).unwrap());
+    keys.iter().for_each(|_| drop(client.receive().unwrap()));
+    replicas.iter().for_each(|&it| rig.cluster.resume(it).unwrap());
+    rig.check_peak_resident();
+    let call = [Request::new(&keys[0], &["EVAL", script, "1", &keys[0]])];
+    assert_eq!(rig.writer().send(&call), 0);
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn small_requests_for_large_values_stop_near_the_limit() {
+    const PARTITIONS: u64 = 64;
+    let rig = Rig::start(1, PARTITIONS as u32, LIMIT, |it| it.table_threads = Some(16));
+    let last_bit = (8 * MAX_VALUE_BYTES - 1).to_string();
+    let for_each_key = |words: &[&str]| {
+        let request = |key: String| Request::new(&key, &[&[words[0], &key], &words[1..]].concat());
+        rig.writer().send(&Vec::from_iter((0..PARTITIONS).map(|it| request(rig.key("map", it)))))
+    };
+    // How many get in is a race with the first commits.
+    for _ in 0..10 {
+        let taken = PARTITIONS - for_each_key(&["SETBIT", &last_bit, "1"]);
+        let bytes = taken * MAX_VALUE_BYTES as u64;
+        println!("{} MiB were taken", bytes / MIB);
+        assert!(bytes < LIMIT + 32 * MIB, "known bug: {} MiB were taken", bytes / MIB);
+        assert_eq!(for_each_key(&["DEL"]), 0);
+        wait_for("there is room again", || fill_tag(&rig, 0, 20_000) == 0);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn large_requests_stay_within_the_bound() {
+    const CONNECTIONS: u64 = 8;
+    // The values that stay take 122 MiB.
+    let rig = Rig::start(1, CONNECTIONS as u32, 144 * MIB, |it| it.table_threads = Some(8));
+    let (rig, deadline) = (&rig, Instant::now() + PATIENCE);
+    let mut values = [vec![0; 8_000_000], vec![0; 8_000_000]];
+    values.iter_mut().for_each(|value| rand::fill(&mut value[..]));
+    let [first, second] = &values;
+    let rewrite = |partition| {
+        let keys = [rig.key("a", partition), rig.key("b", partition)];
+        let words: [&[u8]; _] = [b"MSET", keys[0].as_bytes(), first, keys[1].as_bytes(), second];
+        let mut client = connect(rig, 0);
+        while rig.most_bytes("VmHWM:") < rig.bound() && Instant::now() < deadline {
+            // The port may close it to keep to its budget.
+            if client.send(&words).and_then(|()| client.receive()).is_err() {
+                client = connect(rig, 0);
+            }
+        }
+    };
+    std::thread::scope(|scope| (0..CONNECTIONS).for_each(|it| drop(scope.spawn(move || rewrite(it)))));
+    let peak = rig.most_bytes("VmHWM:");
+    assert!(peak < rig.bound(), "known bug: a node held {} MiB", peak / MIB);
+}
+
+/// The 512 MiB that any process may add would hide it at this size, so it looks at the data.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_node_that_returns_takes_no_more_than_it_has_room_for() {
+    const AWAY: u32 = 4;
+    let mut rig = Rig::start(5, 64, LIMIT, |_| {});
+    let copies = |partition| &rig.map.assignment(partition).unwrap().copies;
+    let mut pairs = (0..64).flat_map(|one| (0..one).map(move |other| [one, other]));
+    let meet_only_there = |&[one, other]: &[_; 2]| {
+        copies(one).iter().filter(|it| copies(other).contains(it)).eq([&AWAY])
+    };
+    let tags = pairs.find(meet_only_there).unwrap().map(|it| rig.tags[usize::from(it)]);
+    rig.cluster.kill(AWAY).unwrap();
+    tags.into_iter().for_each(|tag| assert_eq!(fill_tag(&rig, tag, LIMIT * 80 / 100), 0));
+    rig.cluster.start(AWAY).unwrap();
+    let deadline = Instant::now() + PATIENCE;
+    while Instant::now() < deadline {
+        let percent = rig.fullest_percent();
+        assert!(percent < 130, "known bug: a node holds {percent}% of its limit");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn slow_observers_cost_no_writes() {
+    const DATA_BYTES: u64 = 64 * MIB;
+    let rig = Rig::start(1, 1, 2 * DATA_BYTES, |_| {});
+    // Together they could keep twice what the process may hold.
+    let observers = 2 * rig.bound() / DATA_BYTES;
+    let (stop, stopped) = tokio::sync::watch::channel(());
+    std::thread::scope(|scope| {
+        let _stop = stop;
+        assert_eq!(fill_tag(&rig, 0, DATA_BYTES), 0);
+        for number in 0..observers as u32 {
+            let (mut observer, stopped) = (SlowObserver::open(&rig, number), stopped.clone());
+            scope.spawn(move || {
+                while stopped.has_changed().is_ok() {
+                    observer.take_a_little();
+                }
+            });
+            let refused = fill_tag(&rig, 0, DATA_BYTES);
+            println!("{number}: {refused} refused, {} MiB", rig.most_bytes("VmRSS:") / MIB);
+            assert_eq!(refused, 0, "known bug: `OOM` at {}% of the limit", rig.fullest_percent());
+        }
+    });
+    let count = connect(&rig, 0).call(&["DBSIZE"]).unwrap();
+    assert!(count == Value::Integer((DATA_BYTES / 16_100) as i64));
+}
+
+/// Reads the first partition's snapshot at 128 KiB a second.
+struct SlowObserver {
+    peer: Peer,
+    credit: u64,
+}
+
+impl SlowObserver {
+    fn open(rig: &Rig, number: u32) -> Self {
+        let config = rig.cluster.config(0);
+        let hello = Hello {
+            cluster: config.cluster_id.0,
+            partitions: config.partitions.into(),
+            node: FIRST_OBSERVER_ID + number,
+            incarnation: 1,
+            dialed: 0,
+            attempt: 1,
+            credit: u64::MAX,
+        };
+        let mut peer = Peer::connect(&config.me().link.to_string(), hello).unwrap();
+        let (epoch, history) = (rig.map.assignment(0).unwrap().epoch, History::default());
+        let open = Open { epoch, last: 0, commit: 0, credit: 1, history, resume: None };
+        peer.request(&[(0, 1, ToProducer::Open(open))]).unwrap();
+        peer.round_trip().unwrap();
+        Self { peer, credit: 1 }
+    }
+
+    fn take_a_little(&mut self) {
+        self.credit += 16 << 10;
+        self.peer.request(&[(0, 1, ToProducer::Ack { synced: 0, credit: self.credit })]).unwrap();
+        self.peer.round_trip().unwrap();
+        std::thread::sleep(Duration::from_millis(125));
+    }
+}
