@@ -169,6 +169,15 @@ impl braidstream_node::Table for Table {
         Table::tombstone_bytes(self) as u64
     }
 
+    #[inline]
+    fn staged_bytes(&self) -> u64 {
+        self.pending.memory_bytes() as u64
+    }
+
+    fn shrink((_, scratch): &mut Self::Workspace) {
+        scratch.clear();
+    }
+
     fn compact(&mut self) -> bool {
         Table::compact(self)
     }

@@ -6,8 +6,9 @@ use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 
+use braidstream_log::{FakeDisk, LoadProgress, Options};
 use braidstream_net::Stream;
-use braidstream_replication::{Seqno, State};
+use braidstream_replication::{Seqno, State, StoredCopy};
 use braidstream_seats::commands::{Executor, encode, lookup};
 use braidstream_seats::resp::{Protocol, RequestParser, write};
 use braidstream_seats::table::{Scratch, Table, Txn};
@@ -123,9 +124,12 @@ fn an_idle_tls_connection_holds_little() {
     let key = PrivateKeyDer::Pkcs8(identity.signing_key.serialize_der().into());
     let (cert, mut roots) = (identity.cert.der(), RootCertStore::empty());
     roots.add(cert.clone()).unwrap();
-    let server = ServerConfig::builder().with_no_client_auth();
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let server = ServerConfig::builder_with_provider(provider.clone());
+    let server = server.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
     let server = Arc::new(server.with_single_cert(vec![cert.clone()], key).unwrap());
-    let trust = ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+    let trust = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+    let trust = trust.unwrap().with_root_certificates(roots).with_no_client_auth();
     let session = ClientConnection::new(trust.into(), "localhost".try_into().unwrap()).unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
@@ -147,4 +151,31 @@ fn an_idle_tls_connection_holds_little() {
     }
     let (_client, bytes) = (client.join().unwrap(), bytes_held_by(stream));
     assert!(bytes < 10 << 10, "{bytes}");
+}
+
+#[test]
+fn a_thread_that_rests_keeps_no_large_value() {
+    let mut workspace = <Table as braidstream_node::Table>::Workspace::default();
+    let table = Table::default();
+    let mut txn = table.begin(0, &mut workspace.1);
+    txn.set(b"map", &vec![7; 1 << 20], None).unwrap();
+    txn.finish().unwrap();
+    <Table as braidstream_node::Table>::shrink(&mut workspace);
+    let bytes = bytes_held_by(workspace);
+    assert!(bytes < 64 << 10, "{bytes}");
+}
+
+#[test]
+fn the_log_keeps_no_room_for_a_large_record() {
+    let (disk, progress) = (FakeDisk::new(), LoadProgress::default());
+    let loaded = braidstream_log::load::<StoredCopy<Table>, _>(disk, Options::new(1, 0), 1, &progress);
+    let braidstream_log::Loaded { mut store, mut log, checkpointer: _sharing_the_disk, .. } =
+        loaded.unwrap();
+    let (mut batch, record) = (Vec::new(), vec![7; 16_000_000]);
+    braidstream_replication::journal::put_entry(&mut batch, 0, &record);
+    store.append(batch, 1);
+    assert!(log.write().unwrap());
+    assert_eq!(log.sync().unwrap(), Some(1));
+    let bytes = bytes_held_by(log);
+    assert!(bytes < 1 << 20, "{bytes}");
 }

@@ -23,23 +23,28 @@ fn fill_tag(rig: &Rig, tag: u32, bytes: u64) -> u64 {
 }
 
 #[test]
-fn one_value_for_many_keys_waits_for_stalled_replicas_within_the_bound() {
+fn one_value_for_many_keys_stops_near_the_limit_while_replicas_stall() {
     // With two of five paused, most members still answer questions about the time.
     let mut rig = Rig::start(5, 8, LIMIT, |_| {});
     let entry = rig.map.partition(0).unwrap();
     let active = entry.active().unwrap();
     let replicas = Vec::from_iter(entry.assignment.copies.iter().copied().filter(|&it| it != active));
-    let script = "for n = 1, 100 do redis.call('SET', KEYS[1] .. n, string.rep('v', 1e5)) end";
-    let (mut client, keys) = (connect(&rig, active), (0..200).map(|it| rig.key("section", it * 8)));
-    let keys = Vec::from_iter(keys);
+    // Each call stores 1 MB, by a change of 10 KB.
+    let script = "for n = 1, 100 do redis.call('SET', KEYS[1] .. n, ARGV[1]) end";
+    let (mut client, value) = (connect(&rig, active), "v".repeat(10_000));
+    let keys = Vec::from_iter((0..200).map(|it| format!("{{{}}}{it}:", rig.tags[0])));
+    let calls = Vec::from_iter(keys.iter().map(|key| ["EVAL", script, "1", key, &value]));
 
     replicas.iter().for_each(|&it| rig.cluster.pause(it).unwrap());
-    keys.iter().for_each(|key| client.send(&["EVAL", script, "1", &format!("{key}:")]).unwrap());
-    keys.iter().for_each(|_| drop(client.receive().unwrap()));
+    calls.iter().for_each(|call| client.send(call).unwrap());
+    std::thread::sleep(Duration::from_millis(400));
     replicas.iter().for_each(|&it| rig.cluster.resume(it).unwrap());
-    rig.check_peak_resident();
-    let call = [Request::new(&keys[0], &["EVAL", script, "1", &keys[0]])];
-    assert_eq!(rig.writer().send(&call), 0);
+    calls.iter().for_each(|_| drop(client.receive().unwrap()));
+    // Some were refused for waiting.
+    rig.writer().send(&Vec::from_iter(calls.iter().map(|call| Request::new(call[3], call))));
+    wait_for("the data reaches the limit", || rig.fullest_percent() >= 100);
+    let bytes = rig.fullest_percent() * LIMIT / 100;
+    assert!(bytes < LIMIT + 32 * MIB, "a copy holds {} MiB", bytes / MIB);
 }
 
 #[test]

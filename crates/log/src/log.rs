@@ -129,6 +129,11 @@ impl Writer {
         if length > 0 {
             self.write_frame(shared, length)?;
         }
+        // Only a very large record makes such a frame, and it has grown three buffers to its size.
+        if length > 2 * MAX_COMMIT_BYTES {
+            self.blocks = Blocks::new(self.options.block_bytes);
+            self.compressor = Compressor::default();
+        }
         for batch in &self.unsynced {
             self.written += batch.bytes.len() as u64;
             for (partition, _) in entries(&batch.bytes).flatten() {

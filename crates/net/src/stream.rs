@@ -15,8 +15,8 @@ use rustls::{Connection, ServerConfig, ServerConnection};
 const TLS_SEND_BUFFER_BYTES: usize = 128 << 10;
 /// rustls asks for 4 KiB at a time, so a buffer in between saves most of the system calls.
 const LINK_RECEIVE_BUFFER_BYTES: usize = 128 << 10;
-/// Smaller, since clients come in thousands.
-const CLIENT_RECEIVE_BUFFER_BYTES: usize = 16 << 10;
+/// Clients come in thousands, and no budget would count it.
+const CLIENT_RECEIVE_BUFFER_BYTES: usize = 0;
 
 /// Plain TCP or TLS, behaving alike under edge-triggered events. Register it once, for both
 /// `READABLE` and `WRITABLE`.
@@ -32,7 +32,7 @@ const CLIENT_RECEIVE_BUFFER_BYTES: usize = 16 << 10;
 ///   `WouldBlock`.
 #[derive(Debug)]
 pub struct Stream {
-    /// Only TLS uses the buffer.
+    /// Only links with TLS have a buffer.
     socket: BufReader<Socket>,
     session: Option<Box<Connection>>,
     unread: Vec<u8>,

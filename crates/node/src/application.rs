@@ -129,6 +129,15 @@ pub trait Table: Sized + Send + 'static {
         0
     }
 
+    /// What the staged changes take, if that can be far more than their length. It must be as quick,
+    /// and 0 when none is staged: requests wait while it is large.
+    fn staged_bytes(&self) -> u64 {
+        0
+    }
+
+    /// Frees what a large request has left in the workspace of a thread that is about to sleep.
+    fn shrink(_workspace: &mut Self::Workspace) {}
+
     /// Moves a little of the table to new allocations, so that the allocator can reuse the pages
     /// that a few survivors keep. Returns whether some of it is left (rule D2).
     fn compact(&mut self) -> bool {

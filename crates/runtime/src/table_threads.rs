@@ -158,6 +158,7 @@ impl<T: Table> TableThreads<T> {
             loop {
                 self.await_turn();
                 self.lead(&mut workspace);
+                workspace.shrink();
                 let mut crew = self.surroundings.queue.crew.lock();
                 crew.spares += 1;
                 if crew.spares > WARM_SPARES {
@@ -216,6 +217,7 @@ impl<T: Table> TableThreads<T> {
             } else {
                 let deadline = state.0.next_deadline();
                 drop(state);
+                workspace.shrink();
                 self.sleep(deadline);
                 (state, now) = (self.shard.lock(), queue.timing.nanos());
             }

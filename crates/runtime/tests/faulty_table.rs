@@ -21,10 +21,19 @@ const CONFIG_VARIABLE: &str = "FAULTY_NODE_CONFIG";
 const PATIENCE: Duration = Duration::from_secs(60);
 
 static EXPIRIES: AtomicUsize = AtomicUsize::new(0);
+/// The room in all the threads' workspaces.
+static KEPT_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 /// Holds nothing. It makes a change of the size that a request names, and panics at any other
-/// request. Its expiries are too large. A reply says how many of those there have been.
+/// request. Its expiries are too large. A reply says how many of those there have been, or if no
+/// change was asked for, what the workspaces keep.
 struct Faulty;
+
+fn make_change(change: &mut Vec<u8>, bytes: usize) {
+    let before = change.capacity();
+    change.resize(bytes, 1);
+    KEPT_BYTES.fetch_add(change.capacity() - before, Relaxed);
+}
 
 impl Application for Faulty {
     type Table = Self;
@@ -46,15 +55,20 @@ impl Table for Faulty {
         reply: &mut Vec<u8>,
     ) -> io::Result<&'w [u8]> {
         let last_word = str::from_utf8(call.body).unwrap().lines().last().unwrap();
-        change.resize(last_word.parse().expect("a bug in the table"), 1);
-        reply.extend(format!("+{}\r\n", EXPIRIES.load(Relaxed)).bytes());
+        make_change(change, last_word.parse().expect("a bug in the table"));
+        let count = if change.is_empty() { &KEPT_BYTES } else { &EXPIRIES };
+        reply.extend(format!("+{}\r\n", count.load(Relaxed)).bytes());
         Ok(change)
     }
 
     fn expire<'w>(&mut self, _: UnixMillis, change: &'w mut Vec<u8>) -> Expired<'w> {
         EXPIRIES.fetch_add(1, Relaxed);
-        change.resize(MAX_CHANGE_BYTES + 1, 1);
+        make_change(change, MAX_CHANGE_BYTES + 1);
         Expired { change, keys: 1, more: true }
+    }
+
+    fn shrink(change: &mut Vec<u8>) {
+        KEPT_BYTES.fetch_sub(std::mem::take(change).capacity(), Relaxed);
     }
 
     fn is_valid_change(_: &[u8]) -> bool {
@@ -170,4 +184,11 @@ fn a_change_that_is_too_large_is_dropped_and_the_node_goes_on() {
     node.insist(MAX_CHANGE_BYTES + 1, |it| it.starts_with("ERR a request may change at most 16"));
     node.insist(MAX_CHANGE_BYTES, |it| it.parse::<usize>().is_ok());
     node.insist(1, |it| it.parse().is_ok_and(|expiries: usize| expiries > 1));
+}
+
+#[test]
+fn threads_that_sleep_keep_nothing_of_a_large_change() {
+    let mut node = Node::start();
+    node.insist(MAX_CHANGE_BYTES, |it| it.parse::<usize>().is_ok());
+    node.insist(0, |it| it == "0");
 }

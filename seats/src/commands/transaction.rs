@@ -72,6 +72,11 @@ impl Transaction {
         self.check_size()
     }
 
+    /// What is watched and queued. A step holds the whole script that it names.
+    pub fn byte_len(&self) -> usize {
+        self.watches.len() + self.steps.len()
+    }
+
     pub fn step_count(&self) -> u64 {
         self.step_count
     }
@@ -102,7 +107,7 @@ impl Transaction {
     }
 
     fn check_size(&mut self) -> Result<(), Refusal> {
-        if self.watches.len() + self.steps.len() <= MAX_TRANSACTION_BYTES {
+        if self.byte_len() <= MAX_TRANSACTION_BYTES {
             return Ok(());
         }
         self.release();

@@ -272,7 +272,10 @@ impl Worker {
         {
             self.give_turn(index);
         }
-        while let Some(index) = self.ready.pop_front() {
+        // One turn can queue megabytes of scripts, so connections are closed before any more come.
+        while !self.is_overdrawn()
+            && let Some(index) = self.ready.pop_front()
+        {
             self.offer_turn(index);
         }
         // Many of these turns are quick after all.

@@ -27,6 +27,8 @@ struct Staged {
     slot: Slot,
     /// The next in its chain.
     older: Position,
+    /// What the slot's item took when it came.
+    item_bytes: usize,
 }
 
 #[derive(Default)]
@@ -38,9 +40,15 @@ pub struct Pending {
     chains: Vec<Position>,
     /// The seqno of the last change staged.
     pub newest: Seqno,
+    item_bytes: usize,
 }
 
 impl Pending {
+    #[inline]
+    pub fn memory_bytes(&self) -> usize {
+        self.item_bytes + self.queue.len() * size_of::<Staged>()
+    }
+
     #[inline]
     fn chain(&self, hash: u32) -> usize {
         hash as usize & self.chains.len().wrapping_sub(1)
@@ -84,6 +92,7 @@ impl Pending {
             Some(newer) => self.queue[newer].older = older,
             None => self.chains[chain] = older,
         }
+        self.item_bytes -= take(&mut self.queue[index].item_bytes);
         take(&mut self.queue[index].slot).into_item()
     }
 
@@ -94,9 +103,12 @@ impl Pending {
             self.grow_index();
         }
         let older = self.link(slot.hash(), self.queue.len());
+        let item_bytes = slot.item().map_or(0, Item::allocated_bytes);
+        self.item_bytes += item_bytes;
         // Copied from the stack, it would wait for the item's bytes to reach the cache.
         let staged = self.queue.push_back_mut(Staged::default());
         (staged.seqno, staged.slot, staged.older) = (seqno, slot, older);
+        staged.item_bytes = item_bytes;
     }
 
     /// Starts the hash's chain at this index, and returns its old start.
@@ -133,6 +145,7 @@ impl Pending {
         );
         let staged = self.queue.pop_front_if(|staged| staged.seqno == seqno)?;
         self.retired += 1;
+        self.item_bytes -= staged.item_bytes;
         if self.queue.is_empty() && self.queue.capacity() > MAX_IDLE_CAPACITY {
             self.shrink();
         }

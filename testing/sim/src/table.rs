@@ -178,4 +178,8 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
     fn memory_bytes(&self) -> u64 {
         Table::memory_bytes(&self.seats)
     }
+
+    fn staged_bytes(&self) -> u64 {
+        Table::staged_bytes(&self.seats)
+    }
 }

@@ -16,6 +16,9 @@ const SPREAD: Millis = 512;
 const MAX_BURST: u64 = 512;
 /// While memory is short, rounds are this much quicker, and there is no pace to keep (rule D2).
 const URGENT_SPEEDUP: u64 = 10;
+/// The round goes before unfinished searches, for this many visits in a row. Most find nothing, so
+/// together they take about as long as one search that runs out of budget.
+const VISITS_IN_A_ROW: u32 = 256;
 
 pub(super) struct Expiry {
     slots: u64,
@@ -24,6 +27,8 @@ pub(super) struct Expiry {
     /// The time that rounds go by. Each takes `interval`.
     clock: Millis,
     visits: u64,
+    /// Since an unfinished search last had a turn.
+    visits_in_a_row: u32,
     /// Tables whose search ran out of budget, or could not begin.
     unfinished: VecDeque<usize>,
     /// In keys. It goes below zero by one search's.
@@ -47,6 +52,7 @@ impl Expiry {
             per_milli: EXPIRIES_PER_MILLI.div_ceil(settings.shards as u64),
             clock: 0,
             visits: 0,
+            visits_in_a_row: 0,
             unfinished: VecDeque::new(),
             credit: 0,
             credit_to_come: 0,
@@ -93,10 +99,16 @@ impl Expiry {
         self.visits += (due - self.visits) / self.slots.max(1) / 2 * self.slots;
         loop {
             let is_free = |&slot: &usize| readiness(slot) != Readiness::Busy;
-            let slot = match self.unfinished.iter().position(is_free) {
+            let is_rounds_turn = self.visits < due && self.visits_in_a_row < VISITS_IN_A_ROW;
+            let unfinished = (!is_rounds_turn).then(|| {
+                self.visits_in_a_row = 0;
+                self.unfinished.iter().position(is_free)
+            });
+            let slot = match unfinished.flatten() {
                 Some(place) => self.unfinished.remove(place)?,
                 None if self.visits < due => {
                     self.visits += 1;
+                    self.visits_in_a_row += 1;
                     (self.visits % self.slots) as usize
                 }
                 None => return None,

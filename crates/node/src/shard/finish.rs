@@ -163,6 +163,7 @@ impl<T: Table> Shard<T> {
         // A successor shares its data with the table, or is about to replace it.
         let arriving = tables.successor.as_ref().map_or(0, |(table, _)| table.memory_bytes());
         let memory_bytes = tables.current.memory_bytes().max(arriving);
+        slot.staged_bytes = tables.current.staged_bytes();
         let tombstone_bytes = tables.current.tombstone_bytes();
         self.usage.tombstone_bytes += tombstone_bytes;
         self.usage.tombstone_bytes -= std::mem::replace(&mut slot.tombstone_bytes, tombstone_bytes);

@@ -40,6 +40,13 @@ impl<T: Table> Workspace<T> {
         let large_reply_bytes = settings.large_reply_bytes;
         Self { application, reply, mark, memory, large_reply_bytes, spools }
     }
+
+    /// Call it before the thread sleeps, which may be for long.
+    pub fn shrink(&mut self) {
+        T::shrink(&mut self.application);
+        self.reply.clear();
+        self.reply.shrink_to(KEPT_BYTES);
+    }
 }
 
 /// From [`Shard::next_job`](crate::Shard::next_job). It may take any time.

@@ -28,6 +28,8 @@ pub(super) struct Slot<T: Table> {
     pub applied: Seqno,
     /// The weight of the changes between those.
     pub staged_weight: u64,
+    /// What the table says that they take.
+    pub staged_bytes: u64,
     /// Tasks that wait for the table, or for their turn.
     pub tasks: VecDeque<TaskWithBytes<T>>,
     /// How many of those came before the gate. Requests wait for them, and may pass the others.
@@ -64,6 +66,7 @@ impl<T: Table> Slot<T> {
             staged: 0,
             applied: 0,
             staged_weight: 0,
+            staged_bytes: 0,
             tasks: VecDeque::new(),
             tasks_before_gate: 0,
             has_offered_tasks: false,
@@ -99,6 +102,12 @@ impl<T: Table> Slot<T> {
         batch.round.max(self.opened_before)
     }
 
+    /// A short change can stage much, such as one value for many keys.
+    #[inline]
+    fn backlog(&self) -> u64 {
+        self.staged_weight.max(self.staged_bytes)
+    }
+
     /// Deletions leave half of what may be staged to requests.
     pub fn readiness_for_expiry(
         &self,
@@ -106,7 +115,7 @@ impl<T: Table> Slot<T> {
         pressure: Pressure,
         settings: &Settings,
     ) -> Readiness {
-        let has_room = self.staged_weight <= settings.table_backlog_bytes / 2;
+        let has_room = self.backlog() <= settings.table_backlog_bytes / 2;
         if self.gate.tenure().is_none() || pressure.hold_until.is_some() {
             Readiness::NotActive
         } else if self.is_current() && has_room && self.opened_before <= answered {
@@ -140,7 +149,7 @@ impl<T: Table> Slot<T> {
             Admission::Open { .. } => pressure.hold_until,
         };
         let is_overdue = now >= arrived_at + settings.hold_limit;
-        let is_full = !is_stale_read && self.staged_weight >= settings.table_backlog_bytes;
+        let is_full = !is_stale_read && self.backlog() >= settings.table_backlog_bytes;
         let awaits_memory = request.may_write && self.fullness(pressure) == Fullness::MakingRoom;
         let is_stuck = self.tables.is_none() && now >= self.taken_at + settings.stuck_after;
         match hold_until {

@@ -133,7 +133,7 @@ impl Session {
     }
 
     pub fn allocated_bytes(&self) -> usize {
-        self.transaction_bytes + self.subscriptions.as_ref().map_or(0, |it| it.bytes)
+        self.transaction.byte_len() + self.subscriptions.as_ref().map_or(0, |it| it.bytes)
     }
 
     /// Acts on a request of at least one word.
