@@ -1,0 +1,32 @@
+# Small requests make a node pass its memory bound
+
+Rank 2. Partly fixed.
+
+Short requests that each make a large value in another partition, such as `SETBIT` at the end of a new 8 MiB bitmap, all get in before the node sees that it is full.
+One pipeline of 600 took a node to 2,147 MiB, against a bound of 844.
+
+**Found by** an independent tester under stress (a model), in three forms.
+
+| Form | Cause | State |
+|---|---|---|
+| `MULTI` with many `EVALSHA`s of a long script | The queue holds the script for each step, but the port charged the words that were sent. | Fixed |
+| A script or `MSETEX` gives many keys one value, while replicas stall | A change holds a repeated value once, and a table's 4 MiB of staged changes were counted by length. | Fixed |
+| Large values in many partitions | The 4 MiB are for each table alone, and staged items are in no total. Fullness goes round by the link thread, which is busy with those very changes. | Open |
+
+**Fixes.** The port charges the queue's real length, and closes connections before it gives more turns, since one turn can queue megabytes.
+A table says what its staged items take (`Table::staged_bytes`), and its requests wait if either that or the changes' length reaches 4 MiB.
+
+**Cost.** A partition with 4 MiB of staged items takes no request until some are committed. That now includes one `EXPIRE` of a string of that size, whose value is shared and
+counted anyway. A staged item takes 8 bytes more.
+
+**What is left, and a design for it.** Two small fixes were thought through and not built.
+
+- Making all of a shard's writes wait while it has too much staged would let a few partitions with slow replicas stop the rest.
+- Counting staged items toward fullness still goes round by the link thread, so it comes as late.
+
+The shards have to reserve memory themselves, as they do for large replies: evaluate, reserve what the change will stage from a budget that they share, and if there is no room
+drop the result and set the request aside. Small changes would need no reservation, so buyers would not wait. The budget must shrink as the data nears the limit. It is the
+same budget that [large requests](k66-large-requests-and-tls.md) need.
+
+**Tests.** `queued_scripts_count_by_their_length_and_not_by_their_names` in `seats/tests/port/flow_control.rs`, and `one_value_for_many_keys_stops_near_the_limit_while_replicas_stall` in
+`tests/memory/uncounted.rs`, where a copy held 191 MiB at a limit of 24 without the fix. `small_requests_for_large_values_stop_near_the_limit`, beside it, is expected to fail.
