@@ -168,7 +168,8 @@ fn a_thread_that_rests_keeps_no_large_value() {
 #[test]
 fn the_log_keeps_no_room_for_a_large_record() {
     let (disk, progress) = (FakeDisk::new(), LoadProgress::default());
-    let loaded = braidstream_log::load::<StoredCopy<Table>, _>(disk, Options::new(1, 0), 1, &progress);
+    let loaded =
+        braidstream_log::load::<StoredCopy<Table>, _>(disk, Options::new(1, 0), 1, &progress);
     let braidstream_log::Loaded { mut store, mut log, checkpointer: _sharing_the_disk, .. } =
         loaded.unwrap();
     let (mut batch, record) = (Vec::new(), vec![7; 16_000_000]);

@@ -28,7 +28,8 @@ fn one_value_for_many_keys_stops_near_the_limit_while_replicas_stall() {
     let mut rig = Rig::start(5, 8, LIMIT, |_| {});
     let entry = rig.map.partition(0).unwrap();
     let active = entry.active().unwrap();
-    let replicas = Vec::from_iter(entry.assignment.copies.iter().copied().filter(|&it| it != active));
+    let replicas =
+        Vec::from_iter(entry.assignment.copies.iter().copied().filter(|&it| it != active));
     // Each call stores 1 MB, by a change of 10 KB.
     let script = "for n = 1, 100 do redis.call('SET', KEYS[1] .. n, ARGV[1]) end";
     let (mut client, value) = (connect(&rig, active), "v".repeat(10_000));
@@ -73,7 +74,9 @@ fn small_requests_for_large_values_stop_near_the_limit() {
 fn large_requests_stay_within_the_bound() {
     const CONNECTIONS: u64 = 8;
     // The values that stay take 122 MiB.
-    let rig = Rig::start(1, CONNECTIONS as u32, 144 * MIB, |it| it.table_threads = Some(8));
+    let rig = Rig::start(1, CONNECTIONS as u32, 144 * MIB, |it| {
+        (it.table_threads, it.client_threads) = (Some(8), Some(1));
+    });
     let (rig, deadline) = (&rig, Instant::now() + PATIENCE);
     let mut values = [vec![0; 8_000_000], vec![0; 8_000_000]];
     values.iter_mut().for_each(|value| rand::fill(&mut value[..]));
@@ -89,7 +92,9 @@ fn large_requests_stay_within_the_bound() {
             }
         }
     };
-    std::thread::scope(|scope| (0..CONNECTIONS).for_each(|it| drop(scope.spawn(move || rewrite(it)))));
+    std::thread::scope(|scope| {
+        (0..CONNECTIONS).for_each(|it| drop(scope.spawn(move || rewrite(it))))
+    });
     let peak = rig.most_bytes("VmHWM:");
     assert!(peak < rig.bound(), "known bug: a node held {} MiB", peak / MIB);
 }
