@@ -59,10 +59,11 @@ fn small_requests_for_large_values_stop_near_the_limit() {
         rig.writer().send(&Vec::from_iter((0..PARTITIONS).map(|it| request(rig.key("map", it)))))
     };
     // How many get in is a race with the first commits.
-    for _ in 0..10 {
+    for _ in 0..30 {
         let taken = PARTITIONS - for_each_key(&["SETBIT", &last_bit, "1"]);
-        let bytes = taken * MAX_VALUE_BYTES as u64;
-        println!("{} MiB were taken", bytes / MIB);
+        // One whose answer was late may have applied, and got `OOM` when it was repeated.
+        let bytes = rig.usage()[0].memory_bytes.max(taken * MAX_VALUE_BYTES as u64);
+        println!("{taken} succeeded, and the data is {} MiB", bytes / MIB);
         assert!(bytes < LIMIT + 32 * MIB, "known bug: {} MiB were taken", bytes / MIB);
         assert_eq!(for_each_key(&["DEL"]), 0);
         wait_for("there is room again", || fill_tag(&rig, 0, 20_000) == 0);
