@@ -58,7 +58,7 @@ fn with_all_clocks_ahead() -> Rig {
 fn a_new_active_deletes_no_hold_by_an_answer_from_before_a_step_back() {
     let mut rig = with_all_clocks_ahead();
     let mut seats = Seats::of(&mut rig, &[0], "seat");
-    seats.hold(1);
+    seats.insist(&["DEL", SEAT]);
     rig.lab.network.trouble(Trouble::Cut, |it| (it.from, it.to, it.plane) == (1, 0, Plane::Link));
     sleep(Duration::from_millis(50));
     [0, 2].into_iter().for_each(|node| set_clock(&rig, node, 0));
@@ -78,7 +78,7 @@ fn a_new_active_deletes_no_hold_by_an_answer_from_before_a_step_back() {
 fn an_absolute_hold_is_not_judged_by_an_answer_from_before_a_step_back() {
     let mut rig = with_all_clocks_ahead();
     let mut seats = Seats::of(&mut rig, &[0], "seat");
-    seats.hold(1);
+    seats.insist(&["DEL", SEAT]);
     rig.lab.network.trouble(Trouble::Cut, |path| (path.from, path.to) == (2, 0));
     sleep(Duration::from_millis(50));
     [1, 2].into_iter().for_each(|node| set_clock(&rig, node, 0));
