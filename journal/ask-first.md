@@ -51,8 +51,18 @@ the "likely" time, the special first 4 s, and the 30 ms by which a hold could en
 
 ## What it costs
 
-- A round trip to the nearest majority, and two more hops between threads, for every request. [The prototype](cluster-time.md#asking-before-or-confirming-afterwards)
-  cost about 3.5 ms of p50 at 700,000 writes a second.
+A round trip to the nearest majority, and two more hops between threads, for every request. This is `e14eb82` in turns with `9a762b6`, with 8 nodes on one quiet
+machine of 32 cores: `scripts/costs --rate 700000 --duration 12`, three runs each after one to warm up, every answer checked.
+
+| | | p50 (ms) | p99 (ms) | CPU for a write (µs) |
+|---|---|---|---|---|
+| `--dir /dev/shm` | Before | 2.0, 1.8, 1.8 | 5.7, 4.2, 4.2 | 27.8, 27.7, 27.8 |
+| | After | 2.7, 2.7, 2.7 | 6.1, 5.8, 6.0 | 28.6, 28.7, 28.7 |
+| On disk, with `--faults` | Before | 4.3, 4.1, 4.0 | 10.6, 9.1, 10.0 | |
+| | After | 5.2, 5.0, 5.2 | 13.0, 11.3, 11.7 | |
+
+On separate servers [the prototype](cluster-time.md#asking-before-or-confirming-afterwards) cost about 3.5 ms of p50. Availability pays too:
+
 - Without most members a node serves only stale reads. Before, keys with no expiry were served wherever most of their copies ran. So four nodes with
   two dead serve nothing until those are given up or return.
 - A bare majority with one wrong clock refuses what depends on the difference.

@@ -112,7 +112,8 @@ impl<const DURABLE: bool> World<DURABLE> {
         }
         self.is_storming = false;
         // Without most members nothing is served, which `check_refusals` sees to.
-        let has_members = self.control.map.most_members(|node| !is_down(node));
+        let has_members =
+            2 * self.node_ids().filter(|&it| is_down(it)).count() < self.shape.members;
         for id in self.partition_ids().filter(|_| has_members) {
             let copies = &self.control.map.assignment(id).expect("it is in range").copies;
             if copies.iter().filter(|&&node| is_down(node)).count() < 2 {

@@ -1,4 +1,4 @@
-//! Every clock is right, and the members' answers are late, or do not come.
+//! The members' answers are late, or do not come.
 
 use std::time::Duration;
 
@@ -26,6 +26,25 @@ fn a_script_is_told_the_time_over_slow_links() {
         let script = ["EVAL", "return redis.call('TIME')", "1", &key];
         let error = time_error(0, || Some(rig.call(&script))).unwrap();
         assert!(error.abs() <= TOLERANCE_MS, "it is off by {error} ms");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn freezes_of_one_machine_after_another_lengthen_no_hold_on_slow_links() {
+    let mut rig = behind_proxies(3);
+    rig.call(&["SET", "seat", "ada", "EX", "600"]);
+    let end_of_hold = |rig: &Rig| rig.call(&["PEXPIRETIME", "seat"]).as_integer().unwrap();
+    let (end, delay) = (end_of_hold(&rig), Trouble::Delay(Duration::from_millis(75)));
+    rig.lab.network.trouble(delay, |path| path.plane == Plane::Link);
+    for node in (0..3).cycle().take(30) {
+        rig.lab.freeze(node).unwrap();
+        std::thread::sleep(Duration::from_millis(300));
+        rig.lab.thaw(node).unwrap();
+        rig.lab.set_clock_right(node).unwrap();
+        std::thread::sleep(Duration::from_millis(1_500));
+        let late_by = end_of_hold(&rig) - end;
+        assert!(late_by <= TOLERANCE_MS, "known bug: the hold ends {late_by} ms late");
     }
 }
 

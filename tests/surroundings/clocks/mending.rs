@@ -4,7 +4,8 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use super::sale::{ABSOLUTE, BRIEF, FIVE_MINUTES, Sale, Terms};
-use super::{TEN_MINUTES, set_clock, wait_for_time};
+use super::seats::{SEAT, Seats, is_error};
+use super::{TEN_MINUTES, set_clock, unix_millis, wait_for_time};
 use crate::rig::Rig;
 
 const ERROR_SECONDS: i64 = 4;
@@ -55,4 +56,41 @@ fn an_absolute_expiry_means_the_wall_clocks_time_while_the_cluster_is_far_ahead(
     // Those may be refused until the time is mended, but not every hold.
     sale.sell(FIVE_MINUTES);
     sale.close();
+}
+
+/// Whether a hold is granted. One that is must end.
+fn grants_a_hold(rig: &mut Rig) -> bool {
+    let mut seats = Seats::of(rig, &[0], "seat");
+    seats.insist(&["DEL", SEAT]);
+    let replies = seats.call(&["SET", SEAT, "ada", "PX", "100"]);
+    sleep(Duration::from_millis(300));
+    assert!(seats.insist(&["EXISTS", SEAT]).iter().all(|it| it.as_integer() == Some(0)));
+    !replies.iter().any(is_error)
+}
+
+#[test]
+fn a_step_of_more_years_than_have_passed_since_1970_does_no_harm() {
+    let mut rig = Rig::running(1);
+    for seconds in [unix_millis() / 1_000 + TEN_MINUTES, 0] {
+        set_clock(&rig, 0, seconds);
+        sleep(NOTICING_TIME);
+    }
+    assert!(grants_a_hold(&mut rig));
+    wait_for_time(&mut rig, 0);
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_cluster_that_once_started_in_1970_survives_a_step_back() {
+    let mut rig = Rig::new(1);
+    set_clock(&rig, 0, 20 - unix_millis() / 1_000);
+    rig.start_all();
+    set_clock(&rig, 0, 0);
+    wait_for_time(&mut rig, 0);
+    assert!(grants_a_hold(&mut rig));
+    set_clock(&rig, 0, TEN_MINUTES);
+    wait_for_time(&mut rig, TEN_MINUTES);
+    set_clock(&rig, 0, 0);
+    sleep(NOTICING_TIME);
+    assert!(grants_a_hold(&mut rig), "known bug: no hold starts while cluster time is before 1970");
 }

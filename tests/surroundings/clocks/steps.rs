@@ -140,8 +140,14 @@ fn two_nodes_whose_clocks_disagree_after_a_restart_say_so_and_end_no_hold() {
     rig.wait_until(|status| status.problems.iter().any(|it| it.contains("too few to outvote")));
     // Neither clock can be outvoted, and by one of them every hold is over.
     for (seat, _) in &holds.0 {
-        let replies = [0, 1].map(|node| rig.ask(node, &["SET", seat, "bob", "NX"]).unwrap());
-        assert!(replies.iter().all(|it| matches!(it, OwnedReply::Error(_))), "{replies:?}");
+        eventually("the seat's active refuses it for the clocks' sake", || {
+            let replies = [0, 1].map(|node| rig.ask(node, &["SET", seat, "bob", "NX"]).unwrap());
+            let errors = replies.map(|reply| match reply {
+                OwnedReply::Error(text) => text,
+                reply => panic!("{seat} got {reply:?}"),
+            });
+            errors.iter().any(|it| it.starts_with(b"TRYAGAIN the clocks")).then_some(())
+        });
     }
     set_clock(&rig, 0, 0);
     wait_for_time(&mut rig, 0);

@@ -18,6 +18,8 @@ const PAUSE_PER_MEMBER: Time = 25;
 /// When something does, rounds are this far apart for every 8 peers, for a like reason.
 const GAP_PER_EIGHT_PEERS: Time = 2;
 const MAX_GAP: Time = 15;
+/// Only a clock that was never set needs a correction of more than this, and shows less than this.
+const DECADE: Time = 10 * 365 * 24 * 3_600_000;
 
 pub(crate) struct Timekeeper {
     node: NodeId,
@@ -237,6 +239,11 @@ impl Timekeeper {
     /// lag that this brings about makes the later half go back, which ends no hold early.
     pub fn wall_lead(&self) -> Time {
         let (own, readings) = (self.estimate.own_offset, &self.readings);
+        // Taking back such a step would set cluster time before 1970, so it is never believed.
+        let (steady, lag) = (self.clocks.monotonic + own, self.estimate.lag as Time);
+        if steady + lag > DECADE && self.own_lead(self.clocks) - lag > steady.max(DECADE) {
+            return lag;
+        }
         let earlier_half = (readings.floor(self.majority(), own, Reading::greatest_offset))
             .filter(|_| readings.latest.len() == self.peers.len());
         self.own_lead(self.clocks) + earlier_half.map_or(0, |offset| (own - offset).max(0))
