@@ -11,7 +11,7 @@ A watched `EXEC` got `MOVED` or `TRYAGAIN`. The library sent `MULTI` to `EXEC` a
 **Fix.** A watched `EXEC` that was not applied answers nil (`seats/src/port/session/watches.rs`). Every user of `WATCH` already starts again
 after nil, and that `WATCH` gets the `MOVED`. The port looks at the reply's code, not at the node's kind of refusal, so a new kind cannot slip by.
 
-The same mistake was in `WATCH` itself: a refused one watched nothing, and a pipelined `EXEC` behind it ran unguarded. That `EXEC` now answers nil too.
+The same mistake was in `WATCH` itself: a refused one watched nothing, and a pipelined `EXEC` behind it ran unguarded. That `EXEC` now [fails too](new-plain-transaction-gets-nil.md).
 
 | Option for a refused `WATCH` | Judgement |
 |---|---|

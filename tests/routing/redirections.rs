@@ -1,5 +1,8 @@
 //! `MOVED` comes before any other refusal, and only for a request with a key.
 
+use std::net::TcpStream;
+use std::time::Duration;
+
 use crate::rig::{Rig, run, until};
 
 #[test]
@@ -36,11 +39,23 @@ fn a_removed_node_redirects_its_clients_until_they_have_left() {
     assert_eq!(client.call("set seat ann"), "OK");
     run(&rig.cluster.client_address((leaver + 1) % 4), &format!("rebalance --remove {leaver}"));
     // This client is slow to notice.
-    std::thread::sleep(std::time::Duration::from_secs(2));
+    std::thread::sleep(Duration::from_secs(2));
     let redirection = client.call("get seat");
     let active = rig.holders("seat")[0];
     assert!(redirection.ends_with(&rig.cluster.client_address(active)), "{redirection}");
     assert_eq!(rig.connect(active).call("get seat"), "ann");
     // It stays connected, which must not keep the node running.
     until("the node exits", || !rig.cluster.is_running(leaver));
+}
+
+#[test]
+fn a_removed_node_is_not_ready_and_can_be_stopped_while_it_redirects() {
+    let mut rig = Rig::start(4);
+    let mut client = rig.connect(3);
+    assert_eq!(client.call("ping"), "PONG");
+    let http = rig.cluster.config(3).listen.http.unwrap();
+    rig.run("rebalance --remove 3");
+    until("its health checks fail", || TcpStream::connect(http).is_err());
+    assert_eq!(client.call("ping"), "PONG");
+    assert!(rig.cluster.stop(3, Duration::from_secs(6)).unwrap().success());
 }

@@ -47,7 +47,7 @@ fn a_watched_transaction_with_no_majority_answers_nil() {
 }
 
 #[test]
-fn a_transaction_whose_watch_was_refused_answers_nil() {
+fn a_transaction_whose_watch_was_refused_fails() {
     let mut rig = Rig::start(3);
     let holders = rig.holders("seat");
     let mut buyers = Vec::from_iter(holders[1..].iter().map(|&node| (node, rig.connect(node))));
@@ -56,7 +56,7 @@ fn a_transaction_whose_watch_was_refused_answers_nil() {
     rig.run(&format!("drain {}", holders[0]));
     let active = rig.holders("seat")[0];
     let (_, ann) = buyers.iter_mut().find(|(node, _)| *node == active).unwrap();
-    assert_eq!(take_seat(ann), "Null");
+    assert!(take_seat(ann).starts_with("-EXECABORT"), "it may be a plain one, so nil will not do");
     assert_bob_has_the_seat_and_watches_work(&mut rig);
 }
 
@@ -75,7 +75,7 @@ fn a_library_that_would_leave_its_watch_behind_is_not_redirected() {
     rig.run(&format!("drain {}", rig.holders("seat")[0]));
     let reply = ann.call("get {seat}price");
     assert!(reply.starts_with("-ERR") && reply.ends_with("start again from WATCH"), "{reply}");
-    assert_eq!(take_seat(&mut ann), "Null");
+    assert!(take_seat(&mut ann).starts_with("-EXECABORT"));
     assert!(ann.call("watch seat").starts_with("-MOVED"));
     assert_bob_has_the_seat_and_watches_work(&mut rig);
 }

@@ -79,7 +79,7 @@ async fn serve<A: Application, P: ClientPort>(
     application: A,
     open_port: impl FnOnce(PortContext) -> std::io::Result<P>,
 ) -> anyhow::Result<()> {
-    let signals = Signals::watch()?;
+    let mut signals = Signals::watch()?;
     let credentials = Arc::new(Credentials::load(&config)?);
     credentials.follow_files(path, &config)?;
     let (transport, access) = (credentials.transport.clone(), credentials.access.clone());
@@ -146,9 +146,8 @@ async fn serve<A: Application, P: ClientPort>(
     ));
     memory::watch_resident(outbox.clone(), config.memory_limit())?;
     tokio::spawn(Arc::clone(&admin).serve(commands));
-    if let Some(address) = config.listen.http {
-        tasks.spawn(serve_status(braidstream_net::listen(address)?, Arc::clone(&admin)));
-    }
+    let http = config.listen.http.map(braidstream_net::listen).transpose()?;
+    let http = http.map(|listener| tasks.spawn(serve_status(listener, Arc::clone(&admin))));
     let links = outbox.clone();
     let dialer = Dialer {
         config: Arc::clone(&config),
@@ -168,7 +167,9 @@ async fn serve<A: Application, P: ClientPort>(
         error = control.failed() => match error {
             braidstream_control::Error::Removed => {
                 tracing::info!("{error}");
-                stopping::see_clients_off(&*port).await;
+                // No health check may send it new clients.
+                http.inspect(tokio::task::AbortHandle::abort);
+                signals.see_clients_off(&*port).await;
             }
             error => return Err(error.into()),
         },

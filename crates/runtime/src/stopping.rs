@@ -36,12 +36,25 @@ impl Signals {
     }
 
     /// Returns when the node may exit. A second signal cuts the handover short.
-    pub async fn stop_cleanly<T: Table>(mut self, admin: &Admin<T>) {
+    pub async fn stop_cleanly<T: Table>(&mut self, admin: &Admin<T>) {
         self.next().await;
         tokio::select! {
             () = hand_over(admin) => {}
             () = sleep(HANDOVER_LIMIT) => tracing::warn!("the handover did not finish; stopping anyway"),
             () = self.next() => tracing::warn!("stopping at once"),
+        }
+    }
+
+    /// Goes on redirecting until the clients have left. Some learn of a move in no other way.
+    pub async fn see_clients_off(&mut self, port: &dyn ClientPort) {
+        let all_have_left = async {
+            while port.connections() > 0 {
+                sleep(CHECK_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            _ = timeout(FAREWELL_LIMIT, all_have_left) => {}
+            () = self.next() => {}
         }
     }
 
@@ -70,16 +83,6 @@ async fn hand_over<T: Table>(admin: &Admin<T>) {
             tracing::info!("no handover is possible, since most Raft voters are gone");
         }
     }
-}
-
-/// Goes on redirecting until the clients have left. Some learn of a move in no other way.
-pub async fn see_clients_off(port: &dyn ClientPort) {
-    let all_have_left = async {
-        while port.connections() > 0 {
-            sleep(CHECK_INTERVAL).await;
-        }
-    };
-    _ = timeout(FAREWELL_LIMIT, all_have_left).await;
 }
 
 async fn leader_is_out_of_reach<T: Table>(admin: &Admin<T>) {

@@ -126,7 +126,7 @@ fn a_refusal_never_invites_the_resend_of_a_watched_transaction() {
         refuse(None);
         assert!(client.call("watch {n}other\nmulti\nincr n\nexec").ends_with("| Null"));
     }
-    assert!(client.call("watch n elsewhere\nmulti\nincr n\nexec").ends_with("| Null"));
+    assert!(client.call("watch n elsewhere\nmulti\nincr n\nexec").contains("| -EXECABORT"));
 
     refuse(Some(Moved(1)));
     assert!(client.call("watch n\nmulti\nincr elsewhere\nexec").ends_with("| [1]"));

@@ -249,3 +249,15 @@ fn reading_a_file_hides_no_foreign_change() {
     folder.open_to_read(segment).unwrap();
     assert!(matches!(folder.watch().check(), Err(Error::Changed { how: "modified", .. })));
 }
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_foreign_write_to_a_file_that_is_being_written_is_noticed() {
+    let root = tempfile::tempdir().unwrap();
+    let (folder, segment) = (Folder::open(&root, IDENTITY).unwrap(), FileName::Segment(1));
+    let file = folder.create(segment).unwrap();
+    file.truncate(0).unwrap();
+    folder.watch().check().unwrap();
+    fs::write(root.path().join(segment.to_string()), "foreign").unwrap();
+    assert!(folder.watch().check().is_err(), "known bug: the write goes unnoticed");
+}

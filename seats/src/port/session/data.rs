@@ -68,7 +68,11 @@ pub(super) fn exec(session: &mut Session, _: Args, sink: &mut Sink) -> Result<()
     let outcome = outcome.map(|route| {
         if session.refused_watches.concern(route.slot) {
             sink.dispatch.program.clear();
-            return sink.output.push_with(|out| write::null_array(out, session.protocol));
+            return match session.is_watching {
+                true => sink.output.push_with(|out| write::null_array(out, session.protocol)),
+                // It may be a plain transaction after all, whose sender does not look for nil.
+                false => sink.fail("EXECABORT Transaction discarded because a WATCH was refused"),
+            };
         }
         if session.is_watching {
             session.watched_execs.add(sink.output.next_sequence(), session.protocol);
