@@ -19,6 +19,9 @@ A table says what its staged items take (`Table::staged_bytes`), and its request
 **Cost.** A partition with 4 MiB of staged items takes no request until some are committed. That now includes one `EXPIRE` of a string of that size, whose value is shared and
 counted anyway. A staged item takes 8 bytes more.
 
+Calls that each give 1,000 keys one 16 KB value now commit one at a time. Of a pipeline of 200, 8 were taken before the rest got `TRYAGAIN`, where 37 were before (one run each, a debug build on three
+busy cores). On those cores the tester's case kept the bound without the fix too, so the test below is the evidence.
+
 **What is left, and a design for it.** Two small fixes were thought through and not built.
 
 - Making all of a shard's writes wait while it has too much staged would let a few partitions with slow replicas stop the rest.
