@@ -14,8 +14,9 @@ start, which by then shared nothing with the last founder's.
 the original, so the two still share nothing.
 
 With no founder left, and every address new, nobody knows where a peer is, and no code can mend that. Listing the present nodes under `members`
-always worked. The manual now says so, and the control simulator does it in place of skipping the case.
+always worked. The manual and the waiting node now say so, and the control simulator does it in place of skipping the case.
 
 **Cost.** None.
 
-**Test.** `the_founders_move_in_turn_while_the_later_nodes_keep_their_configs` in `tests/identity/copies.rs`.
+**Tests.** `a_cluster_with_no_founder_left_moves_once_its_configs_list_its_nodes` and
+`the_founders_move_in_turn_while_the_later_nodes_keep_their_configs` in `tests/identity/copies.rs`.

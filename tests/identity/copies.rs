@@ -230,6 +230,33 @@ fn a_stopped_cluster_restarts_on_all_new_addresses() {
 }
 
 #[test]
+fn a_cluster_with_no_founder_left_moves_once_its_configs_list_its_nodes() {
+    let mut old = Site::running(3, 3);
+    old.run(3, "rebalance --remove 0,1,2");
+    old.run(3, "verify");
+    old.kill_all().unwrap();
+    let mut new = copy_of(&old);
+    (0..3).for_each(|id| drop(new.release(id)));
+    new.start(3).unwrap();
+    new.wait_for_log(3, "list the present nodes under `members`");
+    new.kill(3).unwrap();
+
+    let members = Vec::from_iter((3..6).map(|id| new.config(id).me().clone()));
+    for id in 3..6 {
+        new.edit_config(id, |it| (it.members, it.join) = (members.clone(), None)).unwrap();
+    }
+    new.start_each(3..6);
+    new.settle();
+    new.assert_seats_are_held(3);
+
+    // A blank node derives its first Raft entry from the new list.
+    new.wipe(4);
+    new.start(4).unwrap();
+    new.settle();
+    new.run(3, "verify");
+}
+
+#[test]
 fn a_link_from_a_process_that_the_map_does_not_name_displaces_nothing() {
     let mut live = Site::running(3, 0);
     assert_unnoticed(&mut live, |live| {

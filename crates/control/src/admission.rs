@@ -390,6 +390,15 @@ impl Admission {
         !self.knows_cluster() && self.store.change(Change::Founding(founding), None).await.is_ok()
     }
 
+    /// Whether this node has moved with its cluster, and its config names none of the members.
+    pub fn has_no_address_to_try(&self) -> bool {
+        let is_member = |founder: &Member| self.map_at_start.member(founder.id).is_some();
+        self.has_cluster_moved
+            && self.map_at_start.is_bootstrapped()
+            && !self.config.members.iter().any(is_member)
+            && self.directory.found().is_empty()
+    }
+
     pub fn denial(&self) -> Option<(NodeId, Denial)> {
         self.denial.lock().clone()
     }

@@ -36,6 +36,10 @@ pub fn reason(node: &Node) -> Option<String> {
         "is blank, and waits to hear from its cluster; \
          if the cluster is new, start all its founders and run `braidstream found`"
             .into()
+    } else if !missing.is_empty() && node.admission.has_no_address_to_try() {
+        "has moved, and finds no peer; if the others have moved too, list the present nodes under \
+         `members` in every config, in place of the founders and of `[join]`"
+            .into()
     } else if node.voter.awaits_word() {
         "is the only Raft voter that its disk knows of, and cannot tell whether the cluster has \
          grown since; if it has, start the other nodes, and if not, run `braidstream force-election`"
