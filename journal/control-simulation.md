@@ -55,3 +55,18 @@ The rates are those of the search that first met each one, and the mix of faults
 - Admitting every process without asking whether its name is free was noticed only at seed 8,850, because the leader's probe
   and the held recovery now stand behind that check. It is not among the mutations.
 - Leaving out F5's promise, or the abandoning of a ballot, passed 10,000 seeds. The model finds both, so those mutations name its tests.
+
+## After the operator's word
+
+The list under "What remains" is from before [the timers went](operators-word.md). Of it, only the split founding still holds.
+
+Three excuses went: disks now forget after a takeover, the lost side may take over too, and a cluster with no founder left moves. The new searches found that a sole survivor's
+replacement by one node hung, which is now refused, and that a node which registered during a takeover stopped as superseded. At first the simulated operator gave the word to
+any node that asked, so a needless request would have passed; a reviewer, a model, noticed.
+
+Still not shown:
+- Each copy reports the present epoch as its branch, so the rule for [two old disks](k48-two-old-disks.md) never applies here.
+- A site is lost only once the map is on every disk, and cuts hold bytes back but lose none.
+- With no other founder left, no node both moves and forgets. Two seeds did, and nobody knew where the others were.
+- One seed in 50,000 of a debug build tripped an assertion of openraft, `leader.vote >= state.vote`, on a leader that was cut off just after its election. It seems to have begun
+  another election while it still led. Release builds do not check that. It was not traced.

@@ -10,7 +10,7 @@ selling the same seats for good.
 ## A side that lacks most members
 
 Nothing told a cut-off active that it had been given up, and nothing can. It is now fenced in the data path, where it needs most
-members to answer.
+members to answer ([the design](ask-first.md)). Its test is `two_nodes_of_five_serve_only_stale_reads_though_they_have_most_copies`.
 
 ## Two sides that gave each other up
 
@@ -18,12 +18,12 @@ members to answer.
 
 **Fix.** The map records each takeover's survivors, and the addresses of those that it gave up. Every node looks at those addresses once a second
 (`crates/control/src/rivals.rs`). If a given-up node answers, follows a leader, and has none of the survivors as a member, there are two
-clusters. The looker then stops, keeping its data, unless its side is the greater.
+clusters. The looker then stops, keeping its data, unless its side is the greater. Otherwise [the other stops](new-given-up-never-told.md).
 
 | Choice | Why |
 |---|---|
 | Each node decides for itself, and not only the leader | Nodes that the losing side added later are unknown to the winner, and could be a majority. |
-| Sides are ranked by their takeovers, and whom those gave up | Counts of members change while the nodes compare, and then both sides could stop. |
+| Sides are ranked by the takeover with which they parted ([at first, wrongly, by era](new-word-outranks-cluster.md)) | Counts of members change while the nodes compare, and then both sides could stop. |
 | The other side must have a leader | One old machine that is switched on must not stop a working cluster. |
 | Removed nodes are not dialed, so a side that only removed the other wins | Otherwise whoever has a removed node's key and address could stop any cluster. Now only a cluster that has given nodes up trusts those nodes that far. |
 

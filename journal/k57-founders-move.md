@@ -14,7 +14,7 @@ start, which by then shared nothing with the last founder's.
 the original, so the two still share nothing.
 
 With no founder left, and every address new, nobody knows where a peer is, and no code can mend that. Listing the present nodes under `members`
-always worked. The manual and the waiting node now say so, and the control simulator does it in place of skipping the case.
+always worked, and the tester's script passes only in that form. The manual and the waiting node now say so, and the control simulator does it in place of skipping the case.
 
 **Cost.** None.
 

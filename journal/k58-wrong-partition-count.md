@@ -13,3 +13,5 @@ With fewer partitions than the cluster it panicked. With more it could open no l
 **Cost.** None.
 
 **Test.** `a_node_with_another_partition_count_is_not_added_and_does_not_run` in `tests/surroundings/members.rs`.
+
+A reviewer found that the tester's original script now crashes on an empty log, so it gives no verdict on the fix.

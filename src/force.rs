@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use braidstream_cluster::{PossibleLoss, WaitReason, name_nodes, nothing_is_lost_unless};
 use braidstream_control::{Forcing, Takeover};
 use braidstream_runtime::admin::{Admin, ClusterStatus, NodeState, NodeStatus};
@@ -33,10 +33,22 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let admin = args.target.admin()?;
-    let takeover = match await_leader(&admin)?.raft_leader {
-        Some(_) => None,
-        None => Some(take_over(&admin, args.accept_data_loss)?),
-    };
+    if await_leader(&admin)?.raft_leader.is_some() {
+        return force(&admin, None, args.accept_data_loss);
+    }
+    let takeover = take_over(&admin, args.accept_data_loss)?;
+    // The copies are still settling, so the plan can change under a first attempt.
+    let attempt = || force(&admin, Some(&takeover), true);
+    attempt().or_else(|_| attempt()).map_err(|error| {
+        let cause = format!("{error:#}").replace("nothing was changed", "no election was forced");
+        anyhow!(
+            "the takeover is done, and the nodes that it gave up stop for good if they are connected. \
+             Run this again to finish, since {cause}"
+        )
+    })
+}
+
+fn force(admin: &Admin, takeover: Option<&Takeover>, is_accepted: bool) -> Result<()> {
     let forcing = admin.plan_force()?;
     if forcing == Forcing::default() && takeover.is_none() {
         return Ok(print("no partition is waiting for a lost copy; nothing was changed")?);
@@ -46,12 +58,10 @@ pub fn run(args: Args) -> Result<()> {
         let dead = name_nodes(&forcing.uncounted);
         print(&format!("holds go on without the clocks of {dead}, whose copies are rebuilt"))?;
     }
-    ensure!(args.accept_data_loss, UNCHANGED);
+    ensure!(is_accepted, UNCHANGED);
     let survivors = takeover.iter().flat_map(|it| &it.survivors);
     if let Some(id) = survivors.into_iter().find(|id| forcing.left_out.contains_key(id)) {
-        bail!(
-            "node {id} has died since the takeover, which did not list that loss; start it, and run this again"
-        );
+        bail!("node {id} has died since the takeover, which did not list that loss; start it");
     }
     let count = forcing.losses.len();
     admin.force(forcing)?;
@@ -83,7 +93,7 @@ fn take_over(admin: &Admin, is_accepted: bool) -> Result<Takeover> {
     let plan = planned.takeover;
     let mut progress = Progress::new("nodes");
     loop {
-        let status = admin.status()?;
+        let status = admin.status().context("the takeover is done; run this again to finish")?;
         let is_ready = |&&id: &&u32| {
             let is_up = |it: &NodeStatus| it.state == NodeState::Up && it.incarnation != 0;
             status.map.is_alive(id) && status.node(id).is_some_and(is_up)

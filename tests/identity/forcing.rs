@@ -1,11 +1,18 @@
 //! `force-election` looks for the nodes that it would leave out, and promises only what it has seen.
 
+use std::io::{Read, Write};
+use std::net::TcpListener;
 use std::os::unix::fs::FileExt;
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::JoinHandle;
+use std::time::Duration;
 
 use braidstream_runtime::admin::ClusterStatus;
 
 use crate::lost_site::{await_members, force};
-use crate::site::{PATIENCE, Site, eventually};
+use crate::site::{BINARY, PATIENCE, Site, eventually};
 
 const ACCEPT: &str = "force-election --accept-data-loss";
 
@@ -25,6 +32,59 @@ fn it_does_not_go_on_without_copies_that_answer_the_operator() {
     (3..5).for_each(|node| site.kill(node).unwrap());
     site.run(0, ACCEPT);
     site.await_seats(0);
+}
+
+/// Answers each caller with a TLS alert, as a node does that the command cannot talk to.
+fn stand_in_for(site: &Site, node: u32) -> (Arc<AtomicBool>, JoinHandle<()>) {
+    let port = TcpListener::bind(site.client_address(node)).unwrap();
+    port.set_nonblocking(true).unwrap();
+    let is_over = Arc::new(AtomicBool::new(false));
+    let is_ended = is_over.clone();
+    let serving = std::thread::spawn(move || {
+        while !is_ended.load(Relaxed) {
+            match port.accept() {
+                Ok((mut caller, _)) => drop(caller.write_all(&[21, 3, 3, 0, 2, 2, 48])),
+                Err(_) => std::thread::sleep(Duration::from_millis(5)),
+            }
+        }
+    });
+    (is_over, serving)
+}
+
+#[test]
+fn a_node_that_answers_in_a_way_that_is_not_understood_does_not_pass_for_dead() {
+    let mut site = Site::running(3, 0);
+    site.run(0, "verify");
+    (0..2).for_each(|node| site.kill(node).unwrap());
+    let (is_over, serving) = stand_in_for(&site, 0);
+    let (succeeded, said) = site.attempt(2, ACCEPT);
+    is_over.store(true, Relaxed);
+    serving.join().unwrap();
+    assert!(!succeeded && said.contains("cannot reach node 0,"), "{said}");
+    force(&site, 2);
+    site.await_seats(2);
+}
+
+#[test]
+fn a_failure_after_the_takeover_does_not_say_that_nothing_was_changed() {
+    let mut site = Site::running(3, 0);
+    site.run(0, "verify");
+    (0..2).for_each(|node| site.kill(node).unwrap());
+    let mut command = Command::new(BINARY);
+    command.args(ACCEPT.split(' ')).args(["--node", &site.client_address(2)]);
+    let mut forcing = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    // Its first words follow its look, and the takeover then waits 3 s for the lost nodes.
+    forcing.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    let (is_over, serving) = stand_in_for(&site, 0);
+    let said = String::from_utf8(forcing.wait_with_output().unwrap().stderr).unwrap();
+    is_over.store(true, Relaxed);
+    serving.join().unwrap();
+    assert!(
+        said.contains("the takeover is done") && !said.contains("nothing was changed"),
+        "{said}"
+    );
+    site.run(2, ACCEPT);
+    site.await_seats(2);
 }
 
 #[test]

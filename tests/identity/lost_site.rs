@@ -194,6 +194,47 @@ fn of_two_sides_that_gave_each_other_up_one_stops_when_they_meet() {
     assert_stays_out(&mut site, 2..4);
     await_members(&mut site, 2);
     site.await_seats(0);
+
+    // The way back, if that was the wrong side.
+    site.kill_all().unwrap();
+    (0..2).for_each(|node| drop(site.release(node)));
+    (2..4)
+        .for_each(|node| std::fs::remove_file(site.data_dir(node).join("raft/given-up")).unwrap());
+    site.start_each(2..4);
+    await_members(&mut site, 2);
+    site.await_seats(2);
+}
+
+#[test]
+fn the_operators_word_to_a_lone_old_node_does_not_make_it_outrank_the_cluster() {
+    let mut site = Site::running(4, 0);
+    verify(&site);
+    for side in [2..4, 0..1, 0..1] {
+        site.kill_all().unwrap();
+        site.start_each(side.clone());
+        force(&site, side.start);
+    }
+    site.start_each(2..4);
+    assert_stays_out(&mut site, 0..1);
+    await_members(&mut site, 2);
+    site.await_seats(2);
+}
+
+#[test]
+fn given_up_nodes_stop_although_the_survivors_have_all_been_replaced() {
+    let mut site = Site::running(3, 0);
+    verify(&site);
+    (0..2).for_each(|node| site.kill(node).unwrap());
+    force(&site, 2);
+    let added = [(); 3].map(|()| site.add_node().unwrap());
+    site.start_each(added);
+    let addresses = added.map(|id| site.client_address(id)).join(",");
+    site.run(2, &format!("rebalance --add {addresses} --remove 2"));
+    drop(site.release(2));
+    site.start_each(0..2);
+    assert_stays_out(&mut site, 0..2);
+    await_members(&mut site, 3);
+    site.await_seats(3);
 }
 
 #[test]

@@ -210,7 +210,7 @@ impl Admission {
         stored.was_removed(node) || stored.member(node).is_some() && stored.version() < map_version
     }
 
-    fn check_deployment(&self, peer: &Introduction) -> Result<(), Denial> {
+    pub fn check_deployment(&self, peer: &Introduction) -> Result<(), Denial> {
         if peer.application != self.application {
             let (theirs, own) = (peer.application.clone(), self.application.into());
             return Err(Denial::OtherApplication { theirs, own });

@@ -33,6 +33,7 @@ pub enum Error {
     Removed,
     #[error(
         "this node was given up as lost, and the cluster went on without it, as {0} records; \
+         its data is untouched, and may hold writes that the cluster lacks. Once that is not needed, \
          delete its folder, and add the machine as a new node with `braidstream init --add`"
     )]
     GivenUp(PathBuf),
@@ -60,7 +61,8 @@ pub enum RequestError {
     )]
     NoLeader(Vec<NodeId>),
     #[error(
-        "the Raft leader did not answer, so the outcome is unknown; check `status` after {TICKET_LIFETIME:?}"
+        "the Raft leader did not answer, so the outcome is unknown; wait {TICKET_LIFETIME:?}, \
+         and check `status` once it shows a Raft leader"
     )]
     NoAnswer,
     #[error("the founders {0:?} do not answer, so nothing was changed; founding needs them all")]

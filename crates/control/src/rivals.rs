@@ -1,8 +1,8 @@
 //! Rule N3: of two sides that go on without each other, one stops when they meet.
 //!
-//! A given-up node that calls a survivor is told to stop. But a side that has itself given up or
-//! removed the survivors never calls them. So each node keeps looking at the addresses that its
-//! side gave up, and stops if it finds the greater side at work there.
+//! A given-up node that calls a survivor is told to stop. But it may never call one: its side may have
+//! dropped the survivors, or they may have moved or left. So each node keeps looking at the addresses
+//! that its side gave up. Both ends of such a look judge alike, and the one that loses stops.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -15,41 +15,55 @@ use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
+use crate::handshake::Introduction;
 use crate::node::Node;
-use crate::takeover::ERA;
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A Raft group and its members, as one of them describes it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Side {
-    era: u64,
     members: BTreeSet<NodeId>,
-    given_up: BTreeSet<NodeId>,
+    splits: Vec<Split>,
 }
 
 impl Side {
     pub fn of(map: &Map) -> Self {
         let members = map.members().map(|it| it.info.id).filter(|&id| !map.was_given_up(id));
-        Self {
-            era: map.version() / ERA,
-            members: members.collect(),
-            given_up: map.given_up().clone(),
-        }
+        Self { members: members.collect(), splits: map.splits().to_vec() }
     }
 
-    /// Changes only with a takeover, so that all the nodes of both sides judge alike.
-    fn rank(&self) -> impl Ord {
-        (self.era, Reverse(self.given_up.len()), &self.given_up)
+    /// By the takeover with which it parted from `other`, if it did so by one. Nothing later
+    /// changes that, so all the nodes of both sides agree on it.
+    fn rank_beside(&self, other: &Self) -> Option<(usize, Reverse<&BTreeSet<NodeId>>)> {
+        let parting = self.splits.iter().find(|split| !other.splits.contains(split))?;
+        Some((parting.survivors.len(), Reverse(&parting.survivors)))
     }
 
-    /// Whether the survivors of `split` must stop for `other`, which they gave up.
+    /// Whether this side must stop for `other`, which it gave up in `split`. If not, `other` must.
     fn yields_to(&self, other: &Self, split: &Split) -> bool {
-        // While it has one of them as a member, it calls that one, and is told to stop.
+        // A side that has one of them as a member may call that one, and then stops in any case.
         let has_dropped_them = other.members.is_disjoint(&split.survivors);
-        // If it only removed them, it does not look for them, and so cannot be the one to stop.
-        let looks_for_them = !other.given_up.is_disjoint(&split.survivors);
-        has_dropped_them && (!looks_for_them || other.rank() > self.rank())
+        // One that only removed them never lost its Raft group, and does not take their word.
+        let is_outranked =
+            other.rank_beside(self).is_none_or(|rank| Some(rank) > self.rank_beside(other));
+        has_dropped_them && is_outranked
+    }
+}
+
+/// Stops this node if `caller` has given it up, and is of the side that goes on.
+pub fn heed(node: &Node, caller: &Introduction) {
+    let Some(other) = &caller.side else { return };
+    let Some(split) = other.splits.iter().find(|it| it.given_up.contains_key(&node.id)) else {
+        return;
+    };
+    let heard = node.feed.latest().map;
+    let map = if heard.is_bootstrapped() { &heard } else { &node.admission.map_at_start };
+    let is_believed = node.admission.check_deployment(caller).is_ok()
+        && (map.was_given_up(caller.node) || !map.was_removed(caller.node));
+    if is_believed && !other.yields_to(&Side::of(map), split) {
+        tracing::error!(?other, "a cluster that gave this node up has found it");
+        node.admission.given_up.cancel();
     }
 }
 

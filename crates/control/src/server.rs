@@ -18,7 +18,7 @@ use crate::host::{Caller, Callers, Connection};
 use crate::node::Node;
 use crate::route::Path;
 use crate::wire::{HOLD, Reply, Request};
-use crate::{founding, takeover, voter};
+use crate::{founding, rivals, takeover, voter};
 
 /// From processes that have shown themselves to be of this cluster.
 const MAX_CONNECTIONS: usize = 4096;
@@ -56,6 +56,7 @@ async fn serve_connection(
         late = expiry => return Err(late),
     };
     if caller.is_probe {
+        rivals::heed(node, &caller);
         return Ok(());
     }
     let _slot = slots.try_acquire().map_err(|_| invalid("there are too many".into()))?;

@@ -28,7 +28,7 @@ use crate::wire::{Remains, Reply, Request};
 use crate::{Error, RequestError, node_info, voter};
 
 /// More than any counter of the map or of Raft ever rises.
-pub const ERA: u64 = 1_000_000_000_000;
+const ERA: u64 = 1_000_000_000_000;
 /// How long a node has to answer. One that does not is given up.
 const PATIENCE: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(250);

@@ -194,6 +194,7 @@ impl<'a> Storm<'a> {
             }
             Fault::Twin | Fault::TwinOfCutOff | Fault::TwinOfPaused => {
                 (self.may_forget, self.may_move) = (false, false);
+                self.world.may_need_word = true;
                 let twin = self.world.twin_of(victim);
                 let disk = if percent(30) { MemoryDisk::default() } else { twin.disk.old_copy() };
                 self.launch(Machine { disk, ..twin });
@@ -217,6 +218,7 @@ impl<'a> Storm<'a> {
             Fault::NewAddress => {
                 self.may_move = false;
                 self.may_forget &= self.has_two_founders();
+                self.world.may_need_word = true;
                 let moved = self.world.twin_of(victim);
                 self.world.retire(victim);
                 self.launch(moved);
@@ -241,7 +243,7 @@ impl<'a> Storm<'a> {
         match fault {
             Fault::BlankDisk | Fault::OldDisk => self.may_forget,
             Fault::Twin | Fault::TwinOfCutOff | Fault::TwinOfPaused => {
-                self.may_forget && may_move && is_ours
+                self.may_forget && may_move && is_ours && self.has_two_founders()
             }
             Fault::Stranger | Fault::NewAddress => may_move && is_ours,
             Fault::AddNode => exists && founders > 1 && has_room,

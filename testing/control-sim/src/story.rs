@@ -215,6 +215,8 @@ async fn lose_site(world: &mut World) {
             it.control()?.force(it.control()?.plan_force().await.ok()?).await.ok()
         };
         world.on(pick(&left), force).await.ok();
+        Storm::new(world).rage(THEMES[0]).await;
+        world.settle(&history).await;
         Storm::new(world).rage(&[Fault::AddNode, Fault::AddNode, Fault::Kill]).await;
         world.settle(&history).await;
         Storm::new(world).rage(&[Fault::KillAll, Fault::OldDisk, Fault::Isolate]).await;
@@ -224,6 +226,7 @@ async fn lose_site(world: &mut World) {
 
 /// An operator tries until `left` have given up `lost`, while one of them may crash.
 async fn take_over(world: &mut World, left: &[MachineId], lost: &[MachineId], history: &History) {
+    world.may_need_word = left.len() == 1;
     let give_up = Instant::now() + PATIENCE;
     for attempt in 0.. {
         left.iter().for_each(|&it| world.start(it));
@@ -285,5 +288,7 @@ async fn meet_rivals(world: &mut World, sides: [(&[MachineId], History); 2]) {
     sleep(A_WHILE).await;
     world.in_use().into_iter().for_each(|it| world.start(it));
     let whole = sides.iter().find(|(side, _)| count_in_use(world, side) == side.len());
-    world.settle(&whole.expect("nodes of both sides stopped").1).await;
+    let (side, history) = whole.expect("nodes of both sides stopped");
+    world.may_need_word = side.len() == 1;
+    world.settle(history).await;
 }

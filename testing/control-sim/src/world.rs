@@ -44,6 +44,8 @@ pub struct World {
     pub founders: Vec<Member>,
     /// The nodes that the operator has asked to remove.
     pub leavers: BTreeSet<NodeId>,
+    /// Since the cluster was last healthy, a node has moved or has been the only one.
+    pub may_need_word: bool,
     racks: u32,
     blank_config: Config,
 }
@@ -69,6 +71,7 @@ impl World {
             history: History::default(),
             founders,
             leavers: BTreeSet::new(),
+            may_need_word: false,
             racks,
             blank_config,
         };
@@ -215,7 +218,7 @@ impl World {
             }
             if self.of_cluster(history).into_iter().any(|it| self.follows_leader(it)) {
                 led_at = Instant::now();
-            } else if led_at.elapsed() > OPERATORS_DELAY {
+            } else if self.may_need_word && led_at.elapsed() > OPERATORS_DELAY {
                 self.give_word(history).await;
                 led_at = Instant::now();
             }
@@ -229,6 +232,7 @@ impl World {
             }
         }
         tracing::info!("the cluster is healthy");
+        self.may_need_word = history.newest().counted().count() == 1;
         for machine in self.of_cluster(history) {
             if history.newest().was_removed(self.machines[machine].config.node_id) {
                 self.retire(machine);

@@ -12,6 +12,7 @@ use std::time::Duration;
 use crate::node_info;
 use braidstream_cluster::{Command, CommandError, Controller, NodeInfo};
 use braidstream_replication::{Millis, NodeId};
+use openraft::ReadPolicy;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
@@ -183,7 +184,13 @@ impl Leader {
             Question::Health => Answer::Health(self.controller.lock().health()),
             Question::PlanMoves(request) => Answer::Plan(self.plan_moves(node, request).await?),
             Question::PlanForce => Answer::Forcing(self.plan_force(node).0),
-            Question::Ticket => Answer::Ticket(self.tickets.issue()),
+            Question::Ticket => {
+                // An entry that a leader logs without a majority may commit at any later time.
+                let has_majority = self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
+                let voters = || node.store.state().membership().voter_ids().collect();
+                has_majority.map_err(|_| RequestError::NoLeader(voters()))?;
+                Answer::Ticket(self.tickets.issue())
+            }
             Question::Order(ticket, order) => self.obey(node, ticket, order).await?,
         })
     }

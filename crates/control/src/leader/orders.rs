@@ -6,6 +6,7 @@ use braidstream_cluster::{
     Command, Map, MemberState, Plan, PlanError, PossibleLoss, Rebalance, plan_rebalance,
 };
 use braidstream_replication::NodeId;
+use openraft::impls::ProgressResponder;
 use serde::{Deserialize, Serialize};
 
 use super::Leader;
@@ -54,9 +55,15 @@ impl Leader {
             },
         };
         // Planning can take long. Each command names the state that it was planned for.
-        let _turn = self.tickets.redeem(ticket).await?;
+        let (turn, mut outcomes) = (self.tickets.redeem(ticket).await?, Vec::new());
         for command in commands {
-            self.commit(command).await?;
+            let (responder, outcome) = ProgressResponder::complete_only();
+            let logged = self.raft.client_write_ff(command.into(), Some(responder)).await;
+            outcomes.push(logged.map(|()| outcome).map_err(|_| RequestError::NoAnswer)?);
+        }
+        drop(turn);
+        for outcome in outcomes {
+            outcome.await.ok().and_then(Result::ok).ok_or(RequestError::NoAnswer)?.data?;
         }
         Ok(answer)
     }

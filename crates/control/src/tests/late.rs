@@ -65,3 +65,15 @@ fn two_attempts_to_found_end_in_one_cluster() {
     std::thread::sleep(A_WHILE * 2);
     assert!(cluster.map(0).is_bootstrapped(), "known bug: the founders refuse each other");
 }
+
+#[test]
+fn a_leader_that_has_just_lost_its_majority_gives_no_ticket() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.start_all(0..3);
+    let leader = cluster.leader();
+    let followers = cluster.all_but(&[leader]);
+    followers.iter().for_each(|&id| cluster.kill(id));
+    assert!(cluster.on(leader, Control::ticket).is_err());
+    cluster.start_all(followers);
+    cluster.commit_something(leader);
+}

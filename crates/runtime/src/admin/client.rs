@@ -133,12 +133,26 @@ impl Admin {
             .with_context(|| format!("cannot understand {address}; is it another version?"))
     }
 
-    pub(crate) fn exchange(
+    /// `None` if nothing at `address` takes a connection, or says anything in time. Whatever else
+    /// goes wrong, such as a certificate that is not trusted, something runs there.
+    pub(crate) fn knock(
         &self,
         address: &str,
         request: &Request,
         timeout: Duration,
-    ) -> Result<Reply> {
+    ) -> Option<Reply> {
+        let password = self.password().unwrap_or_default();
+        match converse(self.open(address, timeout).ok()?, password.as_ref(), request) {
+            Err(error)
+                if matches!(error.kind(), io::ErrorKind::TimedOut | io::ErrorKind::WouldBlock) =>
+            {
+                None
+            }
+            reply => Some(reply.unwrap_or_else(|error| Err(error.to_string()))),
+        }
+    }
+
+    fn exchange(&self, address: &str, request: &Request, timeout: Duration) -> Result<Reply> {
         let password = self.password()?;
         let reply = converse(self.open(address, timeout)?, password.as_ref(), request);
         reply.map_err(|error| match error.kind() {

@@ -82,8 +82,8 @@ impl Admin {
         let request = Request::Status { partitions: false };
         let ours: NodeStatus = self.call(via, &request, SLOW_TIMEOUT)?;
         let runs = |id: NodeId, address: &str| {
-            let Ok(reply) = self.exchange(address, &request, LOOK_TIMEOUT) else { return false };
-            // One that refuses to say who it is may be the node.
+            let Some(reply) = self.knock(address, &request, LOOK_TIMEOUT) else { return false };
+            // One that cannot be asked who it is may be the node.
             let status = reply.ok().and_then(|json| serde_json::from_slice(&json).ok());
             status.is_none_or(|found: NodeStatus| {
                 let has_moved =
@@ -98,7 +98,8 @@ impl Admin {
         ensure!(
             ids.is_empty(),
             "nothing was changed: the other nodes cannot reach {}, which this command finds running \
-             at {}. Connect or stop each, since what it acknowledges would be lost",
+             at {}. What it acknowledges would be lost. Stop each, or connect it unless a takeover has \
+             given it up",
             name_nodes(&ids),
             addresses.join(", ")
         );

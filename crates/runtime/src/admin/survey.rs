@@ -74,7 +74,10 @@ impl Admin {
                 stored = self.stored_members(&answers);
             }
             to_ask = addresses(&map, &stored, &answers).into_values().collect();
-            to_ask.extend(founders(&answers).into_values().filter(|_| !map.is_bootstrapped()));
+            // The founders may have moved since, but those that have left may be another cluster now.
+            let is_member = |id: &NodeId| !map.is_bootstrapped() && stored.contains_key(id);
+            let founders = founders(&answers).into_iter().filter(|(id, _)| is_member(id));
+            to_ask.extend(founders.map(|(_, address)| address));
             to_ask.retain(|address| !answers.contains_key(address));
         }
         if answers.values().all(Result::is_err) {
