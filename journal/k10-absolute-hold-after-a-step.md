@@ -8,7 +8,7 @@ A `PXAT` hold that was taken between a forward step of most wall clocks and the 
 
 **Cause.** An absolute deadline is converted once, by the lag of that moment, and the lag was up to ten minutes late.
 
-**Fix.** The lag follows within half a second, as for [K1](k1-restart-after-a-step.md). Until it has, the members' answers show that it is out of date, and a request
+**Fix.** The lag follows within half a second, as for [K1](k01-restart-after-a-step.md). Until it has, the members' answers show that it is out of date, and a request
 that names a Unix time waits.
 
 **Cost.** As for K1. With no Raft leader to record the step, such requests get `TRYAGAIN`.

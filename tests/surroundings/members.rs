@@ -7,9 +7,10 @@ use std::time::{Duration, SystemTime};
 
 use braidstream_chaos::lab::network::{Plane, Trouble};
 use braidstream_chaos::lab::{Knob, Lab};
-use braidstream_cluster::WaitReason;
+use braidstream_cluster::{Rebalance, WaitReason};
+use braidstream_control::node_info;
 
-use crate::rig::{Rig, SEATS, attempt, eventually};
+use crate::rig::{PATIENCE, Rig, SEATS, attempt, eventually};
 
 fn with_proxies(nodes: u32) -> Rig {
     let mut rig = Rig::open(nodes, Lab::open);
@@ -19,7 +20,7 @@ fn with_proxies(nodes: u32) -> Rig {
 
 fn hold_seats(rig: &Rig) {
     for seat in 0..SEATS {
-        rig.call(&["SET", &format!("seat{seat}"), "ada", "PX", "60000"]);
+        rig.call(&["SET", &format!("seat{seat}"), "ada", "PX", "600000"]);
     }
 }
 
@@ -166,4 +167,47 @@ fn an_absolute_hold_after_a_step_of_all_clocks_ends_at_its_time() {
     rig.wait_until(|status| status.healthy && status.clock_lag_ms() > 0);
     let late = rig.call(&["PEXPIRETIME", "seat"]).as_integer().unwrap() - end;
     assert!(late.abs() <= 100, "it ends {late} ms late");
+}
+
+#[test]
+fn clean_stops_right_after_most_clocks_step_end_no_hold() {
+    let mut rig = Rig::running(3);
+    // With nothing to hand over, it could be gone before the others' next heartbeats.
+    assert!(run(&rig, "drain 0").0);
+    for hours in 1..=3 {
+        hold_seats(&rig);
+        let step = |rig: &Rig, node| rig.lab.turn(node, Knob::ClockSeconds, hours * 3600).unwrap();
+        for node in [0, 1] {
+            step(&rig, node);
+        }
+        for node in [0, 1] {
+            assert!(rig.lab.cluster.stop(node, PATIENCE).unwrap().success());
+        }
+        rig.start_all();
+        step(&rig, 2);
+        rig.wait_until(|status| status.healthy);
+        for seat in 0..SEATS {
+            let holder = rig.call(&["GET", &format!("seat{seat}")]);
+            assert_eq!(holder.as_str(), Some("ada"), "seat {seat} is free again");
+        }
+    }
+}
+
+#[test]
+fn a_dead_node_is_replaced_while_the_survivors_clocks_are_apart() {
+    let mut rig = Rig::running(3);
+    rig.lab.cluster.kill(2).unwrap();
+    rig.wait_until(|status| !status.map.is_alive(2) && status.without_active == 0);
+    rig.lab.freeze(1).unwrap();
+    sleep(Duration::from_millis(300));
+    rig.lab.thaw(1).unwrap();
+    rig.lab.set_clock_right(1).unwrap();
+    let node = rig.lab.add_node().unwrap();
+    rig.lab.cluster.start(node).unwrap();
+    rig.wait_until(|status| status.raft_leader.is_some() && status.map.is_alive(1));
+    let add = vec![node_info(rig.lab.cluster.config(node).me())];
+    let request = Rebalance::EvenOut { add, remove: vec![2] };
+    eventually("it is planned", || rig.lab.cluster.admin().rebalance(request.clone(), false).ok());
+    rig.wait_until(|status| status.healthy && status.map.member(2).is_none());
+    hold_seats(&rig);
 }

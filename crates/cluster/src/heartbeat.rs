@@ -24,7 +24,7 @@ pub struct Vitals {
     pub space: Space,
     /// Its wall clock minus its steady clock.
     pub wall_lead_ms: i64,
-    /// It does not count yet, and most members have not shown that its steady clock is with theirs.
+    /// It does not count yet, and has not had the time from most members.
     #[serde(default)]
     pub clock_is_unconfirmed: bool,
 }

@@ -5,7 +5,7 @@
 
 use braidstream_replication::{Millis, NodeId};
 
-use super::view::View;
+use super::view::{NodeTracker, View};
 use crate::Command;
 
 /// A new process's steady clock may be this far ahead of cluster time.
@@ -41,8 +41,16 @@ impl WallClocks {
         })
     }
 
-    /// Most wall clocks have stepped, and only the running processes know by how much.
-    pub fn is_step_unrecorded(&self) -> bool {
+    /// Whether a stopping node must stay, since a step may be known only to the running processes.
+    ///
+    /// Its own step counts until the others' heartbeats have had time to show theirs. Without it,
+    /// a step of most clocks could look like a minority's.
+    pub fn needs(&self, view: &View, node: NodeId) -> bool {
+        let may_have_stepped = view.vitals(node).is_none_or(|vitals| {
+            vitals.wall_lead_ms.saturating_sub_unsigned(view.map.clock_lag()) > TOLERANCE
+        });
+        let has_just_asked = |it: &NodeTracker| view.now - it.state_since < 2 * DISBELIEF;
         self.ahead_since.is_some()
+            || (may_have_stepped && view.nodes.get(&node).is_some_and(has_just_asked))
     }
 }

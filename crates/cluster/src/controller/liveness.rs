@@ -2,6 +2,7 @@
 
 use braidstream_replication::{Millis, NodeId};
 
+use super::clocks::WallClocks;
 use super::view::{NodeTracker, View};
 use crate::{Command, Member, MemberState};
 
@@ -12,7 +13,7 @@ const LEAST_SAVED_ABSENCE: Millis = 1000;
 pub(super) fn next_state(
     view: &View,
     member: &Member,
-    is_step_unrecorded: bool,
+    wall_clocks: &WallClocks,
 ) -> Option<MemberState> {
     use MemberState::{Down, Lost, Stopped, Stopping, Up};
 
@@ -30,7 +31,7 @@ pub(super) fn next_state(
         Up if wants_to_stop => Some(Stopping),
         Stopping
             if in_state_for >= settings.stop_timeout
-                || !(is_step_unrecorded || is_needed(view, node)) =>
+                || !(wall_clocks.needs(view, node) || is_needed(view, node)) =>
         {
             Some(Stopped)
         }

@@ -190,8 +190,7 @@ impl Controller {
         for member in view.map.members() {
             let (node, revision) = (member.info.id, member.revision);
             if !self.state_proposals.contains_key(&node)
-                && let Some(state) =
-                    liveness::next_state(view, member, self.wall_clocks.is_step_unrecorded())
+                && let Some(state) = liveness::next_state(view, member, &self.wall_clocks)
             {
                 self.state_proposals.insert(node, (view.now, revision));
                 commands.push(Command::SetState { node, revision, state });

@@ -249,11 +249,10 @@ impl Timekeeper {
         self.own_lead(self.clocks) + earlier_half.map_or(0, |offset| (own - offset).max(0))
     }
 
-    /// This node does not count yet, and might be ahead of most members. It gets no copy until then.
+    /// This node does not count yet, and most members have not answered it, so its clock may be
+    /// uncorrected. It gets no copy until they have.
     pub fn is_unconfirmed(&self) -> bool {
-        let (own, readings) = (self.estimate.own_offset, &self.readings);
-        let of_most = readings.floor(self.majority(), own, Reading::greatest_offset);
-        readings.omits_own && of_most.is_none_or(|most| own > most + TOLERANCE as Time)
+        self.readings.omits_own && self.readings.latest.len() < self.majority()
     }
 
     fn own_lead(&self, clocks: Clocks) -> Time {

@@ -6,10 +6,10 @@ All wall clocks were set five minutes forward, and three nodes then grew to seve
 
 **Found by** an independent tester of cluster time (a model).
 
-**Cause.** The new processes started ahead by the step, as in [K1](k1-restart-after-a-step.md), and counted as soon as they had registered. Four of seven outvoted the rest.
+**Cause.** The new processes started ahead by the step, as in [K1](k01-restart-after-a-step.md), and counted as soon as they had registered. Four of seven outvoted the rest.
 
 **Fix.** Either of two changes is enough. The lag has the step within half a second. And an added node leaves its own clock out, takes the time of most members, and
-gets its first copy only once they confirm it. It counts from then on. See [the design](who-counts.md).
+gets its first copy only once they have answered. It counts from then on. See [the design](who-counts.md).
 
 **Cost.** A move to a new node waits until that node has links to most members.
 
