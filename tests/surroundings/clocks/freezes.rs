@@ -60,10 +60,25 @@ fn a_freeze_too_short_for_a_failover_cuts_no_hold_short() {
 
 /// Sends holds to the first of the `frozen` nodes just before `thaw`. Each must be whole or absent,
 /// even if it was not acknowledged: a buyer who is told `AMBIGUOUS` may find it to be theirs.
-fn hold_across_a_thaw(
-    mut rig: Rig,
+fn hold_across_a_thaw(mut rig: Rig, frozen: &[u32], thaw: impl Fn(&mut Rig)) -> Vec<OwnedReply> {
+    // A busy machine may take the freeze for a failure. The node then redirects all that waits.
+    eventually("the node is the active of a seat after its thaw", || {
+        let replies = try_holding_across_a_thaw(&mut rig, frozen, &thaw);
+        let is_moved = |it: &_| matches!(it, OwnedReply::Error(text) if text.starts_with(b"MOVED"));
+        if !replies.iter().all(is_moved) {
+            return Some(replies);
+        }
+        rig.lab.repair().unwrap();
+        wait_for_time(&mut rig, 0);
+        rig.start_all();
+        None
+    })
+}
+
+fn try_holding_across_a_thaw(
+    rig: &mut Rig,
     frozen: &[u32],
-    thaw: impl FnOnce(&mut Rig),
+    thaw: impl Fn(&mut Rig),
 ) -> Vec<OwnedReply> {
     const LIFE_MS: i64 = 60_000;
     let keys = Vec::from_iter((0..100).map(|seat| format!("seat{seat}")));
@@ -79,11 +94,9 @@ fn hold_across_a_thaw(
     sleep(SHORT_FREEZE);
     let sent_at = unix_millis();
     connection.send_raw(&pipeline).unwrap();
-    thaw(&mut rig);
+    thaw(rig);
     let replies: Vec<_> = keys.iter().map(|_| connection.receive().unwrap()).collect();
 
-    let is_moved = |it: &_| matches!(it, OwnedReply::Error(text) if text.starts_with(b"MOVED"));
-    assert!(!replies.iter().all(is_moved), "the node was the active of no seat");
     for (key, reply) in keys.iter().zip(&replies) {
         let ends_at = rig.call(&["PEXPIRETIME", key]).as_integer().unwrap();
         let is_absent = ends_at == -2 && reply.as_str() != Some("OK");
