@@ -81,3 +81,10 @@ On separate servers [the prototype](cluster-time.md#asking-before-or-confirming-
 
 Two of the simulator's demands were outdated by the design. Four members with two dead no longer have to take a write, and must refuse at once
 instead. And the limits under which a healed cluster gets a fast network, so that a write can succeed at all, now count the extra round trip.
+
+A first search of 60,000 seeds failed five, all by faults of the checks. Two judged a request by the clocks as they were when it was sent, though
+members were lost, and the wrong clocks became most, before its reply. In three, a command that the storm had delayed arrived during the calm.
+With those mended, seeds 0 to 149,999 passed on `768f668`. The search was stopped there, short of the 200,000 that were wanted.
+
+Each rule was then broken on purpose (`scripts/mutations T2 T3`), and the simulator or a named test noticed. It missed one in 2,500 seeds: a new active that
+expires keys by answers from before its tenure. `a_new_active_deletes_no_hold` shows that fault on the last release.
