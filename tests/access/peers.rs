@@ -155,6 +155,13 @@ fn a_removed_nodes_key_stops_working_for_good() {
     assert!(!opens_link(&site, &key, OBSERVER));
 
     site.cluster.start(3).unwrap();
+    within(PATIENCE, "it exits again", || !site.cluster.is_running(3));
+    assert!(site.cluster.take_exits().unwrap().iter().all(|(_, status)| status.success()));
+
+    // With an empty folder it may be a new node, so it waits.
+    std::fs::remove_dir_all(site.cluster.data_dir(3)).unwrap();
+    std::fs::write(site.cluster.folder().log_path(3), "").unwrap();
+    site.cluster.start(3).unwrap();
     within(PATIENCE, "it says why it waits", || site.cluster.log_tail(3).contains("was removed"));
     let line = format!("rebalance --add {}", site.cluster.client_address(3));
     assert_refused(site.admin("admin-password", &line), "node 3 was removed");
