@@ -1,6 +1,6 @@
 # Journal
 
-One file for each decision: the problem, the options with their numbers, and the wrong guesses.
+One file for each decision: the problem, the options with their numbers, and the wrong guesses. And one for each [bug](#bugs).
 
 The tag `baseline` is commit `5e6a1c9`, the first version that ran the whole job. Its demo held 400,000
 on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s, and failed over in
@@ -24,7 +24,10 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [identity](identity.md) | Founding by command, and telling a node from its copy |
 | | [control-simulation](control-simulation.md) | The real Raft hosting on a paused clock, and the seven faults that it showed |
 | | [lost-site](lost-site.md) | Survivors take over by a snapshot from a later era |
+| | [operators-word](operators-word.md) | The operator's word, in place of a timer |
 | | [cluster-time](cluster-time.md) | A hold starts and ends only at times that most members vouch for |
+| | [ask-first](ask-first.md) | Ask the members before every request, and log nothing unconfirmed |
+| | [who-counts](who-counts.md) | Which members count, and where a new process gets its time |
 | Speed | [speed](speed.md) | One replicator against shards that share nothing, and the thread that was really full |
 | | [node](node.md) | One owner for each table, spare threads for slow jobs, and sends that are held back |
 | | [one-machine](one-machine.md) | Checkpoints that never pause, the number of shards, and a disk that eight nodes share |
@@ -38,7 +41,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [checkpoints](checkpoints.md) | Deltas against whole images, and catch-up of a hot partition |
 | Storage | [store-recovery](store-recovery.md) | Telling a torn log from a damaged one |
 | Clients | [client-port](client-port.md) | Batches, order and push-back |
-| | [dead-node-reminders](dead-node-reminders.md) | Telling libraries about a dead node |
+| | [dead-node-reminders](dead-node-reminders.md) | Telling libraries about a dead node, since undone |
 | | [events](events.md) | Messages ride on replies, and the copy that staged a change tells of it |
 | | [lua](lua.md) | Sandboxed, bounded scripts |
 | | [noisy-clients](noisy-clients.md) | What costly clients do to the others, before and after the rebuilt node |
@@ -47,6 +50,8 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [monitoring](monitoring.md) | Time requests by the turn, and sample keys by the second |
 | | [access](access.md) | Two passwords, certificates that name a node, reloading, and full ports |
 | | [import](import.md) | Plain scans of the source, and a check before anything is written |
+| | [bulk-write-fence](bulk-write-fence.md) | The nodes refuse the writes of a `restore` or `import` that is over |
+| | [switches](switches.md) | What is off by default, and why |
 | | [tls-provider](tls-provider.md) | aws-lc-rs |
 | Checking | [simulator](simulator.md) | How the simulator judges a run |
 | | [scripted-peer](scripted-peer.md) | The stream promises on real nodes |
@@ -60,11 +65,132 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [earlier-scale](earlier-scale.md) | Runs at scale that have not been repeated |
 | | [traffic](traffic.md) | The first runs of the other workloads |
 
+## Bugs
+
+Rank 1 loses confirmed data, sells a seat twice, misleads about lost data, or stops a node. Rank 2 is any other wrong answer, or an
+outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `9a762b6`; those named `new` were found later. The testers are all models.
+
+| Rank | State | Bug |
+|---|---|---|
+| 1 | Partly fixed | [A library that moves to another connection leaves its `WATCH` behind](new-watch-left-behind.md) |
+| 2 | Open | [A node that is cut off from its peers keeps its clients](k36-cut-off-node-keeps-clients.md) |
+| 2 | Open | [Commands with no key are redirected by a node with no actives](k38-keyless-commands-moved.md) |
+| 2 | Open | [phpredis 5.3 crashes when a node is added or returns](k40-phpredis-crashes.md) |
+| 2 | Partly fixed | [A restart just after another node's death stopped the cluster](k52-restart-after-a-death.md) |
+| 2 | Partly fixed | [A founding can split, and a takeover could drop a partition that had just moved](k60-split-founding-and-late-map.md) |
+| 2 | Open | [A bulk loader stops buyers in other partitions](k63-loader-stops-buyers.md) |
+| 2 | Partly fixed | [One busy hash tag gets well nodes called slow in turn](k64-hot-tag-moves-actives.md) |
+| 2 | Partly fixed | [Small requests make a node pass its memory bound](k65-small-requests-take-much.md) |
+| 2 | Partly fixed | [Large requests, or many TLS connections, make a node pass its memory bound](k66-large-requests-and-tls.md) |
+| 2 | Open | [A returning node passes its memory bound, and a slow `tail` makes writers get `OOM`](k67-returning-node-and-slow-observer.md) |
+| 2 | Open | [Unexplained pauses on overloaded machines](k73-unexplained-pauses.md) |
+| 2 | Open | [A data folder from a restore drill is taken for the node's own](new-drill-folder-returns.md) |
+| 2 | Open | [On slow links, repeated freezes make holds last longer](new-freezes-lose-time.md) |
+| 2 | Partly fixed | [A plain transaction was dropped with nil, long after a redirected `WATCH`](new-plain-transaction-gets-nil.md) |
+| 2 | Partly fixed | [On a slow uplink, a refill or a move never ends](new-refill-never-ends.md) |
+| 2 | Open | [With a slow reader, `tail` may never get to the larger partitions](new-slow-tail-starves-partitions.md) |
+| 2 | Partly fixed | [After a site was lost, the survivors were filled past their memory limit](new-takeover-overfills.md) |
+| 2 | Partly fixed | [Cluster time could be pushed before 1970, where no hold ended](new-time-before-zero.md) |
+| 2 | Partly fixed | [Nodes that came back on each other's addresses never started](new-traded-addresses.md) |
+| 2 | Open | [A backup can miss a step back of all the clocks](new-unnoticed-step-back.md) |
+| 3 | Open | [Some odd transactions and scripts end otherwise than on Valkey](k41-unlisted-differences.md) |
+| 3 | Partly fixed | [With many partitions, the log outgrows its bound](k70-log-outruns-rounds.md) |
+| 3 | Open | [Crowds cost more than the full-size tests allow](k74-crowds.md) |
+| 3 | Open | [A CA whose name repeats an attribute is refused](new-ca-with-repeated-attribute.md) |
+| 3 | No fix exists | [A quiet client meets a removed node's closed port](new-quiet-client-misses-farewell.md) |
+| 3 | Open | [A removed founder's address cannot be used again](new-removed-founders-address.md) |
+| 3 | Open | [Another program's write into the open log file is not noticed](new-write-to-open-log-unnoticed.md) |
+| 1 | Fixed | [A hold until a given time was sold twice after most wall clocks were set back](k03-absolute-hold-after-step-back.md) |
+| 1 | Fixed | [A hold that a frozen node had started ended early](k04-inherited-short-hold.md) |
+| 1 | Fixed | [`TIME` was wrong on a node whose clock was right](k05-time-with-slow-clock.md) |
+| 1 | Fixed | [Holds end early when nodes restart after NTP has set their clocks forward](k1-restart-after-a-step.md) |
+| 1 | Fixed | [A restore's or an import's writes arrive after it has returned](k14-late-bulk-writes.md) |
+| 1 | Fixed | [A stalled restore wakes and overwrites live data](k15-stalled-restore-wakes.md) |
+| 1 | Fixed | [A backup said "complete" for a moment that it could not restore](k16-run-adds-no-moment.md) |
+| 1 | Fixed | [A backup was "complete" beside a cluster whose writes it did not have](k17-complete-beside-another-cluster.md) |
+| 1 | Fixed | [A drop on a machine with a fast clock destroyed recent moments](k18-drop-by-own-clock.md) |
+| 1 | Fixed | [After the follower's machine was frozen, a restore had later writes](k19-frozen-follower.md) |
+| 1 | Fixed | [Holds end early when the cluster grows after a step of the clocks](k2-growth-after-a-step.md) |
+| 1 | Fixed | [With a slow or frozen node, a restore had later writes](k20-unvouched-times.md) |
+| 1 | Fixed | [An import through a balancer, or from a replica, is wrong](k21-import-from-several-servers.md) |
+| 1 | Fixed | [An import makes its source evict live holds](k22-import-evicts-holds.md) |
+| 1 | Fixed | [An import misses a write if the source then saves](k23-import-misses-writes.md) |
+| 1 | Fixed | [`--overwrite` deletes a hash that it leaves out](k24-overwrite-deletes-left-out.md) |
+| 1 | Fixed | [A watched transaction was resent without its watch](k33-watched-exec-is-resent.md) |
+| 1 | Fixed | [A reminder made an older write overwrite a newer one](k34-reminder-reorders-writes.md) |
+| 1 | Fixed | [`force-election` went on without nodes that were running](k43-force-beside-running-nodes.md) |
+| 1 | Fixed | [A takeover's dry run said "nothing is lost", and writes were lost](k44-dry-run-promises.md) |
+| 1 | Fixed | [One old disk emptied a cluster that a sole survivor had once taken over](k45-sole-survivor-restored.md) |
+| 1 | Fixed | [A moved node voted beside its cut-off original](k46-twin-votes.md) |
+| 1 | Fixed | [Two sides of a cluster both went on](k47-two-clusters.md) |
+| 1 | Fixed | [Two disks that go back to before a failover lose writes, and the cluster says healthy](k48-two-old-disks.md) |
+| 1 | Fixed | [A command that had failed ran later, after its undoing](k49-late-commands.md) |
+| 1 | Fixed | [A node stopped itself while it received a large snapshot](k61-refill-stops-node.md) |
+| 1 | Fixed | [The dry run left out partitions whose survivor was still loading](new-dry-run-omits-loading.md) |
+| 1 | Fixed | [An import copies one primary of a cluster, and reports success](new-import-one-address.md) |
+| 1 | Fixed | [After the clocks were set back, a restore could give the wrong turn of a time](new-time-that-came-twice.md) |
+| 2 | Fixed | [Overdue holds refused buyers beside one slow clock](k06-slow-clock-bare-majority.md) |
+| 2 | Fixed | [Holds lasted for hours beside one fast clock](k07-fast-clock-bare-majority.md) |
+| 2 | Fixed | [A leap of one machine's clocks made a few holds last as much longer](k08-leap-lengthens-holds.md) |
+| 2 | Fixed | [After a freeze, `PTTL` was too high and overdue seats refused buyers](k09-pttl-after-freeze.md) |
+| 2 | Fixed | [An absolute hold taken after a forward step ends late by the whole step](k10-absolute-hold-after-a-step.md) |
+| 2 | Fixed | [Added nodes that hold no copy stop every hold when they are switched off](k11-empty-members-stop-holds.md) |
+| 2 | Fixed | [An active that reaches a replica, but not most members, refuses holds for good](k12-active-without-most-members.md) |
+| 2 | Fixed | [A drop that ran out of room left the backup's disk full](k25-drop-fills-the-disk.md) |
+| 2 | Fixed | [A drop that root ran locked the follower out](k26-drop-as-root.md) |
+| 2 | Fixed | [A backup of large hashes cannot be restored on busy cores](k27-restore-of-large-hashes.md) |
+| 2 | Fixed | [`tail` and a follower waited for ever beside a cluster that had lost its data](k28-observer-waits-for-ever.md) |
+| 2 | Fixed | [A restarted node gave out an empty slot map](k35-empty-slot-map.md) |
+| 2 | Fixed | [`EVALSHA` at the wrong node got `NOSCRIPT`](k37-noscript-hides-moved.md) |
+| 2 | Fixed | [A script could tear its reply](k39-weak-table-reply.md) |
+| 2 | Fixed | [After a cut, one connection's messages arrived out of order](k50-messages-out-of-order.md) |
+| 2 | Fixed | [A Raft leader that nobody could dial stayed the leader](k51-deaf-leader.md) |
+| 2 | Fixed | [`rebalance --add` and `--cancel` hang while a rebuild waits for memory](k53-add-beside-a-waiting-rebuild.md) |
+| 2 | Fixed | [A node in a crash loop undoes its own rebuild at every start](k54-crash-loop-undoes-rebuild.md) |
+| 2 | Fixed | [After a crash loop, a node gets its actives back only after 64 s](k55-actives-return-late.md) |
+| 2 | Fixed | [`/ready` is 200 on a node that is far behind, or cut off with one other](k56-ready-while-behind.md) |
+| 2 | Fixed | [Moving the founders one by one locked the last one out](k57-founders-move.md) |
+| 2 | Fixed | [A node with another `partitions` is added, and panics or hides](k58-wrong-partition-count.md) |
+| 2 | Fixed | [One dry run took 3 GiB on the leader](k59-unbounded-dry-run.md) |
+| 2 | Fixed | [After a failover, small partitions waited for a rebalance](k62-failover-behind-a-move.md) |
+| 2 | Fixed | [Deleting a hash's fields frees no memory](k68-deleting-fields-frees-nothing.md) |
+| 2 | Fixed | [A restarted replica never caught up with a large, busy partition](new-catch-up-never-ends.md) |
+| 2 | Fixed | [A failover took 3.4 s if one survivor was a little behind everywhere](new-failover-by-serial-snapshots.md) |
+| 2 | Fixed | [After a takeover, `status` says healthy while partitions have two copies](new-healthy-with-two-copies.md) |
+| 2 | Fixed | [Moves to a new node that has died wait for good](new-moves-to-a-dead-newcomer.md) |
+| 2 | Fixed | [A client that sold one show stayed with a dead node](new-no-reminder-for-one-show.md) |
+| 2 | Fixed | [redis-py's transactions stayed with a frozen node for 8 s](new-redis-py-transactions-stay.md) |
+| 2 | Fixed | [Reminders stalled redis-rs in partitions that a failure did not touch](new-reminder-stalls-bystanders.md) |
+| 2 | Fixed | [A removed node exited before its clients had left](new-removed-node-leaves-clients.md) |
+| 2 | Fixed | [While a replacement waits, three nodes have two Raft voters](new-replacement-drops-a-vote.md) |
+| 2 | Fixed | [A restarted `tail` said that data was lost when it was not](new-tail-blames-a-replaced-active.md) |
+| 3 | Fixed | [Scripts that call `TIME` were refused on slow links](k13-script-time-on-slow-links.md) |
+| 3 | Fixed | [A backup of large hashes does not fit a cluster like its own](k29-restore-into-the-same-size.md) |
+| 3 | Fixed | [A restore or a check beside a drop called a sound backup damaged](k30-restore-beside-a-drop.md) |
+| 3 | Fixed | [Each restart of a follower on S3 lost half a minute of moments](k31-follower-lists-first.md) |
+| 3 | Fixed | [`import` notices `CLUSTER MIGRATESLOTS` only after writing](k32-import-during-slot-migration.md) |
+| 3 | Fixed | [An odd S3 prefix or answer damaged a backup, and SIGHUP killed a follower](k32-s3-answers-and-sighup.md) |
+| 3 | Fixed | [A scan could not get past a page of very long keys](k42-scan-of-long-keys.md) |
+| 3 | Fixed | [Buffers that large values grew are kept](k69-large-buffers-are-kept.md) |
+| 3 | Fixed | [Many keys that lapse in one tag delay other partitions' expiry](k71-one-tag-delays-expiry.md) |
+| 3 | Fixed | [An embedder's files were changed before a foreign folder was refused](k72-foreign-folder-changed.md) |
+| 3 | Fixed | [`10M` meant ten months, and `6m` six minutes](k75-ambiguous-units.md) |
+| 3 | Fixed | [A host name with a final dot gave certificates that no node accepted](new-host-with-final-dot.md) |
+| 3 | Fixed | [An import's rehearsal passes a source that does not fit](new-import-does-not-fit.md) |
+| 3 | Fixed | [`import` refused a source whose writes were paused](new-import-from-a-paused-source.md) |
+| 3 | Fixed | [`rebuild_delay` starts again with each Raft leader](new-rebuild-delay-restarts.md) |
+| 3 | Fixed | [A node that was removed while it was dead never exited](new-removed-node-runs-on.md) |
+| 3 | Fixed | [A removed node stayed ready while it saw its clients off](new-removed-node-stays-ready.md) |
+| 3 | Fixed | [`restore --memory` takes far more than it is given](new-restore-passes-its-memory.md) |
+| 3 | Fixed | [A group that shared `tail`'s output could not read its position](new-tail-position-not-shared.md) |
+| 3 | Fixed | [`TIME` in a transaction gave the time at which it was queued](new-time-in-multi-is-old.md) |
+
 ## Where the manual's figures come from
 
 | Figures | Commit |
 |---|---|
 | [Separate machines](../docs/scale.md#the-on-sale), and [the simulator's long run](../docs/simulator.md#the-long-run) | `8e46855`; later commits change only what `status` and `/ready` say |
+| [Against 0.2.0](../docs/performance.md#against-020) | `e14eb82` against `9a762b6` |
 | [Half an hour](../docs/scale.md#for-half-an-hour), [subscribers](../docs/events.md#what-subscribers-cost) and [loading](../docs/storage.md#speed) | About `1f1e705` |
 | [One machine for 60 s](../docs/performance.md#for-60-seconds) | `39d09c9` |
 | [Other traffic](../docs/traffic.md), [tail](../docs/tail.md#measured), [backup and restore](../docs/backup.md#speed), and import | Between `3e201bd` and `39d09c9` |
@@ -78,11 +204,8 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 
 | Target | Result | Cause | What to try next |
 |---|---|---|---|
-| The promise check passes on the release | [It failed twice on `8e46855`](final-check.md). No seat was sold twice. On separate machines, holds lasted up to 6 s too long during a cut, with one clock 90 s behind. On one machine, `chaos` stopped at 163 faults. | A node that hears a bare majority lets one slow clock keep overdue keys alive. `chaos` waits 60 s for actives that a flapping node gets back after 64. | Count every unheard member as able to outvote, as in a node's first 4 s, so that such keys are in doubt. Cap the wait for a flapping node at 32 s. Then repeat the check. |
+| The promise check passes on the release | [It failed twice on `8e46855`](final-check.md). Both causes are fixed, and it has not been run again in full. | [Late holds](k06-slow-clock-bare-majority.md), and [actives that came back late](k55-actives-return-late.md) | Run it with seed 61 and a new one |
 | `cargo test` passes five times in a row | Not shown. Of about a dozen runs, most of them side by side on one machine, six failed, in four tests. | `/ready` and `status` each said something wrong for a moment. One test counted a repeated founding's error, and one recorded too little. All four are fixed. | Run it five times, once on 2 cores, which takes 20 minutes |
-| An unacknowledged hold is whole | If its node was frozen and then loses an election within a round trip, it can be short. The manual promises it no length. | A later active commits what it inherits | [Ask first](cluster-time.md#asking-before-or-confirming-afterwards), which costs a quarter of the latency |
-| The control plane has no known fault | [A founding can split](control-simulation.md#what-remains), with nothing lost. A moved node votes after 30 s with no leader, even beside a cut-off original. | No agreement before Raft; a dead machine looks like a cut | Keep the founding's id on the founders' disks; have the operator say that the original is gone |
-| A million seeds | 200,000 pass. Of 500,000 on the commit before, 6 failed; [each is fixed](cluster-time.md#what-the-simulator-showed), and passes now. | 16 core-hours were not to be had | Run the rest |
 | Tests as strict as their first form | The client libraries' [measure of recovery](final-check.md) forgives a worker that chooses other slots | Workers choose slots at random | Aim each at the failed slots |
 
 ### Speed
@@ -130,10 +253,4 @@ The figures are in [scale](../docs/scale.md), [performance](../docs/performance.
 - `impl Replicator` spans 15 files and `impl Shard` five. Each concern should be a type with its own state.
 - There are two RESP parsers and client ports, and two traits for embedders. Ids are aliases of `u64`. Three types are called `Slot`.
 - The server links `chaos` and `bench`, and `runtime` names the seat store as a folder's default owner.
-- The three clock fixes of `8e46855` have no tests of their own, nor has the gate's wait for aborted requests.
 - The simulator has no memory limit, and its tests of single old seeds no longer meet the faults that they were kept for.
-
-### Not explained
-
-On a heavily overloaded machine, handing actives back to a returned
-node left some dozens of partitions without an active for about 8 s. No answer was wrong.
