@@ -16,8 +16,8 @@ One pipeline of 600 took a node to 2,147 MiB, against a bound of 844.
 **Fixes.** The port charges the queue's real length, and closes connections before it gives more turns, since one turn can queue megabytes.
 A table says what its staged items take (`Table::staged_bytes`), and its requests wait if either that or the changes' length reaches 4 MiB.
 
-**Cost.** A partition with 4 MiB of staged items takes no request until some are committed. That now includes one `EXPIRE` of a string of that size, whose value is shared and
-counted anyway. A staged item takes 8 bytes more.
+**Cost.** A partition with 4 MiB of staged items takes no request until some are committed. Changes are applied up to 50 ms after their commit,
+so short changes that stage much are held to about 80 MiB/s a partition. A staged item takes 8 bytes more.
 
 Calls that each give 1,000 keys one 16 KB value now commit one at a time. Of a pipeline of 200, 8 were taken before the rest got `TRYAGAIN`, where 37 were before (one run each, a debug build on three
 busy cores). On those cores the tester's case kept the bound without the fix too, so the test below is the evidence.

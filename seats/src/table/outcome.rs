@@ -21,7 +21,7 @@ const MAX_PACKED_BYTES: usize = 2 << 10;
 /// More edits than this to a packed hash go through an index.
 const MAX_PACKED_EDITS: usize = 8;
 /// A longer string is not copied when its expiry changes.
-const MAX_COPIED_STRING_BYTES: usize = 1 << 10;
+pub(super) const MAX_COPIED_STRING_BYTES: usize = 1 << 10;
 
 /// A key at the seqno of a change to it.
 #[derive(Clone, Copy)]

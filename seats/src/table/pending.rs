@@ -9,8 +9,11 @@ use std::mem::{replace, take};
 
 use braidstream_replication::Seqno;
 
+use crate::table::Value;
 use crate::table::hasher::Key;
 use crate::table::item::Item;
+use crate::table::large::Body;
+use crate::table::outcome::MAX_COPIED_STRING_BYTES;
 use crate::table::slot::Slot;
 
 /// An overlay that a burst grew beyond this gives its memory back once it is empty.
@@ -29,6 +32,20 @@ struct Staged {
     older: Position,
     /// What the slot's item took when it came.
     item_bytes: usize,
+}
+
+fn is_long_string(item: &Item) -> bool {
+    item.as_large().is_none()
+        && matches!(item.record().value(), Some(Value::String(it)) if it.len() > MAX_COPIED_STRING_BYTES)
+}
+
+/// A long string with a new expiry shares its value with the item before it.
+#[inline]
+fn unshared_bytes(item: &Item) -> usize {
+    match item.as_large().map(|large| &large.body) {
+        Some(Body::String(earlier)) => item.allocated_bytes() - earlier.bytes().len(),
+        _ => item.allocated_bytes(),
+    }
 }
 
 #[derive(Default)]
@@ -92,8 +109,12 @@ impl Pending {
             Some(newer) => self.queue[newer].older = older,
             None => self.chains[chain] = older,
         }
-        self.item_bytes -= take(&mut self.queue[index].item_bytes);
-        take(&mut self.queue[index].slot).into_item()
+        let item = take(&mut self.queue[index].slot).into_item();
+        // A new expiry would share a long string, so that counts until its own change is retired.
+        if !item.as_ref().is_some_and(is_long_string) {
+            self.item_bytes -= take(&mut self.queue[index].item_bytes);
+        }
+        item
     }
 
     /// The slot's key must have been superseded.
@@ -103,7 +124,7 @@ impl Pending {
             self.grow_index();
         }
         let older = self.link(slot.hash(), self.queue.len());
-        let item_bytes = slot.item().map_or(0, Item::allocated_bytes);
+        let item_bytes = slot.item().map_or(0, unshared_bytes);
         self.item_bytes += item_bytes;
         // Copied from the stack, it would wait for the item's bytes to reach the cache.
         let staged = self.queue.push_back_mut(Staged::default());

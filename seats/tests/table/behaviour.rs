@@ -324,3 +324,15 @@ fn one_group_may_grow_pages_and_rewrite_its_own_keys_under_a_snapshot() {
         held.into_iter().flatten().for_each(|snapshot| assert_eq!(snapshot.digest(), before));
     }
 }
+
+#[test]
+fn a_new_expiry_counts_a_large_value_as_staged_only_if_it_is() {
+    let (mut active, value) = (Active::default(), vec![7; 1 << 20]);
+    let staged = |active: &Active| braidstream_node::Table::staged_bytes(&active.table);
+    active.commit(|txn| txn.set(b"old", &value, None).unwrap());
+    active.propose(|txn| _ = txn.set_expiry(b"old", Some(NOW + 1)));
+    assert!(staged(&active) < 1 << 10);
+    active.propose(|txn| txn.set(b"new", &value, None).unwrap());
+    active.propose(|txn| _ = txn.set_expiry(b"new", Some(NOW + 1)));
+    assert_eq!(staged(&active) >> 20, 1);
+}
