@@ -85,6 +85,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Open | [A returning node passes its memory bound, and a slow `tail` makes writers get `OOM`](k67-returning-node-and-slow-observer.md) |
 | 2 | Open | [Unexplained pauses on overloaded machines](k73-unexplained-pauses.md) |
 | 2 | Open | [A data folder from a restore drill is taken for the node's own](new-drill-folder-returns.md) |
+| 2 | Partly fixed | [A command with an unknown outcome can take effect when the Raft majority returns](new-failed-command-commits-late.md) |
 | 2 | Open | [On slow links, repeated freezes make holds last longer](new-freezes-lose-time.md) |
 | 2 | Partly fixed | [A plain transaction was dropped with nil, long after a redirected `WATCH`](new-plain-transaction-gets-nil.md) |
 | 2 | Partly fixed | [On a slow uplink, a refill or a move never ends](new-refill-never-ends.md) |
@@ -100,17 +101,17 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | No fix exists | [A quiet client meets a removed node's closed port](new-quiet-client-misses-farewell.md) |
 | 3 | Open | [A removed founder's address cannot be used again](new-removed-founders-address.md) |
 | 3 | Open | [Another program's write into the open log file is not noticed](new-write-to-open-log-unnoticed.md) |
+| 1 | Fixed | [Holds end early when nodes restart after NTP has set their clocks forward](k01-restart-after-a-step.md) |
+| 1 | Fixed | [Holds end early when the cluster grows after a step of the clocks](k02-growth-after-a-step.md) |
 | 1 | Fixed | [A hold until a given time was sold twice after most wall clocks were set back](k03-absolute-hold-after-step-back.md) |
 | 1 | Fixed | [A hold that a frozen node had started ended early](k04-inherited-short-hold.md) |
 | 1 | Fixed | [`TIME` was wrong on a node whose clock was right](k05-time-with-slow-clock.md) |
-| 1 | Fixed | [Holds end early when nodes restart after NTP has set their clocks forward](k1-restart-after-a-step.md) |
 | 1 | Fixed | [A restore's or an import's writes arrive after it has returned](k14-late-bulk-writes.md) |
 | 1 | Fixed | [A stalled restore wakes and overwrites live data](k15-stalled-restore-wakes.md) |
 | 1 | Fixed | [A backup said "complete" for a moment that it could not restore](k16-run-adds-no-moment.md) |
 | 1 | Fixed | [A backup was "complete" beside a cluster whose writes it did not have](k17-complete-beside-another-cluster.md) |
 | 1 | Fixed | [A drop on a machine with a fast clock destroyed recent moments](k18-drop-by-own-clock.md) |
 | 1 | Fixed | [After the follower's machine was frozen, a restore had later writes](k19-frozen-follower.md) |
-| 1 | Fixed | [Holds end early when the cluster grows after a step of the clocks](k2-growth-after-a-step.md) |
 | 1 | Fixed | [With a slow or frozen node, a restore had later writes](k20-unvouched-times.md) |
 | 1 | Fixed | [An import through a balancer, or from a replica, is wrong](k21-import-from-several-servers.md) |
 | 1 | Fixed | [An import makes its source evict live holds](k22-import-evicts-holds.md) |
@@ -126,9 +127,14 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [Two disks that go back to before a failover lose writes, and the cluster says healthy](k48-two-old-disks.md) |
 | 1 | Fixed | [A command that had failed ran later, after its undoing](k49-late-commands.md) |
 | 1 | Fixed | [A node stopped itself while it received a large snapshot](k61-refill-stops-node.md) |
+| 1 | Fixed | [Clean stops just after a forward step leave it unrecorded, and holds end early](new-clean-stop-after-a-step.md) |
 | 1 | Fixed | [The dry run left out partitions whose survivor was still loading](new-dry-run-omits-loading.md) |
+| 1 | Fixed | [`force-election` took a node with an untrusted certificate for one that was off](new-force-beside-untrusted-nodes.md) |
+| 1 | Fixed | [Given-up nodes served for ever once the survivors had been replaced or moved](new-given-up-never-told.md) |
 | 1 | Fixed | [An import copies one primary of a cluster, and reports success](new-import-one-address.md) |
+| 1 | Fixed | [`force-election` said "nothing was changed" after it had given nodes up](new-nothing-changed-after-takeover.md) |
 | 1 | Fixed | [After the clocks were set back, a restore could give the wrong turn of a time](new-time-that-came-twice.md) |
+| 1 | Fixed | [A lone old node outranked the real cluster, which stopped](new-word-outranks-cluster.md) |
 | 2 | Fixed | [Overdue holds refused buyers beside one slow clock](k06-slow-clock-bare-majority.md) |
 | 2 | Fixed | [Holds lasted for hours beside one fast clock](k07-fast-clock-bare-majority.md) |
 | 2 | Fixed | [A leap of one machine's clocks made a few holds last as much longer](k08-leap-lengthens-holds.md) |
@@ -155,6 +161,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [After a failover, small partitions waited for a rebalance](k62-failover-behind-a-move.md) |
 | 2 | Fixed | [Deleting a hash's fields frees no memory](k68-deleting-fields-frees-nothing.md) |
 | 2 | Fixed | [A restarted replica never caught up with a large, busy partition](new-catch-up-never-ends.md) |
+| 2 | Fixed | [Changing a large string's expiry stalled its partition](new-expire-counts-shared-value.md) |
 | 2 | Fixed | [A failover took 3.4 s if one survivor was a little behind everywhere](new-failover-by-serial-snapshots.md) |
 | 2 | Fixed | [After a takeover, `status` says healthy while partitions have two copies](new-healthy-with-two-copies.md) |
 | 2 | Fixed | [Moves to a new node that has died wait for good](new-moves-to-a-dead-newcomer.md) |
@@ -163,6 +170,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [Reminders stalled redis-rs in partitions that a failure did not touch](new-reminder-stalls-bystanders.md) |
 | 2 | Fixed | [A removed node exited before its clients had left](new-removed-node-leaves-clients.md) |
 | 2 | Fixed | [While a replacement waits, three nodes have two Raft voters](new-replacement-drops-a-vote.md) |
+| 2 | Fixed | [A dead node cannot be replaced while the survivors' steady clocks differ](new-replacement-never-starts.md) |
 | 2 | Fixed | [A restarted `tail` said that data was lost when it was not](new-tail-blames-a-replaced-active.md) |
 | 3 | Fixed | [Scripts that call `TIME` were refused on slow links](k13-script-time-on-slow-links.md) |
 | 3 | Fixed | [A backup of large hashes does not fit a cluster like its own](k29-restore-into-the-same-size.md) |
