@@ -327,3 +327,22 @@ fn a_long_dead_node_keeps_its_copies_when_no_other_can_take_them() {
     world.start(1);
     world.settle();
 }
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn the_rebuild_delay_starts_again_however_briefly_a_node_was_back() {
+    for away in (15_000..15_250).step_by(50) {
+        let settings = Settings { rebuild_delay: 20_000, ..Settings::default() };
+        let mut world = World::running_with(4, 4, settings);
+        world.kill(3);
+        world.run(away);
+        world.start(3);
+        world.run_until(4_000, |it| {
+            it.state(3) == MemberState::Up && it.controller.health().healthy
+        });
+        world.kill(3);
+        world.change_leader();
+        world.run(15_000);
+        assert_eq!(world.state(3), MemberState::Down, "known bug: its last absence counted too");
+    }
+}
