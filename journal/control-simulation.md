@@ -70,3 +70,5 @@ Still not shown:
 - With no other founder left, no node both moves and forgets. Two seeds did, and nobody knew where the others were.
 - One seed in 50,000 of a debug build tripped an assertion of openraft, `leader.vote >= state.vote`, on a leader that was cut off just after its election. It seems to have begun
   another election while it still led. Release builds do not check that. It was not traced.
+- The last long search, of seeds 3,000 to 44,999, had 9 failures. Eight pass after [one more fix](k46-twin-votes.md) and a correction of the operator, and seed 21608 does not. Only seeds
+  0 to 2,999 were run again.

@@ -117,7 +117,9 @@ async fn write_replies(
 
 async fn handle(node: &Node, caller: &Introduction, request: Request) -> Reply {
     match request {
-        Request::Recovery(run) => voter::answer_recovery(node, caller, run).await,
+        Request::Recovery(run, placed_by) => {
+            voter::answer_recovery(node, caller, run, placed_by).await
+        }
         Request::Raft(request) => voter::handle(node, request).await,
         Request::Announce(leader) => {
             if node.route.path().is_none_or(|path| path.leader < leader) {

@@ -42,7 +42,8 @@ pub struct Envelope<T> {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Request {
     /// A starting voter asks what this node has promised and stored (F5).
-    Recovery(RunId),
+    /// With the entry that named its voters, if that has it at its present address.
+    Recovery(RunId, Option<LogId>),
     Raft(RaftRequest),
     /// A leader makes itself known. The call is held, so that it fails when this process dies.
     Announce(Ballot),

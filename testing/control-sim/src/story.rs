@@ -226,7 +226,8 @@ async fn lose_site(world: &mut World) {
 
 /// An operator tries until `left` have given up `lost`, while one of them may crash.
 async fn take_over(world: &mut World, left: &[MachineId], lost: &[MachineId], history: &History) {
-    world.may_need_word = left.len() == 1;
+    // Survivors that hold no copy get no vote, so any takeover may leave a sole voter.
+    world.may_need_word = true;
     let give_up = Instant::now() + PATIENCE;
     for attempt in 0.. {
         left.iter().for_each(|&it| world.start(it));
@@ -288,7 +289,5 @@ async fn meet_rivals(world: &mut World, sides: [(&[MachineId], History); 2]) {
     sleep(A_WHILE).await;
     world.in_use().into_iter().for_each(|it| world.start(it));
     let whole = sides.iter().find(|(side, _)| count_in_use(world, side) == side.len());
-    let (side, history) = whole.expect("nodes of both sides stopped");
-    world.may_need_word = side.len() == 1;
-    world.settle(history).await;
+    world.settle(&whole.expect("nodes of both sides stopped").1).await;
 }

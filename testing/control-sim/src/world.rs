@@ -232,7 +232,10 @@ impl World {
             }
         }
         tracing::info!("the cluster is healthy");
-        self.may_need_word = history.newest().counted().count() == 1;
+        let mut processes = self.of_cluster(history).into_iter().filter_map(|it| self.process(it));
+        self.may_need_word = processes.any(|it| {
+            it.control().is_some_and(|control| control.raft_status().voters == [it.node])
+        });
         for machine in self.of_cluster(history) {
             if history.newest().was_removed(self.machines[machine].config.node_id) {
                 self.retire(machine);

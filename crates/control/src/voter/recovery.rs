@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::guard::RunId;
 use crate::handshake::Introduction;
 use crate::node::Node;
-use crate::types::{Ballot, Recovery};
+use crate::types::{Ballot, LogId, Recovery};
 use crate::wire::{Reply, Request};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -28,8 +28,15 @@ const SOLE_VOTER_WAIT: Duration = Duration::from_millis(500);
 /// F5 takes a node's earlier process for dead, and two that both vote can elect two leaders. So a
 /// node that may have a twin gets no answer. The others demote it, and it registers without voting.
 /// If they have no majority, only a takeover records its new address.
-pub async fn answer(node: &Node, caller: &Introduction, run: RunId) -> Reply {
-    if node.admission.may_have_twin(caller).await {
+pub async fn answer(
+    node: &Node,
+    caller: &Introduction,
+    run: RunId,
+    placed_by: Option<LogId>,
+) -> Reply {
+    // This node's disk may be from before a move that has long been recorded.
+    let is_news = placed_by > *node.store.state().membership().log_id();
+    if !is_news && node.admission.may_have_twin(caller).await {
         return Reply::MayHaveTwin;
     }
     let stamp = {
@@ -112,7 +119,10 @@ pub fn missing(node: &Node) -> Vec<NodeId> {
 
 /// Returns whether `peer` answered.
 async fn ask(node: &Node, peer: NodeId) -> bool {
-    let reply = node.peers.call(peer, Request::Recovery(node.run), PATIENCE).await;
+    let (voters, address) = (node.store.state().membership(), node.config.me().control.to_string());
+    let is_in_place = voters.get_node(&node.id).is_some_and(|me| me.addr == address);
+    let placed_by = voters.log_id().filter(|_| is_in_place);
+    let reply = node.peers.call(peer, Request::Recovery(node.run, placed_by), PATIENCE).await;
     if matches!(reply, Ok(Reply::MayHaveTwin)) {
         node.voter.may_have_twin.store(true, Ordering::Relaxed);
     }
@@ -120,21 +130,8 @@ async fn ask(node: &Node, peer: NodeId) -> bool {
         return false;
     };
     node.voter.filter.meet(&stamp);
-    // A disk from before a voter's move would have this node take that voter for a twin.
-    let own = node.store.state().durable_state();
-    let is_news = !own.is_blank
-        && node.feed.next_index() == 0
-        && node
-            .voter
-            .recovery
-            .borrow()
-            .as_ref()
-            .is_some_and(|it| durable_state.last_log > it.newest_log());
     for (voter, address) in addresses {
-        match is_news {
-            true => node.admission.directory.record(voter, &address),
-            false => node.peers.suggest_address(voter, &address),
-        }
+        node.peers.suggest_address(voter, &address);
     }
     for (other, address) in found {
         node.admission.directory.report(other, address);
