@@ -97,7 +97,9 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Open | [Some odd transactions and scripts end otherwise than on Valkey](k41-unlisted-differences.md) |
 | 3 | Partly fixed | [With many partitions, the log outgrows its bound](k70-log-outruns-rounds.md) |
 | 3 | Open | [Crowds cost more than the full-size tests allow](k74-crowds.md) |
+| 3 | Open | [A node that was back for a moment is rebuilt early](new-absence-outlives-return.md) |
 | 3 | Open | [A CA whose name repeats an attribute is refused](new-ca-with-repeated-attribute.md) |
+| 3 | Open | [A node can ask for `force-election` with no need](new-needless-request-for-the-word.md) |
 | 3 | No fix exists | [A quiet client meets a removed node's closed port](new-quiet-client-misses-farewell.md) |
 | 3 | Open | [A removed founder's address cannot be used again](new-removed-founders-address.md) |
 | 3 | Open | [Another program's write into the open log file is not noticed](new-write-to-open-log-unnoticed.md) |
@@ -171,6 +173,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [A removed node exited before its clients had left](new-removed-node-leaves-clients.md) |
 | 2 | Fixed | [While a replacement waits, three nodes have two Raft voters](new-replacement-drops-a-vote.md) |
 | 2 | Fixed | [A dead node cannot be replaced while the survivors' steady clocks differ](new-replacement-never-starts.md) |
+| 2 | Fixed | [`status` took the wait for the members' time for an overload](new-round-trip-counted-as-a-queue.md) |
 | 2 | Fixed | [A restarted `tail` said that data was lost when it was not](new-tail-blames-a-replaced-active.md) |
 | 3 | Fixed | [Scripts that call `TIME` were refused on slow links](k13-script-time-on-slow-links.md) |
 | 3 | Fixed | [A backup of large hashes does not fit a cluster like its own](k29-restore-into-the-same-size.md) |

@@ -14,6 +14,6 @@ refuse writes. It no longer adds a third, or lets rebuilds take the room first.
 **Cost.** A forced partition has two copies until its dead node is rebuilt: at once after a takeover, and otherwise after `rebuild_delay`.
 
 **What remains.** With no room for two copies, the choice is between one copy and `OOM`, and we kept the second copy. The same happens if rebuilds have used the room before the
-operator forces. That has no test.
+operator forces. `survivors_with_no_room_for_second_copies_are_not_filled_either` shows the first, and is expected to fail.
 
 **Test.** `the_survivors_of_a_site_are_not_filled_past_their_memory_limit` in `tests/identity/forcing.rs`.

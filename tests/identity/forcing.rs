@@ -151,6 +151,20 @@ fn walk(path: &std::path::Path) -> Vec<std::path::PathBuf> {
 
 #[test]
 fn the_survivors_of_a_site_are_not_filled_past_their_memory_limit() {
+    let (site, fullest) = lose_a_site_when_filled_to(58);
+    assert!(fullest < 100, "{fullest}%");
+    site.await_seats(3);
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn survivors_with_no_room_for_second_copies_are_not_filled_either() {
+    let (_site, fullest) = lose_a_site_when_filled_to(85);
+    assert!(fullest < 100, "known bug: a survivor is at {fullest}%");
+}
+
+/// Also returns how full the fullest survivor ends up. Both figures are percentages of the limit.
+fn lose_a_site_when_filled_to(percent: u64) -> (Site, u64) {
     const LIMIT: u64 = 30 << 20;
     let mut site = Site::in_racks("eeewww");
     site.kill_all().unwrap();
@@ -167,7 +181,7 @@ fn the_survivors_of_a_site_are_not_filled_past_their_memory_limit() {
         nodes.iter().map(|node| node.usage.memory_bytes * 100 / LIMIT).max().unwrap()
     };
     let (value, mut keys) = ("x".repeat(20_000), 0..);
-    while fullest(&site) < 58 {
+    while fullest(&site) < percent {
         for key in keys.by_ref().take(40) {
             eventually("it is set", || {
                 site.call(0, &["SET", &key.to_string(), &value]).as_str() == Some("OK")
@@ -184,6 +198,6 @@ fn the_survivors_of_a_site_are_not_filled_past_their_memory_limit() {
     };
     site.wait_until(PATIENCE, |it| is_stuck(it) || it.nodes.iter().any(|it| it.usage.is_full))
         .unwrap();
-    assert!(fullest(&site) < 100, "{}%", fullest(&site));
-    site.await_seats(3);
+    let fullest = fullest(&site);
+    (site, fullest)
 }

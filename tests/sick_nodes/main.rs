@@ -2,5 +2,6 @@
 
 mod alone;
 mod commands;
+mod distance;
 mod faults;
 mod rig;

@@ -76,7 +76,8 @@ impl<T: Table> Node<T> {
                         false => Awaited::Confirmation(self.replicator.begin_read(partition)),
                     };
                     let arrived_at = batches[batch as usize].arrived_at;
-                    self.meter.note_evaluated(request, self.now.saturating_sub(arrived_at));
+                    let ready_at = arrived_at + self.time.round_trip();
+                    self.meter.note_evaluated(request, self.now.saturating_sub(ready_at));
                     self.waiters.push(
                         partition,
                         Waiter { request, arrived_at, evaluated_at: self.now, awaited, reply },

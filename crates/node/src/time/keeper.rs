@@ -38,6 +38,8 @@ pub(crate) struct Timekeeper {
     asked_at: Time,
     is_round_wanted: bool,
     reviewed_at: Time,
+    /// How long most members took to answer the last round that they have.
+    round_trip: Time,
     shards: Vec<Awaited>,
 }
 
@@ -72,6 +74,7 @@ impl Timekeeper {
             asked_at: clocks.monotonic,
             is_round_wanted: false,
             reviewed_at: clocks.monotonic,
+            round_trip: 0,
             shards: vec![Awaited::default(); settings.shards],
         }
     }
@@ -152,6 +155,11 @@ impl Timekeeper {
         (self.asked_at + pause - self.clocks.monotonic).max(0) as u64
     }
 
+    /// The part of a request's wait that was for the members, and not for its turn.
+    pub fn round_trip(&self) -> u64 {
+        self.round_trip.max(0) as u64
+    }
+
     fn routine_pause(&self) -> Time {
         PAUSE_PER_MEMBER * (self.peers.len() as Time + 1).max(8)
     }
@@ -167,7 +175,14 @@ impl Timekeeper {
         self.estimate.version += 1;
         self.estimate.own_offset = self.corrected_offset();
         let (own, lag) = (self.own_reading(), self.estimate.lag as Time);
+        let answered = self.estimate.answered();
         self.estimate.bounds = self.bounds(&own);
+        let newest = self.estimate.answered();
+        if newest > answered
+            && let Some(reading) = self.readings.latest.values().find(|it| it.round == newest)
+        {
+            self.round_trip = self.clocks.monotonic - reading.asked_at;
+        }
         self.estimate.steady_gap = self.gap(&own, |it| it.steady);
         self.estimate.gap = self.gap(&own, |it| it.reached(lag));
         self.clock.publish(&self.estimate);
