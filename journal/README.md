@@ -99,6 +99,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Open | [Crowds cost more than the full-size tests allow](k74-crowds.md) |
 | 3 | Open | [A node that was back for a moment is rebuilt early](new-absence-outlives-return.md) |
 | 3 | Open | [A CA whose name repeats an attribute is refused](new-ca-with-repeated-attribute.md) |
+| 3 | Open | [`force-election` takes a forwarder for a running node](new-forwarder-blocks-force.md) |
 | 3 | Open | [A node can ask for `force-election` with no need](new-needless-request-for-the-word.md) |
 | 3 | No fix exists | [A quiet client meets a removed node's closed port](new-quiet-client-misses-farewell.md) |
 | 3 | Open | [A removed founder's address cannot be used again](new-removed-founders-address.md) |
@@ -132,8 +133,10 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [Clean stops just after a forward step leave it unrecorded, and holds end early](new-clean-stop-after-a-step.md) |
 | 1 | Fixed | [The dry run left out partitions whose survivor was still loading](new-dry-run-omits-loading.md) |
 | 1 | Fixed | [`force-election` took a node with an untrusted certificate for one that was off](new-force-beside-untrusted-nodes.md) |
+| 1 | Fixed | [A forced copy of one node's disk stopped the healthy cluster](new-forced-copy-stops-cluster.md) |
 | 1 | Fixed | [Given-up nodes served for ever once the survivors had been replaced or moved](new-given-up-never-told.md) |
 | 1 | Fixed | [An import copies one primary of a cluster, and reports success](new-import-one-address.md) |
+| 1 | Fixed | [Two sides met and both went on, after an unrelated takeover](new-later-takeover-both-go-on.md) |
 | 1 | Fixed | [`force-election` said "nothing was changed" after it had given nodes up](new-nothing-changed-after-takeover.md) |
 | 1 | Fixed | [After the clocks were set back, a restore could give the wrong turn of a time](new-time-that-came-twice.md) |
 | 1 | Fixed | [A lone old node outranked the real cluster, which stopped](new-word-outranks-cluster.md) |
@@ -250,6 +253,9 @@ The figures are in [scale](../docs/scale.md), [performance](../docs/performance.
 
 ### Checks still owed
 
+- The data simulator has passed 150,000 seeds of the present design, and the control simulator [3,000](control-simulation.md). The latter skips twins when fewer than two founders remain.
+- No mutation covers `rivals.rs`, and `chaos` has no cut that drops packets.
+- The full-size tests have not been run since 0.2.0.
 - Each follower's cost in p99, alone, on separate machines.
 - The full-size stream tests (`a_minute_with_*`) in a release build. They failed in a test build on 8 busy cores, after the retention of
   records was rewritten, and were not run again.

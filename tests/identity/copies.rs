@@ -198,6 +198,24 @@ fn a_moved_voter_that_the_others_need_waits_for_the_operators_word() {
 }
 
 #[test]
+fn a_forced_copy_of_a_node_does_not_stop_the_cluster_of_the_original() {
+    let mut live = Site::running(3, 0);
+    live.kill_all().unwrap();
+    let mut copy = copy_of(&live);
+    keep_addresses(&mut copy, &live, &[2]);
+    copy.start(2).unwrap();
+    force(&copy, 2);
+    copy.pause(2).unwrap();
+    live.start_each(0..3);
+    live.settle();
+    assert_unnoticed(&mut live, |_| {
+        copy.resume(2).unwrap();
+        // It looks for the nodes that it gave up once a second.
+        std::thread::sleep(Duration::from_secs(4));
+    });
+}
+
+#[test]
 fn the_founders_move_in_turn_while_the_later_nodes_keep_their_configs() {
     let mut site = Site::running(3, 2);
     for founder in 0..3 {

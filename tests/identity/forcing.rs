@@ -201,3 +201,22 @@ fn lose_a_site_when_filled_to(percent: u64) -> (Site, u64) {
     let fullest = fullest(&site);
     (site, fullest)
 }
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_forwarder_with_no_node_behind_it_is_not_called_a_running_node() {
+    let mut site = Site::running(3, 0);
+    (0..2).for_each(|node| site.kill(node).unwrap());
+    let forwarder = TcpListener::bind(site.client_address(0)).unwrap();
+    forwarder.set_nonblocking(true).unwrap();
+    site.wait_until(PATIENCE, |it| it.raft_leader.is_none()).unwrap();
+    let (_, said) = std::thread::scope(|scope| {
+        let command = scope.spawn(|| site.attempt(2, "force-election"));
+        while !command.is_finished() {
+            drop(forwarder.accept());
+            std::thread::sleep(Duration::from_millis(5));
+        }
+        command.join().unwrap()
+    });
+    assert!(!said.contains("finds running"), "known bug: {said}");
+}

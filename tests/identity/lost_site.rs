@@ -252,6 +252,25 @@ fn nodes_that_took_over_stop_when_they_meet_the_cluster_that_removed_them() {
 }
 
 #[test]
+fn a_later_takeover_of_the_cluster_that_removed_them_spares_no_nodes() {
+    let mut site = Site::running(4, 0);
+    verify(&site);
+    site.remove_while_dead(1);
+    // By the two takeovers alone, the lower id would go on.
+    for survivor in [3, 1] {
+        site.kill_all().unwrap();
+        site.start(survivor).unwrap();
+        force(&site, survivor);
+    }
+    site.pause(1).unwrap();
+    site.start(3).unwrap();
+    force(&site, 3);
+    site.resume(1).unwrap();
+    assert_stays_out(&mut site, 1..2);
+    site.await_seats(3);
+}
+
+#[test]
 fn nodes_that_never_voted_take_over_after_a_restart() {
     let mut site = Site::running(7, 0);
     verify(&site);
