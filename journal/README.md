@@ -72,6 +72,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 | Rank | State | Bug |
 |---|---|---|
+| 1 | Open | [A forced copy of one node's disk stops the healthy cluster](new-forced-copy-stops-cluster.md) |
 | 1 | Partly fixed | [A library that moves to another connection leaves its `WATCH` behind](new-watch-left-behind.md) |
 | 2 | Open | [A node that is cut off from its peers keeps its clients](k36-cut-off-node-keeps-clients.md) |
 | 2 | Open | [Commands with no key are redirected by a node with no actives](k38-keyless-commands-moved.md) |
@@ -130,15 +131,16 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [Two disks that go back to before a failover lose writes, and the cluster says healthy](k48-two-old-disks.md) |
 | 1 | Fixed | [A command that had failed ran later, after its undoing](k49-late-commands.md) |
 | 1 | Fixed | [A node stopped itself while it received a large snapshot](k61-refill-stops-node.md) |
+| 1 | Fixed | [A survivor with an empty disk let the old site go on](new-blank-survivor-shields-old-site.md) |
 | 1 | Fixed | [Clean stops just after a forward step leave it unrecorded, and holds end early](new-clean-stop-after-a-step.md) |
 | 1 | Fixed | [The dry run left out partitions whose survivor was still loading](new-dry-run-omits-loading.md) |
 | 1 | Fixed | [`force-election` took a node with an untrusted certificate for one that was off](new-force-beside-untrusted-nodes.md) |
-| 1 | Fixed | [A forced copy of one node's disk stopped the healthy cluster](new-forced-copy-stops-cluster.md) |
 | 1 | Fixed | [Given-up nodes served for ever once the survivors had been replaced or moved](new-given-up-never-told.md) |
 | 1 | Fixed | [An import copies one primary of a cluster, and reports success](new-import-one-address.md) |
 | 1 | Fixed | [Two sides met and both went on, after an unrelated takeover](new-later-takeover-both-go-on.md) |
 | 1 | Fixed | [`force-election` said "nothing was changed" after it had given nodes up](new-nothing-changed-after-takeover.md) |
 | 1 | Fixed | [After the clocks were set back, a restore could give the wrong turn of a time](new-time-that-came-twice.md) |
+| 1 | Fixed | [A lone stale node stopped survivors that it had never heard of](new-unknown-survivors-yield.md) |
 | 1 | Fixed | [A lone old node outranked the real cluster, which stopped](new-word-outranks-cluster.md) |
 | 2 | Fixed | [Overdue holds refused buyers beside one slow clock](k06-slow-clock-bare-majority.md) |
 | 2 | Fixed | [Holds lasted for hours beside one fast clock](k07-fast-clock-bare-majority.md) |

@@ -9,6 +9,6 @@ The busy machine looked like the cause, and a second run would have passed.
 
 **Cause.** A request's time in the queue was counted from its arrival. Since [asking first](ask-first.md), that includes a round trip to most members.
 
-**Fix.** The latest round's duration is taken off each sample.
+**Fix.** The latest round's duration is taken off each sample. That includes stale reads, which do not wait for it, so a short queue of those can be missed.
 
 **Test.** `waiting_for_the_members_time_is_no_queue` in `tests/sick_nodes/distance.rs`. Before, all three nodes were overloaded by 75 ms.

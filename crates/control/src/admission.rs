@@ -293,13 +293,13 @@ impl Admission {
         occupant != Occupant::Run(peer.run)
     }
 
-    /// The process that runs as `node` at `address`.
-    pub async fn look_at(&self, node: NodeId, address: &str) -> Option<Introduction> {
+    /// The side of the process that runs as `node` at `address`, if it follows a leader.
+    pub async fn side_at(&self, node: NodeId, address: &str) -> Option<Side> {
         let opening = self.host.connect(&self.config.control_route(node, address)).await.ok()?;
         let ask = async { self.introduce(&mut opening.await?, true).await };
         let found = timeout(HANDSHAKE_TIMEOUT, ask).await.ok()?.ok()?;
         let is_it = found.node == node && self.check_deployment(&found).is_ok();
-        is_it.then_some(found)
+        found.side.filter(|_| is_it)
     }
 
     async fn probe(&self, node: NodeId, address: &str) -> Occupant {

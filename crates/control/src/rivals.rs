@@ -24,19 +24,23 @@ const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Side {
     members: BTreeSet<NodeId>,
+    /// Those that it removed, and did not give up.
+    removed: BTreeSet<NodeId>,
     splits: Vec<Split>,
 }
 
 impl Side {
     pub fn of(map: &Map) -> Self {
         let members = map.members().map(|it| it.info.id).filter(|&id| !map.was_given_up(id));
-        Self { members: members.collect(), splits: map.splits().to_vec() }
+        let removed = map.removed().iter().copied().filter(|&id| !map.was_given_up(id)).collect();
+        Self { members: members.collect(), removed, splits: map.splits().to_vec() }
     }
 
-    /// Its first takeover that `other` does not share. Nothing later changes that, so all the nodes
-    /// of both sides agree on it.
-    fn parting_from(&self, other: &Self) -> Option<&Split> {
-        self.splits.iter().find(|split| !other.splits.contains(split))
+    /// By the takeover with which it parted from `other`, if it did so by one. Nothing later
+    /// changes that, so all the nodes of both sides agree on it.
+    fn rank_beside(&self, other: &Self) -> Option<(usize, Reverse<&BTreeSet<NodeId>>)> {
+        let parting = self.splits.iter().find(|split| !other.splits.contains(split))?;
+        Some((parting.survivors.len(), Reverse(&parting.survivors)))
     }
 
     /// Whether this side must stop for `other`, which it gave up in `split`. If not, `other` must.
@@ -44,29 +48,15 @@ impl Side {
         // A side that has one of them as a member may call that one, and then stops in any case.
         let has_dropped_them = other.members.is_disjoint(&split.survivors);
         // One that only removed them never lost its Raft group, and does not take their word.
-        let gave_them_up =
-            |theirs: &&Split| split.survivors.iter().any(|id| theirs.given_up.contains_key(id));
-        let is_outranked = (other.parting_from(self).filter(gave_them_up))
-            .is_none_or(|theirs| Some(rank(theirs)) > self.parting_from(other).map(rank));
+        // A takeover that it has had since has nothing to do with them.
+        let is_outranked = split.survivors.is_subset(&other.removed)
+            || other.rank_beside(self).is_none_or(|rank| Some(rank) > self.rank_beside(other));
         has_dropped_them && is_outranked
     }
 }
 
-fn rank(split: &Split) -> (usize, Reverse<&BTreeSet<NodeId>>) {
-    (split.survivors.len(), Reverse(&split.survivors))
-}
-
-/// Whether a survivor of `split` answers at its old address, and does not vouch for it. Then it may
-/// be a copy of that node's disk that took over.
-async fn may_be_a_copys(split: &Split, node: &Node, map: &Map) -> bool {
-    let members = split.survivors.iter().filter(|&&id| !map.was_given_up(id));
-    let originals = members.filter_map(|&id| map.member(id)).map(|member| &member.info);
-    let found = join_all(originals.map(|it| node.admission.look_at(it.id, &it.control_address)));
-    found.await.into_iter().flatten().any(|it| it.side.is_none_or(|it| !it.splits.contains(split)))
-}
-
 /// Stops this node if `caller` has given it up, and is of the side that goes on.
-pub async fn heed(node: &Node, caller: &Introduction) {
+pub fn heed(node: &Node, caller: &Introduction) {
     let Some(other) = &caller.side else { return };
     let Some(split) = other.splits.iter().find(|it| it.given_up.contains_key(&node.id)) else {
         return;
@@ -75,10 +65,7 @@ pub async fn heed(node: &Node, caller: &Introduction) {
     let map = if heard.is_bootstrapped() { &heard } else { &node.admission.map_at_start };
     let is_believed = node.admission.check_deployment(caller).is_ok()
         && (map.was_given_up(caller.node) || !map.was_removed(caller.node));
-    if is_believed
-        && !other.yields_to(&Side::of(map), split)
-        && !may_be_a_copys(split, node, map).await
-    {
+    if is_believed && !other.yields_to(&Side::of(map), split) {
         tracing::error!(?other, "a cluster that gave this node up has found it");
         node.admission.given_up.cancel();
     }
@@ -90,8 +77,7 @@ pub async fn watch(node: Arc<Node>) {
         let (node, own) = (&node, &Side::of(&map));
         let looks = map.splits().iter().flat_map(|split| {
             split.given_up.iter().map(move |(&id, address)| async move {
-                let found = node.admission.look_at(id, address).await;
-                let Some(other) = found.and_then(|it| it.side) else { return };
+                let Some(other) = node.admission.side_at(id, address).await else { return };
                 if own.yields_to(&other, split) {
                     tracing::error!(?own, ?other, "the nodes that were given up went on too");
                     node.admission.given_up.cancel();
@@ -100,5 +86,24 @@ pub async fn watch(node: Arc<Node>) {
         });
         join_all(looks).await;
         sleep(LOOK_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn side(survivors: &[NodeId], given_up: &[NodeId], removed: &[NodeId]) -> Side {
+        let members = BTreeSet::from_iter(survivors.iter().copied());
+        let given_up = given_up.iter().map(|&id| (id, String::new())).collect();
+        let splits = vec![Split { survivors: members.clone(), given_up }];
+        Side { members, removed: removed.iter().copied().collect(), splits }
+    }
+
+    #[test]
+    fn a_side_yields_to_one_that_removed_it_but_not_to_one_that_never_knew_it() {
+        let real = side(&[3, 4], &[0, 1, 2], &[]);
+        assert!(!real.yields_to(&side(&[0], &[1, 2], &[]), &real.splits[0]));
+        assert!(real.yields_to(&side(&[0], &[1, 2], &[3, 4]), &real.splits[0]));
     }
 }

@@ -56,7 +56,7 @@ async fn serve_connection(
         late = expiry => return Err(late),
     };
     if caller.is_probe {
-        rivals::heed(node, &caller).await;
+        rivals::heed(node, &caller);
         return Ok(());
     }
     let _slot = slots.try_acquire().map_err(|_| invalid("there are too many".into()))?;

@@ -23,6 +23,10 @@ impl Map {
         &self.additions.given_up
     }
 
+    pub fn removed(&self) -> &BTreeSet<NodeId> {
+        &self.additions.removed
+    }
+
     /// The takeovers that gave nodes up. Those of 0.2.0 were not recorded.
     pub fn splits(&self) -> &[Split] {
         &self.additions.splits
