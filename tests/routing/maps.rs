@@ -1,5 +1,7 @@
 //! A client believes the map that a node gives it.
 
+use std::time::{Duration, Instant};
+
 use braidstream_chaos::lab::Lab;
 use braidstream_chaos::lab::network::Trouble;
 use braidstream_local::Plan;
@@ -21,7 +23,6 @@ fn a_node_that_starts_before_the_others_gives_out_no_empty_map() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_node_that_is_cut_off_sends_its_clients_away() {
     let folder = tempfile::tempdir().unwrap();
     let plan = Plan::new(env!("CARGO_BIN_EXE_braidstream"), folder.path());
@@ -33,14 +34,40 @@ fn a_node_that_is_cut_off_sends_its_clients_away() {
     let mut writes = (0..).map(|n| format!("set seat{n} ann"));
     let write = writes.find(|write| cut_off.call(write) == "OK").unwrap();
     let old_route = other.call(&write);
+    let mut library = Wire(Connection::connect(lab.cluster.client_address(0), PATIENCE).unwrap());
+    assert_eq!(library.call("client setinfo lib-name node-redis"), "OK");
 
     lab.network.trouble(Trouble::Cut, |path| path.touches(0));
+    let cut_at = Instant::now();
     until("the others take over", || {
         let reply = other.call(&write);
         reply == "OK" || (reply.starts_with("-MOVED") && reply != old_route)
     });
     // A client is allowed 5 s to leave a node that has failed.
-    std::thread::sleep(std::time::Duration::from_secs(4));
-    let reply = cut_off.call(&write);
-    assert!(!reply.starts_with("-TRYAGAIN"), "known bug: it keeps its clients with {reply}");
+    std::thread::sleep(Duration::from_secs(4).saturating_sub(cut_at.elapsed()));
+    for request in [&write, "cluster slots", "cluster shards", "cluster nodes"] {
+        let reply = cut_off.call(request);
+        assert!(reply.starts_with("-CLUSTERDOWN"), "{request} got {reply}");
+    }
+    assert!(cut_off.call("cluster info").contains("cluster_state:fail"));
+    let redirections = [library.call(&write), library.call(&write)];
+    for address in [1, 2].map(|node| lab.cluster.client_address(node)) {
+        let names_it = |reply: &String| reply.starts_with("-MOVED") && reply.ends_with(&address);
+        assert!(redirections.iter().any(names_it), "{redirections:?}");
+    }
+    assert!(library.call("dbsize").starts_with("-CLUSTERDOWN"), "0 would be a wrong answer");
+
+    lab.network.heal();
+    until("it serves again", || library.call(&write) == "OK");
+    until("it gives out the map", || cut_off.call("cluster slots") == other.call("cluster slots"));
+}
+
+#[test]
+fn phpredis_is_told_of_a_replica_for_every_active() {
+    let rig = Rig::start(1);
+    let (mut phpredis, mut other) = (rig.connect(0), rig.connect(0));
+    assert_eq!(phpredis.call("auth phpredis none"), "OK");
+    let plain = other.call("cluster slots");
+    let node = plain.strip_prefix("0 16383").unwrap();
+    assert_eq!(phpredis.call("cluster slots"), format!("{plain}{node}"));
 }

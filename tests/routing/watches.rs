@@ -60,34 +60,30 @@ fn a_transaction_whose_watch_was_refused_fails() {
     assert_bob_has_the_seat_and_watches_work(&mut rig);
 }
 
-/// A connection of a library that sends `EXEC` wherever its newest map says.
-fn roaming_buyer(rig: &Rig) -> Wire {
-    let mut ann = rig.connect(rig.holders("seat")[0]);
-    assert_eq!(ann.call("client setinfo lib-name ioredis"), "OK");
-    ann
-}
-
 #[test]
-fn a_library_that_would_leave_its_watch_behind_is_not_redirected() {
+fn a_library_that_would_leave_its_watch_behind_may_not_watch() {
     let mut rig = Rig::start(3);
-    let mut ann = roaming_buyer(&rig);
-    assert_eq!([ann.call("watch seat"), rig.say("set seat bob nx")], ["OK", "OK"]);
-    rig.run(&format!("drain {}", rig.holders("seat")[0]));
-    let reply = ann.call("get {seat}price");
-    assert!(reply.starts_with("-ERR") && reply.ends_with("start again from WATCH"), "{reply}");
-    assert!(take_seat(&mut ann).starts_with("-EXECABORT"));
-    assert!(ann.call("watch seat").starts_with("-MOVED"));
+    assert_eq!(rig.say("set seat bob nx"), "OK");
+    let names = ["ioredis", "ioredis(shop)", "GlidePy", "redis-rs"];
+    let greetings = names.map(|name| format!("client setinfo lib-name {name}"));
+    for greeting in greetings.iter().map(String::as_str).chain(["auth phpredis none"]) {
+        let mut ann = rig.connect(rig.holders("seat")[0]);
+        assert_eq!(ann.call(greeting), "OK");
+        let reply = ann.call("watch seat");
+        assert!(reply.starts_with("-ERR WATCH is refused"), "{greeting}: {reply}");
+        assert!(take_seat(&mut ann).starts_with("-EXECABORT"), "it may not have waited to hear");
+        assert_eq!(ann.call("set seat bob ifeq bob"), "OK");
+        assert_eq!(["multi", "get seat", "exec"].map(|it| ann.call(it)), ["OK", "QUEUED", "bob"]);
+    }
     assert_bob_has_the_seat_and_watches_work(&mut rig);
 }
 
 #[test]
 #[should_panic(expected = "known bug:")]
-fn a_library_that_replaces_a_lost_connection_sells_no_seat_twice() {
+fn a_nameless_library_that_replaces_a_lost_connection_sells_no_seat_twice() {
     let mut rig = Rig::start(3);
-    let mut ann = roaming_buyer(&rig);
-    let is_watching = ann.call("watch seat") == "OK";
-    assert_eq!(rig.say("set seat bob nx"), "OK");
+    drop(overtaken_buyer(&mut rig));
     // The library does this by itself, and tells the application nothing.
-    ann = roaming_buyer(&rig);
-    assert!(!is_watching || take_seat(&mut ann) != "OK", "known bug: Ann has Bob's seat");
+    let mut ann = rig.connect(rig.holders("seat")[0]);
+    assert_ne!(take_seat(&mut ann), "OK", "known bug: Ann has Bob's seat");
 }

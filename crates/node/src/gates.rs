@@ -19,6 +19,9 @@ use crate::stalls::{Progress, Stalls};
 use crate::waiters::Waiters;
 use crate::{Settings, Table};
 
+/// Clients stay through a shorter lack of members, since leaving costs them their connections.
+const CUT_OFF_AFTER: Millis = 1_000;
+
 pub(crate) struct Gates {
     node: NodeId,
     settings: Settings,
@@ -28,8 +31,9 @@ pub(crate) struct Gates {
     stalls: Stalls,
     /// The nodes that no commit or election can count on now. This one may be among them.
     gone: BTreeSet<NodeId>,
-    /// So many members are gone that no question about the time is on its way to an answer (rule H3).
-    lacks_members: bool,
+    /// Since when so many members are gone that no question about the time is on its way to an
+    /// answer (rule H3).
+    lacks_members_since: Option<Millis>,
 }
 
 #[derive(Clone, Copy)]
@@ -56,7 +60,7 @@ impl Gates {
         let entry = Entry { gate, last_tenure: 0, awaits_close: false, hold_until: None };
         let (unreachable, stalls, gone) = Default::default();
         let entries = vec![entry; partitions];
-        Self { node, settings, entries, unreachable, stalls, gone, lacks_members: false }
+        Self { node, settings, entries, unreachable, stalls, gone, lacks_members_since: None }
     }
 
     #[inline]
@@ -65,7 +69,13 @@ impl Gates {
     }
 
     pub fn lacks_members(&self) -> bool {
-        self.lacks_members
+        self.lacks_members_since.is_some()
+    }
+
+    /// The members with no link, once they have had time to go on without this node.
+    pub fn cut_off_from(&self, now: Millis) -> impl Iterator<Item = NodeId> {
+        let is_cut_off = self.lacks_members_since.is_some_and(|since| now >= since + CUT_OFF_AFTER);
+        self.unreachable.keys().copied().filter(move |_| is_cut_off)
     }
 
     pub fn note_closed(&mut self, partition: PartitionId) {
@@ -95,8 +105,9 @@ impl Gates {
         let lacks_members = !map.most_members(|id| !gone.contains(&id));
         // These still answer questions.
         gone.extend(self.stalls.review(reachable, self.settings.stuck_after, now));
-        let has_changed = (&gone, lacks_members) != (&self.gone, self.lacks_members);
-        (self.gone, self.lacks_members) = (gone, lacks_members);
+        let has_changed = (&gone, lacks_members) != (&self.gone, self.lacks_members());
+        self.gone = gone;
+        self.lacks_members_since = lacks_members.then(|| self.lacks_members_since.unwrap_or(now));
         has_changed
     }
 
@@ -111,7 +122,7 @@ impl Gates {
     pub fn review<T: Table>(&mut self, partition: PartitionId, review: Review<T>) {
         let Review { replicator, outbox, waiters, now } = review;
         let assignment = replicator.assignment(partition);
-        let is_stuck = self.lacks_members
+        let is_stuck = self.lacks_members()
             || self.lacks_majority(&assignment.copies)
             || self.lacks_majority(&assignment.next_copies);
         let entry = &mut self.entries[usize::from(partition)];

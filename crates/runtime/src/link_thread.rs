@@ -14,7 +14,7 @@ use braidstream_node::{
     Clocks, ClusterClock, Host, Input, Node, RemoteTable, Replies, Settings, ShardInput, Table,
     Tasks,
 };
-use braidstream_replication::{Event, Identity, PartitionId, Replicator, Report};
+use braidstream_replication::{Event, Identity, NodeId, PartitionId, Replicator, Report};
 
 use crate::event_log::EventLog;
 use crate::gauges::RecentDelays;
@@ -59,6 +59,8 @@ pub struct Wiring<T: Table> {
     inputs: VecDeque<Input<T>>,
     connections: Vec<Connection>,
     reports: Vec<(PartitionId, Report)>,
+    /// What the port was last told.
+    cut_off_from: Vec<NodeId>,
 }
 
 impl<T: Table> Wiring<T> {
@@ -82,6 +84,7 @@ impl<T: Table> Wiring<T> {
             inputs,
             connections,
             reports,
+            cut_off_from: Vec::new(),
         }
     }
 
@@ -128,6 +131,10 @@ impl<T: Table> Wiring<T> {
         self.shards.iter().for_each(|shard| shard.replace_stuck_leader());
         self.event_log.summarise(now);
         self.event_log.watch_clock(now, || node.clock_status(read_clocks()).problem);
+        if node.cut_off_from().ne(self.cut_off_from.iter().copied()) {
+            self.cut_off_from = node.cut_off_from().collect();
+            self.port.set_cut_off_from(&self.cut_off_from);
+        }
         if !self.reports.is_empty() {
             self.control.report(self.reports.drain(..));
         }

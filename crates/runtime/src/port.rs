@@ -7,7 +7,7 @@ use braidstream_cluster::Map;
 use braidstream_config::Config;
 use braidstream_net::{ClientAccess, Login};
 use braidstream_node::{Answer, Replies, Request, RequestBatch, TimeReply, UnixMillis};
-use braidstream_replication::Millis;
+use braidstream_replication::{Millis, NodeId};
 
 use crate::admin::ClientActivity;
 
@@ -20,6 +20,9 @@ pub trait ClientPort: Send + Sync + 'static {
     fn deliver(&self, thread: usize, answers: Vec<Answer>);
     /// Takes each map, before any [`Moved`](braidstream_node::Refusal::Moved) that relies on it.
     fn publish(&self, map: &Map);
+    /// Most members have been out of reach for a while, so the map may be stale, and clients should
+    /// ask one of these. Empty once that is over.
+    fn set_cut_off_from(&self, _members: &[NodeId]) {}
     fn connections(&self) -> u64;
     /// For `status` and the metrics.
     fn activity(&self) -> ClientActivity {

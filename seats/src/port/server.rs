@@ -98,6 +98,10 @@ impl ClientPort for Port {
         self.set_topology(Topology::of(map, self.shared.config.node));
     }
 
+    fn set_cut_off_from(&self, members: &[u32]) {
+        *self.shared.cut_off_from() = members.to_vec();
+    }
+
     fn connections(&self) -> u64 {
         self.shared.connections() as u64
     }

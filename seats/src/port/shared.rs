@@ -29,6 +29,7 @@ pub(crate) struct Shared {
     slow_log: Mutex<SlowLog>,
     scripts: Mutex<ScriptCache>,
     view: Mutex<Arc<View>>,
+    cut_off_from: Mutex<Vec<u32>>,
     last_client_id: AtomicU64,
 }
 
@@ -75,6 +76,7 @@ impl Shared {
             slow_log: Mutex::default(),
             scripts: Mutex::default(),
             view: Mutex::default(),
+            cut_off_from: Mutex::default(),
             last_client_id: AtomicU64::new(0),
         })
     }
@@ -86,6 +88,11 @@ impl Shared {
     pub fn publish(&self, topology: Topology) {
         let mut view = lock(&self.view);
         *view = Arc::new(view.succeed(topology));
+    }
+
+    /// The members out of reach. Empty unless the node is cut off.
+    pub fn cut_off_from(&self) -> MutexGuard<'_, Vec<u32>> {
+        lock(&self.cut_off_from)
     }
 
     pub fn scripts(&self) -> MutexGuard<'_, ScriptCache> {

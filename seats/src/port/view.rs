@@ -11,12 +11,13 @@ use crate::port::topology::{Member, Topology, partition_of, slots_of};
 #[derive(Clone, Copy)]
 pub(crate) enum Listing {
     Slots,
+    PhpredisSlots,
     Copies,
     Shards,
     Nodes,
 }
 
-const LISTINGS: usize = 4;
+const LISTINGS: usize = 5;
 
 #[derive(Default)]
 pub(crate) struct View {

@@ -12,7 +12,6 @@ use mio::net::TcpStream;
 use mio::{Interest, Token};
 use slab::Slab;
 
-use crate::Tag;
 use crate::cpu_timer::CpuTimer;
 use crate::port::acceptor::Admission;
 use crate::port::connection::Connection;
@@ -175,16 +174,21 @@ impl Worker {
             match message {
                 Message::Answers(answers) => {
                     for Answer { request, outcome } in answers {
-                        if let Some(entry) =
+                        let Some(Entry { connection, .. }) =
                             self.entries.get_mut(request.ticket.connection as usize)
-                        {
-                            entry
-                                .connection
-                                .adapt_window(matches!(outcome, Err(Refusal::Overloaded)));
-                        }
+                        else {
+                            tracing::error!(
+                                ?request,
+                                "the node answered a request that nobody sent"
+                            );
+                            continue;
+                        };
+                        connection.adapt_window(matches!(outcome, Err(Refusal::Overloaded)));
                         let reply = outcome.unwrap_or_else(|refusal| {
-                            let slot = Tag::from(request.tag).slot;
-                            refusal::encode(refusal, slot, &self.dispatch.shared).into()
+                            let needs_moved =
+                                connection.session.needs_moved(request.ticket.sequence);
+                            refusal::encode(refusal, request, needs_moved, &self.dispatch.shared)
+                                .into()
                         });
                         self.handle_reply(request.ticket, reply);
                     }

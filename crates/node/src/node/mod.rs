@@ -393,6 +393,11 @@ impl<T: Table> Node<T> {
         self.time.ask_all();
     }
 
+    /// The members out of reach, if they are so many that this node's map may be stale. Else none.
+    pub fn cut_off_from(&self) -> impl Iterator<Item = NodeId> {
+        self.gates.cut_off_from(self.now)
+    }
+
     pub fn clock_status(&self, clocks: Clocks) -> ClockStatus {
         self.time.status(clocks)
     }

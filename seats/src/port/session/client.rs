@@ -11,6 +11,8 @@ use crate::port::dispatch::{Dispatch, Sink};
 use crate::port::limits::NAME_BYTES;
 
 const ONLY_USER: &[u8] = b"default";
+/// It has no way to name itself but to log in as this. It is still the one user.
+pub(super) const PHPREDIS: &str = "phpredis";
 
 /// What a client has said about itself.
 #[derive(Clone, Default)]
@@ -138,9 +140,13 @@ fn log_in(
     dispatch: &mut Dispatch,
 ) -> Result<(), Failure> {
     let login = dispatch.shared.config.access.log_in(password, session.address.ip());
-    if user != ONLY_USER || login.is_none() {
+    let is_phpredis = user == PHPREDIS.as_bytes();
+    if (user != ONLY_USER && !is_phpredis) || login.is_none() {
         dispatch.counters.auth_failures += 1;
         return Err("WRONGPASS invalid username-password pair or user is disabled.".into());
+    }
+    if is_phpredis {
+        Arc::make_mut(&mut session.identity).library = PHPREDIS.into();
     }
     session.login = login;
     Ok(())

@@ -4,8 +4,10 @@ use std::ops::RangeInclusive;
 
 use crate::resp::{Args, Protocol, SLOT_COUNT, key_slot, write};
 
+use super::client::PHPREDIS;
 use super::{Failure, Session, Subcommand};
 use crate::port::dispatch::Dispatch;
+use crate::port::refusal::CUT_OFF;
 use crate::port::topology::{Member, slots_of};
 use crate::port::view::{Listing, Run, View};
 
@@ -20,6 +22,7 @@ pub(super) fn cluster(
 ) -> Result<(), Failure> {
     let (view, protocol) = (&*dispatch.shared.view(), session.protocol);
     let subcommand = Subcommand::of(args);
+    let is_cut_off = !dispatch.shared.cut_off_from().is_empty();
     let port_field =
         if dispatch.shared.config.access.tls().is_some() { "tls-port" } else { "port" };
     let list = |listing, out: &mut Vec<u8>| list(view, listing, protocol, port_field, out);
@@ -27,11 +30,14 @@ pub(super) fn cluster(
         ("slots" | "copies" | "shards" | "nodes", 2) if !view.has_map() => {
             return Err(NO_MAP.into());
         }
+        // A library would keep a stale map, and ask no other node.
+        ("slots" | "shards" | "nodes", 2) if is_cut_off => return Err(CUT_OFF.into()),
+        ("slots", 2) if session.identity.library == PHPREDIS => list(Listing::PhpredisSlots, out),
         ("slots", 2) => list(Listing::Slots, out),
         ("copies", 2) => list(Listing::Copies, out),
         ("shards", 2) => list(Listing::Shards, out),
         ("nodes", 2) => list(Listing::Nodes, out),
-        ("info", 2) => write::verbatim(out, protocol, info(view)),
+        ("info", 2) => write::verbatim(out, protocol, info(view, is_cut_off)),
         ("myid" | "myshardid", 2) => write::bulk(out, node_name(view.topology.myself)),
         ("keyslot", 3) => write::integer(out, key_slot(&args[2]).into()),
         (
@@ -55,6 +61,12 @@ fn list(view: &View, listing: Listing, protocol: Protocol, port_field: &str, out
         let mut encoded = Vec::new();
         match listing {
             Listing::Slots => slots(&view.runs(false), protocol, &mut encoded),
+            // phpredis 5.3 crashes on a `MOVED` to a new node unless the old one had a replica.
+            Listing::PhpredisSlots => {
+                let mut runs = view.runs(false);
+                runs.iter_mut().for_each(|run| run.replicas.push(run.active));
+                slots(&runs, protocol, &mut encoded);
+            }
             Listing::Copies => slots(&view.runs(true), protocol, &mut encoded),
             Listing::Shards => shards(view, protocol, port_field, &mut encoded),
             Listing::Nodes => write::verbatim(&mut encoded, protocol, nodes(view)),
@@ -137,9 +149,9 @@ fn nodes(view: &View) -> String {
     text
 }
 
-/// The state is `ok` once every slot is listed. An election affects only its own partitions, while
-/// clients that see `fail` stop using all of them.
-fn info(view: &View) -> String {
+/// The state is `ok` once every slot is listed, unless the node is cut off. An election affects only
+/// its own partitions, while clients that see `fail` stop using all of them.
+fn info(view: &View, is_cut_off: bool) -> String {
     let runs = view.runs(false);
     let assigned: usize = runs.iter().map(|run| run.slots.len()).sum();
     let served: usize = (0..)
@@ -158,7 +170,7 @@ fn info(view: &View) -> String {
          cluster_size:{size}\r\n\
          cluster_current_epoch:{epoch}\r\n\
          cluster_my_epoch:{epoch}\r\n",
-        state = if assigned == SLOT_COUNT { "ok" } else { "fail" },
+        state = if assigned == SLOT_COUNT && !is_cut_off { "ok" } else { "fail" },
         failed = assigned - served,
         known = members.len(),
         size = members.iter().filter(|member| !ranges_of(member, &runs).is_empty()).count(),

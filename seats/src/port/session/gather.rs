@@ -39,6 +39,14 @@ impl Session {
         self.gather.as_deref().is_some_and(is_part)
     }
 
+    /// Whether a node that is cut off must answer this request with `MOVED` to be rid of the client.
+    /// A count or a scan would take that for a partition that it need not cover.
+    pub fn needs_moved(&self, sequence: u32) -> bool {
+        let is_watch = |gather: &Gather| matches!(gather.purpose, Purpose::Watch { .. });
+        !self.identity.library.is_empty()
+            && (!self.is_gathering(sequence) || self.gather.as_deref().is_some_and(is_watch))
+    }
+
     pub fn gather(&mut self, sequence: u32, reply: &[u8], sink: &mut Sink) {
         let Some(gather) = &mut self.gather else { return };
         gather.parts[sequence.wrapping_sub(gather.first) as usize] = reply.to_vec();
@@ -90,7 +98,8 @@ impl Session {
 pub(super) const UNEXPECTED: &str = "ERR a partition gave an unexpected reply";
 
 pub(super) fn watch(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
-    let route = encode::watch(args, &mut sink.dispatch.program);
+    let route = session.check_library_can_watch();
+    let route = route.and_then(|()| Ok(encode::watch(args, &mut sink.dispatch.program)?));
     let route = route.inspect_err(|_| session.refused_watches.add(None))?;
     // Only for the routing: the keys are not watched until the partition has answered.
     let was_watching = std::mem::replace(&mut session.is_watching, true);

@@ -5,16 +5,15 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use super::Session;
+use super::client::PHPREDIS;
+use super::{Failure, Session};
 use crate::resp::{Protocol, write};
 
-const MOVED: &[u8] = b"-MOVED ";
 /// The errors after which a request may be sent again.
-const RETRYABLE: [&[u8]; 4] = [MOVED, b"-TRYAGAIN ", b"-LOADING ", b"-CLUSTERDOWN "];
-/// These follow a `MOVED` while they watch, and then send the `EXEC` to the new node too.
-const ROAMING_LIBRARIES: [&str; 2] = ["ioredis", "iovalkey"];
-const WATCH_LEFT_BEHIND: &str =
-    "ERR keys have moved while some were watched; start again from WATCH";
+const RETRYABLE: [&[u8]; 4] = [b"-MOVED ", b"-TRYAGAIN ", b"-LOADING ", b"-CLUSTERDOWN "];
+/// After a move or a lost connection, these send `EXEC` on another connection than its `WATCH`, and
+/// tell the application nothing. No node can know that such an `EXEC` was meant to be guarded.
+const ROAMING_LIBRARIES: [&str; 5] = ["ioredis", "iovalkey", "Glide", "redis-rs", PHPREDIS];
 
 /// The slots of the `WATCH`es that were refused since the last transaction ended.
 #[derive(Default)]
@@ -50,22 +49,20 @@ impl WatchedExecs {
 impl Session {
     /// What to send in place of a reply after which the client would go on without its watch.
     pub fn safer_reply(&mut self, sequence: u32, reply: &[u8]) -> Option<Vec<u8>> {
+        let protocol = self.watched_execs.take(sequence)?;
+        RETRYABLE.iter().find(|code| reply.starts_with(code))?;
         let mut safer = Vec::new();
-        if let Some(protocol) = self.watched_execs.take(sequence) {
-            RETRYABLE.iter().find(|code| reply.starts_with(code))?;
-            write::null_array(&mut safer, protocol);
-        } else if self.is_watching
-            && reply.starts_with(MOVED)
-            && !self.is_gathering(sequence)
-            && ROAMING_LIBRARIES.iter().any(|name| self.identity.library.starts_with(name))
-        {
-            // Only once, or the library would never learn where the keys are.
-            self.is_watching = false;
-            self.refused_watches.add(None);
-            write::error(&mut safer, WATCH_LEFT_BEHIND);
-        } else {
-            return None;
-        }
+        write::null_array(&mut safer, protocol);
         Some(safer)
+    }
+
+    pub(super) fn check_library_can_watch(&self) -> Result<(), Failure> {
+        match ROAMING_LIBRARIES.iter().find(|name| self.identity.library.starts_with(*name)) {
+            Some(name) => Err(Failure(format!(
+                "ERR WATCH is refused, since {name} can send EXEC on another connection, where it \
+                 would run unguarded; use a script or SET IFEQ"
+            ))),
+            None => Ok(()),
+        }
     }
 }
