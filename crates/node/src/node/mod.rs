@@ -100,6 +100,7 @@ pub struct Node<T: Table> {
     waiters: Waiters,
     replies: Replies,
     counters: Counters,
+    splits_at_last_write: usize,
     timeouts_due: Millis,
 
     meter: Meter,
@@ -144,6 +145,7 @@ impl<T: Table> Node<T> {
             waiters: Waiters::new(identity.partitions),
             replies: Replies::default(),
             counters: Counters::default(),
+            splits_at_last_write: 0,
             timeouts_due: now,
             meter: Meter::new(settings.shards),
             vitals_due: now,
@@ -339,6 +341,7 @@ impl<T: Table> Node<T> {
             links_up,
             space: self.space(),
             wall_lead_ms: self.time.wall_lead(),
+            splits_at_last_write: self.splits_at_last_write,
             clock_is_unconfirmed: self.time.is_unconfirmed(),
             lag_ms: links.iter().map(|link| link.live_lag).max().unwrap_or(0),
             delays: self.meter.take(&links, requests, sent_bytes, now),

@@ -96,6 +96,7 @@ impl World {
             lag_ms,
             delays,
             space: Space { room, largest_other: 1, ..Space::default() },
+            splits_at_last_write: 0,
             wall_lead_ms: self.wall_leads_ms.get(&node).copied().unwrap_or(0),
             clock_is_unconfirmed: self.unconfirmed.contains(&node),
         });
