@@ -9,11 +9,15 @@ use crate::commands::{Executor, for_each_key};
 use crate::pubsub::{courier, messages};
 use crate::resp::Protocol;
 use crate::table::{
-    Prefetcher, Scratch, Table, TableSnapshot, decode_change, decode_chunk, digest_mark,
+    Effect, Prefetcher, Scratch, Table, TableSnapshot, decode_change, decode_chunk, digest_mark,
 };
 
 /// Keys that one job may expire.
 const EXPIRY_BUDGET: usize = 256;
+/// What a staged item takes beside its key and value.
+const STAGED_ITEM_BYTES: usize = 64;
+/// A change up to this size stages too little to be worth a look.
+const SHORT_CHANGE_BYTES: usize = 256;
 
 /// Its requests are programs, which the client port makes from commands.
 pub struct Seats;
@@ -172,6 +176,22 @@ impl braidstream_node::Table for Table {
     #[inline]
     fn staged_bytes(&self) -> u64 {
         self.pending.memory_bytes() as u64
+    }
+
+    /// A change holds a repeated value once, and the table holds it for each key.
+    #[inline]
+    fn bytes_to_stage(change: &[u8]) -> u64 {
+        let mut bytes = 0;
+        if change.len() > SHORT_CHANGE_BYTES {
+            let add = |effect: Effect| {
+                bytes += STAGED_ITEM_BYTES + effect.key().map_or(0, <[u8]>::len);
+                if let Effect::Put { entry, .. } = effect {
+                    bytes += entry.value.bytes().len();
+                }
+            };
+            decode_change(change, add).expect("it was just encoded");
+        }
+        bytes as u64
     }
 
     fn shrink((_, scratch): &mut Self::Workspace) {

@@ -49,7 +49,6 @@ fn one_value_for_many_keys_stops_near_the_limit_while_replicas_stall() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn small_requests_for_large_values_stop_near_the_limit() {
     const PARTITIONS: u64 = 64;
     let rig = Rig::start(1, PARTITIONS as u32, LIMIT, |it| it.table_threads = Some(16));
@@ -64,7 +63,7 @@ fn small_requests_for_large_values_stop_near_the_limit() {
         // One whose answer was late may have applied, and got `OOM` when it was repeated.
         let bytes = rig.usage()[0].memory_bytes.max(taken * MAX_VALUE_BYTES as u64);
         println!("{taken} succeeded, and the data is {} MiB", bytes / MIB);
-        assert!(bytes < LIMIT + 32 * MIB, "known bug: {} MiB were taken", bytes / MIB);
+        assert!(bytes < LIMIT + 32 * MIB, "{} MiB were taken", bytes / MIB);
         assert_eq!(for_each_key(&["DEL"]), 0);
         wait_for("there is room again", || fill_tag(&rig, 0, 20_000) == 0);
     }

@@ -135,6 +135,11 @@ pub trait Table: Sized + Send + 'static {
         0
     }
 
+    /// About what this change would add to that. It waits until the node has the room.
+    fn bytes_to_stage(_change: &[u8]) -> u64 {
+        0
+    }
+
     /// Frees what a large request has left in the workspace of a thread that is about to sleep.
     fn shrink(_workspace: &mut Self::Workspace) {}
 

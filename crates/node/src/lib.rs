@@ -30,6 +30,7 @@ mod stalls;
 mod time;
 mod tombstones;
 mod waiters;
+mod write_budget;
 
 pub use application::{Application, Call, Digest, Expired, Table, TableSnapshot, Upcoming};
 pub use messages::{Results, Tasks, Usage};
@@ -39,9 +40,12 @@ pub use reply_memory::{ReplyMemory, Reservation};
 pub use request::{Answer, Refusal, Replies, Reply, Request, RequestBatch, Ticket};
 pub use restore::Restored;
 pub use settings::Settings;
-pub use shard::{Finished, Job, Load, Nanos, Shard, ShardHost, ShardInput, Workspace, shard_of};
+pub use shard::{
+    Budgets, Finished, Job, Load, Nanos, Shard, ShardHost, ShardInput, Workspace, shard_of,
+};
 pub use spool::{SpoolFile, Spools};
 pub use time::{ClockStatus, Clocks, ClusterClock, Moment, TimeReply};
+pub use write_budget::WriteBudget;
 
 /// Milliseconds since the Unix epoch, by cluster time.
 pub type UnixMillis = u64;

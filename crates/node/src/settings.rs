@@ -35,6 +35,9 @@ pub struct Settings {
     pub table_backlog_bytes: u64,
     /// What all the tables together may be behind by. Past that the node acknowledges nothing.
     pub backlog_bytes: u64,
+    /// The changes that all the tables together may have staged. Past that only connections with
+    /// little staged write, from a reserve of half as much.
+    pub write_budget_bytes: u64,
     /// Replies longer than this need a [`Reservation`](crate::Reservation)...
     pub large_reply_bytes: usize,
     /// ...of which one client may hold this much, and all of them four times as much.
@@ -61,6 +64,7 @@ impl Default for Settings {
             memory_limit_bytes: u64::MAX,
             table_backlog_bytes: 4 << 20,
             backlog_bytes: 128 << 20,
+            write_budget_bytes: 32 << 20,
             large_reply_bytes: 4 << 10,
             client_reply_bytes: 64 << 20,
         }

@@ -34,7 +34,7 @@ use anyhow::Context;
 use braidstream_config::Config;
 use braidstream_control::Control;
 use braidstream_net::Poller;
-use braidstream_node::{Application, ClusterClock, Input, ReplyMemory, Settings, Shard, Table};
+use braidstream_node::{Application, Budgets, ClusterClock, Input, Settings, Shard, Table};
 use braidstream_replication::Identity;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -106,18 +106,18 @@ async fn serve<A: Application, P: ClientPort>(
         Arc::new(open_port(PortContext { config: &config, listener, access, gateway })?);
     let hearer = port.clone();
     control.on_broadcast(move |note| hearer.hear(note));
-    let memory = ReplyMemory::new(&settings);
+    let budgets = Budgets::new(&settings);
     let mut table_threads = Vec::new();
     for (index, queue) in shards.iter().cloned().enumerate() {
         let shard =
-            Shard::new(index, config.partitions as usize, settings, memory.clone(), clock.clone());
+            Shard::new(index, config.partitions as usize, settings, budgets.clone(), clock.clone());
         let surroundings = Surroundings {
             queue,
             node: outbox.clone(),
             port: port.clone(),
             spools: storage::spools(&config),
         };
-        table_threads.push(TableThreads::start(shard, surroundings, memory.clone(), settings)?);
+        table_threads.push(TableThreads::start(shard, surroundings, budgets.clone(), settings)?);
     }
     let admin = Arc::new(Admin {
         blank_status: NodeStatus::new(&config, A::NAME),
@@ -126,7 +126,7 @@ async fn serve<A: Application, P: ClientPort>(
         control: control.clone(),
         port: Arc::clone(&port),
         storage: Arc::new(Storage::default()),
-        gauges: Gauges::start(config.node_id, table_threads, memory)?,
+        gauges: Gauges::start(config.node_id, table_threads, budgets.replies)?,
         digests: Default::default(),
         digesting: Default::default(),
     });

@@ -15,8 +15,8 @@ use std::time::Duration;
 
 use braidstream_net::mailbox::Outbox;
 use braidstream_node::{
-    Clocks, Input, Load, Nanos, Replies, ReplyMemory, Results, Settings, Shard, ShardHost,
-    ShardInput, Spools, Table, Workspace,
+    Budgets, Clocks, Input, Load, Nanos, Replies, Results, Settings, Shard, ShardHost, ShardInput,
+    Spools, Table, Workspace,
 };
 use braidstream_replication::PartitionId;
 use parking_lot::{Condvar, Mutex};
@@ -126,7 +126,7 @@ pub struct TableThreads<T: Table> {
     /// Locked between jobs, and so hardly ever by two threads. With it goes the count of leaders.
     shard: Mutex<(Shard<T>, u64)>,
     surroundings: Surroundings<T>,
-    memory: ReplyMemory,
+    budgets: Budgets,
     settings: Settings,
 }
 
@@ -134,10 +134,11 @@ impl<T: Table> TableThreads<T> {
     pub fn start(
         shard: Shard<T>,
         surroundings: Surroundings<T>,
-        memory: ReplyMemory,
+        budgets: Budgets,
         settings: Settings,
     ) -> io::Result<Arc<Self>> {
-        let this = Arc::new(Self { shard: Mutex::new((shard, 0)), surroundings, memory, settings });
+        let this =
+            Arc::new(Self { shard: Mutex::new((shard, 0)), surroundings, budgets, settings });
         Arc::clone(&this).spawn().map(|()| this)
     }
 
@@ -149,7 +150,7 @@ impl<T: Table> TableThreads<T> {
         let run = move || {
             let new_workspace = || {
                 Workspace::new(
-                    self.memory.clone(),
+                    self.budgets.clone(),
                     self.surroundings.spools.clone(),
                     &self.settings,
                 )

@@ -199,7 +199,7 @@ impl<const DURABLE: bool> World<DURABLE> {
                 self.coverage.count(Reached::ReservedReplies);
                 process.unread.push_back(reservation);
                 let limit = CLIENT_SHARES * self.shape.node.client_reply_bytes;
-                let fits = process.reply_memory.reserved_bytes() <= limit;
+                let fits = process.budgets.replies.reserved_bytes() <= limit;
                 ensure!(fits || process.unread.len() == 1, "replies take too much memory (I4)");
                 let delay = self.dice.spread(&[0, self.shape.read_delay]);
                 self.schedule(delay, Event::Process(process.id, ProcessEvent::ReadReply));

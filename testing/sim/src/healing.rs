@@ -119,7 +119,8 @@ impl<const DURABLE: bool> World<DURABLE> {
             let has_map = node.node().is_some_and(|it| it.map().version() == map.version());
             ensure!(has_map && !member.removing, "node {id} is not settled");
             let is_idle = node.process.as_ref().is_some_and(|process| {
-                process.reply_memory.reserved_bytes() == 0
+                process.budgets.replies.reserved_bytes() == 0
+                    && process.budgets.writes.used_bytes() == 0
                     && process.storage.as_ref().is_some_and(Storage::is_synced)
                     && process.shards.iter().all(|shard| shard.has_no_backlog())
             });

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use anyhow::{Context, Result};
 use braidstream_cluster::{HeartbeatReply, Map, Reporter};
 use braidstream_log::FakeDisk;
-use braidstream_node::{ClusterClock, Input, Node, RemoteTable, ReplyMemory, Reservation};
+use braidstream_node::{Budgets, ClusterClock, Input, Node, RemoteTable, Reservation};
 use braidstream_replication::{Identity, LinkId, Millis, NodeId, Seqno};
 
 use crate::check::DiskWatch;
@@ -80,7 +80,7 @@ pub struct Process<const DURABLE: bool> {
     /// `None` until it has loaded.
     pub storage: Option<Storage>,
     pub shards: Vec<ShardThreads<DURABLE>>,
-    pub reply_memory: ReplyMemory,
+    pub budgets: Budgets,
     pub clock: ClusterClock,
     /// The memory of the large replies that their clients have yet to read, oldest first.
     pub unread: VecDeque<Box<Reservation>>,
@@ -152,9 +152,9 @@ impl<const DURABLE: bool> World<DURABLE> {
         }
         trace!(self, "node {node} starts");
         let id = ProcessId { node, token: self.dice.bits() };
-        let reply_memory = ReplyMemory::new(&self.shape.node);
+        let budgets = Budgets::new(&self.shape.node);
         let clock = ClusterClock::new(self.read_clocks(node));
-        let shard = |index| ShardThreads::new(index, &self.shape, &reply_memory, &clock);
+        let shard = |index| ShardThreads::new(index, &self.shape, &budgets, &clock);
         let shards = (0..self.shape.node.shards).map(shard).collect();
         let started_at = self.start_clocks(node);
         self.machine(node).process = Some(Box::new(Process {
@@ -164,7 +164,7 @@ impl<const DURABLE: bool> World<DURABLE> {
             running: None,
             storage: None,
             shards,
-            reply_memory,
+            budgets,
             clock,
             unread: VecDeque::new(),
             inputs: VecDeque::new(),

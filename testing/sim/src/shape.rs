@@ -166,9 +166,12 @@ fn draw_node_settings(dice: &mut Dice, pace: Millis, is_mild: bool) -> braidstre
         true => dice.pick(sizes),
         false => usual,
     };
+    let table_backlog_bytes = shrunk(&[200, 2 << 10], usual.table_backlog_bytes);
     braidstream_node::Settings {
         replication,
-        table_backlog_bytes: shrunk(&[200, 2 << 10], usual.table_backlog_bytes),
+        table_backlog_bytes,
+        write_budget_bytes: usual.write_budget_bytes / usual.table_backlog_bytes
+            * table_backlog_bytes,
         backlog_bytes: shrunk(&[1 << 10, 8 << 10], usual.backlog_bytes),
         large_reply_bytes: shrunk(&[0, 8], usual.large_reply_bytes as u64) as usize,
         client_reply_bytes: dice.pick(&[16, 200, usual.client_reply_bytes]),

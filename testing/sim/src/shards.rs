@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use anyhow::{Context, Result};
 use braidstream_node::{
-    Answer, Clocks, ClusterClock, Job, Nanos, Replies, ReplyMemory, Results, Shard, ShardHost,
+    Answer, Budgets, Clocks, ClusterClock, Job, Nanos, Replies, Results, Shard, ShardHost,
     ShardInput, Workspace,
 };
 use braidstream_replication::{Millis, NodeId, PartitionId};
@@ -45,10 +45,10 @@ struct Queues<const DURABLE: bool> {
 }
 
 impl<const DURABLE: bool> ShardThreads<DURABLE> {
-    pub fn new(index: usize, shape: &Shape, memory: &ReplyMemory, clock: &ClusterClock) -> Self {
+    pub fn new(index: usize, shape: &Shape, budgets: &Budgets, clock: &ClusterClock) -> Self {
         Self {
-            shard: Shard::new(index, shape.partitions, shape.node, memory.clone(), clock.clone()),
-            workspace: Workspace::new(memory.clone(), shape.spools(), &shape.node),
+            shard: Shard::new(index, shape.partitions, shape.node, budgets.clone(), clock.clone()),
+            workspace: Workspace::new(budgets.clone(), shape.spools(), &shape.node),
             queues: Queues::default(),
             slow_jobs: Vec::new(),
             busy_until: 0,

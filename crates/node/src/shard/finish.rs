@@ -6,6 +6,7 @@ use super::flows::Blocker;
 use super::job::{Effect, Finished, Outcome};
 use super::{Nanos, Running, Shard};
 use crate::messages::{Evaluation, Report, Tenure, weight};
+use crate::write_budget::{Holdings, Permit};
 use crate::{Refusal, Table};
 
 impl<T: Table> Shard<T> {
@@ -36,7 +37,7 @@ impl<T: Table> Shard<T> {
                 self.usage.stale_reads += 1;
                 self.replies.push(queued.request(), Ok(reply));
             }
-            Ok(Outcome::Evaluated { queued, reply, .. }) => match position {
+            Ok(Outcome::Evaluated { queued, reply, permit, .. }) => match position {
                 Some(position) => {
                     let (request, index) = (queued.request(), queued.index as u32);
                     let batch = self.keep_batch(queued.batch);
@@ -46,6 +47,7 @@ impl<T: Table> Shard<T> {
                         change,
                         Some(Evaluation { batch, index, request, reply }),
                     );
+                    self.keep_permit(partition, permit, !change.is_empty());
                 }
                 None => drop(self.set_aside(queued)),
             },
@@ -59,7 +61,10 @@ impl<T: Table> Shard<T> {
                 self.set_aside(queued).awaits = Some(Blocker::Time(self.time.version()));
             }
             Ok(Outcome::NoRoomForReply { queued, bytes }) => {
-                self.set_aside(queued).awaits = Some(Blocker::Memory(bytes));
+                self.set_aside(queued).awaits = Some(Blocker::ReplyMemory(bytes));
+            }
+            Ok(Outcome::NoRoomForChange { queued, bytes }) => {
+                self.set_aside(queued).awaits = Some(Blocker::WriteBudget(bytes));
             }
             Ok(Outcome::TooLarge(request)) => self.replies.push(request, Err(Refusal::TooLarge)),
             Ok(Outcome::Expired { keys, more }) => {
@@ -79,6 +84,7 @@ impl<T: Table> Shard<T> {
             }
             Err(error) => self.report(partition, Report::Failed(error)),
         }
+        self.charge_budget(index);
         self.offer_tasks(index);
         if is_task && self.slots[index].is_current() {
             self.unblock(index);
@@ -124,6 +130,28 @@ impl<T: Table> Shard<T> {
         self.report(partition, Report::Evaluated { tenure, seqno, change, request });
     }
 
+    /// Call it after the request's change, if it made one, has been proposed.
+    #[inline]
+    fn keep_permit(&mut self, partition: PartitionId, permit: Permit, has_change: bool) {
+        let index = self.slot_of(partition);
+        self.charge_budget(index);
+        let slot = &mut self.slots[index];
+        if has_change && permit.is_share() {
+            slot.shares.push_back((slot.staged, permit));
+        }
+    }
+
+    /// Brings the write budget up to date with one slot.
+    #[inline]
+    pub(super) fn charge_budget(&mut self, index: usize) {
+        let slot = &mut self.slots[index];
+        let charge = slot.unapplied_bytes();
+        self.unapplied_bytes += charge;
+        self.unapplied_bytes -= std::mem::replace(&mut slot.charge, charge);
+        let held = Holdings { unapplied: self.unapplied_bytes, data: self.usage.memory_bytes };
+        self.budgets.writes.update(&mut self.told, held);
+    }
+
     #[inline]
     fn finish_task(&mut self, partition: PartitionId, weight: u64, effect: Effect) {
         let index = self.slot_of(partition);
@@ -134,6 +162,7 @@ impl<T: Table> Shard<T> {
             && last > slot.applied
         {
             (slot.applied, slot.staged_weight) = (last, slot.staged_weight.saturating_sub(weight));
+            while slot.shares.pop_front_if(|(seqno, _)| *seqno <= last).is_some() {}
         }
         if slot.weight_done - slot.weight_reported > self.settings.table_backlog_bytes / 4 {
             slot.weight_reported = slot.weight_done;

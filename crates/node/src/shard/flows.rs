@@ -42,7 +42,9 @@ pub(super) struct Flow {
 #[derive(Clone, Copy)]
 pub(super) enum Blocker {
     /// Room for a reply of this size.
-    Memory(usize),
+    ReplyMemory(usize),
+    /// Room for a change that takes this much.
+    WriteBudget(u64),
     /// A later version of cluster time than this.
     Time(u64),
 }

@@ -115,6 +115,7 @@ impl<T: Table> Shard<T> {
                 slot.tables = Some(Tables::new(current));
                 slot.is_loaded = true;
                 self.count_usage(index);
+                self.charge_budget(index);
                 self.offer_tasks(index);
             }
             Order::Gate { gate, ends_tenure } => self.set_gate(partition, gate, ends_tenure),
@@ -133,7 +134,10 @@ impl<T: Table> Shard<T> {
         let slot = &mut self.slots[index];
         assert!(ends_tenure || slot.gate.tenure().is_none(), "a tenure would end unconfirmed");
         (slot.gate, slot.tasks_before_gate) = (gate, slot.tasks.len());
-        if let Admission::Open { after, .. } = gate.admission {
+        slot.shares.clear();
+        if let Admission::Moved(_) = gate.admission {
+            slot.staged_weight = 0;
+        } else if let Admission::Open { after, .. } = gate.admission {
             (slot.staged, slot.applied, slot.staged_weight) = (after, after, 0);
             slot.opened_before = self.time.next_round();
             self.time.want(slot.opened_before);
@@ -144,6 +148,7 @@ impl<T: Table> Shard<T> {
             self.results.reports.push((partition, Report::Closed));
         }
         self.count_usage(index);
+        self.charge_budget(index);
         self.unblock(index);
     }
 

@@ -11,7 +11,8 @@ use smallvec::SmallVec;
 use crate::arrival::Arrival;
 use crate::frozen::WeakFrozen;
 use crate::messages::{Generation, Queued, Task, Tenure, weight};
-use crate::{Call, Moment, Reply, ReplyMemory, Request, Settings, Spools, Table};
+use crate::write_budget::{Conditions, Permit};
+use crate::{Budgets, Call, Moment, Reply, Request, Settings, Spools, Table};
 
 /// A reply buffer that a large reply grew past this is given back.
 const KEPT_BYTES: usize = 64 << 10;
@@ -29,16 +30,16 @@ pub struct Workspace<T: Table> {
     application: T::Workspace,
     reply: Vec<u8>,
     mark: Vec<u8>,
-    memory: ReplyMemory,
+    budgets: Budgets,
     large_reply_bytes: usize,
     spools: Spools,
 }
 
 impl<T: Table> Workspace<T> {
-    pub fn new(memory: ReplyMemory, spools: Spools, settings: &Settings) -> Self {
+    pub fn new(budgets: Budgets, spools: Spools, settings: &Settings) -> Self {
         let (application, reply, mark) = Default::default();
         let large_reply_bytes = settings.large_reply_bytes;
-        Self { application, reply, mark, memory, large_reply_bytes, spools }
+        Self { application, reply, mark, budgets, large_reply_bytes, spools }
     }
 
     /// Call it before the thread sleeps, which may be for long.
@@ -58,7 +59,7 @@ pub struct Job<T: Table> {
     /// The tenure and the seqno for a change, if the partition is open.
     pub(super) position: Option<(Tenure, Seqno)>,
     pub(super) time: Moment,
-    pub(super) is_memory_full: bool,
+    pub(super) conditions: Conditions,
 }
 
 pub(super) enum Work<T: Table> {
@@ -90,6 +91,7 @@ pub(super) enum Outcome {
         queued: Queued,
         reply: Reply,
         is_stale_read: bool,
+        permit: Permit,
     },
     /// Nothing was staged.
     InDoubt {
@@ -100,6 +102,11 @@ pub(super) enum Outcome {
     NoRoomForReply {
         queued: Queued,
         bytes: usize,
+    },
+    /// Nor here.
+    NoRoomForChange {
+        queued: Queued,
+        bytes: u64,
     },
     /// Nor here, since no copy would take the change.
     TooLarge(Request),
@@ -147,10 +154,10 @@ impl<T: Table> Job<T> {
 
     #[inline(always)]
     pub fn run(self, workspace: &mut Workspace<T>) -> Finished<'_, T> {
-        let Self { partition, mut tables, work, position, time, is_memory_full } = self;
+        let Self { partition, mut tables, work, position, time, conditions } = self;
         let done = match work {
             Work::Request { queued, is_stale_read } => {
-                evaluate(&tables.current, queued, (&time, is_stale_read, is_memory_full), workspace)
+                evaluate(&tables.current, queued, (&time, is_stale_read, conditions), workspace)
             }
             Work::Expire => {
                 let expired = tables.current.expire(time.passed(), &mut workspace.application);
@@ -193,13 +200,21 @@ impl Outcome {
 fn evaluate<'w, T: Table>(
     table: &T,
     queued: Queued,
-    (time, is_stale_read, is_memory_full): (&Moment, bool, bool),
+    (time, is_stale_read, conditions): (&Moment, bool, Conditions),
     workspace: &'w mut Workspace<T>,
 ) -> io::Result<(Outcome, &'w [u8])> {
-    let Workspace { application, reply, memory, large_reply_bytes, .. } = workspace;
+    let Workspace { application, reply, budgets, large_reply_bytes, .. } = workspace;
     let (request, body) = queued.batch.get(queued.index);
+    let admit = |bytes| budgets.writes.admit(request.ticket.client(), bytes, conditions);
+    // Evaluating a long write takes memory too, and its change is likely to be as long.
+    let guess = weight(body.len());
+    let Some(mut permit) = (if request.may_write { admit(guess) } else { Some(Permit::default()) })
+    else {
+        return Ok((Outcome::NoRoomForChange { queued, bytes: guess }, &[]));
+    };
     reply.clear();
     reply.shrink_to(KEPT_BYTES);
+    let is_memory_full = conditions.is_memory_full;
     let call = Call { request, body, now: time.passed(), time, is_stale_read, is_memory_full };
     let change = table.evaluate(call, application, reply)?;
     assert!(change.is_empty() || !is_stale_read, "a stale read made a change");
@@ -209,16 +224,26 @@ fn evaluate<'w, T: Table>(
     if let shortfall @ 1.. = time.shortfall() {
         return Ok((Outcome::InDoubt { queued, shortfall }, &[]));
     }
+    if (1..=MAX_CHANGE_BYTES).contains(&change.len()) {
+        let bytes = weight(change.len()).max(T::bytes_to_stage(change));
+        if bytes > guess + guess / 8 || !request.may_write {
+            drop(permit);
+            let Some(larger) = admit(bytes) else {
+                return Ok((Outcome::NoRoomForChange { queued, bytes }, &[]));
+            };
+            permit = larger;
+        }
+    }
     let reply = if reply.len() <= *large_reply_bytes {
         Reply { bytes: SmallVec::from_slice(reply), reservation: None }
-    } else if let Some(reservation) = memory.reserve(request.ticket, reply.len()) {
+    } else if let Some(reservation) = budgets.replies.reserve(request.ticket, reply.len()) {
         reply.shrink_to_fit();
         let bytes = SmallVec::from_vec(std::mem::take(reply));
         Reply { bytes, reservation: Some(Box::new(reservation)) }
     } else {
         return Ok((Outcome::NoRoomForReply { queued, bytes: std::mem::take(reply).len() }, &[]));
     };
-    Ok((Outcome::Evaluated { queued, reply, is_stale_read }, change))
+    Ok((Outcome::Evaluated { queued, reply, is_stale_read, permit }, change))
 }
 
 impl<T: Table> Tables<T> {

@@ -31,9 +31,10 @@ use self::{
     time::ShardTime,
 };
 use crate::messages::Pressure;
+use crate::write_budget::Holdings;
 use crate::{
     Clocks, ClusterClock, Replies, ReplyMemory, Request, RequestBatch, Results, Settings, Table,
-    Tasks, Ticket, Usage,
+    Tasks, Ticket, Usage, WriteBudget,
 };
 
 /// A reading of the node's monotonic clock, which [`Millis`] are read from too.
@@ -78,12 +79,28 @@ pub enum ShardInput<T: Table> {
     Tasks(Tasks<T>),
 }
 
+/// What a node's shards share. Clones are the same budgets.
+#[derive(Clone)]
+pub struct Budgets {
+    pub replies: ReplyMemory,
+    pub writes: WriteBudget,
+}
+
+impl Budgets {
+    pub fn new(settings: &Settings) -> Self {
+        Self { replies: ReplyMemory::new(settings), writes: WriteBudget::new(settings) }
+    }
+}
+
 pub struct Shard<T: Table> {
     index: usize,
     settings: Settings,
     slots: Vec<Slot<T>>,
     pressure: Pressure,
-    memory: ReplyMemory,
+    budgets: Budgets,
+    /// The sum of the slots' charges, and what the write budget was last told.
+    unapplied_bytes: u64,
+    told: Holdings,
     now: Nanos,
     time: ShardTime,
 
@@ -126,7 +143,7 @@ impl<T: Table> Shard<T> {
         index: usize,
         partitions: usize,
         settings: Settings,
-        memory: ReplyMemory,
+        budgets: Budgets,
         clock: ClusterClock,
     ) -> Self {
         // The last may stand for no partition. It is then never loaded.
@@ -140,7 +157,9 @@ impl<T: Table> Shard<T> {
             flows: Flows::new(slots.len(), settings.shards),
             slots,
             pressure: Pressure::default(),
-            memory,
+            budgets,
+            unapplied_bytes: 0,
+            told: Holdings::default(),
             now: 0,
             time: ShardTime::new(clock),
             lanes: Lanes::default(),

@@ -1,8 +1,8 @@
 //! Which job comes next.
 
 use arrayvec::ArrayVec;
+use braidstream_replication::PartitionId;
 use braidstream_replication::prefetch::prefetch_all;
-use braidstream_replication::{Fullness, PartitionId};
 
 use super::flows::{Blocker, FlowId};
 use super::job::{Job, TaskWithBytes, Work};
@@ -175,8 +175,16 @@ impl<T: Table> Shard<T> {
         let flow = &self.flows[id];
         match flow.awaits {
             None => true,
-            Some(Blocker::Memory(bytes)) => {
-                self.memory.has_room(flow.requests[0].request().ticket, bytes)
+            Some(Blocker::ReplyMemory(bytes)) => {
+                self.budgets.replies.has_room(flow.requests[0].request().ticket, bytes)
+            }
+            Some(Blocker::WriteBudget(bytes)) => {
+                let slot = &self.slots[self.slot_of(flow.requests[0].request().partition)];
+                let conditions = slot.conditions(self.pressure);
+                let has_room = self.budgets.writes.admit(flow.client, bytes, conditions).is_some();
+                // Another shard may make the room, and tells nobody.
+                self.sweep_soon();
+                has_room
             }
             Some(Blocker::Time(version)) => {
                 self.sweep_soon();
@@ -253,11 +261,11 @@ impl<T: Table> Shard<T> {
         let ticket = unanswered.map(|(request, _)| request.ticket);
         let (started, was_overtaken) = (self.now, false);
         self.running.push(Running { partition, lane, ticket, unanswered, started, was_overtaken });
-        let is_memory_full = slot.fullness(self.pressure) == Fullness::Full;
+        let conditions = slot.conditions(self.pressure);
         let time = match round {
             Some(round) => self.time.timeline.moment(round).expect("the round has been answered"),
             None => self.time.unvouched(),
         };
-        Job { partition, tables, work, position, time, is_memory_full }
+        Job { partition, tables, work, position, time, conditions }
     }
 }

@@ -9,7 +9,11 @@ use super::job::{Tables, TaskWithBytes};
 use super::load::Load;
 use crate::messages::{Admission, Gate, Pressure, StaleReads, Tenure};
 use crate::time::Round;
+use crate::write_budget::{Conditions, Permit};
 use crate::{Refusal, Request, RequestBatch, Settings, Table};
+
+/// Once its tenure has ended, a change has this many times fewer copies in memory.
+const COPIES_WHILE_OPEN: u64 = 4;
 
 pub(super) struct Slot<T: Table> {
     /// `None` until it is loaded, and while a job has it.
@@ -30,6 +34,9 @@ pub(super) struct Slot<T: Table> {
     pub staged_weight: u64,
     /// What the table says that they take.
     pub staged_bytes: u64,
+    /// Its part of the write budget, and the shares of the reserve that its changes hold.
+    pub charge: u64,
+    pub shares: VecDeque<(Seqno, Permit)>,
     /// Tasks that wait for the table, or for their turn.
     pub tasks: VecDeque<TaskWithBytes<T>>,
     /// How many of those came before the gate. Requests wait for them, and may pass the others.
@@ -67,6 +74,8 @@ impl<T: Table> Slot<T> {
             applied: 0,
             staged_weight: 0,
             staged_bytes: 0,
+            charge: 0,
+            shares: VecDeque::new(),
             tasks: VecDeque::new(),
             tasks_before_gate: 0,
             has_offered_tasks: false,
@@ -96,6 +105,12 @@ impl<T: Table> Slot<T> {
         self.fullest_peer.max(pressure.fullness)
     }
 
+    #[inline]
+    pub fn conditions(&self, pressure: Pressure) -> Conditions {
+        let is_memory_full = self.fullness(pressure) == Fullness::Full;
+        Conditions { is_memory_full, is_congested: false }
+    }
+
     /// The round that must be answered before a request of this batch is evaluated.
     #[inline]
     pub fn round_for(&self, batch: &RequestBatch) -> Round {
@@ -106,6 +121,15 @@ impl<T: Table> Slot<T> {
     #[inline]
     fn backlog(&self) -> u64 {
         self.staged_weight.max(self.staged_bytes)
+    }
+
+    /// A prepare that was given up stays in the log until its abort commits.
+    #[inline]
+    pub fn unapplied_bytes(&self) -> u64 {
+        match self.gate.admission {
+            Admission::Open { .. } => self.backlog(),
+            _ => self.staged_bytes.max(self.staged_weight / COPIES_WHILE_OPEN),
+        }
     }
 
     /// Deletions leave half of what may be staged to requests.
