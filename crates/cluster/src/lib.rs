@@ -34,4 +34,4 @@ pub use racks::{RackRisk, foresee_rack_risks, rack_risks};
 pub use settings::Settings;
 pub use slowness::{Overload, OverloadMeter, SlowCause, Slowness};
 pub use space::Space;
-pub use voters::{MAX_VOTERS, voters, voters_without};
+pub use voters::{MAX_VOTERS, awaited_voters, voters, voters_without};

@@ -52,6 +52,11 @@ pub fn voters_without(
     chosen.iter().map(|member| member.info.id).collect()
 }
 
+/// The nodes that are about to join `current`, if that is too small to outlast a voter.
+pub fn awaited_voters(map: &Map, current: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+    if current.len() < 3 { &voters(map, current) - current } else { BTreeSet::new() }
+}
+
 fn in_rack_of(member: &Member, group: &[&Member]) -> usize {
     group.iter().filter(|other| other.info.shares_rack_with(&member.info)).count()
 }

@@ -4,15 +4,20 @@
 //! neither ends a recovery nor wins a vote, until [`found`] has asked all the founders and none
 //! knows of a cluster. If one exists all the same, the two differ in their founding id, and their
 //! nodes refuse each other.
+//!
+//! Attempts may overlap, and founders may restart between them. They still end in one cluster, since
+//! only one founder, the *opener*, leads from a blank log. The id is that of its run, and it
+//! campaigns only once all the others have taken that id.
 
 use std::time::Duration;
 
+use braidstream_replication::NodeId;
 use futures_util::future::join_all;
 use tokio::time::timeout;
 
 use crate::RequestError;
-use crate::guard::RunId;
 use crate::node::Node;
+use crate::storage::first_voters;
 use crate::types::FoundingId;
 use crate::wire::{Reply, Request};
 
@@ -21,12 +26,15 @@ const ELECTION_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Returns false, having changed nothing, if a founder knows that the cluster exists.
 pub async fn found(node: &Node, dry_run: bool) -> Result<bool, RequestError> {
-    let Some(runs) = ask_founders(node, None).await? else { return Ok(false) };
+    if !are_all_blank(node, None).await? {
+        return Ok(false);
+    }
     if !dry_run {
-        // Random, and yet the same for two operators who found at once.
-        let founding = runs.into_iter().fold(0, |id, run| id ^ run);
-        // The first ones may elect a leader before the last is asked, so the answers mean nothing.
-        ask_founders(node, Some(founding)).await.ok();
+        // Another operator's attempt may get there first, so only the map tells the outcome.
+        match opener(node).filter(|&opener| opener != node.id) {
+            Some(opener) => drop(node.peers.call(opener, Request::Open, CALL_PATIENCE * 2).await),
+            None => drop(open(node).await),
+        }
         let mut feed = node.feed.subscribe();
         let has_map = feed.wait_for(|latest| latest.applied.map.is_bootstrapped());
         timeout(ELECTION_PATIENCE, has_map).await.map_err(|_| RequestError::NoAnswer)?.ok();
@@ -34,37 +42,49 @@ pub async fn found(node: &Node, dry_run: bool) -> Result<bool, RequestError> {
     Ok(true)
 }
 
-/// Returns their runs, or `None` if one of them knows of the cluster.
-async fn ask_founders(
-    node: &Node,
-    founding: Option<FoundingId>,
-) -> Result<Option<Vec<RunId>>, RequestError> {
-    if node.admission.knows_cluster() {
-        return Ok(None);
+fn opener(node: &Node) -> Option<NodeId> {
+    first_voters(&node.config).last().map(|founder| founder.id)
+}
+
+/// The opener asks again itself. A founder that has answered this run takes nothing more from an
+/// earlier one, so it cannot turn out to have that run's entries.
+pub async fn open(node: &Node) -> Reply {
+    if opener(node) == Some(node.id)
+        && are_all_blank(node, None).await == Ok(true)
+        && are_all_blank(node, Some(node.run)).await == Ok(true)
+        && (node.voter.is_opener() || node.admission.join_founding(node.run).await)
+    {
+        node.voter.allow_opening();
     }
-    let asks = node.config.members.iter().map(|founder| async move {
-        let reply = if founder.id == node.id {
-            Ok(answer(node, founding).await)
-        } else {
-            node.peers.call(founder.id, Request::Found(founding), CALL_PATIENCE).await
-        };
-        (founder.id, reply)
+    Reply::Nothing
+}
+
+/// Whether no founder knows of the cluster. Given an id, the other founders take it.
+async fn are_all_blank(node: &Node, founding: Option<FoundingId>) -> Result<bool, RequestError> {
+    if node.admission.knows_cluster() {
+        return Ok(false);
+    }
+    let others = node.config.members.iter().filter(|founder| founder.id != node.id);
+    let asks = others.map(|founder| async move {
+        (founder.id, node.peers.call(founder.id, Request::Found(founding), CALL_PATIENCE).await)
     });
-    let (mut runs, mut silent) = (Vec::new(), Vec::new());
+    let mut silent = Vec::new();
     for (founder, reply) in join_all(asks).await {
         match reply {
-            Ok(Reply::Blank(run)) => runs.push(run),
-            Ok(_) => return Ok(None),
+            Ok(Reply::Blank(_)) => {}
+            Ok(_) => return Ok(false),
             Err(_) => silent.push(founder),
         }
     }
-    if silent.is_empty() { Ok(Some(runs)) } else { Err(RequestError::FoundersMissing(silent)) }
+    if silent.is_empty() { Ok(true) } else { Err(RequestError::FoundersMissing(silent)) }
 }
 
 pub async fn answer(node: &Node, founding: Option<FoundingId>) -> Reply {
-    if let Some(founding) = founding
-        && node.admission.join_founding(founding).await
-    {
+    let openers_run = opener(node).and_then(|opener| node.admission.directory.admitted(opener));
+    if let Some(founding) = founding {
+        if openers_run != Some(founding) || !node.admission.join_founding(founding).await {
+            return Reply::Nothing;
+        }
         node.voter.allow_founding();
     }
     if node.admission.knows_cluster() { Reply::Nothing } else { Reply::Blank(node.run) }

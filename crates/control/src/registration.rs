@@ -4,22 +4,28 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use braidstream_cluster::{CommandError, Map};
+use braidstream_cluster::{CommandError, Map, awaited_voters};
+use braidstream_replication::Incarnation;
 use futures_util::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::node::Node;
 use crate::node_info;
 use crate::storage::Change;
+use crate::types::Applied;
 use crate::wire::Question;
 use crate::{Error, RequestError, takeover, voter};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 const VOTER_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+/// A node that the leader cannot promote still serves, and `status` says that it has no vote.
+const PROMOTION_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Registers, and then publishes each map for as long as this process is the node's latest.
 pub async fn register_and_publish(node: Arc<Node>) -> Result<Infallible, Error> {
-    let has_moved = register(&node).await?;
+    let (incarnation, has_moved) = register(&node).await?;
+    node.outbox.open(node.id, incarnation);
+    timeout(PROMOTION_PATIENCE, regain_vote(&node)).await.ok();
     let mut feed = node.feed.subscribe();
     let mut kept = node.admission.map_at_start.clone();
     loop {
@@ -28,9 +34,6 @@ pub async fn register_and_publish(node: Arc<Node>) -> Result<Infallible, Error> 
         map.member(node.id).ok_or(Error::Removed)?;
         let incarnation = map.incarnation_of(node.id, node.run).ok_or(Error::Superseded)?;
         let is_first = *node.incarnation.borrow() == 0;
-        if is_first {
-            node.outbox.open(node.id, incarnation);
-        }
         if is_first && has_moved && !confirm_live_members(&node, &map).await {
             sleep(RETRY_DELAY).await;
             continue;
@@ -46,6 +49,14 @@ pub async fn register_and_publish(node: Arc<Node>) -> Result<Infallible, Error> 
         }
         feed.changed().await.map_err(|_| Error::Stopped)?;
     }
+}
+
+/// A group of two cannot lose a voter, so a node that it has demoted serves only once it votes again.
+async fn regain_vote(node: &Node) {
+    let is_awaited = |Applied { map, membership, .. }: &Applied| {
+        membership.get_joint_config().iter().any(|it| awaited_voters(map, it).contains(&node.id))
+    };
+    node.feed.subscribe().wait_for(|latest| !is_awaited(&latest.applied)).await.ok();
 }
 
 /// A process that peers no longer admit gets no feed, so they tell it when it dials.
@@ -68,8 +79,8 @@ async fn confirm_live_members(node: &Node, map: &Map) -> bool {
     join_all(confirmations).await.into_iter().all(|is_confirmed| is_confirmed)
 }
 
-/// Returns whether the node had another address before.
-async fn register(node: &Node) -> Result<bool, Error> {
+/// Returns its incarnation, and whether the node had another address before.
+async fn register(node: &Node) -> Result<(Incarnation, bool), Error> {
     let mut feed = node.feed.subscribe();
     loop {
         let map = feed.borrow_and_update().applied.map.clone();
@@ -84,11 +95,13 @@ async fn register(node: &Node) -> Result<bool, Error> {
         let (info, replaces) = (node_info(node.config.me()), member.incarnation);
         let has_moved = info.control_address != member.info.control_address;
         match node.ask(Question::Register { info, token: node.run, replaces }).await {
-            Ok(_) if node.feed.latest().map.incarnation_of(node.id, node.run).is_some() => {
-                return Ok(has_moved);
+            // A takeover may have replaced the map since.
+            Ok(_) => {
+                if let Some(incarnation) = node.feed.latest().map.incarnation_of(node.id, node.run)
+                {
+                    return Ok((incarnation, has_moved));
+                }
             }
-            // A takeover has replaced the map since.
-            Ok(_) => {}
             Err(RequestError::Refused(refusal @ CommandError::AddressTaken { .. })) => {
                 return Err(Error::Refused(refusal));
             }

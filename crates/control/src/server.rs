@@ -129,6 +129,7 @@ async fn handle(node: &Node, caller: &Introduction, request: Request) -> Reply {
             Reply::Nothing
         }
         Request::Found(founding) => founding::answer(node, founding).await,
+        Request::Open => founding::open(node).await,
         Request::Remains => takeover::remains(node),
         Request::TakeOver { start, ticket } => takeover::accept(node, start, ticket).await,
         Request::Broadcast(notes) => node.broadcasts.receive(&notes),

@@ -54,8 +54,10 @@ pub enum Request {
         question: Question,
         may_relay: bool,
     },
-    /// Asks a founder whether it is blank. Given an id, a blank one may then found the cluster.
+    /// Asks a founder whether it is blank. Given the opener's id, a blank one may then vote for it.
     Found(Option<FoundingId>),
+    /// Asks the opener to found the cluster (N1).
+    Open,
     Ping,
     /// Asks for the newest map that the node has, for a takeover (N3).
     Remains,

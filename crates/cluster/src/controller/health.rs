@@ -14,7 +14,7 @@ use crate::partition::nodes_where;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Health {
     /// Every partition has an active, and all its copies count, are proven and are in step.
-    /// No node is slow.
+    /// No node is slow, or still on record as absent.
     pub healthy: bool,
     /// Partitions that have an active, but not all their copies in step.
     pub degraded: usize,
@@ -73,6 +73,7 @@ pub(super) fn health(view: &View) -> Health {
     health.healthy = view.map.is_bootstrapped()
         && health.degraded == 0
         && health.waiting.is_empty()
+        && view.map.returning().next().is_none()
         && view.map.members().all(|member| member.slow.is_none());
     health
 }

@@ -128,6 +128,11 @@ impl Map {
         self.additions.absences.get(&node).copied().unwrap_or(0)
     }
 
+    /// The live nodes whose absence is still on record, and would count on if they died now.
+    pub fn returning(&self) -> impl Iterator<Item = NodeId> {
+        self.additions.absences.keys().copied().filter(|&node| self.is_alive(node))
+    }
+
     pub fn is_alive(&self, node: NodeId) -> bool {
         self.member(node).is_some_and(|member| member.state.is_alive())
     }

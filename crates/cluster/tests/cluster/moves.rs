@@ -329,7 +329,6 @@ fn a_long_dead_node_keeps_its_copies_when_no_other_can_take_them() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn the_rebuild_delay_starts_again_however_briefly_a_node_was_back() {
     for away in (15_000..15_250).step_by(50) {
         let settings = Settings { rebuild_delay: 20_000, ..Settings::default() };
@@ -343,6 +342,6 @@ fn the_rebuild_delay_starts_again_however_briefly_a_node_was_back() {
         world.kill(3);
         world.change_leader();
         world.run(15_000);
-        assert_eq!(world.state(3), MemberState::Down, "known bug: its last absence counted too");
+        assert_eq!(world.state(3), MemberState::Down, "its last absence counted too");
     }
 }

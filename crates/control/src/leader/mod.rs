@@ -82,7 +82,7 @@ async fn act(node: &Arc<Node>, raft: &Raft, ballot: Ballot) -> Result<Infallible
     tokio::select! {
         error = leader.coordinate(node) => error,
         never = watch::members(node, &leader) => match never {},
-        never = voters::maintain(node, raft) => match never {},
+        never = voters::maintain(node, &leader) => match never {},
     }
 }
 

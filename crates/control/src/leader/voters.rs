@@ -3,6 +3,9 @@
 //! A restarted voter must hear from one member of every majority (F5), so a dead voter makes the
 //! next restart harder: with three voters, impossible. It is therefore demoted within
 //! seconds, even if no other node can replace it.
+//!
+//! One of three whose process is gone is demoted at once. It could not vote again without both
+//! others, so that loses nothing. A silent one may only be paused, and its vote may yet be needed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -15,6 +18,7 @@ use openraft::errors::{ClientWriteError, RaftError};
 use openraft::{BasicNode, ChangeMembers, EntryPayload, Membership, Precondition};
 use tokio::time::{Instant, sleep_until};
 
+use super::Leader;
 use super::watch::synced_by;
 use crate::heartbeats::next_beat;
 use crate::node::Node;
@@ -25,8 +29,8 @@ const DEMOTE_AFTER: Duration = Duration::from_millis(3000);
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(2);
 
-pub async fn maintain(node: &Node, raft: &Raft) -> Infallible {
-    let mut dead_since = BTreeMap::new();
+pub async fn maintain(node: &Node, leader: &Leader) -> Infallible {
+    let (raft, mut dead_since) = (&leader.raft, BTreeMap::new());
     let mut feed = node.feed.subscribe();
     loop {
         tokio::select! {
@@ -37,8 +41,10 @@ pub async fn maintain(node: &Node, raft: &Raft) -> Infallible {
         let map = node.feed.latest().map;
         let current = membership.get_joint_config().last().cloned().unwrap_or_default();
         dead_since.retain(|&voter, _| current.contains(&voter) && !map.is_alive(voter));
-        let is_kept = |voter: &NodeId| {
-            dead_since.entry(*voter).or_insert_with(Instant::now).elapsed() < DEMOTE_AFTER
+        let is_kept = |&voter: &NodeId| {
+            let is_gone = !map.is_alive(voter) && leader.controller.lock().is_disconnected(voter);
+            dead_since.entry(voter).or_insert_with(Instant::now).elapsed() < DEMOTE_AFTER
+                && !(is_gone && current.len() == 3)
         };
         let kept = current.iter().copied().filter(is_kept).collect();
         let choose = |unfit: &BTreeSet<NodeId>| choose(&map, &current, &kept, unfit);

@@ -22,7 +22,7 @@ use tokio::time::{Instant, timeout};
 
 pub use self::folder::Folder;
 pub use self::machine::Machine;
-pub use self::stored::{Change, FOUNDING, Stored};
+pub use self::stored::{Change, FOUNDING, Stored, first_voters};
 use crate::Error;
 use crate::host::{Disk, Host};
 use crate::types::Types;

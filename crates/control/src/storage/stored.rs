@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use braidstream_cluster::MAX_VOTERS;
-use braidstream_config::{ClusterId, Config};
+use braidstream_config::{ClusterId, Config, Member};
 use braidstream_replication::NodeId;
 use openraft::{BasicNode, EntryPayload, Membership};
 use serde::{Deserialize, Serialize};
@@ -48,11 +48,17 @@ pub enum Change {
     Heard(Applied),
 }
 
+/// The founders that vote in a new cluster, by id.
+pub fn first_voters(config: &Config) -> Vec<&Member> {
+    let mut founders: Vec<_> = config.members.iter().collect();
+    founders.sort_by_key(|founder| founder.id);
+    founders.truncate(MAX_VOTERS);
+    founders
+}
+
 impl Stored {
     pub fn blank(config: &Config) -> Self {
-        let mut founders: Vec<_> = config.members.iter().collect();
-        founders.sort_by_key(|founder| founder.id);
-        founders.truncate(MAX_VOTERS);
+        let founders = first_voters(config);
         let voters = founders.iter().map(|founder| (founder.id, BasicNode::new(&founder.control)));
         let membership = Membership::from(voters.collect::<BTreeMap<_, _>>());
         Self {

@@ -16,7 +16,7 @@ use tokio::runtime::Runtime;
 
 use crate::{Control, Error, RequestError};
 
-const PATIENCE: Duration = Duration::from_secs(30);
+pub const PATIENCE: Duration = Duration::from_secs(30);
 /// Long enough for several elections, when a test expects none to succeed.
 pub const A_WHILE: Duration = Duration::from_millis(1500);
 
@@ -143,6 +143,12 @@ impl Cluster {
 
     pub fn kill(&mut self, id: NodeId) {
         self.running.remove(&id).expect("a running node");
+    }
+
+    /// None of them answers after another has gone.
+    pub fn kill_at_once(&mut self, ids: &[NodeId]) {
+        ids.iter().for_each(|&id| self.control(id).node.stopped.cancel());
+        ids.iter().for_each(|&id| self.kill(id));
     }
 
     pub fn kill_all(&mut self) {

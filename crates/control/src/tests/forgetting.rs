@@ -6,7 +6,7 @@ use std::thread::sleep;
 use braidstream_replication::NodeId;
 use openraft::{EntryPayload, Membership};
 
-use super::cluster::{A_WHILE, Cluster};
+use super::cluster::{A_WHILE, Cluster, eventually};
 use crate::Error;
 use crate::storage::{Change, Stored};
 use crate::types::{Ballot, Entry, LogId};
@@ -107,7 +107,7 @@ fn a_voter_restarts_after_another_has_been_dead_for_long() {
 
 #[test]
 fn a_voter_that_cannot_finish_its_recovery_registers_as_a_non_voter() {
-    let mut cluster = Cluster::running(3);
+    let mut cluster = Cluster::running(5);
     let leader = cluster.leader();
     let followers = cluster.all_but(&[leader]);
     cluster.kill(followers[0]);
@@ -115,7 +115,7 @@ fn a_voter_that_cannot_finish_its_recovery_registers_as_a_non_voter() {
     cluster.start_all([followers[0]]);
     assert_eq!(cluster.control(leader).raft_status().voters, cluster.all_but(&followers[..1]));
     cluster.heal();
-    cluster.await_voters(&[0, 1, 2]);
+    cluster.await_voters(&[0, 1, 2, 3, 4]);
 }
 
 #[test]
@@ -181,15 +181,51 @@ fn a_voter_that_logged_its_own_removal_runs_raft_until_that_is_committed() {
 }
 
 #[test]
+fn a_voter_restarts_as_soon_as_another_is_known_to_be_gone() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.start_all(0..3);
+    for kills_leader in [true, false] {
+        cluster.settle();
+        let leader = cluster.leader();
+        let gone = if kills_leader { leader } else { cluster.all_but(&[leader])[0] };
+        cluster.kill(gone);
+        let second = cluster.all_but(&[])[0];
+        eventually("the map shows the death", || {
+            (!cluster.map(second).is_alive(gone)).then_some(())
+        });
+        sleep(A_WHILE);
+        cluster.kill(second);
+        cluster.start_all([second]);
+
+        // Once it has registered, it is a voter again, and any other may go.
+        cluster.start_all([gone]);
+        let voters = cluster.control(gone).node.feed.latest().membership;
+        assert_eq!(voters.get_joint_config()[..], [[0, 1, 2].into()]);
+    }
+}
+
+/// Both die before the leader can demote either.
+#[test]
 #[should_panic(expected = "known bug:")]
 fn a_voter_restarts_just_after_another_has_died() {
     let mut cluster = Cluster::new(3, 0);
     cluster.start_all(0..3);
     cluster.settle();
-    let leader = cluster.leader();
-    let followers = cluster.all_but(&[leader]);
-    followers.iter().for_each(|&id| cluster.kill(id));
+    let followers = cluster.all_but(&[cluster.leader()]);
+    cluster.kill_at_once(&followers);
     cluster.start(followers[0]);
     sleep(A_WHILE * 4);
     assert!(cluster.map(followers[0]).is_bootstrapped(), "known bug: it waits for the dead voter");
+}
+
+#[test]
+fn a_voter_is_not_taken_for_a_twin_by_a_peer_whose_map_is_behind_its_log() {
+    let mut cluster = Cluster::new(2, 0);
+    cluster.start_all(0..2);
+    cluster.settle();
+    cluster.kill_all();
+    cluster.start(0);
+    // What it notes on applying only the entries from before a move.
+    cluster.control(0).node.admission.directory.record(1, "127.0.0.1:1");
+    cluster.start_all([1]);
 }

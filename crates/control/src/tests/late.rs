@@ -1,11 +1,12 @@
 //! What an abandoned connection still delivers.
 
 use std::sync::mpsc;
+use std::thread::sleep;
 
-use super::cluster::{A_WHILE, Cluster, eventually};
+use super::cluster::{A_WHILE, Cluster, PATIENCE, eventually};
+use crate::tickets::TICKET_LIFETIME;
 use crate::wire::{Envelope, Reply, Request};
-use crate::{Control, RequestError};
-use crate::{founding, framing};
+use crate::{Control, RequestError, framing};
 
 #[test]
 fn a_note_that_a_later_one_has_overtaken_is_dropped() {
@@ -48,22 +49,22 @@ fn a_command_is_refused_after_a_later_one_and_by_the_next_leader() {
     });
 }
 
-/// A founder restarts between two attempts to found, which therefore have different ids. The first
-/// reaches one founder after the second has.
+/// Each founder has been reached by another attempt to found, as when one restarts between two.
 #[test]
-#[should_panic(expected = "known bug:")]
 fn two_attempts_to_found_end_in_one_cluster() {
     let mut cluster = Cluster::new(2, 0);
     (0..2).for_each(|id| cluster.start(id));
     for id in 0..2 {
-        cluster
-            .on(id, async |control| drop(founding::answer(&control.node, Some(id.into())).await));
+        cluster.on(id, async |Control { node, .. }| {
+            let reply = node.peers.call(1 - id, Request::Found(Some(node.run)), PATIENCE).await;
+            assert!(reply.is_ok());
+        });
     }
-    let has_logged = |id| cluster.control(id).node.store.state().has_history();
-    eventually("a founder is elected", || (0..2).any(has_logged).then_some(()));
-    cluster.found(0).ok();
-    std::thread::sleep(A_WHILE * 2);
-    assert!(cluster.map(0).is_bootstrapped(), "known bug: the founders refuse each other");
+    sleep(A_WHILE);
+    cluster.kill(1);
+    cluster.start(1);
+    eventually("all the founders answer", || cluster.found(0).ok());
+    assert_ne!(cluster.registered(0), cluster.registered(1));
 }
 
 #[test]
@@ -76,4 +77,28 @@ fn a_leader_that_has_just_lost_its_majority_gives_no_ticket() {
     assert!(cluster.on(leader, Control::ticket).is_err());
     cluster.start_all(followers);
     cluster.commit_something(leader);
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_command_that_failed_takes_no_effect_once_its_ticket_has_run_out() {
+    let mut cluster = Cluster::new(2, 0);
+    cluster.start_all(0..2);
+    // On a busy machine the leader may step down before the command comes.
+    let (leader, follower) = eventually("a leader logs the command alone", || {
+        let leader = cluster.leader();
+        let ticket = cluster.on(leader, Control::ticket).ok()?;
+        cluster.kill(1 - leader);
+        let drain = async |it: &Control| it.with_ticket(ticket).set_drained(leader, true).await;
+        assert!(cluster.on(leader, drain).is_err());
+        if cluster.control(leader).node.store.state().newest().map.is_drained(leader) {
+            return Some((leader, 1 - leader));
+        }
+        cluster.start_all([1 - leader]);
+        None
+    });
+    sleep(TICKET_LIFETIME);
+    assert!(!cluster.map(leader).is_drained(leader));
+    cluster.start_all([follower]);
+    assert!(!cluster.map(follower).is_drained(leader), "known bug: it commits with the majority");
 }

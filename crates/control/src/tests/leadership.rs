@@ -4,8 +4,12 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, sleep};
 use std::time::Duration;
 
+use openraft::raft::VoteRequest;
+
 use super::cluster::{A_WHILE, Cluster, eventually};
-use crate::{Control, RequestError};
+use crate::types::Vote;
+use crate::wire::RaftRequest;
+use crate::{Control, RequestError, voter};
 
 const SLOW_SYNC: Duration = Duration::from_millis(600);
 
@@ -121,4 +125,25 @@ fn a_stopping_leader_hands_over_first() {
     let heir = cluster.control(old).node.route.path().expect("a successor").leader.node_id;
     assert_ne!(heir, old);
     assert_eq!(cluster.leader_among(&cluster.all_but(&[old])), heir);
+}
+
+/// A voter that abandons a ballot promises the next one up, which may name the present leader.
+#[test]
+fn a_leader_steps_down_for_a_higher_ballot_in_its_own_name() {
+    let mut cluster = Cluster::new(2, 0);
+    cluster.start_all(0..2);
+    let leader = cluster.leader();
+    let ballot = eventually("the follower promises that ballot", || {
+        cluster.on(1 - leader, async |Control { node, .. }| {
+            let (term, last_log) = {
+                let state = node.store.state();
+                (state.vote.leader_id.term, state.last_log())
+            };
+            let vote = Vote::new(term + 1, leader);
+            voter::handle(node, RaftRequest::Vote(VoteRequest::new(vote, last_log))).await;
+            (node.store.state().vote >= vote).then_some(vote.leader_id)
+        })
+    });
+    cluster.commit_something(leader);
+    assert!(cluster.control(leader).node.feed.latest().log_id.unwrap().leader_id > ballot);
 }

@@ -47,6 +47,8 @@ pub struct Voter {
     /// It led while no peer could call it, and none has since. It would win again.
     is_deaf: AtomicBool,
     may_found: AtomicBool,
+    /// It may lead from a blank log.
+    is_opener: AtomicBool,
     /// A sole voter cannot tell its disk from one that went back to before the cluster grew. So it
     /// needs the operator's word in each run, unless it is the only founder, which may not grow.
     may_lead_alone: AtomicBool,
@@ -67,6 +69,7 @@ impl Voter {
             is_retiring: AtomicBool::new(false),
             is_deaf: AtomicBool::new(false),
             may_found: AtomicBool::new(false),
+            is_opener: AtomicBool::new(false),
             may_lead_alone: AtomicBool::new(founders == 1),
             may_have_twin: AtomicBool::new(false),
         }
@@ -76,6 +79,15 @@ impl Voter {
         self.may_found.store(true, Ordering::Relaxed);
         // Wakes the recovery, which may have waited only for this.
         self.recovery.send_modify(|_| {});
+    }
+
+    pub fn allow_opening(&self) {
+        self.is_opener.store(true, Ordering::Relaxed);
+        self.allow_founding();
+    }
+
+    pub fn is_opener(&self) -> bool {
+        self.is_opener.load(Ordering::Relaxed)
     }
 
     pub fn allow_leading_alone(&self) {
@@ -110,6 +122,7 @@ impl Voter {
 
     fn may_lead(&self, last_log: Option<LogId>) -> bool {
         self.allows(last_log)
+            && (last_log > Some(FOUNDING) || self.is_opener())
             && !self.is_retiring.load(Ordering::Relaxed)
             && !self.is_deaf.load(Ordering::Relaxed)
     }
@@ -203,7 +216,7 @@ async fn start_raft(node: &Node) -> Result<Raft, Error> {
     let config = Arc::new(config.validate().map_err(Error::raft)?);
     let filter = node.voter.filter.clone();
     let machine = Machine::new(node.store.clone(), node.feed.clone(), filter.committed.clone());
-    let network = Network { peers: node.peers.clone(), filter };
+    let network = Network { me: node.id, peers: node.peers.clone(), filter };
     let raft = Raft::new(node.id, config, network, node.store.clone(), machine).await;
     let raft = raft.map_err(Error::raft)?;
     let (stopped, running) = (node.stopped.clone(), raft.clone());

@@ -50,11 +50,13 @@ impl ReplyFilter {
 }
 
 pub struct Network {
+    pub me: NodeId,
     pub peers: Arc<Peers>,
     pub filter: Arc<ReplyFilter>,
 }
 
 pub struct Client {
+    me: NodeId,
     target: NodeId,
     peers: Arc<Peers>,
     filter: Arc<ReplyFilter>,
@@ -65,11 +67,22 @@ impl RaftNetworkFactory<Types> for Network {
 
     async fn new_client(&mut self, target: NodeId, voter: &BasicNode) -> Client {
         self.peers.suggest_address(target, &voter.addr);
-        Client { target, peers: self.peers.clone(), filter: self.filter.clone() }
+        Client { me: self.me, target, peers: self.peers.clone(), filter: self.filter.clone() }
     }
 }
 
+/// Raft has no call for stepping down, but promising the next ballot up is always safe.
+fn vote_after(ballot: Ballot) -> Vote {
+    Vote::new(ballot.term, ballot.node_id + 1)
+}
+
 impl Client {
+    /// Told of a higher ballot in its own name, openraft takes itself for that ballot's candidate
+    /// and stays the leader of its own. It would then never campaign again.
+    fn deposing(&self, higher: Vote) -> Vote {
+        if higher.leader_id.node_id == self.me { vote_after(higher.leader_id) } else { higher }
+    }
+
     async fn call(&self, request: RaftRequest) -> Result<RaftReply, Unreachable<Types>> {
         match self.peers.call(self.target, Request::Raft(request), PATIENCE).await {
             Ok(Reply::Raft(reply, stamp)) => {
@@ -115,10 +128,11 @@ impl RaftNetworkV2<Types> for Client {
             Some(RaftReply::Conflict(log_id)) => {
                 Ok(Err(AppendError::Conflict { log_id, hint: None }))
             }
-            Some(RaftReply::HigherVote(vote)) => Ok(Err(AppendError::HigherVote(vote))),
+            Some(RaftReply::HigherVote(vote)) => {
+                Ok(Err(AppendError::HigherVote(self.deposing(vote))))
+            }
             Some(_) => Err(no_answer().into()),
-            // Raft has no call for stepping down, but promising the next ballot up is always safe.
-            None => Ok(Err(AppendError::HigherVote(Vote::new(ballot.term, ballot.node_id + 1)))),
+            None => Ok(Err(AppendError::HigherVote(vote_after(ballot)))),
         }
     }
 
@@ -158,6 +172,9 @@ impl RaftNetworkV2<Types> for Client {
             reply = self.call(RaftRequest::Snapshot(vote, snapshot.snapshot)) => reply?,
         };
         match reply {
+            RaftReply::Snapshot(response) if response.vote > vote => {
+                Ok(SnapshotResponse::new(self.deposing(response.vote)))
+            }
             RaftReply::Snapshot(response) => Ok(response),
             _ => Err(no_answer().into()),
         }

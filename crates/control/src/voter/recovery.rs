@@ -34,8 +34,12 @@ pub async fn answer(
     run: RunId,
     placed_by: Option<LogId>,
 ) -> Reply {
-    // This node's disk may be from before a move that has long been recorded.
-    let is_news = placed_by > *node.store.state().membership().log_id();
+    // This node's disk may be from before a move that has long been recorded. So may its map, while
+    // it applies its log.
+    let voters = node.store.state().membership();
+    let is_in_place = voters.get_node(&caller.node).is_some_and(|it| it.addr == caller.address);
+    let is_news =
+        placed_by > *voters.log_id() || is_in_place && node.feed.latest().log_id < *voters.log_id();
     if !is_news && node.admission.may_have_twin(caller).await {
         return Reply::MayHaveTwin;
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use braidstream_cluster::{
-    COPIES, Map, MoveCounts, Partition, RackRisk, Waiting, name_nodes, rack_risks,
+    COPIES, Map, MoveCounts, Partition, RackRisk, Waiting, awaited_voters, name_nodes, rack_risks,
 };
 use braidstream_replication::NodeId;
 use serde::Serialize;
@@ -85,6 +85,7 @@ impl ClusterStatus {
         status.judge_versions();
         status.judge_partitions();
         status.sum_up_nodes();
+        status.judge_returns();
         status.judge_racks();
         status.find_hottest();
         status
@@ -188,6 +189,20 @@ impl ClusterStatus {
         }
         self.healthy &= problems.is_empty();
         self.problems.extend(problems);
+    }
+
+    /// What the Raft leader has yet to do for a node that is back, before another may go.
+    fn judge_returns(&mut self) {
+        let Some(leader) = self.raft_leader.and_then(|id| self.node(id)) else { return };
+        let voters = leader.raft_voters.iter().copied().collect();
+        let problems = [
+            (Vec::from_iter(awaited_voters(&self.map, &voters)), "give a vote to"),
+            (Vec::from_iter(self.map.returning().filter(|_| self.healthy)), "record the return of"),
+        ];
+        for (nodes, task) in problems.into_iter().filter(|(nodes, _)| !nodes.is_empty()) {
+            self.healthy = false;
+            self.problems.push(format!("the Raft leader has yet to {task} {}", name_nodes(&nodes)));
+        }
     }
 
     /// A cluster in two racks is as well as it can be, so only a risk that will pass is unhealthy.

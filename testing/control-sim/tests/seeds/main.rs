@@ -24,13 +24,6 @@ fn a_seed_replays_exactly() {
     }
 }
 
-/// Any change to the simulator can move this fault to another seed.
-#[test]
-#[should_panic(expected = "known bug:")]
-fn a_moved_voter_that_has_regained_its_vote_asks_for_no_word() {
-    run_seed(21_608).expect("known bug: it asks for `force-election`");
-}
-
 #[test]
 #[ignore = "runs the seed in SEED, and with RUST_LOG shows its steps"]
 fn one_seed() {
