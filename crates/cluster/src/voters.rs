@@ -54,7 +54,7 @@ pub fn voters_without(
 
 /// The nodes that are about to join `current`, if that is too small to outlast a voter.
 pub fn awaited_voters(map: &Map, current: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
-    if current.len() < 3 { &voters(map, current) - current } else { BTreeSet::new() }
+    if matches!(current.len(), 1 | 2) { &voters(map, current) - current } else { BTreeSet::new() }
 }
 
 fn in_rack_of(member: &Member, group: &[&Member]) -> usize {
