@@ -30,6 +30,7 @@ mod waiting;
 
 use std::process::ExitCode;
 
+use anyhow::Context;
 use clap::Parser;
 
 #[global_allocator]
@@ -80,7 +81,13 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let result = match Command::parse() {
+    braidstream_runtime::exit_code(run(Command::parse()))
+}
+
+fn run(command: Command) -> anyhow::Result<()> {
+    // Many commands have connections to every node, and `restore` and `import` from each thread.
+    rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the open-file limit")?;
+    match command {
         Command::Demo(args) => time_load(|| demo::run(args)),
         Command::Dev(args) => dev::run(args),
         Command::Node(args) => node::run(args),
@@ -101,8 +108,7 @@ fn main() -> ExitCode {
         Command::Chaos(args) if args.times_load() => time_load(|| chaos::run(args)),
         Command::Chaos(args) => chaos::run(args),
         Command::Compare(args) => time_load(|| braidstream_bench::compare(args)),
-    };
-    braidstream_runtime::exit_code(result)
+    }
 }
 
 /// A load thread's stalls would count as the cluster's latency.

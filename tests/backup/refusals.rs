@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
-use crate::rig::{Contents, PATIENCE, Site, contents, fill, node, say, wait_for};
+use crate::rig::{Contents, PATIENCE, Site, contents, fill, node, program, say, wait_for};
 
 #[test]
 fn a_bad_backup_or_a_cluster_with_data_is_refused_and_nothing_changes() {
@@ -111,4 +111,18 @@ fn an_interrupted_restore_can_be_run_again_and_outlasts_a_failover() {
     target.start(1).unwrap();
     target.wait_until(PATIENCE, |status| status.is_settled()).unwrap();
     assert_eq!(contents(&target), expected);
+}
+
+#[test]
+fn a_low_soft_limit_of_open_files_stops_no_restore() {
+    let site = Site::new();
+    let (source, target) = (site.cluster(1, 64), site.cluster(3, 64));
+    fill(&source, "a");
+    site.run(&format!("backup --to b {}", node(&source)));
+    let script = format!(r#"ulimit -Sn 8; exec "$0" restore --from b {}"#, node(&target));
+    let mut cramped = Command::new("sh");
+    cramped.current_dir(site.path("")).args(["-c", &script, &program()]);
+    let output = cramped.output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(contents(&target), contents(&source));
 }
