@@ -21,8 +21,7 @@ same step as a write.
   during a run into an error, where it was overwritten in silence.
 - Both commands use one marker, under the name that `restore` had. With one each, a run that stalled between its check and its claim would miss a whole run of the other.
 
-**What it does not stop.** If a run is killed or cut off for good, and nobody runs it again, its late writes can still create keys that are absent, also those that a client
-has deleted. A deletion cannot be told from an expiry, and its tombstone is not kept. Such a cluster still has the marker, and the manual says to run the command again.
+At first a killed run's late writes could still create keys that a client had deleted. [A version in each write](new-killed-run-revives-keys.md) stops that.
 
 **Cost.** A read and two writes for each partition, all pipelined, and two more words for each key. While a run lasts its keys show in `DBSIZE`, `SCAN` and `tail`, and after
 a kill they stay until the next run. A restore leaves them out of a backup that has them. The nodes must be of this release. Throughput was not measured again.

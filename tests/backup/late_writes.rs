@@ -3,7 +3,7 @@
 use braidstream_local::{Cluster, Plan, Process, Signal};
 
 use crate::line::Line;
-use crate::rig::{BINARY, Contents, PATIENCE, Site, contents, node, say, wait_for};
+use crate::rig::{Contents, PATIENCE, Site, contents, node, program, say, wait_for};
 
 const SEATS: usize = 40;
 
@@ -20,7 +20,7 @@ impl Restore {
         let source = site.cluster(1, 2);
         say(&source, lines);
         site.run(&format!("backup --to b {}", node(&source)));
-        let plan = Plan::new(BINARY, site.path("target"));
+        let plan = Plan::new(program(), site.path("target"));
         let mut target =
             Cluster::open(Plan { nodes: Some(1), partitions: Some(4), ..plan }).unwrap();
         let line = Line::to(&mut target);
@@ -111,6 +111,28 @@ fn a_killed_restore_undoes_no_later_write_even_if_it_is_never_run_again() {
     restore.sell_seats();
     restore.assert_late_writes_get("-CONFLICT");
     restore.assert_sold(SEATS);
+}
+
+#[test]
+fn a_killed_restore_brings_back_no_key_that_a_client_has_deleted() {
+    let restore = Restore::of(seats("free"));
+    drop(restore.start("free"));
+    restore.sell_seats();
+    say(&restore.target, (0..SEATS).map(|seat| format!("DEL seat:{seat}")));
+    assert!(!restore.line.deliver().is_empty());
+    restore.assert_sold(0);
+}
+
+/// A hold that ends during a run looks the same to the nodes.
+#[test]
+fn a_restore_that_is_alive_writes_keys_that_were_deleted_since_it_began() {
+    let restore = Restore::of(seats("free"));
+    let process = restore.start("free");
+    restore.sell_seats();
+    say(&restore.target, (0..SEATS).map(|seat| format!("DEL seat:{seat}")));
+    restore.line.mend();
+    assert!(succeeds(process));
+    assert_eq!(contents(&restore.target), restore.expected);
 }
 
 #[test]

@@ -32,6 +32,9 @@ struct Command {
     bytes: Range<usize>,
 }
 
+/// Takes a command's slot, reply and bytes. Returns whether it has changed those, to be sent again.
+pub type Amend<'a> = dyn FnMut(u16, &OwnedReply, &mut [u8]) -> bool + 'a;
+
 enum Failure {
     Passing(anyhow::Error),
     Final(anyhow::Error),
@@ -76,12 +79,16 @@ impl<'a> Pipeline<'a> {
 
     /// The replies to the queued commands, in their order. After an error, drop the pipeline.
     pub fn send(&mut self) -> Result<Vec<OwnedReply>> {
+        self.send_amending(&mut |_, _, _| false)
+    }
+
+    pub fn send_amending(&mut self, amend: &mut Amend) -> Result<Vec<OwnedReply>> {
         let mut replies = vec![Value::Null; self.unanswered.len()];
         let mut progress = (self.unanswered.len(), Instant::now());
         while !self.unanswered.is_empty() {
             let routed = self.find_routes().map_err(Failure::Passing);
-            let error = match routed.and_then(|()| self.send_once(&mut replies)) {
-                Ok(()) => break,
+            let error = match routed.and_then(|()| self.send_once(&mut replies, amend)) {
+                Ok(()) => continue,
                 Err(Failure::Final(error)) => return Err(error),
                 Err(Failure::Passing(error)) => error,
             };
@@ -116,7 +123,7 @@ impl<'a> Pipeline<'a> {
     }
 
     /// Keeps the commands that must be sent again.
-    fn send_once(&mut self, replies: &mut [OwnedReply]) -> Result<(), Failure> {
+    fn send_once(&mut self, replies: &mut [OwnedReply], amend: &mut Amend) -> Result<(), Failure> {
         let mut shares = BTreeMap::<_, Vec<Command>>::new();
         for command in self.unanswered.drain(..) {
             let node = Arc::clone(&self.routes[usize::from(command.slot)]);
@@ -138,8 +145,11 @@ impl<'a> Pipeline<'a> {
                     is_connected = reply.is_ok();
                     match reply.and_then(|reply| judge(reply, &node)) {
                         Ok(reply) => {
-                            replies[command.index] = reply;
-                            continue;
+                            let request = &mut self.requests[command.bytes.clone()];
+                            if !amend(command.slot, &reply, request) {
+                                replies[command.index] = reply;
+                                continue;
+                            }
                         }
                         Err(error @ Failure::Final(_)) => return Err(error),
                         Err(error) => failure = Some(error),

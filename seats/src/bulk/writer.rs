@@ -1,5 +1,7 @@
 //! Gathers keys into `BULKSET` commands.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 use braidstream_replication::codec::put_bytes;
 
@@ -13,6 +15,8 @@ const BATCH_BYTES: usize = 1 << 20;
 const BATCH_COMMANDS: usize = 4096;
 /// With one more key of the largest size, a command is still within a request's limits.
 const COMMAND_BYTES: usize = 64 << 10;
+/// Fixed, so that a command's version can be replaced where it stands.
+const VERSION_DIGITS: usize = 19;
 
 /// Replaces keys, each in one step with its expiry. They are fastest in the order of their slots.
 ///
@@ -25,11 +29,14 @@ pub struct BulkWriter<'a> {
     words: Vec<u8>,
     key_count: usize,
     slot: u16,
+    /// By fence, the last version that a node has asked for.
+    versions: BTreeMap<&'a str, u64>,
 }
 
 impl<'a> BulkWriter<'a> {
     pub(super) fn new(run: &'a Run) -> Self {
-        Self { run, pipeline: Pipeline::new(run.admin), words: Vec::new(), key_count: 0, slot: 0 }
+        let (words, key_count, slot, versions) = Default::default();
+        Self { run, pipeline: Pipeline::new(run.admin), words, key_count, slot, versions }
     }
 
     pub fn set(&mut self, key: &[u8], value: &[u8], expires_at: Option<UnixMillis>) -> Result<()> {
@@ -51,7 +58,14 @@ impl<'a> BulkWriter<'a> {
     /// Returns once everything so far is acknowledged.
     pub fn flush(&mut self) -> Result<()> {
         self.end_command();
-        self.pipeline.send().map(drop)
+        let replies = self.pipeline.send_amending(&mut |slot, reply, request| {
+            let Some(version) = reply.as_integer().map(i64::unsigned_abs) else { return false };
+            self.versions.insert(self.run.fence_of(slot), version);
+            let end = request.len() - "\r\n".len();
+            request[end - VERSION_DIGITS..end].copy_from_slice(padded(version).as_bytes());
+            true
+        });
+        replies.map(drop)
     }
 
     fn add(
@@ -83,10 +97,16 @@ impl<'a> BulkWriter<'a> {
         }
         let (fence, mut digits) = (self.run.fence_of(self.slot), itoa::Buffer::new());
         let head = ["BULKSET", fence, &self.run.name, digits.format(key_count)];
+        let version = padded(self.versions.get(fence).copied().unwrap_or(0));
         self.pipeline.push_with(self.slot, |out| {
-            write::array(out, head.len() + 4 * key_count);
+            write::array(out, head.len() + 4 * key_count + 1);
             head.iter().for_each(|word| write::bulk(out, word));
             out.append(&mut self.words);
+            write::bulk(out, version);
         });
     }
+}
+
+fn padded(version: u64) -> String {
+    format!("{version:0VERSION_DIGITS$}")
 }

@@ -129,7 +129,7 @@ pub static COMMANDS: &[Spec] = &[
     read("hgetall", 2, KEY, hashes::hgetall),
     read("hscan", -3, KEY, hashes::hscan),
     grow("bulkfence", -2, KEY, bulk::fence),
-    grow("bulkset", -8, Keys::Counted { at: 3, step: 4 }, bulk::set),
+    grow("bulkset", -9, Keys::Counted { at: 3, step: 4 }, bulk::set),
     message("publish", Keys::None, publish::publish),
     message("spublish", KEY, publish::spublish),
     script("eval", ScriptSource::Body, true),

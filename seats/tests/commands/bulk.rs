@@ -19,11 +19,11 @@ fn a_late_request_cannot_open_a_fence_again() {
          BULKFENCE fence 0 one => 0
          BULKFENCE fence 1 one => 0",
     );
-    assert_error(&session.say("BULKSET fence one 1 seat string 0 free"), "FENCED");
-    session.expect("BULKSET fence two 1 seat string 0 free => OK\nDELIFEQ fence two => 1");
+    assert_error(&session.say("BULKSET fence one 1 seat string 0 free 0"), "FENCED");
+    session.expect("BULKSET fence two 1 seat string 0 free 0 => OK\nDELIFEQ fence two => 1");
     while session.table.purge_tombstones(u64::MAX) {}
     session.expect("BULKFENCE fence 1 two => 0\nDEL seat => 1");
-    assert_error(&session.say("BULKSET fence two 1 seat string 0 free"), "FENCED");
+    assert_error(&session.say("BULKSET fence two 1 seat string 0 free 0"), "FENCED");
     assert!(session.table.is_empty());
 }
 
@@ -40,7 +40,7 @@ fn keys_are_replaced_whole_and_a_resend_writes_nothing() {
     let request =
         "BULKSET fence one 3 {s}a hash 9000 \x01f\x01v {s}b string 0 new {s}c hash 5 \x01f\x01v";
     for _ in 0..2 {
-        assert_eq!(session.say(request), "OK");
+        assert_eq!(session.say(&format!("{request} {}", session.seqno)), "OK");
     }
     session.expect(
         "HGETALL {s}a => [f v]
@@ -52,7 +52,7 @@ fn keys_are_replaced_whole_and_a_resend_writes_nothing() {
          HGETALL {s}a => [f v g w]",
     );
     let seqno = session.seqno;
-    session.expect("BULKSET fence one 2 {s}a hash 9000 \x01f\x01v {s}b string 0 new => OK");
+    session.expect("BULKSET fence one 2 {s}a hash 9000 \x01f\x01v {s}b string 0 new 0 => OK");
     assert_eq!(session.seqno, seqno);
 }
 
@@ -68,11 +68,23 @@ fn a_key_that_is_refused_undoes_those_before_it() {
         ("{s}b string -1 x", "invalid expire time"),
         ("{s}b string 0 x y", "syntax"),
     ] {
-        let request = format!("BULKSET fence one 2 {{s}}a string 0 x {last}");
+        let request = format!("BULKSET fence one 2 {{s}}a string 0 x {last} 0");
         assert_error(&session.say(&request), error);
         session.expect("MULTI => OK");
         session.say(&request);
         assert_error(&session.say("EXEC"), error);
     }
     session.expect("MGET {s}a {s}b {s}sold => [nil nil ada]");
+}
+
+#[test]
+fn a_deleted_key_comes_back_only_for_a_run_that_has_heard_from_the_node_since() {
+    let mut session = opened();
+    session.expect("SET {s}b ada => OK\nDEL {s}b => 1");
+    let request = "BULKSET fence one 2 {s}a string 0 free {s}b string 0 free";
+    for _ in 0..2 {
+        session.expect(&format!("{request} 2 => 3\nEXISTS {{s}}a {{s}}b => 0"));
+        while session.table.purge_tombstones(u64::MAX) {}
+    }
+    session.expect(&format!("{request} 003 => OK\nEXISTS {{s}}a {{s}}b => 2"));
 }

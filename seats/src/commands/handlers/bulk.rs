@@ -32,8 +32,11 @@ pub fn fence(call: &mut Call, args: Args) -> Outcome {
     }
 }
 
-/// `BULKSET fence run numkeys (key string|hash unix-ms|0 value)...` replaces whole keys, while `fence`
-/// is in their partition and holds `run`. A hash's value is its packed fields.
+/// `BULKSET fence run numkeys (key string|hash unix-ms|0 value)... version` replaces whole keys, while
+/// `fence` is in their partition and holds `run`. A hash's value is its packed fields.
+///
+/// If a key may have been deleted since both the fence and `version`, it only gives the present
+/// version. A run that is alive sends that back, and one that was killed cannot.
 pub fn set(call: &mut Call, args: Args) -> Outcome {
     // A key may be refused after earlier ones have been written.
     set_all(call, args).map_err(|failure| Failure::Program(failure.as_bytes().into()))
@@ -41,12 +44,21 @@ pub fn set(call: &mut Call, args: Args) -> Outcome {
 
 fn set_all(call: &mut Call, args: Args) -> Outcome {
     let (fence, run, words) = (&args[0], &args[1], args.skip(3));
-    if words.len() as i64 != integer(&args[2])? * 4 {
+    if words.len() as i64 - 1 != integer(&args[2])?.saturating_mul(4) {
         return Err(SYNTAX);
     }
     let opened = call.txn.stored(fence).filter(|&(value, _)| value == Value::String(run));
     let (_, opened_at) = opened.ok_or(FENCED)?;
-    for at in (0..words.len()).step_by(4) {
+    let starts = (0..words.len() - 1).step_by(4);
+    let version = str::from_utf8(&words[words.len() - 1]).ok().and_then(|it| it.parse().ok());
+    let since = opened_at.max(version.ok_or(SYNTAX)?);
+    let mut keys = starts.clone().map(|at| &words[at]);
+    let txn = &mut call.txn;
+    if let Some(key) = keys.find(|key| txn.stored(key).is_none() && txn.changed_since(key, since)) {
+        let version = txn.version(key);
+        return call.reply_integer(version as i64);
+    }
+    for at in starts {
         let [key, kind, expiry, bytes] = [0, 1, 2, 3].map(|offset| &words[at + offset]);
         let value = match kind {
             b"string" => Value::String(bytes),
