@@ -1,18 +1,16 @@
-"""Runs the flows against a cluster, through a rebalance, a freeze and a kill. See README.md."""
+"""Runs the flows against a cluster, through a rebalance, and then faults. See README.md."""
 
 import argparse
 import json
-import os
 import signal
-import socket
 import subprocess
 import sys
-import tempfile
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from collections.abc import Callable
+from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 from redis import RedisCluster
@@ -20,19 +18,23 @@ from redis.crc import key_slot
 
 from ledger import Event, audit, errors, holders, recovered_at
 from live_map import LiveMap
+from nodes import HOST, Nodes, free_base_port
+from processes import PATIENCE_S, process, require, run, wait_until
 
 HERE = Path(__file__).resolve().parent
-HOST = "127.0.0.1"
-NODES, PARTITIONS, SHUFFLED, SHUFFLES = 4, 256, 32, 3
+SHUFFLED, SHUFFLES = 32, 3
 KILLED_NODE, KILL_LIMIT_S = 1, 2
 FROZEN_NODE, FREEZE_LIMIT_S = 2, 5
+CUT_NODE, CUT_LIMIT_S = 3, 5
+# The limit counts from the last node's start.
+EARLY_NODE, RESTART_LIMIT_S = 0, 10
 SALES_PER_STAGE = 100
-PATIENCE_S = 60
 QUIET_S = 3
 FLOWS = {
     "redis-py": [sys.executable, str(HERE / "flow_redis_py.py")],
     "valkey-glide": [sys.executable, str(HERE / "flow_glide.py")],
     "phpredis": ["php", str(HERE / "flow.php"), "phpredis"],
+    "nameless-phpredis": ["php", str(HERE / "flow.php"), "nameless-phpredis"],
     "ioredis": ["node", str(HERE / "node/ioredis.js"), "ioredis"],
     "node-redis": ["node", str(HERE / "node/node-redis.js")],
     "redis-rs": [str(HERE / "redis-rs/target/debug/seat-hold-redis-rs")],
@@ -41,43 +43,7 @@ FLOWS = {
     "predis": ["php", str(HERE / "flow.php"), "predis"],
     "redis-rb": ["ruby", str(HERE / "flow.rb")],
 }
-# These also run with every key on the node that fails, so that no other node can redirect them.
-AIMED = ["redis-py", "node-redis", "redis-rs"]
 IN_CI = ["redis-py", "valkey-glide", "phpredis", "ioredis", "node-redis", "redis-rs"]
-
-
-def require(problems: list[str]) -> None:
-    if problems:
-        sys.exit(f"FAILED with {len(problems)} problems:\n" + "\n".join(problems[:20]))
-
-
-def wait_until(what: str, condition: Callable[[], bool]) -> None:
-    deadline = time.monotonic() + PATIENCE_S
-    while not condition():
-        if time.monotonic() > deadline:
-            sys.exit(f"FAILED: waited {PATIENCE_S} s for {what}")
-        time.sleep(0.1)
-
-
-def run(*command: object) -> str:
-    words = [str(word) for word in command]
-    done = subprocess.run(words, capture_output=True, text=True, timeout=PATIENCE_S)
-    if done.returncode != 0:
-        sys.exit(f"FAILED: {' '.join(words)}\n{done.stdout}{done.stderr}")
-    return done.stdout + done.stderr
-
-
-@contextmanager
-def process(command: list[str], tag: str = "") -> Iterator["subprocess.Popen[str]"]:
-    pipe = subprocess.PIPE
-    child = subprocess.Popen(
-        command, stdin=pipe, stdout=pipe, text=True, env={**os.environ, "TAG": tag}
-    )
-    try:
-        yield child
-    finally:
-        child.terminate()
-        child.wait()
 
 
 class Flow:
@@ -147,10 +113,11 @@ def check_tools(port: int) -> None:
     print("valkey-cli, valkey-benchmark and the example work")
 
 
-def check_rebalance(binary: str, port: int, flows: list[Flow]) -> None:
+def check_rebalance(nodes: Nodes, flows: list[Flow]) -> None:
+    port = nodes.port
     for _ in range(SHUFFLES):
         before = ports_by_slot(port)
-        run(binary, "rebalance", "--shuffle", SHUFFLED, "--node", f"{HOST}:{port}")
+        nodes.admin("rebalance", "--shuffle", SHUFFLED)
         for flow in flows:
             flow.wait_for_sales()
         require(["the rebalance moved no slot"] if ports_by_slot(port) == before else [])
@@ -158,23 +125,17 @@ def check_rebalance(binary: str, port: int, flows: list[Flow]) -> None:
     print(f"{SHUFFLES} rebalances of {SHUFFLED} partitions caused no error")
 
 
-def pid_of(folder: Path, node: int) -> int:
-    return int((folder / f"node{node}/pid").read_text())
-
-
-def check_failover(
-    port: int, flows: list[Flow], node: int, pid: int, blow: signal.Signals, limit_s: float
+def check_recovery(
+    fault: str, strike: Callable[[], None], flows: list[Flow], slots: set[int], limit_s: float
 ) -> None:
-    slots = {slot for slot, owner in ports_by_slot(port).items() if owner == port + node}
-    require([] if slots else [f"node {node} has no slots"])
-    os.kill(pid, blow)
+    strike()
     # A round that was answered just before the blow may be reported just after it.
     struck_at, margin, late = time.monotonic(), 0.1, []
     for flow in flows:
         took = flow.wait_for_recovery(struck_at + margin, slots) + margin
         recent = (event for event in flow.events if event.at > struck_at - margin)
         kinds = Counter(event.detail[:60] for event in recent if event.kind == "error")
-        summary = f"{blow.name}: {flow.library} recovered in {took:.1f} s"
+        summary = f"{fault}: {flow.library} recovered in {took:.1f} s"
         print(f"{summary}, after {kinds.total()} errors")
         for detail, count in kinds.most_common(3):
             print(f"  {count} x {detail}")
@@ -183,13 +144,9 @@ def check_failover(
     require(late)
 
 
-@contextmanager
-def thawed_afterwards(binary: str, port: int, node: int, pid: int) -> Iterator[None]:
-    try:
-        yield
-    finally:
-        os.kill(pid, signal.SIGCONT)
-    run(binary, "status", "--wait-healthy", PATIENCE_S, "--node", f"{HOST}:{port}")
+def wait_for_return(nodes: Nodes, node: int) -> None:
+    nodes.wait_healthy()
+    port = nodes.port
     wait_until("the node to get slots", lambda: port + node in ports_by_slot(port).values())
 
 
@@ -200,11 +157,11 @@ def show_on_node(port: int, node: int, name: str) -> str:
 
 
 def expect_crash(flow: Flow) -> None:
-    """Known bug: phpredis 5.3 crashes when it is redirected to a node that its map lacks."""
+    """Known bug: unless it names itself, phpredis 5.3 crashes at a node that its map lacks."""
     what = "phpredis to crash; if that known bug is gone, expect it no longer"
     wait_until(what, lambda: flow.child.poll() == -signal.SIGSEGV)
     flow.reader.join()
-    print("known bug: phpredis crashed when the node returned")
+    print("known bug: phpredis with no user name crashed when the node returned")
 
 
 def map_on_node(port: int, node: int, name: str, recheck_s: float) -> LiveMap:
@@ -214,16 +171,16 @@ def map_on_node(port: int, node: int, name: str, recheck_s: float) -> LiveMap:
     return live_map
 
 
-def check_seat_maps(binary: str, port: int) -> None:
+def check_seat_maps(nodes: Nodes) -> None:
+    port = nodes.port
     # This one would wait too long to pass by reading again, so it needs the events.
     map_on_node(port, 0, "steady", recheck_s=10 * PATIENCE_S)
     live_map = map_on_node(port, 0, "moved", recheck_s=1)
-    node = ("--node", f"{HOST}:{port}")
-    run(binary, "drain", 0, *node)
+    nodes.admin("drain", 0)
     slot = key_slot(live_map.show.encode())
     require(["the show did not move"] if ports_by_slot(port)[slot] == port else [])
     live_map.exercise(wait_until)
-    run(binary, "drain", "--undo", 0, *node)
+    nodes.admin("drain", "--undo", 0)
     wait_until("the show to move back", lambda: ports_by_slot(port)[slot] == port)
     live_map.exercise(wait_until)
     print("the example's seat map follows holds, sales, lapses and a move")
@@ -239,36 +196,18 @@ def check_holds(port: int, flows: list[Flow]) -> None:
     print(f"{len(keys)} holds: none doubled, none lost")
 
 
-def free_base_port() -> int:
-    """A base below the ephemeral ports, where none of the ports that `dev` takes is in use."""
-
-    def is_free(port: int) -> bool:
-        with socket.socket() as probe:
-            try:
-                probe.bind((HOST, port))
-            except OSError:
-                return False
-        return True
-
-    bases = range(22_000, 32_000, 1000)
-    return next(base for base in bases if all(map(is_free, range(base, base + 1000))))
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", help="the braidstream binary")
     parser.add_argument("--base-port", type=int, help="default: a free one")
     parser.add_argument("--libraries", nargs="+", choices=FLOWS, default=IN_CI)
     arguments = parser.parse_args()
-    binary, port = arguments.binary, arguments.base_port or free_base_port()
+    libraries, port = arguments.libraries, arguments.base_port or free_base_port()
     with ExitStack() as stack:
-        folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="braidstream-")))
-        shape = f"--nodes {NODES} --partitions {PARTITIONS} --base-port {port}".split()
-        dev = stack.enter_context(process([binary, "dev", "--dir", str(folder), *shape]))
-        if not any(line.startswith("ready") for line in dev.stdout or []):
-            sys.exit("FAILED: the cluster did not start")
+        nodes = Nodes(arguments.binary, port, stack)
         check_tools(port)
-        check_seat_maps(binary, port)
+        check_seat_maps(nodes)
+        started: list[Flow] = []
 
         def start(libraries: list[str], tag: str = "") -> list[Flow]:
             flows = []
@@ -277,34 +216,47 @@ def main() -> None:
                 flows.append(Flow(f"{library} {tag}".strip(), child))
             for flow in flows:
                 flow.wait_for_sales()
+            started.extend(flows)
             return flows
 
-        def fail(node: int, blow: signal.Signals, limit_s: float) -> list[Flow]:
-            """Returns the flows that it aimed at the node, which have ended."""
-            tag = "{" + show_on_node(port, node, "aimed") + "}"
-            aimed = start([it for it in AIMED if it in arguments.libraries], tag)
-            check_failover(port, flows + aimed, node, pid_of(folder, node), blow, limit_s)
+        def fail(fault: str, node: int, strike: Callable[[], None], limit_s: float) -> None:
+            live_map = map_on_node(port, node, fault, recheck_s=1)
+            # With every key on that node, no other can redirect them.
+            aimed = start(libraries, "{" + show_on_node(port, node, "aimed") + "}")
+            slots = {slot for slot, owner in ports_by_slot(port).items() if owner == port + node}
+            check_recovery(fault, strike, flows + aimed, slots, limit_s)
             for flow in aimed:
                 flow.stop()
-            return aimed
+            live_map.exercise(wait_until)
 
-        flows = start(arguments.libraries)
+        def restart() -> None:
+            nodes.kill_all()
+            nodes.start_all(EARLY_NODE)
+
+        flows = start(libraries)
         live_map = map_on_node(port, FROZEN_NODE, "shuffled", recheck_s=1)
-        check_rebalance(binary, port, flows)
+        check_rebalance(nodes, flows)
         live_map.exercise(wait_until)
-        with thawed_afterwards(binary, port, FROZEN_NODE, pid_of(folder, FROZEN_NODE)):
-            ended = fail(FROZEN_NODE, signal.SIGSTOP, FREEZE_LIMIT_S)
-        for flow in [flow for flow in flows if flow.library == "phpredis"]:
+
+        freeze = partial(nodes.signal, FROZEN_NODE, signal.SIGSTOP)
+        fail("freeze", FROZEN_NODE, freeze, FREEZE_LIMIT_S)
+        nameless = start(["nameless-phpredis"] if "phpredis" in libraries else [])
+        nodes.signal(FROZEN_NODE, signal.SIGCONT)
+        wait_for_return(nodes, FROZEN_NODE)
+        for flow in nameless:
             expect_crash(flow)
-            ended.append(flow)
-            flows.remove(flow)
-            flows += start([flow.library])
-        live_map = map_on_node(port, KILLED_NODE, "killed", recheck_s=1)
-        ended += fail(KILLED_NODE, signal.SIGKILL, KILL_LIMIT_S)
-        live_map.exercise(wait_until)
+
+        relay = nodes.relay(CUT_NODE)
+        fail("restart", EARLY_NODE, restart, RESTART_LIMIT_S)
+        wait_for_return(nodes, CUT_NODE)
+        fail("cut", CUT_NODE, partial(relay.send_signal, signal.SIGSTOP), CUT_LIMIT_S)
+        relay.send_signal(signal.SIGCONT)
+        wait_for_return(nodes, CUT_NODE)
+
+        fail("kill", KILLED_NODE, partial(nodes.signal, KILLED_NODE, signal.SIGKILL), KILL_LIMIT_S)
         for flow in flows:
             flow.stop()
-        check_holds(port, flows + ended)
+        check_holds(port, started)
 
 
 if __name__ == "__main__":

@@ -14,6 +14,9 @@ function report(string $kind, array $fields): void
 function connect(string $library, string $address): object
 {
     if ($library === 'phpredis') {
+        return new RedisCluster(null, [$address], TIMEOUT_S, TIMEOUT_S, false, ['phpredis', 'none']);
+    }
+    if ($library === 'nameless-phpredis') {
         return new RedisCluster(null, [$address], TIMEOUT_S, TIMEOUT_S);
     }
     require_once 'Predis/autoload.php';
@@ -41,7 +44,7 @@ function script(object $client, string $name, array $keys, array $values): mixed
 
 function sell(object $client): void
 {
-    $show = sprintf('{show:%d:%d}', time(), random_int(0, SHOWS - 1));
+    $show = sprintf('%s{show:%d:%d}', getenv('TAG'), time(), random_int(0, SHOWS - 1));
     [$first, $token] = [random_int(0, SEATS - 1), bin2hex(random_bytes(16))];
     $seats = array_map(fn ($it) => "$show:seat:$it", range($first, $first + random_int(0, 1)));
     if (!script($client, 'hold', $seats, [$token, HOLD_MS])) {

@@ -12,7 +12,7 @@ def report(kind, **fields)
 end
 
 def sell(client)
-  show, first, token = "{show:#{Time.now.to_i}:#{rand(SHOWS)}}", rand(SEATS), SecureRandom.hex
+  show, first, token = "#{ENV["TAG"]}{show:#{Time.now.to_i}:#{rand(SHOWS)}}", rand(SEATS), SecureRandom.hex
   seats = (first..first + rand(2)).map { |number| "#{show}:seat:#{number}" }
   return if client.eval(HOLD, seats, [token, HOLD_MS]).zero?
 

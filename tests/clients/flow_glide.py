@@ -14,6 +14,7 @@ import glide
 WORKERS, SHOWS, SEATS, HOLD_MS, PAUSE_S = 4, 64, 32, 600_000, 0.01
 # Its default of 250 ms is shorter than a request may wait for a move or an election.
 TIMEOUT_MS = 2500
+TAG = os.environ.get("TAG", "")
 HOLD = glide.Script(Path(__file__).with_name("hold.lua").read_text())
 
 
@@ -31,7 +32,7 @@ async def hold(client: glide.GlideClusterClient, seats: list[str], token: str) -
 
 
 async def sell(client: glide.GlideClusterClient, worker: int) -> None:
-    show = f"{{show:{int(time.time())}:{random.randrange(SHOWS)}}}"
+    show = f"{TAG}{{show:{int(time.time())}:{random.randrange(SHOWS)}}}"
     first, token = random.randrange(SEATS), uuid.uuid4().hex
     seats = [f"{show}:seat:{first + offset}" for offset in range(random.choice([1, 2]))]
     if not await hold(client, seats, token):

@@ -1,6 +1,7 @@
 """The seat-hold flow on valkey-py, with one worker. See README.md."""
 
 import json
+import os
 import random
 import select
 import sys
@@ -12,6 +13,7 @@ from valkey import ValkeyCluster
 from valkey.exceptions import ValkeyClusterException, ValkeyError
 
 SHOWS, SEATS, HOLD_MS, PAUSE_S, TIMEOUT_S = 64, 32, 600_000, 0.01, 1.5
+TAG = os.environ.get("TAG", "")
 HOLD, CONFIRM = (Path(__file__).with_name(it).read_text() for it in ("hold.lua", "confirm.lua"))
 
 
@@ -20,7 +22,7 @@ def report(kind: str, **fields: str) -> None:
 
 
 def sell(client: ValkeyCluster) -> None:
-    show = f"{{show:{int(time.time())}:{random.randrange(SHOWS)}}}"
+    show = f"{TAG}{{show:{int(time.time())}:{random.randrange(SHOWS)}}}"
     first, token = random.randrange(SEATS), uuid.uuid4().hex
     seats = [f"{show}:seat:{first + offset}" for offset in range(random.choice([1, 2]))]
     if not client.eval(HOLD, len(seats), *seats, token, str(HOLD_MS)):

@@ -42,19 +42,13 @@ def errors(events: Iterable[Event]) -> list[str]:
 def recovered_at(
     events: list[Event], since: float, was_affected: Callable[[str], bool]
 ) -> float | None:
-    """When one library first sold on an affected key, after `since` and after its last error,
-    plus the longest that any of its workers then waited before it had done so too."""
+    """When every worker had sold on an affected key, after `since` and after the last error."""
     healthy_from = max([since, *(event.at for event in events if event.kind == "error")])
     sales = [event for event in events if event.kind == "sold"]
-    affected = (sale.at for sale in sales if sale.at > healthy_from and was_affected(sale.key))
-    first = next(affected, None)
-    if first is None:
-        return None
-    # A worker that only happens to choose other keys for a while is not waiting.
-    last_sale, longest_wait = {sale.worker: first for sale in sales}, 0.0
+    waiting = {sale.worker for sale in sales}
     for sale in sales:
-        if sale.at >= first and sale.worker in last_sale:
-            longest_wait = max(longest_wait, sale.at - last_sale.pop(sale.worker))
-            if not was_affected(sale.key):
-                last_sale[sale.worker] = sale.at
-    return None if last_sale else first + longest_wait
+        if sale.at > healthy_from and was_affected(sale.key):
+            waiting.discard(sale.worker)
+            if not waiting:
+                return sale.at
+    return None

@@ -38,8 +38,8 @@ class LedgerTest(unittest.TestCase):
         events.append(Event("library", 3, "sold", worker=1))
         self.assertEqual(recovered_at(events, 1, lambda _: True), 3)
 
-    def test_a_worker_that_sells_on_other_keys_is_not_waiting(self) -> None:
+    def test_a_worker_that_sells_only_on_other_keys_has_not_recovered(self) -> None:
         events = [Event("library", 2, "sold", key="affected")]
         events += [Event("library", at, "sold", key="other", worker=1) for at in range(2, 9)]
         events.append(Event("library", 9, "sold", key="affected", worker=1))
-        self.assertEqual(recovered_at(events, 1, lambda key: key == "affected"), 3)
+        self.assertEqual(recovered_at(events, 1, lambda key: key == "affected"), 9)

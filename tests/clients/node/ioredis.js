@@ -8,6 +8,8 @@ const { Cluster } = /** @type {typeof import("ioredis")} */ (await import(proces
 const client = /** @type {Client & { hold(...words: (string | number)[]): Promise<number> }} */ (
   new Cluster([seed], { redisOptions: { socketTimeout: 1500 } })
 );
+// Commands report their own errors.
+client.on("error", () => {});
 client.defineCommand("hold", { lua: HOLD_SCRIPT });
 
 /** @param {import("ioredis").ChainableCommander} batch */
