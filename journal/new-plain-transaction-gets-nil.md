@@ -16,4 +16,4 @@ Only the pause between them differs, and running that one would sell a seat twic
 
 **Cost.** One error, for a connection that had a `WATCH` redirected and sends its next transaction on that same slot. `UNWATCH` avoids it.
 
-**Test.** `a_transaction_whose_watch_was_refused_fails` in `tests/routing/watches.rs`, which got nil before.
+**Test.** `a_transaction_whose_watch_was_refused_fails` in `tests/routing/watches.rs`, which got nil before. `a_plain_transaction_runs_long_after_a_redirected_watch`, beside it, shows the rest, and is expected to fail.

@@ -2,7 +2,7 @@
 
 Rank 1. Partly fixed.
 
-ioredis, and libraries like it, can send `EXEC` on another connection than its `WATCH`, after a lost connection or a new slot map. It then runs unguarded, as on Valkey, and a seat can be sold twice. With those libraries, use a script or `SET IFEQ`.
+A library that does not name itself, such as iovalkey or an old ioredis, can send `EXEC` on another connection than its `WATCH`. It then runs unguarded, as on Valkey, and a seat can be sold twice. No node can detect that, so use a script or `SET IFEQ` with such a library.
 
 **Found by** an independent tester (a model). Two ioredis buyers watched a seat, its node was drained, and each read the price. That got `MOVED`, so both
 sent `EXEC` to the new node, and both were told OK.
@@ -11,13 +11,17 @@ sent `EXEC` to the new node, and both were told OK.
 
 | Option | Judgement |
 |---|---|
-| The old node gives a watching ioredis connection an error in place of its first `MOVED` | Built. It covers drains and moves, when the client is used by one buyer at a time and first hears of the move from that node. It cannot cover a node that has died, or a map that comes from another node. |
-| The same for every client | redis-py and go-redis handle the `MOVED` rightly, and would get errors in a rebalance |
-| The new node fails each connection's first transaction in a partition | It sees the same bytes for a plain transaction. Applications that never watch do not look for nil, and would lose writes in silence. |
-| Log each `WATCH` with the client's address, so that any active knows of it | An address does not name a caller, and a record must expire, which proves nothing. Every `WATCH` becomes a write. |
-| Refuse `WATCH` to libraries that name themselves as one of these | It closes the hole for them, and breaks every program that uses `WATCH` with them, those on a connection of their own too. phpredis and older ioredis give no name. This is the one fix left to try. |
+| The old node gives a watching ioredis connection an error in place of its first `MOVED` | Built first, and deleted. It could not cover a node that has died, or a map that comes from another node. |
+| The new node fails each connection's first transaction in a partition | It sees the same bytes for a plain transaction, so a rebalance would give errors to applications that never watch |
+| Log each `WATCH`, so that any active knows of it | An address does not name a caller, and a record that expires proves nothing. One that stays would refuse plain transactions on that slot for ever. |
+| Refuse `WATCH` to libraries that name themselves as one of these | Built |
 
-**Cost.** An ioredis client that is watching when its keys move gets one error, where it got a chance of a double sale.
+**Fix.** A connection that names ioredis, iovalkey, valkey-glide, redis-rs or phpredis gets an error for `WATCH`, which says what to use. Its next `EXEC` fails too, in case it did not wait
+to hear. A developer meets this at the first run, and not a buyer in a failover.
 
-**Tests**, in `tests/routing/watches.rs`. `a_library_that_would_leave_its_watch_behind_is_not_redirected` failed before.
-`a_library_that_replaces_a_lost_connection_sells_no_seat_twice` shows the rest, and is expected to fail.
+**What remains** has no fix. The node that gets the stray `EXEC` sees exactly the bytes of a plain transaction, so it must refuse either every `WATCH` of nameless clients, or their plain transactions.
+
+**Cost.** Programs that use `WATCH` with those libraries stop working, even on a connection of their own. The manual already told them not to, except for phpredis, which is refused only under its new user name.
+
+**Tests**, in `tests/routing/watches.rs`. `a_library_that_would_leave_its_watch_behind_may_not_watch` replaces the test of the first fix.
+`a_nameless_library_that_replaces_a_lost_connection_sells_no_seat_twice` shows the rest, and is expected to fail.

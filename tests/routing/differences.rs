@@ -1,25 +1,48 @@
-//! Outcomes that differ from Valkey's, and should not.
+//! Odd requests end as on Valkey 9.1, from which the expected replies and events were taken.
 
 use crate::rig::Rig;
 
-/// Requests, and Valkey 9.1's reply to the last.
-const CASES: [(&[&str], &str); 5] = [
-    (&["multi", "cluster bogus", "set a 1", "exec", "exists a"], "0"),
-    (&["multi", "eval 'x(' 0", "set b 1", "exec", "exists b"], "1"),
-    (&["multi", "exec x", "set c 1"], "OK"),
-    (&["eval 'return _G.KEYS[1]' 1 d"], "d"),
-    (&[r#"eval "return {big_number = '12345678901234567890'}" 0"#], "12345678901234567890"),
-];
-
 #[test]
-#[should_panic(expected = "known bug:")]
-fn odd_transactions_and_scripts_end_as_on_valkey() {
+fn odd_transactions_end_as_on_valkey() {
     let rig = Rig::start(1);
-    let differing = CASES.into_iter().filter(|(requests, expected)| {
+    let cases: [(&[&str], &str); 5] = [
+        (&["multi", "cluster bogus", "set a 1", "exec", "exists a"], "0"),
+        (&["multi", "cluster keyslot", "set a 1", "exec", "exists a"], "0"),
+        (&["multi", "select 1", "set a 1", "exec", "exists a"], "1"),
+        (&["multi", "eval 'x(' 0", "set b 1", "exec", "exists b"], "1"),
+        (&["multi", "set c 1", "exec x", "exists c"], "0"),
+    ];
+    for (requests, expected) in cases {
         let mut client = rig.connect(0);
         let replies = Vec::from_iter(requests.iter().map(|request| client.call(request)));
-        replies.last().unwrap() != expected
-    });
-    let differing = Vec::from_iter(differing);
-    assert!(differing.is_empty(), "known bug: these differ: {differing:?}");
+        assert_eq!(replies.last().unwrap(), expected, "{requests:?} got {replies:?}");
+    }
+}
+
+#[test]
+fn odd_expiries_send_the_events_that_valkey_does() {
+    let rig = Rig::start(1);
+    let (mut client, mut listener) = (rig.connect(0), rig.connect(0));
+    listener.call("subscribe __keyspace@0__:k");
+    let new_hash = r#"eval "redis.call('hset', 'k', 'a', 1) redis.call('expire', 'k', 99)" 1 k"#;
+    let steps: [(&str, &[&str]); 8] = [
+        ("set k late pxat 1", &[]),
+        ("set k ann", &["set"]),
+        ("pexpireat k 1", &["expired"]),
+        (new_hash, &["hset", "expire"]),
+        ("expire k 0", &["expired"]),
+        ("set k ann", &["set"]),
+        ("set k late pxat 1", &["expired"]),
+        ("set k ann", &["set"]),
+    ];
+    for (request, events) in steps {
+        client.call(request);
+        for event in events {
+            assert_eq!(
+                listener.receive(),
+                format!("message __keyspace@0__:k {event}"),
+                "{request}"
+            );
+        }
+    }
 }

@@ -61,6 +61,18 @@ fn a_transaction_whose_watch_was_refused_fails() {
 }
 
 #[test]
+#[should_panic(expected = "known bug:")]
+fn a_plain_transaction_runs_long_after_a_redirected_watch() {
+    let mut rig = Rig::start(3);
+    let mut pooled = rig.connect(rig.holders("seat")[1]);
+    assert!(pooled.call("watch seat").starts_with("-MOVED"));
+    assert_eq!(rig.say("set seat bob nx"), "OK");
+    // Its next user never watched, and should be redirected in turn.
+    let reply = take_seat(&mut pooled);
+    assert!(reply.starts_with("-MOVED"), "known bug: it got {reply}");
+}
+
+#[test]
 fn a_library_that_would_leave_its_watch_behind_may_not_watch() {
     let mut rig = Rig::start(3);
     assert_eq!(rig.say("set seat bob nx"), "OK");

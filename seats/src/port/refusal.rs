@@ -28,6 +28,10 @@ pub(crate) fn encode(
             let turn = (request.ticket.sequence as usize).checked_rem(others.len());
             turn.map_or(CUT_OFF.into(), |turn| moved(request, others[turn]))
         }
+        // Libraries take `LOADING` for a replica's error, and iovalkey's pipelines hang on it.
+        Refusal::Loading if !request.allows_stale => {
+            "TRYAGAIN this node is still loading; nothing was applied".into()
+        }
         _ => refusal.message().into(),
     };
     let mut reply = Vec::new();

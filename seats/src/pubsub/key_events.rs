@@ -33,7 +33,8 @@ fn names(effect: Effect, had_expired: bool) -> impl Iterator<Item = &'static str
         Effect::Put { entry, .. } => match (entry.value, entry.expires_at) {
             (Value::String(_), None) => &["set"],
             (Value::String(_), Some(_)) => &["set", "expire"],
-            (Value::Hash(_), _) => &["hset"],
+            (Value::Hash(_), None) => &["hset"],
+            (Value::Hash(_), Some(_)) => &["hset", "expire"],
         },
         Effect::EditFields { .. } => &["hset"],
         Effect::SetExpiry { expires_at: Some(_), .. } => &["expire"],

@@ -104,15 +104,27 @@ pub fn double(out: &mut Vec<u8>, protocol: Protocol, value: f64) {
 
 /// Text meant for people, as from `INFO`: a verbatim string, or a bulk string in RESP2.
 pub fn verbatim(out: &mut Vec<u8>, protocol: Protocol, text: impl AsRef<[u8]>) {
-    let text = text.as_ref();
+    verbatim_as(out, protocol, b"txt", text.as_ref());
+}
+
+/// `format` is cut or padded to three bytes.
+pub fn verbatim_as(out: &mut Vec<u8>, protocol: Protocol, format: &[u8], text: &[u8]) {
     match protocol {
         Protocol::Resp2 => bulk(out, text),
         Protocol::Resp3 => {
             number(out, b'=', text.len() as i64 + 4);
-            out.extend_from_slice(b"txt:");
+            out.extend(format.iter().chain(b"   ").take(3));
+            out.push(b':');
             out.extend_from_slice(text);
             out.extend_from_slice(b"\r\n");
         }
+    }
+}
+
+pub fn big_number(out: &mut Vec<u8>, protocol: Protocol, digits: &[u8]) {
+    match protocol {
+        Protocol::Resp2 => bulk(out, digits),
+        Protocol::Resp3 => line(out, b'(', digits),
     }
 }
 

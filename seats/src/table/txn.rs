@@ -122,7 +122,7 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         let key = self.key(key);
         self.check_room(key, value.len(), value.len())?;
         if self.is_overdue(expires_at) {
-            self.bury(key);
+            self.expire_if_present(key);
         } else {
             self.scratch.put(key, Content::String, value, expires_at);
         }
@@ -139,7 +139,7 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         let key = self.key(key);
         self.check_room(key, fields.byte_len(), fields.byte_len())?;
         if self.is_overdue(expires_at) {
-            self.bury(key);
+            self.expire_if_present(key);
         } else {
             let log = Box::new(EditLog::of(fields, &self.base.table.hasher.0));
             self.scratch.put_edits(key, Content::NewHash, log, expires_at);
@@ -182,7 +182,7 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         let key = self.key(key);
         let exists = self.touch(key).is_some();
         if exists && self.is_overdue(expires_at) {
-            self.bury(key);
+            self.expire(key);
         } else if exists {
             self.scratch.write(key).expires_at = expires_at;
         }
@@ -344,6 +344,12 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         }
         self.expire(key);
         None
+    }
+
+    fn expire_if_present(&mut self, key: Key) {
+        if self.touch(key).is_some() {
+            self.expire(key);
+        }
     }
 
     fn expire(&mut self, key: Key) {

@@ -214,8 +214,9 @@ fn scan_and_dbsize_cover_exactly_this_nodes_partitions() {
     *node.engine.refusing.lock().unwrap() = vec![(0, braidstream_node::Refusal::Loading)];
     assert_eq!(
         client.call("dbsize\nscan 0"),
-        ["-LOADING this copy has not caught up yet"; 2].join(" | ")
+        ["-TRYAGAIN this node is still loading; nothing was applied"; 2].join(" | ")
     );
+    assert!(client.call("readonly stale\ndbsize").starts_with("OK | -LOADING"));
     node.port.set_topology(topology(&[1; PARTITIONS]));
     assert_eq!(client.call("dbsize\nscan 0"), "0 | [0 []]");
 }

@@ -44,6 +44,8 @@ impl Buffers {
 
 pub(super) struct Run<'a> {
     pub script: &'a RegistryKey,
+    /// The table behind the script's read-only globals.
+    pub globals: &'a RegistryKey,
     pub invocation: &'a Invocation<'a>,
     pub may_write: bool,
     pub host: &'a mut dyn Host,
@@ -132,16 +134,21 @@ unsafe fn current_run<'a>(state: *mut lua_State) -> *mut Run<'a> {
     shared.run.0.get().cast()
 }
 
-/// Calls the script with `KEYS` and `ARGV`. Building them can fail, so it is done under `pcall`.
+/// Sets `KEYS` and `ARGV`, and calls the script. Building them can fail, so it is done under `pcall`.
 unsafe extern "C-unwind" fn enter(state: *mut lua_State) -> c_int {
     // SAFETY: the run outlives this call, and nothing else uses it until the script starts. A C
     // function has room for 20 values.
     unsafe {
         let run = current_run(state);
+        ffi::lua_rawgeti_(state, ffi::LUA_REGISTRYINDEX, (*run).globals.id());
+        for (name, words) in [(b"KEYS", (*run).invocation.keys), (b"ARGV", (*run).invocation.args)]
+        {
+            push_bytes(state, name);
+            push_list(state, words);
+            ffi::lua_rawset(state, -3);
+        }
         ffi::lua_rawgeti_(state, ffi::LUA_REGISTRYINDEX, (*run).script.id());
-        push_list(state, (*run).invocation.keys);
-        push_list(state, (*run).invocation.args);
-        ffi::lua_call(state, 2, 1);
+        ffi::lua_call(state, 0, 1);
     }
     1
 }

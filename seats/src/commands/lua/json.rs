@@ -17,22 +17,50 @@ const PIECE_BYTES: usize = 4 << 10;
 
 pub(super) fn decode(lua: &Lua, budget: &Budget, text: LuaString) -> Result<Value> {
     let text = text.as_bytes();
-    let mut json = serde_json::Deserializer::from_reader(TimedReader { rest: &text, budget });
+    let text =
+        TimedReader { rest: &text, budget, place: Place::Outside, owed: io::Cursor::default() };
+    let mut json = serde_json::Deserializer::from_reader(text);
     let value = Decoder(lua).deserialize(&mut json);
     value.and_then(|value| json.end().map(|()| value)).map_err(Error::runtime)
 }
 
-/// Fails once the time is up, even in the middle of a long string or number.
+/// Fails once the time is up, even in the middle of a long string or number. It escapes the control
+/// characters in strings, which `cjson` takes as they are.
 struct TimedReader<'a> {
     rest: &'a [u8],
     budget: &'a Budget,
+    place: Place,
+    /// The rest of an escape.
+    owed: io::Cursor<String>,
+}
+
+#[derive(Clone, Copy)]
+enum Place {
+    Outside,
+    InString,
+    AfterBackslash,
 }
 
 impl io::Read for TimedReader<'_> {
     #[inline]
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         self.budget.check().map_err(io::Error::other)?;
-        self.rest.read(buffer)
+        if let count @ 1.. = self.owed.read(buffer)? {
+            return Ok(count);
+        }
+        let Some(first) = buffer.first_mut() else { return Ok(0) };
+        let Some(&byte) = self.rest.split_off_first() else { return Ok(0) };
+        (*first, self.place) = match (byte, self.place) {
+            (1..b' ', Place::InString) => {
+                self.owed = io::Cursor::new(format!("u{byte:04x}"));
+                (b'\\', Place::InString)
+            }
+            (b'\\', Place::InString) => (byte, Place::AfterBackslash),
+            (b'"', Place::InString) => (byte, Place::Outside),
+            (b'"', Place::Outside) | (_, Place::AfterBackslash) => (byte, Place::InString),
+            same => same,
+        };
+        Ok(1)
     }
 }
 

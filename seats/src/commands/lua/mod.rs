@@ -17,7 +17,7 @@ use std::rc::Rc;
 use crate::resp::{Args, Protocol};
 use crate::table::UnixMillis;
 use foldhash::HashMap;
-use mlua::{Lua, LuaOptions, StdLib, Table, Value, ffi};
+use mlua::{Lua, LuaOptions, RegistryKey, StdLib, Table, Value, ffi};
 
 use self::bridge::{Bridge, Buffers, CurrentRun, Run};
 pub(crate) use self::budget::Budget;
@@ -122,6 +122,7 @@ struct Interpreter {
     ticker: Ticker,
     shared: Rc<Shared>,
     environment: Table,
+    globals: RegistryKey,
     bridge: Bridge,
     buffers: Buffers,
     scripts: HashMap<Sha, Compiled>,
@@ -136,8 +137,11 @@ impl Interpreter {
         let native = sandbox::native_functions(&lua, &shared)?;
         // SAFETY: the interpreter keeps the `Rc` for as long as the state.
         let bridge = unsafe { Bridge::new(&lua, &shared, &native, sandbox::error_handler(&lua)?)? };
+        let prelude = lua.load(include_str!("prelude.lua")).set_name("=library");
+        let (environment, globals): (Table, Table) = prelude.call(native)?;
         Ok(Self {
-            environment: lua.load(include_str!("prelude.lua")).set_name("=library").call(native)?,
+            environment,
+            globals: lua.create_registry_value(globals)?,
             bridge,
             buffers: Buffers::default(),
             ticker: Ticker::start(&shared.budget)?,
@@ -164,6 +168,7 @@ impl Interpreter {
         let may_write = script.may_write && invocation.may_write;
         let run = Run {
             script: &script.function,
+            globals: &self.globals,
             invocation,
             may_write,
             host,

@@ -48,12 +48,13 @@ local function with_handler(handler, ok, ...)
   if ok then
     return true, ...
   end
-  return false, (select(2, pcall(handler, (...))))
+  local raised = ...
+  return false, (select(2, pcall(handler, type(raised) == "table" and raised or describe(raised))))
 end
 
 -- Lua's own would run the handler inside the time limit's hook, where hooks are off.
 function globals.xpcall(body, handler)
-  return with_handler(handler, globals.pcall(body))
+  return with_handler(handler, pcall(body))
 end
 
 function globals.unpack(list, first, last)
@@ -138,7 +139,7 @@ end
 
 function strings.gsub(text, pattern, replacement, limit)
   text = text .. ""
-  limit = tonumber(limit) or math.huge
+  limit = math.floor(tonumber(limit) or math.huge)
   if sub(pattern, 1, 1) == "^" then
     limit = math.min(limit, 1)
   end
@@ -248,4 +249,4 @@ setmetatable(globals, {
     error("Script attempted to access nonexistent global variable '" .. tostring(name) .. "'", 2)
   end,
 })
-return setmetatable({}, { __index = globals, __newindex = refuse_change })
+return setmetatable({}, { __index = globals, __newindex = refuse_change }), globals

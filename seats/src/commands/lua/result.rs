@@ -44,18 +44,27 @@ impl ReplyWriter<'_> {
         } else if let Value::String(text) = table.raw_get("ok")? {
             self.check_limits(text.as_bytes().len())?;
             write::simple(self.out, &*text.as_bytes());
-        } else if table.raw_len() > 0 || !self.typed_table(table, depth)? {
+        } else if !self.typed_table(table, depth)? {
             self.collection(write::array, table.sequence_values().map(|item| Ok([item?])), depth)?;
         }
         Ok(())
     }
 
-    /// Writes `{double = ..}`, `{map = ..}` or `{set = ..}`. Returns false for any other table.
+    /// Writes a table such as `{double = ..}` or `{map = ..}`. Returns false for any other table.
     fn typed_table(&mut self, table: &Table, depth: usize) -> Result<bool> {
         let protocol = self.protocol;
         if let number @ (Value::Integer(_) | Value::Number(_)) = table.raw_get("double")? {
             let integer = number.as_integer().map(|integer| integer as f64);
             write::double(self.out, protocol, integer.or(number.as_f64()).unwrap_or_default());
+        } else if let Value::String(digits) = table.raw_get("big_number")? {
+            self.check_limits(digits.as_bytes().len())?;
+            write::big_number(self.out, protocol, &digits.as_bytes());
+        } else if let Value::Table(verbatim) = table.raw_get("verbatim_string")?
+            && let Value::String(format) = verbatim.raw_get("format")?
+            && let Value::String(text) = verbatim.raw_get("string")?
+        {
+            self.check_limits(text.as_bytes().len())?;
+            write::verbatim_as(self.out, protocol, &format.as_bytes(), &text.as_bytes());
         } else if let Value::Table(map) = table.raw_get("map")? {
             let pairs = map.pairs::<Value, Value>().map(|pair| pair.map(<[Value; 2]>::from));
             self.collection(|out, count| write::map(out, protocol, count), pairs, depth)?;

@@ -17,9 +17,6 @@ const PIECE_BYTES: usize = 128;
 /// How long [`check`] looks for an error. An ordinary script of the longest size takes less.
 const MAX_CHECK_TIME: Duration = Duration::from_millis(5);
 
-/// Locals are faster than globals, and end with the call. On the first line, to keep line numbers.
-const PARAMETERS: &[u8] = b"local KEYS, ARGV = ...; ";
-
 pub(super) struct Compiled {
     pub function: RegistryKey,
     /// False after `#!lua flags=no-writes`.
@@ -50,7 +47,7 @@ pub(super) fn compile(
             (shebang_allows_writes(&String::from_utf8_lossy(shebang))?, code)
         }
     };
-    let text = [PARAMETERS, code].concat();
+    let text = [b" ", code].concat();
     let function = load(lua, Reader { pieces: text.chunks(PIECE_BYTES), has_time });
     let function = function.and_then(|function| {
         function.set_environment(environment.clone())?;
@@ -64,7 +61,7 @@ struct Reader<'a> {
     has_time: &'a dyn Fn() -> bool,
 }
 
-/// The text starts with [`PARAMETERS`], so Lua cannot take it for bytecode.
+/// The text starts with a space, so Lua cannot take it for bytecode.
 fn load(lua: &Lua, mut reader: Reader) -> mlua::Result<Function> {
     unsafe extern "C-unwind" fn read(
         _: *mut lua_State,

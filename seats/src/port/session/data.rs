@@ -1,6 +1,6 @@
 //! Commands that a partition runs, singly or as a transaction.
 
-use crate::commands::{Route, Spec, encode};
+use crate::commands::{Refusal, Route, Spec, encode};
 use crate::resp::{Args, write};
 
 use super::{Failure, Session, script};
@@ -15,7 +15,15 @@ impl Session {
         args: Args,
         sink: &mut Sink,
     ) -> Result<(), Failure> {
-        let script = script::named_by(spec, args, &sink.dispatch.shared)?;
+        let script = match script::named_by(spec, args, &sink.dispatch.shared) {
+            // Valkey finds this only when it runs the command.
+            Err(refusal @ Refusal::Compile(_)) if self.is_queueing => {
+                let mut reply = Vec::new();
+                refusal.write(&mut reply);
+                return self.queue_reply(&reply, sink);
+            }
+            script => script?,
+        };
         if sink.dispatch.keys.is_due() {
             sink.dispatch.keys.sample(spec.info.keys(args).into_iter().flatten());
         }

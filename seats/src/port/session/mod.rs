@@ -41,6 +41,8 @@ use crate::port::shared::Shared;
 /// How much of a client's words an error repeats.
 const QUOTED_BYTES: usize = 128;
 const NO_AUTH: &str = "NOAUTH Authentication required.";
+const EXEC_WITH_ARGUMENTS: &str =
+    "EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command";
 /// What an admin command sends. These take no client's place, so they work when the port is full.
 const OPERATOR_COMMANDS: [&[u8]; 2] = [b"auth", b"braid"];
 
@@ -52,6 +54,14 @@ pub(crate) enum Flow {
 
 /// The text of an error reply.
 struct Failure(String);
+
+impl Failure {
+    /// Valkey finds this when it queues a command, and other errors only when it runs it.
+    fn is_bad_subcommand(&self) -> bool {
+        self.0.starts_with("ERR unknown subcommand")
+            || (self.0.starts_with("ERR wrong number of arguments") && self.0.contains('|'))
+    }
+}
 
 impl From<&str> for Failure {
     fn from(text: &str) -> Self {
@@ -202,6 +212,10 @@ impl Session {
         }
         let own = own.ok_or_else(|| unknown_command(args))?;
         self.usage.last_command = own.info.name;
+        if own.info.name == "exec" && args.len() > 1 {
+            self.end_transaction();
+            return Err(EXEC_WITH_ARGUMENTS.into());
+        }
         own.info.check_arity(args.len())?;
         if self.is_queueing && own.has_flag("no_multi") {
             let name = own.info.name;
@@ -222,20 +236,22 @@ impl Session {
                 return Ok(Flow::Close);
             }
             Action::Reply(reply) => {
-                let dispatch = &mut *sink.dispatch;
-                let mut encode = |session: &mut Self, out: &mut Vec<u8>| {
-                    if let Err(Failure(text)) = reply(session, args, dispatch, out) {
-                        dispatch.counters.errors.count(&text);
-                        write::error(out, text);
-                    }
-                };
+                let mut outcome = Ok(());
                 if self.is_queueing {
                     let mut known = Vec::new();
-                    encode(self, &mut known);
+                    match reply(self, args, sink.dispatch, &mut known) {
+                        Err(failure) if failure.is_bad_subcommand() => return Err(failure),
+                        Err(Failure(text)) => {
+                            sink.dispatch.counters.errors.count(&text);
+                            write::error(&mut known, text);
+                        }
+                        Ok(()) => {}
+                    }
                     self.queue_reply(&known, sink)?;
                 } else {
-                    sink.output.push_with(|out| encode(self, out));
+                    sink.output.push_with(|out| outcome = reply(self, args, sink.dispatch, out));
                 }
+                outcome?;
             }
         }
         Ok(Flow::Continue)
