@@ -113,6 +113,7 @@ impl<'a> Reader<'a> {
                 let value = str::from_utf8(text).ok().and_then(|text| text.parse().ok());
                 Value::Double(value.ok_or(MALFORMED)?)
             }
+            [b'(', digits @ ..] => Value::Bulk(digits),
             [b'$', len @ ..] => Value::Bulk(self.blob(length(len)?)?),
             [b'=', len @ ..] => Value::Bulk(self.blob(length(len)?)?.get(4..).ok_or(MALFORMED)?),
             [b'*' | b'~' | b'>', len @ ..] => {
