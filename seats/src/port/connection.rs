@@ -5,7 +5,7 @@ use std::net::Shutdown;
 use std::time::{Duration, Instant};
 
 use crate::pubsub::messages;
-use crate::resp::RequestParser;
+use crate::resp::{MAX_REQUEST_BYTES, RequestParser};
 use braidstream_net::{Holdback, LastSend, Stream};
 use braidstream_node::{Reply, Ticket};
 use mio::event::Event;
@@ -14,6 +14,7 @@ use crate::port::acceptor::Admission;
 use crate::port::arrivals::Arrivals;
 use crate::port::dispatch::{Dispatch, Sink};
 use crate::port::limits::*;
+use crate::port::long_requests::Progress;
 use crate::port::output::Output;
 use crate::port::publications::Publications;
 use crate::port::session::{Buffers, Flow, Session};
@@ -57,6 +58,8 @@ pub(crate) struct Connection {
     consumed: usize,
     /// The rest of `input` holds no whole request.
     needs_input: bool,
+    /// It has its thread's turn to read a long request.
+    pub has_long_turn: bool,
     parser: RequestParser,
     pub session: Session,
     output: Output,
@@ -80,6 +83,7 @@ impl Connection {
             input: Vec::new(),
             consumed: 0,
             needs_input: true,
+            has_long_turn: false,
             parser: RequestParser::default(),
             session,
             output: Output::default(),
@@ -171,6 +175,25 @@ impl Connection {
             || dispatch.has_reserve(self.output.open_requests(), self.output.awaited_bytes())
     }
 
+    /// Whether it is in the middle of a long request, and has no memory to go on with it.
+    pub fn awaits_long_turn(&self, dispatch: &Dispatch) -> bool {
+        self.phase == Phase::Serving
+            && self.needs_input
+            && self.input.len() - self.consumed >= LONG_REQUEST_BYTES
+            && !self.has_long_turn
+            && !dispatch.shared.budget.has_plenty()
+    }
+
+    pub fn long_progress(&self) -> Progress {
+        if self.has_long_turn && self.socket.is_some() {
+            Progress::Reading
+        } else if self.output.awaited_bytes() >= LONG_REQUEST_BYTES {
+            Progress::Unanswered
+        } else {
+            Progress::Done
+        }
+    }
+
     /// Reads at most once, and starts requests up to [`TURN_REQUESTS`] or [`TURN_TIME`].
     pub fn take_turn(
         &mut self,
@@ -210,6 +233,11 @@ impl Connection {
             // Moving what is left costs no more than reading what has gone.
             if self.consumed >= self.input.len() / 2 {
                 self.input.drain(..std::mem::take(&mut self.consumed));
+            }
+            // Doubling would be charged as twice the longest request.
+            if self.input.len() + count > self.input.capacity().max(MAX_REQUEST_BYTES / 2) {
+                let longest = self.consumed + MAX_REQUEST_BYTES + READ_BYTES;
+                self.input.reserve_exact(longest.saturating_sub(self.input.len()));
             }
             self.input.extend_from_slice(&scratch[..count]);
             self.needs_input = false;
@@ -364,6 +392,7 @@ impl Connection {
                 return self.phase = Phase::Closing;
             }
         };
+        let is_long = request.consumed >= LONG_REQUEST_BYTES;
         self.consumed += request.consumed;
         self.needs_input = self.consumed == self.input.len();
         if !request.args.is_empty()
@@ -379,16 +408,24 @@ impl Connection {
                 self.phase = Phase::Closing;
             }
         }
+        if is_long {
+            self.has_long_turn = false;
+            self.shrink_input(KEPT_BUFFER_BYTES);
+        }
     }
 
     fn shrink(&mut self, kept_bytes: usize) {
+        self.shrink_input(kept_bytes);
+        self.output.shrink(kept_bytes);
+    }
+
+    fn shrink_input(&mut self, kept_bytes: usize) {
         if self.input.capacity() > kept_bytes.max(4 * (self.input.len() - self.consumed)) {
             self.input = self.input[std::mem::take(&mut self.consumed)..].to_vec();
             if self.input.is_empty() {
                 self.forget_input();
             }
         }
-        self.output.shrink(kept_bytes);
     }
 
     fn forget_input(&mut self) {

@@ -12,6 +12,7 @@ mod counters;
 mod dispatch;
 mod hot_keys;
 mod limits;
+mod long_requests;
 mod output;
 mod publications;
 mod refusal;

@@ -17,6 +17,7 @@ use crate::port::acceptor::Admission;
 use crate::port::connection::Connection;
 use crate::port::dispatch::Dispatch;
 use crate::port::limits::*;
+use crate::port::long_requests::{LongRequests, Progress};
 use crate::port::refusal;
 use crate::port::session::Session;
 use crate::port::shared::Shared;
@@ -39,7 +40,7 @@ type Debtors = BinaryHeap<Reverse<(Duration, usize)>>;
 
 struct Entry {
     connection: Connection,
-    /// It is in `ready`, `starved` or `overspent`.
+    /// It is in `ready`, `starved` or `overspent`, or waits in `long_requests`.
     is_queued: bool,
     /// Its key in `starved`, if it is there.
     starvation: Option<u64>,
@@ -93,6 +94,7 @@ pub(crate) struct Worker {
     /// Those that want one after a long turn, least debt first. The others wait for one long turn,
     /// however many connections have them.
     overspent: Debtors,
+    long_requests: LongRequests,
     /// After a long turn, the other connections get as much time, until this.
     next_long_turn: Instant,
     /// Started before this round's turns, and again after each long one.
@@ -118,6 +120,7 @@ impl Worker {
             starved: BTreeMap::new(),
             starvations: 0,
             overspent: BinaryHeap::new(),
+            long_requests: LongRequests::default(),
             next_long_turn: Instant::now(),
             cpu: CpuTimer::start(),
             touched: Vec::new(),
@@ -140,6 +143,7 @@ impl Worker {
                 self.sweep();
             }
             self.settle_touched();
+            self.resume_long_requests();
             self.dispatch.report();
         }
     }
@@ -152,6 +156,8 @@ impl Worker {
             (false, true) => self.next_sweep,
             (false, false) => self.next_long_turn,
         };
+        let turn_ends = self.long_requests.deadline(self.dispatch.now);
+        let deadline = turn_ends.map_or(deadline, |end| end.min(deadline));
         self.poller
             .wait(deadline, self.dispatch.holdback.release())
             .expect("cannot poll the clients");
@@ -303,7 +309,11 @@ impl Worker {
 
     fn give_turn(&mut self, index: usize) {
         let entry = &mut self.entries[index];
-        (entry.is_queued, entry.starvation) = (false, None);
+        entry.starvation = None;
+        if entry.connection.awaits_long_turn(&self.dispatch) {
+            return self.long_requests.add(index);
+        }
+        entry.is_queued = false;
         let started = Instant::now();
         entry.connection.set_ration(self.dispatch.shared.ration());
         entry.connection.take_turn(index, started, &mut self.scratch, &mut self.dispatch);
@@ -318,6 +328,23 @@ impl Worker {
         }
         self.charge(index);
         self.touch(index);
+    }
+
+    fn resume_long_requests(&mut self) {
+        let (now, entries) = (self.dispatch.now, &mut self.entries);
+        let progress = |index| {
+            entries.get(index).map_or(Progress::Done, |it| it.connection.long_progress())
+        };
+        if let Some(index) = self.long_requests.end_turn(now, progress)
+            && let Some(entry) = entries.get_mut(index)
+        {
+            entry.connection.has_long_turn = false;
+        }
+        let has_plenty = self.dispatch.shared.budget.has_plenty();
+        while let Some((index, has_turn)) = self.long_requests.next(now, has_plenty) {
+            self.entries[index].connection.has_long_turn = has_turn;
+            self.ready.push_back(index);
+        }
     }
 
     fn touch(&mut self, index: usize) {

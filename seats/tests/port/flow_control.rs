@@ -117,6 +117,22 @@ fn requests_that_never_end_cannot_outgrow_the_budget() {
 }
 
 #[test]
+fn long_requests_wait_in_their_sockets_until_there_is_room() {
+    let node = Node::with(Config { threads: 2, ..crate::node::config() });
+    let request = format!("*3\r\n$3\r\nset\r\n$1\r\nk\r\n$8000000\r\n{}\r", "w".repeat(8_000_000));
+    let mut bystander = node.connect();
+    let mut writers: Vec<_> = (0..40).map(|_| node.connect()).collect();
+    node.set_paused(true);
+    writers.iter().for_each(|client| flood(client, &request, 1));
+    node.wait_for(|counters| counters.requests_in_flight >= 2);
+    let counters = node.settled();
+    assert!(counters.bytes_read < 128 << 20, "{counters:?}");
+    assert_eq!(bystander.call("ping"), "PONG");
+    node.set_paused(false);
+    writers.iter_mut().for_each(|client| assert_eq!(client.receive(), "OK"));
+}
+
+#[test]
 fn queued_scripts_count_by_their_length_and_not_by_their_names() {
     let node = Node::start();
     let (mut bystander, script) = (node.connect(), format!("return 1 --{}", "x".repeat(60_000)));
