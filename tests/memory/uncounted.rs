@@ -70,33 +70,34 @@ fn small_requests_for_large_values_stop_near_the_limit() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn large_requests_stay_within_the_bound() {
     const CONNECTIONS: u64 = 8;
     // The values that stay take 122 MiB.
     let rig = Rig::start(1, CONNECTIONS as u32, 144 * MIB, |it| {
         (it.table_threads, it.client_threads) = (Some(8), Some(1));
     });
-    let (rig, deadline) = (&rig, Instant::now() + PATIENCE);
+    let (rig, deadline) = (&rig, Instant::now() + Duration::from_secs(15));
     let mut values = [vec![0; 8_000_000], vec![0; 8_000_000]];
     values.iter_mut().for_each(|value| rand::fill(&mut value[..]));
     let [first, second] = &values;
     let rewrite = |partition| {
         let keys = [rig.key("a", partition), rig.key("b", partition)];
         let words: [&[u8]; _] = [b"MSET", keys[0].as_bytes(), first, keys[1].as_bytes(), second];
-        let mut client = connect(rig, 0);
-        while rig.most_bytes("VmHWM:") < rig.bound() && Instant::now() < deadline {
+        let (mut client, mut has_written) = (connect(rig, 0), false);
+        while rig.most_bytes("VmHWM:") < rig.bound() && !(has_written && Instant::now() > deadline)
+        {
+            assert!(Instant::now() < deadline + PATIENCE, "a connection never got to write");
             // The port may close it to keep to its budget.
-            if client.send(&words).and_then(|()| client.receive()).is_err() {
-                client = connect(rig, 0);
+            match client.send(&words).and_then(|()| client.receive()) {
+                Ok(reply) => has_written |= !matches!(reply, Value::Error(_)),
+                Err(_) => client = connect(rig, 0),
             }
         }
     };
     std::thread::scope(|scope| {
         (0..CONNECTIONS).for_each(|it| drop(scope.spawn(move || rewrite(it))))
     });
-    let peak = rig.most_bytes("VmHWM:");
-    assert!(peak < rig.bound(), "known bug: a node held {} MiB", peak / MIB);
+    rig.check_peak_resident();
 }
 
 /// The 512 MiB that any process may add would hide it at this size, so it looks at the data.

@@ -33,6 +33,7 @@ mod waiters;
 mod write_budget;
 
 pub use application::{Application, Call, Digest, Expired, Table, TableSnapshot, Upcoming};
+pub use memory::resident_ceiling;
 pub use messages::{Results, Tasks, Usage};
 pub use node::{Counters, Host, Input, Node};
 pub use remote::RemoteTable;

@@ -18,6 +18,12 @@ const TIME_TO_MAKE_ROOM: Millis = 750;
 /// Buffers that were in use during a compaction are likely to be free this much later.
 const LATE_RELEASE_AFTER: Millis = 3_000;
 
+/// What a process holds when it refuses growth, whatever its data. An allocator rounds a size up by
+/// as much as a quarter.
+pub fn resident_ceiling(limit: u64) -> u64 {
+    limit.saturating_add(limit / 4 + BUFFER_BYTES)
+}
+
 pub(crate) struct Memory {
     pub fullness: Fullness,
     /// When it reached the limit or the ceiling, unless it has made room since.
@@ -102,9 +108,8 @@ impl Memory {
         if self.is_at_ceiling() { 0 } else { room }
     }
 
-    /// An allocator rounds a size up by as much as a quarter.
     fn is_at_ceiling(&self) -> bool {
-        self.resident >= self.limit.saturating_add(self.limit / 4 + BUFFER_BYTES)
+        self.resident >= resident_ceiling(self.limit)
     }
 
     /// Takes what the process holds now. Returns whether free memory should go back to the system.

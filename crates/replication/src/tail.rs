@@ -8,6 +8,9 @@ use crate::record::Record;
 
 /// A buffer up to this size is kept for reuse, however little it holds.
 const KEPT_CAPACITY: usize = 8 << 10;
+/// One over this size goes as soon as it is empty. Large changes in turn to many partitions would
+/// otherwise leave one in each.
+const LARGE_CAPACITY: usize = 256 << 10;
 
 /// Encoded records laid end to end, so that sending or journaling a run of them is one copy.
 #[derive(Debug, Default)]
@@ -91,6 +94,9 @@ impl Tail {
             self.bytes.drain(..self.start);
             self.ends.iter_mut().for_each(|end| *end -= self.start);
             self.start = 0;
+            if self.bytes.is_empty() && self.bytes.capacity() > LARGE_CAPACITY {
+                self.bytes = Vec::new();
+            }
         }
     }
 

@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use braidstream_net::mailbox::Outbox;
-use braidstream_node::Table;
+use braidstream_node::{Table, resident_ceiling};
 pub use mimalloc::MiMalloc as Allocator;
 use mimalloc::sys;
 
@@ -35,6 +35,8 @@ const READING_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_INTERVALS: u64 = 10;
 /// ...for a process grows by less than this in one.
 const GROWTH_BYTES: u64 = 128 << 20;
+/// This close to its ceiling, a process keeps no free memory.
+const CEILING_MARGIN_BYTES: u64 = 128 << 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Tells the node what the process holds, and gives free memory back when it says so (rule D2).
@@ -45,6 +47,11 @@ pub(crate) fn watch_resident<T: Table>(node: Outbox<Message<T>>, limit: u64) -> 
     let mut holes = Holes::new(limit);
     let watch = move || {
         loop {
+            // The link thread answers late when it is copying large changes, which free much.
+            if resident_bytes() + CEILING_MARGIN_BYTES >= resident_ceiling(limit) {
+                release_free_memory();
+                holes.note_release();
+            }
             let resident = resident_bytes();
             if runtime.block_on(call(&node, move |node, _| node.note_resident(resident)))
                 == Some(true)

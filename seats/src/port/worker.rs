@@ -332,9 +332,8 @@ impl Worker {
 
     fn resume_long_requests(&mut self) {
         let (now, entries) = (self.dispatch.now, &mut self.entries);
-        let progress = |index| {
-            entries.get(index).map_or(Progress::Done, |it| it.connection.long_progress())
-        };
+        let progress =
+            |index| entries.get(index).map_or(Progress::Done, |it| it.connection.long_progress());
         if let Some(index) = self.long_requests.end_turn(now, progress)
             && let Some(entry) = entries.get_mut(index)
         {
