@@ -185,7 +185,7 @@ impl Connection {
     }
 
     pub fn long_progress(&self) -> Progress {
-        if self.has_long_turn && self.socket.is_some() {
+        if self.has_long_turn && self.socket.is_some() && self.phase == Phase::Serving {
             Progress::Reading
         } else if self.output.awaited_bytes() >= LONG_REQUEST_BYTES {
             Progress::Unanswered

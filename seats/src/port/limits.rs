@@ -73,4 +73,4 @@ pub const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// Both of those, while the port is stopping.
 pub const STOP_INTERVAL: Duration = Duration::from_millis(50);
 /// Longer than the node takes to answer.
-pub const STOP_TIMEOUT: Duration = Duration::from_secs(3);
+pub const ANSWER_TIME: Duration = Duration::from_secs(3);

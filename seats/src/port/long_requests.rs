@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Instant;
 
-use crate::port::limits::LONG_READ_TIME;
+use crate::port::limits::{ANSWER_TIME, LONG_READ_TIME};
 
 #[derive(Default)]
 pub(crate) struct LongRequests {
@@ -43,7 +43,8 @@ impl LongRequests {
     ) -> Option<usize> {
         let ended = self.current.take_if(|(index, until)| match progress(*index) {
             Progress::Reading => now >= *until,
-            Progress::Unanswered => false,
+            // A pipeline may never run out of requests.
+            Progress::Unanswered => now >= *until + ANSWER_TIME,
             Progress::Done => true,
         });
         ended.map(|(index, _)| index)

@@ -230,7 +230,7 @@ impl Worker {
                     }
                 }
                 Message::Stop => {
-                    self.stop_by = Some(self.dispatch.now + STOP_TIMEOUT);
+                    self.stop_by = Some(self.dispatch.now + ANSWER_TIME);
                     self.next_sweep = self.dispatch.now;
                 }
             }
