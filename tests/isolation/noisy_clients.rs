@@ -39,6 +39,7 @@ fn check(size: Size, bounds: Bounds) {
     );
     let (wanted, mut failures) = (env::var("NOISE").unwrap_or_default(), Vec::new());
     let noises = NOISES.into_iter().filter(|(name, _)| name.contains(&wanted));
+    assert!(noises.clone().next().is_some(), "NOISE names no noise");
     thread::scope(|scope| {
         let runs = noises.map(|(name, noise)| (name, scope.spawn(move || run(size, name, noise))));
         for (name, run) in Vec::from_iter(runs) {

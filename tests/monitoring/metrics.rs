@@ -2,6 +2,19 @@ use std::time::Duration;
 
 use crate::rig::{Rig, SLOW_SCRIPT, call, eventually, repeat};
 
+/// A founding may be refused at first, which counts. A node's own start must not.
+#[test]
+fn a_start_counts_no_error() {
+    let mut rig = Rig::start();
+    rig.cluster.kill_all().unwrap();
+    rig.cluster.start_stopped().unwrap();
+    rig.cluster.wait_healthy(braidstream_local::PATIENCE).unwrap();
+    let errors = |node| rig.metric(node, "error_replies_total", ",kind=\"ERR\"");
+    assert_eq!([0, 1, 2].map(errors), [0.0; 3]);
+    call(&mut rig.connect(0), "NOSUCHCOMMAND");
+    eventually(|| errors(0) == 1.0);
+}
+
 #[test]
 fn every_request_is_timed_once_and_every_error_is_counted_by_its_kind() {
     let rig = Rig::start();
