@@ -13,7 +13,7 @@ was the mistake. The backup cannot know which.
 printed time restorable, but would silently lack writes in the opposite case.
 
 **Cost.** After a step back, single runs fail and a follower adds no moment until time has passed what was recorded before. Those earlier moments are
-lost to `--until` as well, even one that a run had called complete. The newest state can be restored throughout. A step that is shorter than the
-half second between goals is not noticed, and can misplace writes by its own size.
+lost to `--until` as well, even one that a run had called complete. The newest state can be restored throughout. Short steps
+needed [another fix](new-unnoticed-step-back.md).
 
 **Test.** `clocks::a_time_that_came_twice_is_refused_and_the_others_are_not` in `tests/backup`.

@@ -1,4 +1,4 @@
-//! A stand-in for S3 on loopback, which misbehaves on request.
+//! A stand-in for S3 on loopback, which has no conditional writes, and misbehaves on request.
 
 use std::collections::BTreeMap;
 use std::io::{self, BufRead, BufReader, Read, Write};
@@ -15,6 +15,8 @@ const PLACE: &str = "s3://seats";
 struct Bucket {
     files: Mutex<BTreeMap<String, Vec<u8>>>,
     holds_listings: AtomicBool,
+    /// The next write of `base` waits while this is 2. It sets that in place of 1.
+    base_hold: AtomicUsize,
     /// So many segments are not stored, and get an error with the status 200.
     failures_left: AtomicUsize,
 }
@@ -58,6 +60,11 @@ impl Bucket {
         while name.is_empty() && self.holds_listings.load(Relaxed) {
             std::thread::sleep(Duration::from_millis(20));
         }
+        if (method, name) == ("PUT", "base")
+            && self.base_hold.compare_exchange(1, 2, Relaxed, Relaxed).is_ok()
+        {
+            wait_for(|| (self.base_hold.load(Relaxed) != 2).then_some(()));
+        }
         let error =
             |code| format!("<?xml version=\"1.0\"?><Error><Code>{code}</Code></Error>").into();
         let fails =
@@ -76,6 +83,7 @@ impl Bucket {
             }
             "GET" => files.get(name).map_or((404, error("NoSuchKey")), |file| (200, file.clone())),
             "PUT" if name.ends_with(".segment") && fails() => (200, error("InternalError")),
+            "DELETE" => (204, files.remove(name).map(|_| Vec::new()).unwrap_or_default()),
             _ => {
                 files.insert(name.into(), body);
                 (200, Vec::new())
@@ -127,4 +135,28 @@ fn a_follower_starts_before_the_place_is_listed_and_stops_if_a_file_is_missing()
     bucket.files.lock().unwrap().insert(name, file);
     site.run(&backup);
     assert_eq!(site.restored(&format!("--from {PLACE}")), contents(&source));
+}
+
+#[test]
+fn two_drops_at_once_damage_nothing_without_conditional_writes() {
+    let mut site = Site::new();
+    let (bucket, source) = (Bucket::start(&mut site), site.cluster(1, 4));
+    let (backup, drop_all) = (
+        format!("backup --to {PLACE} {}", node(&source)),
+        format!("backup --to {PLACE} --drop-older-than 0s"),
+    );
+    fill(&source, "a");
+    site.run(&backup);
+    bucket.base_hold.store(1, Relaxed);
+    let mut first = site.spawn(&drop_all);
+    wait_for(|| (bucket.base_hold.load(Relaxed) == 2).then_some(()));
+    say(&source, ["DEL a:sold:1"]);
+    site.run(&backup);
+    let second = site.attempt(&drop_all);
+    bucket.base_hold.store(0, Relaxed);
+    wait_for(|| first.try_wait().unwrap());
+
+    assert_eq!(site.restored(&format!("--from {PLACE}")), contents(&source));
+    assert!(second.unwrap_err().contains("another drop"));
+    assert!(site.run(&drop_all).contains("in 1 files"));
 }

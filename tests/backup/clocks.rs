@@ -115,13 +115,12 @@ fn a_time_that_came_twice_is_refused_and_the_others_are_not() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_time_that_came_twice_while_the_follower_was_away_is_refused() {
     let site = Site::new();
     let lab = start(&site, 1, 2);
     let follow = || site.spawn(&format!("backup --to b --follow {}", node(&lab.cluster)));
     let mut follower = follow();
-    site.wait_for_backup("b");
+    let (early, _) = site.wait_for_backup("b");
     sleep(Duration::from_secs(2));
     site.wait_for_backup("b");
     follower.signal(Signal::TERM).unwrap();
@@ -134,11 +133,61 @@ fn a_time_that_came_twice_while_the_follower_was_away_is_refused() {
     say(&lab.cluster, ["SET b second"]);
     sleep(Duration::from_secs(2));
     let _follower = follow();
-    site.wait_for_backup("b");
+    let (_, later) = site.wait_for_backup("b");
 
     let target = site.cluster(1, 2);
-    let outcome = site.attempt(&format!("restore --from b --until {twice} {}", node(&target)));
-    assert!(outcome.is_err(), "known bug: it restored {:?}", contents(&target));
+    site.refuses(&format!("restore --from b --until {twice} {}", node(&target)), "came twice");
+    assert_eq!(site.restored(&format!("--from b --until {early}")), Contents::new());
+    assert_eq!(site.restored(&format!("--from b --until {later}")), contents(&lab.cluster));
+}
+
+#[test]
+fn a_step_back_that_fits_between_two_goals_gives_no_mix_of_its_turns() {
+    const STEP: Duration = Duration::from_millis(300);
+    let site = Site::new();
+    let lab = start(&site, 3, 2);
+    let _follower = site.spawn(&format!("backup --to b --follow {}", node(&lab.cluster)));
+    for round in 1..=3 {
+        site.wait_for_backup("b");
+        let twice = Time::ago(STEP * (round - 1) + STEP / 2);
+        say(&lab.cluster, [format!("SET {{a}}{round} first")]);
+        let back = -((STEP * round).as_micros() as i64);
+        (0..3).for_each(|node| lab.turn(node, Knob::WallMicros, back).unwrap());
+        say(&lab.cluster, (0..20).map(|_| format!("SET {{b}}{round} second")));
+        site.wait_for_backup("b");
+        let has = |time| site.spans("b").iter().any(|&(from, to)| from <= time && time <= to);
+        // Each node goes back when it next hears the others, so the ends of the stretch are blurred.
+        if has(twice) {
+            let keys = site.restored(&format!("--from b --until {twice}"));
+            assert!(!keys.contains_key(&format!("{{b}}{round}")), "{keys:?}");
+        }
+    }
+    let (_, last) = site.wait_for_backup("b");
+    assert_eq!(site.restored(&format!("--from b --until {last}")).len(), 6);
+}
+
+#[test]
+fn a_drop_keeps_young_moments_while_the_nodes_clocks_are_days_ahead() {
+    let site = Site::new();
+    let mut lab = start(&site, 1, 2);
+    let backup = format!("backup --to b {}", node(&lab.cluster));
+    say(&lab.cluster, ["SET seat ada"]);
+    (0..2).for_each(|_| drop(site.run(&backup)));
+    let moments = site.spans("b");
+    // The first step becomes lag, and the second is made while the node is down.
+    for days in [8, 16] {
+        if days == 16 {
+            lab.cluster.kill_all().unwrap();
+        }
+        lab.turn(0, Knob::ClockSeconds, days * 86_400).unwrap();
+        lab.cluster.start_stopped().unwrap();
+        lab.cluster.wait_until(PATIENCE, |it| it.healthy && it.clock_lag_ms() > 0).unwrap();
+        site.run(&backup);
+        site.run("backup --to b --drop-older-than 7d");
+        assert!(site.spans("b").starts_with(&moments));
+    }
+    site.run("backup --to b --drop-older-than 1ms");
+    assert!(site.spans("b")[0].0 > now());
 }
 
 /// Restores `moment`, and returns `None` if that is refused for want of detail.

@@ -70,7 +70,12 @@ fn keys_go_through_seaweedfs_and_a_cluster_with_tls_and_come_out_the_same() {
     drop(followers);
     fill(&source, "b");
     site.run(&backup);
-    assert!(site.run(&format!("backup --to {place} --drop-older-than 0s")).contains("in 1 files"));
+    // Of several drops at once, one wins. The next has nothing to do but delete the others' files.
+    let drop_all = format!("backup --to {place} --drop-older-than 0s");
+    let mut drops = [(); 4].map(|()| site.spawn(&drop_all));
+    let ends = drops.each_mut().map(|it| wait_for(|| it.try_wait().unwrap()));
+    assert!(ends.iter().any(|end| end.success()));
+    assert!(site.run(&drop_all).contains("in 1 files"));
     site.run(&format!("backup --to {place} --check"));
 
     let mut secure = Cluster::open(Plan::new(BINARY, site.path("secure"))).unwrap();

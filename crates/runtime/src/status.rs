@@ -26,6 +26,8 @@ pub fn fill_status<T: Table>(
     status.delays = wiring.delays.worst();
     let clock = node.clock_status(read_clocks());
     (status.clock_skew_ms, status.clock_problem) = (clock.skew_ms, clock.problem);
+    (status.clock_turn, status.clock_turns) = (clock.turn, clock.turns);
+    status.clock_agreed_since = clock.agreed_since;
     status.clock_lag_ms = node.map().clock_lag();
     fill_links(node, status);
     fill_counters(node, wiring, status);

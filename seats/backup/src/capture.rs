@@ -17,6 +17,7 @@ use crate::catalog::{Catalog, HEAD, Head};
 use crate::goal::{Goal, Surveyor};
 use crate::segment::{Builder, changes};
 use crate::timeline::{Point, Timeline};
+use crate::turns::Sighting;
 use crate::uploader::Uploader;
 use crate::{Place, Time, envelope};
 
@@ -63,7 +64,7 @@ struct Run<'scope, 'env> {
     committed_at: Instant,
     received_bytes: u64,
 
-    survey_wanted: Sender<()>,
+    survey_wanted: Sender<Option<Sighting>>,
     surveys: Receiver<Result<Goal>>,
     attempt: Option<Attempt>,
     next_attempt_at: Instant,
@@ -117,7 +118,7 @@ impl Capture<'_> {
         let (survey_wanted, wishes) = crossbeam_channel::bounded(1);
         let (answers, surveys) = crossbeam_channel::bounded(1);
         std::thread::spawn(move || {
-            wishes.iter().try_for_each(|()| answers.send(surveyor.survey()))
+            wishes.iter().try_for_each(|last| answers.send(surveyor.survey(last)))
         });
         std::thread::scope(|scope| {
             let now = Instant::now();
@@ -220,7 +221,7 @@ impl Run<'_, '_> {
         let (asked_at, after) = (Instant::now(), self.head.segments);
         self.attempt =
             Some(Attempt { asked_at, after, is_exact: true, goal: None, partitions_reached: 0 });
-        Ok(self.survey_wanted.send(())?)
+        Ok(self.survey_wanted.send(self.head.timeline.last_sighting.clone())?)
     }
 
     fn take(&mut self, batch: Batch) -> Result<()> {
@@ -287,9 +288,10 @@ impl Run<'_, '_> {
         let (through, &Goal { clock_lag, memory_bytes, .. }) = (self.head.segments, goal);
         let timeline = &mut self.head.timeline;
         let doubt = match goal.time {
-            Ok(time) => {
+            Ok((ref sighting @ Sighting { time, .. }, ref passage)) => {
                 let point = Point { time, whole: attempt.after, through, clock_lag };
-                timeline.reach(point, attempt.is_exact);
+                timeline.reach(point, attempt.is_exact, passage);
+                timeline.last_sighting = Some(sighting.clone());
                 timeline.came_twice(time).then(|| SET_BACK.into())
             }
             Err(ref error) => {

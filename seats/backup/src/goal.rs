@@ -8,10 +8,10 @@ use anyhow::{Context, Result, bail, ensure};
 use braidstream_admin::{Admin, ClusterStatus, NodeState};
 use braidstream_seats::bulk::connect;
 use braidstream_seats::resp::OwnedReply;
-use braidstream_tail::{CommitPoint, Consumer, Progress};
+use braidstream_tail::{CommitPoint, Consumer, Progress, ensure_seat_store};
 
 use crate::Time;
-use crate::restore::ensure_seat_store;
+use crate::turns::{Passage, Sighting};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 /// So many are asked the time at once, so that one that has just died holds nothing up.
@@ -24,7 +24,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 pub struct Goal {
     /// A moment after the survey was asked for. There is none while the members' clocks disagree.
-    pub time: Result<Time>,
+    pub time: Result<(Sighting, Passage)>,
     pub clock_lag: u64,
     /// What one copy of the keys takes.
     pub memory_bytes: u64,
@@ -59,15 +59,17 @@ impl Surveyor {
     }
 
     /// During a rebalance some partition is always between actives. So each commit point is kept
-    /// from the first answer that has it.
-    pub fn survey(&mut self) -> Result<Goal> {
-        let (time, clock_lag) = (self.let_a_moment_pass(), self.status.clock_lag_ms());
+    /// from the first answer that has it. `last` is of the last goal that was reached with a time.
+    pub fn survey(&mut self, last: Option<Sighting>) -> Result<Goal> {
+        let time = self.let_a_moment_pass().map(|time| Sighting::new(time, &self.status));
+        let clock_lag = self.status.clock_lag_ms();
         let (started, mut commits) = (Instant::now(), Vec::new());
         loop {
             self.status = self.admin.status_of_the_living(true)?;
             let ClusterStatus { nodes, map, .. } = &self.status;
             ensure!(map.is_bootstrapped(), "the cluster has not been founded");
-            let is_same_time = self.status.clock_lag_ms() == clock_lag;
+            let is_same_time = self.status.clock_lag_ms() == clock_lag
+                && time.as_ref().ok().is_none_or(|it| it.is_in_the_turn_of(&self.status));
             ensure!(is_same_time, "the cluster's time has just been moved");
             commits.resize(map.partition_count(), None);
             for (commit, found) in commits.iter_mut().zip(CommitPoint::all_in(&self.status)) {
@@ -81,6 +83,10 @@ impl Surveyor {
             }
             let memory_bytes: u64 = nodes.iter().map(|node| node.usage.memory_bytes).sum();
             let copies: usize = nodes.iter().map(|node| node.partitions.len()).sum();
+            let time = time.map(|Sighting { time, .. }| match last {
+                Some(last) => last.followed_by(time, &self.status),
+                None => (Sighting::new(time, &self.status), Passage::Broken(Vec::new())),
+            });
             return Ok(Goal {
                 time,
                 clock_lag,

@@ -15,6 +15,7 @@ mod restore;
 mod segment;
 mod time;
 mod timeline;
+mod turns;
 mod upkeep;
 mod uploader;
 

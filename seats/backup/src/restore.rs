@@ -3,10 +3,11 @@
 use std::sync::Mutex;
 
 use anyhow::{Result, bail, ensure};
-use braidstream_admin::{Admin, NodeStatus};
+use braidstream_admin::Admin;
 use braidstream_seats::bulk::{Run, count_keys, is_own_key, read_marker};
 use braidstream_seats::resp::key_slot;
 use braidstream_seats::table::{Entry, Table, Value, decode_chunk};
+use braidstream_tail::ensure_seat_store;
 use indicatif::ProgressBar;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
@@ -97,13 +98,6 @@ pub fn restore(
 
 const START_AGAIN: &str =
     "to start again, empty the nodes' data folders and found the cluster anew";
-
-pub fn ensure_seat_store(nodes: &[NodeStatus]) -> Result<()> {
-    match nodes.iter().find(|node| !["", "seats"].contains(&&*node.application)) {
-        Some(node) => bail!("the cluster runs {}, and not the seat store", node.application),
-        None => Ok(()),
-    }
-}
 
 /// Where an interrupted run was going. If there was none, the cluster must be empty.
 fn earlier_attempt(admin: &Admin, marker: Option<&[u8]>, wanted: &Marker) -> Result<Option<Point>> {

@@ -2,18 +2,23 @@
 //!
 //! About twice a second, the backup learns that it has every write that was acknowledged by some
 //! time. Between two such times it can stop at any moment, unless a snapshot stood in for changes,
-//! or a change came whose time nobody vouches for.
+//! a change came whose time nobody vouches for, or the clocks may have been set.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize};
 
 use crate::Time;
+use crate::turns::{Passage, Sighting, length};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Timeline {
-    pub spans: Vec<Span>,
+    spans: Vec<Span>,
+    #[serde(default)]
+    gaps: Vec<Gap>,
+    pub last_sighting: Option<Sighting>,
     /// No snapshot has come since the last span ended, so it can grow.
     is_open: bool,
     /// The last time by which every write is held, even if that moment cannot be told apart.
@@ -32,6 +37,13 @@ pub struct Span {
     clock_lag: u64,
 }
 
+/// A stretch that is known to have passed outside any span.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Gap {
+    times: RangeInclusive<Time>,
+    spans_before: usize,
+}
+
 /// What to replay for one moment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Point {
@@ -42,6 +54,16 @@ pub struct Point {
     pub through: u64,
     /// Unix time minus the cluster time that the segments are in.
     pub clock_lag: u64,
+}
+
+impl Span {
+    fn has(&self, time: Time) -> bool {
+        (self.from..=self.to).contains(&time)
+    }
+
+    fn at(&self, time: Time) -> Point {
+        Point { time, whole: self.after, through: self.through, clock_lag: self.clock_lag }
+    }
 }
 
 impl Timeline {
@@ -60,20 +82,39 @@ impl Timeline {
     }
 
     /// Notes that `point` is held. If it `is_exact`, no snapshot lies after its whole segments.
-    pub fn reach(&mut self, point: Point, is_exact: bool) {
+    pub fn reach(&mut self, point: Point, is_exact: bool, passage: &Passage) {
         let Point { time, whole, through, clock_lag } = point;
-        self.complete = Some(Point { whole: through, ..point });
-        match self.spans.last_mut().filter(|_| self.is_open) {
-            _ if !is_exact => self.is_open = false,
-            Some(span) if span.to <= time && span.clock_lag == clock_lag => {
+        let last = self.complete.replace(Point { whole: through, ..point });
+        let is_in_order = |last: &Point| last.time <= time && last.clock_lag == clock_lag;
+        match (passage, last.filter(is_in_order)) {
+            (Passage::Steady, Some(_)) if is_exact && self.is_open => {
+                let span = self.spans.last_mut().expect("one is open");
                 (span.to, span.through) = (time, through);
             }
-            // The clocks were set. These segments belong to neither side.
-            Some(_) => self.is_open = false,
-            None => {
-                self.spans.push(Span { from: time, to: time, after: whole, through, clock_lag });
-                self.is_open = true;
+            (Passage::Steady, Some(last)) => {
+                self.add_gap(Time(last.time.0 + 1)..=Time(time.0.saturating_sub(is_exact.into())));
+                let span = Span { from: time, to: time, after: whole, through, clock_lag };
+                self.spans.extend(is_exact.then_some(span));
+                self.is_open = is_exact;
             }
+            // The clocks may have been set. These segments belong to neither side.
+            (Passage::Steady, None) => self.is_open = false,
+            (Passage::Broken(stretches), _) => {
+                stretches.iter().for_each(|times| self.add_gap(times.clone()));
+                self.is_open = false;
+            }
+        }
+    }
+
+    fn add_gap(&mut self, times: RangeInclusive<Time>) {
+        let spans_before = self.spans.len();
+        match self.gaps.last_mut().filter(|gap| gap.spans_before == spans_before) {
+            // What came before the backup's first moment makes none of its moments ambiguous.
+            _ if times.is_empty() || spans_before == 0 => {}
+            Some(gap) if gap.times.end().0 + 1 == times.start().0 => {
+                gap.times = *gap.times.start()..=*times.end();
+            }
+            _ => self.gaps.push(Gap { times, spans_before }),
         }
     }
 
@@ -87,14 +128,14 @@ impl Timeline {
     pub fn moments(&self) -> Vec<RangeInclusive<Time>> {
         let mut moments = Vec::new();
         for (index, span) in self.spans.iter().enumerate() {
-            let others = self.spans[..index].iter().chain(&self.spans[index + 1..]);
+            let others = self.stretches().enumerate().filter(|it| it.0 != index).map(|it| it.1);
             let mut rivals =
-                Vec::from_iter(others.filter(|it| it.from <= span.to && span.from <= it.to));
-            rivals.sort_by_key(|rival| rival.from);
+                Vec::from_iter(others.filter(|&(from, to)| from <= span.to && span.from <= to));
+            rivals.sort();
             let mut from = span.from;
-            for rival in rivals {
-                moments.extend((from < rival.from).then(|| from..=Time(rival.from.0 - 1)));
-                from = from.max(Time(rival.to.0 + 1));
+            for (start, end) in rivals {
+                moments.extend((from < start).then(|| from..=Time(start.0 - 1)));
+                from = from.max(Time(end.0 + 1));
             }
             moments.extend((from <= span.to).then_some(from..=span.to));
         }
@@ -102,7 +143,13 @@ impl Timeline {
     }
 
     pub fn came_twice(&self, time: Time) -> bool {
-        self.spans.iter().filter(|span| (span.from..=span.to).contains(&time)).count() > 1
+        self.stretches().filter(|&(from, to)| from <= time && time <= to).count() > 1
+    }
+
+    /// The ends of each span, and then of each gap.
+    fn stretches(&self) -> impl Iterator<Item = (Time, Time)> {
+        let gaps = self.gaps.iter().map(|gap| gap.times.clone().into_inner());
+        self.spans.iter().map(|span| (span.from, span.to)).chain(gaps)
     }
 
     /// The newest state, given that there are this many segments.
@@ -113,25 +160,34 @@ impl Timeline {
 
     /// Leaves out what is before `point`.
     pub fn start_at(&mut self, point: Point) {
-        let first = self.spans.iter().rposition(|span| span.after <= point.whole).unwrap_or(0);
+        let has_it = |span: &Span| span.after <= point.whole && span.has(point.time);
+        let first = self.spans.iter().rposition(has_it).unwrap_or(0);
         self.spans.drain(..first);
+        self.gaps.retain(|gap| gap.spans_before > first);
+        self.gaps.iter_mut().for_each(|gap| gap.spans_before -= first);
         if let Some(span) = self.spans.first_mut() {
             span.from = span.from.max(point.time);
         }
     }
 
-    /// The last moment that is not after `time`.
-    pub fn at_or_before(&self, time: Time) -> Option<Point> {
-        let spans = self.spans.iter().filter(|span| span.from <= time);
-        let span = spans.max_by_key(|span| span.to.min(time))?;
-        let Span { after: whole, through, clock_lag, .. } = *span;
-        Some(Point { time: span.to.min(time), whole, through, clock_lag })
+    /// The last moment that is at least `age` older than the newest. Only time that is known to
+    /// have passed counts, since the clocks may have jumped.
+    pub fn aged(&self, age: Duration) -> Option<Point> {
+        let mut left = u64::try_from(age.as_millis()).ok()?;
+        for (index, span) in self.spans.iter().enumerate().rev() {
+            let Some(rest) = left.checked_sub(length(&(span.from..=span.to))) else {
+                return Some(span.at(Time(span.to.0 - left)));
+            };
+            let gaps = self.gaps.iter().filter(|gap| gap.spans_before == index);
+            left = rest.saturating_sub(gaps.map(|gap| length(&gap.times)).sum());
+        }
+        None
     }
 
     pub fn at(&self, time: Time) -> Result<Point> {
         let twice = self.came_twice(time);
-        if let Some(point) = self.at_or_before(time).filter(|it| it.time == time && !twice) {
-            return Ok(point);
+        if let Some(span) = self.spans.iter().find(|span| span.has(time) && !twice) {
+            return Ok(span.at(time));
         }
         let moments = self.moments();
         let before = moments.iter().map(|it| *it.end()).filter(|&to| to < time).max();
@@ -169,15 +225,15 @@ mod tests {
     #[test]
     fn a_snapshot_leaves_a_gap_whose_ends_are_named() {
         let mut line = Timeline::default();
-        line.reach(point(1, 0, 3), false);
+        line.reach(point(1, 0, 3), false, &Passage::Steady);
         assert!(line.at(Time(1)).is_err());
         assert_eq!(line.latest(4), Some(point(1, 3, 3)));
-        line.reach(point(10, 3, 4), true);
-        line.reach(point(20, 4, 5), true);
+        line.reach(point(10, 3, 4), true, &Passage::Steady);
+        line.reach(point(20, 4, 5), true, &Passage::Steady);
         assert_eq!(line.latest(6), Some(point(20, 6, 6)));
         line.interrupt();
         assert_eq!(line.latest(7), Some(point(20, 5, 5)));
-        line.reach(point(30, 8, 9), true);
+        line.reach(point(30, 8, 9), true, &Passage::Steady);
 
         assert_eq!(line.at(Time(15)).unwrap(), point(15, 3, 5));
         assert_eq!(line.at(Time(30)).unwrap(), point(30, 8, 9));
@@ -195,12 +251,43 @@ mod tests {
     #[test]
     fn a_time_that_came_twice_is_refused() {
         let mut line = Timeline::default();
+        line.reach(point(1, 0, 0), false, &Passage::Steady);
         for (segment, time) in (0..).zip([10, 30, 11, 12, 20]) {
-            line.reach(point(time, segment, segment + 1), true);
+            line.reach(point(time, segment, segment + 1), true, &Passage::Steady);
         }
         assert_eq!(line.moments(), [Time(10)..=Time(11), Time(21)..=Time(30)]);
         let refusal = line.at(Time(15)).unwrap_err().to_string();
         assert!(refusal.ends_with(&format!("are {} and {}", Time(11), Time(21))), "{refusal}");
         assert_eq!(line.at(Time(25)).unwrap(), point(25, 0, 2));
+    }
+
+    /// Reaches each time in turn, after the stretches that have passed before it if there was a jump.
+    fn line_of(goals: &[(u64, Option<&[[u64; 2]]>)]) -> Timeline {
+        let mut line = Timeline::default();
+        for (segment, (time, stretches)) in (0..).zip(goals) {
+            let stretches = stretches.map(|it| it.iter().map(|&[from, to]| Time(from)..=Time(to)));
+            let passage = stretches.map_or(Passage::Steady, |it| Passage::Broken(it.collect()));
+            line.reach(point(*time, segment, segment + 1), true, &passage);
+        }
+        line
+    }
+
+    #[test]
+    fn a_time_is_refused_even_if_its_other_turn_was_not_recorded() {
+        let step = Some(&[[31, 50], [25, 40]][..]);
+        let mut line =
+            line_of(&[(1, None), (10, None), (30, None), (40, step), (45, None), (60, None)]);
+        assert_eq!(line.moments(), [Time(10)..=Time(24), Time(51)..=Time(60)]);
+        assert!(line.at(Time(25)).is_err() && line.at(Time(50)).is_err());
+        line.start_at(line.aged(Duration::from_millis(12)).unwrap());
+        assert_eq!(line.moments(), [Time(48)..=Time(60)]);
+    }
+
+    #[test]
+    fn a_jump_forward_ages_no_moment() {
+        let step = Some(&[[31, 35], [9_035, 9_040]][..]);
+        let line = line_of(&[(1, None), (10, None), (30, None), (9_040, step), (9_050, None)]);
+        let aged = |age| line.aged(Duration::from_millis(age)).map(|point| point.time.0);
+        assert_eq!([0, 5, 26, 99].map(aged), [Some(9_050), Some(30), Some(25), None]);
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use braidstream_admin::Admin;
+use braidstream_admin::{Admin, NodeStatus};
 use braidstream_net::Transport;
 use braidstream_replication::{History, PartitionId};
 use crossbeam_channel::{Receiver, RecvTimeoutError};
@@ -28,6 +28,7 @@ impl Consumer {
     /// one that the nodes' link ports accept.
     pub fn start(admin: Admin, transport: Transport, position: Option<Position>) -> Result<Self> {
         let status = admin.status()?;
+        ensure_seat_store(&status.nodes)?;
         let position = position.map_or_else(|| Position::start_of(&status), Ok)?;
         position.check_cluster(&status)?;
         let (outbox, deliveries) =
@@ -77,6 +78,14 @@ impl Consumer {
             Some(seqno) => point.progress(&self.histories[usize::from(partition)], seqno),
             None => Progress::Elsewhere,
         }
+    }
+}
+
+/// Fails if a node runs another application, whose changes would make no sense here.
+pub fn ensure_seat_store(nodes: &[NodeStatus]) -> Result<()> {
+    match nodes.iter().find(|node| !["", "seats"].contains(&&*node.application)) {
+        Some(node) => bail!("the cluster runs {}, and not the seat store", node.application),
+        None => Ok(()),
     }
 }
 

@@ -38,6 +38,6 @@ mod reach;
 pub use batch::{Batch, Change, Event, Raw};
 pub use braidstream_seats::table::{Effect, Entry, Value};
 pub use commit_point::{CommitPoint, Progress};
-pub use consumer::Consumer;
+pub use consumer::{Consumer, ensure_seat_store};
 pub use output::Output;
 pub use position::{ForeignPosition, Position};

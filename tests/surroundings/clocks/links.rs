@@ -30,7 +30,6 @@ fn a_script_is_told_the_time_over_slow_links() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn freezes_of_one_machine_after_another_lengthen_no_hold_on_slow_links() {
     let mut rig = behind_proxies(3);
     rig.call(&["SET", "seat", "ada", "EX", "600"]);
@@ -44,7 +43,7 @@ fn freezes_of_one_machine_after_another_lengthen_no_hold_on_slow_links() {
         rig.lab.set_clock_right(node).unwrap();
         std::thread::sleep(Duration::from_millis(1_500));
         let late_by = end_of_hold(&rig) - end;
-        assert!(late_by <= TOLERANCE_MS, "known bug: the hold ends {late_by} ms late");
+        assert!(late_by <= TOLERANCE_MS, "the hold ends {late_by} ms late");
     }
 }
 

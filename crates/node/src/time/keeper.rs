@@ -7,8 +7,9 @@ use smallvec::SmallVec;
 
 use super::clock::Estimate;
 use super::readings::{Reading, Readings};
+use super::turns::Turns;
 use super::{Bounds, Clocks, ClusterClock, Round, SLACK, TOLERANCE, Time};
-use crate::Settings;
+use crate::{Settings, UnixMillis};
 
 /// A wall clock further than this from cluster time is reported.
 const MAX_SKEW: Time = 500;
@@ -40,6 +41,9 @@ pub(crate) struct Timekeeper {
     reviewed_at: Time,
     /// How long most members took to answer the last round that they have.
     round_trip: Time,
+    /// The steady clock was found behind, and its offset may have to rise as far as this.
+    catch_up_limit: Option<Time>,
+    turns: Turns,
     shards: Vec<Awaited>,
 }
 
@@ -57,6 +61,12 @@ pub struct ClockStatus {
     pub skew_ms: i64,
     /// What is wrong and what to do, worded to follow "node 3".
     pub problem: Option<String>,
+    /// How often the node's Unix time has gone back, or the lag has changed.
+    pub turn: u64,
+    /// The first and last Unix time of its latest turns.
+    pub turns: Vec<[UnixMillis; 2]>,
+    /// Since then it has been in touch with most members, and has needed no correction.
+    pub agreed_since: Option<UnixMillis>,
 }
 
 impl Timekeeper {
@@ -75,17 +85,23 @@ impl Timekeeper {
             is_round_wanted: false,
             reviewed_at: clocks.monotonic,
             round_trip: 0,
+            catch_up_limit: None,
+            turns: Turns::default(),
             shards: vec![Awaited::default(); settings.shards],
         }
     }
 
     pub fn handle_map(&mut self, map: &Map) {
+        let (before, is_lag_new) = (self.own_unix_time(), self.estimate.lag != map.clock_lag());
+        self.estimate.lag = map.clock_lag();
         if self.estimate.version == 0 {
             self.estimate.own_offset -= map.clock_lag() as Time;
+            self.turns = Turns::starting_at(self.own_unix_time());
+        } else if is_lag_new {
+            self.turns.jump(before, self.own_unix_time());
         }
         // A new lag sets steady clocks back, which outdates their readings.
-        self.is_round_wanted |= self.estimate.lag != map.clock_lag();
-        self.estimate.lag = map.clock_lag();
+        self.is_round_wanted |= is_lag_new;
         self.peers = map.counted().map(|it| it.info.id).filter(|&id| id != self.node).collect();
         self.readings.omits_own = !map.counts(self.node);
         self.readings.latest.retain(|peer, _| self.peers.contains(peer));
@@ -164,6 +180,10 @@ impl Timekeeper {
         PAUSE_PER_MEMBER * (self.peers.len() as Time + 1).max(8)
     }
 
+    fn max_silence(&self) -> Time {
+        self.routine_pause() + self.unresponsive_after
+    }
+
     fn majority(&self) -> usize {
         (self.peers.len() + usize::from(!self.readings.omits_own)) / 2 + 1
     }
@@ -173,11 +193,14 @@ impl Timekeeper {
         self.reviewed_at = self.clocks.monotonic;
         self.readings.latest.retain(|_, reading| reading.answered_at >= last_asked);
         self.estimate.version += 1;
-        self.estimate.own_offset = self.corrected_offset();
+        let was_behind = self.steer();
         let (own, lag) = (self.own_reading(), self.estimate.lag as Time);
         let answered = self.estimate.answered();
         self.estimate.bounds = self.bounds(&own);
         let newest = self.estimate.answered();
+        if newest > answered || was_behind {
+            self.turns.note_answers(self.own_unix_time(), was_behind, self.max_silence());
+        }
         if newest > answered
             && let Some(reading) = self.readings.latest.values().find(|it| it.round == newest)
         {
@@ -186,6 +209,10 @@ impl Timekeeper {
         self.estimate.steady_gap = self.gap(&own, |it| it.steady);
         self.estimate.gap = self.gap(&own, |it| it.reached(lag));
         self.clock.publish(&self.estimate);
+    }
+
+    fn own_unix_time(&self) -> Time {
+        self.clocks.monotonic + self.estimate.own_offset + self.estimate.lag as Time
     }
 
     fn own_reading(&self) -> Reading {
@@ -224,12 +251,34 @@ impl Timekeeper {
     /// How far the least start that most members would allow is surely ahead of the greatest `time`
     /// that most have reached, even once all that are still responsive have answered.
     fn gap(&self, own: &Reading, time: impl Fn(&Reading) -> Time) -> u64 {
-        let lately = own.answered_at - self.unresponsive_after - self.routine_pause();
+        let lately = own.answered_at - self.max_silence();
         let (heard, majority) =
             (self.readings.those(|it| it.answered_at >= lately), self.majority());
         let start = heard.ceiling(majority, own.least_offset(), Reading::least_offset);
         let reached = heard.floor(majority, time(own) - own.asked_at, |it| time(it) - it.asked_at);
         start.zip(reached).map_or(0, |(start, reached)| (start - reached).max(0) as u64)
+    }
+
+    /// Returns whether the clock was behind.
+    fn steer(&mut self) -> bool {
+        let (before, offset) = (self.own_unix_time(), self.corrected_offset());
+        let moved = offset - std::mem::replace(&mut self.estimate.own_offset, offset);
+        if moved < 0 {
+            self.turns.jump(before, self.own_unix_time());
+            self.catch_up_limit = None;
+        } else if moved > SLACK {
+            let took = |it: &Reading| it.answered_at - it.asked_at;
+            let round_trip = self.readings.ceiling(self.majority(), 0, took);
+            self.catch_up_limit = round_trip.map(|it| offset + it);
+        }
+        // The answers were one delay old, and after each freeze the next would add to that. The wall
+        // clock may say how old, but only once, or its steps forward would be followed.
+        let wall = self.clocks.wall - self.clocks.monotonic - self.estimate.lag as Time;
+        if self.catch_up_limit.take_if(|limit| (offset - SLACK..=*limit).contains(&wall)).is_some()
+        {
+            self.estimate.own_offset = offset.max(wall);
+        }
+        moved > SLACK
     }
 
     /// Moves only as far as most members show to be needed, so never past a right clock. Going back
@@ -295,7 +344,9 @@ impl Timekeeper {
         } else {
             Some(format!("{skewed}; holds are not affected, but set that clock right"))
         };
-        ClockStatus { skew_ms, problem }
+        let (now, turn) = (clocks.wall - skew_ms, self.turns.number);
+        let agreed_since = self.turns.agreed_since(now, self.max_silence()).map(|it| it as u64);
+        ClockStatus { skew_ms, problem, turn, turns: self.turns.until(now), agreed_since }
     }
 }
 

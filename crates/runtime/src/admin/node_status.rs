@@ -42,6 +42,12 @@ pub struct NodeStatus {
     pub clock_skew_ms: i64,
     /// What to add to a stored deadline to get a Unix time.
     pub clock_lag_ms: u64,
+    /// How often this process's Unix time has gone back, or the lag has changed.
+    pub clock_turn: u64,
+    /// The first and last Unix time of its latest turns, up to the present one.
+    pub clock_turns: Vec<[u64; 2]>,
+    /// Since this Unix time it has been in touch with most members, and has needed no correction.
+    pub clock_agreed_since: Option<u64>,
     /// Set if the skew is too large, or the members cannot agree.
     pub clock_problem: Option<String>,
     /// Set from when the cluster judges the node slow until it has recovered.

@@ -78,6 +78,16 @@ fn a_seat_store_is_not_added_to_a_ledger_cluster() {
 }
 
 #[test]
+fn tail_refuses_a_ledger_cluster() {
+    let site = Site::start(1, 4);
+    let (mut command, log) = (site.command("tail"), site.folder.path().join("tail.log"));
+    command.stderr(fs::File::create(&log).unwrap());
+    let mut tail = Process::spawn(command).unwrap();
+    braidstream_local::until("it ends", || tail.try_wait().unwrap().is_some());
+    assert!(fs::read_to_string(log).unwrap().contains("runs ledger, and not the seat store"));
+}
+
+#[test]
 fn a_seat_stores_folder_is_refused_before_the_ledger_writes_to_it() {
     let mut site = Site::start(1, 4);
     site.cluster.kill(0).unwrap();

@@ -95,6 +95,10 @@ impl Store for Folder {
     fn has_locks(&self) -> bool {
         true
     }
+
+    fn notices_rivals(&self, _: &str) -> Result<bool> {
+        Ok(true)
+    }
 }
 
 fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {

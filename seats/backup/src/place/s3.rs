@@ -200,6 +200,14 @@ impl Store for S3 {
     fn has_locks(&self) -> bool {
         false
     }
+
+    fn notices_rivals(&self, own_file: &str) -> Result<bool> {
+        let bytes = self.get(own_file)?.context("another backup has deleted it")?;
+        let key = self.key(own_file);
+        let mut action = self.bucket.put_object(Some(&self.credentials), &key);
+        action.headers_mut().insert("if-match", format!("\"{:032}\"", 0));
+        Ok(self.send(action, &bytes)?.status == StatusCode::PRECONDITION_FAILED)
+    }
 }
 
 impl Answer {

@@ -142,3 +142,27 @@ fn no_unix_time_is_converted_while_most_wall_clocks_may_be_ahead_of_the_lag() {
     asker.hear(2, 0, 100);
     assert_eq!(asker.tell(1, Moment::lag), None);
 }
+
+/// Hears both peers over links of 40 ms each way, when its monotonic clock has lost `lost`, and
+/// its wall clock is `lead` ahead. Returns its steady clock's error.
+fn steer(asker: &mut Asker, lost: Time, lead: Time) -> Time {
+    asker.ask();
+    let monotonic = asker.0.clocks.monotonic + 80;
+    let truth = monotonic + lost;
+    asker.0.clocks = Clocks { monotonic, wall: NOW + truth + lead };
+    [1, 2].into_iter().for_each(|peer| asker.hear(peer, truth - 40, truth - 40));
+    asker.0.own_unix_time() - NOW - truth
+}
+
+#[test]
+fn a_node_that_was_frozen_gets_back_the_links_delay_from_its_wall_clock() {
+    let mut asker = Asker::one_of(3);
+    assert_eq!([-300, MINUTE, 0].map(|lead| steer(&mut asker, 300, lead)), [-40, -40, 0]);
+}
+
+#[test]
+fn a_small_step_forward_is_not_followed_even_after_a_freeze() {
+    let mut asker = Asker::one_of(3);
+    assert_eq!(steer(&mut asker, 0, 30), 0);
+    assert_eq!([0, 30].map(|lead| steer(&mut asker, 300, lead)), [0, 0]);
+}

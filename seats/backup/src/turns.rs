@@ -1,0 +1,147 @@
+//! Finds out from the nodes how time has gone between two goals.
+//!
+//! The goals' own times cannot show a step back that is shorter than the pause between them. But
+//! cluster time goes back only if most members' does, and each counts its turns.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use braidstream_admin::{ClusterStatus, NodeStatus};
+use braidstream_replication::{Incarnation, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::Time;
+
+/// Each node goes back when it next asks the others, which in a large, idle cluster takes seconds.
+const STEP_SPREAD_MS: u64 = 10_000;
+
+/// A time, with each node's process and turn at that time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sighting {
+    pub time: Time,
+    turns: BTreeMap<NodeId, (Incarnation, u64)>,
+}
+
+/// How time got from one sighting to the next.
+pub enum Passage {
+    Steady,
+    /// It has jumped, or may have. These stretches are known to have passed.
+    Broken(Vec<RangeInclusive<Time>>),
+}
+
+impl Sighting {
+    pub fn new(time: Time, status: &ClusterStatus) -> Self {
+        let nodes = status.nodes.iter().filter(|node| node.incarnation > 0 && node.map_version > 0);
+        let turns = nodes.map(|node| (node.id, (node.incarnation, node.clock_turn))).collect();
+        Self { time, turns }
+    }
+
+    /// It takes most members' word. In a rolling restart too few may have run throughout, so then one
+    /// will do that has kept hearing most, unless another contradicts it.
+    pub fn is_in_the_turn_of(&self, status: &ClusterStatus) -> bool {
+        let has_turned = |node: &NodeStatus| {
+            let &(incarnation, turn) = self.turns.get(&node.id)?;
+            (incarnation == node.incarnation).then_some(turn != node.clock_turn)
+        };
+        let is_witness = |node: &NodeStatus| {
+            has_turned(node) == Some(false)
+                && node.clock_agreed_since.is_some_and(|since| since <= self.time.0)
+        };
+        status.map.most_members(|id| status.node(id).and_then(has_turned) == Some(false))
+            || (status.nodes.iter().any(is_witness)
+                && !status.nodes.iter().any(|node| has_turned(node) == Some(true)))
+    }
+
+    /// `status` must be from the same turn as `time`.
+    pub fn followed_by(&self, time: Time, status: &ClusterStatus) -> (Self, Passage) {
+        let mut next = Self::new(time, status);
+        if self.is_in_the_turn_of(status) {
+            // These may be the first of most, so they go on counting as turned.
+            for node in status.nodes.iter().filter(|node| has_just_turned(node)) {
+                let before = self.turns.get(&node.id).filter(|it| it.0 == node.incarnation);
+                next.turns.extend(before.map(|&before| (node.id, before)));
+            }
+            return (next, Passage::Steady);
+        }
+        let way_of = |id| status.node(id).and_then(|node| self.way_of(node, time));
+        let members = status.map.counted();
+        let mut ways = Vec::from_iter(members.map(|it| way_of(it.info.id).unwrap_or_default()));
+        // Most have seen at least this much pass, so no single wrong clock has made it up.
+        ways.sort_by_key(|way| way.iter().map(length).sum::<u64>());
+        (next, Passage::Broken(ways.swap_remove((ways.len() - 1) / 2)))
+    }
+
+    fn way_of(&self, node: &NodeStatus, time: Time) -> Option<Vec<RangeInclusive<Time>>> {
+        let (&(incarnation, turn), mut turns) =
+            (self.turns.get(&node.id)?, node.clock_turns.clone());
+        turns.last_mut()?[1] = time.0;
+        let ended_since =
+            node.clock_turn.checked_sub(turn).filter(|_| node.incarnation == incarnation);
+        if let Some(first) = ended_since.and_then(|it| (turns.len() - 1).checked_sub(it as usize)) {
+            turns.drain(..first);
+            turns[0][0] = self.time.0 + 1;
+        }
+        Some(turns.into_iter().map(|[from, to]| Time(from)..=Time(to)).collect())
+    }
+}
+
+fn has_just_turned(node: &NodeStatus) -> bool {
+    node.clock_turns.last().is_some_and(|&[from, to]| to < from + STEP_SPREAD_MS)
+}
+
+/// In milliseconds.
+pub fn length(stretch: &RangeInclusive<Time>) -> u64 {
+    (stretch.end().0 + 1).saturating_sub(stretch.start().0)
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    /// Each node is given as its incarnation and its turns.
+    fn status(nodes: [(Incarnation, &[[u64; 2]]); 3]) -> ClusterStatus {
+        let info = |id| json!({"id": id, "client_address": format!("node:{id}"), "link_address": "", "control_address": ""});
+        let found = json!({"Bootstrap": {"members": ([0, 1, 2].map(info)), "partitions": 1}});
+        let mut map = ClusterStatus::default().map;
+        map.apply(&serde_json::from_value(found).unwrap()).unwrap();
+        let nodes = (0..).zip(nodes).map(|(id, (incarnation, turns))| NodeStatus {
+            id,
+            incarnation,
+            map_version: 1,
+            clock_turn: turns.len() as u64 - 1,
+            clock_turns: turns.into(),
+            ..Default::default()
+        });
+        ClusterStatus { nodes: nodes.collect(), map, ..Default::default() }
+    }
+
+    fn stretches(passage: Passage) -> Option<Vec<[u64; 2]>> {
+        let Passage::Broken(stretches) = passage else { return None };
+        Some(stretches.iter().map(|it| [it.start().0, it.end().0]).collect())
+    }
+
+    const STEADY: (Incarnation, &[[u64; 2]]) = (1, &[[0, 900]]);
+
+    #[test]
+    fn a_step_is_seen_though_the_nodes_go_back_one_by_one() {
+        let turned = (1, &[[0, 700], [400, 900]][..]);
+        let first = Sighting::new(Time(100), &status([STEADY; 3]));
+        let (second, passage) = first.followed_by(Time(600), &status([turned, STEADY, STEADY]));
+        assert_eq!(stretches(passage), None);
+        let (_, passage) = second.followed_by(Time(800), &status([turned, turned, STEADY]));
+        assert_eq!(stretches(passage), Some(vec![[601, 700], [400, 800]]));
+    }
+
+    #[test]
+    fn when_most_have_restarted_only_one_that_has_kept_hearing_them_can_vouch() {
+        let (first, new) = (Sighting::new(Time(100), &status([STEADY; 3])), (2, &[[500, 900]][..]));
+        let mut status = status([STEADY, new, new]);
+        for (since, passed) in [(None, true), (Some(101), true), (Some(100), false)] {
+            status.nodes[0].clock_agreed_since = since;
+            let expected = passed.then(|| vec![[500, 800]]);
+            assert_eq!(stretches(first.followed_by(Time(800), &status).1), expected);
+        }
+    }
+}
