@@ -10,10 +10,14 @@ const BINARY: &str = env!("CARGO_BIN_EXE_braidstream");
 
 /// Returns what it printed.
 fn pass(faults: usize, kinds: &str) -> String {
+    pass_with_cuts(faults, kinds, "hold")
+}
+
+fn pass_with_cuts(faults: usize, kinds: &str, cuts: &str) -> String {
     let (_turn, folder) = (Turn::shared(), tempfile::tempdir().unwrap());
     let mut chaos = Command::new(BINARY);
     chaos.args("chaos --nodes 4 --partitions 64 --rate 4000 --seed 1".split(' '));
-    chaos.args(["--faults", &faults.to_string(), "--kinds", kinds]);
+    chaos.args(["--faults", &faults.to_string(), "--kinds", kinds, "--cuts", cuts]);
     let output = chaos.arg("--dir").arg(folder.path()).output().unwrap();
     let text = String::from_utf8([output.stderr, output.stdout].concat()).unwrap();
     assert!(output.status.success(), "{text}");
@@ -25,6 +29,12 @@ fn pass(faults: usize, kinds: &str) -> String {
 #[test]
 fn a_few_faults_under_load_break_no_promise() {
     pass(8, "stall-one-then-kill,pause-leader,cut-one-way,power-loss-all,empty-disk,failed-sync");
+}
+
+#[test]
+fn cuts_that_drop_packets_one_way_or_both_break_no_promise() {
+    let text = pass_with_cuts(6, "cut-one-way,cut-leader", "drop");
+    assert!(text.contains("cut-one-way") && text.contains("cut-leader"), "{text}");
 }
 
 #[test]

@@ -12,7 +12,7 @@ use braidstream_runtime::admin::Admin;
 use clap::{ValueEnum, value_parser};
 
 use crate::history::Writer;
-use crate::nemesis::{Kind, Nemesis};
+use crate::nemesis::{Cuts, Kind, Nemesis};
 use crate::record::{DeathLog, Load};
 
 /// Over half of the requests change something.
@@ -61,6 +61,10 @@ pub struct FaultArgs {
     /// Inject only these kinds, and the kills that set the scene [default: all]
     #[arg(long, value_delimiter = ',')]
     kinds: Vec<Kind>,
+
+    /// What a cut does to the bytes that are sent into it
+    #[arg(long, default_value = "both")]
+    cuts: Cuts,
 }
 
 #[derive(clap::Args)]
@@ -133,7 +137,10 @@ pub fn check_file(path: &Path) -> Result<()> {
 /// Starts a local cluster, injects faults under load, and checks the history.
 pub fn run_faults(args: FaultArgs, interrupted: Arc<AtomicBool>) -> Result<()> {
     let kinds = if args.kinds.is_empty() { Kind::value_variants() } else { &args.kinds };
-    in_lab(&args.lab, interrupted, |nemesis| nemesis.run_faults(kinds, args.faults))
+    in_lab(&args.lab, interrupted, |nemesis| {
+        nemesis.cuts = args.cuts;
+        nemesis.run_faults(kinds, args.faults)
+    })
 }
 
 /// Starts a local cluster, times its recoveries under load, and checks the history.

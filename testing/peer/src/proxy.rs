@@ -18,6 +18,11 @@ const CHUNK_BYTES: usize = 64 << 10;
 const MAX_CHUNKS_IN_FLIGHT: usize = 1024;
 /// What a lost packet costs TCP.
 const RETRANSMISSION_TIME: Duration = Duration::from_millis(200);
+const MAX_RETRANSMISSION_TIME: Duration = Duration::from_secs(120);
+/// What a lost SYN costs.
+const CONNECT_RETRY_TIME: Duration = Duration::from_secs(1);
+/// What TCP sends before it needs an acknowledgement.
+const WINDOW_BYTES: usize = 14_600;
 /// The share of losses that break their connection.
 const RESET_SHARE: f64 = 0.05;
 
@@ -39,6 +44,10 @@ pub enum Side {
 pub enum Trouble {
     /// Nothing arrives, not even a close. What was sent arrives once the cut heals, as with TCP.
     Cut,
+    /// Packets are lost, and so are the acknowledgements of those that come the other way. After it
+    /// heals, each connection waits for its next retransmission, so new ones overtake it. What was
+    /// sent arrives even if its sender has closed the connection.
+    Drop,
     /// A cut that TCP does not outlast: when it heals, the connections are closed.
     Severed,
     Delay(Duration),
@@ -109,7 +118,15 @@ impl Drop for Proxy {
 }
 
 fn is_cut(troubles: &[Trouble]) -> bool {
-    troubles.contains(&Trouble::Cut)
+    troubles.contains(&Trouble::Cut) || troubles.contains(&Trouble::Drop)
+}
+
+/// Returns at the first attempt that nothing drops. TCP doubles its wait after each.
+async fn retransmit(troubles: &Troubles, mut wait: Duration) {
+    while troubles.borrow().iter().any(|side| side.contains(&Trouble::Drop)) {
+        sleep(wait).await;
+        wait = MAX_RETRANSMISSION_TIME.min(2 * wait);
+    }
 }
 
 fn is_severed(troubles: &[Vec<Trouble>; 2]) -> bool {
@@ -125,6 +142,7 @@ async fn relay(
 ) {
     let (mut severance, mut acceptor) = (troubles.clone(), None);
     let forwarding = async {
+        retransmit(&troubles, CONNECT_RETRY_TIME).await;
         troubles.clone().wait_for(|all| !all.iter().any(|side| is_cut(side))).await.ok();
         let acceptor = acceptor.insert(TcpStream::connect(target).await?);
         forward(&mut dialer, acceptor, filters, hung_up, &troubles).await
@@ -181,11 +199,18 @@ async fn carry(
         std::future::pending().await
     };
     let write = async {
+        let mut unacknowledged = 0;
         while let Some((sent_at, chunk)) = in_flight.recv().await {
+            let is_deaf = troubles.borrow()[1 - sender as usize].contains(&Trouble::Drop);
+            if is_deaf && unacknowledged >= WINDOW_BYTES {
+                retransmit(&troubles, RETRANSMISSION_TIME).await;
+            }
+            unacknowledged = if is_deaf { unacknowledged + chunk.len() } else { 0 };
             let present = troubles.borrow()[sender as usize].clone();
             for trouble in present {
                 match trouble {
                     Trouble::Cut => drop(troubles.wait_for(is_open).await),
+                    Trouble::Drop => retransmit(&troubles, RETRANSMISSION_TIME).await,
                     Trouble::Delay(delay) => sleep_until(sent_at + delay).await,
                     Trouble::Loss(chance) if rand::random_bool(chance * RESET_SHARE) => return,
                     Trouble::Loss(chance) if rand::random_bool(chance) => {
@@ -200,4 +225,35 @@ async fn carry(
         troubles.wait_for(is_open).await.ok();
     };
     tokio::select! { () = read => {}, () = write => {} }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::{TcpListener, TcpStream};
+    use std::thread::sleep;
+
+    use super::*;
+
+    #[test]
+    fn after_dropped_packets_a_new_connection_overtakes_an_abandoned_one() {
+        let server = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        let proxy = Proxy::start(server.local_addr().unwrap().to_string()).unwrap();
+        let dial = || (TcpStream::connect(proxy.address()).unwrap(), server.accept().unwrap().0);
+        let (mut old, mut old_end) = dial();
+        proxy.trouble(Side::Dialer, Trouble::Drop);
+        old.write_all(b"1").unwrap();
+        drop(old);
+        // The fourth retransmission is after 3 s, and the fifth after 6.2 s.
+        sleep(Duration::from_secs(4));
+        proxy.heal();
+
+        let (mut new, mut new_end) = dial();
+        new.write_all(b"2").unwrap();
+        new_end.read_exact(&mut [0]).unwrap();
+        old_end.set_nonblocking(true).unwrap();
+        assert!(old_end.read(&mut [0]).is_err());
+        old_end.set_nonblocking(false).unwrap();
+        assert_eq!(std::io::read_to_string(old_end).unwrap(), "1");
+    }
 }

@@ -198,9 +198,6 @@ impl Timekeeper {
         let answered = self.estimate.answered();
         self.estimate.bounds = self.bounds(&own);
         let newest = self.estimate.answered();
-        if newest > answered || was_behind {
-            self.turns.note_answers(self.own_unix_time(), was_behind, self.max_silence());
-        }
         if newest > answered
             && let Some(reading) = self.readings.latest.values().find(|it| it.round == newest)
         {
@@ -208,6 +205,10 @@ impl Timekeeper {
         }
         self.estimate.steady_gap = self.gap(&own, |it| it.steady);
         self.estimate.gap = self.gap(&own, |it| it.reached(lag));
+        let is_disputed = was_behind || self.estimate.steady_gap > TOLERANCE;
+        if newest > answered || is_disputed {
+            self.turns.note_answers(self.own_unix_time(), is_disputed, self.max_silence());
+        }
         self.clock.publish(&self.estimate);
     }
 

@@ -33,9 +33,9 @@ impl Turns {
     }
 
     /// Most members have just answered. A silence of over `patience` may have hidden anything.
-    pub fn note_answers(&mut self, now: Time, was_behind: bool, patience: Time) {
+    pub fn note_answers(&mut self, now: Time, is_disputed: bool, patience: Time) {
         self.agreed =
-            [self.agreed_since(now, patience).filter(|_| !was_behind).unwrap_or(now), now];
+            [self.agreed_since(now, patience).filter(|_| !is_disputed).unwrap_or(now), now];
     }
 
     pub fn agreed_since(&self, now: Time, patience: Time) -> Option<Time> {

@@ -10,7 +10,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::{Nemesis, disks};
-use crate::lab::network::{Plane, Trouble};
+use crate::lab::network::{Path, Plane, Trouble};
 use crate::lab::{Knob, Sickness};
 
 const STOP_TIME: Duration = Duration::from_secs(30);
@@ -71,6 +71,17 @@ pub enum Kind {
     BlankFounders,
 }
 
+/// What a cut does to the bytes that are sent into it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Cuts {
+    /// Deliver them as soon as it heals
+    Hold,
+    /// Deliver them when TCP would have sent them again, even after newer connections' bytes
+    Drop,
+    /// Drop in the first cut, hold in the second, and so on
+    Both,
+}
+
 impl Kind {
     pub fn name(self) -> String {
         self.to_possible_value().expect("none is skipped").get_name().to_owned()
@@ -116,26 +127,20 @@ impl Nemesis {
             CleanStop => self.stop_cleanly(node)?,
             StallOneThenKill => return self.stall_then_kill(1),
             StallBothThenKill => return self.stall_then_kill(2),
-            CutNode | CutLeader => {
-                self.lab.network.trouble(Trouble::Cut, |path| path.touches(node))
-            }
+            CutNode | CutLeader => self.cut(|path| path.touches(node)),
             CutInTwo => return self.cut_in_two().map(Some),
             CutOneWay => {
                 let is_outgoing = self.random.random();
                 let cut = |from, to| node == if is_outgoing { from } else { to };
-                self.lab.network.trouble(Trouble::Cut, |path| cut(path.from, path.to));
+                self.cut(|path| cut(path.from, path.to));
             }
             CutPair => {
-                self.lab
-                    .network
-                    .trouble(Trouble::Cut, |path| path.touches(node) && path.touches(other));
+                self.cut(|path| path.touches(node) && path.touches(other));
                 return Ok(Some(vec![node, other]));
             }
             CutLinks | CutControl => {
                 let plane = if kind == CutLinks { Plane::Link } else { Plane::Control };
-                self.lab
-                    .network
-                    .trouble(Trouble::Cut, |path| path.touches(node) && path.plane == plane);
+                self.cut(|path| path.touches(node) && path.plane == plane);
             }
             Delay => {
                 let delay = Duration::from_millis(self.random.random_range(20..600));
@@ -229,10 +234,7 @@ impl Nemesis {
             match self.random.random_range(0..3) {
                 0 => self.pause(replica)?,
                 1 => self.lab.turn(replica, Knob::Stalled, 1)?,
-                _ => self
-                    .lab
-                    .network
-                    .trouble(Trouble::Cut, |it| (it.from, it.to) == (active, replica)),
+                _ => self.cut(|it| (it.from, it.to) == (active, replica)),
             }
         }
         self.sleep_between(100, 1000)?;
@@ -248,13 +250,18 @@ impl Nemesis {
         Ok(nodes)
     }
 
+    /// It draws nothing, so that a seed gives the same faults whatever the cuts do.
+    fn cut(&mut self, is_affected: impl Fn(&Path) -> bool) {
+        self.cuts_made += 1;
+        let drops = self.cuts == Cuts::Drop || (self.cuts == Cuts::Both && self.cuts_made % 2 == 1);
+        self.lab.network.trouble(if drops { Trouble::Drop } else { Trouble::Cut }, is_affected);
+    }
+
     fn cut_in_two(&mut self) -> Result<Vec<u32>> {
         let nodes = self.lab.cluster.ids();
         let size = self.random.random_range(1..=nodes.len() / 2).max(nodes.len() / 4);
         let side: Vec<_> = nodes.sample(&mut self.random, size).copied().collect();
-        self.lab
-            .network
-            .trouble(Trouble::Cut, |it| side.contains(&it.from) != side.contains(&it.to));
+        self.cut(|it| side.contains(&it.from) != side.contains(&it.to));
         Ok(side)
     }
 

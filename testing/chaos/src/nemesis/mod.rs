@@ -25,13 +25,15 @@ use rand_chacha::ChaCha8Rng;
 use crate::history::{Absence, Micros, Node, Note, Writer};
 use crate::lab::Lab;
 use crate::record::HEALING_TIME;
-pub use faults::Kind;
+pub use faults::{Cuts, Kind};
 
 /// What a node logs only if something is wrong with the program.
 const ALARMS: [&str; 3] = ["panicked", "broke the protocol", "that their actives lack"];
 
 pub struct Nemesis {
     pub lab: Lab,
+    pub cuts: Cuts,
+    cuts_made: u32,
     history: Arc<Writer>,
     random: ChaCha8Rng,
     interrupted: Arc<AtomicBool>,
@@ -50,6 +52,8 @@ impl Nemesis {
     ) -> Result<Self> {
         let mut nemesis = Self {
             lab: Lab::open(plan)?,
+            cuts: Cuts::Both,
+            cuts_made: 0,
             history,
             random: ChaCha8Rng::seed_from_u64(seed),
             interrupted,
