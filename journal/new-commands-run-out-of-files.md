@@ -2,9 +2,9 @@
 
 Rank 3. Fixed.
 
-Each of their threads connects to every node. With the usual soft limit of 1,024 files, 32 threads and over 30 nodes, they could fail for want of descriptors, at every attempt.
+Each of their threads connects to every node. Past the soft limit, which is often 1,024, threads waited for each other's descriptors, and a run could fail.
 
-**Found by** a developer, a model, as a lead. Another reproduced it with a lower limit.
+**Found by** a developer, a model, as a lead. Another reproduced it with a lower limit: on three nodes a restore still got through with 8 files, and failed with 5.
 
 **Cause.** Only `node` and `bench` raised their soft limit.
 

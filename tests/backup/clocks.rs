@@ -142,25 +142,20 @@ fn a_time_that_came_twice_while_the_follower_was_away_is_refused() {
 }
 
 #[test]
-fn a_step_back_that_fits_between_two_goals_gives_no_mix_of_its_turns() {
-    const STEP: Duration = Duration::from_millis(300);
+fn a_step_back_that_fits_between_two_goals_is_noticed() {
+    const STEP_MS: u64 = 300;
     let site = Site::new();
-    let lab = start(&site, 3, 2);
+    let lab = start(&site, 1, 2);
     let _follower = site.spawn(&format!("backup --to b --follow {}", node(&lab.cluster)));
     for round in 1..=3 {
         site.wait_for_backup("b");
-        let twice = Time::ago(STEP * (round - 1) + STEP / 2);
         say(&lab.cluster, [format!("SET {{a}}{round} first")]);
-        let back = -((STEP * round).as_micros() as i64);
-        (0..3).for_each(|node| lab.turn(node, Knob::WallMicros, back).unwrap());
-        say(&lab.cluster, (0..20).map(|_| format!("SET {{b}}{round} second")));
+        let twice = Time(now().0 - STEP_MS * (round - 1) - STEP_MS / 2);
+        lab.turn(0, Knob::WallMicros, -1_000 * (STEP_MS * round) as i64).unwrap();
+        say(&lab.cluster, [format!("SET {{b}}{round} second")]);
         site.wait_for_backup("b");
-        let has = |time| site.spans("b").iter().any(|&(from, to)| from <= time && time <= to);
-        // Each node goes back when it next hears the others, so the ends of the stretch are blurred.
-        if has(twice) {
-            let keys = site.restored(&format!("--from b --until {twice}"));
-            assert!(!keys.contains_key(&format!("{{b}}{round}")), "{keys:?}");
-        }
+        let spans = site.spans("b");
+        assert!(spans.iter().all(|&(from, to)| twice < from || to < twice), "{twice}: {spans:?}");
     }
     let (_, last) = site.wait_for_backup("b");
     assert_eq!(site.restored(&format!("--from b --until {last}")).len(), 6);

@@ -53,14 +53,23 @@ fn a_backup_of_format_1_restores_to_each_of_its_moments() {
 
 #[test]
 fn a_backup_of_version_0_2_0_restores_whole_and_can_be_added_to() {
+    restore_and_add_to("backup-0.2.0");
+}
+
+#[test]
+fn a_backup_of_version_0_3_0_restores_whole_and_can_be_added_to() {
+    restore_and_add_to("backup-0.3.0");
+}
+
+fn restore_and_add_to(fixture: &str) {
     let site = Site::new();
-    shell(r#"cp -r "$FIXTURES/backup-0.2.0/b" b"#, &site.path(""));
+    shell(&format!(r#"cp -r "$FIXTURES/{fixture}/b" b"#), &site.path(""));
     site.run("backup --to b --check");
     check_first_and_last(&site, "");
     let (_, last) = site.spans("b").pop().unwrap();
 
     let source =
-        start(&site, |node| shell(r#"tar -xzf "$FIXTURES/backup-0.2.0/data.tar.gz""#, node));
+        start(&site, |node| shell(&format!(r#"tar -xzf "$FIXTURES/{fixture}/data.tar.gz""#), node));
     say(&source, ["DEL seat:2", "SET seat:9 ivy"]);
     site.run(&format!("backup --to b {}", node(&source)));
     site.run("backup --to b --check");

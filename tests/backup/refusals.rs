@@ -119,7 +119,7 @@ fn a_low_soft_limit_of_open_files_stops_no_restore() {
     let (source, target) = (site.cluster(1, 64), site.cluster(3, 64));
     fill(&source, "a");
     site.run(&format!("backup --to b {}", node(&source)));
-    let script = format!(r#"ulimit -Sn 8; exec "$0" restore --from b {}"#, node(&target));
+    let script = format!(r#"ulimit -Sn 5; exec "$0" restore --from b {}"#, node(&target));
     let mut cramped = Command::new("sh");
     cramped.current_dir(site.path("")).args(["-c", &script, &program()]);
     let output = cramped.output().unwrap();
