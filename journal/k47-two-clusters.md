@@ -28,8 +28,7 @@ clusters. The looker then stops, keeping its data, unless its side is the greate
 | Removed nodes are not dialed, so a side that only removed the other wins | Otherwise whoever has a removed node's key and address could stop any cluster. Now only a cluster that has given nodes up trusts those nodes that far. |
 
 **Cost.** The losing side's writes since the split, which stay in its data folders. Both sides serve for as long as they are apart, and about
-a second more. Each node makes one connection attempt a second to each given-up address, for good. Takeovers by 0.2.0 recorded no addresses, so
-those are not looked at.
+a second more. Each node makes one connection attempt a second to each given-up address, for good. The rank has [changed since](which-side-stops.md).
 
 **Tests.** In `tests/identity/lost_site.rs`, `of_two_sides_that_gave_each_other_up_one_stops_when_they_meet` and
 `nodes_that_took_over_stop_when_they_meet_the_cluster_that_removed_them`. In the control simulator the lost side now sometimes takes over too.

@@ -6,4 +6,6 @@ A replaced survivor restarted with an empty folder, and the old site took it in.
 
 **Found by** the tester (a model) who tried to break the fix for [a forced copy](new-forced-copy-stops-cluster.md), which caused it: the blank node passed for an original.
 
-**Fix.** That fix is undone. The tester's case passes again. The project has no test of this case, and the next attempt at that fix needs one.
+**Fix.** That fix is undone. The tester's case passes again.
+
+**Test.** `given_up_nodes_stop_although_a_survivor_has_returned_to_them_blank` in `tests/identity/lost_site.rs`.

@@ -1,11 +1,13 @@
 # A CA whose name repeats an attribute is refused
 
-Rank 3. Open.
+Rank 3. Fixed.
 
-`init` and `certs` cannot sign with a CA that is named like `DC=com, DC=example`. Leave out `ca.key`, and have the CA sign the request that `init --add` writes.
+`init` and `certs` could not sign with a CA that is named like `DC=com, DC=example`.
 
 **Found by** an independent tester (a model).
 
-**Cause**, not traced to the line: rcgen keeps one value for each attribute when it reads the CA's name, so the issuer that it writes is another name.
+**Cause.** rcgen keeps one value for each attribute when it reads the CA's name, so the issuer that it writes is another name.
 
-**Test.** `a_ca_may_repeat_an_attribute_in_its_name` in `tests/init.rs`, expected to fail. With the attribute once, the same CA works.
+**Fix.** The CA's name is copied into the certificate byte for byte, and that is signed again.
+
+**Test.** `a_ca_may_repeat_an_attribute_in_its_name` in `tests/init.rs`.

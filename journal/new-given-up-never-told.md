@@ -12,7 +12,6 @@ drew a conclusion from the meeting.
 
 **Fix.** The node that is looked at makes the same judgement, and stops unless the looker must (`rivals::heed`). It does not believe a node that it has removed.
 
-**What remains.** If both sides have left all their old addresses, they never meet. Nodes that the old side added after the split are not looked for, and
-stop only if that side took over too.
+**What remains.** If both sides have left all their old addresses, they never meet. Nodes that the old side added [had a fix of their own](new-added-nodes-outlive-their-side.md).
 
 **Test.** `given_up_nodes_stop_although_the_survivors_have_all_been_replaced` in `tests/identity/lost_site.rs`.

@@ -11,6 +11,6 @@ Node 0 was cut off and forced, and the cluster removed it. Later the cluster had
 **Fix.** A side says which nodes it has removed, and one whose survivors are all among those stops, whatever the ranks.
 
 A first fix counted a takeover only if it had given up one of the other side's survivors. The next tester (a model) showed that a lone stale node, which had
-never heard of the real survivors, then stopped them. `a_side_yields_to_one_that_removed_it_but_not_to_one_that_never_knew_it` in `rivals.rs` has that case. No tester has seen the second fix.
+never heard of the real survivors, then stopped them. `the_side_that_goes_on` in `side.rs` has that case. No tester has seen the second fix.
 
 **Test.** `a_later_takeover_of_the_cluster_that_removed_them_spares_no_nodes` in `tests/identity/lost_site.rs`. In the tester's two cases only the real cluster runs, and no seat is granted again.

@@ -1,17 +1,16 @@
 # Nodes that came back on each other's addresses never started
 
-Rank 2. Partly fixed.
+Rank 2. Fixed.
 
-If a few nodes trade addresses while most voters stay, each exits because the other still owns its address, until one is moved to an unused address first.
-A cluster in which most voters have traded now starts on the operator's word.
+Nodes that had traded addresses each exited, because the other still owned its address.
 
 **Found by** an independent tester of the operator's tools, a model.
 
 **Cause.** A registration is refused if the map has its address for another member, even a dead one. In a cycle nobody can go first.
 
-**Fix.** A cluster whose new addresses include any of its old ones no longer counts as moved as a whole. Its moved voters then wait for [the operator's word](operators-word.md), and that
-records all the addresses in one step.
+**Fix.** A node that runs at a dead member's control address registers in its place, by a new command. The map gives that member the addresses that the node has left, so no member is without one,
+and the last of a cycle finds its own. If most voters have traded, there is no leader. They wait for [the operator's word](operators-word.md), which records all the addresses in one step.
 
-**What remains.** With a leader there is no takeover. Letting a registration take a dead member's address would change how stored logs replay, so it needs a new command, and a rule for the member that is left with no address.
+**Cost.** Until the dead member registers, `status` shows it at an address where it may never have run.
 
-**Tests.** In `tests/identity/copies.rs`, `a_cluster_whose_nodes_have_all_traded_addresses_starts_on_the_operators_word`, and `two_nodes_of_five_trade_addresses`, which is expected to fail.
+**Tests.** In `tests/identity/copies.rs`, `a_cluster_whose_nodes_have_all_traded_addresses_starts_on_the_operators_word` and `two_nodes_of_five_trade_addresses`.

@@ -8,4 +8,4 @@ A node that had missed the cluster's growth was forced. When it met the two late
 
 **Cause.** "Did not give them up" was read as "removed them". **Fix.** Each side says whom it has removed.
 
-**Test.** `a_side_yields_to_one_that_removed_it_but_not_to_one_that_never_knew_it` in `crates/control/src/rivals.rs`. It needs the new field, so it was not run on the faulty build. The tester's case failed there, and passes now.
+**Test.** `the_side_that_goes_on` in `crates/control/src/side.rs`. It needs the new field, so it was not run on the faulty build. The tester's case failed there, and passes now.

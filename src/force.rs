@@ -1,6 +1,6 @@
 //! `braidstream force-election`: the one way to trade acknowledged writes for availability.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -33,12 +33,53 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let admin = args.target.admin()?;
-    if await_leader(&admin)?.raft_leader.is_some() {
-        return force(&admin, None, args.accept_data_loss);
+    let status = await_leader(&admin)?;
+    // The dry run is another process, so the nodes keep its list.
+    let consent = |missing: BTreeSet<u32>, is_needed: bool| {
+        let unlisted = admin.swap_listed(&status, Some(&missing));
+        ensure!(args.accept_data_loss || !is_needed, UNCHANGED);
+        ensure!(
+            unlisted.is_empty() || !is_needed,
+            "nothing was changed: the last dry run did not list the loss of {}. Start what is down, \
+             or read the list above and run this again",
+            name_nodes(&unlisted)
+        );
+        Ok(())
+    };
+    if status.raft_leader.is_some() {
+        force(&admin, consent)?;
+    } else {
+        force_after(&admin, &take_over(&admin, consent)?)?;
     }
-    let takeover = take_over(&admin, args.accept_data_loss)?;
+    if args.accept_data_loss {
+        admin.swap_listed(&status, None);
+    }
+    Ok(())
+}
+
+/// `consent` is given the nodes whose copies are missing, and whether there is anything to do.
+fn force(admin: &Admin, consent: impl Fn(BTreeSet<u32>, bool) -> Result<()>) -> Result<()> {
+    let forcing = admin.plan_force()?;
+    if forcing == Forcing::default() {
+        consent(BTreeSet::new(), false)?;
+        return Ok(print("no partition is waiting for a lost copy; nothing was changed")?);
+    }
+    print_plan(&forcing)?;
+    let missing = forcing.losses.iter().flat_map(|loss| &loss.missing);
+    consent(missing.chain(forcing.left_out.keys()).copied().collect(), true)?;
+    carry_out(admin, forcing)
+}
+
+fn force_after(admin: &Admin, takeover: &Takeover) -> Result<()> {
+    let attempt = || {
+        let forcing = admin.plan_force()?;
+        print_plan(&forcing)?;
+        if let Some(id) = takeover.survivors.iter().find(|id| forcing.left_out.contains_key(id)) {
+            bail!("node {id} has died since the takeover, which did not list that loss; start it");
+        }
+        carry_out(admin, forcing)
+    };
     // The copies are still settling, so the plan can change under a first attempt.
-    let attempt = || force(&admin, Some(&takeover), true);
     attempt().or_else(|_| attempt()).map_err(|error| {
         let cause = format!("{error:#}").replace("nothing was changed", "no election was forced");
         anyhow!(
@@ -48,24 +89,28 @@ pub fn run(args: Args) -> Result<()> {
     })
 }
 
-fn force(admin: &Admin, takeover: Option<&Takeover>, is_accepted: bool) -> Result<()> {
-    let forcing = admin.plan_force()?;
-    if forcing == Forcing::default() && takeover.is_none() {
-        return Ok(print("no partition is waiting for a lost copy; nothing was changed")?);
-    }
+fn print_plan(forcing: &Forcing) -> Result<()> {
     print_losses(&forcing.losses)?;
     if !forcing.uncounted.is_empty() {
         let dead = name_nodes(&forcing.uncounted);
         print(&format!("holds go on without the clocks of {dead}, whose copies are rebuilt"))?;
     }
-    ensure!(is_accepted, UNCHANGED);
-    let survivors = takeover.iter().flat_map(|it| &it.survivors);
-    if let Some(id) = survivors.into_iter().find(|id| forcing.left_out.contains_key(id)) {
-        bail!("node {id} has died since the takeover, which did not list that loss; start it");
+    if let count @ 1.. = forcing.without_room {
+        print(&format!("{count} partitions go on waiting: their second copies would not fit"))?;
     }
-    let count = forcing.losses.len();
+    Ok(())
+}
+
+fn carry_out(admin: &Admin, forcing: Forcing) -> Result<()> {
+    let (count, without_room) = (forcing.losses.len(), forcing.without_room);
     admin.force(forcing)?;
-    Ok(print(&format!("forced the elections of {count} partitions"))?)
+    print(&format!("forced the elections of {count} partitions"))?;
+    ensure!(
+        without_room == 0,
+        "{without_room} partitions still wait for the memory for a second copy. Delete keys, add \
+         nodes, or restart the nodes in turn with a higher `memory_limit`"
+    );
+    Ok(())
 }
 
 /// Just after a loss, the leader has yet to declare the deaths, or to find that it has no majority.
@@ -85,10 +130,14 @@ fn await_leader(admin: &Admin) -> Result<ClusterStatus> {
 
 /// Gives the survivors a Raft group of their own. Returns when their elections have gone as far as
 /// they can unforced.
-fn take_over(admin: &Admin, is_accepted: bool) -> Result<Takeover> {
+fn take_over(
+    admin: &Admin,
+    consent: impl Fn(BTreeSet<u32>, bool) -> Result<()>,
+) -> Result<Takeover> {
     let planned = admin.plan_takeover()?;
     print(&describe(&planned.takeover))?;
-    ensure!(is_accepted, UNCHANGED);
+    let Takeover { left_out, blank, .. } = &planned.takeover;
+    consent(left_out.keys().chain(blank).copied().collect(), true)?;
     admin.take_over(&planned)?;
     let plan = planned.takeover;
     let mut progress = Progress::new("nodes");
@@ -129,6 +178,9 @@ fn describe(plan: &Takeover) -> String {
     lines.extend(
         moved.map(|(id, old)| format!("node {id} has moved. Make sure that it is off at {old}")),
     );
+    if !plan.blank.is_empty() {
+        lines.push(format!("with an empty data folder: {}", name_nodes(&plan.blank)));
+    }
     // The survivors cannot open their copies until they have a leader, so those have not been seen.
     let unseen = format!(
         "keep most of their copies: writes may be lost if a disk of {} was replaced, restored or \

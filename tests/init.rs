@@ -139,19 +139,17 @@ fn a_host_may_end_in_a_dot() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn the_address_of_a_removed_founder_can_be_used_again() {
     let folder = tempfile::tempdir().unwrap();
     braidstream(folder.path(), "init --dir c --hosts a.test,b.test,c.test,d.test").unwrap();
     fs::remove_dir_all(folder.path().join("c/node0")).unwrap();
-    if let Err(refusal) = braidstream(folder.path(), "init --dir c --add --hosts a.test:7000") {
-        assert!(!refusal.contains("share a port with node 0"), "known bug: {refusal}");
-        panic!("{refusal}");
-    }
+    braidstream(folder.path(), "init --dir c --add --hosts a.test:7000").unwrap();
+    braidstream(folder.path(), "node --check --config c/node4/config.toml").unwrap();
+    let refusal = braidstream(folder.path(), "init --dir c --add --hosts b.test:7000").unwrap_err();
+    assert!(refusal.contains("share a port with node 1"), "{refusal}");
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_ca_may_repeat_an_attribute_in_its_name() {
     use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, KeyPair};
 
@@ -167,5 +165,5 @@ fn a_ca_may_repeat_an_attribute_in_its_name() {
     // The same attribute twice: by its name, and by its number.
     let units = [DnType::OrganizationalUnitName, DnType::CustomDnType(vec![2, 5, 4, 11])];
     init_with(&units[..1]).unwrap();
-    init_with(&units).expect("known bug: the CA is refused");
+    init_with(&units).unwrap();
 }

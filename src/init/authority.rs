@@ -12,10 +12,11 @@ use pem::{EncodeConfig, LineEnding, Pem};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose,
-    PublicKeyData,
+    PublicKeyData, SigningKey,
 };
 use rustls::pki_types::CertificateDer;
 use time::{Duration, OffsetDateTime};
+use x509_parser::asn1_rs::{Any, BitString, FromDer, Sequence, ToDer};
 use x509_parser::parse_x509_certificate;
 
 pub const CA_CERT: &str = "ca.pem";
@@ -26,6 +27,8 @@ pub const DEFAULT_DAYS: u16 = 730;
 const CA_DAYS: u16 = 3650;
 /// So that a machine whose clock is behind accepts a new certificate.
 const BACKDATING: Duration = Duration::days(2);
+/// In a certificate's body, after the version, the serial number and the algorithm (RFC 5280).
+const ISSUER_FIELD: usize = 3;
 
 pub struct Authority {
     issuer: Issuer<'static, KeyPair>,
@@ -113,7 +116,7 @@ impl Authority {
     pub fn issue(&self, subject: Subject, days: u16) -> Result<Issued> {
         let (mut params, key) = (subject.params(days)?, KeyPair::generate()?);
         params.use_authority_key_identifier_extension = true;
-        let mut chain = vec![params.signed_by(&key, &self.issuer)?.der().clone()];
+        let mut chain = vec![self.sign(&params, &key)?];
         // Clients may know only the root above an intermediate CA.
         if !has_signed(&self.own, &self.own) {
             chain.push(self.own.clone());
@@ -124,6 +127,18 @@ impl Authority {
             format!("nodes would refuse what this CA signs; without {CA_KEY}, `init --add` writes a request for it")
         })?;
         Ok(issued)
+    }
+
+    /// rcgen keeps one value of each attribute, so it misspells an issuer like `DC=com, DC=example`.
+    /// The CA's name is put in as it stands, and the certificate is signed again.
+    fn sign(&self, params: &CertificateParams, key: &KeyPair) -> Result<CertificateDer<'static>> {
+        let mut certificate = fields_of(params.signed_by(key, &self.issuer)?.der())?;
+        let mut body = fields_of(&certificate[0])?;
+        body[ISSUER_FIELD] = parse_x509_certificate(&self.own)?.1.subject().as_raw().to_vec();
+        certificate[0] = sequence_of(&body)?;
+        let signature = self.issuer.key().sign(&certificate[0])?;
+        certificate[2] = BitString::new(0, &signature).to_der_vec()?;
+        Ok(sequence_of(&certificate)?.into())
     }
 
     /// Whether the certificate in this folder is from the signing CA.
@@ -189,6 +204,15 @@ fn lasting(days: u16, names: Vec<String>, common_name: &str) -> Result<Certifica
     params.distinguished_name.push(DnType::CommonName, common_name);
     (params.not_before, params.not_after) = (now - BACKDATING, now + Duration::days(days.into()));
     Ok(params)
+}
+
+fn fields_of(sequence: &[u8]) -> Result<Vec<Vec<u8>>> {
+    let (_, sequence) = Sequence::from_der(sequence)?;
+    sequence.der_iter::<Any, _>().map(|field| Ok(field?.to_der_vec()?)).collect()
+}
+
+fn sequence_of(fields: &[Vec<u8>]) -> Result<Vec<u8>> {
+    Ok(Sequence::new(fields.concat().into()).to_der_vec()?)
 }
 
 fn to_pem(certificates: &[CertificateDer]) -> String {

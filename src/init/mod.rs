@@ -139,7 +139,7 @@ fn admin_flags(folder: &Folder, config: &Config) -> String {
 fn add(args: &Args, folder: &Folder, existing: &[Config]) -> Result<()> {
     let model = &existing[existing.len() - 1];
     let known = existing.iter().map(Config::me).chain(&model.members);
-    let next_id = known.clone().map(|member| member.id + 1).max().unwrap_or(0);
+    let next_id = known.map(|member| member.id + 1).max().unwrap_or(0);
     let next_id = next_id.max(recorded_next_id(folder)?);
     let configs = if args.hosts.is_empty() {
         ensure!(model.tls.is_none(), "name the new nodes with --hosts");
@@ -149,7 +149,9 @@ fn add(args: &Args, folder: &Folder, existing: &[Config]) -> Result<()> {
     } else {
         ensure!(model.tls.is_some(), "a `dev` cluster stays on this machine; leave out --hosts");
         let public_metrics = model.listen.http.is_some_and(|http| !http.ip().is_loopback());
-        let members = new_members(args, next_id, known.cloned().collect())?;
+        // A founder whose folder is gone has left, although every config still lists it.
+        let members =
+            new_members(args, next_id, existing.iter().map(Config::me).cloned().collect())?;
         let configs = members.into_iter().map(|member| {
             let shared = Config { join: Some(member.clone()), ..with_usual_files(model) };
             config_of(&member, &shared, public_metrics)

@@ -8,7 +8,7 @@ use braidstream_config::Member;
 use braidstream_peer::Peer;
 use braidstream_replication::wire::Hello;
 
-use crate::lost_site::force;
+use crate::lost_site::{assert_stays_out, force, write_after_takeover};
 use crate::site::{PATIENCE, Site, eventually};
 
 const IN_USE: &str = "still runs as node";
@@ -87,7 +87,6 @@ fn a_restore_drill_runs_beside_the_live_cluster() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_data_folder_from_a_drill_is_refused_by_the_live_cluster() {
     let mut live = Site::running(3, 0);
     live.kill_all().unwrap();
@@ -109,7 +108,17 @@ fn a_data_folder_from_a_drill_is_refused_by_the_live_cluster() {
         let is_refused = status.waiting_reason.is_some_and(|it| it.contains("not admitted"));
         has_a_leader || is_refused || !live.is_running(2)
     });
-    assert!(!has_a_leader, "known bug: the drill's node has joined the live Raft group");
+    assert!(!has_a_leader, "the drill's node has joined the live Raft group");
+
+    // With no leader to ask, its log would be the newest.
+    live.kill_all().unwrap();
+    std::fs::write(live.folder().log_path(2), "").unwrap();
+    live.start_all().unwrap();
+    live.wait_for_log(2, "node 2 has a data folder from a copy");
+    live.wipe(2);
+    live.start(2).unwrap();
+    live.settle();
+    live.await_seats(2);
 }
 
 #[test]
@@ -197,24 +206,46 @@ fn a_moved_voter_that_the_others_need_waits_for_the_operators_word() {
     assert!(status.nodes.iter().all(|node| node.actives > 0));
 }
 
-#[test]
-#[should_panic(expected = "known bug:")]
-fn a_forced_copy_of_a_node_does_not_stop_the_cluster_of_the_original() {
+/// A stopped cluster, and a paused copy of its node 2 that has been forced.
+fn beside_a_forced_copy(use_copy: impl FnOnce(&Site)) -> (Site, Site) {
     let mut live = Site::running(3, 0);
+    live.run(0, "verify");
     live.kill_all().unwrap();
     let mut copy = copy_of(&live);
     keep_addresses(&mut copy, &live, &[2]);
     copy.start(2).unwrap();
     force(&copy, 2);
+    copy.settle();
+    copy.assert_seats_are_held(2);
+    use_copy(&copy);
     copy.pause(2).unwrap();
+    (live, copy)
+}
+
+#[test]
+fn a_forced_copy_of_a_node_does_not_stop_the_cluster_of_the_original() {
+    let (mut live, mut copy) = beside_a_forced_copy(|_| {});
     live.start_each(0..3);
     live.settle();
+    // It makes no difference whether the original runs, or has its data.
+    live.wipe(2);
     copy.resume(2).unwrap();
-    // It looks for the nodes that it gave up once a second.
-    for _ in 0..300 {
-        assert!(live.is_running(0), "known bug: a healthy node stops");
-        std::thread::sleep(Duration::from_millis(100));
-    }
+    eventually("a side stops", || !copy.is_running(2) || !live.is_running(0));
+    assert!(live.is_running(0) && live.is_running(1));
+    live.start(2).unwrap();
+    live.settle();
+    live.await_seats(0);
+}
+
+#[test]
+fn a_survivor_that_serves_from_a_restored_disk_stops_the_old_site() {
+    let (mut old, mut restored) = beside_a_forced_copy(|site| write_after_takeover(site, 2));
+    old.start_each(0..3);
+    old.settle();
+    restored.resume(2).unwrap();
+    assert_stays_out(&mut old, 0..2);
+    restored.settle();
+    restored.await_seats(2);
 }
 
 #[test]
@@ -246,6 +277,13 @@ fn a_stopped_cluster_restarts_on_all_new_addresses() {
     new.start_all().unwrap();
     new.settle();
     new.assert_seats_are_held(5);
+    new.run(0, "verify");
+
+    // A folder from before the move is no copy's.
+    new.wipe(1);
+    std::fs::rename(old.data_dir(1), new.data_dir(1)).unwrap();
+    new.start(1).unwrap();
+    new.settle();
     new.run(0, "verify");
 }
 
@@ -306,6 +344,24 @@ fn a_node_that_was_removed_while_it_was_dead_exits_when_it_starts() {
     site.await_seats(0);
 }
 
+#[test]
+fn a_new_node_runs_at_the_address_of_a_removed_founder() {
+    let mut site = Site::running(4, 0);
+    site.remove_while_dead(3);
+    let (added, founder) = (site.add_node().unwrap(), site.config(3).me().clone());
+    drop(site.release(3));
+    let take_address = |config: &mut braidstream_config::Config| {
+        (config.join, config.listen) = (Some(Member { id: added, ..founder }), Default::default());
+    };
+    site.edit_config(added, take_address).unwrap();
+    site.start(added).unwrap();
+    site.run(0, &format!("rebalance --add {}", site.client_address(added)));
+    site.kill_all().unwrap();
+    site.start_all().unwrap();
+    site.settle();
+    site.await_seats(added);
+}
+
 /// Stops the cluster, and starts it with each of `nodes` at the addresses of the next.
 fn trade_addresses(site: &mut Site, nodes: &[u32]) {
     site.kill_all().unwrap();
@@ -333,7 +389,6 @@ fn a_cluster_whose_nodes_have_all_traded_addresses_starts_on_the_operators_word(
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn two_nodes_of_five_trade_addresses() {
     let mut site = Site::running(5, 0);
     trade_addresses(&mut site, &[3, 4]);
@@ -341,6 +396,8 @@ fn two_nodes_of_five_trade_addresses() {
     let is_back = || admin.status().is_ok_and(|status| status.healthy);
     eventually("they register or exit", || is_back() || !site.is_running(3) || !site.is_running(4));
     let is_refused = [3, 4].iter().any(|&id| site.log_tail(id).contains("already belongs to"));
-    assert!(!is_refused, "known bug: each waits for the other to give up its address");
-    site.settle();
+    assert!(!is_refused, "each waits for the other to give up its address");
+    let status = site.settle();
+    assert!([3, 4].iter().all(|&id| status.address_of(id) == Some(site.client_address(id))));
+    site.await_seats(3);
 }

@@ -9,7 +9,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use braidstream_runtime::admin::ClusterStatus;
+use braidstream_config::ByteSize;
+use braidstream_runtime::admin::{ClusterStatus, NodeState, NodeStatus};
 
 use crate::lost_site::{await_members, force};
 use crate::site::{BINARY, PATIENCE, Site, eventually};
@@ -111,6 +112,26 @@ fn it_accepts_only_the_losses_that_it_listed() {
 }
 
 #[test]
+fn a_node_that_dies_after_the_dry_run_is_not_left_out_unlisted() {
+    // With a leader, and in a takeover.
+    for (nodes, lost) in [(7, 5..7), (5, 2..5)] {
+        let mut site = Site::running(nodes, 0);
+        site.run(0, "verify");
+        lost.clone().for_each(|node| site.pause(node).unwrap());
+        lost.clone().for_each(|node| site.kill(node).unwrap());
+        eventually("it lists them", || {
+            site.attempt(0, "force-election").1.contains("add --accept")
+        });
+        let next = lost.start - 1;
+        site.kill(next).unwrap();
+        let (succeeded, said) = site.attempt(0, ACCEPT);
+        assert!(!succeeded && said.contains(&format!("list the loss of node {next}.")), "{said}");
+        site.run(0, ACCEPT);
+        site.wait_until(PATIENCE, |it| it.without_active == 0).unwrap();
+    }
+}
+
+#[test]
 fn a_cut_off_node_whose_founders_are_gone_does_not_take_over_a_live_cluster() {
     let mut site = Site::running(3, 3);
     site.run(3, "rebalance --remove 0,1,2");
@@ -151,35 +172,56 @@ fn walk(path: &std::path::Path) -> Vec<std::path::PathBuf> {
 
 #[test]
 fn the_survivors_of_a_site_are_not_filled_past_their_memory_limit() {
-    let (site, fullest) = lose_a_site_when_filled_to(58);
-    assert!(fullest < 100, "{fullest}%");
+    let mut site = lose_a_site_when_filled_to(58);
+    site.run(3, ACCEPT);
+    // Three copies of everything do not fit, so the moves go on until they have to wait.
+    let is_stuck = |it: &ClusterStatus| {
+        it.moves.running == 0
+            && it.problems.iter().any(|problem| problem.contains("wait for memory"))
+    };
+    site.wait_until(PATIENCE, |it| is_stuck(it) || it.nodes.iter().any(|it| it.usage.is_full))
+        .unwrap();
+    assert!(fullest(&site) < 100, "{}%", fullest(&site));
     site.await_seats(3);
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn survivors_with_no_room_for_second_copies_are_not_filled_either() {
-    let (_site, fullest) = lose_a_site_when_filled_to(85);
-    assert!(fullest < 100, "known bug: a survivor is at {fullest}%");
+    let mut site = lose_a_site_when_filled_to(85);
+    let (succeeded, said) = site.attempt(3, ACCEPT);
+    assert!(!succeeded && said.contains("wait for the memory for a second copy"), "{said}");
+    assert!(fullest(&site) < 100, "{}%", fullest(&site));
+    let is_set = |seat| site.call(3, &["SET", &format!("free{seat}"), "1"]).as_str() == Some("OK");
+    eventually("the other partitions take writes", || (0..16).any(is_set));
+
+    for node in 3..6 {
+        site.edit_config(node, |it| it.memory_limit = Some(ByteSize::b(3 * LIMIT))).unwrap();
+        site.kill(node).unwrap();
+        site.start(node).unwrap();
+        let is_back = |it: &NodeStatus| it.state == NodeState::Up && it.incarnation != 0;
+        site.wait_until(PATIENCE, |it| it.node(node).is_some_and(is_back)).unwrap();
+    }
+    site.run(3, ACCEPT);
+    await_members(&mut site, 3);
+    site.await_seats(3);
 }
 
-/// Also returns how full the fullest survivor ends up. Both figures are percentages of the limit.
-fn lose_a_site_when_filled_to(percent: u64) -> (Site, u64) {
-    const LIMIT: u64 = 30 << 20;
+const LIMIT: u64 = 30 << 20;
+
+/// As a percentage of the limit.
+fn fullest(site: &Site) -> u64 {
+    let nodes = site.admin().status().unwrap().nodes;
+    nodes.iter().map(|node| node.usage.memory_bytes * 100 / LIMIT).max().unwrap()
+}
+
+fn lose_a_site_when_filled_to(percent: u64) -> Site {
     let mut site = Site::in_racks("eeewww");
     site.kill_all().unwrap();
     for id in site.ids() {
-        site.edit_config(id, |config| {
-            config.memory_limit = Some(braidstream_config::ByteSize::b(LIMIT))
-        })
-        .unwrap();
+        site.edit_config(id, |config| config.memory_limit = Some(ByteSize::b(LIMIT))).unwrap();
     }
     site.start_all().unwrap();
     site.settle();
-    let fullest = |site: &Site| {
-        let nodes = site.admin().status().unwrap().nodes;
-        nodes.iter().map(|node| node.usage.memory_bytes * 100 / LIMIT).max().unwrap()
-    };
     let (value, mut keys) = ("x".repeat(20_000), 0..);
     while fullest(&site) < percent {
         for key in keys.by_ref().take(40) {
@@ -190,20 +232,10 @@ fn lose_a_site_when_filled_to(percent: u64) -> (Site, u64) {
     }
     site.run(0, "verify");
     (0..3).for_each(|node| site.kill(node).unwrap());
-    site.run(3, ACCEPT);
-    // Three copies of everything do not fit, so the moves go on until they have to wait.
-    let is_stuck = |it: &ClusterStatus| {
-        it.moves.running == 0
-            && it.problems.iter().any(|problem| problem.contains("wait for memory"))
-    };
-    site.wait_until(PATIENCE, |it| is_stuck(it) || it.nodes.iter().any(|it| it.usage.is_full))
-        .unwrap();
-    let fullest = fullest(&site);
-    (site, fullest)
+    site
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_forwarder_with_no_node_behind_it_is_not_called_a_running_node() {
     let mut site = Site::running(3, 0);
     (0..2).for_each(|node| site.kill(node).unwrap());
@@ -218,5 +250,5 @@ fn a_forwarder_with_no_node_behind_it_is_not_called_a_running_node() {
         }
         command.join().unwrap()
     });
-    assert!(!said.contains("finds running"), "known bug: {said}");
+    assert!(!said.contains("finds running") && said.contains("only a proxy"), "{said}");
 }

@@ -43,7 +43,24 @@ pub fn await_members(site: &mut Site, members: usize) {
     site.wait_until(PATIENCE, |it| it.is_settled() && it.map.members().count() == members).unwrap();
 }
 
-fn assert_stays_out(site: &mut Site, nodes: Range<u32>) {
+/// Returns once the map records the write, which only the first after a takeover needs.
+pub fn write_after_takeover(site: &Site, node: u32) {
+    eventually("it is set", || site.call(node, &["SET", "sold", "1"]).as_str() == Some("OK"));
+    site.wait_for_log(node, "a client has written since the takeover");
+}
+
+/// Replaces `survivors` with three new nodes.
+fn replace(site: &mut Site, survivors: Range<u32>) {
+    let added = [(); 3].map(|()| site.add_node().unwrap());
+    site.start_each(added);
+    let addresses = added.map(|id| site.client_address(id)).join(",");
+    let ids = Vec::from_iter(survivors.clone().map(|id| id.to_string())).join(",");
+    site.run(survivors.start, &format!("rebalance --add {addresses} --remove {ids}"));
+    survivors.for_each(|node| eventually("it exits", || !site.is_running(node)));
+    site.take_exits().unwrap();
+}
+
+pub fn assert_stays_out(site: &mut Site, nodes: Range<u32>) {
     for node in nodes.clone() {
         site.wait_for_log(node, "was given up as lost");
         eventually("it stops", || !site.is_running(node));
@@ -146,6 +163,25 @@ fn one_restarted_node_takes_over_and_grows_again() {
 }
 
 #[test]
+fn a_sole_survivor_whose_config_lists_only_itself_waits_for_the_word_and_grows() {
+    let mut site = Site::running(3, 0);
+    verify(&site);
+    (0..2).for_each(|node| drop(site.release(node)));
+    force(&site, 2);
+    await_members(&mut site, 1);
+    site.kill(2).unwrap();
+    site.edit_config(2, |config| config.members.retain(|it| it.id == 2)).unwrap();
+    site.start(2).unwrap();
+    site.wait_for_log(2, "is the only Raft voter");
+    force(&site, 2);
+    let added = [(); 2].map(|()| site.add_node().unwrap());
+    site.start_each(added);
+    site.run(2, &format!("rebalance --add {}", added.map(|id| site.client_address(id)).join(",")));
+    await_members(&mut site, 3);
+    site.await_seats(3);
+}
+
+#[test]
 fn a_sole_survivor_whose_disk_went_back_waits_for_the_nodes_that_joined_it() {
     let mut site = Site::running(3, 0);
     verify(&site);
@@ -235,6 +271,60 @@ fn given_up_nodes_stop_although_the_survivors_have_all_been_replaced() {
     assert_stays_out(&mut site, 0..2);
     await_members(&mut site, 3);
     site.await_seats(3);
+}
+
+#[test]
+fn given_up_nodes_stop_although_a_survivor_has_returned_to_them_blank() {
+    let mut site = Site::running(5, 0);
+    verify(&site);
+    (0..4).for_each(|node| site.kill(node).unwrap());
+    force(&site, 4);
+    replace(&mut site, 4..5);
+    (5..8).for_each(|node| site.pause(node).unwrap());
+    site.wipe(4);
+    site.start_each(0..5);
+    site.run(0, "status --wait-healthy 60");
+    (5..8).for_each(|node| site.resume(node).unwrap());
+    assert_stays_out(&mut site, 0..4);
+    write_after_takeover(&site, 5);
+}
+
+#[test]
+fn the_nodes_that_the_other_side_has_added_stop_with_it() {
+    let mut site = Site::running(4, 0);
+    verify(&site);
+    (0..2).for_each(|node| site.kill(node).unwrap());
+    force(&site, 2);
+    replace(&mut site, 2..4);
+    site.kill_all().unwrap();
+    site.start(0).unwrap();
+    force(&site, 0);
+    let added = [(); 2].map(|()| site.add_node().unwrap());
+    site.start_each(added);
+    site.run(0, &format!("rebalance --add {}", added.map(|id| site.client_address(id)).join(",")));
+    site.start_each(4..7);
+    let others = [0, added[0], added[1]];
+    eventually("they all stop", || others.iter().all(|&node| !site.is_running(node)));
+    site.await_seats(4);
+}
+
+#[test]
+fn old_nodes_that_were_forced_only_to_be_read_do_not_outrank_a_survivor_that_serves() {
+    let mut site = Site::running(4, 0);
+    verify(&site);
+    site.kill_all().unwrap();
+    site.start(3).unwrap();
+    force(&site, 3);
+    write_after_takeover(&site, 3);
+    site.pause(3).unwrap();
+    site.start_each(0..2);
+    force(&site, 0);
+    site.call(0, &["GET", "seat0"]);
+    site.resume(3).unwrap();
+    eventually("a side stops", || !site.is_running(0) || !site.is_running(3));
+    assert!(site.is_running(3));
+    assert_stays_out(&mut site, 0..2);
+    assert_eq!(site.call(3, &["SET", "sold", "2", "XX"]).as_str(), Some("OK"));
 }
 
 #[test]

@@ -43,6 +43,13 @@ pub enum Command {
     Grow(Plan),
     /// Saves [`Map::absence`](crate::Map::absence), if the member is still at `revision`.
     SetAbsence { node: NodeId, revision: u64, absence: Millis },
+    /// Raises [`Map::splits_written_after`](crate::Map::splits_written_after) to `splits`.
+    NoteWrite { splits: usize },
+    /// Lowers the lag, if it is still `from`, since most wall clocks show less than it.
+    LowerClockLag { from: u64, to: u64 },
+    /// As [`Self::Register`], at the addresses of the dead member `other`. Until that registers, the
+    /// map has it at those that this node leaves.
+    RegisterInPlaceOf { info: NodeInfo, token: u64, replaces: Incarnation, other: NodeId },
 }
 
 impl From<Plan> for Command {

@@ -37,7 +37,7 @@ pub struct Partition {
     /// The latest epoch that is known to have committed its branch record, or 0. A log with an older
     /// branch has lost something.
     #[serde(with = "established")]
-    pub(crate) established: Epoch,
+    pub established: Epoch,
     /// The node for which the current election was called.
     pub(crate) successor: Option<NodeId>,
     pub(crate) witnesses: Witnesses,
@@ -130,6 +130,11 @@ impl Partition {
 
     pub fn is_joint(&self) -> bool {
         !self.assignment.next_copies.is_empty()
+    }
+
+    /// Whether an election later than `epoch` has been forced.
+    pub fn was_forced_after(&self, epoch: Epoch) -> bool {
+        self.forcing > Some(epoch) || self.assignment.forced_epoch > epoch
     }
 
     pub(crate) fn is_cancelled(&self) -> bool {

@@ -9,7 +9,12 @@ use serde::{Deserialize, Serialize};
 pub struct Space {
     /// The bytes that new copies may take.
     pub room: u64,
-    /// The sizes of its large actives. To list them all would make heartbeats long.
+    /// The bytes that its tables take, and how many more they may, up to the limit itself.
+    #[serde(default)]
+    pub used: u64,
+    #[serde(default)]
+    pub headroom: u64,
+    /// The sizes of its large copies. To list them all would make heartbeats long.
     pub large: BTreeMap<PartitionId, u64>,
     pub largest_other: u64,
 }
@@ -18,5 +23,11 @@ impl Space {
     /// The most that a copy of one of the node's actives takes.
     pub(crate) fn size_of(&self, partition: PartitionId) -> u64 {
         self.large.get(&partition).copied().unwrap_or(self.largest_other)
+    }
+
+    /// The mean size of those of its `copies` that are not large.
+    pub(crate) fn usual_size(&self, copies: usize) -> u64 {
+        let bytes = self.used.saturating_sub(self.large.values().sum());
+        bytes / copies.saturating_sub(self.large.len()).max(1) as u64
     }
 }

@@ -23,8 +23,8 @@ use crate::framing::{self, invalid};
 use crate::guard::RunId;
 use crate::handshake::{self, Denial, Introduction, OtherProtocol};
 use crate::host::{Connection, Host};
-use crate::rivals::Side;
 use crate::route::Route;
+use crate::side::Side;
 use crate::storage::{Change, Store};
 use crate::types::FoundingId;
 use crate::wire::Envelope;
@@ -135,6 +135,7 @@ impl Admission {
             // There is no feed yet to say so, but a node that was removed has no say here.
             Err(Denial::GivenUp)
                 if self.feed.next_index() == 0 && self.map_at_start.was_removed(node) => {}
+            Err(Denial::GivenUp) if self.side().outranks(&peer.side) => {}
             Err(Denial::GivenUp) => self.given_up.cancel(),
             Err(Denial::Removed { map_version }) if self.was_member_before(*map_version) => {
                 self.removed.cancel()
@@ -157,9 +158,7 @@ impl Admission {
         is_probe: bool,
     ) -> io::Result<Introduction> {
         let (node, run) = (self.config.node_id, self.run);
-        let map = self.feed.latest().map;
-        let incarnation = map.incarnation_of(node, run).unwrap_or(0);
-        let is_registered = incarnation != 0;
+        let incarnation = self.feed.latest().map.incarnation_of(node, run).unwrap_or(0);
         let own = Introduction {
             node,
             run,
@@ -169,15 +168,37 @@ impl Admission {
             founders: self.founders(),
             founding: self.founding_to_send(),
             is_probe,
-            side: self.route.fresh_leader().map(|_| Side::of(&map)).filter(|_| is_registered),
+            side: self.side(),
         };
         handshake::exchange(stream, self.config.cluster_id, &own).await
+    }
+
+    pub fn side(&self) -> Side {
+        Side::of(&self.newest_map(), self.is_current())
+    }
+
+    /// A restarted voter's feed begins with its last snapshot.
+    fn newest_map(&self) -> Map {
+        let heard = self.feed.latest().map;
+        let is_newer = heard.version() >= self.map_at_start.version() || self.is_registered();
+        if is_newer { heard } else { self.map_at_start.clone() }
+    }
+
+    fn is_registered(&self) -> bool {
+        self.feed.latest().map.incarnation_of(self.config.node_id, self.run).is_some()
+    }
+
+    fn is_current(&self) -> bool {
+        self.is_registered() && self.route.fresh_leader().is_some()
     }
 
     /// `dialed` is where this node found the peer, unless the peer called.
     async fn admit(&self, peer: &Introduction, dialed: Option<&str>) -> Result<(), Denial> {
         self.check_deployment(peer)?;
         self.check_not_removed(peer.node)?;
+        if self.side().is_stranger(peer.node, &peer.side) {
+            return Err(Denial::GivenUp);
+        }
         if self.directory.admitted(peer.node) == Some(peer.run) {
             return Ok(());
         }
@@ -219,7 +240,28 @@ impl Admission {
         if !self.founders().iter().any(|address| peer.founders.contains(address)) {
             return Err(Denial::OtherDeployment);
         }
-        self.check_founding(peer.founding)
+        self.check_founding(peer.founding)?;
+        self.check_folder(peer)
+    }
+
+    /// A copy of the cluster that has run has recorded addresses that the original never had. Its
+    /// logs go on with the original's terms and epochs, but with other contents.
+    fn check_folder(&self, peer: &Introduction) -> Result<(), Denial> {
+        let (map, recorded) = (self.newest_map(), &peer.side.members);
+        let is_strange = |id, at: &str| map.member(id).is_some() && !map.was_ever_at(id, at);
+        // While the cluster moves, this node's own disk may be the one that is out of date.
+        let here = self.config.me().control.to_string();
+        let is_in_place =
+            map.member(self.config.node_id).is_some_and(|me| me.info.control_address == here);
+        let has_come_from_afar = recorded
+            .get(&peer.node)
+            .is_some_and(|at| *at != peer.address && is_strange(peer.node, at));
+        // One alone may be a move that was never committed.
+        let strange = recorded.iter().filter(|(id, at)| is_strange(**id, at)).count();
+        match is_in_place && has_come_from_afar && strange >= recorded.len().min(2) {
+            true => Err(Denial::CopysFolder(peer.node)),
+            false => Ok(()),
+        }
     }
 
     fn check_founding(&self, theirs: Option<FoundingId>) -> Result<(), Denial> {
@@ -242,9 +284,7 @@ impl Admission {
         }
         // The leader may hear a holder that this node cannot reach. It declares deaths only while
         // some registered node is heard, so until this one is, the map may be long out of date.
-        let is_current = map.incarnation_of(self.config.node_id, self.run).is_some()
-            && self.route.fresh_leader().is_some();
-        let is_alive = is_current && member.state.is_alive();
+        let is_alive = self.is_current() && member.state.is_alive();
         if is_alive && member.token != peer.run && member.info.control_address != peer.address {
             return Err(in_use(member.info.control_address.clone()));
         }
@@ -293,13 +333,12 @@ impl Admission {
         occupant != Occupant::Run(peer.run)
     }
 
-    /// The side of the process that runs as `node` at `address`, if it follows a leader.
-    pub async fn side_at(&self, node: NodeId, address: &str) -> Option<Side> {
+    /// The process that runs as `node` at `address`.
+    pub async fn look_at(&self, node: NodeId, address: &str) -> Option<Introduction> {
         let opening = self.host.connect(&self.config.control_route(node, address)).await.ok()?;
         let ask = async { self.introduce(&mut opening.await?, true).await };
         let found = timeout(HANDSHAKE_TIMEOUT, ask).await.ok()?.ok()?;
-        let is_it = found.node == node && self.check_deployment(&found).is_ok();
-        found.side.filter(|_| is_it)
+        (found.node == node && self.check_deployment(&found).is_ok()).then_some(found)
     }
 
     async fn probe(&self, node: NodeId, address: &str) -> Occupant {

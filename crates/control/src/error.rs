@@ -83,4 +83,6 @@ pub enum RequestError {
     Late,
     #[error("one rebalance may add {limit} nodes at most, and remove as many")]
     TooManyNodes { limit: usize },
+    #[error("a node died or returned meanwhile, so only a part may have been forced; try again")]
+    PartlyForced,
 }

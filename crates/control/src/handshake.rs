@@ -16,13 +16,13 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use crate::framing::{self, invalid};
 use crate::guard::RunId;
 use crate::host::Connection;
-use crate::rivals::Side;
+use crate::side::Side;
 use crate::types::FoundingId;
 
 const MAGIC: [u8; 8] = *b"BRAIDCTL";
 /// Nodes with different numbers here refuse each other.
-const PROTOCOL: u32 = 4;
-/// Room for the addresses of a thousand founders.
+const PROTOCOL: u32 = 5;
+/// Room for the addresses of a thousand founders and as many members.
 const MAX_INTRODUCTION_BYTES: usize = 256 << 10;
 
 /// Who a process says it is.
@@ -40,8 +40,7 @@ pub struct Introduction {
     pub founding: Option<FoundingId>,
     /// The dialer only wants to know who listens here.
     pub is_probe: bool,
-    /// Set while it is registered and follows a leader.
-    pub side: Option<Side>,
+    pub side: Side,
 }
 
 /// Why a process may not speak for the node that it names (N2).
@@ -66,6 +65,10 @@ pub enum Denial {
     Removed { map_version: u64 },
     #[error("it was given up as lost when an operator forced the cluster to go on without it")]
     GivenUp,
+    #[error(
+        "node {0} has a data folder from a copy of the cluster; give it its own, or an empty one"
+    )]
+    CopysFolder(NodeId),
 }
 
 impl From<Denial> for io::Error {

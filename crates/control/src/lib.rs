@@ -28,6 +28,7 @@ mod registration;
 mod rivals;
 mod route;
 mod server;
+mod side;
 mod storage;
 mod system;
 mod takeover;
@@ -39,7 +40,7 @@ mod voter;
 mod waiting;
 mod wire;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use braidstream_cluster::{Health, Map, NodeInfo, Overload, Plan, Rebalance, Vitals};
@@ -245,6 +246,11 @@ impl Control {
             Answer::Forcing(forcing) => Ok(forcing),
             _ => Err(RequestError::NoAnswer),
         }
+    }
+
+    /// Keeps the missing nodes that an operator has been shown, and returns those shown before.
+    pub fn swap_listed(&self, missing: Option<BTreeSet<NodeId>>) -> Option<BTreeSet<NodeId>> {
+        std::mem::replace(&mut self.node.listed.lock(), missing)
     }
 
     /// Forces them, if that would still do just what was `accepted`.

@@ -1,5 +1,6 @@
 //! The state that the control plane's tasks share, and their start.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -52,6 +53,8 @@ pub struct Node {
     pub incarnation: watch::Sender<Incarnation>,
     pub map: watch::Sender<Map>,
     pub tickets: Tickets,
+    /// The nodes that `force-election` last listed as missing, until it has been carried out.
+    pub listed: Mutex<Option<BTreeSet<NodeId>>>,
     /// When a peer's request last arrived.
     pub called_at: Mutex<Instant>,
     pub failure: OnceLock<Error>,
@@ -103,6 +106,8 @@ impl Node {
         let stopped = CancellationToken::new();
         let rebuild_delay = config.rebuild_delay.as_millis().try_into().unwrap_or(u64::MAX);
         let (run, feed, route) = (rand::random(), Feed::default(), Arc::<Route>::default());
+        // A sole survivor's config may list only itself.
+        let founders = config.members.len() + map_at_start.given_up().len();
         let view = (store.clone(), feed.clone(), route.clone());
         let admission = Arc::new(Admission::new(
             config.clone(),
@@ -123,11 +128,12 @@ impl Node {
             feed,
             outbox: Outbox::default(),
             broadcasts: Broadcasts::default(),
-            voter: Voter::new(run, config.members.len()),
+            voter: Voter::new(run, founders),
             leader: Mutex::new(None),
             incarnation: watch::Sender::new(0),
             map: watch::Sender::default(),
             tickets: Tickets::new(),
+            listed: Mutex::default(),
             called_at: Mutex::new(Instant::now()),
             failure: OnceLock::new(),
             config,

@@ -2,17 +2,18 @@
 //!
 //! A given-up node that calls a survivor is told to stop. But it may never call one: its side may have
 //! dropped the survivors, or they may have moved or left. So each node keeps looking at the addresses
-//! that its side gave up. Both ends of such a look judge alike, and the one that loses stops.
+//! that its side gave up, and at the members that it hears of there. Both ends of a look rank the
+//! same two [`Side`]s, so just one of them loses.
 
-use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::mem::replace;
 use std::sync::Arc;
 use std::time::Duration;
 
-use braidstream_cluster::{Map, Split};
+use braidstream_cluster::Map;
+use braidstream_config::Config;
 use braidstream_replication::NodeId;
 use futures_util::future::join_all;
-use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use crate::handshake::Introduction;
@@ -20,90 +21,49 @@ use crate::node::Node;
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// A Raft group and its members, as one of them describes it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Side {
-    members: BTreeSet<NodeId>,
-    /// Those that it removed, and did not give up.
-    removed: BTreeSet<NodeId>,
-    splits: Vec<Split>,
-}
-
-impl Side {
-    pub fn of(map: &Map) -> Self {
-        let members = map.members().map(|it| it.info.id).filter(|&id| !map.was_given_up(id));
-        let removed = map.removed().iter().copied().filter(|&id| !map.was_given_up(id)).collect();
-        Self { members: members.collect(), removed, splits: map.splits().to_vec() }
-    }
-
-    /// By the takeover with which it parted from `other`, if it did so by one. Nothing later
-    /// changes that, so all the nodes of both sides agree on it.
-    fn rank_beside(&self, other: &Self) -> Option<(usize, Reverse<&BTreeSet<NodeId>>)> {
-        let parting = self.splits.iter().find(|split| !other.splits.contains(split))?;
-        Some((parting.survivors.len(), Reverse(&parting.survivors)))
-    }
-
-    /// Whether this side must stop for `other`, which it gave up in `split`. If not, `other` must.
-    fn yields_to(&self, other: &Self, split: &Split) -> bool {
-        // A side that has one of them as a member may call that one, and then stops in any case.
-        let has_dropped_them = other.members.is_disjoint(&split.survivors);
-        // One that only removed them never lost its Raft group, and does not take their word.
-        // A takeover that it has had since has nothing to do with them.
-        let is_outranked = split.survivors.is_subset(&other.removed)
-            || other.rank_beside(self).is_none_or(|rank| Some(rank) > self.rank_beside(other));
-        has_dropped_them && is_outranked
-    }
-}
-
-/// Stops this node if `caller` has given it up, and is of the side that goes on.
-pub fn heed(node: &Node, caller: &Introduction) {
-    let Some(other) = &caller.side else { return };
-    let Some(split) = other.splits.iter().find(|it| it.given_up.contains_key(&node.id)) else {
-        return;
-    };
-    let heard = node.feed.latest().map;
-    let map = if heard.is_bootstrapped() { &heard } else { &node.admission.map_at_start };
-    let is_believed = node.admission.check_deployment(caller).is_ok()
-        && (map.was_given_up(caller.node) || !map.was_removed(caller.node));
-    if is_believed && !other.yields_to(&Side::of(map), split) {
-        tracing::error!(?other, "a cluster that gave this node up has found it");
+/// Stops this node if `peer` is of another side, which goes on.
+pub fn heed(node: &Node, peer: &Introduction) {
+    let (own, other) = (node.admission.side(), &peer.side);
+    let are_apart = own.excludes(peer.node, other) || other.excludes(node.id, &own);
+    // Neither a removed node's key, nor one old machine that is switched on, may stop a cluster.
+    let is_believed = node.admission.check_deployment(peer).is_ok()
+        && !own.has_removed(peer.node)
+        && other.has_leader;
+    if are_apart && is_believed && !own.members.is_empty() && other.outranks(&own) {
+        tracing::error!(?own, ?other, "this node's side has met another, which goes on");
         node.admission.given_up.cancel();
     }
 }
 
 pub async fn watch(node: Arc<Node>) {
+    // What each given-up node last said of its side's members, who outlive it.
+    let mut companions = BTreeMap::<NodeId, BTreeMap<NodeId, String>>::new();
+    let mut written_after = 0;
     loop {
         let map = node.feed.latest().map;
-        let (node, own) = (&node, &Side::of(&map));
-        let looks = map.splits().iter().flat_map(|split| {
-            split.given_up.iter().map(move |(&id, address)| async move {
-                let Some(other) = node.admission.side_at(id, address).await else { return };
-                if own.yields_to(&other, split) {
-                    tracing::error!(?own, ?other, "the nodes that were given up went on too");
-                    node.admission.given_up.cancel();
-                }
-            })
-        });
-        join_all(looks).await;
+        if map.splits_written_after() > replace(&mut written_after, map.splits_written_after()) {
+            tracing::info!("a client has written since the takeover");
+        }
+        let (own, given_up) = (node.admission.side(), given_up_addresses(&node.config, &map));
+        let mut places = Vec::from_iter(given_up.iter().chain(companions.values().flatten()));
+        places.retain(|&(id, address)| own.members.get(id) != Some(address));
+        places.sort_unstable();
+        places.dedup();
+        let looks = places.into_iter().map(|(&id, address)| node.admission.look_at(id, address));
+        for found in join_all(looks).await.into_iter().flatten() {
+            heed(&node, &found);
+            if given_up.contains_key(&found.node) && !found.side.members.is_empty() {
+                companions.insert(found.node, found.side.members);
+            }
+        }
         sleep(LOOK_INTERVAL).await;
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn side(survivors: &[NodeId], given_up: &[NodeId], removed: &[NodeId]) -> Side {
-        let members = BTreeSet::from_iter(survivors.iter().copied());
-        let given_up = given_up.iter().map(|&id| (id, String::new())).collect();
-        let splits = vec![Split { survivors: members.clone(), given_up }];
-        Side { members, removed: removed.iter().copied().collect(), splits }
-    }
-
-    #[test]
-    fn a_side_yields_to_one_that_removed_it_but_not_to_one_that_never_knew_it() {
-        let real = side(&[3, 4], &[0, 1, 2], &[]);
-        assert!(!real.yields_to(&side(&[0], &[1, 2], &[]), &real.splits[0]));
-        assert!(real.yields_to(&side(&[0], &[1, 2], &[3, 4]), &real.splits[0]));
-    }
+/// Version 0.2.0 recorded none, so the config and the map have to do.
+pub fn given_up_addresses(config: &Config, map: &Map) -> BTreeMap<NodeId, String> {
+    let founders = config.members.iter().map(|it| (it.id, it.control.to_string()));
+    let members = map.members().map(|it| (it.info.id, it.info.control_address.clone()));
+    let recorded = map.splits().iter().flat_map(|split| split.given_up.clone());
+    founders.chain(members).chain(recorded).filter(|(id, _)| map.was_given_up(*id)).collect()
 }

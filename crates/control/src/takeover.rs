@@ -43,6 +43,9 @@ pub struct Takeover {
     /// The client addresses at which a node is taken for dead: those of the given-up nodes, and
     /// those from which survivors have moved.
     pub left_out: BTreeMap<NodeId, String>,
+    /// The survivors whose disks are empty.
+    #[serde(default)]
+    pub blank: Vec<NodeId>,
     /// The survivors have a majority of the copies. What is in those is not known here.
     pub with_majority: usize,
     pub with_minority: usize,
@@ -138,7 +141,8 @@ fn plan(map: &Map, remains: &BTreeMap<NodeId, Remains>) -> Takeover {
     };
     let left_out = map.members().map(|member| &member.info).filter(is_left_out);
     let left_out = left_out.map(|it| (it.id, it.client_address.clone())).collect();
-    let mut plan = Takeover { given_up, left_out, ..Takeover::default() };
+    let blank = survivors.iter().copied().filter(|&id| !has_data(id)).collect();
+    let mut plan = Takeover { given_up, left_out, blank, ..Takeover::default() };
     for (_, partition) in map.partitions() {
         if is_majority(&partition.assignment.copies, has_data) {
             plan.with_majority += 1;

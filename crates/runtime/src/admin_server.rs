@@ -80,6 +80,7 @@ impl<T: Table> Admin<T> {
                 Response::Takeover(self.control.with_ticket(ticket).take_over(Some(plan)).await?)
             }
             Request::TakeoverTicket => Response::Ticket(self.control.takeover_ticket()),
+            Request::SwapListed(missing) => Response::Listed(self.control.swap_listed(missing)),
             Request::Ticket => Response::Ticket(self.control.ticket().await?),
             Request::Operate(operation) => self.operate(&self.control, operation).await?,
             Request::Order(ticket, operation) => {
@@ -106,7 +107,8 @@ impl<T: Table> Admin<T> {
             Operation::Rebalance { request: Rebalance::EvenOut { add, .. }, .. }
                 if !add.is_empty()
                     && self.blank_status.founders.len() == 1
-                    && control.maps().borrow().members().count() == 1 =>
+                    && control.maps().borrow().members().count() == 1
+                    && control.maps().borrow().given_up().is_empty() =>
             {
                 anyhow::bail!(SOLE_FOUNDER)
             }

@@ -1,6 +1,7 @@
 //! The operator's way out for partitions that wait for copies which will not come back.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::fmt;
 
 use braidstream_replication::{NodeId, NodeList, PartitionId, Position};
@@ -18,6 +19,8 @@ pub struct ForcePlan {
     pub losses: Vec<PossibleLoss>,
     /// How many more partitions may come to need it, once their live copies have all answered.
     pub undecided: usize,
+    /// How many go on waiting, since the second copies that they need would not all fit.
+    pub without_room: usize,
     pub command: Command,
 }
 
@@ -36,8 +39,7 @@ pub struct PossibleLoss {
 }
 
 pub(super) fn plan_force(view: &View) -> ForcePlan {
-    let mut losses = Vec::new();
-    let (mut steps, mut undecided) = (Vec::new(), 0);
+    let (mut forced, mut undecided, mut spares) = (Vec::new(), 0, Spares::new(view));
     for (id, partition) in view.map.partitions().filter(|(_, entry)| entry.active().is_none()) {
         let (reason, _) = wait_cause(view, id, partition);
         let votes = Votes::collect(view, id, partition);
@@ -50,7 +52,8 @@ pub(super) fn plan_force(view: &View) -> ForcePlan {
         let mut present: Vec<_> =
             partition.assignment.holders().into_iter().filter_map(answer).collect();
         present.sort_by_key(|(_, position)| Reverse(position.rank()));
-        let copies = forced_copies(view, id, partition, present.iter().map(|answer| answer.0));
+        let holders = present.iter().map(|answer| answer.0);
+        let (copies, takes_room) = forced_copies(view, id, partition, holders, &mut spares);
         if copies.is_empty() {
             continue;
         }
@@ -58,39 +61,80 @@ pub(super) fn plan_force(view: &View) -> ForcePlan {
         missing.sort_unstable();
         let survivor = present.first().copied().filter(|(_, position)| position.branch_epoch != 0);
         let safe_unless = votes.doubted().map(|nodes| nodes.to_vec());
-        losses.push(PossibleLoss { partition: id, survivor, missing, safe_unless });
-        steps.push(PartitionStep { partition: id, epoch, step: Step::Force { copies } });
+        let loss = PossibleLoss { partition: id, survivor, missing, safe_unless };
+        let step = PartitionStep { partition: id, epoch, step: Step::Force { copies } };
+        forced.push((loss, step, takes_room));
     }
-    ForcePlan { losses, undecided, command: Command::Steps(steps) }
+    // To force as many as fit would fill the nodes, and stop the other partitions' writes too.
+    let waiting = forced.len();
+    forced.retain(|(.., takes_room)| !(*takes_room && spares.are_overfilled));
+    let without_room = waiting - forced.len();
+    let (losses, steps) = forced.into_iter().map(|(loss, step, _)| (loss, step)).unzip();
+    ForcePlan { losses, undecided, without_room, command: Command::Steps(steps) }
+}
+
+/// The live nodes that can take new copies.
+struct Spares {
+    headroom: BTreeMap<NodeId, u64>,
+    usual_sizes: BTreeMap<NodeId, u64>,
+    are_overfilled: bool,
+}
+
+impl Spares {
+    fn new(view: &View) -> Self {
+        let (mut headroom, mut usual_sizes) = (BTreeMap::new(), BTreeMap::new());
+        for member in view.map.members().filter(|member| view.is_up(member.info.id)) {
+            let node = member.info.id;
+            let space = view.vitals(node).map(|it| it.space.clone()).unwrap_or_default();
+            usual_sizes.insert(node, space.usual_size(view.map.partitions_using(node).count()));
+            headroom.extend(member.is_staying().then_some((node, space.headroom)));
+        }
+        Self { headroom, usual_sizes, are_overfilled: false }
+    }
+
+    fn size_on(&self, view: &View, node: NodeId, id: PartitionId) -> u64 {
+        let large = view.vitals(node).and_then(|vitals| vitals.space.large.get(&id));
+        large.or(self.usual_sizes.get(&node)).copied().unwrap_or(0)
+    }
+
+    /// They take turns, unless one lacks the room.
+    fn take(&mut self, id: PartitionId, size: u64, copies: &[NodeId]) -> Option<NodeId> {
+        let mut free = Vec::from_iter(self.headroom.iter_mut().filter(|it| !copies.contains(it.0)));
+        let turn = usize::from(id) % free.len().max(1);
+        free.rotate_left(turn);
+        let (&node, headroom) = free.into_iter().min_by_key(|(_, headroom)| **headroom < size)?;
+        self.are_overfilled |= *headroom < size;
+        *headroom = headroom.saturating_sub(size);
+        Some(node)
+    }
 }
 
 /// The holders that are present, best first. If they are no majority, other live nodes join them
 /// with empty copies, so that later writes are still on two disks where that is possible. Any
-/// further copy is left to a move, which waits for room.
+/// further copy is left to a move, which waits for room. Also returns whether they take any.
 fn forced_copies(
     view: &View,
     id: PartitionId,
     partition: &Partition,
     present: impl Iterator<Item = NodeId>,
-) -> NodeList {
+    spares: &mut Spares,
+) -> (NodeList, bool) {
     let old = &partition.assignment.copies;
     let mut copies: NodeList = present.take(old.len()).collect();
-    if copies.len() < majority_of(old) {
-        let mut spare: Vec<NodeId> = (view.map.members())
-            .filter(|member| member.is_staying())
-            .map(|member| member.info.id)
-            .filter(|&node| view.is_up(node) && !copies.contains(&node))
-            .collect();
-        let turn = usize::from(id) % spare.len().max(1);
-        spare.rotate_left(turn);
-        copies.extend(spare.into_iter().take(majority_of(old) - copies.len()));
+    let size = copies.first().map_or(0, |&best| spares.size_on(view, best, id));
+    let mut takes_room = false;
+    while copies.len() < majority_of(old)
+        && let Some(spare) = spares.take(id, size, &copies)
+    {
+        copies.push(spare);
+        takes_room = size > 0;
     }
     if copies.len() >= majority_of(old) {
         let absent =
             nodes_where(old, |node| !copies.contains(&node) && !view.map.was_given_up(node));
         copies.extend(absent.into_iter().take(old.len() - copies.len()));
     }
-    copies
+    (copies, takes_room)
 }
 
 /// Nothing here shows whether the missing nodes have been forced to go on by themselves.

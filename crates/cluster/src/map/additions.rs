@@ -21,8 +21,14 @@ pub struct Additions {
     pub given_up: Arc<BTreeSet<NodeId>>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub splits: Arc<Vec<Split>>,
+    /// How many of the last `splits` no client's write has followed.
+    #[serde(skip_serializing_if = "crate::heartbeat::is_zero")]
+    pub idle_splits: usize,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub absences: Arc<BTreeMap<NodeId, Millis>>,
+    /// The control addresses from which each member has moved, the oldest first.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub former_addresses: Arc<BTreeMap<NodeId, Vec<String>>>,
 }
 
 /// Version 0.1.0 stored `share_owed` here. Its `false` and `true` read as the first two variants.

@@ -48,6 +48,17 @@ impl Map {
             Command::SetAbsence { node, revision, absence } => {
                 self.set_absence(*node, *revision, *absence)?
             }
+            Command::NoteWrite { splits } => self.note_write(*splits),
+            Command::RegisterInPlaceOf { info, token, replaces, other } => {
+                let mut traded = self.clone();
+                traded.trade_addresses(info.id, *other)?;
+                traded.register(info, *token, *replaces)?;
+                *self = traded;
+            }
+            Command::LowerClockLag { from, .. } if self.clock_lag() != *from => {
+                return Err(CommandError::Stale);
+            }
+            Command::LowerClockLag { to, .. } => self.additions.clock_lag = *to,
             Command::RaiseClockLag { to } => self.additions.clock_lag = self.clock_lag().max(*to),
         }
         self.version += 1;
@@ -116,10 +127,10 @@ impl Map {
         self.last_incarnation += 1;
         let incarnation = self.last_incarnation;
         let member = self.change_state(info.id, MemberState::Up)?;
-        member.info = info.clone();
         member.incarnation = incarnation;
         member.token = token;
         member.slow = None;
+        self.relocate(info.clone());
         Ok(())
     }
 
@@ -204,6 +215,7 @@ impl Map {
         }
         Arc::make_mut(&mut self.members).remove(&node);
         Arc::make_mut(&mut self.additions.absences).remove(&node);
+        Arc::make_mut(&mut self.additions.former_addresses).remove(&node);
         Arc::make_mut(&mut self.additions.removed).insert(node);
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! The cluster map: the state that Raft replicates.
 
 mod additions;
+mod addresses;
 mod apply;
 mod takeover;
 

@@ -32,6 +32,16 @@ impl Map {
         &self.additions.splits
     }
 
+    /// How many of the splits a client's write has followed. Those of 0.3.0 all count.
+    pub fn splits_written_after(&self) -> usize {
+        self.splits().len() - self.additions.idle_splits
+    }
+
+    pub(super) fn note_write(&mut self, splits: usize) {
+        let later = self.splits().len().saturating_sub(splits);
+        self.additions.idle_splits = self.additions.idle_splits.min(later);
+    }
+
     /// Gives up all members but `survivors`, records where those run now, and calls an election
     /// in every partition.
     ///
@@ -40,10 +50,10 @@ impl Map {
     pub fn take_over(&mut self, survivors: &[NodeInfo], start: u64) {
         self.drop_moves();
         (self.version, self.last_incarnation) = (start, start);
+        survivors.iter().for_each(|info| self.relocate(info.clone()));
         let mut split = Split::default();
         for (&id, member) in Arc::make_mut(&mut self.members) {
-            if let Some(info) = survivors.iter().find(|info| info.id == id) {
-                member.info = info.clone();
+            if survivors.iter().any(|info| info.id == id) {
                 split.survivors.insert(id);
                 continue;
             }
@@ -55,6 +65,7 @@ impl Map {
         }
         if !split.given_up.is_empty() {
             Arc::make_mut(&mut self.additions.splits).push(split);
+            self.additions.idle_splits += 1;
         }
         let restart = |partition: &mut Partition| {
             // Observers may have seen commits that are gone, so the election is published as

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::node_info;
-use braidstream_cluster::{Command, CommandError, Controller, NodeInfo};
-use braidstream_replication::{Millis, NodeId};
+use braidstream_cluster::{Command, CommandError, Controller, Map, NodeInfo};
+use braidstream_replication::{Incarnation, Millis, NodeId};
 use openraft::ReadPolicy;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -108,6 +108,17 @@ fn evicts_voter(node: &Node, command: &Command) -> bool {
     node.feed.latest().membership.voter_ids().any(|voter| voter == *leaver)
 }
 
+/// Nodes that have traded addresses would each wait for the other to move first. The process has
+/// been found at its control address, so the member that the map has there is gone from it.
+fn registration(map: &Map, info: NodeInfo, token: u64, replaces: Incarnation) -> Command {
+    let is_displaced =
+        |it: &&NodeInfo| it.id != info.id && it.control_address == info.control_address;
+    match map.members().map(|member| &member.info).find(is_displaced) {
+        Some(other) => Command::RegisterInPlaceOf { other: other.id, info, token, replaces },
+        None => Command::Register { info, token, replaces },
+    }
+}
+
 impl Leader {
     /// Rule N2: a node takes a new address only once its process at the old one is neither heard
     /// nor found there. The map's word is not enough, since it declares nobody dead while nobody is
@@ -178,7 +189,7 @@ impl Leader {
                 if self.displaces_live_process(node, &info, token).await {
                     return Err(CommandError::Stale.into());
                 }
-                self.commit(Command::Register { info, token, replaces }).await?;
+                self.commit(registration(&node.feed.latest().map, info, token, replaces)).await?;
                 Answer::Done
             }
             Question::Health => Answer::Health(self.controller.lock().health()),

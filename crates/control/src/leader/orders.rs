@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use braidstream_cluster::{
-    Command, Map, MemberState, Plan, PlanError, PossibleLoss, Rebalance, plan_rebalance,
+    Command, CommandError, Map, MemberState, Plan, PlanError, PossibleLoss, Rebalance,
+    plan_rebalance,
 };
 use braidstream_replication::NodeId;
 use openraft::impls::ProgressResponder;
@@ -24,6 +25,9 @@ pub struct Forcing {
     pub losses: Vec<PossibleLoss>,
     /// How many more partitions may lose writes, once their live copies have all answered.
     pub undecided: usize,
+    /// How many go on waiting, since the second copies that they need would not all fit.
+    #[serde(default)]
+    pub without_room: usize,
     /// The dead members that would stop counting, so that holds go on.
     pub uncounted: Vec<NodeId>,
     /// The nodes that are taken for dead, with their client addresses.
@@ -37,23 +41,53 @@ impl Leader {
         ticket: Ticket,
         order: Order,
     ) -> Result<Answer, RequestError> {
-        let (commands, answer) = match order {
+        let (command, answer) = match order {
             Order::Rebalance(request) => {
                 let plan = self.plan_moves(node, request).await?;
-                (vec![plan.clone().into()], Answer::Plan(plan))
+                (plan.clone().into(), Answer::Plan(plan))
             }
             Order::CancelMoves => {
                 let plan_id = node.feed.latest().map.plan_id();
-                (vec![Command::CancelMoves { plan_id }], Answer::Done)
+                (Command::CancelMoves { plan_id }, Answer::Done)
             }
-            Order::Drain { node, drained } => {
-                (vec![Command::SetDrained { node, drained }], Answer::Done)
-            }
-            Order::Force(accepted) => match self.plan_force(node) {
-                (forcing, commands) if forcing == accepted => (commands, Answer::Done),
-                _ => return Err(RequestError::PlanChanged),
-            },
+            Order::Drain { node, drained } => (Command::SetDrained { node, drained }, Answer::Done),
+            Order::Force(accepted) => return self.force(node, ticket, accepted).await,
         };
+        self.commit_in_turn(ticket, vec![command]).await??;
+        Ok(answer)
+    }
+
+    /// A node that dies or returns meanwhile makes some of the commands stale, and leaves the rest.
+    async fn force(
+        &self,
+        node: &Node,
+        ticket: Ticket,
+        accepted: Forcing,
+    ) -> Result<Answer, RequestError> {
+        let before = node.feed.latest().map;
+        let (forcing, commands) = self.plan_force(node);
+        if forcing != accepted {
+            return Err(RequestError::PlanChanged);
+        }
+        let outcome = self.commit_in_turn(ticket, commands).await?;
+        let after = node.feed.latest().map;
+        let is_forced = |loss: &PossibleLoss| {
+            let both = before.partition(loss.partition).zip(after.partition(loss.partition));
+            both.is_some_and(|(before, after)| after.was_forced_after(before.assignment.epoch))
+        };
+        match outcome.is_ok() && forcing.losses.iter().all(is_forced) {
+            true => Ok(Answer::Done),
+            false => Err(RequestError::PartlyForced),
+        }
+    }
+
+    /// Gives the first refusal, once all are committed. They are logged together, so that no later
+    /// order comes between them.
+    async fn commit_in_turn(
+        &self,
+        ticket: Ticket,
+        commands: Vec<Command>,
+    ) -> Result<Result<(), CommandError>, RequestError> {
         // Planning can take long. Each command names the state that it was planned for.
         let (turn, mut outcomes) = (self.tickets.redeem(ticket).await?, Vec::new());
         for command in commands {
@@ -62,10 +96,12 @@ impl Leader {
             outcomes.push(logged.map(|()| outcome).map_err(|_| RequestError::NoAnswer)?);
         }
         drop(turn);
+        let mut all = Ok(());
         for outcome in outcomes {
-            outcome.await.ok().and_then(Result::ok).ok_or(RequestError::NoAnswer)?.data?;
+            all = all
+                .and(outcome.await.ok().and_then(Result::ok).ok_or(RequestError::NoAnswer)?.data);
         }
-        Ok(answer)
+        Ok(all)
     }
 
     /// One at a time, even if its asker gives up, since anyone may ask for a dry run.
@@ -109,10 +145,8 @@ impl Leader {
         });
         // The elections go first, since their copies must have room before any rebuild.
         let commands = [plan.command].into_iter().chain(uncount);
-        (
-            Forcing { losses: plan.losses, undecided: plan.undecided, uncounted, left_out },
-            commands.collect(),
-        )
+        let (losses, undecided, without_room) = (plan.losses, plan.undecided, plan.without_room);
+        (Forcing { losses, undecided, without_room, uncounted, left_out }, commands.collect())
     }
 }
 

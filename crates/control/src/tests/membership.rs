@@ -2,13 +2,14 @@
 
 use std::thread::sleep;
 
-use braidstream_cluster::{Command, PartitionStep, PlanError, Rebalance, Step};
+use braidstream_cluster::{Command, MemberState, PartitionStep, PlanError, Rebalance, Step};
 use braidstream_config::ClusterId;
 use braidstream_replication::NodeId;
 use openraft::EntryPayload;
 
 use super::cluster::{A_WHILE, Cluster, eventually};
 use crate::node_info;
+use crate::wire::{Order, Question, Reply};
 use crate::{Control, Error, RequestError};
 
 fn add(cluster: &Cluster, ids: &[NodeId]) {
@@ -45,6 +46,32 @@ fn every_node_registers_and_follows_the_map() {
         cluster.kill_all();
         assert!(cluster.start_all(0..size).iter().min() > incarnations.iter().max());
     }
+}
+
+#[test]
+fn a_force_that_a_change_overtakes_says_that_a_part_may_be_done() {
+    let mut cluster = Cluster::new(8, 0);
+    cluster.start_all(0..8);
+    let leader = cluster.leader();
+    let dead = [cluster.all_but(&[leader])[0], 5, 6, 7];
+    dead.iter().for_each(|&id| cluster.kill(id));
+    let force_when_listed = || {
+        let plan =
+            cluster.on(leader, Control::plan_force).ok().filter(|it| it.uncounted == dead)?;
+        let ticket = cluster.on(leader, Control::ticket).ok()?;
+        let leading = cluster.control(leader).node.leader.lock().clone()?;
+        let revision = cluster.map(leader).member(7)?.revision;
+        let change = Command::SetState { node: 7, revision, state: MemberState::Down };
+        let order = Question::Order(ticket, Order::Force(plan));
+        // The change is logged first, and cannot commit before the force has been planned.
+        let both = cluster.on(leader, async |it| {
+            tokio::join!(biased; leading.commit(change), leading.answer(&it.node, order))
+        });
+        let Reply::Leader { answer, .. } = both.1 else { return None };
+        answer.err().filter(|it| *it != RequestError::PlanChanged)
+    };
+    assert_eq!(eventually("it is tried", force_when_listed), RequestError::PartlyForced);
+    eventually("the rest is done", || (!cluster.map(leader).counts(6)).then_some(()));
 }
 
 /// Node 6's config becomes that of a second node 5, at another address.

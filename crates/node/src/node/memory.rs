@@ -40,6 +40,8 @@ impl<T: Table> Node<T> {
 
     pub(super) fn space(&self) -> Space {
         let mut space = Space { room: self.memory.room_for_copies(self.usage()), ..<_>::default() };
+        space.used = self.usage().memory_bytes;
+        space.headroom = self.settings.memory_limit_bytes.saturating_sub(space.used);
         for sizes in &self.sizes {
             space.large.extend(&sizes.large);
             space.largest_other = space.largest_other.max(sizes.largest_other);

@@ -127,6 +127,12 @@ impl Admin {
             if text.starts_with("NOAUTH") {
                 bail!("{address} needs a password; set BRAIDSTREAM_PASSWORD or --password-file");
             }
+            if text.contains("not an admin request") {
+                bail!(
+                    "{address} runs another version, which does not understand this command; use \
+                     the program that the nodes run, or upgrade them first"
+                );
+            }
             bail!("{address} refused: {}", text.trim_start_matches("ERR "));
         }
         serde_json::from_slice(&reply.unwrap_or_default())
@@ -230,4 +236,25 @@ pub(crate) fn in_parallel<I: Send, T: Send>(
         let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| ask(item))).collect();
         threads.into_iter().map(|thread| thread.join().expect("asking does not panic")).collect()
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn a_request_that_the_node_does_not_know_is_blamed_on_its_version() {
+        let node = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = node.local_addr().unwrap().to_string();
+        let answer = std::thread::spawn(move || {
+            let (mut caller, _) = node.accept().unwrap();
+            caller.write_all(b"-ERR not an admin request: unknown variant `ticket`\r\n").unwrap();
+            caller
+        });
+        let asked = Admin::new([]).call::<()>(&address, &Request::Ticket, SLOW_TIMEOUT);
+        assert!(asked.unwrap_err().to_string().contains("runs another version"));
+        answer.join().unwrap();
+    }
 }

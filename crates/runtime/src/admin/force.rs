@@ -1,6 +1,6 @@
 //! Going on without some nodes. That is safe only if they are off, so each plan looks for them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -11,7 +11,7 @@ use braidstream_replication::NodeId;
 
 use crate::admin::client::{SLOW_TIMEOUT, in_parallel};
 use crate::admin::survey::is_same_deployment;
-use crate::admin::{Admin, NodeStatus, Operation, Request};
+use crate::admin::{Admin, ClusterStatus, NodeState, NodeStatus, Operation, Request};
 
 /// As long as a node's peers wait before they give it up.
 const LOOK_TIMEOUT: Duration = Duration::from_secs(3);
@@ -71,6 +71,23 @@ impl Admin {
         self.call::<Takeover>(via, &request, TAKEOVER_TIMEOUT).map(drop)
     }
 
+    /// Has the running nodes remember which are listed as `missing`, or forget it. Returns those of
+    /// them that the list before did not have, if there was one.
+    pub fn swap_listed(
+        &self,
+        status: &ClusterStatus,
+        missing: Option<&BTreeSet<NodeId>>,
+    ) -> Vec<NodeId> {
+        let request = Request::SwapListed(missing.cloned());
+        let running = status.nodes.iter().filter(|node| node.state != NodeState::Down);
+        let lists = in_parallel(running.filter_map(|node| node.member.as_ref()), |node| {
+            let address = node.client.to_string();
+            self.call::<Option<BTreeSet<NodeId>>>(&address, &request, LOOK_TIMEOUT).ok().flatten()
+        });
+        let is_new = |id: &NodeId| lists.iter().flatten().any(|list| !list.contains(id));
+        missing.into_iter().flatten().copied().filter(is_new).collect()
+    }
+
     /// A node that its peers cannot reach may still serve clients. One of the `survivors` is left
     /// out at an address from which it has moved.
     fn check_are_off(
@@ -81,27 +98,41 @@ impl Admin {
     ) -> Result<()> {
         let request = Request::Status { partitions: false };
         let ours: NodeStatus = self.call(via, &request, SLOW_TIMEOUT)?;
-        let runs = |id: NodeId, address: &str| {
-            let Some(reply) = self.knock(address, &request, LOOK_TIMEOUT) else { return false };
-            // One that cannot be asked who it is may be the node.
-            let status = reply.ok().and_then(|json| serde_json::from_slice(&json).ok());
-            status.is_none_or(|found: NodeStatus| {
-                let has_moved =
-                    found.member.as_ref().is_some_and(|it| it.client.to_string() != address);
-                found.id == id
-                    && is_same_deployment(&ours, &found)
-                    && !(has_moved && survivors.contains(&id))
-            })
+        let look = |id: NodeId, address: &str| {
+            let reply = self.knock(address, &request, LOOK_TIMEOUT)?;
+            let status = reply.and_then(|json| {
+                serde_json::from_slice::<NodeStatus>(&json).map_err(|it| it.to_string())
+            });
+            let found = match status {
+                Ok(found) => found,
+                // One that cannot be asked who it is may be the node.
+                Err(cause) => return Some(Some(cause)),
+            };
+            let has_moved =
+                found.member.as_ref().is_some_and(|it| it.client.to_string() != address);
+            let is_it = found.id == id && is_same_deployment(&ours, &found);
+            (is_it && !(has_moved && survivors.contains(&id))).then_some(None)
         };
-        let running = in_parallel(left_out, |(&id, at)| runs(id, at).then_some((id, at.as_str())));
-        let (ids, addresses): (Vec<_>, Vec<_>) = running.into_iter().flatten().unzip();
+        let seen = in_parallel(left_out, |(&id, at)| Some((id, at.as_str(), look(id, at)?)));
+        let (mut ids, mut addresses, mut unknown) = (Vec::new(), Vec::new(), Vec::new());
+        for (id, address, cause) in seen.into_iter().flatten() {
+            ids.push(id);
+            addresses.push(address);
+            unknown.extend(cause.map(|cause| format!("{address}: {cause}")));
+        }
+        let (nodes, addresses) = (name_nodes(&ids), addresses.join(", "));
+        ensure!(
+            unknown.is_empty(),
+            "nothing was changed: the other nodes cannot reach {nodes}, but something takes \
+             connections at {addresses}, and does not say what it is ({}). What a node there \
+             acknowledges would be lost. Stop it, even if it is only a proxy",
+            unknown.join("; ")
+        );
         ensure!(
             ids.is_empty(),
-            "nothing was changed: the other nodes cannot reach {}, which this command finds running \
-             at {}. What it acknowledges would be lost. Stop each, or connect it unless a takeover has \
-             given it up",
-            name_nodes(&ids),
-            addresses.join(", ")
+            "nothing was changed: the other nodes cannot reach {nodes}, which this command finds running \
+             at {addresses}. What it acknowledges would be lost. Stop each, or connect it unless a \
+             takeover has given it up"
         );
         Ok(())
     }

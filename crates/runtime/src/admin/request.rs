@@ -1,6 +1,6 @@
 //! The requests and their answers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use braidstream_cluster::{Health, Map, Plan, Rebalance};
 use braidstream_control::{Forcing, Takeover, Ticket};
@@ -31,6 +31,9 @@ pub enum Request {
     TakeOver { confirmed: Option<(Ticket, Takeover)> },
     /// Gives this node's [`Response::Ticket`], for a takeover through it.
     TakeoverTicket,
+    /// Has this node remember whom `force-election` has listed as missing. Gives
+    /// [`Response::Listed`]: the list before.
+    SwapListed(Option<BTreeSet<NodeId>>),
     /// Forwarded to the Raft leader. A change is carried out however late it reaches this node.
     Operate(Operation),
     /// Gives the leader's [`Response::Ticket`], for an order.
@@ -78,6 +81,7 @@ pub enum Response {
     Members(BTreeMap<NodeId, String>),
     Ticket(Ticket),
     Forcing(Forcing),
+    Listed(Option<BTreeSet<NodeId>>),
     Marked(Vec<PartitionId>),
     Digests(Vec<Digest>),
     Done,
@@ -100,6 +104,7 @@ impl Request {
                 | Self::Map
                 | Self::Members
                 | Self::TakeOver { confirmed: None }
+                | Self::SwapListed(_)
                 | Self::Mark { .. }
                 | Self::Digests { .. }
                 | Self::Operate(

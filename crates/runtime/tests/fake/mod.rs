@@ -129,6 +129,7 @@ impl World {
             Request::Found { .. }
             | Request::TakeOver { .. }
             | Request::TakeoverTicket
+            | Request::SwapListed(_)
             | Request::Ticket
             | Request::Order(..)
             | Request::Operate(_) => return None,
