@@ -158,6 +158,8 @@ pub(crate) struct Pressure {
     pub is_memory_short: bool,
     /// When this changes, every table is compacted.
     pub compaction: u32,
+    /// The disk is falling behind, so only small changes are made.
+    pub is_congested: bool,
     /// The disk is too far behind. Requests are held until this time, and then refused.
     pub hold_until: Option<Millis>,
 }

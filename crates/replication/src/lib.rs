@@ -27,6 +27,7 @@ pub mod journal;
 mod link;
 mod log;
 mod outbound;
+mod pacer;
 pub mod prefetch;
 #[allow(missing_docs, reason = "it is part of `wire`")]
 mod record;

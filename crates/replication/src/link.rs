@@ -3,14 +3,17 @@
 use std::collections::VecDeque;
 
 use crate::credit::{ReceiveWindow, SendWindow};
-use crate::wire::{Hello, StreamId, TimeAnswer, TimeMessage, TimeQuestion};
-use crate::{FIRST_OBSERVER_ID, Fullness, Incarnation, Millis, NodeId, PartitionId};
+use crate::pacer::{Mark, Pacer};
+use crate::wire::{
+    Fragmented, Hello, LinkMessage, Reassembly, StreamId, TimeAnswer, TimeMessage, TimeQuestion,
+};
+use crate::{FIRST_OBSERVER_ID, Fullness, Incarnation, Millis, NodeId, PartitionId, Settings};
 
 /// Control messages that may wait for a peer that asks but does not read.
 pub(crate) const MAX_CONTROL_BYTES: usize = 16 << 20;
 
-/// A peer that leaves more pings than this unanswered is timed by the oldest ones.
-const MAX_TIMED_PINGS: usize = 4096;
+/// While both wait, live bulk is sent this many bytes for each byte of a snapshot.
+const BULK_PER_SNAPSHOT_BYTE: i64 = 3;
 
 /// Orders the links to one peer: its incarnation, then the dialer's attempt (rule S8).
 pub(crate) type LinkName = (Incarnation, u64);
@@ -27,13 +30,28 @@ pub(crate) struct Link {
 
     /// Encoded messages, which go before any data, in this order (rules S7 and W6).
     pub control: Vec<u8>,
-    /// Streams with records to send, taking turns.
+    /// Streams with news. Those with little to send do so at once, and the others move to `bulk`.
     pub live: VecDeque<QueuedStream>,
+    /// Streams that take turns in the pacer's bursts.
+    pub bulk: VecDeque<QueuedStream>,
+    /// Those of them whose next record must wait for `fragmented_changes` to be sent.
+    pub oversized: VecDeque<QueuedStream>,
+    /// Since when `bulk` has waited for nothing but the line.
+    pub backlogged_since: Option<Millis>,
     /// Streams that need a snapshot, served one after another.
     pub catching_up: VecDeque<QueuedStream>,
     /// Streams that owe a commit notice, to be sent at `notices_due`.
     pub notices: Vec<QueuedStream>,
     pub notices_due: Millis,
+
+    pub pacer: Pacer,
+    /// By how much live bulk is ahead of its share of the bursts.
+    bulk_lead: i64,
+    pub peer_takes_fragments: bool,
+    /// Their streams stay in `bulk` and in `catching_up`, and send nothing else meanwhile.
+    pub fragmented_changes: Option<Fragmented>,
+    pub fragmented_snapshot: Option<Fragmented>,
+    pub reassembly: Reassembly,
 
     pub send: SendWindow,
     /// Snapshot messages that the peer has not freed: where each ends in `send`, and its size.
@@ -41,10 +59,14 @@ pub(crate) struct Link {
     pub receive: ReceiveWindow,
     /// The credit limit that the peer was last told.
     pub announced_limit: u64,
+    /// Where the last fragment ends in `receive`. No acknowledgement takes its credit along.
+    pub fragments_end: u64,
     /// Data has arrived with no credit left on the link.
     pub was_overspent: bool,
     /// It is an observer's, for which no records are kept until it returns credit again.
     pub is_left_behind: bool,
+    /// When an observer, at either end, last said that it is getting through its data.
+    pub read_at: Millis,
     /// What the peer was last told of this node's memory, and what it last said of its own.
     pub announced_fullness: Fullness,
     pub peer_fullness: Fullness,
@@ -61,31 +83,39 @@ pub(crate) struct Link {
     pub pinged_round: u64,
     pub confirmed_round: u64,
     pub pinged_at: Millis,
-    /// When each unanswered ping was sent, and how long the last answer took.
-    pings: VecDeque<Millis>,
-    last_round_trip: Millis,
     pub heard_at: Millis,
     pub bytes_sent: u64,
     pub bytes_received: u64,
 }
 
 impl Link {
-    pub fn new(own_hello: Hello, now: Millis) -> Self {
+    pub fn new(own_hello: Hello, settings: &Settings, now: Millis) -> Self {
         Self {
             own_hello,
             is_hello_sent: false,
             peer: None,
             control: Vec::new(),
             live: VecDeque::new(),
+            bulk: VecDeque::new(),
+            oversized: VecDeque::new(),
+            backlogged_since: None,
             catching_up: VecDeque::new(),
             notices: Vec::new(),
             notices_due: 0,
+            pacer: Pacer::new(settings),
+            bulk_lead: 0,
+            peer_takes_fragments: false,
+            fragmented_changes: None,
+            fragmented_snapshot: None,
+            reassembly: Reassembly::default(),
             send: SendWindow::default(),
             catch_up_in_flight: VecDeque::new(),
             receive: ReceiveWindow::new(own_hello.credit),
             announced_limit: own_hello.credit,
+            fragments_end: 0,
             was_overspent: false,
             is_left_behind: false,
+            read_at: 0,
             announced_fullness: Fullness::HasRoom,
             peer_fullness: Fullness::HasRoom,
             time_question: None,
@@ -97,8 +127,6 @@ impl Link {
             pinged_round: 0,
             confirmed_round: 0,
             pinged_at: now,
-            pings: VecDeque::new(),
-            last_round_trip: 0,
             heard_at: now,
             bytes_sent: 0,
             bytes_received: 0,
@@ -113,24 +141,25 @@ impl Link {
         self.peer_node().is_some_and(|node| node >= FIRST_OBSERVER_ID)
     }
 
-    pub fn note_ping(&mut self, round: u64, now: Millis) {
-        (self.pinged_round, self.pinged_at) = (round, now);
-        if self.pings.len() < MAX_TIMED_PINGS {
-            self.pings.push_back(now);
+    pub fn put_ping(&mut self, out: &mut Vec<u8>, round: u64, mark: Mark, now: Millis) {
+        LinkMessage::Ping(round).put(out);
+        self.pinged_round = round;
+        if mark == Mark::Nothing {
+            self.pinged_at = now;
         }
-    }
-
-    pub fn note_pong(&mut self, now: Millis) {
-        self.last_round_trip = self.pings.pop_front().map_or(0, |sent_at| now - sent_at);
-    }
-
-    pub fn round_trip(&self, now: Millis) -> Millis {
-        self.last_round_trip.max(self.pings.front().map_or(0, |sent_at| now - sent_at))
+        self.pacer.note_ping(mark, now);
     }
 
     /// Counts a data message. No one stream is to blame if the link has no credit for it.
     pub fn charge_received(&mut self, bytes: u64) {
         self.was_overspent = !self.receive.charge(bytes);
+    }
+
+    /// Whether there is credit to return that should not wait for another message.
+    pub fn is_credit_due(&self) -> bool {
+        let owed = self.receive.limit() - self.announced_limit;
+        let is_for_fragments = owed > 0 && self.receive.freed - owed < self.fragments_end;
+        is_for_fragments || self.receive.is_worth_returning(owed)
     }
 
     pub fn is_overspent(&self) -> bool {
@@ -147,14 +176,53 @@ impl Link {
         self.send.available() > reserved
     }
 
+    /// Bulk leaves another eighth to the small writes that commits wait for.
+    pub fn has_credit_for_bulk(&self) -> bool {
+        let eighths = u64::from(!self.catching_up.is_empty()) + u64::from(!self.is_observer());
+        self.send.available() > eighths * (self.peer_window() / 8)
+    }
+
+    pub fn has_bulk_to_send(&self) -> bool {
+        !self.bulk.is_empty() && self.has_credit_for_bulk()
+    }
+
+    /// A longer data part is sent in fragments.
+    pub fn longest_part(&self, settings: &Settings) -> usize {
+        match self.peer_takes_fragments {
+            true => settings.frame_bytes.min(self.pacer.burst_bytes().div_ceil(2) as usize),
+            false => usize::MAX,
+        }
+    }
+
+    pub fn owes_snapshots_a_turn(&self) -> bool {
+        self.bulk_lead > 0
+    }
+
+    pub fn charge_bulk(&mut self, bytes: u64) {
+        self.charge_burst(bytes, 1);
+    }
+
+    fn charge_burst(&mut self, bytes: u64, weight: i64) {
+        self.send.sent += bytes;
+        self.pacer.charge(bytes);
+        let most = BULK_PER_SNAPSHOT_BYTE * self.pacer.burst_bytes() as i64;
+        self.bulk_lead = (self.bulk_lead + weight * bytes as i64).clamp(-most, most);
+    }
+
     pub fn has_credit_for_catch_up(&self, window_bytes: u64) -> bool {
         let in_flight: u64 = self.catch_up_in_flight.iter().map(|&(_, bytes)| bytes).sum();
         self.send.available() > 0 && in_flight < window_bytes
     }
 
     pub fn charge_catch_up(&mut self, bytes: u64) {
-        self.send.sent += bytes;
+        self.charge_burst(bytes, -BULK_PER_SNAPSHOT_BYTE);
         self.catch_up_in_flight.push_back((self.send.sent, bytes));
+    }
+
+    pub fn capacity_bytes(&self) -> usize {
+        let fragmented = self.fragmented_changes.iter().chain(&self.fragmented_snapshot);
+        let outgoing: usize = fragmented.map(|part| part.bytes.capacity()).sum();
+        self.control.capacity() + outgoing + self.reassembly.capacity_bytes()
     }
 
     pub fn raise_credit(&mut self, limit: u64) {

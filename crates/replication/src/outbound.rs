@@ -162,7 +162,7 @@ impl<T: Snapshot> Outbound<T> {
             let to = log.commit();
             Box::new(SendingSnapshot::new(snapshot, to, log.history().up_to(to), now))
         });
-        sending.is_ready()
+        sending.is_ready(now)
     }
 
     /// Appends a prepared snapshot's next message, and keeps about `window_bytes` for resuming.

@@ -8,6 +8,8 @@ use crate::{History, Incarnation, Millis, NodeId, Seqno, Snapshot, State};
 pub(crate) struct SendingSnapshot<T> {
     pub to: Seqno,
     pub advanced_at: Millis,
+    /// Since when its state has kept its next message waiting.
+    unready_since: Option<Millis>,
     stage: Stage,
     /// `None` once its last chunk has been read.
     unread: Option<T>,
@@ -35,6 +37,7 @@ impl<T: Snapshot> SendingSnapshot<T> {
         Self {
             to,
             advanced_at: now,
+            unready_since: None,
             stage: Stage::Unstarted(history),
             unread: Some(snapshot),
             kept: VecDeque::new(),
@@ -55,8 +58,17 @@ impl<T: Snapshot> SendingSnapshot<T> {
             && self.next == self.chunks_read()
     }
 
-    pub fn is_ready(&mut self) -> bool {
-        self.next < self.chunks_read() || self.unread.as_mut().is_none_or(Snapshot::is_ready)
+    pub fn is_ready(&mut self, now: Millis) -> bool {
+        let is_ready =
+            self.next < self.chunks_read() || self.unread.as_mut().is_none_or(Snapshot::is_ready);
+        self.unready_since = (!is_ready).then(|| self.unready_since.unwrap_or(now));
+        is_ready
+    }
+
+    /// Since when it has got nowhere. An observer that was reading at `read_at` excuses the wait for
+    /// its credit, but not that for the state.
+    pub fn stalled_since(&self, read_at: Millis) -> Millis {
+        self.advanced_at.max(self.unready_since.unwrap_or(read_at).min(read_at))
     }
 
     /// The next message, if there is one yet, and the snapshot if that has been read to its end.

@@ -27,9 +27,11 @@ pub struct Settings {
     /// How much of that may be snapshots, which live changes have to queue behind. A snapshot
     /// takes an eighth of it, and more only to outrun its partition's writes.
     pub catch_up_window_bytes: u64,
-    /// One stream's turn on a link.
+    /// The bulk that a link sends at a time, until it has measured its line.
+    pub first_burst_bytes: u64,
+    /// One stream's turn on a link. A stream with a sixteenth of that to send goes first.
     pub batch_bytes: usize,
-    /// A frame takes no more batches once it is this long.
+    /// A frame takes no more batches once it is this long. A longer record is sent in fragments.
     pub frame_bytes: usize,
     /// Committed records that the node keeps in memory for copies that are behind. Observers have
     /// as much again.
@@ -51,12 +53,19 @@ pub struct Settings {
     pub pause_limit: Millis,
 }
 
+impl Settings {
+    pub(crate) fn small_write_bytes(&self) -> usize {
+        self.batch_bytes / 16
+    }
+}
+
 impl Default for Settings {
     fn default() -> Self {
         Self {
             link_window_bytes: 8 << 20,
             stream_window_bytes: 4 << 20,
             catch_up_window_bytes: 4 << 20,
+            first_burst_bytes: 64 << 10,
             batch_bytes: 64 << 10,
             frame_bytes: 256 << 10,
             retained_bytes: 32 << 20,

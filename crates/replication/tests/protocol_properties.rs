@@ -2,8 +2,8 @@
 
 use braidstream_replication::codec::Reader;
 use braidstream_replication::wire::{
-    Data, Direction, EndReason, LinkMessage, MAX_FRAME_BYTES, Open, Part, Record, Resume,
-    SnapshotName, ToConsumer, ToProducer, begin_frame, finish_frame, put_data, split_frame,
+    Data, Direction, EndReason, Fragment, Lane, LinkMessage, MAX_FRAME_BYTES, Open, Part, Record,
+    Resume, SnapshotName, ToConsumer, ToProducer, begin_frame, finish_frame, put_data, split_frame,
 };
 use braidstream_replication::{Branch, History, HistoryId, Malformed};
 use proptest::collection::vec;
@@ -49,7 +49,7 @@ fn number() -> impl Strategy<Value = u64> {
 /// A part that holds any message of a stream.
 fn message() -> impl Strategy<Value = Vec<u8>> {
     let fields = ([number(), number(), number(), number(), number()], any::<u16>());
-    (0..9, fields, vec(any::<u8>(), 0..40)).prop_map(|(kind, (numbers, partition), bytes)| {
+    (0..10, fields, vec(any::<u8>(), 0..40)).prop_map(|(kind, (numbers, partition), bytes)| {
         let ([stream, a, b, c, d], mut encoded) = (numbers, Vec::new());
         let (out, reason) = (&mut encoded, EndReason::from_code(a % 17));
         let ids = bytes.iter().zip(1..).map(|(&tag, epoch)| HistoryId { epoch, tag: tag.into() });
@@ -73,6 +73,12 @@ fn message() -> impl Strategy<Value = Vec<u8>> {
             5 => ToProducer::Ack { synced: a, credit: b }.put(out, partition, stream),
             6 => ToProducer::Close(reason).put(out, partition, stream),
             7 => ToConsumer::Accept { log_end: a }.put(out, partition, stream),
+            8 => {
+                let (offset, bytes) = (a as u16 as usize, &[&bytes[..], b"+"].concat());
+                let length = offset + bytes.len() + b as u8 as usize;
+                Fragment { lane: Lane::Snapshot, offset, length, bytes }
+                    .put(out, partition, stream);
+            }
             _ => ToConsumer::End { reason, seqno: b }.put(out, partition, stream),
         }
         encoded
@@ -88,7 +94,10 @@ fn rewrite(payload: &[u8]) -> Result<Vec<u8>, Malformed> {
             Direction::Link => LinkMessage::read(part)?.iter().for_each(|it| it.put(&mut out)),
             Direction::ToProducer => ToProducer::read(part)?.put(&mut out, partition, stream),
             Direction::ToConsumer => ToConsumer::read(part)?.put(&mut out, partition, stream),
-            Direction::Data => _ = put_data(&mut out, partition, stream, &Data::read(kind, body)?),
+            Direction::Data => match Fragment::read(part)? {
+                Some(fragment) => fragment.put(&mut out, partition, stream),
+                None => _ = put_data(&mut out, partition, stream, &Data::read(kind, body)?),
+            },
         }
     }
     Ok(out)

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use braidstream_replication::wire::{
-    Data, Direction, EndReason, Part, StreamId, ToConsumer, ToProducer,
+    Data, Direction, EndReason, Fragment, Part, StreamId, ToConsumer, ToProducer,
 };
 use braidstream_replication::{NodeId, PartitionId, Seqno};
 
@@ -132,6 +132,9 @@ impl StreamTrace {
             return Err(Fault::DataBeforeAccept);
         }
         self.data_bytes += part.body.len() as u64;
+        if Fragment::read(part).or(Err(Fault::Undecodable))?.is_some() {
+            return Ok(());
+        }
         let data = Data::read(part.kind, part.body).or(Err(Fault::Undecodable))?;
         if let Data::SnapshotStart { since, .. } = data {
             self.snapshots.push(since);

@@ -2,8 +2,9 @@
 
 use braidstream_peer::{frame, parts};
 use braidstream_replication::wire::{
-    BadFrame, Data, Direction, EndReason, Hello, LinkMessage, MAX_FRAME_BYTES, Open, Record,
-    TimeAnswer, TimeMessage, TimeQuestion, ToConsumer, ToProducer, put_data, split_frame,
+    BadFrame, Data, Direction, EndReason, Fragment, Hello, Lane, LinkMessage, MAX_FRAME_BYTES,
+    Open, Record, TimeAnswer, TimeMessage, TimeQuestion, ToConsumer, ToProducer, put_data,
+    split_frame,
 };
 use braidstream_replication::{Branch, Fullness, History, HistoryId, LinkError, Snapshot, State};
 use braidstream_seats::table::{Scratch, Table, Value, decode_chunk};
@@ -78,6 +79,8 @@ fn the_example_frames_are_what_the_codec_writes() {
     let end = |reason, seqno| ToConsumer::End { reason, seqno };
     let question = TimeQuestion { round: 3, asked_at: 900 };
     let answer = TimeAnswer { question, steady: 30_000, wall: 30_002 };
+    let fragment =
+        Fragment { lane: Lane::Changes, offset: 0, length: 300_000, bytes: &[0x30, 0xac, 2] };
     let written = [
         hello(0, 2, 1, 3),
         hello(1, 1, 0, 0),
@@ -104,6 +107,9 @@ fn the_example_frames_are_what_the_codec_writes() {
         frame(|out| LinkMessage::Memory(Fullness::Full).put(out)),
         frame(|out| LinkMessage::Time(TimeMessage::Question(question)).put(out)),
         frame(|out| LinkMessage::Time(TimeMessage::Answer(answer)).put(out)),
+        frame(|out| LinkMessage::TakesFragments.put(out)),
+        frame(|out| fragment.put(out, PARTITION, 3)),
+        frame(|out| LinkMessage::Reading.put(out)),
     ];
     assert_eq!(documented, written);
 }
@@ -118,6 +124,7 @@ fn the_example_frames_decode_and_show_every_documented_kind() {
                 Direction::Link => assert!(LinkMessage::read(part).unwrap().is_some()),
                 Direction::ToProducer => assert!(ToProducer::read(part).is_ok()),
                 Direction::ToConsumer => assert!(ToConsumer::read(part).is_ok()),
+                Direction::Data if Fragment::read(part).unwrap().is_some() => {}
                 Direction::Data => assert!(Data::read(part.kind, part.body).is_ok()),
             }
             kinds.push(format!("{:02x}", part.kind));
@@ -141,7 +148,9 @@ fn no_kind_decodes_but_the_documented_ones() {
                 Direction::Link => LinkMessage::read(part) == Ok(None),
                 Direction::ToProducer => ToProducer::read(part).is_err(),
                 Direction::ToConsumer => ToConsumer::read(part).is_err(),
-                Direction::Data => Data::read(part.kind, part.body).is_err(),
+                Direction::Data => {
+                    Data::read(part.kind, part.body).is_err() && Fragment::read(part) == Ok(None)
+                }
             };
             assert!(is_unknown, "{kind:#04x}");
         }

@@ -152,6 +152,7 @@ fn draw_node_settings(dice: &mut Dice, pace: Millis, is_mild: bool) -> braidstre
     replication.catch_up_window_bytes = dice.pick(&[32, 512, 128 << 10]);
     replication.batch_bytes = dice.pick(&[8, 64, 4 << 10]);
     replication.frame_bytes = dice.pick(&[64, 512, 64 << 10]);
+    replication.first_burst_bytes = replication.link_window_bytes;
     replication.retained_bytes = dice.pick(&[32, 256, 2 << 10, 1 << 20]);
     if !is_mild && dice.percent(20) {
         replication.journal_backlog_bytes = 300;

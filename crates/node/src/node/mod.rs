@@ -356,6 +356,7 @@ impl<T: Table> Node<T> {
             is_memory_short: self.memory.supply(self.usage()) == Supply::Short
                 || !self.full_peers.is_empty(),
             compaction: self.memory.compaction,
+            is_congested: self.replicator.is_journal_half_full(),
             hold_until: self.disk_hold,
         });
         self.outbox.lock().release_synced(self.last_issued, self.last_synced);

@@ -146,10 +146,15 @@ impl<T: Table> Shard<T> {
     pub(super) fn charge_budget(&mut self, index: usize) {
         let slot = &mut self.slots[index];
         let charge = slot.unapplied_bytes();
+        if slot.gate.tenure().is_some() {
+            self.committed_bytes += slot.charge.saturating_sub(charge);
+        }
         self.unapplied_bytes += charge;
         self.unapplied_bytes -= std::mem::replace(&mut slot.charge, charge);
-        let held = Holdings { unapplied: self.unapplied_bytes, data: self.usage.memory_bytes };
-        self.budgets.writes.update(&mut self.told, held);
+        let (unapplied, committed, now) =
+            (self.unapplied_bytes, self.committed_bytes, self.millis());
+        let held = Holdings { unapplied, data: self.usage.memory_bytes, committed };
+        self.budgets.writes.update(&mut self.told, held, now);
     }
 
     #[inline]

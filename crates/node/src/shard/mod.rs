@@ -98,8 +98,9 @@ pub struct Shard<T: Table> {
     slots: Vec<Slot<T>>,
     pressure: Pressure,
     budgets: Budgets,
-    /// The sum of the slots' charges, and what the write budget was last told.
+    /// The sum of the slots' charges, how much of it commits have ended, and what the write budget was last told.
     unapplied_bytes: u64,
+    committed_bytes: u64,
     told: Holdings,
     now: Nanos,
     time: ShardTime,
@@ -159,6 +160,7 @@ impl<T: Table> Shard<T> {
             pressure: Pressure::default(),
             budgets,
             unapplied_bytes: 0,
+            committed_bytes: 0,
             told: Holdings::default(),
             now: 0,
             time: ShardTime::new(clock),

@@ -180,8 +180,8 @@ impl<T: Table> Shard<T> {
             }
             Some(Blocker::WriteBudget(bytes)) => {
                 let slot = &self.slots[self.slot_of(flow.requests[0].request().partition)];
-                let conditions = slot.conditions(self.pressure);
-                let has_room = self.budgets.writes.admit(flow.client, bytes, conditions).is_some();
+                let conditions = slot.conditions(self.pressure, self.millis());
+                let has_room = self.budgets.writes.has_room(flow.client, bytes, conditions);
                 // Another shard may make the room, and tells nobody.
                 self.sweep_soon();
                 has_room
@@ -261,7 +261,7 @@ impl<T: Table> Shard<T> {
         let ticket = unanswered.map(|(request, _)| request.ticket);
         let (started, was_overtaken) = (self.now, false);
         self.running.push(Running { partition, lane, ticket, unanswered, started, was_overtaken });
-        let conditions = slot.conditions(self.pressure);
+        let conditions = slot.conditions(self.pressure, taken_at);
         let time = match round {
             Some(round) => self.time.timeline.moment(round).expect("the round has been answered"),
             None => self.time.unvouched(),

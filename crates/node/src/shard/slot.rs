@@ -106,9 +106,9 @@ impl<T: Table> Slot<T> {
     }
 
     #[inline]
-    pub fn conditions(&self, pressure: Pressure) -> Conditions {
+    pub fn conditions(&self, pressure: Pressure, now: Millis) -> Conditions {
         let is_memory_full = self.fullness(pressure) == Fullness::Full;
-        Conditions { is_memory_full, is_congested: false }
+        Conditions { is_memory_full, is_congested: pressure.is_congested, now }
     }
 
     /// The round that must be answered before a request of this batch is evaluated.

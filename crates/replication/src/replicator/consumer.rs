@@ -6,7 +6,7 @@ use crate::copy::{Deferred, Inbound, Role};
 use crate::credit::ReceiveWindow;
 use crate::entry::Entry;
 use crate::wire::{
-    Data, EndReason, Open, Part, Resume, SnapshotName, StreamId, ToConsumer, ToProducer,
+    Data, EndReason, Fragment, Open, Part, Resume, SnapshotName, StreamId, ToConsumer, ToProducer,
 };
 use crate::{Event, FIRST_OBSERVER_ID, LinkId, Millis, PartitionId, Seqno, Side, State};
 
@@ -107,13 +107,34 @@ impl<S: State> Replicator<S> {
         let now = self.now;
         let Some(inbound) = self.inbound(link, part) else { return };
         inbound.heard_at = now;
-        let result = match (inbound.window.charge(wire_bytes), inbound.log_end) {
+        if let Err(reason) = self.take_part_or_fragment(link, part, wire_bytes) {
+            self.close_inbound(part.partition, reason);
+        }
+    }
+
+    /// A fragment costs only its link's credit. Its stream pays for the whole part.
+    fn take_part_or_fragment(
+        &mut self,
+        link: LinkId,
+        part: Part,
+        wire_bytes: u64,
+    ) -> Result<(), EndReason> {
+        let Some(fragment) = Fragment::read(part)? else {
+            return self.take_part(link, part, wire_bytes);
+        };
+        let (name, arrived_on) = ((part.partition, part.stream), self.link(link));
+        arrived_on.fragments_end = arrived_on.receive.received;
+        let Some(whole) = arrived_on.reassembly.add(name, fragment)? else { return Ok(()) };
+        let (part, wire_bytes) = whole.read()?;
+        self.take_part(link, part, wire_bytes)
+    }
+
+    fn take_part(&mut self, link: LinkId, part: Part, wire_bytes: u64) -> Result<(), EndReason> {
+        let inbound = self.inbound(link, part).expect("the stream was found");
+        match (inbound.window.charge(wire_bytes), inbound.log_end) {
             (false, _) => Err(EndReason::CreditOverspent),
             (true, None) => Err(EndReason::OutOfOrder),
             (true, Some(log_end)) => self.take_or_defer(part, log_end, wire_bytes),
-        };
-        if let Err(reason) = result {
-            self.close_inbound(part.partition, reason);
         }
     }
 
@@ -301,6 +322,7 @@ impl<S: State> Replicator<S> {
             self.abandon_snapshot(partition);
         }
         self.link(link).inbound_streams -= 1;
+        self.link(link).reassembly.forget((partition, stream));
         let peer = self.link(link).peer_node().expect("streams follow the hello");
         let side = Side::Consumer;
         self.events.push_back(Event::StreamEnded { partition, link, peer, stream, side, reason });

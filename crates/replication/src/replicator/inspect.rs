@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::Replicator;
 use crate::copy::Role;
+use crate::link::Link;
 use crate::{
     Assignment, Epoch, History, Incarnation, LinkId, Millis, NodeId, PartitionId, Position,
     Progress, Seqno, State,
@@ -55,6 +56,8 @@ pub struct LinkStatus {
     pub silent_for: Millis,
     /// How long the last ping took, or the oldest unanswered one has taken if that is longer.
     pub round_trip: Millis,
+    /// How long changes have been waiting for the line to carry those before them.
+    pub backlogged_for: Millis,
     pub inbound_streams: usize,
     pub outbound_streams: usize,
     pub bytes_sent: u64,
@@ -168,7 +171,8 @@ impl<S: State> Replicator<S> {
                 peer: hello.node,
                 incarnation: hello.incarnation,
                 silent_for: self.now - link.heard_at,
-                round_trip: link.round_trip(self.now),
+                round_trip: link.pacer.round_trip(self.now),
+                backlogged_for: link.backlogged_since.map_or(0, |since| self.now - since),
                 inbound_streams: link.inbound_streams,
                 outbound_streams: link.outbound_streams,
                 bytes_sent: link.bytes_sent,
@@ -185,6 +189,12 @@ impl<S: State> Replicator<S> {
         statuses.collect()
     }
 
+    /// Whether heavy writers should wait, so that the others keep
+    /// [journal room](Self::has_journal_room). The other copies may commit faster than this disk syncs.
+    pub fn is_journal_half_full(&self) -> bool {
+        self.journal.backlog_bytes() >= self.settings.journal_backlog_bytes / 2
+    }
+
     /// The size of the committed records that are still in memory.
     pub fn retained_bytes(&self) -> usize {
         self.copies.iter().map(|copy| copy.stored.log.retained_bytes()).sum()
@@ -193,7 +203,7 @@ impl<S: State> Replicator<S> {
     /// The memory held for records, unsynced journal and queued messages.
     pub fn buffer_bytes(&self) -> usize {
         let tails: usize = self.copies.iter().map(|c| c.stored.log.tail.capacity_bytes()).sum();
-        let control: usize = self.links.values().map(|link| link.control.capacity()).sum();
-        tails + control + self.journal.backlog_bytes()
+        let links: usize = self.links.values().map(Link::capacity_bytes).sum();
+        tails + links + self.journal.backlog_bytes()
     }
 }

@@ -7,6 +7,7 @@ use super::{PREFETCHED, Peer, Replicator};
 use crate::codec::Reader;
 use crate::copy::Role;
 use crate::link::{Link, MAX_CONTROL_BYTES};
+use crate::pacer::Mark;
 use crate::wire::{
     Direction, EndReason, Hello, LinkMessage, MAX_FRAME_BYTES, Part, TimeMessage, split_frame,
 };
@@ -33,7 +34,7 @@ impl<S: State> Replicator<S> {
             attempt: dialed.map_or(0, |_| self.last_link),
             credit: self.settings.link_window_bytes,
         };
-        self.links.insert(LinkId(self.last_link), Link::new(hello, self.now));
+        self.links.insert(LinkId(self.last_link), Link::new(hello, &self.settings, self.now));
         LinkId(self.last_link)
     }
 
@@ -70,6 +71,16 @@ impl<S: State> Replicator<S> {
             self.journal.after_sync(AfterSync::ReturnLinkCredit { link: id, received });
         }
         taken
+    }
+
+    /// For an observer whose host is getting through what it was given, however slowly. No snapshot
+    /// counts as stalled for a while, here or on its producer. Call it about once a second.
+    pub fn note_reading(&mut self) {
+        let owes_credit = |link: &&mut Link| link.receive.freed < link.receive.received;
+        for link in self.links.values_mut().filter(owes_credit) {
+            link.read_at = self.now;
+            LinkMessage::Reading.put(&mut link.control);
+        }
     }
 
     pub(super) fn link(&mut self, id: LinkId) -> &mut Link {
@@ -123,9 +134,13 @@ impl<S: State> Replicator<S> {
             }
         }
         self.peers.insert(hello.node, Peer { name, link: Some(id) });
-        let link = self.link(id);
+        let (now, link) = (self.now, self.link(id));
         link.peer = Some(hello);
         link.raise_credit(hello.credit);
+        LinkMessage::TakesFragments.put(&mut link.control);
+        // This measures the peer's distance before any data is in the way. Round 0 confirms nothing.
+        LinkMessage::Ping(0).put(&mut link.control);
+        link.pacer.note_ping(Mark::Nothing, now);
         self.counters.links_opened += u64::from(hello.node < FIRST_OBSERVER_ID);
         self.events.push_back(Event::LinkUp { link: id, peer: hello.node });
         self.partitions().for_each(|partition| self.open_stream(partition));
@@ -137,16 +152,19 @@ impl<S: State> Replicator<S> {
         match LinkMessage::read(part).or(Err(LinkError::Framing))? {
             Some(LinkMessage::Ping(round)) => LinkMessage::Pong(round).put(&mut link.control),
             Some(LinkMessage::Pong(round)) => {
-                link.note_pong(now);
+                link.pacer.note_pong(now);
                 link.confirmed_round = link.confirmed_round.max(round.min(link.pinged_round));
             }
             Some(LinkMessage::Credit(limit)) => link.raise_credit(limit),
             Some(LinkMessage::Memory(fullness)) => link.peer_fullness = fullness,
+            Some(LinkMessage::TakesFragments) => link.peer_takes_fragments = true,
+            Some(LinkMessage::Reading) if link.is_observer() => link.read_at = now,
             Some(LinkMessage::Time(message)) => {
                 let is_answer = matches!(message, TimeMessage::Answer(_));
                 link.heard_times[usize::from(is_answer)] = Some(message);
             }
-            Some(LinkMessage::Hello(_) | LinkMessage::OtherVersion(_)) | None => {}
+            Some(LinkMessage::Hello(_) | LinkMessage::OtherVersion(_) | LinkMessage::Reading)
+            | None => {}
         }
         Ok(())
     }

@@ -85,7 +85,8 @@ impl<S: State> Replicator<S> {
                         replicas.push(partition);
                     }
                     let expects_more = inbound.log_end.is_none() || log.is_receiving_snapshot();
-                    if expects_more && self.now - inbound.heard_at > self.settings.stall_limit {
+                    let advanced_at = || inbound.heard_at.max(self.links[&inbound.link].read_at);
+                    if expects_more && self.now - advanced_at() > self.settings.stall_limit {
                         self.close_inbound(partition, EndReason::Stalled);
                     }
                 }
@@ -124,9 +125,10 @@ impl<S: State> Replicator<S> {
         for stream in &mut active.streams {
             stream.sample_lag(copy.stored.log.commit(), self.now);
             // A frozen snapshot pins memory. The stream starts another when it has credit again.
-            let limit = self.settings.stall_limit;
-            stalled
-                .extend(stream.sending.take_if(|sending| self.now - sending.advanced_at > limit));
+            stalled.extend(stream.sending.take_if(|sending| {
+                let stalled_since = sending.stalled_since(self.links[&stream.link].read_at);
+                self.now - stalled_since > self.settings.stall_limit
+            }));
             if stream.has_lost_its_place(copy.stored.log.tail.base()) && stream.fall_out_of_step() {
                 self.unreported.insert(partition);
             }

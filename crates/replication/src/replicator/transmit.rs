@@ -1,11 +1,17 @@
-//! Building a frame: control messages, then live changes, then catch-up data (rule S7).
+//! Building a frame: control messages, small writes, and then bulk and snapshots in bursts (rule S7).
+
+use std::collections::BTreeSet;
 
 use super::Replicator;
-use crate::copy::Role;
-use crate::link::Link;
+use crate::copy::{Copy, Role};
+use crate::link::{Link, QueuedStream};
 use crate::log::Log;
-use crate::wire::{FRAME_HEADER_BYTES, LinkMessage, TimeMessage, begin_frame, finish_frame};
-use crate::{Event, LinkId, Millis, Settings, State};
+use crate::outbound::Outbound;
+use crate::pacer::Mark;
+use crate::wire::{
+    FRAME_HEADER_BYTES, Fragmented, Lane, LinkMessage, TimeMessage, begin_frame, finish_frame,
+};
+use crate::{Event, LinkId, Millis, PartitionId, Settings, State};
 
 /// How many times faster than its partition's writes a snapshot may be sent.
 const SNAPSHOT_LEAD: u64 = 4;
@@ -35,11 +41,13 @@ impl<S: State> Replicator<S> {
             {
                 LinkMessage::Time(message).put(out);
             }
-            self.put_ping(id, out);
+            if self.is_ping_due(&self.links[&id]) {
+                self.put_ping(id, out, Mark::Nothing);
+            }
             // The largest record must still fit, so a flood of control messages travels alone.
             let full = start + self.settings.frame_bytes;
             self.put_live(id, out, full);
-            self.put_catch_up(id, out, full + 2 * self.settings.batch_bytes);
+            self.put_burst(id, out, full);
             self.put_link_credit(id, out, start);
         }
         if out.len() == start {
@@ -62,9 +70,11 @@ impl<S: State> Replicator<S> {
                 || link.time_question.is_some()
                 || link.time_answer.is_some()
                 || (!link.live.is_empty() && link.has_credit_for_live())
+                || (link.has_bulk_to_send() && (link.pacer.room() > 0 || link.pacer.may_start()))
+                || link.pacer.due_end().is_some()
                 || !link.catching_up.is_empty()
                 || self.is_ping_due(link)
-                || link.receive.is_worth_returning(link.receive.limit() - link.announced_limit)
+                || link.is_credit_due()
         })
     }
 
@@ -74,51 +84,109 @@ impl<S: State> Replicator<S> {
         has_reads_to_confirm || self.now >= link.pinged_at + self.settings.heartbeat_interval
     }
 
-    fn put_ping(&mut self, id: LinkId, out: &mut Vec<u8>) {
-        if self.is_ping_due(&self.links[&id]) {
-            let link = self.links.get_mut(&id).expect("it is being served");
-            LinkMessage::Ping(self.round).put(out);
-            link.note_ping(self.round, self.now);
-            self.is_round_sent = true;
-        }
+    fn put_ping(&mut self, id: LinkId, out: &mut Vec<u8>, mark: Mark) {
+        let (round, now) = (self.round, self.now);
+        self.link(id).put_ping(out, round, mark, now);
+        self.is_round_sent = true;
     }
 
     /// Credit travels with other messages, unless the peer may be running short.
     fn put_link_credit(&mut self, id: LinkId, out: &mut Vec<u8>, start: usize) {
         let link = self.link(id);
         let owed = link.receive.limit() - link.announced_limit;
-        if owed > 0 && (out.len() > start || link.receive.is_worth_returning(owed)) {
+        if owed > 0 && (out.len() > start || link.is_credit_due()) {
             link.announced_limit = link.receive.limit();
             LinkMessage::Credit(link.announced_limit).put(out);
         }
     }
 
-    /// Gives waiting streams a batch each, in turn, until `out` is `full` bytes long.
+    /// Sends what the streams with little news have, until `out` is `full` bytes long.
     fn put_live(&mut self, id: LinkId, out: &mut Vec<u8>, full: usize) {
         let link = self.links.get_mut(&id).expect("it is being served");
         while out.len() < full && link.has_credit_for_live() {
-            let Some((partition, stream_id)) = link.live.pop_front() else { break };
-            let copy = &mut self.copies[usize::from(partition)];
-            let (Role::Active(active), log) = (&mut copy.role, &copy.stored.log) else { continue };
-            let Some(stream) = active.stream(id, stream_id) else { continue };
-            if stream.has_lost_its_place(log.tail.base()) {
-                if stream.fall_out_of_step() {
-                    self.unreported.insert(partition);
-                }
-                // One that is under way pins memory, and would be given up if it waited for long.
-                match stream.sending {
-                    Some(_) => link.catching_up.push_front((partition, stream_id)),
-                    None => link.catching_up.push_back((partition, stream_id)),
-                }
+            let Some(queued @ (partition, _)) = link.live.pop_front() else { break };
+            let Some((stream, log)) = find_stream(&mut self.copies, id, queued) else { continue };
+            if !keeps_its_place(partition, stream, log, link, &mut self.unreported) {
+                continue;
+            }
+            let is_small = log.tail.bytes_after(stream.sent) <= self.settings.small_write_bytes();
+            if !(is_small && link.pacer.has_room_for_small()) {
+                link.bulk.push_back(queued);
                 continue;
             }
             stream.is_queued = false;
             if stream.has_news(log) {
-                link.send.sent +=
-                    stream.put_changes(out, partition, log, self.settings.batch_bytes);
+                let bytes = stream.put_changes(out, partition, log, self.settings.batch_bytes);
+                link.send.sent += bytes;
+                link.pacer.charge_small(bytes);
             }
-            if stream.sent < log.last() {
-                stream.wake(partition, link);
+        }
+    }
+
+    /// A frame is read only when all of it has arrived, so a burst's first ping ends its frame.
+    fn put_burst(&mut self, id: LinkId, out: &mut Vec<u8>, full: usize) {
+        let (link, start) = (&self.links[&id], out.len());
+        if link.pacer.may_start() {
+            if link.has_bulk_to_send() || !link.catching_up.is_empty() {
+                self.put_ping(id, out, Mark::Start);
+            }
+        } else {
+            let snapshots_full = full + 2 * self.settings.batch_bytes;
+            if link.owes_snapshots_a_turn() {
+                self.put_catch_up(id, out, snapshots_full);
+            }
+            if out.len() == start {
+                self.put_bulk(id, out, full);
+                self.put_catch_up(id, out, snapshots_full);
+            }
+            if let Some(end) = self.links[&id].pacer.due_end() {
+                self.put_ping(id, out, end);
+            }
+        }
+        let (now, link) = (self.now, self.link(id));
+        link.backlogged_since =
+            link.has_bulk_to_send().then(|| link.backlogged_since.unwrap_or(now));
+    }
+
+    /// Gives the streams with much to send a batch or a fragment each, in turn.
+    fn put_bulk(&mut self, id: LinkId, out: &mut Vec<u8>, full: usize) {
+        let link = self.links.get_mut(&id).expect("it is being served");
+        while out.len() < full && link.has_credit_for_bulk() && link.pacer.room() > 0 {
+            let Some(queued @ (partition, _)) = link.bulk.pop_front() else { break };
+            let (found, longest) =
+                (find_stream(&mut self.copies, id, queued), link.longest_part(&self.settings));
+            let room = longest.min(link.pacer.room() as usize);
+            if let Some(mut part) = link.fragmented_changes.take_if(|part| part.name == queued) {
+                if found.is_some() {
+                    link.charge_bulk(part.put_next(out, Lane::Changes, room));
+                    if !part.is_sent() {
+                        link.fragmented_changes = Some(part);
+                        link.bulk.push_back(queued);
+                        continue;
+                    }
+                }
+                link.oversized.drain(..).rev().for_each(|next| link.bulk.push_front(next));
+                found.into_iter().for_each(|(stream, log)| end_turn(partition, stream, log, link));
+                continue;
+            }
+            let Some((stream, log)) = found else { continue };
+            if !keeps_its_place(partition, stream, log, link, &mut self.unreported) {
+                continue;
+            }
+            let turn_bytes = self.settings.batch_bytes.min(room);
+            let batch = log.tail.range(stream.sent, log.tail.batch_end(stream.sent, turn_bytes));
+            if batch.len() <= longest {
+                if stream.has_news(log) {
+                    link.charge_bulk(stream.put_changes(out, partition, log, turn_bytes));
+                }
+                end_turn(partition, stream, log, link);
+            } else if link.fragmented_changes.is_some() {
+                link.oversized.push_back(queued);
+            } else {
+                let mut part = Vec::new();
+                stream.put_changes(&mut part, partition, log, turn_bytes);
+                link.fragmented_changes = Some(Fragmented::new(queued, part));
+                link.bulk.push_front(queued);
             }
         }
     }
@@ -152,17 +220,22 @@ impl<S: State> Replicator<S> {
     /// Sends snapshots, one at a time, so that few are pinned and each is soon of use.
     fn put_catch_up(&mut self, id: LinkId, out: &mut Vec<u8>, full: usize) {
         let link = self.links.get_mut(&id).expect("it is being served");
-        while let Some(&(partition, stream_id)) = link.catching_up.front()
+        while let Some(&first) = link.catching_up.front()
             && out.len() < full
             && self.snapshot_steps_left > 0
+            && link.pacer.room() > 0
         {
+            let queued @ (partition, stream_id) =
+                link.fragmented_snapshot.as_ref().map_or(first, |part| part.name);
             let copy = &mut self.copies[usize::from(partition)];
             let stream = match &mut copy.role {
                 Role::Active(active) => active.stream(id, stream_id),
                 _ => None,
             };
             let Some(stream) = stream else {
-                link.catching_up.pop_front();
+                if link.fragmented_snapshot.take().is_none() {
+                    link.catching_up.pop_front();
+                }
                 continue;
             };
             copy.stored.log.apply();
@@ -174,6 +247,18 @@ impl<S: State> Replicator<S> {
             if !link.has_credit_for_catch_up(window) {
                 break;
             }
+            if let Some(mut part) = link.fragmented_snapshot.take() {
+                let room = link.longest_part(&self.settings).min(link.pacer.room() as usize);
+                link.charge_catch_up(part.put_next(out, Lane::Snapshot, room));
+                link.fragmented_snapshot = (!part.is_sent()).then_some(part);
+                stream.sending.iter_mut().for_each(|sending| sending.advanced_at = self.now);
+                continue;
+            }
+            if stream.window.available() == 0 {
+                link.catching_up.pop_front();
+                stream.is_queued = false;
+                continue;
+            }
             if !stream.prepare_snapshot(log, self.now) {
                 let since = stream.sending.as_ref().map_or(self.now, |sending| sending.advanced_at);
                 if self.now - since >= SNAPSHOT_PATIENCE {
@@ -183,19 +268,69 @@ impl<S: State> Replicator<S> {
             }
             let reads = stream.sending.as_ref().is_some_and(|sending| sending.reads_next());
             self.snapshot_steps_left -= u32::from(reads);
-            let kept = self.settings.stream_window_bytes;
+            let (kept, start) = (self.settings.stream_window_bytes, out.len());
             let (bytes, finished) = stream.put_snapshot_step(out, partition, log, kept, self.now);
             self.events.extend(finished.map(|snapshot| Event::Retired(Box::new(snapshot))));
             self.counters.catch_up_bytes_sent += bytes;
-            if bytes > 0 {
+            if stream.sending.is_some() && bytes as usize > link.longest_part(&self.settings) {
+                link.fragmented_snapshot = Some(Fragmented::new(queued, out.split_off(start)));
+            } else if bytes > 0 {
                 link.charge_catch_up(bytes);
             }
-            if stream.sending.is_none() || stream.window.available() == 0 {
+            if stream.sending.is_none() {
                 link.catching_up.pop_front();
                 stream.is_queued = false;
                 stream.wake(partition, link);
             }
         }
+    }
+}
+
+/// `None` if it has ended since it was queued.
+#[inline]
+fn find_stream<S: State>(
+    copies: &mut [Copy<S>],
+    link: LinkId,
+    (partition, id): QueuedStream,
+) -> Option<(&mut Outbound<S::Snapshot>, &Log<S>)> {
+    let copy = &mut copies[usize::from(partition)];
+    let Role::Active(active) = &mut copy.role else { return None };
+    Some((active.stream(link, id)?, &copy.stored.log))
+}
+
+/// Whether the records that a queued stream needs are in memory. If not, it queues for a snapshot.
+#[inline]
+fn keeps_its_place<S: State>(
+    partition: PartitionId,
+    stream: &mut Outbound<S::Snapshot>,
+    log: &Log<S>,
+    link: &mut Link,
+    unreported: &mut BTreeSet<PartitionId>,
+) -> bool {
+    if !stream.has_lost_its_place(log.tail.base()) {
+        return true;
+    }
+    if stream.fall_out_of_step() {
+        unreported.insert(partition);
+    }
+    // One that is under way pins memory, and would be given up if it waited for long.
+    match stream.sending {
+        Some(_) => link.catching_up.push_front((partition, stream.id)),
+        None => link.catching_up.push_back((partition, stream.id)),
+    }
+    false
+}
+
+/// A wake-up that came while the stream was sending fragments has found it queued, so look again.
+fn end_turn<S: State>(
+    partition: PartitionId,
+    stream: &mut Outbound<S::Snapshot>,
+    log: &Log<S>,
+    link: &mut Link,
+) {
+    stream.is_queued = stream.has_news(log) && stream.window.available() > 0;
+    if stream.is_queued {
+        link.bulk.push_back((partition, stream.id));
     }
 }
 

@@ -14,6 +14,8 @@ const CREDIT: u8 = 0x03;
 const MEMORY: u8 = 0x04;
 const TIME_QUESTION: u8 = 0x05;
 const TIME_ANSWER: u8 = 0x06;
+const TAKES_FRAGMENTS: u8 = 0x07;
+const READING: u8 = 0x08;
 const OPEN: u8 = 0x10;
 const ACK: u8 = 0x11;
 const CLOSE: u8 = 0x12;
@@ -23,6 +25,7 @@ const CHANGES: u8 = 0x30;
 const SNAPSHOT_START: u8 = 0x31;
 const SNAPSHOT_CHUNK: u8 = 0x32;
 const SNAPSHOT_END: u8 = 0x33;
+pub(super) const FRAGMENT: u8 = 0x34;
 
 /// Who a part is for. The high bits of its kind say so, even if the kind is unknown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +49,13 @@ impl Part<'_> {
 }
 
 #[inline]
-fn put_part(out: &mut Vec<u8>, kind: u8, partition: PartitionId, stream: StreamId, body: Body) {
+pub(super) fn put_part(
+    out: &mut Vec<u8>,
+    kind: u8,
+    partition: PartitionId,
+    stream: StreamId,
+    body: Body,
+) {
     put_part_header(out, kind, partition, stream, body.len());
     body.put(out);
 }
@@ -78,6 +87,10 @@ pub enum LinkMessage {
     Credit(u64),
     Memory(Fullness),
     Time(TimeMessage),
+    /// The sender can put [fragments](super::Fragment) together.
+    TakesFragments,
+    /// An observer is still working through data whose credit it has not returned.
+    Reading,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -127,6 +140,8 @@ impl LinkMessage {
             Self::Ping(round) => put(PING, &[round], &[]),
             Self::Pong(round) => put(PONG, &[round], &[]),
             Self::Credit(limit) => put(CREDIT, &[limit], &[]),
+            Self::TakesFragments => put(TAKES_FRAGMENTS, &[], &[]),
+            Self::Reading => put(READING, &[], &[]),
             Self::Memory(fullness) => put(MEMORY, &[fullness as u64], &[]),
             Self::Time(TimeMessage::Question(TimeQuestion { round, asked_at })) => {
                 put(TIME_QUESTION, &[round, asked_at], &[]);
@@ -156,6 +171,8 @@ impl LinkMessage {
             PING => Self::Ping(reader.varint()?),
             PONG => Self::Pong(reader.varint()?),
             CREDIT => Self::Credit(reader.varint()?),
+            TAKES_FRAGMENTS => Self::TakesFragments,
+            READING => Self::Reading,
             MEMORY => Self::Memory(match reader.varint()? {
                 0 => Fullness::HasRoom,
                 1 => Fullness::MakingRoom,

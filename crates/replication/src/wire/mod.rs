@@ -3,10 +3,13 @@
 //! A link carries checksummed frames, a frame holds [`Part`]s, and a part holds one message.
 
 mod end_reason;
+mod fragment;
 mod frame;
 mod message;
 
 pub use end_reason::EndReason;
+pub(crate) use fragment::Fragmented;
+pub use fragment::{Fragment, Lane, Reassembly, WholePart};
 pub use frame::{
     BadFrame, FRAME_HEADER_BYTES, MAX_FRAME_BYTES, Part, begin_frame, finish_frame, split_frame,
 };

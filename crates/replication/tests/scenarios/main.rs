@@ -4,6 +4,7 @@
 mod credit;
 mod durability;
 mod ending;
+mod fragments;
 mod harness;
 mod isolation;
 mod observers;
@@ -11,4 +12,5 @@ mod order;
 mod resuming;
 mod rollback;
 mod sharing;
+mod slow_lines;
 mod throttling;

@@ -231,7 +231,7 @@ fn a_handover_does_not_wait_for_a_notice_to_send_an_observer_its_records() {
 
 /// An observer reads a quarter of a byte a millisecond, and returns credit once it has read all that
 /// it had. Returns how often the snapshot of partition 8, which is 20 s of reading, was begun.
-fn attempts_for_a_slow_reader(others_are_written: bool) -> usize {
+fn attempts_for_a_slow_reader(others_are_written: bool, says_so: bool) -> usize {
     let settings = small_settings();
     let retained_bytes = 4 * settings.link_window_bytes as usize;
     let mut cluster = Cluster::with_settings(9, Settings { retained_bytes, ..settings });
@@ -245,6 +245,9 @@ fn attempts_for_a_slow_reader(others_are_written: bool) -> usize {
             if others_are_written {
                 let partition = (cluster.now / 100 % 8) as u16;
                 cluster.propose(partition, &format!("k={}", "v".repeat(100)));
+            }
+            if says_so && cluster.now / 100 % 10 == 0 {
+                cluster.node(OBSERVER).replicator.note_reading();
             }
             cluster.run(100);
         }
@@ -260,15 +263,15 @@ fn attempts_for_a_slow_reader(others_are_written: bool) -> usize {
 
 #[test]
 fn a_slow_reader_gets_a_snapshot_on_a_quiet_link() {
-    assert_eq!(attempts_for_a_slow_reader(false), 1);
+    assert_eq!(attempts_for_a_slow_reader(false, false), 1);
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_slow_reader_gets_a_snapshot_beside_live_changes() {
-    let attempts = attempts_for_a_slow_reader(true);
-    assert!(
-        attempts == 1,
-        "known bug: the reader never paused, and its snapshot began {attempts} times"
-    );
+    assert_eq!(attempts_for_a_slow_reader(true, true), 1);
+}
+
+#[test]
+fn a_reader_that_shows_no_progress_for_long_loses_its_snapshot() {
+    assert!(attempts_for_a_slow_reader(true, false) > 1);
 }

@@ -5,14 +5,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use anyhow::{Context, Result, ensure};
 use braidstream_replication::codec::Reader;
 use braidstream_replication::wire::{
-    Data, Direction, EndReason, FRAME_HEADER_BYTES, LinkMessage, Part, StreamId, ToConsumer,
-    ToProducer,
+    Data, Direction, EndReason, FRAME_HEADER_BYTES, Fragment, Lane, LinkMessage, Part, Reassembly,
+    StreamId, ToConsumer, ToProducer,
 };
 use braidstream_replication::{LinkError, LinkStatus, NodeId, Replicator, Settings, Side, State};
 
 use super::stream_watch::StreamWatch;
 use super::{Ledger, SnapshotWatch};
-use crate::coverage::Coverage;
+use crate::coverage::{Coverage, Reached};
 
 /// Its arrays are indexed by side.
 pub struct LinkWatch {
@@ -34,6 +34,7 @@ struct Flow {
     limit: u64,
     /// Snapshot messages whose credit is not back: where each ends in `spent`, and its size.
     catch_up: VecDeque<(u64, u64)>,
+    reassembly: Reassembly,
 }
 
 /// What the checks need to know of a frame when it arrives.
@@ -69,6 +70,11 @@ pub fn describe(frame: &[u8]) -> String {
             Direction::Link => return format!("{:?}", LinkMessage::read(part).ok().flatten()),
             Direction::ToProducer => format!("{:?}", ToProducer::read(part)),
             Direction::ToConsumer => format!("{:?}", ToConsumer::read(part)),
+            Direction::Data
+                if let Ok(Some(Fragment { offset, length, .. })) = Fragment::read(part) =>
+            {
+                format!("{bytes} bytes from {offset} of {length}")
+            }
             Direction::Data => match Data::read(part.kind, part.body) {
                 Ok(Data::Changes { after, commit, .. }) => {
                     format!("{bytes} bytes after {after}, commit {commit}")
@@ -182,11 +188,31 @@ impl LinkWatch {
         snapshots: &mut SnapshotWatch,
         coverage: &mut Coverage,
     ) -> Result<Priority> {
-        let (flow, data) = (&mut self.flows[side], Data::read(part.kind, part.body)?);
+        let flow = &mut self.flows[side];
         ensure!(flow.spent < flow.limit, "data was sent without the link's credit (S6)");
         flow.spent += bytes;
-        flow.stream(part)?.check_data(&data, bytes, snapshots, coverage)?;
-        if let Data::Changes { .. } = data {
+        let mut check_whole = |flow: &mut Flow, part: Part, bytes| -> Result<bool> {
+            let data = Data::read(part.kind, part.body)?;
+            flow.stream(part)?.check_data(&data, bytes, snapshots, coverage)?;
+            Ok(matches!(data, Data::Changes { .. }))
+        };
+        let is_live = match Fragment::read(part)? {
+            None => check_whole(flow, part, bytes)?,
+            Some(fragment) => {
+                ensure!(!flow.stream(part)?.is_ended, "a fragment follows its stream's end (S4)");
+                let is_live = fragment.lane == Lane::Changes;
+                if let Some(whole) = flow.reassembly.add((part.partition, part.stream), fragment)? {
+                    let (part, bytes) = whole.read()?;
+                    ensure!(
+                        check_whole(flow, part, bytes)? == is_live,
+                        "a part is in the wrong lane"
+                    );
+                    coverage.count(Reached::PartsInFragments);
+                }
+                is_live
+            }
+        };
+        if is_live {
             return Ok(Priority::Live);
         }
         let in_flight: u64 = flow.catch_up.iter().map(|&(_, bytes)| bytes).sum();

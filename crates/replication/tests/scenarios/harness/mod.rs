@@ -92,7 +92,7 @@ impl Cluster {
             let id = node.identity.node;
             node.replicator.handle_time(self.now);
             for wire in self.wires.iter_mut().filter(|wire| wire.to.0 == id && !wire.is_delayed) {
-                for frame in wire.in_flight.drain(..) {
+                for frame in wire.take_arrived(self.now) {
                     assert_eq!(node.replicator.handle_bytes(wire.to.1, &frame), frame.len());
                 }
             }
@@ -110,6 +110,7 @@ impl Cluster {
             let mut frame = Vec::new();
             while node.replicator.poll_transmit(wire.from.1, &mut frame) {
                 wire.send(std::mem::take(&mut frame), &mut self.transcript);
+                wire.pass_through(&mut node.uplink, self.now);
             }
         }
         for link in node.take_events() {

@@ -10,6 +10,7 @@ use braidstream_replication::{
 };
 
 use super::Pairs;
+use super::wire::Uplink;
 
 pub struct Node {
     pub replicator: Replicator<Pairs>,
@@ -18,6 +19,7 @@ pub struct Node {
     /// It is not given the map.
     pub is_uninformed: bool,
     pub is_disk_stalled: bool,
+    pub uplink: Uplink,
     /// The synced journal.
     pub disk: Vec<u8>,
     unsynced: VecDeque<(u64, Vec<u8>)>,
@@ -36,6 +38,7 @@ impl Node {
             is_running: true,
             is_uninformed: false,
             is_disk_stalled: false,
+            uplink: Uplink::default(),
             disk,
             unsynced: VecDeque::new(),
             reports: BTreeMap::new(),

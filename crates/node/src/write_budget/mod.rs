@@ -1,0 +1,337 @@
+//! The memory of the changes that a node has evaluated and not yet applied (rule I6).
+//!
+//! A change is copied several times on its way to the disks, so this bounds all those copies too.
+//! Any change may start while the budget lasts. After that only the reserve is left, of which a
+//! connection gets a small share. So it is the heavy writers that wait. Both parts shrink to what
+//! the node commits in a moment, so that no write waits for long behind those that were admitted.
+
+mod line;
+mod pace;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use braidstream_replication::Millis;
+use parking_lot::Mutex;
+
+use self::{line::Line, pace::Pace};
+use crate::Settings;
+use crate::request::ClientId;
+
+/// A connection may hold this fraction of what is left of the reserve, or more if few hold any...
+const SHARES: u64 = 256;
+const SHARES_PER_HOLDER: u64 = 16;
+/// ...and then one more change, if this many of its size would fit.
+const HEADROOM_FACTOR: u64 = 4;
+/// A change under this fraction of the budget is small. One for each connection goes at any pace.
+const SMALL_CHANGES: u64 = 2048;
+/// Amounts under this fraction of the budget are not worth telling the other shards at once.
+const STEPS: u64 = 512;
+
+/// Clones share one budget. A node's shards must all have the same.
+#[derive(Clone, Debug)]
+pub struct WriteBudget(Arc<Shared>);
+
+#[derive(Debug)]
+struct Shared {
+    limit: u64,
+    /// What the data and the changes may come to. Fullness goes round by the node, and comes late.
+    data_limit: u64,
+    unapplied: AtomicU64,
+    data: AtomicU64,
+    /// The pace's limit, or 0 while connections wait in line. Below it a small change takes no lock.
+    open_limit: AtomicU64,
+    state: Mutex<State>,
+}
+
+#[derive(Debug)]
+struct State {
+    pace: Pace,
+    line: Line,
+    reserve: Reserve,
+}
+
+/// Where a change finds room.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Part {
+    Main,
+    Reserve,
+}
+
+#[derive(Debug, Default)]
+struct Reserve {
+    total: u64,
+    by_client: BTreeMap<ClientId, u64>,
+}
+
+/// What the node has said of a partition's writes.
+#[derive(Clone, Copy)]
+pub(crate) struct Conditions {
+    /// Growth is refused, so a change that is made all the same needs no room under the limit.
+    pub is_memory_full: bool,
+    /// Only small changes may be made, from the reserve.
+    pub is_congested: bool,
+    pub now: Millis,
+}
+
+/// Lets a change be made. Dropping it gives back what it took.
+#[derive(Default)]
+pub(crate) struct Permit(Option<Box<Claim>>);
+
+struct Claim {
+    budget: WriteBudget,
+    bytes: u64,
+    /// Whose share of the reserve it is, if it is one.
+    client: Option<ClientId>,
+}
+
+/// What one shard's tables hold.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Holdings {
+    pub unapplied: u64,
+    pub data: u64,
+    /// All that has been unapplied, and is no longer.
+    pub committed: u64,
+}
+
+impl WriteBudget {
+    pub fn new(settings: &Settings) -> Self {
+        let limit = settings.write_budget_bytes;
+        let data_limit = settings.memory_limit_bytes.saturating_add(limit / 8);
+        let (unapplied, data, line, reserve) = Default::default();
+        let pace = Pace::new(limit);
+        let (open_limit, state) = (pace.limit().into(), State { pace, line, reserve }.into());
+        Self(Arc::new(Shared { limit, data_limit, unapplied, data, open_limit, state }))
+    }
+
+    /// It is 0 once every change is applied.
+    pub fn used_bytes(&self) -> u64 {
+        self.0.unapplied.load(Relaxed) + self.0.state.lock().reserve.total
+    }
+
+    /// `None` if the change must wait.
+    #[inline]
+    pub(crate) fn admit(
+        &self,
+        client: ClientId,
+        bytes: u64,
+        conditions: Conditions,
+    ) -> Option<Permit> {
+        let shared = &*self.0;
+        let open_limit = self.limit(conditions).min(shared.open_limit.load(Relaxed));
+        if bytes <= shared.limit / STEPS && shared.unapplied.load(Relaxed) < open_limit {
+            return Some(Permit::default());
+        }
+        let part = self.with_state(|state| {
+            let part = self.find_room(state, client, bytes, conditions)?;
+            state.line.note_admitted(client, bytes);
+            if part == Part::Main {
+                shared.unapplied.fetch_add(bytes, Relaxed);
+            } else {
+                state.reserve.total += bytes;
+                *state.reserve.by_client.entry(client).or_default() += bytes;
+            }
+            Some(part)
+        })?;
+        let client = (part == Part::Reserve).then_some(client);
+        Some(Permit(Some(Box::new(Claim { budget: self.clone(), bytes, client }))))
+    }
+
+    /// Whether to try a change again. Asking keeps the connection's place in the line.
+    pub(crate) fn has_room(&self, client: ClientId, bytes: u64, conditions: Conditions) -> bool {
+        self.with_state(|state| self.find_room(state, client, bytes, conditions).is_some())
+    }
+
+    fn with_state<R>(&self, work: impl FnOnce(&mut State) -> R) -> R {
+        let mut state = self.0.state.lock();
+        let result = work(&mut state);
+        let open_limit = if state.line.is_empty() { state.pace.limit() } else { 0 };
+        self.0.open_limit.store(open_limit, Relaxed);
+        result
+    }
+
+    fn find_room(
+        &self,
+        State { pace, line, reserve }: &mut State,
+        client: ClientId,
+        bytes: u64,
+        conditions: Conditions,
+    ) -> Option<Part> {
+        let (limit, now) = (self.limit(conditions).min(pace.limit()), conditions.now);
+        if line.is_turn_of(client, now) && self.0.unapplied.load(Relaxed) < limit {
+            return Some(Part::Main);
+        }
+        let held = reserve.by_client.get(&client).copied().unwrap_or(0);
+        let paced = match (bytes <= self.0.limit / SMALL_CHANGES, conditions.is_congested) {
+            (true, _) if held == 0 => self.0.limit,
+            (true, true) => pace.least(),
+            (false, true) => 0,
+            (_, false) => pace.limit(),
+        };
+        let shares = SHARES.min(SHARES_PER_HOLDER * reserve.by_client.len() as u64);
+        if reserve.total + shares * held + HEADROOM_FACTOR * bytes <= paced / 2 {
+            return Some(Part::Reserve);
+        }
+        // One that no commit can help must not hold up those behind it.
+        if limit > 0 {
+            line.note_refused(client, bytes, now);
+            pace.note_held_back(now);
+        }
+        None
+    }
+
+    #[inline]
+    fn limit(&self, conditions: Conditions) -> u64 {
+        let Shared { limit, data_limit, data, .. } = &*self.0;
+        match conditions {
+            Conditions { is_congested: true, .. } => 0,
+            Conditions { is_memory_full: true, .. } => *limit,
+            _ => data_limit.saturating_sub(data.load(Relaxed)).min(*limit),
+        }
+    }
+
+    /// Replaces what a shard has `told` with what it holds, unless the difference is small.
+    #[inline]
+    pub(crate) fn update(&self, told: &mut Holdings, held: Holdings, now: Millis) {
+        let step = self.0.limit / STEPS;
+        if told.unapplied.abs_diff(held.unapplied) > step
+            || held.committed - told.committed > step
+            || told.data.abs_diff(held.data) > step
+            || (held.unapplied == 0 && told.unapplied > 0)
+        {
+            // In this order, what has been applied is never in neither.
+            self.0.data.fetch_add(held.data.wrapping_sub(told.data), Relaxed);
+            self.0.unapplied.fetch_add(held.unapplied.wrapping_sub(told.unapplied), Relaxed);
+            if held.committed > told.committed {
+                self.with_state(|it| it.pace.note_committed(held.committed - told.committed, now));
+            }
+            *told = held;
+        }
+    }
+}
+
+impl Permit {
+    /// Whether to keep it until its change is applied. Any other has done its work once its shard's
+    /// holdings count the change.
+    #[inline]
+    pub fn is_share(&self) -> bool {
+        self.0.as_ref().is_some_and(|claim| claim.client.is_some())
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        let Some(client) = self.client else {
+            self.budget.0.unapplied.fetch_sub(self.bytes, Relaxed);
+            return;
+        };
+        let reserve = &mut self.budget.0.state.lock().reserve;
+        reserve.total -= self.bytes;
+        let left = reserve.by_client.remove(&client).expect("it was claimed") - self.bytes;
+        reserve.by_client.extend((left > 0).then_some((client, left)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+    const USUAL: Conditions = Conditions { is_memory_full: false, is_congested: false, now: 0 };
+
+    /// One that has seen its node commit all that it could admit.
+    fn at_full_pace(settings: &Settings) -> WriteBudget {
+        let budget = WriteBudget::new(settings);
+        budget.update(
+            &mut Holdings::default(),
+            Holdings { committed: 32 * MIB, ..<_>::default() },
+            0,
+        );
+        budget
+    }
+
+    fn take_all(budget: &WriteBudget, client: u32, bytes: u64, state: Conditions) -> Vec<Permit> {
+        Vec::from_iter(std::iter::from_fn(|| budget.admit((0, client), bytes, state)))
+    }
+
+    #[test]
+    fn heavy_writers_wait_and_light_ones_go_on() {
+        let budget = at_full_pace(&Settings::default());
+        let mut held = take_all(&budget, 0, 16 * MIB, USUAL);
+        assert_eq!(held.len(), 2);
+        for (client, bytes) in (1..100).zip([300, 16_000, MIB].into_iter().cycle()) {
+            held.extend(take_all(&budget, client, bytes, USUAL));
+        }
+        assert!(budget.used_bytes() < 48 * MIB);
+        assert!(take_all(&budget, 100, 300, USUAL).len() > 30);
+        drop(held);
+        assert_eq!(budget.used_bytes(), 0);
+    }
+
+    #[test]
+    fn it_shrinks_near_the_memory_limit_but_not_for_deletions() {
+        let budget =
+            at_full_pace(&Settings { memory_limit_bytes: 100 * MIB, ..Settings::default() });
+        let mut told = Holdings::default();
+        let mut admitted = |data, conditions| {
+            budget.update(&mut told, Holdings { data, ..<_>::default() }, 0);
+            take_all(&budget, 0, 8 * MIB, conditions).len()
+        };
+        assert_eq!([0, 99 * MIB, 107 * MIB].map(|data| admitted(data, USUAL)), [4, 1, 0]);
+        assert_eq!(admitted(107 * MIB, Conditions { is_memory_full: true, ..USUAL }), 4);
+        assert_eq!(admitted(0, Conditions { is_congested: true, ..USUAL }), 0);
+    }
+
+    /// Commits `bytes_per_milli` for 40 s, in order. Every 5 ms each connection asks for as
+    /// many of its changes as it gets, the first before the others. Returns the longest that a change
+    /// took to commit near the end, and how many each connection made.
+    fn saturate(budget: &WriteBudget, bytes_per_milli: u64, sizes: &[u64]) -> (Millis, Vec<u64>) {
+        let (mut pending, mut told) = (VecDeque::new(), Holdings::default());
+        let (mut longest, mut made, mut carried) = (0, vec![0; sizes.len()], 0);
+        for now in 0..40_000 {
+            for (client, &bytes) in sizes.iter().enumerate().filter(|_| now % 5 == 0) {
+                let permits = take_all(budget, client as u32, bytes, Conditions { now, ..USUAL });
+                made[client] += permits.len() as u64;
+                pending.extend(permits.into_iter().map(|permit| (now, bytes, permit)));
+            }
+            carried = if pending.is_empty() { 0 } else { carried + bytes_per_milli };
+            while let Some((since, bytes, _)) = pending.pop_front_if(|it| it.1 <= carried) {
+                carried -= bytes;
+                longest = if since < 25_000 { 0 } else { longest.max(now - since) };
+                let held = Holdings { committed: told.committed + bytes, ..told };
+                budget.update(&mut told, held, now);
+            }
+        }
+        (longest, made)
+    }
+
+    #[test]
+    fn writes_are_admitted_no_faster_than_they_commit_and_no_slower() {
+        for (bytes_per_milli, budget) in [3_000, 60_000].into_iter().flat_map(|rate| {
+            [WriteBudget::new, at_full_pace].map(|new| (rate, new(&Settings::default())))
+        }) {
+            let (longest, made) = saturate(&budget, bytes_per_milli, &[100_000; 48]);
+            assert!(longest < 600, "{longest} ms at {bytes_per_milli} kB/s");
+            assert!(made.iter().sum::<u64>() * 100_000 > 38_000 * bytes_per_milli);
+        }
+    }
+
+    #[test]
+    fn a_loader_does_not_shut_out_another_heavy_writer() {
+        let budget = WriteBudget::new(&Settings::default());
+        let (_, made) = saturate(&budget, 12_000, &[100_000, 100_000, 2 * MIB]);
+        assert!(made[2] > 20, "{made:?}");
+    }
+
+    #[test]
+    fn a_pipeline_of_small_writes_goes_on_beside_a_large_one_on_a_slow_line() {
+        let budget = WriteBudget::new(&Settings::default());
+        let committed = Holdings { committed: 8 * MIB, ..Holdings::default() };
+        budget.update(&mut Holdings::default(), committed, 0);
+        let _large = take_all(&budget, 0, 8 * MIB, USUAL);
+        assert!(take_all(&budget, 1, 400, USUAL).len() > 500);
+    }
+}
