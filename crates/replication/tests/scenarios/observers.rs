@@ -246,7 +246,7 @@ fn attempts_for_a_slow_reader(others_are_written: bool, says_so: bool) -> usize 
                 let partition = (cluster.now / 100 % 8) as u16;
                 cluster.propose(partition, &format!("k={}", "v".repeat(100)));
             }
-            if says_so && cluster.now / 100 % 10 == 0 {
+            if says_so && (cluster.now / 100).is_multiple_of(10) {
                 cluster.node(OBSERVER).replicator.note_reading();
             }
             cluster.run(100);
