@@ -124,7 +124,6 @@ fn a_node_that_returns_takes_no_more_than_it_has_room_for() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn slow_observers_cost_no_writes() {
     const DATA_BYTES: u64 = 64 * MIB;
     let rig = Rig::start(1, 1, 2 * DATA_BYTES, |_| {});
@@ -143,7 +142,7 @@ fn slow_observers_cost_no_writes() {
             });
             let refused = fill_tag(&rig, 0, DATA_BYTES);
             println!("{number}: {refused} refused, {} MiB", rig.most_bytes("VmRSS:") / MIB);
-            assert_eq!(refused, 0, "known bug: `OOM` at {}% of the limit", rig.fullest_percent());
+            assert_eq!(refused, 0, "`OOM` at {}% of the limit", rig.fullest_percent());
         }
     });
     let count = connect(&rig, 0).call(&["DBSIZE"]).unwrap();

@@ -9,7 +9,7 @@ use std::io::{self, ErrorKind};
 use braidstream_replication::Seqno;
 
 use crate::spool::Spool;
-use crate::{Spools, Table, TableSnapshot};
+use crate::{Spools, Table};
 
 /// Beyond the floor, chunks are absorbed beside a table until they are this fraction of its size.
 const TABLE_BYTES_PER_BYTE_BESIDE: u64 = 32;
@@ -55,17 +55,16 @@ impl Arrival {
         table: &mut T,
         seqno: Seqno,
     ) -> io::Result<()> {
-        let Some(spool) = self.spool else {
+        let Some(mut spool) = self.spool else {
             return successor.install(seqno).map(|()| *table = successor);
         };
         *table = successor;
-        let (mut rest, mut chunk, mut has_more) = (spool.into_snapshot(0)?, Vec::new(), true);
+        let mut chunk = Vec::new();
         let (mut absorbed, mut excess) = (0, (self.spools.excess_bytes)());
-        while has_more {
-            chunk.clear();
-            has_more = rest.read_chunk(&mut chunk)?;
+        while spool.pop(&mut chunk)? {
             table.absorb(&chunk)?;
             absorbed += chunk.len() as u64;
+            chunk.clear();
             // New items of another size cannot use the holes that the old ones leave, and the shard
             // cannot compact a table that is in a job.
             if absorbed > self.spools.floor_bytes.max(table.memory_bytes() / MAX_COMPACTIONS) {

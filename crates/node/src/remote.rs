@@ -11,8 +11,6 @@ use crate::frozen::Frozen;
 use crate::messages::{Gate, Generation, Order, Pressure, StaleReads, Task, Tasks, weight};
 use crate::{Settings, Table, shard_of};
 
-/// The chunks that a shard reads ahead of a stream.
-const CHUNKS_AHEAD: usize = 8;
 /// Changes to apply leave early once there are this many bytes of them.
 const FULL_BATCH_BYTES: usize = 256 << 10;
 
@@ -254,8 +252,8 @@ impl<T: Table> RemoteTable<T> {
         }
     }
 
-    fn freeze(&self, task: impl FnOnce(Frozen) -> Task<T>) -> Frozen {
-        let frozen = Frozen::default();
+    fn freeze(&self, is_for_stream: bool, task: impl FnOnce(Frozen) -> Task<T>) -> Frozen {
+        let frozen = Frozen::new(is_for_stream);
         self.outbox().lock().queue_task(self.partition, task(frozen.clone()));
         frozen
     }
@@ -288,14 +286,13 @@ impl<T: Table> State for RemoteTable<T> {
     }
 
     fn snapshot(&self, since: Seqno) -> RemoteSnapshot<T> {
-        let frozen = self.freeze(|into| Task::Freeze { since, into });
-        let reader =
-            ChunkReader { outbox: self.outbox().clone(), partition: self.partition, ahead: 0 };
+        let frozen = self.freeze(true, |into| Task::Freeze { since, into });
+        let reader = ChunkReader { outbox: self.outbox().clone(), partition: self.partition };
         RemoteSnapshot { frozen, reader: Some(reader) }
     }
 
     fn image(&self, since: Seqno, seqno: Seqno) -> RemoteSnapshot<T> {
-        let frozen = self.freeze(|into| match T::IS_DURABLE {
+        let frozen = self.freeze(false, |into| match T::IS_DURABLE {
             true => Task::Sync { seqno, then: into },
             false => Task::Freeze { since, into },
         });
@@ -345,15 +342,12 @@ pub struct RemoteSnapshot<T: Table> {
 struct ChunkReader<T: Table> {
     outbox: SharedOutbox<T>,
     partition: PartitionId,
-    /// Chunks that were asked for and have not been taken.
-    ahead: usize,
 }
 
 impl<T: Table> Snapshot for RemoteSnapshot<T> {
     fn is_ready(&mut self) -> bool {
         let Some(reader) = &mut self.reader else { return self.frozen.since().is_some() };
-        while reader.ahead < CHUNKS_AHEAD {
-            reader.ahead += 1;
+        while self.frozen.wants_read() {
             reader.outbox.lock().queue_task(reader.partition, Task::ReadChunk(self.frozen.clone()));
         }
         self.frozen.has_chunk()
@@ -368,12 +362,11 @@ impl<T: Table> Snapshot for RemoteSnapshot<T> {
     }
 
     fn next_chunk(&mut self, out: &mut Vec<u8>) -> bool {
-        let Some(reader) = &mut self.reader else {
+        if self.reader.is_none() {
             let has_more = self.frozen.encode_chunk(out).expect("cannot read an image");
             return has_more.expect("it is ready");
-        };
+        }
         let (chunk, has_more) = self.frozen.take_chunk().expect("it is ready");
-        reader.ahead -= 1;
         out.extend_from_slice(&chunk);
         has_more
     }

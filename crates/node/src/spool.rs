@@ -1,12 +1,10 @@
 //! Chunks of a snapshot that wait in a file, because memory has no room for them (rule D2).
 
-use std::io::{self, Cursor, Read, Seek, Write};
+use std::collections::VecDeque;
+use std::io::{self, Cursor, Read, Seek, SeekFrom, Write};
 use std::sync::Arc;
 
-use braidstream_replication::Seqno;
 use crc_fast::crc32_iscsi as crc32c;
-
-use crate::TableSnapshot;
 
 /// An empty file, which goes when it is dropped. Nothing durable rests on it.
 pub trait SpoolFile: Read + Write + Seek + Send {}
@@ -42,47 +40,38 @@ impl Spools {
     }
 
     pub(crate) fn create(&self) -> io::Result<Spool> {
-        Ok(Spool { file: (self.create)()?, chunks: Vec::new() })
+        Ok(Spool { file: (self.create)()?, chunks: VecDeque::new() })
     }
 }
 
+/// Chunks leave in the order that they came in.
 pub(crate) struct Spool {
     file: Box<dyn SpoolFile>,
-    /// The length and checksum of each.
-    chunks: Vec<(usize, u32)>,
+    /// The offset, length and checksum of each.
+    chunks: VecDeque<(u64, usize, u32)>,
 }
 
 impl Spool {
+    pub fn is_empty(&self) -> bool {
+        self.chunks.is_empty()
+    }
+
     pub fn push(&mut self, chunk: &[u8]) -> io::Result<()> {
-        self.chunks.push((chunk.len(), crc32c(chunk)));
+        let offset = self.file.seek(SeekFrom::End(0))?;
+        self.chunks.push_back((offset, chunk.len(), crc32c(chunk)));
         self.file.write_all(chunk)
     }
 
-    /// It must hold a chunk.
-    pub fn into_snapshot(mut self, since: Seqno) -> io::Result<SpooledSnapshot> {
-        self.file.rewind()?;
-        Ok(SpooledSnapshot { since, file: self.file, chunks: self.chunks.into_iter() })
-    }
-}
-
-pub(crate) struct SpooledSnapshot {
-    since: Seqno,
-    file: Box<dyn SpoolFile>,
-    chunks: std::vec::IntoIter<(usize, u32)>,
-}
-
-impl TableSnapshot for SpooledSnapshot {
-    fn since(&self) -> Seqno {
-        self.since
-    }
-
-    fn read_chunk(&mut self, out: &mut Vec<u8>) -> io::Result<bool> {
-        let ((length, checksum), start) = (self.chunks.next().expect("more follow"), out.len());
+    /// Appends the oldest chunk. Returns whether there was one.
+    pub fn pop(&mut self, out: &mut Vec<u8>) -> io::Result<bool> {
+        let Some((offset, length, checksum)) = self.chunks.pop_front() else { return Ok(false) };
+        let start = out.len();
         out.resize(start + length, 0);
+        self.file.seek(SeekFrom::Start(offset))?;
         self.file.read_exact(&mut out[start..])?;
         if crc32c(&out[start..]) != checksum {
             return Err(io::Error::other("the disk has changed a snapshot that waited on it"));
         }
-        Ok(self.chunks.len() > 0)
+        Ok(true)
     }
 }

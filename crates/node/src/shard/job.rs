@@ -9,7 +9,7 @@ use braidstream_replication::{Changes, MAX_CHANGE_BYTES, PartitionId, Seqno};
 use smallvec::SmallVec;
 
 use crate::arrival::Arrival;
-use crate::frozen::WeakFrozen;
+use crate::frozen::FrozenList;
 use crate::messages::{Generation, Queued, Task, Tenure, weight};
 use crate::write_budget::{Conditions, Permit};
 use crate::{Budgets, Call, Moment, Reply, Request, Settings, Spools, Table};
@@ -21,8 +21,7 @@ pub(super) struct Tables<T> {
     pub current: T,
     /// Absorbing a snapshot.
     pub successor: Option<(T, Arrival)>,
-    /// The latest snapshot of `current`. A checkpoint may still be reading it.
-    frozen: WeakFrozen,
+    frozen: FrozenList,
 }
 
 /// What a thread needs to run jobs.
@@ -163,7 +162,9 @@ impl<T: Table> Job<T> {
                 let expired = tables.current.expire(time.passed(), &mut workspace.application);
                 Ok((Outcome::Expired { keys: expired.keys, more: expired.more }, expired.change))
             }
-            Work::Compact => Ok((Outcome::Compacted { more: tables.current.compact() }, &[][..])),
+            Work::Compact => {
+                tables.compact(&workspace.spools).map(|more| (Outcome::Compacted { more }, &[][..]))
+            }
             Work::Task(TaskWithBytes { task, buffer, bytes }) => {
                 let (weight, mark) = (weight(bytes.len()), &mut workspace.mark);
                 mark.clear();
@@ -248,7 +249,13 @@ fn evaluate<'w, T: Table>(
 
 impl<T: Table> Tables<T> {
     pub fn new(current: T) -> Box<Self> {
-        Box::new(Self { current, successor: None, frozen: WeakFrozen::default() })
+        Box::new(Self { current, successor: None, frozen: FrozenList::default() })
+    }
+
+    /// Snapshots go first, since they keep old values and what they share cannot move. A durable
+    /// table's keep no memory. Returns whether more is left.
+    fn compact(&mut self, spools: &Spools) -> io::Result<bool> {
+        Ok((!T::IS_DURABLE && self.frozen.spool_step(spools)?) || self.current.compact())
     }
 
     #[inline(never)]
@@ -277,14 +284,15 @@ impl<T: Table> Tables<T> {
 
             Task::Freeze { since, into } => {
                 into.fill(Some(Box::new(table.snapshot(since)?)));
-                self.frozen = into.downgrade();
+                self.frozen.add(&into);
             }
             Task::Sync { seqno, then } => {
                 table.sync(seqno)?;
                 then.fill(None);
             }
             Task::ReadChunk(frozen) if frozen.read_chunk()? => return Ok(Effect::ChunkRead),
-            Task::ReadChunk(frozen) | Task::Release(frozen) => frozen.release(),
+            Task::ReadChunk(_) => {}
+            Task::Release(frozen) => frozen.release(),
 
             Task::BeginSuccessor { is_partial } => {
                 self.successor = None;
@@ -298,7 +306,7 @@ impl<T: Table> Tables<T> {
             Task::Install(seqno) => {
                 let (successor, arrival) = self.successor.take().expect("it absorbed every chunk");
                 if arrival.has_spooled() {
-                    self.frozen.spool(spools)?;
+                    self.frozen.spool_all(spools)?;
                 }
                 arrival.install(successor, table, seqno)?;
                 return Ok(Effect::Installed);
