@@ -4,6 +4,7 @@ use std::fs::{self, TryLockError};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 use std::{fmt, io};
 
 use braidstream_replication::NodeId;
@@ -276,7 +277,7 @@ impl File for WrittenFile {
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.entry.lock().modified = None;
+        self.begin_writing()?;
         self.file.write_at(bytes, offset)?;
         let mut entry = self.entry.lock();
         entry.min_length = entry.min_length.max(offset + bytes.len() as u64);
@@ -284,22 +285,45 @@ impl File for WrittenFile {
     }
 
     fn truncate(&self, length: u64) -> io::Result<()> {
+        self.begin_writing()?;
         let mut entry = self.entry.lock();
-        (entry.modified, entry.min_length) = (None, entry.min_length.min(length));
+        entry.min_length = entry.min_length.min(length);
         drop(entry);
         self.file.truncate(length)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.file.sync()
+        self.file.sync()?;
+        self.end_writing()
+    }
+}
+
+impl WrittenFile {
+    fn modified(&self) -> io::Result<Option<SystemTime>> {
+        Ok(FileStamp::of(&self.file.0.metadata()?).modified)
+    }
+
+    /// If another program has written, the old time stays for the next check to find.
+    fn begin_writing(&self) -> io::Result<()> {
+        let expected = self.entry.lock().modified;
+        if expected.is_some() && self.modified()? == expected {
+            self.entry.lock().modified = None;
+        }
+        Ok(())
+    }
+
+    /// A network file system may set the time as late as the sync.
+    fn end_writing(&self) -> io::Result<()> {
+        if self.entry.lock().modified.is_none() {
+            let modified = self.modified()?;
+            self.entry.lock().modified = modified;
+        }
+        Ok(())
     }
 }
 
 impl Drop for WrittenFile {
     fn drop(&mut self) {
-        let was_written = self.entry.lock().modified.is_none();
-        if was_written && let Ok(metadata) = self.file.0.metadata() {
-            self.entry.lock().modified = FileStamp::of(&metadata).modified;
-        }
+        _ = self.end_writing();
     }
 }

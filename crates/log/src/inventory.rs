@@ -26,7 +26,7 @@ pub(crate) type Entry = Arc<Mutex<FileStamp>>;
 pub struct FileStamp {
     device_and_inode: (u64, u64),
     pub(crate) min_length: u64,
-    /// `None` while the store is writing to the file.
+    /// `None` from a write of the store's until its sync.
     pub(crate) modified: Option<SystemTime>,
 }
 

@@ -79,6 +79,10 @@ impl Log {
         Ok(Self { shared, writer })
     }
 
+    pub(crate) fn options(&self) -> &Options {
+        &self.writer.options
+    }
+
     /// Writes the queued batches as one frame, unless the last frame still awaits [`Log::sync`].
     /// Returns whether one does now.
     pub fn write(&mut self) -> Result<bool, Error> {

@@ -1,10 +1,10 @@
-//! How fast a checkpoint round may write.
+//! How fast a checkpoint round may write, and how fast the log may while a round is late.
 //!
 //! The log and the checkpoints share one disk. A round spreads its writes over about the time in
 //! which the log grows by as much. It does not pause for slow commits: a late round has more to
 //! write, leaves the log no segments to reuse, and must then catch up on a disk that is still busy.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use crate::Stats;
 
@@ -26,6 +26,25 @@ const DATA_PER_LARGE_COPY: u64 = 16;
 const MIN_LARGE_COPY_BYTES: u64 = 8 << 20;
 /// The most unused allowance that a round saves up, which bounds its bursts.
 const MAX_BURST_BYTES: f64 = (1 << 20) as f64;
+
+/// The log is slowed from when it is this many floors long, plus a fifth of the data...
+const LONG_LOG_FLOORS: u64 = 3;
+/// ...more and more over this many further ones.
+const BRAKING_FLOORS: u64 = 2;
+/// What writing one floor then takes at most. For a real node that is 16 MiB/s.
+const SLOWEST_FLOOR_TIME: Duration = Duration::from_secs(16);
+/// A longer pause would make the node look stuck.
+const MAX_PAUSE: Duration = Duration::from_millis(250);
+
+/// How long the log rests after it has written this much, so that it does not outrun the rounds
+/// (rule D1). To the node that is a slower disk, and so it is the heavy writers that wait.
+pub(crate) fn log_pause(stats: Stats, written_bytes: u64, floor_bytes: u64) -> Duration {
+    let long = LONG_LOG_FLOORS * floor_bytes + stats.data_bytes / 5;
+    let span = BRAKING_FLOORS * floor_bytes + stats.data_bytes / 8;
+    let braking = stats.log_bytes.saturating_sub(long).min(span) as f64 / span as f64;
+    let floors = written_bytes as f64 / floor_bytes as f64;
+    SLOWEST_FLOOR_TIME.mul_f64(floors * braking * braking).min(MAX_PAUSE)
+}
 
 /// A token bucket for checkpoint bytes, filled by time and by the log's growth.
 pub(crate) struct Pacer {
@@ -59,8 +78,6 @@ impl Pacer {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     /// The MiB that a round writes in a second in which `mib` are logged, with 8 GiB of data.

@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use crate::pacer::Pacer;
+use parking_lot::MutexGuard;
+
+use crate::pacer::{Pacer, log_pause};
 use crate::store::Shared;
-use crate::{Checkpointer, Error, Log};
+use crate::{Checkpointer, Error, Log, Stats};
 
 /// How long a checkpointer with nothing to do sleeps, unless an image arrives.
 const IDLE_WAIT: Duration = Duration::from_millis(200);
@@ -81,7 +83,7 @@ fn run_log(mut log: Log, notify: &Notify) -> Result<(), Error> {
             shared.log_has_work.wait(&mut state);
             continue;
         }
-        let syncs = state.stats.syncs;
+        let Stats { syncs, log_written_bytes, .. } = state.stats;
         drop(state);
         let started = Instant::now();
         log.write()?;
@@ -93,6 +95,11 @@ fn run_log(mut log: Log, notify: &Notify) -> Result<(), Error> {
         state = shared.state.lock();
         if state.stats.syncs > syncs {
             state.stats.sync_micros += micros;
+        }
+        let written_bytes = state.stats.log_written_bytes - log_written_bytes;
+        let pause = log_pause(shared.stats(&state), written_bytes, log.options().log_floor_bytes);
+        if !pause.is_zero() {
+            MutexGuard::unlocked(&mut state, || thread::sleep(pause));
         }
     }
     drop(state);

@@ -250,14 +250,63 @@ fn reading_a_file_hides_no_foreign_change() {
     assert!(matches!(folder.watch().check(), Err(Error::Changed { how: "modified", .. })));
 }
 
-#[test]
-#[should_panic(expected = "known bug:")]
-fn a_foreign_write_to_a_file_that_is_being_written_is_noticed() {
+/// Whether a check fails, if another program changes a file `during` a commit or else after it.
+fn notices_a_change_to_the_open_file(during: bool) -> bool {
     let root = tempfile::tempdir().unwrap();
     let (folder, segment) = (Folder::open(&root, IDENTITY).unwrap(), FileName::Segment(1));
     let file = folder.create(segment).unwrap();
-    file.truncate(0).unwrap();
+    let commit = |between: &dyn Fn()| {
+        file.truncate(0).unwrap();
+        between();
+        file.sync().unwrap();
+    };
+    // A write would set the time too, but perhaps to the same tick.
+    let foreign = fs::File::open(root.path().join(segment.to_string())).unwrap();
+    let change = || foreign.set_modified(std::time::UNIX_EPOCH).unwrap();
+    commit(&|| {});
+    commit(&|| {});
     folder.watch().check().unwrap();
-    fs::write(root.path().join(segment.to_string()), "foreign").unwrap();
-    assert!(folder.watch().check().is_err(), "known bug: the write goes unnoticed");
+    if during {
+        commit(&change)
+    } else {
+        change()
+    }
+    commit(&|| {});
+    folder.watch().check().is_err()
+}
+
+#[test]
+fn a_foreign_write_to_the_open_file_is_noticed_though_commits_follow() {
+    assert!(notices_a_change_to_the_open_file(false));
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_foreign_write_during_a_commit_is_noticed() {
+    assert!(notices_a_change_to_the_open_file(true), "known bug: the write goes unnoticed");
+}
+
+#[test]
+fn disk_use_levels_off_when_rounds_are_slower_than_the_writes() {
+    /// Each round takes at least this long for each partition.
+    const IMAGE_TIME: Duration = Duration::from_millis(100);
+    let disk = FakeDisk::new();
+    let Loaded { mut store, log, checkpointer, .. } = load_tiny(&disk, 1, 1).unwrap();
+    let (sender, events) = mpsc::channel();
+    let _threads = Threads::spawn(log, checkpointer, move |event| _ = sender.send(event)).unwrap();
+    let (mut token, mut supplied_at) = (0, Instant::now());
+    while store.monitor().stats().checkpoints_done < 3 {
+        token += 1;
+        let mut batch = Vec::new();
+        put_entry(&mut batch, (token % PARTITIONS as u64) as u16, &entry(kind::CHANGE, token, 40));
+        store.append(batch, token);
+        // Like a client, it writes only once its last write is confirmed.
+        while !matches!(events.recv_timeout(PATIENCE).unwrap(), Event::Synced(_)) {}
+        if let Some(wanted) = store.wanted_image().filter(|_| supplied_at.elapsed() > IMAGE_TIME) {
+            store.supply_image(wanted.partition, Offer::Image(Box::new(Digest::default())));
+            supplied_at = Instant::now();
+        }
+        let (used, floor) = (disk.used_bytes(), Options::tiny(1, 1).log_floor_bytes);
+        assert!(used as u64 <= 12 * floor, "late rounds took the folder to {used} bytes");
+    }
 }

@@ -41,30 +41,6 @@ fn disk_use_levels_off() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
-fn disk_use_levels_off_when_rounds_are_slower_than_the_writes() {
-    let mut model = Model::new(1);
-    let mut peak_of = |changes: usize, changes_per_step: usize| {
-        let used = (0..changes).map(|index| {
-            // Like a client, it writes only once its last write is confirmed.
-            if model.synced + 1 == model.states.len() {
-                model.append(&[(index % PARTITIONS, entry(kind::CHANGE, index as u64, 40))]);
-            }
-            model.commit().unwrap();
-            if index % changes_per_step == 0 {
-                model.supply();
-                model.open.checkpointer.step().unwrap();
-            }
-            model.disk.used_bytes()
-        });
-        used.max().unwrap()
-    };
-    let (usual, behind) = (peak_of(1000, 1), peak_of(10_000, 100));
-    assert!(model.stats().checkpoints_done > 2 && model.synced > 1000, "nothing was done");
-    assert!(behind <= 4 * usual, "known bug: late rounds took the folder from {usual} to {behind}");
-}
-
-#[test]
 fn restarts_alone_do_not_pile_up_files() {
     let mut model = Model::new(1);
     for _ in 0..50 {
