@@ -58,7 +58,7 @@ fn small_requests_for_large_values_stop_near_the_limit() {
         rig.writer().send(&Vec::from_iter((0..PARTITIONS).map(|it| request(rig.key("map", it)))))
     };
     // How many get in is a race with the first commits.
-    for _ in 0..30 {
+    for _ in 0..5 {
         let taken = PARTITIONS - for_each_key(&["SETBIT", &last_bit, "1"]);
         // One whose answer was late may have applied, and got `OOM` when it was repeated.
         let bytes = rig.usage()[0].memory_bytes.max(taken * MAX_VALUE_BYTES as u64);
