@@ -2,6 +2,7 @@
 
 mod differences;
 mod maps;
+mod messages;
 mod order;
 mod redirections;
 #[allow(dead_code)]
@@ -9,10 +10,22 @@ mod redirections;
 mod rig;
 mod watches;
 
+use braidstream_chaos::lab::Lab;
+use braidstream_local::Plan;
 use braidstream_seats::port::partition_of;
 use braidstream_seats::resp::key_slot;
+use tempfile::TempDir;
 
-use crate::rig::Rig;
+use crate::rig::{PATIENCE, Rig};
+
+fn three_nodes_behind_proxies() -> (TempDir, Lab) {
+    let folder = tempfile::tempdir().unwrap();
+    let plan = Plan::new(env!("CARGO_BIN_EXE_braidstream"), folder.path());
+    let mut lab = Lab::open(Plan { nodes: Some(3), partitions: Some(32), ..plan }).unwrap();
+    lab.cluster.start_all().unwrap();
+    lab.cluster.wait_until(PATIENCE, |status| status.is_settled()).unwrap();
+    (folder, lab)
+}
 
 impl Rig {
     /// The nodes that hold a key's copies, the active first.

@@ -2,12 +2,11 @@
 
 use std::time::{Duration, Instant};
 
-use braidstream_chaos::lab::Lab;
 use braidstream_chaos::lab::network::Trouble;
-use braidstream_local::Plan;
 use braidstream_seats::resp::Connection;
 
 use crate::rig::{PATIENCE, Rig, Wire, until};
+use crate::three_nodes_behind_proxies;
 
 #[test]
 fn a_node_that_starts_before_the_others_gives_out_no_empty_map() {
@@ -24,11 +23,7 @@ fn a_node_that_starts_before_the_others_gives_out_no_empty_map() {
 
 #[test]
 fn a_node_that_is_cut_off_sends_its_clients_away() {
-    let folder = tempfile::tempdir().unwrap();
-    let plan = Plan::new(env!("CARGO_BIN_EXE_braidstream"), folder.path());
-    let mut lab = Lab::open(Plan { nodes: Some(3), partitions: Some(32), ..plan }).unwrap();
-    lab.cluster.start_all().unwrap();
-    lab.cluster.wait_until(PATIENCE, |status| status.is_settled()).unwrap();
+    let (_folder, lab) = three_nodes_behind_proxies();
     let [mut cut_off, mut other] = [0, 1]
         .map(|node| Wire(Connection::connect(lab.cluster.client_address(node), PATIENCE).unwrap()));
     let mut writes = (0..).map(|n| format!("set seat{n} ann"));

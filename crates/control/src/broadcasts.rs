@@ -7,6 +7,7 @@ use std::time::Duration;
 use braidstream_replication::NodeId;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::node::Node;
 use crate::wire::{Reply, Request};
@@ -17,6 +18,10 @@ const MAX_QUEUED_BYTES: usize = 8 << 20;
 const CALL_BYTES: usize = 128 << 10;
 const PAUSE: Duration = Duration::from_millis(2);
 const PATIENCE: Duration = Duration::from_millis(1500);
+/// A connection that has been idle for this long may lead to a machine that has restarted since.
+const IDLE_AFTER: Duration = Duration::from_secs(1);
+/// One finds that the connection is dead, one may end it, and one dials again.
+const PINGS: usize = 3;
 
 type Listener = Box<dyn Fn(&[u8]) + Send + Sync>;
 
@@ -24,6 +29,7 @@ type Listener = Box<dyn Fn(&[u8]) + Send + Sync>;
 pub struct Broadcasts {
     /// A peer has an entry while a task is sending to it.
     queues: Mutex<HashMap<NodeId, Queue>>,
+    answered_at: Mutex<HashMap<NodeId, Instant>>,
     pub listener: OnceLock<Listener>,
 }
 
@@ -40,6 +46,10 @@ impl Broadcasts {
             notes.iter().for_each(|note| listener(note));
         }
         Reply::Nothing
+    }
+
+    fn has_answered_lately(&self, peer: NodeId) -> bool {
+        self.answered_at.lock().get(&peer).is_some_and(|at| at.elapsed() < IDLE_AFTER)
     }
 
     /// The next call's notes. With none, the peer's task must end.
@@ -84,8 +94,20 @@ pub fn send(node: &Arc<Node>, note: &Bytes) {
 
 async fn drain(node: Arc<Node>, peer: NodeId) {
     while let Some(notes) = node.broadcasts.take(peer) {
-        // A call that got no answer may have arrived, so it is not repeated.
-        node.peers.call(peer, Request::Broadcast(notes), PATIENCE).await.ok();
+        // A call that got no answer may have arrived, so it is not repeated. A ping can be.
+        for _ in 0..PINGS {
+            if node.broadcasts.has_answered_lately(peer) {
+                break;
+            }
+            call(&node, peer, Request::Ping).await;
+        }
+        call(&node, peer, Request::Broadcast(notes)).await;
         tokio::time::sleep(PAUSE).await;
+    }
+}
+
+async fn call(node: &Node, peer: NodeId, request: Request) {
+    if node.peers.call(peer, request, PATIENCE).await.is_ok() {
+        node.broadcasts.answered_at.lock().insert(peer, Instant::now());
     }
 }

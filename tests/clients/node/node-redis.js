@@ -24,7 +24,7 @@ const client = createCluster({
   topologyRefreshOnReconnectionAttemptStrategy: 100,
   defaults: {
     // By default it never reconnects after this timeout, which also ends idle connections.
-    socket: { socketTimeout: 1500, reconnectStrategy: 100 },
+    socket: { socketTimeout: 1500, connectTimeout: 1500, reconnectStrategy: 100 },
     pingInterval: 500,
     disableOfflineQueue: true,
   },
