@@ -1,11 +1,14 @@
-//! A Raft file in memory that can go back to any of its earlier states.
+//! A Raft file and the copies' branches in memory, which can go back to any of their earlier states.
 
 use std::io;
 use std::sync::Arc;
 
 use braidstream_control::Error;
 use braidstream_control::host::Disk;
+use braidstream_replication::{Epoch, PartitionId};
 use parking_lot::Mutex;
+
+use crate::dice::pick;
 
 /// Clones share their contents.
 #[derive(Clone, Default)]
@@ -16,6 +19,8 @@ struct Contents {
     /// Every frame ever written, and whether it began a file.
     frames: Vec<(Vec<u8>, bool)>,
     is_given_up: bool,
+    /// Every branch record ever logged.
+    branches: Vec<(PartitionId, Epoch)>,
 }
 
 impl MemoryDisk {
@@ -26,11 +31,30 @@ impl MemoryDisk {
     /// A copy from an earlier time, often a recent one.
     pub fn old_copy(&self) -> Self {
         let mut contents = self.0.lock().clone();
-        let written = contents.frames.len();
-        let lost = rand::random_range(0..=crate::dice::pick(&[3, 10, written]));
-        contents.frames.truncate(written.saturating_sub(lost));
+        lose_end(&mut contents.frames);
+        lose_end(&mut contents.branches);
         Self(Arc::new(Mutex::new(contents)))
     }
+
+    /// Leaves the Raft file as it is.
+    pub fn take_copies_back(&self) {
+        lose_end(&mut self.0.lock().branches);
+    }
+
+    pub fn branch(&self, partition: PartitionId) -> Epoch {
+        self.0.lock().branches.iter().rfind(|(id, _)| *id == partition).map_or(0, |it| it.1)
+    }
+
+    pub fn log_branch(&self, partition: PartitionId, epoch: Epoch) {
+        if self.branch(partition) != epoch {
+            self.0.lock().branches.push((partition, epoch));
+        }
+    }
+}
+
+fn lose_end<T>(written: &mut Vec<T>) {
+    let lost = rand::random_range(0..=pick(&[3, 10, written.len()]));
+    written.truncate(written.len().saturating_sub(lost));
 }
 
 fn given_up() -> Error {
@@ -39,7 +63,7 @@ fn given_up() -> Error {
 
 impl Disk for MemoryDisk {
     fn read(&mut self) -> Result<Vec<Vec<u8>>, Error> {
-        let Contents { frames, is_given_up } = &*self.0.lock();
+        let Contents { frames, is_given_up, .. } = &*self.0.lock();
         let start = frames.iter().rposition(|&(_, is_first)| is_first).unwrap_or(0);
         let file = frames[start..].iter().map(|(frame, _)| frame.clone());
         if *is_given_up { Err(given_up()) } else { Ok(file.collect()) }

@@ -38,6 +38,8 @@ pub enum Fault {
     SlowDisk,
     BlankDisk,
     OldDisk,
+    /// The copies on most disks go back, which is more than may fail.
+    OldCopies,
     /// A second process of a node, at another address.
     Twin,
     /// The same, while the first is cut off for so long that it may lose its name.
@@ -186,11 +188,17 @@ impl<'a> Storm<'a> {
             }
             Fault::BlankDisk | Fault::OldDisk => {
                 self.may_forget = false;
-                self.may_move &= self.has_two_founders();
                 self.restart(victim);
                 let disk = &mut self.world.machines[victim].disk;
                 *disk =
                     if fault == Fault::OldDisk { disk.old_copy() } else { MemoryDisk::default() };
+            }
+            Fault::OldCopies => {
+                self.world.may_need_force = true;
+                for machine in all.into_iter().filter(|_| percent(90)) {
+                    self.restart(machine);
+                    self.world.machines[machine].disk.take_copies_back();
+                }
             }
             Fault::Twin | Fault::TwinOfCutOff | Fault::TwinOfPaused => {
                 (self.may_forget, self.may_move) = (false, false);
@@ -217,7 +225,6 @@ impl<'a> Storm<'a> {
             }
             Fault::NewAddress => {
                 self.may_move = false;
-                self.may_forget &= self.has_two_founders();
                 self.world.may_need_word = true;
                 let moved = self.world.twin_of(victim);
                 self.world.retire(victim);
@@ -243,20 +250,15 @@ impl<'a> Storm<'a> {
         match fault {
             Fault::BlankDisk | Fault::OldDisk => self.may_forget,
             Fault::Twin | Fault::TwinOfCutOff | Fault::TwinOfPaused => {
-                self.may_forget && may_move && is_ours && self.has_two_founders()
+                self.may_forget && may_move && is_ours
             }
             Fault::Stranger | Fault::NewAddress => may_move && is_ours,
             Fault::AddNode => exists && founders > 1 && has_room,
             Fault::RemoveNode | Fault::CancelMoves => exists,
+            Fault::OldCopies => exists && percent(30),
             Fault::Burst => exists && percent(10),
             _ => true,
         }
-    }
-
-    /// A node that has both moved and forgotten can find its cluster only through another founder.
-    fn has_two_founders(&self) -> bool {
-        let map = self.world.history.newest();
-        self.world.founders.iter().filter(|founder| map.counts(founder.id)).count() > 1
     }
 
     fn change_members(&mut self, fault: Fault, victim: MachineId, asked: MachineId) {

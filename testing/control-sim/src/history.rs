@@ -53,6 +53,11 @@ impl History {
         self.0.lock().maps.values().next_back().cloned().unwrap_or_default()
     }
 
+    /// The process that registered as `member`.
+    pub fn speaker(&self, member: &Member) -> Option<Arc<Process>> {
+        self.0.lock().speakers.get(&member.incarnation).cloned()
+    }
+
     /// Checks that a request, made once `before` had been shown, was committed after it.
     pub fn check_follows(&self, before: &Map, after: &Map, request: &str) {
         let (before, after) = (before.version(), after.version());

@@ -4,6 +4,7 @@
 //! numbers, as tokio and the control plane do, so a run repeats if those do. `tests/seeds` sees to
 //! both. A broken promise is a panic.
 
+mod copies;
 mod dice;
 mod disk;
 mod faults;

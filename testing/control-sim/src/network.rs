@@ -1,6 +1,10 @@
-//! TCP between machines. A cut holds bytes back until it is mended, and a dial across it times out.
+//! TCP between machines. A dial across a cut times out.
+//!
+//! Half of the cuts hold bytes back, as a proxy would. The others lose packets. The opposite direction
+//! then stalls too, for want of acknowledgements. What is resent comes late, and from a connection
+//! that its sender has closed, very late or never.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
@@ -16,14 +20,16 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
-use crate::dice::{pick, spread, up_to};
-use crate::tally;
+use crate::dice::{percent, pick, spread, up_to};
+use crate::tally::{self, Event};
 
 /// Also its control port, which is all that an address says here.
 pub type MachineId = usize;
 
-/// The longest that TCP's backoff delays bytes after a cut.
+/// The longest that bytes are delayed after a cut that held them back.
 pub const MAX_BACKOFF_MS: u64 = 1000;
+/// The same for a closed connection. Longer than a ticket lasts.
+const MAX_LATENESS_MS: u64 = 12_000;
 const SYN_RETRY: Duration = Duration::from_secs(1);
 
 pub fn address_of(machine: MachineId, host: &str) -> Address {
@@ -43,8 +49,8 @@ struct State {
     /// The machines whose packets are later than that.
     delays_ms: BTreeMap<MachineId, u64>,
     ports: BTreeMap<MachineId, mpsc::UnboundedSender<Caller>>,
-    /// From and to.
-    cuts: BTreeSet<(MachineId, MachineId)>,
+    /// From and to, and since when it loses packets, if it does.
+    cuts: BTreeMap<(MachineId, MachineId), Option<Instant>>,
     /// When each machine's last cut or reset ended.
     troubled_at: BTreeMap<MachineId, Instant>,
     pipes: Vec<Weak<Mutex<Pipe>>>,
@@ -57,10 +63,34 @@ struct Pipe {
     /// With their times of arrival. An empty one is the end.
     packets: VecDeque<(Instant, VecDeque<u8>)>,
     is_reset: bool,
+    /// How many more packets arrive while none is acknowledged.
+    window: Option<u32>,
+    /// Its end was lost, so the reader learns of that only by writing.
+    is_half_open: bool,
     reader: Option<Waker>,
 }
 
 impl Pipe {
+    fn hold_for(&mut self, delay: Duration) {
+        if let Some((arrival, _)) = self.packets.front_mut() {
+            *arrival = Instant::now() + delay;
+        }
+    }
+
+    /// The sender's backoff has grown to `backoff_ms` at most, while its packets were lost.
+    fn resend(&mut self, backoff_ms: u64) {
+        if self.packets.back().is_none_or(|(_, bytes)| !bytes.is_empty()) {
+            self.hold_for(up_to(backoff_ms));
+        } else if percent(30) {
+            tally::count(Event::EndLost);
+            self.packets.truncate(rand::random_range(..self.packets.len()));
+            self.is_half_open = true;
+        } else {
+            tally::count(Event::DeliveredLate);
+            self.hold_for(spread(&[backoff_ms, MAX_LATENESS_MS]));
+        }
+    }
+
     fn wake(&mut self) {
         self.reader.take().into_iter().for_each(Waker::wake);
     }
@@ -72,11 +102,18 @@ impl State {
     }
 
     fn joins(&self, a: MachineId, b: MachineId) -> bool {
-        !self.cuts.contains(&(a, b)) && !self.cuts.contains(&(b, a))
+        !self.cuts.contains_key(&(a, b)) && !self.cuts.contains_key(&(b, a))
+    }
+
+    fn note_trouble(&mut self, machines: [MachineId; 2], until: Instant) {
+        for machine in machines {
+            let latest = self.troubled_at.entry(machine).or_insert(until);
+            *latest = until.max(*latest);
+        }
     }
 
     fn disturb(&mut self, from: MachineId, to: MachineId, change: impl Fn(&mut Pipe)) {
-        self.troubled_at.extend([(from, Instant::now()), (to, Instant::now())]);
+        self.note_trouble([from, to], Instant::now());
         self.pipes.retain(|pipe| pipe.strong_count() > 0);
         for pipe in self.pipes.iter().filter_map(Weak::upgrade) {
             let mut pipe = pipe.lock();
@@ -95,25 +132,34 @@ impl Network {
             usual_delay_ms: pick(&[1, 1, 3, 20]),
             delays_ms: BTreeMap::new(),
             ports: BTreeMap::new(),
-            cuts: BTreeSet::new(),
+            cuts: BTreeMap::new(),
             troubled_at: BTreeMap::new(),
             pipes: Vec::new(),
         })))
     }
 
     pub fn cut(&self, from: MachineId, to: MachineId) {
-        self.0.lock().cuts.insert((from, to));
+        let mut state = self.0.lock();
+        let lossy_since = state.cuts.entry((from, to)).or_insert(percent(50).then(Instant::now));
+        if lossy_since.is_some() {
+            state.disturb(to, from, |pipe| pipe.window = Some(rand::random_range(0..10)));
+        }
     }
 
     pub fn mend(&self, from: MachineId, to: MachineId) {
         let mut state = self.0.lock();
-        if state.cuts.remove(&(from, to)) {
-            state.disturb(from, to, |pipe| {
-                if let Some((arrival, _)) = pipe.packets.front_mut() {
-                    *arrival = Instant::now() + spread(&[1, 200, MAX_BACKOFF_MS]);
-                }
-            });
-        }
+        let Some(lossy_since) = state.cuts.remove(&(from, to)) else { return };
+        let Some(length) = lossy_since.map(|since| since.elapsed()) else {
+            return state.disturb(from, to, |it| it.hold_for(spread(&[1, 200, MAX_BACKOFF_MS])));
+        };
+        let backoff_ms = length.as_millis() as u64;
+        state.note_trouble([from, to], Instant::now() + length);
+        state.disturb(from, to, |pipe| pipe.resend(backoff_ms));
+        state.disturb(to, from, |pipe| {
+            if pipe.window.take() == Some(0) {
+                pipe.resend(backoff_ms);
+            }
+        });
     }
 
     /// Breaks the connections between two machines, and drops what is on its way.
@@ -137,7 +183,7 @@ impl Network {
 
     pub fn was_troubled_since(&self, machine: MachineId, time: Instant) -> bool {
         let state = self.0.lock();
-        state.cuts.iter().any(|&(from, to)| from == machine || to == machine)
+        state.cuts.keys().any(|&(from, to)| from == machine || to == machine)
             || state.troubled_at.get(&machine).is_some_and(|&at| at >= time)
     }
 
@@ -166,7 +212,15 @@ impl Network {
     }
 
     fn pipe(&self, from: MachineId, to: MachineId) -> Arc<Mutex<Pipe>> {
-        let pipe = Pipe { from, to, packets: VecDeque::new(), is_reset: false, reader: None };
+        let pipe = Pipe {
+            from,
+            to,
+            packets: VecDeque::new(),
+            is_reset: false,
+            window: None,
+            is_half_open: false,
+            reader: None,
+        };
         let pipe = Arc::new(Mutex::new(pipe));
         self.0.lock().pipes.push(Arc::downgrade(&pipe));
         pipe
@@ -193,6 +247,11 @@ impl End {
         tracing::trace!("{from} > {to}: {}", describe(bytes));
         pipe.packets.push_back((now + state.delay(from), bytes.to_vec().into()));
         pipe.wake();
+        let mut incoming = self.incoming.lock();
+        if incoming.is_half_open && state.joins(from, to) {
+            incoming.is_reset = true;
+            incoming.wake();
+        }
     }
 }
 
@@ -230,7 +289,7 @@ impl AsyncRead for End {
         if pipe.is_reset {
             return Poll::Ready(Err(ErrorKind::ConnectionReset.into()));
         }
-        let is_cut = state.cuts.contains(&(pipe.from, pipe.to));
+        let is_cut = state.cuts.contains_key(&(pipe.from, pipe.to)) || pipe.window == Some(0);
         let Some((arrival, bytes)) = pipe.packets.front_mut().filter(|_| !is_cut) else {
             pipe.reader = Some(cx.waker().clone());
             return Poll::Pending;
@@ -244,7 +303,9 @@ impl AsyncRead for End {
             buffer.initialize_unfilled_to(bytes.len().min(buffer.remaining())),
         )?;
         buffer.advance(length);
-        pipe.packets.pop_front_if(|(_, rest)| rest.is_empty() && length > 0);
+        if pipe.packets.pop_front_if(|(_, rest)| rest.is_empty() && length > 0).is_some() {
+            pipe.window = pipe.window.map(|left| left - 1);
+        }
         Poll::Ready(Ok(()))
     }
 }

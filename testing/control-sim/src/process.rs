@@ -2,6 +2,7 @@
 //!
 //! openraft's own tasks are not paused. They reach the network and the disk only through ones that are.
 
+use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::io;
 use std::sync::{Arc, OnceLock, Weak};
@@ -11,7 +12,7 @@ use std::time::Duration;
 use braidstream_cluster::Map;
 use braidstream_control::host::{Host, Opening};
 use braidstream_control::{Control, Error};
-use braidstream_replication::NodeId;
+use braidstream_replication::{Epoch, NodeId, PartitionId};
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
@@ -19,6 +20,7 @@ use tokio::time::{Instant, sleep};
 use tracing::{Instrument, Span};
 
 use crate::dice::{pick, up_to};
+use crate::disk::MemoryDisk;
 use crate::network::{MachineId, Network, machine_at};
 
 pub struct Process {
@@ -26,6 +28,7 @@ pub struct Process {
     pub node: NodeId,
     pub started_at: Instant,
     pub network: Network,
+    pub disk: MemoryDisk,
     pub control: OnceLock<Control>,
     /// Set if it stopped by itself.
     pub failure: OnceLock<Error>,
@@ -45,15 +48,18 @@ struct State {
     pauses: u64,
     slow_sync_ms: Option<u64>,
     dies_after_write: bool,
+    /// The copies that have been in step since it started.
+    proven: BTreeSet<PartitionId>,
 }
 
 impl Process {
-    pub fn new(machine: MachineId, node: NodeId, network: Network) -> Arc<Self> {
+    pub fn new(machine: MachineId, node: NodeId, network: Network, disk: MemoryDisk) -> Arc<Self> {
         Arc::new_cyclic(|me| Self {
             machine,
             node,
             started_at: Instant::now(),
             network,
+            disk,
             control: OnceLock::new(),
             failure: OnceLock::new(),
             me: me.clone(),
@@ -76,6 +82,15 @@ impl Process {
     /// Its map, if it has registered and still runs.
     pub fn map(&self) -> Option<Map> {
         Some(self.control()?.maps().borrow().clone()).filter(Map::is_bootstrapped)
+    }
+
+    pub fn log_branch(&self, partition: PartitionId, epoch: Epoch) {
+        self.disk.log_branch(partition, epoch);
+        self.state.lock().proven.insert(partition);
+    }
+
+    pub fn is_proven(&self, partition: PartitionId) -> bool {
+        self.state.lock().proven.contains(&partition)
     }
 
     pub fn kill(&self) {

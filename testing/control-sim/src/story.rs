@@ -1,7 +1,6 @@
 //! One run: a founding, storms, and sometimes a disaster.
 
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 
 use braidstream_cluster::Rebalance;
@@ -14,8 +13,8 @@ use crate::disk::MemoryDisk;
 use crate::faults::{Fault, Storm};
 use crate::history::History;
 use crate::network::{MachineId, machine_at};
-use crate::process::Process;
 use crate::tally::{self, Event, Tally};
+use crate::workload;
 use crate::world::{CHECK_INTERVAL, World, member};
 
 /// Long enough for every node to dial the others, and for several elections.
@@ -29,6 +28,7 @@ const THEMES: &[&[Fault]] = {
         &[Kill, KillAfterWrite, Isolate],
         &[Split, Split, Pause, BlankDisk, OldDisk],
         &[Scramble, Scramble, Scramble, OldDisk],
+        &[CutOneWay, CutPair, Kill, PowerLoss, OldCopies],
         &[AddNode, RemoveNode, Split, Kill, OldDisk],
         &[Twin, TwinOfCutOff, TwinOfPaused, Split, Kill],
     ]
@@ -53,20 +53,15 @@ pub async fn run() -> Tally {
 }
 
 async fn found(size: usize) -> World {
-    loop {
-        let mut world = World::new(size);
-        let (history, is_stormy) = (world.history.clone(), percent(25));
-        world.in_use().into_iter().for_each(|it| world.start(it));
-        if is_stormy {
-            Storm::new(&mut world).rage(&[Fault::Found, Fault::Found]).await;
-        }
-        let Err(problem) = world.try_to_settle(&history).await else { return world };
-        // A founder that restarts during a founding can leave two attempts with different ids. The
-        // nodes then refuse each other and say so, and the operator starts again.
-        assert!(is_stormy && problem.contains("founded separately"), "{problem}");
-        tally::count(Event::SplitFounding);
-        world.in_use().into_iter().for_each(|it| world.kill(it));
+    let mut world = World::new(size);
+    world.in_use().into_iter().for_each(|it| world.start(it));
+    if percent(25) {
+        use Fault::{Found, Kill, KillAfterWrite, LatePackets};
+        let kinds = [Found, Found, Found, Kill, KillAfterWrite, LatePackets];
+        Storm::new(&mut world).rage(&kinds[..pick(&[3, 4, 6])]).await;
     }
+    world.settle(&world.history.clone()).await;
+    world
 }
 
 fn for_each_pair(side: &[MachineId], rest: &[MachineId], change: impl Fn(MachineId, MachineId)) {
@@ -166,8 +161,7 @@ async fn copy_cluster(world: &mut World) {
 /// Rule N3. Half of the voters or more are lost, the rest take over, and the lost ones return.
 /// Sometimes those have taken over too.
 async fn lose_site(world: &mut World) {
-    // By then the map is on every disk, however slow.
-    sleep(A_WHILE).await;
+    sleep(spread(&[0, 500, 4000])).await;
     let history = world.history.clone();
     let (map, mut members) = (history.newest(), world.in_use());
     members.retain(|&it| map.member(world.machines[it].config.node_id).is_some());
@@ -182,10 +176,12 @@ async fn lose_site(world: &mut World) {
     let rest: Vec<_> = world.in_use().into_iter().filter(|it| !lost.contains(it)).collect();
     for_each_pair(&lost, &rest, |from, to| world.network.cut(from, to));
     let has_rivals = percent(25);
-    let rival = history.fork();
+    let (rival, are_only_cut_off) = (history.fork(), !has_rivals && percent(40));
     for &machine in &lost {
         world.leavers.insert(world.machines[machine].config.node_id);
-        world.kill(machine);
+        if !are_only_cut_off {
+            world.kill(machine);
+        }
     }
     sleep(spread(&[100, 2000])).await;
     for &machine in left.iter().filter(|_| percent(40)) {
@@ -211,10 +207,7 @@ async fn lose_site(world: &mut World) {
     world.settle(&history).await;
     if percent(50) {
         sleep(A_WHILE).await;
-        let force = async |it: Arc<Process>, _| {
-            it.control()?.force(it.control()?.plan_force().await.ok()?).await.ok()
-        };
-        world.on(pick(&left), force).await.ok();
+        world.on(pick(&left), workload::force).await.ok();
         Storm::new(world).rage(THEMES[0]).await;
         world.settle(&history).await;
         Storm::new(world).rage(&[Fault::AddNode, Fault::AddNode, Fault::Kill]).await;
@@ -227,7 +220,7 @@ async fn lose_site(world: &mut World) {
 /// An operator tries until `left` have given up `lost`, while one of them may crash.
 async fn take_over(world: &mut World, left: &[MachineId], lost: &[MachineId], history: &History) {
     // Survivors that hold no copy get no vote, so any takeover may leave a sole voter.
-    world.may_need_word = true;
+    (world.may_need_word, world.may_need_force) = (true, true);
     let give_up = Instant::now() + PATIENCE;
     for attempt in 0.. {
         left.iter().for_each(|&it| world.start(it));

@@ -15,11 +15,13 @@ pub enum Event {
     Founding,
     FoundingRefused,
     SecondFounding,
-    SplitFounding,
     ClusterCopied,
     Takeover,
     RivalTakeover,
     OperatorsWord,
+    ElectionHeldBack,
+    DeliveredLate,
+    EndLost,
     MemberAdded,
     TwinTookName,
     TwinRefused,
@@ -42,8 +44,7 @@ thread_local! {
 impl Tally {
     /// The events and faults that a search of this many seeds must reach.
     pub fn expected_kinds(seeds: usize) -> Vec<String> {
-        let rare =
-            ["SplitFounding", "RivalTakeover", "OperatorsWord", "StoppedAsSuperseded", "Burst"];
+        let rare = ["RivalTakeover", "OperatorsWord", "StoppedAsSuperseded", "Burst"];
         let events = Event::iter().map(|it| format!("{it:?}"));
         let kinds = events.chain(Fault::iter().map(|it| format!("{it:?}")));
         kinds.filter(|kind| seeds >= 100_000 || !rare.contains(&kind.as_str())).collect()

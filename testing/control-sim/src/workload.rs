@@ -6,11 +6,10 @@ use std::time::Duration;
 use braidstream_cluster::{Map, Vitals};
 use braidstream_config::Config;
 use braidstream_control::Control;
-use braidstream_replication::{Position, Progress, Report};
 use futures_util::future::join_all;
 use tokio::time::sleep;
 
-use crate::disk::MemoryDisk;
+use crate::copies;
 use crate::history::History;
 use crate::network::machine_at;
 use crate::process::Process;
@@ -23,16 +22,16 @@ pub async fn run(
     process: Arc<Process>,
     config: Config,
     application: &'static str,
-    disk: MemoryDisk,
     history: History,
 ) {
     let (before, callers) = (history.newest(), process.network.listen(process.machine));
-    let started = Control::start_on(&config, application, process.clone(), callers, Box::new(disk));
+    let disk = Box::new(process.disk.clone());
+    let started = Control::start_on(&config, application, process.clone(), callers, disk);
     let failure = match started.await {
         Ok(control) => {
             process.control.set(control.clone()).ok();
-            process.run(follow_maps(process.clone(), control.clone(), history, before));
-            process.run(set_vitals(process.clone(), control.clone()));
+            process.run(follow_maps(process.clone(), control.clone(), history.clone(), before));
+            process.run(set_vitals(process.clone(), control.clone(), history));
             control.failed().await
         }
         Err(error) => error,
@@ -52,43 +51,19 @@ async fn follow_maps(process: Arc<Process>, control: Control, history: History, 
         let map = maps.borrow_and_update().clone();
         tracing::debug!(version = map.version(), "has a map");
         history.show(&map);
-        report(&process, &control, &map);
+        copies::advance(&process, &history);
         maps.changed().await.ok();
     }
 }
 
-/// Its copies are always in step, so that elections and moves go through.
-fn report(process: &Process, control: &Control, map: &Map) {
-    control.report(map.partitions().filter_map(|(id, partition)| {
-        let assignment = &partition.assignment;
-        let report = match partition.active() {
-            None if assignment.is_held_by(process.node) => {
-                let branch_epoch = assignment.epoch;
-                let position = Position { branch_epoch, seqno: 1, proven: true, damaged: false };
-                Report::Position(assignment.epoch, position)
-            }
-            Some(active) if active == process.node => {
-                let mut in_step = assignment.holders();
-                in_step.retain(|holder| map.is_alive(*holder));
-                let drained_at = assignment.handover_to.map(|_| 1);
-                Report::Progress(
-                    assignment.epoch,
-                    Progress { established: true, in_step, drained_at },
-                )
-            }
-            _ => return None,
-        };
-        Some((id, report))
-    }));
-}
-
-async fn set_vitals(process: Arc<Process>, control: Control) {
+async fn set_vitals(process: Arc<Process>, control: Control, history: History) {
     loop {
         let map = process.map().unwrap_or_default();
         let is_linked = |at: &str| process.network.reaches(process.machine, machine_at(at));
         let peers = map.members().map(|member| &member.info).filter(|it| it.id != process.node);
         let links_up = peers.filter(|it| is_linked(&it.control_address)).map(|it| it.id).collect();
         control.set_vitals(Vitals { loaded: true, links_up, ..Vitals::default() });
+        copies::advance(&process, &history);
         sleep(VITALS_INTERVAL).await;
     }
 }
@@ -113,6 +88,11 @@ pub async fn burst(process: Arc<Process>, history: History) {
     for _ in 0..11 {
         join_all((0..100).map(|_| commit(process.clone(), history.clone()))).await;
     }
+}
+
+/// Forces the elections that wait.
+pub async fn force(process: Arc<Process>, _: History) -> Option<()> {
+    process.control()?.force(process.control()?.plan_force().await.ok()?).await.ok()
 }
 
 /// Rule N1: once the cluster exists, `found` must say so.

@@ -4,10 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use braidstream_cluster::WaitReason::CopiesLost;
 use braidstream_cluster::{Map, MemberState, voters};
 use braidstream_config::{ClusterId, Config, Member};
 use braidstream_control::Error;
 use braidstream_replication::NodeId;
+use futures_util::future::OptionFuture;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
@@ -46,6 +48,8 @@ pub struct World {
     pub leavers: BTreeSet<NodeId>,
     /// Since the cluster was last healthy, a node has moved or has been the only one.
     pub may_need_word: bool,
+    /// Since then, the copies on more than one disk have gone back or been lost.
+    pub may_need_force: bool,
     racks: u32,
     blank_config: Config,
 }
@@ -72,6 +76,7 @@ impl World {
             founders,
             leavers: BTreeSet::new(),
             may_need_word: false,
+            may_need_force: false,
             racks,
             blank_config,
         };
@@ -150,8 +155,8 @@ impl World {
         }
         let Machine { config, application, disk, history, .. } = self.machines[id].clone();
         tracing::info!(machine = id, node = config.node_id, "starts");
-        let process = Process::new(id, config.node_id, self.network.clone());
-        process.run(workload::run(process.clone(), config, application, disk, history));
+        let process = Process::new(id, config.node_id, self.network.clone(), disk);
+        process.run(workload::run(process.clone(), config, application, history));
         self.machines[id].process = Some(process);
     }
 
@@ -202,10 +207,6 @@ impl World {
 
     /// Liveness: with no faults left, the cluster must become healthy, and commit.
     pub async fn settle(&mut self, history: &History) {
-        self.try_to_settle(history).await.unwrap_or_else(|problem| panic!("{problem}"));
-    }
-
-    pub async fn try_to_settle(&mut self, history: &History) -> Result<(), String> {
         let give_up = Instant::now() + PATIENCE;
         let mut led_at = Instant::now();
         loop {
@@ -226,12 +227,12 @@ impl World {
             let commits = self.problem(history).is_none()
                 && self.on(asked, workload::commit).await == Ok(true);
             let idle = (!commits).then(|| "nothing commits".into());
-            let Some(problem) = self.problem(history).or(idle) else { break };
-            if Instant::now() >= give_up {
-                return Err(format!("not healthy: {problem}; {}", self.states(history)));
-            }
+            let unwell = self.tend_partitions(asked, history).await;
+            let Some(problem) = self.problem(history).or(idle).or(unwell) else { break };
+            assert!(Instant::now() < give_up, "not healthy: {problem}; {}", self.states(history));
         }
         tracing::info!("the cluster is healthy");
+        self.may_need_force &= has_given_up(&history.newest());
         let mut processes = self.of_cluster(history).into_iter().filter_map(|it| self.process(it));
         self.may_need_word = processes.any(|it| {
             it.control().is_some_and(|control| control.raft_status().voters == [it.node])
@@ -241,7 +242,25 @@ impl World {
                 self.retire(machine);
             }
         }
-        Ok(())
+    }
+
+    /// Forces the elections that may wait for that, and returns what is still wrong.
+    async fn tend_partitions(&mut self, asked: MachineId, history: &History) -> Option<String> {
+        // The lost copies never return, and the story decides whether to force without them.
+        if has_given_up(&history.newest()) {
+            return None;
+        }
+        let ask = self.follows_leader(asked).then(|| {
+            self.on(asked, async |it, _| it.control()?.health().await.ok())
+        });
+        let Some(Ok(Some(health))) = OptionFuture::from(ask).await else {
+            return Some("no leader answers".into());
+        };
+        if self.may_need_force && health.waiting.iter().any(|it| it.reason == CopiesLost) {
+            tally::count(Event::ElectionHeldBack);
+            self.on(asked, workload::force).await.ok();
+        }
+        (!health.healthy).then(|| format!("{health:?}"))
     }
 
     pub fn follows_leader(&self, machine: MachineId) -> bool {
@@ -343,6 +362,10 @@ impl World {
         };
         Vec::from_iter(self.of_cluster(history).into_iter().filter_map(state)).join("; ")
     }
+}
+
+fn has_given_up(map: &Map) -> bool {
+    map.members().any(|member| map.was_given_up(member.info.id))
 }
 
 fn racked(machine: MachineId, racks: u32) -> Member {
