@@ -21,8 +21,7 @@ One cost had to be taken back. A peer whose disk went back to before a move took
 take the addresses from newer logs missed blank disks and non-voters, in 5 seeds of 42,000. Now the asker names the entry that put it at its address, and is
 answered if that is newer than the voters that the peer knows. An original that has been replaced has no such entry.
 
-One of those seeds still ends with a [needless request for the word](new-needless-request-for-the-word.md): 21608, where a disk goes back 50 ms after a moved voter has regained its vote, and then both other
-nodes restart. It loses nothing. We guessed at a stale address book with an equal entry, which was wrong, and did not trace it further.
+One of those seeds still ended with a [needless request for the word](new-needless-request-for-the-word.md), which was traced later.
 
 **Cost.** A moved voter is back about 3 s later. If the others have no majority without it, the operator runs one command.
 

@@ -11,6 +11,17 @@ command, or after `status` has shown a new leader.
 
 **Fix.** The leader hears from a majority before it gives a ticket, so that command is now refused. The error and the manual say to check `status` once it shows a leader.
 
-**What remains** cannot be fixed: a new leader cannot tell whether an entry in its log was acknowledged, so it must commit it.
+**What remains** cannot be fixed: a new leader cannot tell whether an entry in its log was acknowledged, so it must commit it. We checked whether the
+map could then refuse it, by a bound that the command carries.
 
-**Test.** `a_leader_that_has_just_lost_its_majority_gives_no_ticket` in `crates/control/src/tests/late.rs`.
+| Bound | Why not |
+|---|---|
+| A deadline | Every node must apply an entry alike, so the time must come from the log. The entry's own is in time. The next leader's is late also for a command that was acknowledged just before its leader died. |
+| "Only in my term" | The same: the log does not show in whose term an entry was committed. |
+| It counts only once a second entry confirms it | The second entry has the same window. The ticket already is such a first phase. |
+| The leader logs a withdrawal when it fails | The others may have committed the command without it, and acted on it. |
+
+Each either changes nothing, or undoes a command that was acknowledged.
+
+**Tests.** In `crates/control/src/tests/late.rs`, `a_leader_that_has_just_lost_its_majority_gives_no_ticket`, and
+`a_command_that_failed_takes_no_effect_once_its_ticket_has_run_out`, which is expected to fail.

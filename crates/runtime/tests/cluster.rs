@@ -24,12 +24,13 @@ fn one_address_is_enough_to_find_the_whole_cluster() {
 #[test]
 fn any_doubt_about_one_node_makes_the_cluster_unhealthy() {
     type Spoil = fn(&mut NodeStatus);
-    let cases: [(Spoil, &str); 8] = [
+    let cases: [(Spoil, &str); 9] = [
         (|node| node.state = NodeState::Loading, "node 2 is loading"),
         (|node| node.usage.is_full = true, "node 2 is full"),
         (|node| node.clock_problem = Some("has a bad clock".into()), "node 2 has a bad clock"),
         (|node| node.unproven = 1, "1 copies that have not caught up"),
         (|node| node.not_in_step = 1, "1 partitions have a copy that is not in step"),
+        (|node| node.absence_ms = 1000, "has yet to record the return of node 2"),
         (|node| node.incarnation += 9, "have not heard from it"),
         (|node| node.replicas -= 1, "has not yet taken up"),
         (|node| node.cluster_id = "other".into(), "another cluster"),
@@ -42,6 +43,15 @@ fn any_doubt_about_one_node_makes_the_cluster_unhealthy() {
         let problem = &status.problems[0];
         assert!(problem.contains(expected), "{problem}");
     }
+}
+
+#[test]
+fn two_voters_are_unhealthy_while_a_third_could_join() {
+    let cluster = FakeCluster::start();
+    cluster.world().statuses.get_mut(&1).unwrap().raft_voters = vec![0, 1];
+    let status = cluster.admin().status().unwrap();
+    assert!(!status.healthy);
+    assert_eq!(status.problems, ["the Raft leader has yet to give a vote to nodes 2, 3"]);
 }
 
 #[test]

@@ -37,7 +37,7 @@ fn replicate(
 ) -> Progress {
     let (assignment, branch) = (&partition.assignment, active.disk.branch(id));
     assert!(
-        branch == assignment.epoch || { let t = format!("{partition:?}"); let e: u64 = t.split("established: ").nth(1).unwrap().split(',').next().unwrap().parse().unwrap(); branch >= e || assignment.forced_epoch > e },
+        branch >= partition.established || assignment.forced_epoch > partition.established,
         "node {} was elected with branch {branch}, behind a committed epoch: {partition:?}",
         active.node
     );

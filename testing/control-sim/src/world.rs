@@ -250,9 +250,9 @@ impl World {
         if has_given_up(&history.newest()) {
             return None;
         }
-        let ask = self.follows_leader(asked).then(|| {
-            self.on(asked, async |it, _| it.control()?.health().await.ok())
-        });
+        let ask = self
+            .follows_leader(asked)
+            .then(|| self.on(asked, async |it, _| it.control()?.health().await.ok()));
         let Some(Ok(Some(health))) = OptionFuture::from(ask).await else {
             return Some("no leader answers".into());
         };

@@ -195,9 +195,10 @@ impl ClusterStatus {
     fn judge_returns(&mut self) {
         let Some(leader) = self.raft_leader.and_then(|id| self.node(id)) else { return };
         let voters = leader.raft_voters.iter().copied().collect();
+        let returning = self.nodes.iter().filter(|node| self.healthy && node.absence_ms > 0);
         let problems = [
             (Vec::from_iter(awaited_voters(&self.map, &voters)), "give a vote to"),
-            (Vec::from_iter(self.map.returning().filter(|_| self.healthy)), "record the return of"),
+            (returning.map(|node| node.id).collect(), "record the return of"),
         ];
         for (nodes, task) in problems.into_iter().filter(|(nodes, _)| !nodes.is_empty()) {
             self.healthy = false;

@@ -55,6 +55,8 @@ pub struct NodeStatus {
     /// Set while its work waits long, even if its peers' does too.
     pub overload: Option<Overload>,
     pub drained: bool,
+    /// How long its map says that it has been away. It stays set until just after it has caught up.
+    pub absence_ms: u64,
     /// The worst lag that is this node's fault. The asker works it out from all the nodes' links.
     pub caused_lag_ms: u64,
     pub actives: u32,
