@@ -1,15 +1,16 @@
 //! Rule F5, with emptied, restored and corrupt disks.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::thread::sleep;
 
 use braidstream_replication::NodeId;
-use openraft::{EntryPayload, Membership};
+use openraft::{BasicNode, EntryPayload, Membership};
 
 use super::cluster::{A_WHILE, Cluster, eventually};
 use crate::Error;
 use crate::storage::{Change, Stored};
-use crate::types::{Ballot, Entry, LogId};
+use crate::types::{Ballot, Entry, LogId, Vote};
 
 /// Commits an entry on a bare majority, makes one of those voters forget it, and leaves that
 /// voter with the ones that never had it. Together they are a majority too.
@@ -228,4 +229,31 @@ fn a_voter_is_not_taken_for_a_twin_by_a_peer_whose_map_is_behind_its_log() {
     // What it notes on applying only the entries from before a move.
     cluster.control(0).node.admission.directory.record(1, "127.0.0.1:1");
     cluster.start_all([1]);
+}
+
+/// Node 3 led after it had lost its vote, and only it has the entry that ends the next change.
+#[test]
+fn a_recovery_goes_on_asking_a_voter_that_only_an_uncommitted_entry_has_dropped() {
+    let mut cluster = Cluster::new(4, 0);
+    let vote = Vote::new_committed(1, 3);
+    let entry = |index, sets: &[&[NodeId]]| {
+        let address = |id: NodeId| BasicNode::new(&cluster.configs[id as usize].me().control);
+        let nodes = BTreeMap::from_iter(sets[0].iter().map(|&id| (id, address(id))));
+        let sets = sets.iter().map(|set| set.iter().copied().collect()).collect();
+        let payload = EntryPayload::Membership(Membership::new(sets, nodes).unwrap());
+        Entry { log_id: LogId { leader_id: vote.leader_id, index }, payload }
+    };
+    let log = [entry(1, &[&[0, 1, 2]]), entry(2, &[&[0, 1, 2], &[1, 2]]), entry(3, &[&[1, 2]])];
+    for (id, length) in [(1, 2), (2, 2), (3, 3)] {
+        cluster.start(id);
+        for change in [Change::Vote(vote), Change::Append(log[..length].into())] {
+            cluster.on(id, async |it| it.node.store.change_and_sync(change).await).unwrap();
+        }
+        cluster.kill(id);
+    }
+    (1..4).for_each(|id| cluster.start(id));
+    let runs_raft = |id| cluster.control(id).node.voter.raft.get().is_some();
+    eventually("two recoveries end on node 3's word", || (1..3).all(runs_raft).then_some(()));
+    cluster.start(0);
+    cluster.registered(0);
 }

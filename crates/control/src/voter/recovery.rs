@@ -104,14 +104,14 @@ async fn ask_everyone(node: &Node) {
 }
 
 /// Keeps asking while this node's own log is older than it would vote for. A further answer may
-/// show that the entries it lacks were never committed.
+/// show that the entries it lacks were never committed. It may have to come from a voter that
+/// those entries drop.
 pub async fn complete(node: Arc<Node>) {
     let own_log = || node.store.state().last_log();
     while !node.voter.allows(own_log()) {
         if node.route.fresh_leader().is_none() {
-            let voters = node.voter.recovery.borrow().as_ref().map(Recovery::other_voters);
-            let asks = voters.into_iter().flatten().map(|voter| ask(&node, voter));
-            join_all(asks).await;
+            let peers = node.peers.known().into_iter().filter(|&peer| peer != node.id);
+            join_all(peers.map(|peer| ask(&node, peer))).await;
         }
         sleep(LATE_RETRY_DELAY).await;
     }
