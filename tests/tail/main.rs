@@ -2,6 +2,7 @@
 
 mod load;
 mod replay;
+mod slow_reader;
 
 use std::fs::{self, File};
 use std::path::Path;

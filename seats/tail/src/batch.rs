@@ -1,6 +1,8 @@
 //! What a consumer is given.
 
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use braidstream_replication::codec::Reader;
 use braidstream_replication::{PartitionId, Seqno};
@@ -19,6 +21,25 @@ pub struct Batch {
     /// Unix time minus cluster time.
     pub(crate) clock_lag: u64,
     prefixes: Vec<Vec<u8>>,
+    pub(crate) reading: Reading,
+}
+
+/// Tells a slow application from a stuck one, for which the nodes keep no snapshot.
+#[derive(Clone, Default)]
+pub(crate) struct Reading(Arc<AtomicBool>);
+
+impl Reading {
+    pub fn note(&self) {
+        // Several threads call this for each event, and a store would make them take turns.
+        if !self.0.load(Relaxed) {
+            self.0.store(true, Relaxed);
+        }
+    }
+
+    /// Whether any has been noted since the last call.
+    pub fn take(&self) -> bool {
+        self.0.swap(false, Relaxed)
+    }
 }
 
 /// One step in a partition. As JSON, it is one line of `braidstream tail`.
@@ -113,7 +134,7 @@ impl Change<'_> {
 
 impl Batch {
     pub(crate) fn new(pieces: Vec<(PartitionId, Vec<Piece>)>, clock_lag: u64) -> Self {
-        Self { pieces, clock_lag, prefixes: Vec::new() }
+        Self { pieces, clock_lag, prefixes: Vec::new(), reading: Reading::default() }
     }
 
     /// Leaves out the keys that start with none of `prefixes`, if any are given.
@@ -126,6 +147,8 @@ impl Batch {
         self,
         mut visit: impl FnMut(PartitionId, Raw) -> io::Result<()>,
     ) -> io::Result<()> {
+        let mut visit =
+            |partition, raw: Raw| visit(partition, raw).inspect(|()| self.reading.note());
         for (partition, pieces) in self.pieces {
             for piece in pieces {
                 match piece {
@@ -143,6 +166,7 @@ impl Batch {
     /// Visits the events, until `visit` fails or a snapshot's temporary file does.
     pub fn for_each(self, mut visit: impl FnMut(Event) -> io::Result<()>) -> io::Result<()> {
         let view = View { clock_lag: self.clock_lag, prefixes: &self.prefixes };
+        let mut visit = |event: Event| visit(event).inspect(|()| self.reading.note());
         for (partition, pieces) in self.pieces {
             for piece in pieces {
                 match piece {
@@ -162,7 +186,13 @@ impl Batch {
         for (partition, pieces) in self.pieces {
             if filled >= bytes {
                 filled = 0;
-                parts.push(Self::new(Vec::new(), self.clock_lag).with_prefixes(&self.prefixes));
+                let (prefixes, reading) = (self.prefixes.clone(), self.reading.clone());
+                parts.push(Self {
+                    pieces: Vec::new(),
+                    clock_lag: self.clock_lag,
+                    prefixes,
+                    reading,
+                });
             }
             filled += pieces.iter().map(Piece::bytes).sum::<usize>();
             parts.last_mut().expect("one was begun").pieces.push((partition, pieces));

@@ -14,6 +14,7 @@ use braidstream_replication::{
 };
 use crossbeam_channel::{Receiver, Sender};
 
+use crate::batch::Reading;
 use crate::feed::{Feed, Queue};
 use crate::position::{ForeignPosition, Place};
 use crate::reach::Reach;
@@ -23,6 +24,8 @@ use crate::{Batch, CommitPoint, Position};
 const BATCH_INTERVAL: Millis = 50;
 /// How often missing links and streams are looked for.
 const CHECK_INTERVAL: Millis = 50;
+/// How often the nodes are told that the application is getting through its batch.
+const READING_INTERVAL: Millis = 1_000;
 /// A node that has missed a heartbeat may be replaced long before its link times out.
 const QUIET_LIMIT: Millis = 400;
 /// Partitions that have had no stream for this long are reported.
@@ -81,6 +84,8 @@ pub struct Follower {
     /// Where the last delivery left each partition.
     places: Vec<Place>,
     is_consumer_busy: bool,
+    reading: Reading,
+    reading_due: Millis,
     delivery_due: Millis,
     catch_up_bytes_delivered: u64,
 
@@ -128,6 +133,8 @@ impl Follower {
             delivered: 0,
             places: origin.places().to_vec(),
             is_consumer_busy: false,
+            reading: Reading::default(),
+            reading_due: 0,
             delivery_due: 0,
             catch_up_bytes_delivered: 0,
             check_due: 0,
@@ -171,6 +178,10 @@ impl Follower {
                 (self.journaled, spare) = batch;
             }
             self.deliver();
+            if self.now >= self.reading_due && self.reading.take() {
+                self.reading_due = self.now + READING_INTERVAL;
+                self.replicator.note_reading();
+            }
             self.sockets.transmit(&mut self.replicator, Duration::ZERO);
             self.handle_events()?;
             self.check_streams()?;
@@ -275,7 +286,8 @@ impl Follower {
         }
         (self.delivered, self.catch_up_bytes_delivered) = (self.journaled, catch_up_bytes);
         self.delivery_due = self.now + BATCH_INTERVAL;
-        let batch = Batch::new(Vec::new(), self.clock_lag);
+        let mut batch = Batch::new(Vec::new(), self.clock_lag);
+        batch.reading = self.reading.clone();
         let mut delivery = Delivery { batch, places: Vec::new(), histories: Vec::new() };
         for partition in (0..self.identity.partitions).map(|index| index as PartitionId) {
             let pieces = self.replicator.state(partition).take();

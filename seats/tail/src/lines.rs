@@ -3,15 +3,32 @@
 use std::io::{self, Write};
 use std::sync::Mutex;
 
+use crate::batch::Reading;
 use crate::{Batch, Event};
 
 /// What a thread takes at a time, and formats well within the time between two batches. Smaller
 /// parts would take more cores at once, from whatever else runs on the machine.
 const PART_BYTES: usize = 2 << 20;
 const BUFFER_BYTES: usize = 1 << 20;
+/// A reader that takes this much in the time that a snapshot may stall does not count as stuck.
+const WRITE_BYTES: usize = 64 << 10;
+
+/// Notes each write that gets through.
+struct Watched<W>(W, Reading);
+
+impl<W: Write> Write for Watched<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(&bytes[..bytes.len().min(WRITE_BYTES)]).inspect(|_| self.1.note())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
+}
 
 /// Partitions come out in no order with each other.
 pub fn write_lines(batch: Batch, out: impl Write + Send) -> io::Result<()> {
+    let out = Watched(out, batch.reading.clone());
     let parts = batch.split(PART_BYTES);
     let threads = parts.len().min(braidstream_config::cores());
     let (parts, out) = (Mutex::new(parts), &Mutex::new(out));
