@@ -57,6 +57,9 @@ pub struct Delays {
     /// What the node sent on all its links. Pings wait behind it.
     #[serde(default)]
     pub sent_bytes: u64,
+    /// For how long most of its links have had more changes than their line carries. Pings pass those.
+    #[serde(default)]
+    pub backlog_ms: Millis,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -98,7 +98,10 @@ impl Meter {
         self.note_oldest_unsynced(now);
         let (count, waits) = std::mem::take(&mut self.confirmed);
         self.confirmation_time = Duration::from_millis(waits) / count.max(1);
+        let mut backlogs = Vec::from_iter(links.iter().map(|link| link.backlogged_for));
+        backlogs.sort_unstable();
         Delays {
+            backlog_ms: if links.len() > 1 { backlogs[(links.len() - 1) / 2] } else { 0 },
             queue_ms: self.queueing.take_median(),
             round_trips_ms: links.iter().map(|link| (link.peer, link.round_trip)).collect(),
             requests: requests - std::mem::replace(&mut self.requests_reported, requests),

@@ -16,6 +16,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 const CHUNK_BYTES: usize = 64 << 10;
 /// Enough that small writes, 50 ms late, do not also have to queue.
 const MAX_CHUNKS_IN_FLIGHT: usize = 1024;
+/// What a slow line delivers at a time.
+const PACKET_BYTES: usize = 1500;
 /// What a lost packet costs TCP.
 const RETRANSMISSION_TIME: Duration = Duration::from_millis(200);
 const MAX_RETRANSMISSION_TIME: Duration = Duration::from_secs(120);
@@ -53,6 +55,8 @@ pub enum Trouble {
     Delay(Duration),
     /// The chance for each chunk.
     Loss(f64),
+    /// Each connection carries this many bytes a second, and queues the rest.
+    Rate(u32),
 }
 
 /// Turns the bytes that one side sent into those that the other gets.
@@ -199,7 +203,7 @@ async fn carry(
         std::future::pending().await
     };
     let write = async {
-        let mut unacknowledged = 0;
+        let (mut unacknowledged, mut line_free_at) = (0, Instant::now());
         while let Some((sent_at, chunk)) = in_flight.recv().await {
             let is_deaf = troubles.borrow()[1 - sender as usize].contains(&Trouble::Drop);
             if is_deaf && unacknowledged >= WINDOW_BYTES {
@@ -207,6 +211,7 @@ async fn carry(
             }
             unacknowledged = if is_deaf { unacknowledged + chunk.len() } else { 0 };
             let present = troubles.borrow()[sender as usize].clone();
+            let mut rate = None;
             for trouble in present {
                 match trouble {
                     Trouble::Cut => drop(troubles.wait_for(is_open).await),
@@ -216,11 +221,19 @@ async fn carry(
                     Trouble::Loss(chance) if rand::random_bool(chance) => {
                         sleep(RETRANSMISSION_TIME).await
                     }
+                    Trouble::Rate(bytes_per_second) => rate = Some(bytes_per_second),
                     Trouble::Loss(_) | Trouble::Severed => {}
                 }
             }
-            // The other direction reports a dead receiver, once it is not cut.
-            sink.write_all(&filter(chunk)).await.ok();
+            for packet in filter(chunk).chunks(rate.map_or(usize::MAX, |_| PACKET_BYTES)) {
+                if let Some(rate) = rate {
+                    let time = Duration::from_secs(packet.len() as u64) / rate;
+                    line_free_at = line_free_at.max(sent_at) + time;
+                    sleep_until(line_free_at).await;
+                }
+                // The other direction reports a dead receiver, once it is not cut.
+                sink.write_all(packet).await.ok();
+            }
         }
         troubles.wait_for(is_open).await.ok();
     };

@@ -117,8 +117,10 @@ impl OutlierDetector {
                 well_since: view.now,
                 proposed_at: None,
             });
-            let over =
+            let mut over =
                 SlowCause::ALL.map(|cause| excess(view, node, cause, &delays[cause as usize]));
+            let network = &mut over[SlowCause::Network as usize];
+            *network = network.or_else(|| narrow_line(view, node));
             score.add(over, elapsed);
             if score.is_suspect() {
                 score.well_since = view.now;
@@ -214,6 +216,22 @@ fn excess(
     (delay_ms >= threshold).then_some(Slowness { cause, delay_ms, peers_ms })
 }
 
+/// A full line is held against a node only if its peers show that theirs carry more, with ease.
+fn narrow_line(view: &View, node: NodeId) -> Option<Slowness> {
+    let (cause, delays) = (SlowCause::Network, |node| Some(&view.vitals(node)?.delays));
+    let Limit { floor_ms, ratio, .. } = limit(cause);
+    let own = delays(node).filter(|it| it.backlog_ms >= floor_ms * BUSY_ALLOWANCE)?;
+    let peers = view.nodes.keys().filter(|&&peer| view.is_responsive(&view.nodes[&peer]));
+    let faster = peers.filter_map(|&peer| delays(peer)).filter(|it| it.sent_bytes > own.sent_bytes);
+    let backlogs = Vec::from_iter(faster.map(|it| it.backlog_ms));
+    let peers_ms = backlogs.iter().copied().max().filter(|_| backlogs.len() >= COPIES - 1)?;
+    (own.backlog_ms >= peers_ms.saturating_mul(ratio)).then_some(Slowness {
+        cause,
+        delay_ms: own.backlog_ms,
+        peers_ms,
+    })
+}
+
 /// Whether the node is being filled with copies, or has the hot partitions.
 fn is_busy(view: &View, node: NodeId) -> bool {
     let requests = |node| view.vitals(node).map_or(0, |vitals| vitals.delays.requests);
@@ -225,7 +243,7 @@ fn is_busy(view: &View, node: NodeId) -> bool {
 }
 
 /// Whether the node sends far more than its peers, as it does a snapshot or large values. Its pings
-/// then wait behind its own data, and another active's would too. Two nodes may do so at once, and
+/// then wait behind a burst or two for each link, and another active's would too. Two nodes may do so at once, and
 /// three are as slow as each other.
 fn sends_bulk(view: &View, node: NodeId) -> bool {
     let sent = |node| Some(view.vitals(node)?.delays.sent_bytes);

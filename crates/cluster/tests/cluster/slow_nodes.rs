@@ -236,18 +236,33 @@ fn a_late_node_that_sends_as_much_as_its_peers_is_slow() {
     world.run_until(1200, is_evicted);
 }
 
-#[test]
-#[should_panic(expected = "known bug:")]
-fn a_hot_tag_that_fills_a_line_of_200_mbit_moves_nothing() {
-    let slow = slow_nodes(&send_bulk(3, &[SICK], 2_500_000, 335));
-    assert!(slow.is_empty(), "known bug: its own writes made a well node slow: {slow:?}");
+/// What each node sends between two vitals, and for how long its line has been full.
+fn slow_nodes_on_lines(lines: &[(u64, Millis)]) -> Vec<(NodeId, SlowCause)> {
+    let mut world = World::running(lines.len() as NodeId, 16);
+    for (node, &(sent_bytes, backlog_ms)) in (0..).zip(lines) {
+        world.delays.insert(node, Delays { sent_bytes, backlog_ms, ..Delays::default() });
+    }
+    world.run(3_000);
+    slow_nodes(&world)
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
-fn a_snapshot_that_fills_a_line_of_20_mbit_moves_nothing() {
-    let slow = slow_nodes(&send_bulk(3, &[SICK], 250_000, 210));
-    assert!(slow.is_empty(), "known bug: its own snapshot made a well node slow: {slow:?}");
+fn a_line_that_its_own_load_fills_moves_nothing() {
+    let (full, idle) = ((250_000, 5_000), (1_000, 0));
+    for lines in [
+        [full, idle, idle],
+        [full, (200_000, 0), (200_000, 0)],
+        [full, (260_000, 4_000), idle],
+        [full, (260_000, 4_000), (270_000, 0)],
+    ] {
+        assert_eq!(slow_nodes_on_lines(&lines), [], "{lines:?}");
+    }
+}
+
+#[test]
+fn a_line_that_is_full_with_less_than_its_peers_carry_is_slow() {
+    let lines = [(250_000, 5_000), (400_000, 0), (400_000, 10)];
+    assert_eq!(slow_nodes_on_lines(&lines), [(SICK, SlowCause::Network)]);
 }
 
 #[test]
