@@ -74,7 +74,7 @@ pub(crate) struct Link {
     pub time_question: Option<TimeQuestion>,
     pub time_answer: Option<TimeAnswer>,
     /// The peer's last question and its last answer, until the host takes them.
-    pub heard_times: [Option<TimeMessage>; 2],
+    pub heard_times: [Option<TimeMessage>; 3],
 
     pub last_opened: StreamId,
     pub outbound_streams: usize,
@@ -120,7 +120,7 @@ impl Link {
             peer_fullness: Fullness::HasRoom,
             time_question: None,
             time_answer: None,
-            heard_times: [None; 2],
+            heard_times: [None; 3],
             last_opened: 0,
             outbound_streams: 0,
             inbound_streams: 0,

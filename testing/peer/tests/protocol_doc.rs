@@ -3,8 +3,8 @@
 use braidstream_peer::{frame, parts};
 use braidstream_replication::wire::{
     BadFrame, Data, Direction, EndReason, Fragment, Hello, Lane, LinkMessage, MAX_FRAME_BYTES,
-    Open, Record, TimeAnswer, TimeMessage, TimeQuestion, ToConsumer, ToProducer, put_data,
-    split_frame,
+    Open, Record, TimeAnswer, TimeBound, TimeMessage, TimeQuestion, ToConsumer, ToProducer,
+    put_data, split_frame,
 };
 use braidstream_replication::{Branch, Fullness, History, HistoryId, LinkError, Snapshot, State};
 use braidstream_seats::table::{Scratch, Table, Value, decode_chunk};
@@ -79,6 +79,7 @@ fn the_example_frames_are_what_the_codec_writes() {
     let end = |reason, seqno| ToConsumer::End { reason, seqno };
     let question = TimeQuestion { round: 3, asked_at: 900 };
     let answer = TimeAnswer { question, steady: 30_000, wall: 30_002 };
+    let bound = TimeBound { question, upper: 30_001 };
     let fragment =
         Fragment { lane: Lane::Changes, offset: 0, length: 300_000, bytes: &[0x30, 0xac, 2] };
     let written = [
@@ -107,6 +108,7 @@ fn the_example_frames_are_what_the_codec_writes() {
         frame(|out| LinkMessage::Memory(Fullness::Full).put(out)),
         frame(|out| LinkMessage::Time(TimeMessage::Question(question)).put(out)),
         frame(|out| LinkMessage::Time(TimeMessage::Answer(answer)).put(out)),
+        frame(|out| LinkMessage::Time(TimeMessage::Bound(bound)).put(out)),
         frame(|out| LinkMessage::TakesFragments.put(out)),
         frame(|out| fragment.put(out, PARTITION, 3)),
         frame(|out| LinkMessage::Reading.put(out)),

@@ -1,11 +1,14 @@
-//! After all nodes were down, the wrong clocks are the first to come back.
+//! Processes that start with another time than the cluster's.
 
 use std::thread::sleep;
 use std::time::Duration;
 
+use braidstream_chaos::lab::Lab;
+use braidstream_chaos::lab::network::{Plane, Trouble};
+
 use super::sale::{FIVE_MINUTES, Sale};
 use super::{TEN_MINUTES, set_clock, wait_for_time};
-use crate::rig::Rig;
+use crate::rig::{PATIENCE, Rig};
 
 #[test]
 fn three_wrong_clocks_of_eight_do_not_set_the_time_by_starting_first() {
@@ -30,4 +33,30 @@ fn three_wrong_clocks_of_eight_do_not_set_the_time_by_starting_first() {
     }
     wrong.iter().for_each(|&node| set_clock(&rig, node, 0));
     wait_for_time(&mut rig, 0);
+}
+
+/// Each of the two hears only the third, so neither can outvote its own clock.
+#[test]
+fn two_nodes_that_restart_with_a_step_beside_a_cut_between_them_end_no_hold() {
+    const HOLD_MS: i64 = 300_000;
+    let mut rig = Rig::open(3, Lab::open);
+    let third = rig.start_all().raft_leader.unwrap();
+    let seats = Vec::from_iter((0..20).map(|seat| format!("seat{seat}")));
+    for seat in &seats {
+        rig.call(&["SET", seat, "ada", "PX", &HOLD_MS.to_string()]);
+    }
+    rig.lab.network.trouble(Trouble::Cut, |it| !it.touches(third) && it.plane == Plane::Link);
+    for node in (0..3).filter(|&node| node != third) {
+        rig.lab.cluster.stop(node, PATIENCE).unwrap();
+        set_clock(&rig, node, TEN_MINUTES);
+        rig.lab.cluster.start(node).unwrap();
+        rig.wait_until(|status| status.node(node).is_some_and(|it| it.links_up() > 0));
+        sleep(Duration::from_secs(2));
+    }
+    rig.lab.network.heal();
+    set_clock(&rig, third, TEN_MINUTES);
+    wait_for_time(&mut rig, TEN_MINUTES);
+    for seat in &seats {
+        assert_eq!(rig.call(&["GET", seat]).as_str(), Some("ada"), "{seat} is free");
+    }
 }

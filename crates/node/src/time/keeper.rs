@@ -1,12 +1,13 @@
 //! Asks the members for their clocks, answers them, and keeps this node's clock with most of theirs.
 
 use braidstream_cluster::Map;
-use braidstream_replication::wire::{TimeAnswer, TimeMessage, TimeQuestion};
+use braidstream_replication::wire::{TimeAnswer, TimeBound, TimeMessage, TimeQuestion};
 use braidstream_replication::{NodeId, Replicator, State};
 use smallvec::SmallVec;
 
 use super::clock::Estimate;
-use super::readings::{Reading, Readings};
+use super::readings::{MAX_TIME, Reading, Readings};
+use super::referee::Referee;
 use super::turns::Turns;
 use super::{Bounds, Clocks, ClusterClock, Round, SLACK, TOLERANCE, Time};
 use crate::{Settings, UnixMillis};
@@ -43,6 +44,9 @@ pub(crate) struct Timekeeper {
     round_trip: Time,
     /// The steady clock was found behind, and its offset may have to rise as far as this.
     catch_up_limit: Option<Time>,
+    /// A peer has found the steady clock's offset to be at most this, and it has yet to go back.
+    relayed_offset: Option<Time>,
+    referee: Referee,
     turns: Turns,
     shards: Vec<Awaited>,
 }
@@ -86,6 +90,8 @@ impl Timekeeper {
             reviewed_at: clocks.monotonic,
             round_trip: 0,
             catch_up_limit: None,
+            relayed_offset: None,
+            referee: Referee::default(),
             turns: Turns::default(),
             shards: vec![Awaited::default(); settings.shards],
         }
@@ -142,6 +148,23 @@ impl Timekeeper {
                     let [steady, wall] =
                         [now + self.estimate.own_offset, wall].map(|it| it.max(0) as u64);
                     replicator.answer_time(peer, TimeAnswer { question, steady, wall });
+                    let limit = self.estimate.own_offset + TOLERANCE as Time;
+                    if self.readings.latest.get(&peer).is_some_and(|it| it.least_offset() > limit) {
+                        let (round, expires_at) = (self.round + 1, now + self.patience);
+                        self.is_round_wanted |=
+                            self.referee.open(peer, question, round, expires_at);
+                    }
+                }
+                TimeMessage::Bound(TimeBound { question, upper }) => {
+                    // It may be meant for an earlier process, whose machine had another uptime.
+                    let asked_at = question.asked_at as Time;
+                    if self.peers.contains(&peer)
+                        && question.round <= self.round
+                        && (now - self.patience..=now).contains(&asked_at)
+                    {
+                        self.relayed_offset = Some(upper.min(MAX_TIME) as Time - asked_at);
+                        has_news = true;
+                    }
                 }
                 TimeMessage::Answer(answer) => {
                     if self.peers.contains(&peer) && answer.question.round <= self.round {
@@ -161,6 +184,9 @@ impl Timekeeper {
         }
         if has_news {
             self.review();
+            let (bounds, limit) =
+                (&self.estimate.bounds, now + self.estimate.own_offset + TOLERANCE as Time);
+            self.referee.decide(bounds, limit, now, |peer, it| replicator.bound_time(peer, it));
         }
     }
 
@@ -263,6 +289,7 @@ impl Timekeeper {
     /// Returns whether the clock was behind.
     fn steer(&mut self) -> bool {
         let (before, offset) = (self.own_unix_time(), self.corrected_offset());
+        self.relayed_offset = None;
         let moved = offset - std::mem::replace(&mut self.estimate.own_offset, offset);
         if moved < 0 {
             self.turns.jump(before, self.own_unix_time());
@@ -295,7 +322,8 @@ impl Timekeeper {
         let walls = readings.ceiling(majority, wall - monotonic, |it| it.wall - it.asked_at);
         let walls = walls.map(|offset| offset - lag);
         let steady = readings.ceiling(majority, own, Reading::greatest_offset);
-        walls.into_iter().chain(steady).filter(|&most| own > most + SLACK).fold(own, Time::min)
+        let limits = walls.into_iter().chain(steady).chain(self.relayed_offset);
+        limits.filter(|&most| own > most + SLACK).fold(own, Time::min)
     }
 
     /// The wall clock minus cluster time. The controller follows most nodes' (rule T3).

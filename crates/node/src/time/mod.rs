@@ -14,6 +14,7 @@ mod keeper;
 mod moment;
 mod queries;
 mod readings;
+mod referee;
 mod turns;
 
 use bounds::Bounds;

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use super::{Round, Time};
 
 /// Far beyond any real time, and far from overflowing.
-const MAX_TIME: u64 = 1 << 56;
+pub(super) const MAX_TIME: u64 = 1 << 56;
 
 /// A peer's clocks at some moment between a question and its answer. A delay widens the bounds that
 /// this gives, and cannot move them away from the truth.

@@ -160,8 +160,12 @@ impl<S: State> Replicator<S> {
             Some(LinkMessage::TakesFragments) => link.peer_takes_fragments = true,
             Some(LinkMessage::Reading) if link.is_observer() => link.read_at = now,
             Some(LinkMessage::Time(message)) => {
-                let is_answer = matches!(message, TimeMessage::Answer(_));
-                link.heard_times[usize::from(is_answer)] = Some(message);
+                let kind = match message {
+                    TimeMessage::Question(_) => 0,
+                    TimeMessage::Answer(_) => 1,
+                    TimeMessage::Bound(_) => 2,
+                };
+                link.heard_times[kind] = Some(message);
             }
             Some(LinkMessage::Hello(_) | LinkMessage::OtherVersion(_) | LinkMessage::Reading)
             | None => {}

@@ -1,7 +1,7 @@
 //! Carries the nodes' questions and answers about their clocks. The host makes sense of them.
 
 use super::Replicator;
-use crate::wire::{TimeAnswer, TimeMessage, TimeQuestion};
+use crate::wire::{LinkMessage, TimeAnswer, TimeBound, TimeMessage, TimeQuestion};
 use crate::{FIRST_OBSERVER_ID, NodeId, State};
 
 impl<S: State> Replicator<S> {
@@ -21,7 +21,14 @@ impl<S: State> Replicator<S> {
         }
     }
 
-    /// The last question or answer that came on some link. A host that keeps no time may ignore them.
+    /// Tells a peer whose clock is ahead where most members' are.
+    pub fn bound_time(&mut self, peer: NodeId, bound: TimeBound) {
+        if let Some(link) = self.peers.get(&peer).and_then(|peer| peer.link) {
+            LinkMessage::Time(TimeMessage::Bound(bound)).put(&mut self.link(link).control);
+        }
+    }
+
+    /// The last message of a kind that came on some link. A host that keeps no time may ignore them.
     pub fn poll_time_message(&mut self) -> Option<(NodeId, TimeMessage)> {
         self.links.values_mut().find_map(|link| {
             let message = link.heard_times.iter_mut().find_map(Option::take)?;

@@ -16,6 +16,7 @@ const TIME_QUESTION: u8 = 0x05;
 const TIME_ANSWER: u8 = 0x06;
 const TAKES_FRAGMENTS: u8 = 0x07;
 const READING: u8 = 0x08;
+const TIME_BOUND: u8 = 0x09;
 const OPEN: u8 = 0x10;
 const ACK: u8 = 0x11;
 const CLOSE: u8 = 0x12;
@@ -97,6 +98,7 @@ pub enum LinkMessage {
 pub enum TimeMessage {
     Question(TimeQuestion),
     Answer(TimeAnswer),
+    Bound(TimeBound),
 }
 
 /// Asks a node for its clocks. Only the asker makes sense of the fields.
@@ -112,6 +114,13 @@ pub struct TimeAnswer {
     pub question: TimeQuestion,
     pub steady: u64,
     pub wall: u64,
+}
+
+/// Most members' steady clocks were not past `upper`, at some moments after the question arrived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TimeBound {
+    pub question: TimeQuestion,
+    pub upper: u64,
 }
 
 impl TimeQuestion {
@@ -149,6 +158,9 @@ impl LinkMessage {
             Self::Time(TimeMessage::Answer(TimeAnswer { question, steady, wall })) => {
                 put(TIME_ANSWER, &[question.round, question.asked_at, steady, wall], &[]);
             }
+            Self::Time(TimeMessage::Bound(TimeBound { question, upper })) => {
+                put(TIME_BOUND, &[question.round, question.asked_at, upper], &[]);
+            }
         }
     }
 
@@ -183,6 +195,10 @@ impl LinkMessage {
                 question: TimeQuestion::read(&mut reader)?,
                 steady: reader.varint()?,
                 wall: reader.varint()?,
+            })),
+            TIME_BOUND => Self::Time(TimeMessage::Bound(TimeBound {
+                question: TimeQuestion::read(&mut reader)?,
+                upper: reader.varint()?,
             })),
             _ => return Ok(None),
         };
