@@ -25,6 +25,7 @@ mod request;
 mod restore;
 mod settings;
 mod shard;
+mod sizes;
 mod spool;
 mod stalls;
 mod time;

@@ -214,6 +214,8 @@ pub(crate) enum Report {
         is_good: bool,
     },
     Installed,
+    /// What the table takes now.
+    Size(u64),
     /// A snapshot has a chunk ready.
     ChunkRead,
     Failed(io::Error),

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 
 use crate::frozen::Frozen;
 use crate::messages::{Gate, Generation, Order, Pressure, StaleReads, Task, Tasks, weight};
+use crate::sizes::Sizes;
 use crate::{Settings, Table, shard_of};
 
 /// Changes to apply leave early once there are this many bytes of them.
@@ -20,6 +21,7 @@ pub(crate) struct ShardOutbox<T: Table> {
     settings: Settings,
     shards: Vec<ShardQueue<T>>,
     tables: Vec<Backlog>,
+    pub sizes: Sizes,
     pressure: Pressure,
     /// A durable table's work waits here for the journal. A table that a crash left ahead of the
     /// journal could not be told from a wrong one.
@@ -66,12 +68,15 @@ impl<T: Table> ShardOutbox<T> {
         let shards = (0..settings.shards).map(queue).collect();
         let tables = vec![Backlog::default(); partitions];
         let (pressure, unsynced) = Default::default();
-        Arc::new(Mutex::new(Self { settings, shards, tables, pressure, unsynced }))
+        let sizes = Sizes::new(partitions, &settings);
+        Arc::new(Mutex::new(Self { settings, shards, tables, sizes, pressure, unsynced }))
     }
 
     #[inline]
     pub fn queue(&mut self, partition: PartitionId, order: Order<T>, bytes: &[u8]) {
-        if let Order::Work(_) = order {
+        if let Order::Load(table) = &order {
+            self.sizes.set_present(partition, table.memory_bytes());
+        } else if let Order::Work(_) = order {
             let shard = &mut self.shards[shard_of(partition, self.settings.shards)];
             shard.weight_queued += weight(bytes.len());
             self.tables[usize::from(partition)].weight_queued += weight(bytes.len());
@@ -188,6 +193,7 @@ impl<T: Table> ShardOutbox<T> {
 
     pub fn note_installed(&mut self, partition: PartitionId) {
         self.tables[usize::from(partition)].installs -= 1;
+        self.sizes.note_installed(partition);
     }
 
     /// Returns whether the chunk belongs to the snapshot that is arriving now.
@@ -326,6 +332,14 @@ impl<T: Table> State for RemoteTable<T> {
         let table = &outbox.tables[usize::from(self.partition)];
         table.installs == 0
             && table.weight_queued - table.weight_done < outbox.settings.table_backlog_bytes
+    }
+
+    fn memory_bytes(&self) -> u64 {
+        self.outbox().lock().sizes.present(self.partition)
+    }
+
+    fn reserve(&mut self, bytes: u64, is_forced: bool) -> bool {
+        self.outbox().lock().sizes.reserve(self.partition, bytes, is_forced)
     }
 
     fn has_absorbed(&self) -> bool {

@@ -68,6 +68,17 @@ pub trait State: Default + Send + 'static {
         true
     }
 
+    /// About how much memory it takes, or 0 if that is not known.
+    fn memory_bytes(&self) -> u64 {
+        0
+    }
+
+    /// Sets aside the memory for it to grow to this size by a snapshot, in place of what it had set
+    /// aside. Returns whether it did, which it must if `is_forced`. If not, the copy stays behind.
+    fn reserve(&mut self, _bytes: u64, _is_forced: bool) -> bool {
+        true
+    }
+
     /// A snapshot for a checkpoint at `seqno`. Of a durable state's image nothing is read: it need
     /// only become [ready](Snapshot::is_ready) once the state is synced up to there.
     fn image(&self, since: Seqno, _seqno: Seqno) -> Self::Snapshot {

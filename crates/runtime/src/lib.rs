@@ -144,7 +144,7 @@ async fn serve<A: Application, P: ClientPort>(
         application,
         outbox.clone(),
     ));
-    memory::watch_resident(outbox.clone(), config.memory_limit())?;
+    memory::watch_resident(outbox.clone(), budgets.writes, config.memory_limit())?;
     tokio::spawn(Arc::clone(&admin).serve(commands));
     let http = config.listen.http.map(braidstream_net::listen).transpose()?;
     let http = http.map(|listener| tasks.spawn(serve_status(listener, Arc::clone(&admin))));

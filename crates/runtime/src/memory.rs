@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use braidstream_net::mailbox::Outbox;
-use braidstream_node::{Table, resident_ceiling};
+use braidstream_node::{Table, WriteBudget, resident_ceiling};
 pub use mimalloc::MiMalloc as Allocator;
 use mimalloc::sys;
 
@@ -40,7 +40,11 @@ const CEILING_MARGIN_BYTES: u64 = 128 << 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Tells the node what the process holds, and gives free memory back when it says so (rule D2).
-pub(crate) fn watch_resident<T: Table>(node: Outbox<Message<T>>, limit: u64) -> io::Result<()> {
+pub(crate) fn watch_resident<T: Table>(
+    node: Outbox<Message<T>>,
+    writes: WriteBudget,
+    limit: u64,
+) -> io::Result<()> {
     // Only a page's owner can fill or free it, and a table thread that was replaced sleeps.
     mimalloc::option_set(sys::mi_option_page_max_reclaim, PAGES_PER_THREAD);
     let runtime = tokio::runtime::Handle::current();
@@ -53,6 +57,7 @@ pub(crate) fn watch_resident<T: Table>(node: Outbox<Message<T>>, limit: u64) -> 
                 holes.note_release();
             }
             let resident = resident_bytes();
+            writes.note_resident(resident);
             if runtime.block_on(call(&node, move |node, _| node.note_resident(resident)))
                 == Some(true)
             {

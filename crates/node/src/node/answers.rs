@@ -105,6 +105,7 @@ impl<T: Table> Node<T> {
                     self.outbox.lock().note_installed(partition);
                     self.replicator.handle_state_ready(partition);
                 }
+                Report::Size(bytes) => self.outbox.lock().sizes.set_present(partition, bytes),
                 // The step that this brings about sends the chunk.
                 Report::ChunkRead => {}
                 Report::Failed(error) => {

@@ -178,7 +178,10 @@ impl<T: Table> Shard<T> {
             Effect::Absorbed { generation, is_good } => {
                 self.report(partition, Report::Absorbed { generation, is_good });
             }
-            Effect::Installed => self.report(partition, Report::Installed),
+            Effect::Installed => {
+                self.slots[index].reported_bytes = None;
+                self.report(partition, Report::Installed);
+            }
             Effect::ChunkRead => self.report(partition, Report::ChunkRead),
             Effect::Applied { .. } | Effect::None => {}
         }

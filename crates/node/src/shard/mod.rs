@@ -30,7 +30,7 @@ use self::{
     compaction::Compaction, expiry::Expiry, flows::Flows, schedule::Turn, slot::Slot,
     time::ShardTime,
 };
-use crate::messages::Pressure;
+use crate::messages::{Pressure, Report};
 use crate::write_budget::Holdings;
 use crate::{
     Clocks, ClusterClock, Replies, ReplyMemory, Request, RequestBatch, Results, Settings, Table,
@@ -42,6 +42,8 @@ pub type Nanos = u64;
 const NANOS_PER_MILLI: u64 = 1_000_000;
 /// A table is large if fewer than this many like it would fill the node.
 const MAX_LARGE_TABLES: u64 = 128;
+/// The node is told a table's size when that has changed by this fraction.
+const SIZE_STEPS: u64 = 128;
 
 /// The shard that owns a partition's table.
 #[inline]
@@ -223,6 +225,9 @@ impl<T: Table> Shard<T> {
         if self.results.reports.is_empty() && !is_awaited && !is_worth_reporting {
             return;
         }
+        if self.results.answers_ping {
+            self.report_sizes();
+        }
         let next = self.results.of_like_size();
         let results = std::mem::replace(&mut self.results, next);
         self.weight_reported = self.weight_done;
@@ -230,6 +235,19 @@ impl<T: Table> Shard<T> {
         let sizes = if results.answers_ping { self.sizes() } else { Space::default() };
         let (shard, weight_done) = (self.index, self.weight_done);
         host.send_results(Results { shard, weight_done, usage, sizes, ..results });
+    }
+
+    fn report_sizes(&mut self) {
+        for index in 0..self.slots.len() {
+            let (partition, slot) = (self.partition_in(index), &mut self.slots[index]);
+            let bytes = slot.memory_bytes;
+            if slot.is_loaded
+                && slot.reported_bytes.is_none_or(|it| it.abs_diff(bytes) > bytes / SIZE_STEPS)
+            {
+                slot.reported_bytes = Some(bytes);
+                self.results.reports.push((partition, Report::Size(bytes)));
+            }
+        }
     }
 
     fn sizes(&self) -> Space {

@@ -48,6 +48,8 @@ pub(super) struct Slot<T: Table> {
     pub load: Load,
     /// Its part of the shard's usage.
     pub memory_bytes: u64,
+    /// What the node was last told of that. `None` once it has had to guess.
+    pub reported_bytes: Option<u64>,
     pub tombstone_bytes: u64,
     pub keys: u64,
 }
@@ -83,6 +85,7 @@ impl<T: Table> Slot<T> {
             weight_reported: 0,
             load: Load::default(),
             memory_bytes: 0,
+            reported_bytes: None,
             tombstone_bytes: 0,
             keys: 0,
         }

@@ -16,8 +16,8 @@ use braidstream_replication::Millis;
 use parking_lot::Mutex;
 
 use self::{line::Line, pace::Pace};
-use crate::Settings;
 use crate::request::ClientId;
+use crate::{Settings, resident_ceiling};
 
 /// A connection may hold this fraction of what is left of the reserve, or more if few hold any...
 const SHARES: u64 = 256;
@@ -28,6 +28,8 @@ const HEADROOM_FACTOR: u64 = 4;
 const SMALL_CHANGES: u64 = 2048;
 /// Amounts under this fraction of the budget are not worth telling the other shards at once.
 const STEPS: u64 = 512;
+/// About how many are in memory at once, with those of the changes that peers send meanwhile.
+const COPIES_OF_A_CHANGE: u64 = 16;
 
 /// Clones share one budget. A node's shards must all have the same.
 #[derive(Clone, Debug)]
@@ -40,6 +42,9 @@ struct Shared {
     data_limit: u64,
     unapplied: AtomicU64,
     data: AtomicU64,
+    ceiling: u64,
+    /// The limit, less what the process has no room for.
+    resident_limit: AtomicU64,
     /// The pace's limit, or 0 while connections wait in line. Below it a small change takes no lock.
     open_limit: AtomicU64,
     state: Mutex<State>,
@@ -102,7 +107,25 @@ impl WriteBudget {
         let (unapplied, data, line, reserve) = Default::default();
         let pace = Pace::new(limit);
         let (open_limit, state) = (pace.limit().into(), State { pace, line, reserve }.into());
-        Self(Arc::new(Shared { limit, data_limit, unapplied, data, open_limit, state }))
+        let (ceiling, resident_limit) =
+            (resident_ceiling(settings.memory_limit_bytes), limit.into());
+        Self(Arc::new(Shared {
+            limit,
+            data_limit,
+            unapplied,
+            data,
+            ceiling,
+            resident_limit,
+            open_limit,
+            state,
+        }))
+    }
+
+    /// Takes what the process holds. Near its ceiling, large changes are made one at a time.
+    pub fn note_resident(&self, bytes: u64) {
+        let Shared { limit, ceiling, resident_limit, .. } = &*self.0;
+        let affordable = ceiling.saturating_sub(bytes) / COPIES_OF_A_CHANGE;
+        resident_limit.store(affordable.clamp(limit / 4, *limit), Relaxed);
     }
 
     /// It is 0 once every change is applied.
@@ -183,11 +206,12 @@ impl WriteBudget {
 
     #[inline]
     fn limit(&self, conditions: Conditions) -> u64 {
-        let Shared { limit, data_limit, data, .. } = &*self.0;
+        let Shared { data_limit, data, resident_limit, .. } = &*self.0;
+        let limit = resident_limit.load(Relaxed);
         match conditions {
             Conditions { is_congested: true, .. } => 0,
-            Conditions { is_memory_full: true, .. } => *limit,
-            _ => data_limit.saturating_sub(data.load(Relaxed)).min(*limit),
+            Conditions { is_memory_full: true, .. } => limit,
+            _ => data_limit.saturating_sub(data.load(Relaxed)).min(limit),
         }
     }
 
@@ -283,6 +307,8 @@ mod tests {
         assert_eq!([0, 99 * MIB, 107 * MIB].map(|data| admitted(data, USUAL)), [4, 1, 0]);
         assert_eq!(admitted(107 * MIB, Conditions { is_memory_full: true, ..USUAL }), 4);
         assert_eq!(admitted(0, Conditions { is_congested: true, ..USUAL }), 0);
+        budget.note_resident(resident_ceiling(100 * MIB));
+        assert_eq!(admitted(0, USUAL), 1);
     }
 
     /// Commits `bytes_per_milli` for 40 s, in order. Every 5 ms each connection asks for as

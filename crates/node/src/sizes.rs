@@ -1,0 +1,90 @@
+//! What each of a node's tables takes, or will once the snapshot that it awaits is in (rule D2).
+
+use braidstream_replication::PartitionId;
+
+use crate::Settings;
+
+/// Copies may pass the limit by this fraction, since writes on their way do so on any full node.
+const LIMIT_PER_EXCESS: u64 = 16;
+/// Two copies of the same data can differ by this fraction.
+const SIZE_PER_DIFFERENCE: u64 = 32;
+
+pub(crate) struct Sizes {
+    limit: u64,
+    tables: Vec<Size>,
+    total: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Size {
+    present: u64,
+    reserved: u64,
+}
+
+impl Size {
+    fn bytes(self) -> u64 {
+        self.present.max(self.reserved)
+    }
+}
+
+impl Sizes {
+    pub fn new(partitions: usize, settings: &Settings) -> Self {
+        let limit = settings.memory_limit_bytes;
+        let excess = limit / LIMIT_PER_EXCESS + settings.table_backlog_bytes;
+        let tables = vec![Size::default(); partitions];
+        Self { limit: limit.saturating_add(excess), tables, total: 0 }
+    }
+
+    pub fn present(&self, partition: PartitionId) -> u64 {
+        self.tables[usize::from(partition)].present
+    }
+
+    pub fn set_present(&mut self, partition: PartitionId, bytes: u64) {
+        self.change(partition, |size| size.present = bytes);
+    }
+
+    /// Replaces the table's reservation, unless there is no room for that.
+    pub fn reserve(&mut self, partition: PartitionId, bytes: u64, is_forced: bool) -> bool {
+        // The number is a peer's.
+        let bytes = bytes.min(u64::MAX >> PartitionId::BITS >> 1);
+        let held = self.tables[usize::from(partition)].bytes();
+        let growth = bytes.saturating_sub(held);
+        let fits = growth <= held / SIZE_PER_DIFFERENCE || self.total + growth <= self.limit;
+        if fits || is_forced {
+            self.change(partition, |size| size.reserved = bytes);
+        }
+        fits || is_forced
+    }
+
+    /// The reservation stands for the table until its shard next tells its size.
+    pub fn note_installed(&mut self, partition: PartitionId) {
+        self.change(partition, |size| *size = Size { present: size.bytes(), reserved: 0 });
+    }
+
+    fn change(&mut self, partition: PartitionId, change: impl FnOnce(&mut Size)) {
+        let size = &mut self.tables[usize::from(partition)];
+        self.total -= size.bytes();
+        change(size);
+        self.total += size.bytes();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn snapshots_share_the_room_and_one_that_adds_nothing_needs_none() {
+        let settings =
+            Settings { memory_limit_bytes: 1600, table_backlog_bytes: 0, ..Settings::default() };
+        let mut sizes = Sizes::new(3, &settings);
+        sizes.set_present(0, 400);
+        assert!(sizes.reserve(0, 1000, false));
+        assert!(!sizes.reserve(1, 1000, false) && sizes.reserve(1, 700, false));
+        sizes.note_installed(1);
+        assert!(!sizes.reserve(2, 1, false));
+        assert!(sizes.reserve(0, 0, false) && sizes.reserve(2, 600, false), "its stream has ended");
+        assert!(sizes.reserve(0, 5000, true));
+        assert!(sizes.reserve(1, 710, false) && !sizes.reserve(1, 800, false));
+    }
+}
