@@ -210,8 +210,8 @@ impl Connection {
                 break;
             }
             self.start_request(index, dispatch);
-            if count % REQUESTS_PER_CLOCK_READ == 0
-                && (started.elapsed() > TURN_TIME || !self.has_share(dispatch))
+            if !self.has_share(dispatch)
+                || (count % REQUESTS_PER_CLOCK_READ == 0 && started.elapsed() > TURN_TIME)
             {
                 break;
             }

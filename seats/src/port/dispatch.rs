@@ -69,9 +69,10 @@ impl Dispatch {
     }
 
     /// Whether a connection that has this much open may. Its share of the reserve is a part of
-    /// what is left, so connections that are kept waiting cannot take it all.
+    /// what is left, so connections that are kept waiting cannot take it all. However many there are,
+    /// one with nothing open may start a request.
     pub fn has_reserve(&self, requests: usize, request_bytes: usize) -> bool {
-        self.requests + RESERVE_SHARES * requests < 2 * THREAD_REQUESTS
+        (requests == 0 || self.requests + RESERVE_SHARES * requests < 2 * THREAD_REQUESTS)
             && self.request_bytes + RESERVE_SHARES * request_bytes < 2 * THREAD_REQUEST_BYTES
     }
 

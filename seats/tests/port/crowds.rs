@@ -3,7 +3,6 @@
 use crate::node::Node;
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn thousands_of_pipelines_do_not_shut_a_buyer_out() {
     rlimit::increase_nofile_limit(u64::MAX).unwrap();
     let node = Node::start();
@@ -22,5 +21,5 @@ fn thousands_of_pipelines_do_not_shut_a_buyer_out() {
     let after = node.settled().requests_in_flight;
     node.set_paused(false);
     assert_eq!(buyer.receive(), "OK");
-    assert!(after > before, "known bug: one write waits in the port behind a whole crowd");
+    assert!(after > before, "one write waits in the port behind a whole crowd");
 }
