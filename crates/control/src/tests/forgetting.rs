@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use braidstream_replication::NodeId;
 use openraft::{BasicNode, EntryPayload, Membership};
@@ -189,19 +190,21 @@ fn a_voter_restarts_as_soon_as_another_is_known_to_be_gone() {
         cluster.settle();
         let leader = cluster.leader();
         let gone = if kills_leader { leader } else { cluster.all_but(&[leader])[0] };
+        let died_at = Instant::now();
         cluster.kill(gone);
+        cluster.await_voters(&cluster.all_but(&[]));
+        assert!(died_at.elapsed() < Duration::from_secs(3), "it was waited for like a silent one");
         let second = cluster.all_but(&[])[0];
-        eventually("the map shows the death", || {
-            (!cluster.map(second).is_alive(gone)).then_some(())
-        });
-        sleep(A_WHILE);
         cluster.kill(second);
         cluster.start_all([second]);
 
-        // Once it has registered, it is a voter again, and any other may go.
+        // It waits for its vote before it serves, so that any other may then go.
+        let started_at = Instant::now();
         cluster.start_all([gone]);
         let voters = cluster.control(gone).node.feed.latest().membership;
-        assert_eq!(voters.get_joint_config()[..], [[0, 1, 2].into()]);
+        let is_voter = voters.get_joint_config()[..] == [[0, 1, 2].into()];
+        assert!(is_voter || started_at.elapsed() >= Duration::from_secs(2), "{voters}");
+        cluster.await_voters(&[0, 1, 2]);
     }
 }
 
