@@ -246,10 +246,6 @@ impl World {
 
     /// Forces the elections that may wait for that, and returns what is still wrong.
     async fn tend_partitions(&mut self, asked: MachineId, history: &History) -> Option<String> {
-        // The lost copies never return, and the story decides whether to force without them.
-        if has_given_up(&history.newest()) {
-            return None;
-        }
         let ask = self
             .follows_leader(asked)
             .then(|| self.on(asked, async |it, _| it.control()?.health().await.ok()));
@@ -260,7 +256,8 @@ impl World {
             tally::count(Event::ElectionHeldBack);
             self.on(asked, workload::force).await.ok();
         }
-        (!health.healthy).then(|| format!("{health:?}"))
+        // The lost copies never return, and the story decides whether to force without them.
+        (!health.healthy && !has_given_up(&history.newest())).then(|| format!("{health:?}"))
     }
 
     pub fn follows_leader(&self, machine: MachineId) -> bool {
