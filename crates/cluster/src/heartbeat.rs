@@ -24,6 +24,9 @@ pub struct Vitals {
     pub space: Space,
     /// Its wall clock minus its steady clock.
     pub wall_lead_ms: i64,
+    /// Its wall clock less the lag is before 1970, where cluster time cannot follow.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub wall_is_before_lag: bool,
     /// It does not count yet, and has not had the time from most members.
     #[serde(default)]
     pub clock_is_unconfirmed: bool,

@@ -73,7 +73,8 @@ pub struct Follower {
     sockets: Sockets,
     reach: Reach,
     map: Map,
-    clock_lag: u64,
+    /// The newest map's version, and its lag.
+    clock_lag: (u64, u64),
     deliveries: Sender<Result<Delivery>>,
     started: Instant,
     now: Millis,
@@ -125,7 +126,7 @@ impl Follower {
             sockets: Sockets::default(),
             reach: Reach::new(admin, transport, outbox.clone())?,
             map: Map::default(),
-            clock_lag: 0,
+            clock_lag: (0, 0),
             deliveries,
             started: Instant::now(),
             now: 0,
@@ -214,7 +215,8 @@ impl Follower {
             let is_lost = point.is_some_and(|it| it.branch.epoch < self.first_epoch(partition));
             ensure!(!is_lost, ForeignPosition::lost_by(partition));
         }
-        self.clock_lag = self.clock_lag.max(status.clock_lag_ms());
+        let lags = status.nodes.iter().map(|node| (node.map_version, node.clock_lag_ms));
+        self.clock_lag = lags.fold(self.clock_lag, Ord::max);
         if status.map.partition_count() != self.identity.partitions {
             return Ok(());
         }
@@ -286,7 +288,7 @@ impl Follower {
         }
         (self.delivered, self.catch_up_bytes_delivered) = (self.journaled, catch_up_bytes);
         self.delivery_due = self.now + BATCH_INTERVAL;
-        let mut batch = Batch::new(Vec::new(), self.clock_lag);
+        let mut batch = Batch::new(Vec::new(), self.clock_lag.1);
         batch.reading = self.reading.clone();
         let mut delivery = Delivery { batch, places: Vec::new(), histories: Vec::new() };
         for partition in (0..self.identity.partitions).map(|index| index as PartitionId) {

@@ -80,17 +80,26 @@ fn a_step_of_more_years_than_have_passed_since_1970_does_no_harm() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_cluster_that_once_started_in_1970_survives_a_step_back() {
-    let mut rig = Rig::new(1);
-    set_clock(&rig, 0, 20 - unix_millis() / 1_000);
+    let mut rig = Rig::new(3);
+    let set_clocks = |rig: &Rig, seconds| (0..3).for_each(|node| set_clock(rig, node, seconds));
+    set_clocks(&rig, 20 - unix_millis() / 1_000);
     rig.start_all();
-    set_clock(&rig, 0, 0);
+    set_clocks(&rig, 0);
     wait_for_time(&mut rig, 0);
     assert!(grants_a_hold(&mut rig));
-    set_clock(&rig, 0, TEN_MINUTES);
-    wait_for_time(&mut rig, TEN_MINUTES);
-    set_clock(&rig, 0, 0);
-    sleep(NOTICING_TIME);
-    assert!(grants_a_hold(&mut rig), "known bug: no hold starts while cluster time is before 1970");
+    rig.call(&["SET", "long", "ada", "EX", "300"]);
+    for is_down in [false, true] {
+        set_clocks(&rig, TEN_MINUTES);
+        wait_for_time(&mut rig, TEN_MINUTES);
+        if is_down {
+            rig.lab.cluster.kill_all().unwrap();
+        }
+        set_clocks(&rig, 0);
+        rig.start_all();
+        sleep(NOTICING_TIME);
+        assert!(grants_a_hold(&mut rig));
+        wait_for_time(&mut rig, 0);
+        assert!(rig.call(&["TTL", "long"]).as_integer().unwrap() > 200);
+    }
 }

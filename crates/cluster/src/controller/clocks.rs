@@ -1,12 +1,13 @@
-//! Follows most wall clocks when they are set forward (rule T3).
+//! Follows most wall clocks when they are set (rule T3).
 //!
 //! Cluster time never jumps ahead, since that would end holds early. The map's lag grows instead.
 //! A process starts at its wall clock's time less the lag, so the lag must follow a step at once.
+//! It shrinks only for a step back that would take cluster time to before 1970.
 
 use braidstream_replication::{Millis, NodeId};
 
 use super::view::{NodeTracker, View};
-use crate::Command;
+use crate::{Command, Vitals};
 
 /// A new process's steady clock may be this far ahead of cluster time.
 const TOLERANCE: i64 = 30;
@@ -16,28 +17,18 @@ const DISBELIEF: Millis = 300;
 
 #[derive(Default)]
 pub(super) struct WallClocks {
-    ahead_since: Option<Millis>,
+    off_since: Option<Millis>,
 }
 
 impl WallClocks {
     pub fn poll(&mut self, view: &View) -> Option<Command> {
-        let lead = |id: NodeId| {
-            let is_heard = view.nodes.get(&id).is_some_and(|it| view.is_responsive(it));
-            view.vitals(id).filter(|_| is_heard).map(|it| it.wall_lead_ms)
-        };
-        let mut leads: Vec<_> = view.map.counted().map(|member| lead(member.info.id)).collect();
-        leads.sort_unstable();
-        let lead_of_most = leads.get(leads.len().saturating_sub(1) / 2).copied().flatten();
-        let error =
-            lead_of_most.map_or(0, |lead| lead.saturating_sub_unsigned(view.map.clock_lag()));
-        if error <= TOLERANCE {
-            self.ahead_since = None;
+        let Some(command) = correction(view) else {
+            self.off_since = None;
             return None;
-        }
-        let (error, since) = (error.unsigned_abs(), *self.ahead_since.get_or_insert(view.now));
-        (view.now - since >= DISBELIEF).then(|| {
-            self.ahead_since = Some(view.now);
-            Command::RaiseClockLag { to: view.map.clock_lag() + error }
+        };
+        (view.now - *self.off_since.get_or_insert(view.now) >= DISBELIEF).then(|| {
+            self.off_since = Some(view.now);
+            command
         })
     }
 
@@ -50,7 +41,23 @@ impl WallClocks {
             vitals.wall_lead_ms.saturating_sub_unsigned(view.map.clock_lag()) > TOLERANCE
         });
         let has_just_asked = |it: &NodeTracker| view.now - it.state_since < 2 * DISBELIEF;
-        self.ahead_since.is_some()
+        self.off_since.is_some()
             || (may_have_stepped && view.nodes.get(&node).is_some_and(has_just_asked))
     }
+}
+
+fn correction(view: &View) -> Option<Command> {
+    let (lag, most) = (view.map.clock_lag(), view.map.counted().count() / 2 + 1);
+    let is_heard = |id: &NodeId| view.nodes.get(id).is_some_and(|it| view.is_responsive(it));
+    let heard = view.map.counted().map(|member| member.info.id).filter(is_heard);
+    let mut vitals: Vec<&Vitals> = heard.filter_map(|id| view.vitals(id)).collect();
+    vitals.sort_unstable_by_key(|it| it.wall_lead_ms);
+    let at_least = vitals.iter().nth_back(most - 1)?.wall_lead_ms;
+    if at_least.saturating_sub_unsigned(lag) > TOLERANCE {
+        return Some(Command::RaiseClockLag { to: at_least.unsigned_abs() });
+    }
+    // A low lead alone proves nothing, since a new process may not know the lag yet.
+    let at_most = vitals.iter().filter(|it| it.wall_is_before_lag).nth(most - 1)?.wall_lead_ms;
+    let to = at_most.max(0).unsigned_abs();
+    (to < lag).then_some(Command::LowerClockLag { from: lag, to })
 }

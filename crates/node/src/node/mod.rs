@@ -342,6 +342,7 @@ impl<T: Table> Node<T> {
             space: self.space(),
             wall_lead_ms: self.time.wall_lead(),
             splits_at_last_write: self.splits_at_last_write,
+            wall_is_before_lag: self.time.is_wall_before_lag(),
             clock_is_unconfirmed: self.time.is_unconfirmed(),
             lag_ms: links.iter().map(|link| link.live_lag).max().unwrap_or(0),
             delays: self.meter.take(&links, requests, sent_bytes, now),

@@ -17,7 +17,7 @@ pub(crate) struct Bounds {
     pub reached: Time,
     /// Most members had reached this by both of their clocks.
     pub passed: Time,
-    /// Most wall clocks may have been set forward, by more than the map has recorded.
+    /// Most wall clocks may have been set in a way that the map has yet to record.
     pub is_lag_in_doubt: bool,
 }
 
@@ -74,11 +74,6 @@ impl Timeline {
         let [passed, reached, upper] =
             [bounds.passed, bounds.reached, self.upper(round)?].map(|it| it.max(0) as u64);
         let (lag, is_split) = (self.estimate.lag, self.estimate.steady_gap > TOLERANCE);
-        if upper == 0 {
-            // Cluster time has gone back before 1970, where no deadline can be, so none may be set.
-            let moment = Moment { lag, is_lag_in_doubt: true, is_split: true, ..0.into() };
-            return Some(Moment { now: TOLERANCE + 1, ..moment });
-        }
         let (is_lag_in_doubt, now) = (bounds.is_lag_in_doubt, upper.max(passed));
         Some(Moment { passed, reached, lag, is_lag_in_doubt, is_split, ..now.into() })
     }

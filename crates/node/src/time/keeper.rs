@@ -20,8 +20,6 @@ const PAUSE_PER_MEMBER: Time = 25;
 /// When something does, rounds are this far apart for every 8 peers, for a like reason.
 const GAP_PER_EIGHT_PEERS: Time = 2;
 const MAX_GAP: Time = 15;
-/// Only a clock that was never set needs a correction of more than this, and shows less than this.
-const DECADE: Time = 10 * 365 * 24 * 3_600_000;
 
 pub(crate) struct Timekeeper {
     node: NodeId,
@@ -101,7 +99,8 @@ impl Timekeeper {
         let (before, is_lag_new) = (self.own_unix_time(), self.estimate.lag != map.clock_lag());
         self.estimate.lag = map.clock_lag();
         if self.estimate.version == 0 {
-            self.estimate.own_offset -= map.clock_lag() as Time;
+            let offset = self.estimate.own_offset - map.clock_lag() as Time;
+            self.estimate.own_offset = offset.max(1 - self.clocks.monotonic);
             self.turns = Turns::starting_at(self.own_unix_time());
         } else if is_lag_new {
             self.turns.jump(before, self.own_unix_time());
@@ -265,7 +264,8 @@ impl Timekeeper {
                 round,
                 // A single wall clock is doubted only once `status` names it.
                 is_lag_in_doubt: fresh.floor(majority, lead(own), lead)? > TOLERANCE as Time
-                    || fresh.ceiling(majority, lead(own), lead)? > MAX_SKEW,
+                    || fresh.ceiling(majority, lead(own), lead)? > MAX_SKEW
+                    || fresh.floor(majority, own.wall, |it| it.wall)? < lag,
                 upper: fresh.ceiling(majority, when_asked, |it| it.steady)?,
                 reached: fresh.floor(majority, own.steady, |it| it.steady)?,
                 // A wall clock that is behind may be one of most that were set back (rule T3).
@@ -320,7 +320,8 @@ impl Timekeeper {
             own = own.max(passed - monotonic);
         }
         let walls = readings.ceiling(majority, wall - monotonic, |it| it.wall - it.asked_at);
-        let walls = walls.map(|offset| offset - lag);
+        // No deadline can be before 1970, so for such a step the lag is lowered instead.
+        let walls = walls.map(|offset| offset - lag).filter(|offset| monotonic + offset > 0);
         let steady = readings.ceiling(majority, own, Reading::greatest_offset);
         let limits = walls.into_iter().chain(steady).chain(self.relayed_offset);
         limits.filter(|&most| own > most + SLACK).fold(own, Time::min)
@@ -332,14 +333,13 @@ impl Timekeeper {
     /// lag that this brings about makes the later half go back, which ends no hold early.
     pub fn wall_lead(&self) -> Time {
         let (own, readings) = (self.estimate.own_offset, &self.readings);
-        // Taking back such a step would set cluster time before 1970, so it is never believed.
-        let (steady, lag) = (self.clocks.monotonic + own, self.estimate.lag as Time);
-        if steady + lag > DECADE && self.own_lead(self.clocks) - lag > steady.max(DECADE) {
-            return lag;
-        }
         let earlier_half = (readings.floor(self.majority(), own, Reading::greatest_offset))
             .filter(|_| readings.latest.len() == self.peers.len());
         self.own_lead(self.clocks) + earlier_half.map_or(0, |offset| (own - offset).max(0))
+    }
+
+    pub fn is_wall_before_lag(&self) -> bool {
+        self.clocks.wall < self.estimate.lag as Time
     }
 
     /// This node does not count yet, and most members have not answered it, so its clock may be

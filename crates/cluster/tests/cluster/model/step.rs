@@ -98,6 +98,7 @@ impl World {
             space: Space { room, largest_other: 1, ..Space::default() },
             splits_at_last_write: 0,
             wall_lead_ms: self.wall_leads_ms.get(&node).copied().unwrap_or(0),
+            wall_is_before_lag: false,
             clock_is_unconfirmed: self.unconfirmed.contains(&node),
         });
         if reporter.has_news() || process.next_heartbeat <= self.now {
