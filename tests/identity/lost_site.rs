@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::Duration;
 
+use braidstream_runtime::admin::ClusterStatus;
 use braidstream_seats::resp::{Connection, OwnedReply, key_slot};
 
 use crate::site::{PATIENCE, Site, eventually};
@@ -306,6 +307,38 @@ fn the_nodes_that_the_other_side_has_added_stop_with_it() {
     let others = [0, added[0], added[1]];
     eventually("they all stop", || others.iter().all(|&node| !site.is_running(node)));
     site.await_seats(4);
+}
+
+#[test]
+fn added_nodes_that_call_a_survivor_stop_and_can_be_brought_back() {
+    let mut site = Site::running(3, 0);
+    verify(&site);
+    site.kill_all().unwrap();
+    for id in site.ids() {
+        site.edit_config(id, |config| config.rebuild_delay = Duration::from_secs(3)).unwrap();
+    }
+    site.start_all().unwrap();
+    site.settle();
+    site.kill(0).unwrap();
+    let is_lost = |it: &ClusterStatus| it.map.member(0).is_some_and(|it| !it.is_staying());
+    site.wait_until(PATIENCE, is_lost).unwrap();
+    replace(&mut site, 1..3);
+    (1..3).for_each(|node| drop(site.release(node)));
+    site.run(3, "status --wait-healthy 60");
+    (3..6).for_each(|node| site.pause(node).unwrap());
+    site.start(0).unwrap();
+    force(&site, 0);
+    (3..6).for_each(|node| site.kill(node).unwrap());
+    site.start_each(3..6);
+    assert_stays_out(&mut site, 3..6);
+    site.await_seats(0);
+
+    drop(site.release(0));
+    (3..6)
+        .for_each(|node| std::fs::remove_file(site.data_dir(node).join("raft/given-up")).unwrap());
+    site.start_each(3..6);
+    site.wait_healthy(PATIENCE).unwrap();
+    site.await_seats(3);
 }
 
 #[test]

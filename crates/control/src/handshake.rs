@@ -66,7 +66,8 @@ pub enum Denial {
     #[error("it was given up as lost when an operator forced the cluster to go on without it")]
     GivenUp,
     #[error(
-        "node {0} has a data folder from a copy of the cluster; give it its own, or an empty one"
+        "node {0} has a data folder from a copy of the cluster, by the addresses that it has run \
+         at; if so, move that folder aside"
     )]
     CopysFolder(NodeId),
 }
