@@ -1,8 +1,8 @@
 # Small requests make a node pass its memory bound
 
-Rank 2. Partly fixed.
+Rank 2. Fixed.
 
-Short requests that each make a large value in another partition, such as `SETBIT` at the end of a new 8 MiB bitmap, all get in before the node sees that it is full.
+Short requests that each made a large value in another partition, such as `SETBIT` at the end of a new 8 MiB bitmap, all got in before the node saw that it was full.
 One pipeline of 600 took a node to 2,147 MiB, against a bound of 844.
 
 **Found by** an independent tester under stress (a model), in three forms.
@@ -11,9 +11,9 @@ One pipeline of 600 took a node to 2,147 MiB, against a bound of 844.
 |---|---|---|
 | `MULTI` with many `EVALSHA`s of a long script | The queue holds the script for each step, but the port charged the words that were sent. | Fixed |
 | A script or `MSETEX` gives many keys one value, while replicas stall | A change holds a repeated value once, and a table's 4 MiB of staged changes were counted by length. | Fixed |
-| Large values in many partitions | The 4 MiB are for each table alone, and staged items are in no total. Fullness goes round by the link thread, which is busy with those very changes. | Open |
+| Large values in many partitions | The 4 MiB are for each table alone, and staged items are in no total. Fullness goes round by the link thread, which is busy with those very changes. | Fixed |
 
-**Fixes.** The port charges the queue's real length, and closes connections before it gives more turns, since one turn can queue megabytes.
+**The first two fixes.** The port charges the queue's real length, and closes connections before it gives more turns, since one turn can queue megabytes.
 A table says what its staged items take (`Table::staged_bytes`), and its requests wait if either that or the changes' length reaches 4 MiB.
 
 **Cost.** A partition with 4 MiB of staged items takes no request until some are committed. Changes are applied up to 50 ms after their commit,
@@ -22,14 +22,9 @@ so short changes that stage much are held to about 80 MiB/s a partition. A stage
 Calls that each give 1,000 keys one 16 KB value now commit one at a time. Of a pipeline of 200, 8 were taken before the rest got `TRYAGAIN`, where 37 were before (one run each, a debug build on three
 busy cores). On those cores the tester's case kept the bound without the fix too, so the test below is the evidence.
 
-**What is left, and a design for it.** Two small fixes were thought through and not built.
+**The third form** needed [one budget for the node's writes](write-budget.md). The tester's pipeline now takes the nodes to 547, 453 and 487 MiB, and the data to 232 MiB of 256
+(one run of a debug build on four busy cores). Of the 600, 29 were taken and the rest got `TRYAGAIN`. No bystander's write failed.
 
-- Making all of a shard's writes wait while it has too much staged would let a few partitions with slow replicas stop the rest.
-- Counting staged items toward fullness still goes round by the link thread, so it comes as late.
-
-The shards have to reserve memory themselves, as they do for large replies: evaluate, reserve what the change will stage from a budget that they share, and if there is no room
-drop the result and set the request aside. Small changes would need no reservation, so buyers would not wait. The budget must shrink as the data nears the limit. It is the
-same budget that [large requests](k66-large-requests-and-tls.md) need.
-
-**Tests.** `queued_scripts_count_by_their_length_and_not_by_their_names` in `seats/tests/port/flow_control.rs`, and `one_value_for_many_keys_stops_near_the_limit_while_replicas_stall` in
-`tests/memory/uncounted.rs`, where a copy held 191 MiB at a limit of 24 without the fix. `small_requests_for_large_values_stop_near_the_limit`, beside it, is expected to fail.
+**Tests.** `queued_scripts_count_by_their_length_and_not_by_their_names` in `seats/tests/port/flow_control.rs`. In `tests/memory/uncounted.rs`,
+`one_value_for_many_keys_stops_near_the_limit_while_replicas_stall`, where a copy held 191 MiB at a limit of 24 without the fix, and
+`small_requests_for_large_values_stop_near_the_limit`, which 0.3.0 fails in its first round.

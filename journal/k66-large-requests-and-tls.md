@@ -1,8 +1,8 @@
 # Large requests, or many TLS connections, make a node pass its memory bound
 
-Rank 2. Partly fixed.
+Rank 2. Fixed.
 
-Eight connections that each send 16 MB requests can take a node some hundred MiB past its bound, although its data is under the limit.
+Eight connections that each sent 16 MB requests took a node some hundred MiB past its bound, although its data was under the limit.
 
 **Found by** an independent tester under stress (a model), who also passed the bound with 18,000 idle TLS connections.
 
@@ -12,15 +12,30 @@ Charging it to the port's budget was rejected, since the port would then close i
 It costs a TLS client that sends much one `read` for each 4 KiB, where it was one for 16 KiB. That was not timed. A connection still takes about 6 KiB in rustls that no budget counts:
 126 MiB at the default `max_connections`, out of the 384 MiB that are set aside for buffers. A much higher `max_connections` needs room of its own.
 
-**Large requests (open).** The port charges a request once. It is then copied into a program, a batch, the transaction's writes, the encoded change, the staged item, the shard's results,
-the copy's log, the journal's batch, the compressor, the disk's frame, each link's output and the task that applies it. About eight of these are alive at once. Each stage has a bound,
-but nothing bounds their sum, and most stages admit one item however large it is.
+**Large requests.** The port charged a request once. It is then copied into a program, a batch, the transaction's writes, the encoded change, the staged item, the shard's results,
+the copy's log, the journal's batch, the compressor, the disk's frame, each link's output and the task that applies it. Each stage had a bound, but nothing bounded their sum.
 
-Charging eight times the size at the port was thought through and not built. The port's budget is 128 MiB and a twentieth of the limit, so a single 16 MB request would put every
-other connection on rations, and past the budget the port closes connections instead of making them wait.
+We expected [the write budget](write-budget.md) to be enough, and it was not. An allocator that recorded where each large block came from showed the rest. The tester's case, in single
+runs of debug builds on four busy cores, with a bound of 1,177 MiB:
 
-What would work: once a request's header shows that it is large, read on only when it has reserved its whole cost from one budget for the node, and keep that until its change is applied
-and sent. Sharing one buffer among the change, the log, the journal and the links would cut the cost itself by more than half.
+| With each change added to those above | Peak (MiB) | `OOM` replies |
+|---|---|---|
+| Version 0.3.0 (a release build) | 1,399 | 209 |
+| The write budget | 1,198 | 119 |
+| The port frees a long request's input at once, and takes long requests in turn | 1,093 | 25 |
+| An empty log gives up a large buffer, and free memory goes back from 128 MiB under the ceiling, without asking the link thread | 998 | 0 |
+
+Once half of the port's budget is used, each port thread reads on only one request of over 128 KiB at a time, and starts the next when that is answered. The others wait in their sockets.
+Reserving a request's size from its header does not work, since the header tells only the next word's. A sender that takes over 250 ms loses its turn, so many slow ones can still fill
+the budget, and are then closed as before.
+
+A harder case sends such requests to all three nodes at once, so that each also holds its peers' changes. That still reached 1,226 MiB. So the budget is now at most a sixteenth of the room
+under the ceiling, and at least 8 MiB.
+
+**Cost.** Near the ceiling, freed memory is faulted in again, and large changes commit one at a time. Each request of over 128 KiB grows its buffer anew. None of that was timed.
+
+**Not done.** Sharing one buffer among the change, the log, the journal and the links would more than halve the cost itself. A node cannot refuse what its peers send, which is up to a link's
+window and one change from each.
 
 **Tests.** `an_idle_tls_connection_holds_little` in `seats/tests/allocations.rs` counted 22,841 bytes without the fix. `large_requests_stay_within_the_bound` in
-`tests/memory/uncounted.rs` is expected to fail.
+`tests/memory/uncounted.rs` reaches 771 MiB of 699 in 3 s on 0.3.0, and 555 in 15 s now. `long_requests_wait_in_their_sockets_until_there_is_room` is in `seats/tests/port/flow_control.rs`.

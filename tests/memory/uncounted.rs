@@ -100,27 +100,72 @@ fn large_requests_stay_within_the_bound() {
     rig.check_peak_resident();
 }
 
-/// The 512 MiB that any process may add would hide it at this size, so it looks at the data.
-#[test]
-#[should_panic(expected = "known bug:")]
-fn a_node_that_returns_takes_no_more_than_it_has_room_for() {
-    const AWAY: u32 = 4;
+const AWAY: u32 = 4;
+const TAG_BYTES: u64 = LIMIT * 80 / 100;
+
+/// Two partitions that meet only on one node each grow to most of the limit while that is down.
+fn outgrow_a_node() -> (Rig, [u16; 2]) {
     let mut rig = Rig::start(5, 64, LIMIT, |_| {});
     let copies = |partition| &rig.map.assignment(partition).unwrap().copies;
     let mut pairs = (0..64).flat_map(|one| (0..one).map(move |other| [one, other]));
     let meet_only_there = |&[one, other]: &[_; 2]| {
         copies(one).iter().filter(|it| copies(other).contains(it)).eq([&AWAY])
     };
-    let tags = pairs.find(meet_only_there).unwrap().map(|it| rig.tags[usize::from(it)]);
+    let partitions = pairs.find(meet_only_there).unwrap();
     rig.cluster.kill(AWAY).unwrap();
-    tags.into_iter().for_each(|tag| assert_eq!(fill_tag(&rig, tag, LIMIT * 80 / 100), 0));
+    for partition in partitions {
+        assert_eq!(fill_tag(&rig, rig.tags[usize::from(partition)], TAG_BYTES), 0);
+    }
+    (rig, partitions)
+}
+
+/// The 512 MiB that any process may add would hide too much at this size, so it looks at the data.
+fn return_within_the_limit(rig: &mut Rig) {
     rig.cluster.start(AWAY).unwrap();
-    let deadline = Instant::now() + PATIENCE;
-    while Instant::now() < deadline {
-        let percent = rig.fullest_percent();
-        assert!(percent < 130, "known bug: a node holds {percent}% of its limit");
+    let percent = || rig.usage()[AWAY as usize].memory_bytes * 100 / LIMIT;
+    wait_for("it has taken one partition", || percent() >= 75);
+    // It asks for the other once a second.
+    for _ in 0..30 {
+        assert!(percent() < 130, "the node holds {}% of its limit", percent());
         std::thread::sleep(Duration::from_millis(100));
     }
+    let problems = || rig.cluster.admin().status().unwrap().problems.concat();
+    wait_for("`status` says why", || problems().contains("no memory to catch up 1 copies"));
+}
+
+fn empty_partition(rig: &Rig, partition: u16) {
+    let key = |it| format!("{{{}}}{it}", rig.tags[usize::from(partition)]);
+    let delete = |it| Some(Request::new(&key(it), &["DEL", &key(it)]));
+    assert_eq!(rig.send(TAG_BYTES / 16_100, delete), 0);
+}
+
+#[test]
+fn a_node_that_returns_takes_no_more_than_it_has_room_for() {
+    let (mut rig, partitions) = outgrow_a_node();
+    return_within_the_limit(&mut rig);
+    rig.cluster.kill(AWAY).unwrap();
+    return_within_the_limit(&mut rig);
+    assert_eq!(rig.send(64, |it| Some(Request::set(&rig.key("seat", it), "ada"))), 0);
+    empty_partition(&rig, partitions[0]);
+    rig.cluster.wait_until(PATIENCE, |status| status.is_settled()).unwrap();
+}
+
+#[test]
+fn a_copy_that_commits_need_is_taken_whatever_the_room() {
+    let (mut rig, partitions) = outgrow_a_node();
+    return_within_the_limit(&mut rig);
+    for partition in partitions {
+        // Node 0 tells the writers where the partitions are.
+        let copies = &rig.map.assignment(partition).unwrap().copies;
+        rig.cluster.kill(*copies.iter().find(|it| ![0, AWAY].contains(it)).unwrap()).unwrap();
+    }
+    let tags = partitions.map(|it| rig.tags[usize::from(it)]);
+    // It changes the key, and takes no memory.
+    let keep =
+        |tag| Request::new(&format!("{{{tag}}}"), &["EXPIRE", &format!("{{{tag}}}0"), "9999"]);
+    assert_eq!(rig.writer().send(&tags.map(keep)), 0);
+    partitions.into_iter().for_each(|it| empty_partition(&rig, it));
+    wait_for("there is room again", || fill_tag(&rig, tags[0], 20_000) == 0);
 }
 
 #[test]

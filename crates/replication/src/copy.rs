@@ -36,8 +36,17 @@ pub(crate) struct Copy<S: State> {
     pub arrived: Option<(Resume, Millis)>,
     /// Its state is still busy with a snapshot that has ended.
     pub is_installing: bool,
+    /// Set while it stays behind for want of memory.
+    pub declined: Option<Declined>,
     /// The snapshots that it was sending when their streams ended.
     pub interrupted: Vec<Interrupted<S>>,
+}
+
+/// The last offer of a snapshot that a copy had no room for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Declined {
+    pub epoch: Epoch,
+    pub was_needed: bool,
 }
 
 #[derive(Default)]

@@ -34,6 +34,7 @@ pub fn fill_status<T: Table>(
     fill_counters(node, wiring, status);
     for (partition, entry) in node.map().partitions() {
         let Some(copy) = partition_status(node, partition) else { continue };
+        status.without_room += u32::from(replicator.copy_status(partition).lacks_room);
         match copy.role {
             Role::Active => {
                 status.actives += 1;

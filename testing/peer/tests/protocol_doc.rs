@@ -3,7 +3,7 @@
 use braidstream_peer::{frame, parts};
 use braidstream_replication::wire::{
     BadFrame, Data, Direction, EndReason, Fragment, Hello, Lane, LinkMessage, MAX_FRAME_BYTES,
-    Open, Record, TimeAnswer, TimeBound, TimeMessage, TimeQuestion, ToConsumer, ToProducer,
+    Offer, Open, Record, TimeAnswer, TimeBound, TimeMessage, TimeQuestion, ToConsumer, ToProducer,
     put_data, split_frame,
 };
 use braidstream_replication::{Branch, Fullness, History, HistoryId, LinkError, Snapshot, State};
@@ -112,6 +112,10 @@ fn the_example_frames_are_what_the_codec_writes() {
         frame(|out| LinkMessage::TakesFragments.put(out)),
         frame(|out| fragment.put(out, PARTITION, 3)),
         frame(|out| LinkMessage::Reading.put(out)),
+        frame(|out| {
+            let (partition, stream, bytes, is_needed) = (PARTITION, 3, 1_000_000, false);
+            LinkMessage::Offer(Offer { partition, stream, bytes, is_needed }).put(out);
+        }),
     ];
     assert_eq!(documented, written);
 }

@@ -12,7 +12,7 @@ use crate::{Event, FIRST_OBSERVER_ID, LinkId, Millis, PartitionId, Seqno, Side, 
 
 /// The wait before reopening starts at 1 ms, because the usual cause is a map that has not yet
 /// reached the producer, and doubles up to this. A stream that lasts this long resets it.
-const MAX_BACK_OFF: Millis = 1 << 10;
+pub(super) const MAX_BACK_OFF: Millis = 1 << 10;
 
 impl<S: State> Replicator<S> {
     /// Opens a stream to the active, if this copy needs one and the link is up.
@@ -290,7 +290,9 @@ impl<S: State> Replicator<S> {
         let link = self.links.get_mut(&inbound.link).expect("a stream has a link");
         let ack = ToProducer::Ack { synced, credit: inbound.window.limit() };
         ack.put(&mut link.control, partition, stream);
-        copy.is_proven |= inbound.log_end.is_some_and(|log_end| synced >= log_end);
+        if inbound.log_end.is_some_and(|log_end| synced >= log_end) {
+            (copy.is_proven, copy.declined) = (true, None);
+        }
     }
 
     pub(super) fn abandon_snapshot(&mut self, partition: PartitionId) {
@@ -312,6 +314,7 @@ impl<S: State> Replicator<S> {
         let copy = &mut self.copies[usize::from(partition)];
         let Role::Consumer(Inbound { link, id: stream, opened_at, .. }) = copy.role else { return };
         copy.role = Role::Idle;
+        copy.stored.log.state.reserve(0, true);
         if self.now - opened_at >= MAX_BACK_OFF {
             copy.failures = 0;
         }

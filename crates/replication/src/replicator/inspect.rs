@@ -38,6 +38,8 @@ pub struct CopyStatus {
     pub commit: Seqno,
     /// It has a stream, and lacks some of what the active had when that opened.
     pub is_catching_up: bool,
+    /// It stays behind, because its node has no memory for what it lacks.
+    pub lacks_room: bool,
     /// `Some` on the active.
     pub progress: Option<Progress>,
     /// On the active: the worst lag of the holders that have a stream.
@@ -146,6 +148,7 @@ impl<S: State> Replicator<S> {
         };
         CopyStatus {
             is_catching_up: log_end.is_some_and(|end| copy.stored.log.last() < end),
+            lacks_room: copy.declined.is_some() && copy.active().is_none(),
             position: copy.position(),
             commit: copy.stored.log.commit(),
             progress: copy.progress(self.identity.node),

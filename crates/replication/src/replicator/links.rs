@@ -157,6 +157,7 @@ impl<S: State> Replicator<S> {
             }
             Some(LinkMessage::Credit(limit)) => link.raise_credit(limit),
             Some(LinkMessage::Memory(fullness)) => link.peer_fullness = fullness,
+            Some(LinkMessage::Offer(offer)) => self.handle_offer(id, offer),
             Some(LinkMessage::TakesFragments) => link.peer_takes_fragments = true,
             Some(LinkMessage::Reading) if link.is_observer() => link.read_at = now,
             Some(LinkMessage::Time(message)) => {

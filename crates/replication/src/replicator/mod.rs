@@ -7,6 +7,7 @@ mod fullness;
 mod inspect;
 mod journaling;
 mod links;
+mod offers;
 mod producer;
 mod retention;
 mod roles;

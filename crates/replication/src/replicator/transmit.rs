@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::Replicator;
+use super::offers::offer_snapshot;
 use crate::copy::{Copy, Role};
 use crate::link::{Link, QueuedStream};
 use crate::log::Log;
@@ -107,6 +108,8 @@ impl<S: State> Replicator<S> {
             let Some(queued @ (partition, _)) = link.live.pop_front() else { break };
             let Some((stream, log)) = find_stream(&mut self.copies, id, queued) else { continue };
             if !keeps_its_place(partition, stream, log, link, &mut self.unreported) {
+                let copy = &self.copies[usize::from(partition)];
+                offer_snapshot(copy, self.identity.node, (id, link), queued);
                 continue;
             }
             let is_small = log.tail.bytes_after(stream.sent) <= self.settings.small_write_bytes();
@@ -171,6 +174,8 @@ impl<S: State> Replicator<S> {
             }
             let Some((stream, log)) = found else { continue };
             if !keeps_its_place(partition, stream, log, link, &mut self.unreported) {
+                let copy = &self.copies[usize::from(partition)];
+                offer_snapshot(copy, self.identity.node, (id, link), queued);
                 continue;
             }
             let turn_bytes = self.settings.batch_bytes.min(room);

@@ -17,6 +17,7 @@ const TIME_ANSWER: u8 = 0x06;
 const TAKES_FRAGMENTS: u8 = 0x07;
 const READING: u8 = 0x08;
 const TIME_BOUND: u8 = 0x09;
+const OFFER: u8 = 0x0a;
 const OPEN: u8 = 0x10;
 const ACK: u8 = 0x11;
 const CLOSE: u8 = 0x12;
@@ -92,6 +93,18 @@ pub enum LinkMessage {
     TakesFragments,
     /// An observer is still working through data whose credit it has not returned.
     Reading,
+    Offer(Offer),
+}
+
+/// Says that a stream goes on with a snapshot. It is a link's message, which older nodes skip.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Offer {
+    pub partition: PartitionId,
+    pub stream: StreamId,
+    /// The memory that the producer's copy takes.
+    pub bytes: u64,
+    /// Too few copies follow the log for it to commit.
+    pub is_needed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -151,6 +164,9 @@ impl LinkMessage {
             Self::Credit(limit) => put(CREDIT, &[limit], &[]),
             Self::TakesFragments => put(TAKES_FRAGMENTS, &[], &[]),
             Self::Reading => put(READING, &[], &[]),
+            Self::Offer(Offer { partition, stream, bytes, is_needed }) => {
+                put(OFFER, &[partition.into(), stream, bytes, is_needed.into()], &[]);
+            }
             Self::Memory(fullness) => put(MEMORY, &[fullness as u64], &[]),
             Self::Time(TimeMessage::Question(TimeQuestion { round, asked_at })) => {
                 put(TIME_QUESTION, &[round, asked_at], &[]);
@@ -185,6 +201,12 @@ impl LinkMessage {
             CREDIT => Self::Credit(reader.varint()?),
             TAKES_FRAGMENTS => Self::TakesFragments,
             READING => Self::Reading,
+            OFFER => Self::Offer(Offer {
+                partition: reader.narrow()?,
+                stream: reader.varint()?,
+                bytes: reader.varint()?,
+                is_needed: reader.varint()? > 0,
+            }),
             MEMORY => Self::Memory(match reader.varint()? {
                 0 => Fullness::HasRoom,
                 1 => Fullness::MakingRoom,

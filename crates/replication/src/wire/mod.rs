@@ -14,7 +14,7 @@ pub use frame::{
     BadFrame, FRAME_HEADER_BYTES, MAX_FRAME_BYTES, Part, begin_frame, finish_frame, split_frame,
 };
 pub use message::{
-    Data, Direction, Hello, LinkMessage, Open, Resume, SnapshotName, TimeAnswer, TimeBound,
+    Data, Direction, Hello, LinkMessage, Offer, Open, Resume, SnapshotName, TimeAnswer, TimeBound,
     TimeMessage, TimeQuestion, ToConsumer, ToProducer, WIRE_VERSION, put_data,
 };
 

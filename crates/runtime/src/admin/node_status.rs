@@ -66,6 +66,8 @@ pub struct NodeStatus {
     pub unproven: u32,
     /// Replicas here that are catching up, or that missed an election and do not count yet.
     pub behind: u32,
+    /// Copies here that stay behind, because the node has no memory for what they lack.
+    pub without_room: u32,
     /// It lacks links to most of the members that count, so its actives cannot serve.
     pub outnumbered: bool,
     /// Actives here that are not established, or that have a copy, learners aside, not in step.
@@ -251,6 +253,10 @@ impl NodeStatus {
             NodeState::Up if self.incarnation == 0 || self.map_version == 0 => {
                 Some("has not registered with the Raft group".into())
             }
+            NodeState::Up if self.without_room > 0 => Some(format!(
+                "has no memory to catch up {} copies; delete keys, raise its memory_limit, or add a node",
+                self.without_room
+            )),
             NodeState::Up if self.unproven > 0 => Some(not_caught_up(self.unproven)),
             NodeState::Up => None,
         }

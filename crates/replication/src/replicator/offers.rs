@@ -1,0 +1,44 @@
+//! A copy takes a snapshot only if its node has the memory for it, or commits wait for it (rule D2).
+//!
+//! A node that is down holds no write back, so its partitions can outgrow it.
+
+use super::Replicator;
+use super::consumer::MAX_BACK_OFF;
+use crate::copy::{Copy, Declined};
+use crate::link::Link;
+use crate::wire::{EndReason, LinkMessage, Offer, StreamId};
+use crate::{LinkId, NodeId, PartitionId, State};
+
+/// Tells a consumer that has lost its place what its copy is about to take.
+pub(super) fn offer_snapshot<S: State>(
+    copy: &Copy<S>,
+    own_node: NodeId,
+    (id, link): (LinkId, &mut Link),
+    (partition, stream): (PartitionId, StreamId),
+) {
+    let bytes = copy.stored.log.state.memory_bytes();
+    if bytes > 0 && !link.is_observer() {
+        let is_needed = copy.awaits_snapshot(own_node, id, stream);
+        LinkMessage::Offer(Offer { partition, stream, bytes, is_needed }).put(&mut link.control);
+    }
+}
+
+impl<S: State> Replicator<S> {
+    pub(super) fn handle_offer(&mut self, link: LinkId, offer: Offer) {
+        let Offer { partition, stream, bytes, is_needed } = offer;
+        let Some(copy) = self.copies.get_mut(usize::from(partition)) else { return };
+        if copy.inbound(link, stream).is_none() {
+            return;
+        }
+        // At the start of an epoch any copy seems needed, until another has opened its stream.
+        let declined = Declined { epoch: copy.stored.promised, was_needed: is_needed };
+        let is_forced = is_needed && copy.declined == Some(declined);
+        if copy.stored.log.state.reserve(bytes, is_forced) {
+            copy.declined = None;
+        } else {
+            let back_off = if is_needed { MAX_BACK_OFF / 4 } else { MAX_BACK_OFF };
+            (copy.declined, copy.failures) = (Some(declined), back_off.ilog2());
+            self.close_inbound(partition, EndReason::Closed);
+        }
+    }
+}
