@@ -5,3 +5,4 @@ mod commands;
 mod distance;
 mod faults;
 mod rig;
+mod slow_lines;

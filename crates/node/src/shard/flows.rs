@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use braidstream_replication::PartitionId;
+use braidstream_replication::{Millis, PartitionId};
 use foldhash::HashMap;
 
 use super::lanes::Lane;
@@ -36,6 +36,8 @@ pub(super) struct Flow {
     pub aside: Option<PartitionId>,
     pub requests: VecDeque<Queued>,
     pub awaits: Option<Blocker>,
+    /// When it last waited for earlier changes to commit.
+    pub held_back_at: Option<Millis>,
 }
 
 /// What kept the first request's last result from being used.
@@ -150,7 +152,7 @@ impl Flows {
             Some(id) => &mut self.flows[id],
             None => self.flows.push_mut(Flow::default()),
         };
-        (flow.client, flow.aside, flow.awaits) = (client, aside, None);
+        (flow.client, flow.aside, flow.awaits, flow.held_back_at) = (client, aside, None, None);
     }
 
     /// Takes the flow whose turn it is. Give it back with `requeue` or `block`.

@@ -194,12 +194,39 @@ impl<T: Table> Shard<T> {
         slot.judge(request, arrived_at, self.pressure, &self.settings, self.millis())
     }
 
+    #[inline]
+    fn awaits_commits(&self, flow: &Flow) -> bool {
+        let is_full = |it| self.slots[self.slot_of(it)].charge >= self.settings.table_backlog_bytes;
+        matches!(flow.awaits, Some(Blocker::WriteBudget(_))) || flow.aside.is_some_and(is_full)
+    }
+
+    /// A write that has waited for room will wait again, behind what was admitted before it. If
+    /// it then ran out of time, its abort would take its partition's other writes along.
+    #[inline]
+    fn would_commit_late(&self, queued: &Queued, held_back_at: Option<Millis>) -> bool {
+        let arrived_at = queued.batch.arrived_at;
+        held_back_at.is_some_and(|at| arrived_at <= at)
+            && queued.request().may_write
+            && self.millis() >= arrived_at + self.settings.hold_limit / 2
+    }
+
     /// Refuses a flow's first requests for as long as that is the verdict, and returns the next.
     #[inline(always)]
     pub(super) fn judge_first(&mut self, id: FlowId) -> Option<Verdict> {
+        if self.awaits_commits(&self.flows[id]) {
+            self.flows[id].held_back_at = Some(self.millis());
+        }
         loop {
             let first = self.flows[id].requests.front()?;
-            match self.judge(first) {
+            let verdict = match self.judge(first) {
+                Verdict::Run { .. }
+                    if self.would_commit_late(first, self.flows[id].held_back_at) =>
+                {
+                    Verdict::Refuse(Refusal::Overloaded)
+                }
+                verdict => verdict,
+            };
+            match verdict {
                 Verdict::Refuse(refusal) => {
                     let is_unanswered =
                         first.batch.round > self.time.answered() && !first.request().allows_stale;

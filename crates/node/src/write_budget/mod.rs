@@ -182,7 +182,9 @@ impl WriteBudget {
         conditions: Conditions,
     ) -> Option<Part> {
         let (limit, now) = (self.limit(conditions).min(pace.limit()), conditions.now);
-        if line.is_turn_of(client, now) && self.0.unapplied.load(Relaxed) < limit {
+        // A change of any size must pass some time, but not right behind another like it.
+        let used = self.0.unapplied.load(Relaxed);
+        if line.is_turn_of(client, now) && used + bytes.min(limit / 4).max(1) <= limit {
             return Some(Part::Main);
         }
         let held = reserve.by_client.get(&client).copied().unwrap_or(0);

@@ -1,0 +1,109 @@
+//! Links that carry less than the clients would write.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::{scope, sleep};
+use std::time::{Duration, Instant};
+
+use braidstream_bench::client::{Client, hash_tags};
+use braidstream_chaos::lab::network::{Plane, Trouble};
+use braidstream_runtime::admin::ClusterStatus;
+use braidstream_seats::resp::Value;
+
+use crate::rig::{PATIENCE, Rig, actives_on};
+
+const WATCHING: Duration = Duration::from_secs(6);
+
+/// How often each kind of reply came.
+type Replies = BTreeMap<String, usize>;
+
+/// A key in each of the partitions that the node serves.
+fn keys_of(status: &ClusterStatus, node: u32) -> Vec<String> {
+    let tags = hash_tags(status.map.partition_count());
+    let served = status.map.partitions().filter(|(_, it)| it.active() == Some(node));
+    served.map(|(id, _)| format!("{{{}}}value", tags[usize::from(id)])).collect()
+}
+
+/// Has one connection for each key write it over and over, until `stop`.
+fn write(seed: &str, keys: &[String], value_bytes: usize, stop: &AtomicBool) -> Replies {
+    let (value, replies) = ("v".repeat(value_bytes), std::sync::Mutex::new(Replies::new()));
+    let write_one = |key| {
+        let mut client = Client::new(None, PATIENCE);
+        while !stop.load(Relaxed) {
+            let kind = match client.call_via(seed, &["SET", key, &value]).unwrap() {
+                Value::Error(text) => text.escape_ascii().to_string(),
+                _ => "OK".into(),
+            };
+            let word = kind.split(' ').next().unwrap().into();
+            *replies.lock().unwrap().entry(word).or_default() += 1;
+            sleep(Duration::from_millis(20));
+        }
+    };
+    scope(|scope| keys.iter().for_each(|key| drop(scope.spawn(|| write_one(key)))));
+    replies.into_inner().unwrap()
+}
+
+/// Connections write large values to some of node 0's partitions, and buyers to its others.
+fn only_the_heavy_writers_wait(partitions: usize, connections: usize, value_bytes: usize) {
+    const RATE: u32 = 5_000_000;
+    let rig = Rig::start(3, |_| {});
+    let epochs = |status: &ClusterStatus| {
+        Vec::from_iter(status.map.partitions().map(|(_, partition)| partition.assignment.epoch))
+    };
+    let (before, seed) = (rig.status(), rig.lab.cluster.client_address(0));
+    let keys = keys_of(&before, 0);
+    let (loaded, bought) = keys.split_at(partitions);
+    let loaded = Vec::from_iter(loaded.iter().cycle().take(connections).cloned());
+    rig.lab.network.trouble(Trouble::Rate(RATE), |path| path.plane == Plane::Link);
+
+    let stop = AtomicBool::new(false);
+    let (mut loader, buyers) = scope(|scope| {
+        let loader = scope.spawn(|| write(&seed, &loaded, value_bytes, &stop));
+        let buyers = scope.spawn(|| write(&seed, bought, 10, &stop));
+        sleep(WATCHING);
+        stop.store(true, Relaxed);
+        (loader.join().unwrap(), buyers.join().unwrap())
+    });
+    assert!(buyers.keys().eq(["OK"]), "the buyers got {buyers:?}");
+    assert_eq!(epochs(&rig.status()), epochs(&before), "actives moved");
+    loader.remove("TRYAGAIN");
+    assert!(loader.keys().eq(["OK"]), "more was admitted than the links carry: {loader:?}");
+    let capacity = RATE as usize * WATCHING.as_secs() as usize;
+    assert!(loader["OK"] * value_bytes > capacity / 4, "the links were idle: {loader:?}");
+    rig.finish();
+}
+
+#[test]
+fn a_loader_that_outruns_the_links_delays_only_itself() {
+    only_the_heavy_writers_wait(6, 48, 500_000);
+}
+
+#[test]
+fn a_hot_tag_that_fills_its_links_moves_nothing() {
+    only_the_heavy_writers_wait(1, 8, 2 << 20);
+}
+
+#[test]
+fn a_node_whose_links_carry_less_than_its_peers_do_gives_up_its_actives() {
+    let rig = Rig::start(3, |_| {});
+    let (status, seed) = (rig.status(), rig.lab.cluster.client_address(1));
+    let keys = Vec::from_iter((0..3).flat_map(|node| keys_of(&status, node).into_iter().take(4)));
+    rig.lab.network.trouble(Trouble::Rate(500_000), |it| it.from == 0 && it.plane == Plane::Link);
+    let (stop, give_up) = (AtomicBool::new(false), Instant::now() + PATIENCE);
+    let is_relieved = |status: &ClusterStatus| {
+        let cause = status.map.slowness(0).map(|it| it.cause.name());
+        (cause, actives_on(status, 0)) == (Some("network"), 0)
+    };
+    let was_relieved = scope(|scope| {
+        scope.spawn(|| write(&seed, &keys, 30_000, &stop));
+        let mut looks = std::iter::from_fn(|| {
+            sleep(Duration::from_millis(100));
+            (Instant::now() < give_up).then(|| rig.lab.cluster.admin().status())
+        });
+        let was_relieved = looks.any(|status| status.as_ref().is_ok_and(is_relieved));
+        stop.store(true, Relaxed);
+        was_relieved
+    });
+    assert!(was_relieved, "{:?}", rig.status().problems);
+    rig.finish();
+}
