@@ -19,16 +19,27 @@ fn an_unknown_script_is_redirected_before_it_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_node_with_no_actives_serves_commands_with_no_key() {
-    let rig = Rig::start(3);
+    let mut rig = Rig::start(3);
     let mut client = rig.connect(1);
     assert_eq!(client.call("publish released A12"), "0");
     rig.run("drain 1");
     let port = rig.cluster.client_address(1).split_once(':').unwrap().1.to_owned();
     until("it knows", || !client.call("cluster slots").contains(&format!("127.0.0.1 {port} ")));
-    let replies = [client.call("publish released A12"), client.call("eval 'return 1' 0")];
-    assert_eq!(replies, ["0", "1"], "known bug: they are redirected");
+    let mut listener = rig.connect(0);
+    listener.call("subscribe released");
+    let replies = [client.call("publish released A13"), client.call("eval 'return 1' 0")];
+    assert_eq!(replies, ["0", "1"]);
+    assert_eq!(listener.receive(), "message released A13");
+    assert_eq!(["multi", "ping", "exec"].map(|it| client.call(it)), ["OK", "QUEUED", "PONG"]);
+
+    // Its own clock will not do for such a script.
+    let tell_time = r#"eval "return redis.call('time')[1]" 0"#;
+    [0, 2].into_iter().for_each(|node| rig.cluster.pause(node).unwrap());
+    let reply = client.call(tell_time);
+    assert!(reply.starts_with("-TRYAGAIN") || reply.starts_with("-CLUSTERDOWN"), "{reply}");
+    [0, 2].into_iter().for_each(|node| rig.cluster.resume(node).unwrap());
+    until("it tells the time again", || client.call(tell_time).parse::<u64>().is_ok());
 }
 
 #[test]

@@ -159,8 +159,14 @@ mod tests {
         let mut queueing = Queueing::new();
         for (connection, partition, wait) in requests {
             let ticket = Ticket { thread: 0, connection: connection.into(), sequence: 0 };
-            let request =
-                Request { ticket, partition, may_write: true, allows_stale: false, tag: 0 };
+            let request = Request {
+                ticket,
+                partition,
+                may_write: true,
+                allows_stale: false,
+                is_keyless: false,
+                tag: 0,
+            };
             queueing.note(request, wait);
         }
         queueing.take_median()

@@ -43,6 +43,9 @@ pub struct Request {
     pub may_write: bool,
     /// It only reads, and any copy that has caught up may answer it.
     pub allows_stale: bool,
+    /// It touches nothing in the table, so any node may answer it, once most members have vouched
+    /// for the time. `partition` only lends it a table, and the two flags above must be false.
+    pub is_keyless: bool,
     /// For the application. It comes back with the answer.
     pub tag: u32,
 }

@@ -108,8 +108,14 @@ impl Shard {
     #[inline(never)]
     fn evaluate(&mut self, programs: &Programs, now: u64) {
         let (ticket, time) = (Ticket { thread: 0, connection: 0, sequence: 0 }, &now.into());
-        let request =
-            Request { ticket, partition: 0, may_write: true, allows_stale: false, tag: 0 };
+        let request = Request {
+            ticket,
+            partition: 0,
+            may_write: true,
+            allows_stale: false,
+            is_keyless: false,
+            tag: 0,
+        };
         for group in programs.list.chunks(PREFETCHED_REQUESTS) {
             let group = group.iter().map(|(index, at)| (*index, &programs.bytes[at.clone()]));
             Seats::prefetch(

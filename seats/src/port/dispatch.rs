@@ -4,7 +4,8 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Instant;
 
-use crate::resp::write;
+use crate::commands::Route;
+use crate::resp::{Protocol, write};
 use braidstream_net::{Holdback, LastSend, Login};
 use braidstream_node::{Request, RequestBatch, Ticket, shard_of};
 
@@ -130,7 +131,10 @@ pub(crate) struct Sink<'a> {
 
 impl Sink<'_> {
     /// Sends [`Dispatch::program`] to the node, and empties it.
-    pub fn submit(&mut self, tag: Tag, may_write: bool, allows_stale: bool) {
+    pub fn submit(&mut self, route: Route, protocol: Protocol, allows_stale: bool) {
+        let (tag, is_keyless) =
+            (Tag { slot: route.slot.unwrap_or(0), protocol }, route.slot.is_none());
+        let (may_write, allows_stale) = (route.writes && !is_keyless, allows_stale && !is_keyless);
         let ticket = self.reserve(self.dispatch.program.len());
         let dispatch = &mut *self.dispatch;
         let partition = partition_of(tag.slot, dispatch.shared.config.partitions);
@@ -141,7 +145,7 @@ impl Sink<'_> {
                 dispatch.shared.gateway.millis(dispatch.arrival.unwrap_or(dispatch.now));
         }
         batch.push(
-            Request { ticket, partition, may_write, allows_stale, tag: tag.into() },
+            Request { ticket, partition, may_write, allows_stale, is_keyless, tag: tag.into() },
             &dispatch.program,
         );
         dispatch.program.clear();

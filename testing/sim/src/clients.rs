@@ -130,7 +130,14 @@ impl<const DURABLE: bool> World<DURABLE> {
                 let ticket = world.history.begin(operation);
                 let slot = *slots_of(partition, world.shape.partitions).start();
                 let tag = Tag { slot, protocol: Protocol::Resp2 }.into();
-                let request = Request { ticket, partition, may_write, allows_stale: is_stale, tag };
+                let request = Request {
+                    ticket,
+                    partition,
+                    may_write,
+                    allows_stale: is_stale,
+                    is_keyless: false,
+                    tag,
+                };
                 batches[shard_of(partition, process.shards.len())].push(request, &program);
                 trace!(world, "request {}: {:?}", ticket.sequence, world.history.operation(ticket));
             }

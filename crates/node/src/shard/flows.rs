@@ -255,8 +255,14 @@ mod tests {
         let mut batch = RequestBatch::default();
         for (sequence, &(connection, partition)) in (0..).zip(requests) {
             let ticket = Ticket { thread: 0, connection, sequence };
-            let request =
-                Request { ticket, partition, may_write: true, allows_stale: false, tag: 0 };
+            let request = Request {
+                ticket,
+                partition,
+                may_write: true,
+                allows_stale: false,
+                is_keyless: false,
+                tag: 0,
+            };
             batch.push(request, &[]);
         }
         let (batch, mut flows, mut order) = (Arc::new(batch), Flows::new(4, 1), Vec::new());

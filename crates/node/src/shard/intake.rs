@@ -62,7 +62,7 @@ impl<T: Table> Shard<T> {
             match self.judge(&queued) {
                 Verdict::Refuse(refusal) => self.replies.push(request, Err(refusal)),
                 verdict => {
-                    if verdict != (Verdict::Run { is_stale_read: true }) {
+                    if verdict != (Verdict::Run { is_stale_read: true }) || request.is_keyless {
                         self.time.want(batch.round);
                     }
                     self.flows.add(queued, || self.lanes.lane_of(request.ticket.client()));

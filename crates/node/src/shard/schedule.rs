@@ -10,7 +10,7 @@ use super::lanes::Lane;
 use super::slot::Verdict;
 use super::{NANOS_PER_MILLI, Nanos, Running, Shard, ShardHost};
 use crate::messages::Task;
-use crate::{Table, Upcoming};
+use crate::{Request, Table, Upcoming};
 
 /// Quick requests are chosen this many at a time, so that their cache misses can overlap...
 const QUICK_REQUESTS: usize = 32;
@@ -25,6 +25,12 @@ pub(super) struct Turn {
     flow: FlowId,
     lane: Lane,
     requests: usize,
+}
+
+/// A request with no key is run as a stale read, but may ask for the time.
+#[inline]
+fn needs_round(request: Request, is_stale_read: bool) -> bool {
+    !is_stale_read || request.is_keyless
 }
 
 impl<T: Table> Shard<T> {
@@ -141,7 +147,9 @@ impl<T: Table> Shard<T> {
             let first = &self.flows[id].requests[0];
             let partition = first.request().partition;
             let round = self.slots[self.slot_of(partition)].round_for(&first.batch);
-            if verdict == (Verdict::Run { is_stale_read: false }) && round > self.time.answered() {
+            if matches!(verdict, Verdict::Run { is_stale_read } if needs_round(first.request(), is_stale_read))
+                && round > self.time.answered()
+            {
                 self.time.want(round);
                 self.flows.await_round(id, round);
                 return None;
@@ -250,7 +258,8 @@ impl<T: Table> Shard<T> {
         match &work {
             Work::Request { queued, is_stale_read } => {
                 unanswered = Some((queued.request(), queued.batch.arrived_at));
-                round = (!is_stale_read).then(|| slot.round_for(&queued.batch));
+                round = needs_round(queued.request(), *is_stale_read)
+                    .then(|| slot.round_for(&queued.batch));
             }
             Work::Expire => round = Some(slot.opened_before),
             Work::Task(TaskWithBytes { task: Task::Mark { tenure, .. }, .. }) => {

@@ -163,6 +163,7 @@ impl<T: Table> Slot<T> {
         now: Millis,
     ) -> Verdict {
         let is_stale_read = match self.gate.stale_reads {
+            _ if request.is_keyless => true,
             StaleReads::Loading if request.allows_stale => {
                 return Verdict::Refuse(Refusal::Loading);
             }
@@ -170,6 +171,7 @@ impl<T: Table> Slot<T> {
             StaleReads::Loading | StaleReads::LikeOthers => false,
         };
         let hold_until = match self.gate.admission {
+            _ if request.is_keyless && !self.is_loaded => Some(0),
             _ if is_stale_read => None,
             Admission::Moved(active) => return Verdict::Refuse(Refusal::Moved(active)),
             Admission::HoldUntil(until) => Some(until),

@@ -236,6 +236,7 @@ impl Server {
             partition,
             may_write: matches!(route, Route::Write(_)),
             allows_stale: matches!(route, Route::StaleRead(_)),
+            is_keyless: false,
             tag: 0,
         };
         let mut batch = RequestBatch::default();

@@ -4,9 +4,7 @@ use crate::commands::{Refusal, Route, Spec, encode};
 use crate::resp::{Args, write};
 
 use super::{Failure, Session, script};
-use crate::Tag;
 use crate::port::dispatch::{Dispatch, Sink};
-use crate::port::topology::slots_of;
 
 impl Session {
     pub(super) fn data_command(
@@ -39,15 +37,10 @@ impl Session {
 
     /// Sends the program that has been built to its partition.
     pub(super) fn submit(&mut self, route: Route, sink: &mut Sink) {
-        let slot = route.slot.unwrap_or_else(|| {
-            let view = sink.dispatch.shared.view();
-            let any = view.my_partitions().next();
-            any.map_or(0, |partition| *slots_of(partition, view.partitions()).start())
-        });
         // A replica's versions of watched keys mean nothing to the active that runs `EXEC`.
         let stale_read = self.reads_stale && !route.writes && !self.is_watching;
         self.untimed += 1;
-        sink.submit(Tag { slot, protocol: self.protocol }, route.writes, stale_read);
+        sink.submit(route, self.protocol, stale_read);
     }
 
     pub(super) fn queue_reply(&mut self, reply: &[u8], sink: &mut Sink) -> Result<(), Failure> {
