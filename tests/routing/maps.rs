@@ -66,3 +66,16 @@ fn phpredis_is_told_of_a_replica_for_every_active() {
     let node = plain.strip_prefix("0 16383").unwrap();
     assert_eq!(phpredis.call("cluster slots"), format!("{plain}{node}"));
 }
+
+#[test]
+fn node_redis_is_told_of_a_node_that_has_given_up_its_last_active() {
+    let rig = Rig::start(3);
+    let (mut node_redis, mut other) = (rig.connect(0), rig.connect(0));
+    assert_eq!(node_redis.call("client setinfo lib-name node-redis"), "OK");
+    assert_eq!(node_redis.call("cluster slots"), other.call("cluster slots"));
+    rig.run("drain 1");
+    let drained = rig.cluster.client_address(1).replace(':', " ");
+    until("it has no slots", || !other.call("cluster slots").contains(&drained));
+    let with_no_slots = format!("{} 1 0 {drained} ", other.call("cluster slots"));
+    assert!(node_redis.call("cluster slots").starts_with(&with_no_slots));
+}

@@ -12,12 +12,13 @@ use crate::port::topology::{Member, Topology, partition_of, slots_of};
 pub(crate) enum Listing {
     Slots,
     PhpredisSlots,
+    NodeRedisSlots,
     Copies,
     Shards,
     Nodes,
 }
 
-const LISTINGS: usize = 5;
+const LISTINGS: usize = 6;
 
 #[derive(Default)]
 pub(crate) struct View {

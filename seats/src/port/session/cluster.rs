@@ -33,6 +33,9 @@ pub(super) fn cluster(
         // A library would keep a stale map, and ask no other node.
         ("slots" | "shards" | "nodes", 2) if is_cut_off => return Err(CUT_OFF.into()),
         ("slots", 2) if session.identity.library == PHPREDIS => list(Listing::PhpredisSlots, out),
+        ("slots", 2) if session.identity.library.starts_with("node-redis") => {
+            list(Listing::NodeRedisSlots, out);
+        }
         ("slots", 2) => list(Listing::Slots, out),
         ("copies", 2) => list(Listing::Copies, out),
         ("shards", 2) => list(Listing::Shards, out),
@@ -65,6 +68,17 @@ fn list(view: &View, listing: Listing, protocol: Protocol, port_field: &str, out
             Listing::PhpredisSlots => {
                 let mut runs = view.runs(false);
                 runs.iter_mut().for_each(|run| run.replicas.push(run.active));
+                slots(&runs, protocol, &mut encoded);
+            }
+            // node-redis hangs up on a node that is not listed, and fails what is in flight there.
+            Listing::NodeRedisSlots => {
+                let mut runs = view.runs(false);
+                for member in view.topology.members.iter().filter(|member| member.alive) {
+                    if ranges_of(member, &runs).is_empty() {
+                        let slots = RangeInclusive::new(1, 0);
+                        runs.push(Run { slots, active: member, replicas: Vec::new() });
+                    }
+                }
                 slots(&runs, protocol, &mut encoded);
             }
             Listing::Copies => slots(&view.runs(true), protocol, &mut encoded),
