@@ -6,7 +6,7 @@ use braidstream_chaos::lab::Lab;
 use braidstream_chaos::lab::network::{Plane, Trouble};
 
 use super::seats::{SEAT, Seats, assert_refused};
-use super::{TOLERANCE_MS, time_error};
+use super::{TEN_MINUTES, TOLERANCE_MS, set_clock, time_error, wait_for_time};
 use crate::rig::{Rig, eventually};
 
 fn behind_proxies(nodes: u32) -> Rig {
@@ -45,6 +45,24 @@ fn freezes_of_one_machine_after_another_lengthen_no_hold_on_slow_links() {
         let late_by = end_of_hold(&rig) - end;
         assert!(late_by <= TOLERANCE_MS, "the hold ends {late_by} ms late");
     }
+}
+
+/// Each of the two still has the other's answer from before the step.
+#[test]
+fn a_step_forward_of_two_nodes_just_after_a_cut_between_them_lengthens_no_hold() {
+    let mut rig = behind_proxies(3);
+    let third = rig.start_all().raft_leader.unwrap();
+    rig.call(&["SET", "seat", "ada", "EX", "300"]);
+    rig.lab.network.trouble(Trouble::Cut, |it| !it.touches(third) && it.plane == Plane::Link);
+    std::thread::sleep(Duration::from_millis(300));
+    (0..3).filter(|&node| node != third).for_each(|node| set_clock(&rig, node, TEN_MINUTES));
+    rig.wait_until(|status| status.clock_lag_ms() > 0);
+    std::thread::sleep(Duration::from_secs(2));
+    rig.lab.network.heal();
+    set_clock(&rig, third, TEN_MINUTES);
+    wait_for_time(&mut rig, TEN_MINUTES);
+    let left = rig.call(&["TTL", "seat"]).as_integer().unwrap();
+    assert!((1..300).contains(&left), "{left} s are left");
 }
 
 /// The other three may have given them up, and gone on.

@@ -37,6 +37,8 @@ pub(crate) struct Timekeeper {
     round: Round,
     asked_at: Time,
     is_round_wanted: bool,
+    /// The last round that was asked before the lag changed.
+    round_before_lag: Round,
     reviewed_at: Time,
     /// How long most members took to answer the last round that they have.
     round_trip: Time,
@@ -85,6 +87,7 @@ impl Timekeeper {
             round: 0,
             asked_at: clocks.monotonic,
             is_round_wanted: false,
+            round_before_lag: 0,
             reviewed_at: clocks.monotonic,
             round_trip: 0,
             catch_up_limit: None,
@@ -106,7 +109,9 @@ impl Timekeeper {
             self.turns.jump(before, self.own_unix_time());
         }
         // A new lag sets steady clocks back, which outdates their readings.
-        self.is_round_wanted |= is_lag_new;
+        if is_lag_new {
+            (self.is_round_wanted, self.round_before_lag) = (true, self.round);
+        }
         self.peers = map.counted().map(|it| it.info.id).filter(|&id| id != self.node).collect();
         self.readings.omits_own = !map.counts(self.node);
         self.readings.latest.retain(|peer, _| self.peers.contains(peer));
@@ -319,7 +324,9 @@ impl Timekeeper {
         if let Some(passed) = readings.floor(majority, monotonic + own, |it| it.reached(lag)) {
             own = own.max(passed - monotonic);
         }
-        let walls = readings.ceiling(majority, wall - monotonic, |it| it.wall - it.asked_at);
+        // A wall clock that was read before a step, less the lag after it, would seem set back.
+        let recent = readings.those(|it| it.round > self.round_before_lag);
+        let walls = recent.ceiling(majority, wall - monotonic, |it| it.wall - it.asked_at);
         // No deadline can be before 1970, so for such a step the lag is lowered instead.
         let walls = walls.map(|offset| offset - lag).filter(|offset| monotonic + offset > 0);
         let steady = readings.ceiling(majority, own, Reading::greatest_offset);
