@@ -132,6 +132,17 @@ fn a_node_that_dies_after_the_dry_run_is_not_left_out_unlisted() {
 }
 
 #[test]
+fn a_node_that_is_no_member_offers_no_takeover() {
+    let mut site = Site::running(3, 0);
+    let outsider = site.add_node().unwrap();
+    site.start(outsider).unwrap();
+    site.wait_for_log(outsider, "is not a member");
+    (0..3).for_each(|node| site.kill(node).unwrap());
+    let (succeeded, said) = site.attempt(outsider, "force-election");
+    assert!(!succeeded && said.contains("no member of the cluster answers"), "{said}");
+}
+
+#[test]
 fn a_cut_off_node_whose_founders_are_gone_does_not_take_over_a_live_cluster() {
     let mut site = Site::running(3, 3);
     site.run(3, "rebalance --remove 0,1,2");

@@ -286,6 +286,9 @@ fn given_up_nodes_stop_although_a_survivor_has_returned_to_them_blank() {
     site.start_each(0..5);
     site.run(0, "status --wait-healthy 60");
     (5..8).for_each(|node| site.resume(node).unwrap());
+    // It exits as removed if the others have called it, and otherwise runs on alone.
+    (0..4).for_each(|node| site.wait_for_log(node, "was given up as lost"));
+    site.kill(4).unwrap();
     assert_stays_out(&mut site, 0..4);
     write_after_takeover(&site, 5);
 }
@@ -372,6 +375,29 @@ fn nodes_that_took_over_stop_when_they_meet_the_cluster_that_removed_them() {
     assert_stays_out(&mut site, 3..4);
     await_members(&mut site, 3);
     site.await_seats(0);
+}
+
+#[test]
+fn a_cluster_that_removed_a_forced_node_may_restart_beside_it() {
+    let mut site = Site::running(3, 0);
+    verify(&site);
+    site.kill(0).unwrap();
+    site.wait_until(PATIENCE, |it| it.raft_leader.is_some() && !it.map.is_alive(0)).unwrap();
+    let added = site.add_node().unwrap();
+    site.start(added).unwrap();
+    site.run(1, &format!("rebalance --add {} --remove 0", site.client_address(added)));
+    site.run(1, "verify");
+    site.kill_all().unwrap();
+    site.start(0).unwrap();
+    force(&site, 0);
+    // The forced node has never heard of this one, which has nobody else to talk to.
+    site.start(added).unwrap();
+    site.wait_for_log(added, "this node ");
+    site.start_each(1..3);
+    eventually("a side stops", || !site.is_running(0) || !site.is_running(1));
+    assert!(site.is_running(1));
+    assert_stays_out(&mut site, 0..1);
+    site.await_seats(added);
 }
 
 #[test]

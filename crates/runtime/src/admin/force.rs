@@ -60,6 +60,11 @@ impl Admin {
     pub fn plan_takeover(&self) -> Result<TakeoverPlan> {
         let (via, takeover): (_, Takeover) =
             self.call_any_seed(&Request::TakeOver { confirmed: None }, TAKEOVER_TIMEOUT)?;
+        ensure!(
+            !takeover.survivors.is_empty(),
+            "nothing was changed: no member of the cluster answers the node at {via}, which is not \
+             one itself; start the members that are left, and name one with --node"
+        );
         self.check_are_off(&via, &takeover.left_out, &takeover.survivors)?;
         Ok(TakeoverPlan { takeover, via })
     }
