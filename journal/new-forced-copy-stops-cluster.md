@@ -17,7 +17,11 @@ disk passed for an original, so the old site went on and sold 64 of 64 seats twi
 
 **Cost.** Survivors that have all moved, and have neither grown nor taken a write, stop if the lost site returns with a leader.
 
-**What remains.** A copy that has been written to cannot be told from a survivor that serves from a restored disk, for which the old site must stop. No test can expect both,
-so `a_survivor_that_serves_from_a_restored_disk_stops_the_old_site` pins what happens in either.
+**What remains.** A copy that has been written to cannot be told from a survivor that serves from a restored disk, for which the old site must stop.
+`a_survivor_that_serves_from_a_restored_disk_stops_the_old_site` pins that.
 
-**Test.** `a_forced_copy_of_a_node_does_not_stop_the_cluster_of_the_original` in `tests/identity/copies.rs`.
+**To try.** A cluster whose processes have all run since before the copy was made was not off, as the operator had vouched, so it could win. That needs proof that the original is alive now, which a map that
+was paused or cut off does not give. It would also stop a true recovery beside a site that was only cut off.
+
+**Tests.** In `tests/identity/copies.rs`, `a_forced_copy_of_a_node_does_not_stop_the_cluster_of_the_original`, and `a_forced_copy_that_was_written_to_does_not_stop_a_cluster_that_never_went_down`,
+which is expected to fail.

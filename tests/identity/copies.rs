@@ -238,6 +238,23 @@ fn a_forced_copy_of_a_node_does_not_stop_the_cluster_of_the_original() {
 }
 
 #[test]
+#[should_panic(expected = "known bug:")]
+fn a_forced_copy_that_was_written_to_does_not_stop_a_cluster_that_never_went_down() {
+    let mut live = Site::running(3, 0);
+    live.run(0, "verify");
+    (0..3).for_each(|node| live.pause(node).unwrap());
+    let mut copy = copy_of(&live);
+    keep_addresses(&mut copy, &live, &[2]);
+    copy.start(2).unwrap();
+    copy.wait_for_log(2, "this node ");
+    copy.run(2, "force-election --accept-data-loss");
+    write_after_takeover(&copy, 2);
+    (0..3).for_each(|node| live.resume(node).unwrap());
+    eventually("a side stops", || !copy.is_running(2) || !live.is_running(0));
+    assert!(live.is_running(0), "known bug: a healthy node stops");
+}
+
+#[test]
 fn a_survivor_that_serves_from_a_restored_disk_stops_the_old_site() {
     let (mut old, mut restored) = beside_a_forced_copy(|site| write_after_takeover(site, 2));
     old.start_each(0..3);

@@ -50,6 +50,14 @@ pub fn write_after_takeover(site: &Site, node: u32) {
     site.wait_for_log(node, "a client has written since the takeover");
 }
 
+fn add_two(site: &mut Site, via: u32) -> [u32; 2] {
+    let added = [(); 2].map(|()| site.add_node().unwrap());
+    site.start_each(added);
+    let addresses = added.map(|id| site.client_address(id)).join(",");
+    site.run(via, &format!("rebalance --add {addresses}"));
+    added
+}
+
 /// Replaces `survivors` with three new nodes.
 fn replace(site: &mut Site, survivors: Range<u32>) {
     let added = [(); 3].map(|()| site.add_node().unwrap());
@@ -155,10 +163,7 @@ fn one_restarted_node_takes_over_and_grows_again() {
     force(&site, 2);
     await_members(&mut site, 1);
     site.await_seats(2);
-    let added = [(); 2].map(|()| site.add_node().unwrap());
-    site.start_each(added);
-    let [first, second] = added.map(|id| site.client_address(id));
-    site.run(2, &format!("rebalance --add {first},{second}"));
+    add_two(&mut site, 2);
     await_members(&mut site, 3);
     site.await_seats(3);
 }
@@ -175,9 +180,7 @@ fn a_sole_survivor_whose_config_lists_only_itself_waits_for_the_word_and_grows()
     site.start(2).unwrap();
     site.wait_for_log(2, "is the only Raft voter");
     force(&site, 2);
-    let added = [(); 2].map(|()| site.add_node().unwrap());
-    site.start_each(added);
-    site.run(2, &format!("rebalance --add {}", added.map(|id| site.client_address(id)).join(",")));
+    add_two(&mut site, 2);
     await_members(&mut site, 3);
     site.await_seats(3);
 }
@@ -199,9 +202,7 @@ fn a_sole_survivor_whose_disk_went_back_waits_for_the_nodes_that_joined_it() {
     assert_eq!(site.hold_seats(2, "second"), 0);
     force(&site, 2);
     site.await_seats(2);
-    let added = [(); 2].map(|()| site.add_node().unwrap());
-    site.start_each(added);
-    site.run(2, &format!("rebalance --add {}", added.map(|id| site.client_address(id)).join(",")));
+    let added = add_two(&mut site, 2);
     await_members(&mut site, 3);
     let sell = |site: &Site, buyer| site.call(2, &["SET", "last seat", buyer, "NX"]);
     assert_eq!(sell(&site, "first").as_str(), Some("OK"));
@@ -303,9 +304,7 @@ fn the_nodes_that_the_other_side_has_added_stop_with_it() {
     site.kill_all().unwrap();
     site.start(0).unwrap();
     force(&site, 0);
-    let added = [(); 2].map(|()| site.add_node().unwrap());
-    site.start_each(added);
-    site.run(0, &format!("rebalance --add {}", added.map(|id| site.client_address(id)).join(",")));
+    let added = add_two(&mut site, 0);
     site.start_each(4..7);
     let others = [0, added[0], added[1]];
     eventually("they all stop", || others.iter().all(|&node| !site.is_running(node)));
