@@ -35,4 +35,4 @@ A founder still holds the id before it votes. With none, it could end its recove
 
 **Cost.** Three more round trips in `found`, and one new request. All the founders of a new cluster must run the same version.
 
-**Tests.** `two_attempts_to_found_end_in_one_cluster` in `crates/control/src/tests/late.rs`. The control simulator no longer excuses a split.
+**Tests.** `two_attempts_to_found_end_in_one_cluster` and `founders_that_have_taken_an_id_wait_for_the_opener` in `crates/control/src/tests/late.rs`. The control simulator no longer excuses a split.

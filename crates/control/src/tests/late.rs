@@ -67,6 +67,23 @@ fn two_attempts_to_found_end_in_one_cluster() {
     assert_ne!(cluster.registered(0), cluster.registered(1));
 }
 
+/// One that led under the id of an attempt could miss the next attempt, which has another.
+#[test]
+fn founders_that_have_taken_an_id_wait_for_the_opener() {
+    let mut cluster = Cluster::new(3, 0);
+    (0..3).for_each(|id| cluster.start(id));
+    for id in 0..2 {
+        cluster.on(2, async |Control { node, .. }| {
+            let reply = node.peers.call(id, Request::Found(Some(node.run)), PATIENCE).await;
+            assert!(matches!(reply, Ok(Reply::Blank(_))));
+        });
+    }
+    sleep(A_WHILE);
+    assert!(!(0..3).any(|id| cluster.control(id).node.store.state().has_history()));
+    cluster.kill(2);
+    cluster.start_all([2]);
+}
+
 #[test]
 fn a_leader_that_has_just_lost_its_majority_gives_no_ticket() {
     let mut cluster = Cluster::new(3, 0);
