@@ -58,13 +58,13 @@ The rates are those of the search that first met each one, and the mix of faults
 
 ## After the operator's word
 
-The list under "What remains" is from before [the timers went](operators-word.md). Of it, only the split founding still holds.
+The list under "What remains" is from before [the timers went](operators-word.md). None of it still holds.
 
 Three excuses went: disks now forget after a takeover, the lost side may take over too, and a cluster with no founder left moves. The new searches found that a sole survivor's
 replacement by one node hung, which is now refused, and that a node which registered during a takeover stopped as superseded. At first the simulated operator gave the word to
 any node that asked, so a needless request would have passed; a reviewer, a model, noticed.
 
-Still not shown:
+Not shown at that time:
 - Each copy reports the present epoch as its branch, so the rule for [two old disks](k48-two-old-disks.md) never applies here.
 - A site is lost only once the map is on every disk, and cuts hold bytes back but lose none.
 - With no other founder left, no node both moves and forgets. Two seeds did, and nobody knew where the others were.
@@ -72,3 +72,21 @@ Still not shown:
   another election while it still led. Release builds do not check that. It was not traced.
 - The last long search, of seeds 3,000 to 44,999, had 9 failures. Eight pass after [one more fix](k46-twin-votes.md) and a correction of the operator, and seed 21608 does not. Only seeds
   0 to 2,999 were run again.
+
+## Lossy cuts and real epochs
+
+That list has since been worked off.
+
+| Gap | Now |
+|---|---|
+| Copies were always in step | Each disk keeps its copies' branch epochs, which can go back, on most disks at once too. An election behind a committed epoch fails the seed, and so does a partition that stays unhealthy. |
+| Cuts lost nothing | Half of them lose packets. A one-way cut then stalls the other direction too, and a closed connection delivers up to 12 s late, or never ends. |
+| A site was lost only once every disk had the map, and was always killed | It is lost at any time, and may be only cut off. |
+| A split founding was excused | It [is fixed](k60-split-founding-and-late-map.md), and the founding's storms have more kills. |
+| No twin, and no node that both moved and forgot, with one founder left | Both run. No node can find such a one, so the operator does what the manual says, and adds the present nodes to its config. |
+| openraft's assertion, and seed 21608 | [Both](new-leader-meets-its-own-name.md) are [traced](new-needless-request-for-the-word.md). |
+
+The searches found one fault in the product, [a recovery that stopped asking](new-recovery-stops-asking.md). The other failures were the simulated operator's, which did not force
+elections that rightly waited. Mutations of the rivals' rule and of the rule for old disks each failed at least 5 of 600 seeds.
+
+The simulator delivers an operator's commands late, but does not check their order. The tests in `crates/control/src/tests/late.rs` do.

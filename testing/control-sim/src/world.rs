@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use braidstream_cluster::WaitReason::CopiesLost;
-use braidstream_cluster::{Map, MemberState, voters};
+use braidstream_cluster::{Map, MemberState, NodeInfo, voters};
 use braidstream_config::{ClusterId, Config, Member};
 use braidstream_control::Error;
 use braidstream_replication::NodeId;
@@ -213,6 +213,7 @@ impl World {
             self.of_cluster(history).into_iter().for_each(|it| self.start(it));
             sleep(CHECK_INTERVAL).await;
             self.choose_among_twins(history);
+            self.list_members_for_lost_nodes(history);
             let asked = choose(self.of_cluster(history)).expect("a cluster has a machine");
             if !history.newest().is_bootstrapped() {
                 self.on(asked, workload::found).await.ok();
@@ -285,6 +286,33 @@ impl World {
         };
         if let Ok(Some(_)) = self.on(asker, take_over).await {
             tally::count(Event::OperatorsWord);
+        }
+    }
+
+    /// A member that has both moved and forgotten knows only the founders, and nobody knows where it
+    /// is. If no other founder is left, the operator adds the present nodes to its config.
+    fn list_members_for_lost_nodes(&mut self, history: &History) {
+        let map = history.newest();
+        for machine in self.of_cluster(history) {
+            let is_blank = self.process(machine).is_some_and(|it| {
+                let reason = || it.control()?.waiting_reason();
+                it.started_at.elapsed() > OPERATORS_DELAY
+                    && reason().is_some_and(|reason| reason.starts_with("is blank"))
+            });
+            let config = &mut self.machines[machine].config;
+            let (node, me) = (config.node_id, map.member(config.node_id));
+            let has_moved = me.is_some_and(|it| machine_at(&it.info.control_address) != machine);
+            let others = map.members().map(|it| &it.info);
+            let others =
+                Vec::from_iter(others.filter(|it| it.id != node && !map.was_given_up(it.id)));
+            let is_listed = |id| config.members.iter().any(|founder| founder.id == id);
+            if is_blank && has_moved && !others.iter().any(|it| is_listed(it.id)) {
+                tracing::info!(machine, "is given the present nodes");
+                let entry =
+                    |it: &NodeInfo| member(it.id, machine_at(&it.control_address), it.rack.clone());
+                config.members.extend(others.into_iter().map(entry));
+                self.kill(machine);
+            }
         }
     }
 
