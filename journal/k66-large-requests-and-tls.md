@@ -30,7 +30,8 @@ Reserving a request's size from its header does not work, since the header tells
 the budget, and are then closed as before.
 
 A harder case sends such requests to all three nodes at once, so that each also holds its peers' changes. That still reached 1,226 MiB. So the budget is now at most a sixteenth of the room
-under the ceiling, and at least 8 MiB.
+under the ceiling, and at least 8 MiB. With that, and admission at the rate of commits, it peaked at 1,048 MiB with 9 connections, and at 1,118 with 60. Those cores could not
+carry the load, and 160 requests of the first run got 96 `TRYAGAIN` and 11 `AMBIGUOUS`. In a release build the tester's own case peaks at 955 MiB, with no error.
 
 **Cost.** Near the ceiling, freed memory is faulted in again, and large changes commit one at a time. Each request of over 128 KiB grows its buffer anew. None of that was timed.
 

@@ -30,6 +30,8 @@ looks needed until another has opened its stream.
 **Cost.** Such a partition has two copies until there is room, and its node is not ready. Each try freezes a snapshot, and may send a few chunks. If the copy becomes needed, writes wait 256 ms longer,
 and the node can pass its bound as before. Records that the active still has in memory are sent without an offer.
 
+In the tester's case the node now takes one tag of the three, and peaks at 669 MiB, and at 591 after its next start (one run of a debug build).
+
 ## The slow observer
 
 **Cause.** A snapshot shares the table's pages, and keeps every value that is overwritten until it has sent that page. So each slow observer could keep one more whole copy of the partition,

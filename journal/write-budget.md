@@ -26,3 +26,6 @@ The same budget holds back [a loader](k63-loader-stops-buyers.md), for which it 
 **Cost.** A change that finds no room after it was evaluated is evaluated again. A change over 256 bytes is decoded once more. The on-sale was not timed.
 
 **Not counted.** What one evaluation takes before its size is known: up to 48 MiB for each table thread that is running.
+
+**The full-size tests** of `tests/memory` ran once each in a release build, on four cores of a machine with a load of about 90. Seven of the eight passed. `expiry_keeps_up_with_holds_of_many_seats`
+stored 857,962 keys in its one partition, where 720,000 are allowed. To compare, we ran it once more on each version: 0.3.0 stored 644,750, and this one 418,837. We suspect the load, and have not shown it.
