@@ -12,6 +12,8 @@ use crate::{FIRST_OBSERVER_ID, Fullness, Incarnation, Millis, NodeId, PartitionI
 /// Control messages that may wait for a peer that asks but does not read.
 pub(crate) const MAX_CONTROL_BYTES: usize = 16 << 20;
 
+/// Smaller fragments would be mostly headers.
+const MIN_FRAGMENT_BYTES: usize = 1 << 10;
 /// While both wait, live bulk is sent this many bytes for each byte of a snapshot.
 const BULK_PER_SNAPSHOT_BYTE: i64 = 3;
 
@@ -189,7 +191,10 @@ impl Link {
     /// A longer data part is sent in fragments.
     pub fn longest_part(&self, settings: &Settings) -> usize {
         match self.peer_takes_fragments {
-            true => settings.frame_bytes.min(self.pacer.burst_bytes().div_ceil(2) as usize),
+            true => {
+                let frame_bytes = settings.frame_bytes.max(MIN_FRAGMENT_BYTES);
+                frame_bytes.min(self.pacer.burst_bytes() as usize / 2)
+            }
             false => usize::MAX,
         }
     }

@@ -90,19 +90,21 @@ impl Pacer {
         }
     }
 
-    /// A burst that took long because there was little to send says nothing of the line.
+    /// A burst that took long because there was little to send says little of the line. On a busy
+    /// machine any ping may be late, and the bursts would shrink until ordinary writes wait for them.
     fn resize_bursts(&mut self, bytes: u64, now: Millis) {
         let ((started_at, first_trip), last_trip) = (self.started, self.last_round_trip);
         let (took, target) = (now - started_at, BURST_TIME.max(self.shortest_round_trip / 2));
-        let built_a_queue = 2 * last_trip.saturating_sub(first_trip) >= took;
+        let left_at_once = (now - last_trip) - (started_at - first_trip) <= target / 2;
         let met_a_queue =
             first_trip.min(last_trip) - self.shortest_round_trip > STANDING_QUEUE_BURSTS * target;
         let fitting = bytes.saturating_mul(target) / took.max(1);
         let resized = match took < target {
             true => fitting.clamp(self.burst_bytes, 2 * self.burst_bytes),
-            false if built_a_queue || met_a_queue => {
+            false if left_at_once => {
                 fitting.clamp(self.burst_bytes / MAX_SHRINKAGE, self.burst_bytes)
             }
+            false if met_a_queue => fitting.clamp(self.burst_bytes / 2, self.burst_bytes),
             false => self.burst_bytes,
         };
         self.burst_bytes = resized.clamp(SMALLEST_BURST_BYTES, self.largest_burst);

@@ -121,6 +121,7 @@ impl<T: Table> Shard<T> {
     ) {
         if !change.is_empty() {
             let index = self.slot_of(partition);
+            self.commit_time.note_staged(index, seqno, change.len(), self.millis());
             self.slots[index].staged = seqno;
             self.slots[index].staged_weight += weight(change.len());
         }
@@ -159,7 +160,7 @@ impl<T: Table> Shard<T> {
 
     #[inline]
     fn finish_task(&mut self, partition: PartitionId, weight: u64, effect: Effect) {
-        let index = self.slot_of(partition);
+        let (index, now) = (self.slot_of(partition), self.millis());
         let slot = &mut self.slots[index];
         self.weight_done += weight;
         slot.weight_done += weight;
@@ -167,6 +168,7 @@ impl<T: Table> Shard<T> {
             && last > slot.applied
         {
             (slot.applied, slot.staged_weight) = (last, slot.staged_weight.saturating_sub(weight));
+            self.commit_time.note_ended(index, last, now);
             while slot.shares.pop_front_if(|(seqno, _)| *seqno <= last).is_some() {}
         }
         if slot.weight_done - slot.weight_reported > self.settings.table_backlog_bytes / 4 {

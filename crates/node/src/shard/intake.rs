@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use braidstream_replication::prefetch::prefetch_all;
-use braidstream_replication::{Millis, PartitionId};
+use braidstream_replication::{Millis, PartitionId, Seqno};
 
 use super::flows::{Blocker, Flow, FlowId};
 use super::job::{Tables, TaskWithBytes};
@@ -22,6 +22,8 @@ const SWEEP_INTERVAL: Millis = 10;
 const FLOWS_PER_MILLI: usize = 500;
 /// ...but never so long that a refusal is late.
 const MAX_SWEEP_INTERVAL: Millis = 100;
+/// A write that was held back is run only if this many commits fit in the rest of its time.
+const COMMIT_MARGIN: Millis = 3;
 
 impl<T: Table> Shard<T> {
     pub(super) fn take_inputs(&mut self, host: &mut impl ShardHost<T>) {
@@ -131,6 +133,7 @@ impl<T: Table> Shard<T> {
     /// It takes effect at once. No request is run until the tasks before it are done.
     fn set_gate(&mut self, partition: PartitionId, gate: Gate, ends_tenure: bool) {
         let index = self.slot_of(partition);
+        self.commit_time.note_ended(index, Seqno::MAX, self.millis());
         let slot = &mut self.slots[index];
         assert!(ends_tenure || slot.gate.tenure().is_none(), "a tenure would end unconfirmed");
         (slot.gate, slot.tasks_before_gate) = (gate, slot.tasks.len());
@@ -204,10 +207,14 @@ impl<T: Table> Shard<T> {
     /// it then ran out of time, its abort would take its partition's other writes along.
     #[inline]
     fn would_commit_late(&self, queued: &Queued, held_back_at: Option<Millis>) -> bool {
-        let arrived_at = queued.batch.arrived_at;
+        let (arrived_at, now, limit) =
+            (queued.batch.arrived_at, self.millis(), self.settings.hold_limit);
+        // A write that has hardly waited is worth trying, however long commits take.
+        let patience =
+            || limit.saturating_sub(COMMIT_MARGIN * self.commit_time.lately(now)).max(limit / 6);
         held_back_at.is_some_and(|at| arrived_at <= at)
             && queued.request().may_write
-            && self.millis() >= arrived_at + self.settings.hold_limit / 2
+            && now >= arrived_at + patience()
     }
 
     /// Refuses a flow's first requests for as long as that is the verdict, and returns the next.

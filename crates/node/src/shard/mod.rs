@@ -5,6 +5,7 @@
 //!
 //! Requests wait in flows, and flows take turns in lanes, which share the shard's time (rule I3).
 
+mod commit_time;
 mod compaction;
 mod expiry;
 mod finish;
@@ -27,8 +28,8 @@ pub use self::job::{Finished, Job, Workspace};
 use self::lanes::{Lane, Lanes};
 pub use self::load::Load;
 use self::{
-    compaction::Compaction, expiry::Expiry, flows::Flows, schedule::Turn, slot::Slot,
-    time::ShardTime,
+    commit_time::CommitTime, compaction::Compaction, expiry::Expiry, flows::Flows, schedule::Turn,
+    slot::Slot, time::ShardTime,
 };
 use crate::messages::{Pressure, Report};
 use crate::write_budget::Holdings;
@@ -104,6 +105,7 @@ pub struct Shard<T: Table> {
     unapplied_bytes: u64,
     committed_bytes: u64,
     told: Holdings,
+    commit_time: CommitTime,
     now: Nanos,
     time: ShardTime,
 
@@ -164,6 +166,7 @@ impl<T: Table> Shard<T> {
             unapplied_bytes: 0,
             committed_bytes: 0,
             told: Holdings::default(),
+            commit_time: CommitTime::default(),
             now: 0,
             time: ShardTime::new(clock),
             lanes: Lanes::default(),

@@ -26,6 +26,9 @@ const SHARES_PER_HOLDER: u64 = 16;
 const HEADROOM_FACTOR: u64 = 4;
 /// A change under this fraction of the budget is small. One for each connection goes at any pace.
 const SMALL_CHANGES: u64 = 2048;
+/// One under this fraction is tiny, and goes at any pace while less than the next is used.
+const TINY_CHANGES: u64 = 64 << 10;
+const UNPACED_PART: u64 = 8;
 /// Amounts under this fraction of the budget are not worth telling the other shards at once.
 const STEPS: u64 = 512;
 /// About how many are in memory at once, with those of the changes that peers send meanwhile.
@@ -142,7 +145,8 @@ impl WriteBudget {
         conditions: Conditions,
     ) -> Option<Permit> {
         let shared = &*self.0;
-        let open_limit = self.limit(conditions).min(shared.open_limit.load(Relaxed));
+        let paced = shared.open_limit.load(Relaxed).max(self.unpaced(bytes));
+        let open_limit = self.limit(conditions).min(paced);
         if bytes <= shared.limit / STEPS && shared.unapplied.load(Relaxed) < open_limit {
             return Some(Permit::default());
         }
@@ -163,7 +167,15 @@ impl WriteBudget {
 
     /// Whether to try a change again. Asking keeps the connection's place in the line.
     pub(crate) fn has_room(&self, client: ClientId, bytes: u64, conditions: Conditions) -> bool {
-        self.with_state(|state| self.find_room(state, client, bytes, conditions).is_some())
+        self.0.unapplied.load(Relaxed) < self.limit(conditions).min(self.unpaced(bytes))
+            || self.with_state(|state| self.find_room(state, client, bytes, conditions).is_some())
+    }
+
+    /// How much may be used before the pace applies to a change. Tiny ones commit slowly for want of
+    /// cores far more often than of bandwidth, and holding them back then only takes more of those.
+    #[inline]
+    fn unpaced(&self, bytes: u64) -> u64 {
+        if bytes <= self.0.limit / TINY_CHANGES { self.0.limit / UNPACED_PART } else { 0 }
     }
 
     fn with_state<R>(&self, work: impl FnOnce(&mut State) -> R) -> R {
