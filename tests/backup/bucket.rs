@@ -160,3 +160,22 @@ fn two_drops_at_once_damage_nothing_without_conditional_writes() {
     assert!(second.unwrap_err().contains("another drop"));
     assert!(site.run(&drop_all).contains("in 1 files"));
 }
+
+#[test]
+fn of_two_followers_one_stops_without_conditional_writes() {
+    let mut site = Site::new();
+    let (bucket, source) = (Bucket::start(&mut site), site.cluster(1, 4));
+    let follow = format!("backup --to {PLACE} {} --follow", node(&source));
+    fill(&source, "a");
+    let mut first = site.spawn(&follow);
+    wait_for(|| (bucket.files.lock().unwrap().len() > 1).then_some(()));
+    let mut second = site.spawn(&follow);
+    let ended = wait_for(|| first.try_wait().unwrap().or(second.try_wait().unwrap()));
+    assert!(!ended.success());
+
+    drop((first, second));
+    say(&source, ["DEL a:sold:1"]);
+    site.run(&format!("backup --to {PLACE} {}", node(&source)));
+    site.run(&format!("backup --to {PLACE} --drop-older-than 0s"));
+    assert_eq!(site.restored(&format!("--from {PLACE}")), contents(&source));
+}

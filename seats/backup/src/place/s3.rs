@@ -23,6 +23,7 @@ const FIRST_PATIENCE: Duration = Duration::from_secs(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 const SIGNATURE_LIFE: Duration = Duration::from_secs(900);
 const MAX_FILE_BYTES: u64 = 512 << 20;
+const IN_USE: &str = "another backup is using it";
 
 pub struct S3 {
     agent: Agent,
@@ -150,7 +151,7 @@ impl S3 {
         // An attempt whose answer was lost may have succeeded.
         match self.fetch(name)? {
             Some(present) if present.body == bytes => Ok(present.etag),
-            _ => bail!("another backup is using it"),
+            _ => bail!(IN_USE),
         }
     }
 }
@@ -190,8 +191,17 @@ impl Store for S3 {
     fn claim(&self, name: &str) -> Result<(Option<Vec<u8>>, Replacer<'_>)> {
         let (contents, etag) = self.fetch(name)?.map(|answer| (answer.body, answer.etag)).unzip();
         let (name, mut etag) = (name.to_owned(), etag.flatten());
+        let (mut written, mut notices_rivals) = (None, None);
         let replace = move |bytes: &[u8]| {
+            // A server without conditional writes would let two backups take turns for ever.
+            if written.is_some() {
+                if notices_rivals.is_none() {
+                    notices_rivals = Some(self.notices_rivals(&name)?);
+                }
+                ensure!(notices_rivals == Some(true) || self.get(&name)? == written, IN_USE);
+            }
             etag = self.replace(&name, bytes, etag.as_deref())?;
+            written = Some(bytes.to_vec());
             Ok(())
         };
         Ok((contents, Box::new(replace)))
