@@ -24,14 +24,3 @@ fn a_seed_replays_exactly() {
         assert_ne!(previous.replace(first.fingerprint), Some(first.fingerprint));
     }
 }
-
-/// A table refuses a chunk in the turn in which a new map ends its stream and opens another.
-#[test]
-fn a_late_refusal_of_a_chunk_spares_the_next_stream() {
-    run(495_929, false).unwrap();
-}
-
-#[test]
-fn a_share_is_not_planned_while_every_member_is_lost_or_leaving() {
-    run(18_235, false).unwrap();
-}

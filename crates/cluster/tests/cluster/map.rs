@@ -7,7 +7,7 @@ use braidstream_cluster::{
 };
 use braidstream_replication::{Appointment, NodeId};
 
-use crate::model::{World, info, new_map};
+use crate::model::{TICK, World, info, new_map};
 
 fn register(node: NodeId, token: u64, replaces: u64) -> Command {
     Command::Register { info: info(node), token, replaces }
@@ -135,6 +135,21 @@ fn only_a_live_node_replaces_a_lost_voter() {
     assert_eq!(voters(&map, &first), [0, 1, 3, 4, 5].into());
     set_state(&mut map, 5, MemberState::Down);
     assert_eq!(voters(&map, &first), first);
+}
+
+#[test]
+fn a_share_is_not_planned_while_every_member_is_lost_or_leaving() {
+    let mut world = World::running(3, 4);
+    set_state(&mut world.map, 0, MemberState::Lost);
+    set_state(&mut world.map, 0, MemberState::Up);
+    (0..3).for_each(|node| set_state(&mut world.map, node, MemberState::Lost));
+    assert!(world.map.is_share_owed());
+    world.change_leader();
+    world.run(TICK);
+    assert_eq!(world.map.move_counts().remaining(), 0);
+    (0..3).for_each(|node| world.start(node));
+    world.settle();
+    assert!(world.all_serve());
 }
 
 #[test]

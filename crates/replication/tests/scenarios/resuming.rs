@@ -109,3 +109,20 @@ fn an_image_beneath_a_snapshot_loads_with_or_without_its_end() {
     cluster.restart(2);
     assert_eq!(cluster.text(2, 0), "seat=ada");
 }
+
+/// A table can refuse a chunk in the turn in which its snapshot is abandoned.
+#[test]
+fn a_late_refusal_of_a_chunk_spares_the_next_stream() {
+    let mut cluster = half_sent();
+    let ends_after_a_refusal = |cluster: &mut Cluster| {
+        let before = cluster.node(2).ends.len();
+        cluster.node(2).replicator.handle_chunk_refused(0);
+        cluster.wire(0, 2).is_delayed = false;
+        cluster.run(10);
+        cluster.settle();
+        cluster.node(2).ends.len() - before
+    };
+    assert_eq!(ends_after_a_refusal(&mut cluster), 1);
+    assert_eq!(ends_after_a_refusal(&mut cluster), 0);
+    assert_eq!(cluster.text(2, 0), cluster.text(0, 0));
+}
