@@ -3,6 +3,9 @@
 use anyhow::{Context, Result};
 
 /// Call it once, before any thread is started.
+///
+/// Turn the first off where a node needs every core, and the second where memory that is mapped in
+/// advance would be missed. journal/slow-requests.md has what each gains.
 pub fn apply(memory_limit: u64) -> Result<()> {
     if is_on("BRAIDSTREAM_AVOID_INTERRUPT_CORE")? {
         crate::interrupts::avoid_their_core();

@@ -18,3 +18,4 @@ mod noise;
 mod noisy_clients;
 mod overload;
 mod rig;
+mod unread_replies;

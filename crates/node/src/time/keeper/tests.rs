@@ -143,6 +143,16 @@ fn no_unix_time_is_converted_while_most_wall_clocks_may_be_ahead_of_the_lag() {
     assert_eq!(asker.tell(1, Moment::lag), None);
 }
 
+/// The third member, which has yet to answer, may have stepped too.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn no_unix_time_is_converted_just_after_a_small_step() {
+    let mut asker = Asker::one_of(3);
+    asker.hear(1, 0, 400);
+    assert_eq!(asker.start(1), Some(0));
+    assert_eq!(asker.tell(1, Moment::lag), None, "known bug: it went by the old lag");
+}
+
 /// Hears both peers over links of 40 ms each way, when its monotonic clock has lost `lost`, and
 /// its wall clock is `lead` ahead. Returns its steady clock's error.
 fn steer(asker: &mut Asker, lost: Time, lead: Time) -> Time {
