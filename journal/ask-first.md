@@ -88,3 +88,6 @@ With those mended, seeds 0 to 149,999 passed on `768f668`. The search was stoppe
 
 Each rule was then broken on purpose (`scripts/mutations T2 T3`), and the simulator or a named test noticed. It missed one in 2,500 seeds: a new active that
 expires keys by answers from before its tenure. `a_new_active_deletes_no_hold` shows that fault on the last release.
+
+When the rules were broken again after [`time_bound`](new-restarted-clock-hides-step.md) was added, 19 of 21 were noticed within 2,500 seeds or by their tests. The simulator missed a steady clock that follows
+the wall clocks forward, which it had found at seed 514 before, and an end that ignores a wall clock that is back. Why was not traced. Each now has a unit test that notices.

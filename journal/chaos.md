@@ -238,3 +238,18 @@ longest gap was 95 ms after a kill, 964 ms after a silent failure and 110 ms in 
 | A loading node refuses streams; a diverged replica is told the exact seqno | Only the outcome is visible: the stream tests |
 | A sick node or a noisy client costs the others little | Only the answers and the 2 s limit: `chaos sick` and the isolation tests |
 | Passwords, certificates, `WAIT`, and Valkey's exact replies | Not exercised |
+
+## Cuts that drop packets
+
+A proxy that holds bytes back releases all connections at once, so an abandoned one never delivered after its successor ([K49](k49-late-commands.md), [K50](k50-messages-out-of-order.md)).
+A firewall would need root. So the proxy acts out what TCP does under loss: each connection tries again after 0.2 s, 0.4 s and so on, a new one after 1 s, 2 s and so on, and the
+direction that is not cut stalls once a window is unacknowledged. It is harsher than TCP in one way: a dial into a cut seems to succeed.
+
+New kinds of fault would have changed every seed's deck. So every other cut drops, which takes no draw. With 5 nodes and 128 partitions on 3 cores, these passed:
+
+| Flags | Requests |
+|---|---|
+| `--seed 61 --rate 6000 --faults 45 --cuts drop`, with only the kinds that cut | 939,420 |
+| `--seed 71 --rate 5000 --faults 30` | 819,688 |
+
+It has not been shown that these cuts find K49 or K50 in version 0.2.0.

@@ -176,3 +176,11 @@ fn a_small_step_forward_is_not_followed_even_after_a_freeze() {
     assert_eq!(steer(&mut asker, 0, 30), 0);
     assert_eq!([0, 30].map(|lead| steer(&mut asker, 300, lead)), [0, 0]);
 }
+
+#[test]
+fn a_step_forward_of_all_wall_clocks_moves_no_steady_clock() {
+    let mut asker = Asker::one_of(3);
+    asker.0.clocks = Clocks { monotonic: 80, wall: NOW + MINUTE + 80 };
+    [1, 2].into_iter().for_each(|peer| asker.hear(peer, 40, MINUTE + 40));
+    assert_eq!(asker.0.own_unix_time(), NOW + 80);
+}
