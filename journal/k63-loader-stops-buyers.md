@@ -1,26 +1,32 @@
 # A bulk loader stops buyers in other partitions
 
-Rank 2. Open.
+Rank 2. Fixed.
 
-A client that writes faster than the links or disks carry, or that sends many values of megabytes, makes other partitions' writes wait for seconds and fail.
-Limit a loader's rate, or how much it has in flight.
+A client that wrote faster than the links or disks carry, or that sent many values of megabytes, made other partitions' writes wait for seconds and fail.
 
-**Found by** independent testers (models). It still shows: beside 48 loading connections on links of 60 MB/s, 185 of buyers' 235 writes failed. Beside
-8 MB values, a partition went 5.9 s without a write.
+**Found by** independent testers (models). Beside 48 loading connections on links of 60 MB/s, 185 of buyers' 235 writes failed. Beside 8 MB values, a partition
+went 5.5 s without a write.
 
 **Causes.**
 
-1. Admission looks only at the node's own journal. Records that no peer has taken count for nothing, so seconds of them pile up.
-2. A stream's turn on a link is 64 KiB or one record, whichever is more. A small write waits for a turn of every busy stream.
+1. Admission looked only at the node's own journal. Records that no peer had taken counted for nothing, so seconds of them piled up.
+2. A stream's turn on a link was 64 KiB or one record, whichever was more, and up to 8 MiB more were queued in the network.
 
-**What we would do.** Nothing was tried yet.
+**Fix.** [Paced links](paced-links.md) let a small write pass all of that. The [write budget](write-pace.md) follows what the node commits, and the heavy
+connections wait for it in turn. The links alone were enough for buyers beside 8 MB values, but 144 of the job's own 292 writes were then `AMBIGUOUS`, and 30 succeeded.
 
-- Turns by bytes (deficit round robin) mend the 8 MB case, but not the loader's. It has about a thousand busy partitions on each node, so one round is
-  still 64 MB. A stream with only a few kilobytes to send needs a queue that goes first, as in FQ-CoDel, and a reserve of the link's credit. It then waits for
-  what is in flight: 8 MiB and one record.
-- Count uncommitted bytes for the node, and past a few link windows hold the requests of the connections that have most of them. Closing admission for all,
-  as the journal's backlog does, stops buyers too. So does the [throttle](checkpoints.md#a-partition-that-outruns-its-snapshots), for a loader that touches every partition.
-  The shard's lanes know each connection's cost in time, and could know it in bytes.
+The testers' loads, on a debug build with three nodes on 4 shared cores, one run each. The runs came before held writes were refused early.
 
-**Tests.** `writes_are_admitted_no_faster_than_the_peers_take_them` and `a_small_write_does_not_wait_for_every_other_partitions_large_one`, in
-`crates/replication/tests/scenarios/sharing.rs`, are expected to fail. The first must move to the node's level if the fix is made there.
+| Load | Buyers | The loader |
+|---|---|---|
+| 100 KB values, links of 60 MB/s | No error in 756 writes | 99 MB/s of 180 |
+| 100 KB values, disks of 125 MB/s | No error in 210 writes | 76 MB/s |
+| 8 MB values, lines of 1 Gbit/s | No error, longest gap 0.17 s | 132 values in 20 s, where 156 would fill the line |
+| As many bytes in values of 8 KB | No error, longest gap 0.16 s | 45 MB/s, where 62 would |
+
+**Cost.** A loader that offers over a second's worth gets `TRYAGAIN`. Where the disks are the limit, buyers share their queue, which took about 0.2 s a write above.
+A write to a partition that the loader also uses waits for the loader's earlier records there. A value that needs over a second on the line can still be `AMBIGUOUS`.
+
+**Tests.** `a_loader_that_outruns_the_links_delays_only_itself` in `tests/sick_nodes/slow_lines.rs`, on real nodes, fails on 0.3.0.
+`a_small_write_does_not_wait_for_every_other_partitions_large_one` is no longer expected to fail. The test of admission moved from the replicator to
+`crates/node/src/write_budget`, where the fix is.

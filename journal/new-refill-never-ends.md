@@ -1,21 +1,18 @@
 # On a slow uplink, a refill or a move never ends
 
-Rank 2. Partly fixed.
+Rank 2. Fixed.
 
-On an uplink of under about 30 Mbit/s with a deep queue, the node that sends a large snapshot is called slow, and the next active starts it again, for ever.
-At 50 Mbit/s it now ends.
+On a slow uplink with a deep queue, the node that sent a large snapshot was called slow, and the next active started it again, for ever.
 
 **Found by** an independent tester (a model). At 50 Mbit/s, a partition of 100 MB was not copied after 90 s, 530 MB and 12 changes of active.
 
-**Cause.** The 512 KiB of snapshot in flight wait in the sender's uplink, and its pings behind them. The node that is being filled had an allowance, and
+**Cause.** The 512 KiB of snapshot in flight waited in the sender's uplink, and its pings behind them. The node that is being filled had an allowance, and
 the one that fills it had none. A snapshot cannot go on from another active.
 
-**Fix.** [That of K64](k64-hot-tag-moves-actives.md): a node that sends far more than its peers may have round trips of 140 ms. The tester's refill and move each
-ended in 17 s, with 100 MB sent and no change of active. 512 KiB take 140 ms at 30 Mbit/s; that edge was not measured.
+**Fix.** Both of [K64's](k64-hot-tag-moves-actives.md). The allowance mended 50 Mbit/s, and snapshots now share the [paced bursts](paced-links.md). Going by the map, and
+excusing every active that has a learner, would have excused all nodes throughout a rebalance.
 
-Going by the map, and excusing every active that has a learner, would have excused all nodes throughout a rebalance.
+With the kernel's own queues, the tester's refill ended with no change of active at 20 Mbit/s (30 MB in 13 s) and at 5 Mbit/s (8 MB in 14 s). So did 0.3.0 in one run of each,
+against our reckoning that it fails under 30 Mbit/s. We did not find out why. The remainder of this bug was therefore only ever shown in a model of the line.
 
-**What would end it.** Shrink a snapshot's window while the link's round trip is well over its shortest.
-
-**Tests.** In `crates/cluster/tests/cluster/slow_nodes.rs`: `a_node_whose_pings_wait_behind_its_own_bulk_is_not_slow_unless_it_is_stuck` fails without the fix, and
-`a_snapshot_that_fills_a_line_of_20_mbit_moves_nothing` is expected to fail.
+**Test.** `a_snapshot_that_fills_a_line_keeps_round_trips_short`, in `crates/replication/tests/scenarios/slow_lines.rs`.

@@ -1,19 +1,25 @@
 # With a slow reader, `tail` may never get to the larger partitions
 
-Rank 2. Open.
+Rank 2. Fixed.
 
-If a reader takes less than the cluster writes, and under about 800 kB/s from each node, `tail` prints live changes while partitions of over 512 KiB start
-again and again. It warns of nothing.
+If a reader took less than the cluster writes, and under about 800 kB/s from each node, `tail` printed live changes while partitions of over 512 KiB started
+again and again. It warned of nothing.
 
 **Found by** an independent tester (a model). At 400 kB/s, three partitions of 2 MB had not all appeared after 150 s, in 5 runs of 6.
 
-**Cause.** Live changes may fill 7 MiB of a link's window, and a snapshot 512 KiB. A reader returns credit when it has read all that it had, so the snapshot
-advances once in each such round. If a round takes over 10 s, both sides take the snapshot for stalled, and an observer cannot resume one. It gets through only
-when the live partitions lose their place, and queue behind it.
+**Cause.** A reader returns credit when it has read all that it had, so a snapshot advances once in each such round. If a round took over 10 s, both sides took
+the snapshot for stalled, and an observer cannot resume one. Nothing told a slow reader from a stuck one.
 
-**What we would do.** Nothing was tried yet. Excusing the stall on the consumer's side is not enough, since the producer gives up too, so that a stuck reader cannot pin its
-memory. `tail` should return credit as it prints, and not once a batch. Or a link should hold live changes to the snapshot's own window while credit
-comes back slowly.
+**Fix.** While the application visits events, or the output takes bytes, the observer sends `reading` once a second. Neither side then counts a snapshot as stalled.
+A stuck reader still loses its snapshot after 10 s. In one run of the tester's load, the three partitions appeared after 38, 65 and 71 s.
 
-**Test.** `a_slow_reader_gets_a_snapshot_beside_live_changes`, in `crates/replication/tests/scenarios/observers.rs`, is expected to fail. It shows the snapshot
-starting again under a reader that never pauses. The test before it is the control, with no writes.
+| Rejected | Why |
+|---|---|
+| Hold live changes to the snapshot's window | It only lowers the rate at which this happens, and a round grows with the number of nodes. |
+| Return credit while a batch is printed | The batch stays in memory, so `tail` would hold twice as much. |
+| Never give up an observer's snapshot | A stuck reader would pin it for good. |
+
+**Cost.** A slow reader keeps a snapshot frozen for as long as it takes. Live changes still get most of each round, so large partitions come late.
+
+**Tests.** `a_slow_reader_keeps_the_snapshot_that_waits_for_it`, in `tests/tail/slow_reader.rs`, fails on 0.3.0. In `crates/replication/tests/scenarios/observers.rs`,
+the reader of `a_slow_reader_gets_a_snapshot_beside_live_changes` now says that it is reading, and the test after it has one that does not.

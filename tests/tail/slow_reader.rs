@@ -40,5 +40,5 @@ fn a_slow_reader_keeps_the_snapshot_that_waits_for_it() {
     }
     let status = cluster.admin().status().unwrap();
     let sent = status.nodes[0].counters.catch_up_bytes_sent as usize;
-    assert!((2 * KEYS * VALUE_BYTES..(2 * KEYS + 2) * VALUE_BYTES).contains(&sent), "{sent}");
+    assert!(sent / VALUE_BYTES == 2 * KEYS, "{sent} bytes were sent");
 }
