@@ -35,4 +35,11 @@ receiver's memory, and says nothing of the line. This caused [K63](k63-loader-st
 - A large record is copied once more on each side.
 - An observer that does not answer pings, as the protocol has always asked, now gets no more than one burst.
 
-COSTS
+On-sale load, flat out, on 8 nodes that shared 4 cores with the load and with builds. Release builds took turns, with `scripts/costs --dir /dev/shm --duration 5`.
+The last row also has the write budget and its [pace](write-pace.md). The runs vary more than the builds do, and none had an error.
+
+| Build | Thousand writes/s | p99 (ms) |
+|---|---|---|
+| `9a762b6` | 201, 238, 209 | 399, 406, 385 |
+| 0.3.0 | 288, 235, 170 | 155, 201, 161 |
+| With paced links | 274, 222, 227 | 121, 197, 173 |
