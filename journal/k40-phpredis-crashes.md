@@ -2,7 +2,7 @@
 
 Rank 2. Partly fixed.
 
-Unless it logs in as the user `phpredis`, a phpredis 5.3 client that is redirected to a node which had no slots when the client was made ends its PHP process. The fault is the library's, and a node cannot recognise it otherwise.
+Unless it logs in as the user `phpredis`, a phpredis 5.3 client that is redirected to a node which had no slots when the client was made ends its PHP process. Even then it can, if it is sent on from a node that was added since to another that it does not know. The fault is the library's: make new clients after adding a node.
 
 **Found by** the project's own test of the libraries, [in every run](dead-node-reminders.md#phpredis-crashes-on-a-node-that-it-does-not-know).
 
@@ -22,5 +22,8 @@ Only the last was run. The rest is from reading the libraries.
 
 **Fix.** `phpredis` is a second name for the one user. Such a connection sees each active listed as its own replica, which also works with one copy.
 
+A tester (a model) then crashed it with two nodes that returned. A node that phpredis learns of from a `MOVED` has no replicas in its map. So the nodes with no actives are now listed as replicas too, and
+a `MOVED` to one makes it fetch the map. A node that is added later cannot be listed beforehand.
+
 **Tests.** In `tests/clients`, the named flow now runs through every fault. A nameless one runs beside it, and `expect_crash` fails unless that one crashes.
-`phpredis_is_told_of_a_replica_for_every_active` is in `tests/routing/maps.rs`.
+`phpredis_is_told_of_a_replica_for_every_active` and `phpredis_is_told_of_a_node_with_no_actives_as_a_replica` are in `tests/routing/maps.rs`.

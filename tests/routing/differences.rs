@@ -5,11 +5,12 @@ use crate::rig::Rig;
 #[test]
 fn odd_transactions_end_as_on_valkey() {
     let rig = Rig::start(1);
-    let cases: [(&[&str], &str); 5] = [
+    let cases: [(&[&str], &str); 6] = [
         (&["multi", "cluster bogus", "set a 1", "exec", "exists a"], "0"),
         (&["multi", "cluster keyslot", "set a 1", "exec", "exists a"], "0"),
         (&["multi", "select 1", "set a 1", "exec", "exists a"], "1"),
         (&["multi", "eval 'x(' 0", "set b 1", "exec", "exists b"], "1"),
+        (&["multi", "eval 'x(' 1 b", "set d 1", "exec", "exists d"], "0"),
         (&["multi", "set c 1", "exec x", "exists c"], "0"),
     ];
     for (requests, expected) in cases {

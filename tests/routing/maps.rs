@@ -79,3 +79,14 @@ fn node_redis_is_told_of_a_node_that_has_given_up_its_last_active() {
     let with_no_slots = format!("{} 1 0 {drained} ", other.call("cluster slots"));
     assert!(node_redis.call("cluster slots").starts_with(&with_no_slots));
 }
+
+#[test]
+fn phpredis_is_told_of_a_node_with_no_actives_as_a_replica() {
+    let rig = Rig::start(3);
+    let mut phpredis = rig.connect(0);
+    assert_eq!(phpredis.call("auth phpredis none"), "OK");
+    rig.run("drain 1");
+    let drained = rig.cluster.client_address(1).replace(':', " ");
+    until("it has no slots", || !rig.connect(0).call("cluster slots").contains(&drained));
+    assert_eq!(phpredis.call("cluster slots").matches(&drained).count(), 2, "one for each active");
+}

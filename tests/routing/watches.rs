@@ -91,6 +91,30 @@ fn a_library_that_would_leave_its_watch_behind_may_not_watch() {
 }
 
 #[test]
+fn a_library_that_ignores_the_refusal_is_not_redirected_before_its_exec() {
+    let mut rig = Rig::start(3);
+    assert_eq!(rig.say("set seat bob nx"), "OK");
+    let active = rig.holders("seat")[0];
+    let buyers = [("client setinfo lib-name ioredis", 1), ("auth phpredis none", 3)];
+    let buyers = buyers.map(|(greeting, reads)| {
+        let mut ann = rig.connect(active);
+        assert_eq!(ann.call(greeting), "OK");
+        assert!(ann.call("watch seat").starts_with("-ERR"));
+        (ann, reads)
+    });
+    rig.run(&format!("drain {active}"));
+    for (mut ann, reads) in buyers {
+        for _ in 0..reads {
+            let reply = ann.call("get {seat}price");
+            assert!(reply.starts_with("-ERR keys have moved"), "{reply}");
+        }
+        assert!(take_seat(&mut ann).starts_with("-EXECABORT"));
+        assert!(ann.call("get seat").starts_with("-MOVED"));
+    }
+    assert_bob_has_the_seat_and_watches_work(&mut rig);
+}
+
+#[test]
 #[should_panic(expected = "known bug:")]
 fn a_nameless_library_that_replaces_a_lost_connection_sells_no_seat_twice() {
     let mut rig = Rig::start(3);

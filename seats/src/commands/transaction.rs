@@ -48,15 +48,28 @@ impl Transaction {
             }
             // Valkey finds these only when it runs the command.
             Err(refusal @ (Refusal::NoScript | Refusal::Syntax(_))) => {
-                let mut reply = Vec::new();
-                refusal.write(&mut reply);
-                self.queue_reply(&reply)
+                self.queue_failure(spec, args, &refusal)
             }
             Err(refusal) => {
                 self.abort();
                 Err(refusal)
             }
         }
+    }
+
+    /// Queues a command that will fail. Its keys still count toward the slot.
+    pub fn queue_failure(
+        &mut self,
+        spec: &Spec,
+        args: Args<'_>,
+        failure: &Refusal,
+    ) -> Result<(), Refusal> {
+        if let Ok(keys) = spec.info.keys(args) {
+            self.join_slot(encode::common_slot(keys)?);
+        }
+        let mut reply = Vec::new();
+        failure.write(&mut reply);
+        self.queue_reply(&reply)
     }
 
     /// Queues a command whose reply is already known, such as `PING`.

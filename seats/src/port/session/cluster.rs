@@ -1,5 +1,6 @@
 //! `CLUSTER`. Only `COPIES` lists replicas: one address in two roles breaks default clients.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use crate::resp::{Args, Protocol, SLOT_COUNT, key_slot, write};
@@ -64,10 +65,16 @@ fn list(view: &View, listing: Listing, protocol: Protocol, port_field: &str, out
         let mut encoded = Vec::new();
         match listing {
             Listing::Slots => slots(&view.runs(false), protocol, &mut encoded),
-            // phpredis 5.3 crashes on a `MOVED` to a new node unless the old one had a replica.
+            // phpredis 5.3 crashes on a `MOVED` to a new node unless the old one had a replica. If
+            // the new one is such a replica, it fetches the map. It reads only a node's first range.
             Listing::PhpredisSlots => {
                 let mut runs = view.runs(false);
-                runs.iter_mut().for_each(|run| run.replicas.push(run.active));
+                let members = view.topology.members.iter();
+                let idle = Vec::from_iter(members.filter(|it| ranges_of(it, &runs).is_empty()));
+                let mut seen = BTreeSet::new();
+                for run in runs.iter_mut().filter(|run| seen.insert(run.active.id)) {
+                    run.replicas = [&[run.active], &idle[..]].concat();
+                }
                 slots(&runs, protocol, &mut encoded);
             }
             // node-redis hangs up on a node that is not listed, and fails what is in flight there.

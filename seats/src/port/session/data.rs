@@ -16,9 +16,9 @@ impl Session {
         let script = match script::named_by(spec, args, &sink.dispatch.shared) {
             // Valkey finds this only when it runs the command.
             Err(refusal @ Refusal::Compile(_)) if self.is_queueing => {
-                let mut reply = Vec::new();
-                refusal.write(&mut reply);
-                return self.queue_reply(&reply, sink);
+                self.transaction.queue_failure(spec, args, &refusal)?;
+                self.mark_queued(1, sink);
+                return Ok(());
             }
             script => script?,
         };

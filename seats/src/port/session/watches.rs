@@ -14,21 +14,26 @@ const RETRYABLE: [&[u8]; 4] = [b"-MOVED ", b"-TRYAGAIN ", b"-LOADING ", b"-CLUST
 /// After a move or a lost connection, these send `EXEC` on another connection than its `WATCH`, and
 /// tell the application nothing. No node can know that such an `EXEC` was meant to be guarded.
 const ROAMING_LIBRARIES: [&str; 5] = ["ioredis", "iovalkey", "Glide", "redis-rs", PHPREDIS];
+const MOVED_AFTER_REFUSAL: &str = "ERR keys have moved after a refused WATCH; send UNWATCH";
 
-/// The slots of the `WATCH`es that were refused since the last transaction ended.
+/// The `WATCH`es that were refused since the last transaction ended.
 #[derive(Default)]
-pub(super) struct RefusedWatches(BTreeSet<Option<u16>>);
+pub(super) struct RefusedWatches {
+    slots: BTreeSet<Option<u16>>,
+    /// A `MOVED` would take the library's `EXEC` to a node that knows of no refusal.
+    must_stay: bool,
+}
 
 impl RefusedWatches {
     /// `None` if its keys named no one slot.
     pub fn add(&mut self, slot: Option<u16>) {
-        self.0.insert(slot);
+        self.slots.insert(slot);
     }
 
     /// Whether one was meant to guard a transaction on `slot`. A client that was redirected has
     /// gone elsewhere with its own, and the connection's next may be another caller's.
     pub fn concern(&self, slot: Option<u16>) -> bool {
-        self.0.iter().any(|refused| refused.is_none() || slot.is_none() || *refused == slot)
+        self.slots.iter().any(|refused| refused.is_none() || slot.is_none() || *refused == slot)
     }
 }
 
@@ -49,20 +54,31 @@ impl WatchedExecs {
 impl Session {
     /// What to send in place of a reply after which the client would go on without its watch.
     pub fn safer_reply(&mut self, sequence: u32, reply: &[u8]) -> Option<Vec<u8>> {
-        let protocol = self.watched_execs.take(sequence)?;
-        RETRYABLE.iter().find(|code| reply.starts_with(code))?;
         let mut safer = Vec::new();
-        write::null_array(&mut safer, protocol);
+        if let Some(protocol) = self.watched_execs.take(sequence) {
+            RETRYABLE.iter().find(|code| reply.starts_with(code))?;
+            write::null_array(&mut safer, protocol);
+        } else if self.refused_watches.must_stay
+            && reply.starts_with(b"-MOVED ")
+            && !self.is_gathering(sequence)
+        {
+            // phpredis hides the refusal, so its `EXEC` is sure to come. Others may never send one,
+            // and must then be able to learn where the keys are.
+            self.refused_watches.must_stay = self.identity.library == PHPREDIS;
+            write::error(&mut safer, MOVED_AFTER_REFUSAL);
+        } else {
+            return None;
+        }
         Some(safer)
     }
 
-    pub(super) fn check_library_can_watch(&self) -> Result<(), Failure> {
-        match ROAMING_LIBRARIES.iter().find(|name| self.identity.library.starts_with(*name)) {
-            Some(name) => Err(Failure(format!(
-                "ERR WATCH is refused, since {name} can send EXEC on another connection, where it \
-                 would run unguarded; use a script or SET IFEQ"
-            ))),
-            None => Ok(()),
-        }
+    pub(super) fn check_library_can_watch(&mut self) -> Result<(), Failure> {
+        let is_named = |name: &&str| self.identity.library.starts_with(name);
+        let Some(name) = ROAMING_LIBRARIES.into_iter().find(is_named) else { return Ok(()) };
+        self.refused_watches.must_stay = true;
+        Err(Failure(format!(
+            "ERR WATCH is refused, since {name} can send EXEC on another connection, where it \
+             would run unguarded; use a script or SET IFEQ"
+        )))
     }
 }
