@@ -14,6 +14,9 @@ use super::model::{self, Command, Lifetime, Value};
 use super::{FIRST_UNIX_TIME, Ledger, Operation, TOLERANCE};
 use crate::coverage::{Coverage, Reached};
 
+/// A step forward of this much can make a hold late: journal/new-small-step-delays-absolute-hold.md.
+const SMALL_STEP: i64 = 500;
+
 #[derive(Debug)]
 struct Hold {
     partition: PartitionId,
@@ -53,7 +56,7 @@ pub struct Holds {
     found: BTreeMap<Value, Millis>,
     /// When half of the clocks or more may have been wrong, so that nothing is promised.
     outvoted: Spans,
-    /// From a step of most wall clocks until the time is mended. Holds may then last longer.
+    /// From a step of most wall clocks, back or small, until the time is mended. Holds may be late.
     stepped: Spans,
     /// Most wall clocks minus true time, and when they showed each earlier value.
     wall_offset: i64,
@@ -121,8 +124,10 @@ impl Holds {
     /// Most wall clocks are being set to `offset`, and the last of them is by `done_by`.
     pub fn note_walls(&mut self, offset: i64, now: Millis, done_by: Millis) {
         self.earlier_walls.push((self.wall_offset, self.walls_set_at..done_by + 1));
+        if offset - self.wall_offset <= SMALL_STEP {
+            self.stepped.set(true, now);
+        }
         (self.wall_offset, self.walls_set_at) = (offset, now);
-        self.stepped.set(true, now);
     }
 
     /// The time on most wall clocks.
@@ -163,7 +168,7 @@ impl Holds {
         if self.outvoted.touch(hold.sent_at, ended_at) {
             return Ok(());
         }
-        let early_by = self.due_at(hold, hold.sent_at, ended_at).saturating_sub(ended_at);
+        let early_by = self.due_at(hold, hold.sent_at, ended_at, i64::max).saturating_sub(ended_at);
         ensure!(
             early_by <= TOLERANCE,
             "a hold ended {early_by} ms early, at {ended_at} (T2, T3): {hold:?}"
@@ -179,7 +184,7 @@ impl Holds {
     fn check_found(&self, hold: &Hold, began_by: Millis, coverage: &mut Coverage) -> Result<()> {
         let is_judged = |&&at: &&Millis| self.is_end_promised(hold.sent_at, at.max(began_by));
         if let Some(&found_at) = self.found.get(&hold.value).filter(is_judged) {
-            let late_by = found_at.saturating_sub(self.due_at(hold, began_by, began_by));
+            let late_by = found_at.saturating_sub(self.due_at(hold, began_by, began_by, i64::min));
             ensure!(
                 late_by <= TOLERANCE,
                 "a hold was found {late_by} ms after its time, at {found_at} (T2): {hold:?}"
@@ -189,17 +194,24 @@ impl Holds {
         Ok(())
     }
 
-    /// If it counts from `start`, and by the latest that most wall clocks have shown until `ended_at`.
-    fn due_at(&self, hold: &Hold, start: Millis, ended_at: Millis) -> Millis {
+    /// If it counts from `start`, and by a `pick` of what most wall clocks have shown until `ended_at`.
+    fn due_at(
+        &self,
+        hold: &Hold,
+        start: Millis,
+        ended_at: Millis,
+        pick: fn(i64, i64) -> i64,
+    ) -> Millis {
         match hold.lifetime {
             Lifetime::For(millis) => start + millis,
             Lifetime::Until(time) => {
                 let present = (self.wall_offset, self.walls_set_at..Millis::MAX);
-                let latest_walls = (self.earlier_walls.iter().chain([&present]))
+                let walls = (self.earlier_walls.iter().chain([&present]))
                     .filter(|(_, shown)| shown.start <= ended_at && hold.sent_at < shown.end)
                     .map(|&(offset, _)| offset)
-                    .fold(i64::MIN, i64::max);
-                time.strict_sub_signed(latest_walls).saturating_sub(FIRST_UNIX_TIME)
+                    .reduce(pick)
+                    .expect("they always show some time");
+                time.strict_sub_signed(walls).saturating_sub(FIRST_UNIX_TIME)
             }
         }
     }
