@@ -12,6 +12,8 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 |---|---|---|
 | Design | [prior-art](prior-art.md) | What we took from production systems, and where we depart |
 | | [stream-protocol](stream-protocol.md) | Refusals are ends, the map is the election query, snapshots hold only committed state |
+| | [paced-links](paced-links.md) | Small writes pass bulk on a link |
+| | [write-budget](write-budget.md), [write-pace](write-pace.md) | One budget for a node's unapplied writes, which follows the pace of its commits |
 | | [catch-up](catch-up.md) | Send changed items and tombstones, not the log |
 | | [embedding](embedding.md) | An application is a table and a router, and a table on disk follows the log |
 | | [tail](tail.md) | A consumer is a replicator that counts for nothing |
@@ -24,6 +26,8 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [identity](identity.md) | Founding by command, and telling a node from its copy |
 | | [control-simulation](control-simulation.md) | The real Raft hosting on a paused clock, and the seven faults that it showed |
 | | [lost-site](lost-site.md) | Survivors take over by a snapshot from a later era |
+| | [which-side-stops](which-side-stops.md) | When two sides meet, both rank them by one rule |
+| | [force-then-restart](force-then-restart.md) | A lead that was no bug |
 | | [operators-word](operators-word.md) | The operator's word, in place of a timer |
 | | [cluster-time](cluster-time.md) | A hold starts and ends only at times that most members vouch for |
 | | [ask-first](ask-first.md) | Ask the members before every request, and log nothing unconfirmed |
@@ -58,6 +62,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [known-failures](known-failures.md) | Fifty failures of other systems, as tests |
 | | [chaos](chaos.md) | Checking the promises from the clients' side |
 | | [audit](audit.md) | Assumptions, defaults and the bugs that a fresh reader found |
+| | [admitted-risks](admitted-risks.md) | Each admitted risk and loosened check, judged |
 | | [unsafe-code](unsafe-code.md) | What the unsafe code rests on, and one data race |
 | | [final-check](final-check.md) | The promise check on the finished code |
 | Measuring | [load-generator](load-generator.md) | A load that checks every answer |
@@ -72,39 +77,20 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 | Rank | State | Bug |
 |---|---|---|
-| 1 | Open | [A forced copy of one node's disk stops the healthy cluster](new-forced-copy-stops-cluster.md) |
+| 1 | Partly fixed | [A forced copy of one node's disk stops the healthy cluster](new-forced-copy-stops-cluster.md) |
 | 1 | Partly fixed | [A library that moves to another connection leaves its `WATCH` behind](new-watch-left-behind.md) |
-| 2 | Open | [A node that is cut off from its peers keeps its clients](k36-cut-off-node-keeps-clients.md) |
-| 2 | Open | [Commands with no key are redirected by a node with no actives](k38-keyless-commands-moved.md) |
-| 2 | Open | [phpredis 5.3 crashes when a node is added or returns](k40-phpredis-crashes.md) |
+| 2 | Partly fixed | [phpredis 5.3 crashes when a node is added or returns](k40-phpredis-crashes.md) |
 | 2 | Partly fixed | [A restart just after another node's death stopped the cluster](k52-restart-after-a-death.md) |
-| 2 | Partly fixed | [A founding can split, and a takeover could drop a partition that had just moved](k60-split-founding-and-late-map.md) |
-| 2 | Open | [A bulk loader stops buyers in other partitions](k63-loader-stops-buyers.md) |
-| 2 | Partly fixed | [One busy hash tag gets well nodes called slow in turn](k64-hot-tag-moves-actives.md) |
-| 2 | Partly fixed | [Small requests make a node pass its memory bound](k65-small-requests-take-much.md) |
-| 2 | Partly fixed | [Large requests, or many TLS connections, make a node pass its memory bound](k66-large-requests-and-tls.md) |
-| 2 | Open | [A returning node passes its memory bound, and a slow `tail` makes writers get `OOM`](k67-returning-node-and-slow-observer.md) |
 | 2 | Open | [Unexplained pauses on overloaded machines](k73-unexplained-pauses.md) |
-| 2 | Open | [A data folder from a restore drill is taken for the node's own](new-drill-folder-returns.md) |
 | 2 | Partly fixed | [A command with an unknown outcome can take effect when the Raft majority returns](new-failed-command-commits-late.md) |
-| 2 | Open | [On slow links, repeated freezes make holds last longer](new-freezes-lose-time.md) |
 | 2 | Partly fixed | [A plain transaction was dropped with nil, long after a redirected `WATCH`](new-plain-transaction-gets-nil.md) |
-| 2 | Partly fixed | [On a slow uplink, a refill or a move never ends](new-refill-never-ends.md) |
-| 2 | Open | [With a slow reader, `tail` may never get to the larger partitions](new-slow-tail-starves-partitions.md) |
-| 2 | Partly fixed | [After a site was lost, the survivors were filled past their memory limit](new-takeover-overfills.md) |
-| 2 | Partly fixed | [Cluster time could be pushed before 1970, where no hold ended](new-time-before-zero.md) |
-| 2 | Partly fixed | [Nodes that came back on each other's addresses never started](new-traded-addresses.md) |
-| 2 | Open | [A backup can miss a step back of all the clocks](new-unnoticed-step-back.md) |
-| 3 | Open | [Some odd transactions and scripts end otherwise than on Valkey](k41-unlisted-differences.md) |
-| 3 | Partly fixed | [With many partitions, the log outgrows its bound](k70-log-outruns-rounds.md) |
-| 3 | Open | [Crowds cost more than the full-size tests allow](k74-crowds.md) |
-| 3 | Open | [A node that was back for a moment is rebuilt early](new-absence-outlives-return.md) |
-| 3 | Open | [A CA whose name repeats an attribute is refused](new-ca-with-repeated-attribute.md) |
-| 3 | Open | [`force-election` takes a forwarder for a running node](new-forwarder-blocks-force.md) |
-| 3 | Open | [A node can ask for `force-election` with no need](new-needless-request-for-the-word.md) |
+| 3 | Partly fixed | [Crowds cost more than the full-size tests allow](k74-crowds.md) |
 | 3 | No fix exists | [A quiet client meets a removed node's closed port](new-quiet-client-misses-farewell.md) |
-| 3 | Open | [A removed founder's address cannot be used again](new-removed-founders-address.md) |
-| 3 | Open | [Another program's write into the open log file is not noticed](new-write-to-open-log-unnoticed.md) |
+| 3 | Open | [A rebuild waits for one full node while the others have room](new-rebuild-keeps-full-target.md) |
+| 3 | Open | [An absolute hold taken just after a small step forward ends late](new-small-step-delays-absolute-hold.md) |
+| 3 | Open | [A few stuck tables hold up all of a node's acknowledgements](new-stuck-tables-stop-acknowledgements.md) |
+| 3 | Open | [Clients that never read get others' largest replies refused](new-unread-replies-block-large-ones.md) |
+| 3 | Partly fixed | [Another program's write into the open log file is not noticed](new-write-to-open-log-unnoticed.md) |
 | 1 | Fixed | [Holds end early when nodes restart after NTP has set their clocks forward](k01-restart-after-a-step.md) |
 | 1 | Fixed | [Holds end early when the cluster grows after a step of the clocks](k02-growth-after-a-step.md) |
 | 1 | Fixed | [A hold until a given time was sold twice after most wall clocks were set back](k03-absolute-hold-after-step-back.md) |
@@ -131,16 +117,27 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [Two disks that go back to before a failover lose writes, and the cluster says healthy](k48-two-old-disks.md) |
 | 1 | Fixed | [A command that had failed ran later, after its undoing](k49-late-commands.md) |
 | 1 | Fixed | [A node stopped itself while it received a large snapshot](k61-refill-stops-node.md) |
+| 1 | Fixed | [Nodes that the losing side had added went on serving](new-added-nodes-outlive-their-side.md) |
 | 1 | Fixed | [A survivor with an empty disk let the old site go on](new-blank-survivor-shields-old-site.md) |
 | 1 | Fixed | [Clean stops just after a forward step leave it unrecorded, and holds end early](new-clean-stop-after-a-step.md) |
+| 1 | Fixed | [`--accept-data-loss` accepted the loss of a node that the dry run had not listed](new-death-after-the-dry-run.md) |
+| 1 | Fixed | [A drop destroyed recent moments while the nodes' clocks were days ahead](new-drop-after-a-step-forward.md) |
 | 1 | Fixed | [The dry run left out partitions whose survivor was still loading](new-dry-run-omits-loading.md) |
 | 1 | Fixed | [`force-election` took a node with an untrusted certificate for one that was off](new-force-beside-untrusted-nodes.md) |
 | 1 | Fixed | [Given-up nodes served for ever once the survivors had been replaced or moved](new-given-up-never-told.md) |
 | 1 | Fixed | [An import copies one primary of a cluster, and reports success](new-import-one-address.md) |
+| 1 | Fixed | [A killed restore or import could bring back a deleted key](new-killed-run-revives-keys.md) |
 | 1 | Fixed | [Two sides met and both went on, after an unrelated takeover](new-later-takeover-both-go-on.md) |
 | 1 | Fixed | [`force-election` said "nothing was changed" after it had given nodes up](new-nothing-changed-after-takeover.md) |
+| 1 | Fixed | [Two old nodes, forced to read their data, stopped the survivor that served](new-old-nodes-outrank-a-survivor.md) |
+| 1 | Fixed | [The real cluster stopped for an old site that had never known its survivors](new-old-site-from-snapshots.md) |
+| 1 | Fixed | [Nodes that version 0.2.0 had given up were never looked for](new-old-takeovers-not-looked-for.md) |
+| 1 | Fixed | [Two restarts that set the clocks forward, beside one cut link, ended holds early](new-restarted-clock-hides-step.md) |
 | 1 | Fixed | [After the clocks were set back, a restore could give the wrong turn of a time](new-time-that-came-twice.md) |
+| 1 | Fixed | [Two drops at once could destroy a backup on some S3 servers](new-two-drops-at-once.md) |
+| 1 | Fixed | [Two followers and a drop destroyed a backup on some S3 servers](new-two-followers.md) |
 | 1 | Fixed | [A lone stale node stopped survivors that it had never heard of](new-unknown-survivors-yield.md) |
+| 1 | Fixed | [A cluster stopped for a forced node that it had removed, if they met while it restarted](new-winner-restarts.md) |
 | 1 | Fixed | [A lone old node outranked the real cluster, which stopped](new-word-outranks-cluster.md) |
 | 2 | Fixed | [Overdue holds refused buyers beside one slow clock](k06-slow-clock-bare-majority.md) |
 | 2 | Fixed | [Holds lasted for hours beside one fast clock](k07-fast-clock-bare-majority.md) |
@@ -154,7 +151,9 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [A backup of large hashes cannot be restored on busy cores](k27-restore-of-large-hashes.md) |
 | 2 | Fixed | [`tail` and a follower waited for ever beside a cluster that had lost its data](k28-observer-waits-for-ever.md) |
 | 2 | Fixed | [A restarted node gave out an empty slot map](k35-empty-slot-map.md) |
+| 2 | Fixed | [A node that was cut off from its peers kept its clients](k36-cut-off-node-keeps-clients.md) |
 | 2 | Fixed | [`EVALSHA` at the wrong node got `NOSCRIPT`](k37-noscript-hides-moved.md) |
+| 2 | Fixed | [Commands with no key were redirected by a node with no actives](k38-keyless-commands-moved.md) |
 | 2 | Fixed | [A script could tear its reply](k39-weak-table-reply.md) |
 | 2 | Fixed | [After a cut, one connection's messages arrived out of order](k50-messages-out-of-order.md) |
 | 2 | Fixed | [A Raft leader that nobody could dial stayed the leader](k51-deaf-leader.md) |
@@ -165,41 +164,78 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [Moving the founders one by one locked the last one out](k57-founders-move.md) |
 | 2 | Fixed | [A node with another `partitions` is added, and panics or hides](k58-wrong-partition-count.md) |
 | 2 | Fixed | [One dry run took 3 GiB on the leader](k59-unbounded-dry-run.md) |
+| 2 | Fixed | [A founding could split, and a takeover could drop a partition that had just moved](k60-split-founding-and-late-map.md) |
 | 2 | Fixed | [After a failover, small partitions waited for a rebalance](k62-failover-behind-a-move.md) |
+| 2 | Fixed | [A bulk loader stops buyers in other partitions](k63-loader-stops-buyers.md) |
+| 2 | Fixed | [One busy hash tag gets well nodes called slow in turn](k64-hot-tag-moves-actives.md) |
+| 2 | Fixed | [Small requests make a node pass its memory bound](k65-small-requests-take-much.md) |
+| 2 | Fixed | [Large requests, or many TLS connections, make a node pass its memory bound](k66-large-requests-and-tls.md) |
+| 2 | Fixed | [A returning node passes its memory bound, and a slow `tail` makes writers get `OOM`](k67-returning-node-and-slow-observer.md) |
 | 2 | Fixed | [Deleting a hash's fields frees no memory](k68-deleting-fields-frees-nothing.md) |
 | 2 | Fixed | [A restarted replica never caught up with a large, busy partition](new-catch-up-never-ends.md) |
+| 2 | Fixed | [A drain gave a busy node-redis client errors](new-drain-fails-node-redis.md) |
+| 2 | Fixed | [A data folder from a restore drill is taken for the node's own](new-drill-folder-returns.md) |
 | 2 | Fixed | [Changing a large string's expiry stalled its partition](new-expire-counts-shared-value.md) |
 | 2 | Fixed | [A failover took 3.4 s if one survivor was a little behind everywhere](new-failover-by-serial-snapshots.md) |
+| 2 | Fixed | [On slow links, repeated freezes made holds last longer](new-freezes-lose-time.md) |
 | 2 | Fixed | [After a takeover, `status` says healthy while partitions have two copies](new-healthy-with-two-copies.md) |
+| 2 | Fixed | [A sole survivor whose config listed only itself could not grow](new-listed-survivor-cannot-grow.md) |
+| 2 | Fixed | [iovalkey's pipelines hung for ever after a restart of the cluster](new-loading-hangs-iovalkey.md) |
 | 2 | Fixed | [Moves to a new node that has died wait for good](new-moves-to-a-dead-newcomer.md) |
 | 2 | Fixed | [A client that sold one show stayed with a dead node](new-no-reminder-for-one-show.md) |
+| 2 | Fixed | [The way back failed if the side that was stopped had added a node](new-no-way-back.md) |
+| 2 | Fixed | [A step forward just after a cut sent cluster time back, again and again](new-old-reading-sets-time-back.md) |
+| 2 | Fixed | [Predis stayed with a node that was cut off](new-predis-stays-with-cut-node.md) |
+| 2 | Fixed | [The Raft group could stay without a leader, though all its nodes ran](new-recovery-stops-asking.md) |
 | 2 | Fixed | [redis-py's transactions stayed with a frozen node for 8 s](new-redis-py-transactions-stay.md) |
+| 2 | Fixed | [On a slow uplink, a refill or a move never ends](new-refill-never-ends.md) |
 | 2 | Fixed | [Reminders stalled redis-rs in partitions that a failure did not touch](new-reminder-stalls-bystanders.md) |
 | 2 | Fixed | [A removed node exited before its clients had left](new-removed-node-leaves-clients.md) |
 | 2 | Fixed | [While a replacement waits, three nodes have two Raft voters](new-replacement-drops-a-vote.md) |
 | 2 | Fixed | [A dead node cannot be replaced while the survivors' steady clocks differ](new-replacement-never-starts.md) |
 | 2 | Fixed | [`status` took the wait for the members' time for an overload](new-round-trip-counted-as-a-queue.md) |
+| 2 | Fixed | [With a slow reader, `tail` may never get to the larger partitions](new-slow-tail-starves-partitions.md) |
 | 2 | Fixed | [A restarted `tail` said that data was lost when it was not](new-tail-blames-a-replaced-active.md) |
+| 2 | Fixed | [After a site was lost, the survivors were filled past their memory limit](new-takeover-overfills.md) |
+| 2 | Fixed | [Cluster time could be pushed before 1970, where no hold ended](new-time-before-zero.md) |
+| 2 | Fixed | [Nodes that came back on each other's addresses never started](new-traded-addresses.md) |
+| 2 | Fixed | [A backup could miss a step back of all the clocks](new-unnoticed-step-back.md) |
 | 3 | Fixed | [Scripts that call `TIME` were refused on slow links](k13-script-time-on-slow-links.md) |
 | 3 | Fixed | [A backup of large hashes does not fit a cluster like its own](k29-restore-into-the-same-size.md) |
 | 3 | Fixed | [A restore or a check beside a drop called a sound backup damaged](k30-restore-beside-a-drop.md) |
 | 3 | Fixed | [Each restart of a follower on S3 lost half a minute of moments](k31-follower-lists-first.md) |
 | 3 | Fixed | [`import` notices `CLUSTER MIGRATESLOTS` only after writing](k32-import-during-slot-migration.md) |
 | 3 | Fixed | [An odd S3 prefix or answer damaged a backup, and SIGHUP killed a follower](k32-s3-answers-and-sighup.md) |
+| 3 | Fixed | [Some odd transactions and scripts ended otherwise than on Valkey](k41-unlisted-differences.md) |
 | 3 | Fixed | [A scan could not get past a page of very long keys](k42-scan-of-long-keys.md) |
 | 3 | Fixed | [Buffers that large values grew are kept](k69-large-buffers-are-kept.md) |
+| 3 | Fixed | [With many partitions, the log outgrows its bound](k70-log-outruns-rounds.md) |
 | 3 | Fixed | [Many keys that lapse in one tag delay other partitions' expiry](k71-one-tag-delays-expiry.md) |
 | 3 | Fixed | [An embedder's files were changed before a foreign folder was refused](k72-foreign-folder-changed.md) |
 | 3 | Fixed | [`10M` meant ten months, and `6m` six minutes](k75-ambiguous-units.md) |
+| 3 | Fixed | [A node that was back for a moment was rebuilt early](new-absence-outlives-return.md) |
+| 3 | Fixed | [A CA whose name repeats an attribute is refused](new-ca-with-repeated-attribute.md) |
+| 3 | Fixed | [`restore` and `import` ran out of open files](new-commands-run-out-of-files.md) |
+| 3 | Fixed | [The first message to a node that had lost power never arrived](new-first-publish-after-power-loss.md) |
+| 3 | Fixed | [A forced election that was only partly done said that all or nothing was](new-force-partly-done.md) |
+| 3 | Fixed | [`force-election` takes a forwarder for a running node](new-forwarder-blocks-force.md) |
 | 3 | Fixed | [A host name with a final dot gave certificates that no node accepted](new-host-with-final-dot.md) |
 | 3 | Fixed | [An import's rehearsal passes a source that does not fit](new-import-does-not-fit.md) |
 | 3 | Fixed | [`import` refused a source whose writes were paused](new-import-from-a-paused-source.md) |
+| 3 | Fixed | [A Raft leader could be left neither leading nor able to campaign](new-leader-meets-its-own-name.md) |
+| 3 | Fixed | [A step of "Losing a site" failed if the survivors had the Raft leader](new-lost-site-rebalance-refused.md) |
+| 3 | Fixed | [A node could ask for `force-election` with no need](new-needless-request-for-the-word.md) |
+| 3 | Fixed | [node-redis stayed 7 s with a machine that was off](new-node-redis-powered-off.md) |
 | 3 | Fixed | [`rebuild_delay` starts again with each Raft leader](new-rebuild-delay-restarts.md) |
+| 3 | Fixed | [A removed founder's address cannot be used again](new-removed-founders-address.md) |
 | 3 | Fixed | [A node that was removed while it was dead never exited](new-removed-node-runs-on.md) |
 | 3 | Fixed | [A removed node stayed ready while it saw its clients off](new-removed-node-stays-ready.md) |
 | 3 | Fixed | [`restore --memory` takes far more than it is given](new-restore-passes-its-memory.md) |
+| 3 | Fixed | [`tail` waited for ever beside another application's cluster](new-tail-of-another-application.md) |
 | 3 | Fixed | [A group that shared `tail`'s output could not read its position](new-tail-position-not-shared.md) |
+| 3 | Fixed | [The dry run offered a takeover by no nodes](new-takeover-by-nobody.md) |
 | 3 | Fixed | [`TIME` in a transaction gave the time at which it was queued](new-time-in-multi-is-old.md) |
+| 3 | Fixed | [A newer program failed unclearly against older nodes](new-tool-newer-than-nodes.md) |
 
 ## Where the manual's figures come from
 
@@ -222,7 +258,6 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 |---|---|---|---|
 | The promise check passes on the release | [It failed twice on `8e46855`](final-check.md). Both causes are fixed, and it has not been run again in full. | [Late holds](k06-slow-clock-bare-majority.md), and [actives that came back late](k55-actives-return-late.md) | Run it with seed 61 and a new one |
 | `cargo test` passes five times in a row | Not shown. Of about a dozen runs, most of them side by side on one machine, six failed, in four tests. | `/ready` and `status` each said something wrong for a moment. One test counted a repeated founding's error, and one recorded too little. All four are fixed. | Run it five times, once on 2 cores, which takes 20 minutes |
-| Tests as strict as their first form | The client libraries' [measure of recovery](final-check.md) forgives a worker that chooses other slots | Workers choose slots at random | Aim each at the failed slots |
 
 ### Speed
 
@@ -256,7 +291,6 @@ The figures are in [scale](../docs/scale.md), [performance](../docs/performance.
 ### Checks still owed
 
 - The data simulator has passed 150,000 seeds of the present design, and the control simulator [3,000](control-simulation.md). The latter skips twins when fewer than two founders remain.
-- No mutation covers `rivals.rs`, and `chaos` has no cut that drops packets.
 - The full-size tests have not been run since 0.2.0.
 - Each follower's cost in p99, alone, on separate machines.
 - The full-size stream tests (`a_minute_with_*`) in a release build. They failed in a test build on 8 busy cores, after the retention of
@@ -272,4 +306,4 @@ The figures are in [scale](../docs/scale.md), [performance](../docs/performance.
 - `impl Replicator` spans 15 files and `impl Shard` five. Each concern should be a type with its own state.
 - There are two RESP parsers and client ports, and two traits for embedders. Ids are aliases of `u64`. Three types are called `Slot`.
 - The server links `chaos` and `bench`, and `runtime` names the seat store as a folder's default owner.
-- The simulator has no memory limit, and its tests of single old seeds no longer meet the faults that they were kept for.
+- The simulator has no memory limit.
