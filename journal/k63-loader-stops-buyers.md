@@ -15,14 +15,13 @@ went 5.5 s without a write.
 **Fix.** [Paced links](paced-links.md) let a small write pass all of that. The [write budget](write-pace.md) follows what the node commits, and the heavy
 connections wait for it in turn. The links alone were enough for buyers beside 8 MB values, but 144 of the job's own 292 writes were then `AMBIGUOUS`, and 30 succeeded.
 
-The testers' loads, on a debug build with three nodes on 4 shared cores, one run each. The runs came before held writes were refused early.
+The testers' loads, on a release build with three nodes on 4 shared cores, one run each:
 
 | Load | Buyers | The loader |
 |---|---|---|
-| 100 KB values, links of 60 MB/s | No error in 756 writes | 99 MB/s of 180 |
-| 100 KB values, disks of 125 MB/s | No error in 210 writes | 76 MB/s |
-| 8 MB values, lines of 1 Gbit/s | No error, longest gap 0.17 s | 132 values in 20 s, where 156 would fill the line |
-| As many bytes in values of 8 KB | No error, longest gap 0.16 s | 45 MB/s, where 62 would |
+| 100 KB values, links of 60 MB/s | No error in 911 writes | 139 MB/s of 180 |
+| 100 KB values, disks of 125 MB/s | No error in 207 writes | 89 MB/s |
+| 8 MB values, lines of 1 Gbit/s | No error, longest gap 0.18 s | 163 values stored, 205 `TRYAGAIN`, none `AMBIGUOUS` |
 
 **Cost.** A loader that offers over a second's worth gets `TRYAGAIN`. Where the disks are the limit, buyers share their queue, which took about 0.2 s a write above.
 A write to a partition that the loader also uses waits for the loader's earlier records there. A value that needs over a second on the line can still be `AMBIGUOUS`.
