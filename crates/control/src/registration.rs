@@ -84,7 +84,9 @@ async fn register(node: &Node) -> Result<(Incarnation, bool), Error> {
     let mut feed = node.feed.subscribe();
     loop {
         let map = feed.borrow_and_update().applied.map.clone();
-        let Some(member) = map.member(node.id) else {
+        // A peer that has missed a takeover passes on the lost side's maps, and relays to its leader.
+        let is_of_lost_side = !node.store.state().snapshot.map.given_up().is_subset(map.given_up());
+        let Some(member) = map.member(node.id).filter(|_| !is_of_lost_side) else {
             feed.changed().await.map_err(|_| Error::Stopped)?;
             continue;
         };

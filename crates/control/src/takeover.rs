@@ -164,7 +164,7 @@ fn era_of(applied: &Applied) -> u64 {
     applied.next_index() / ERA
 }
 
-fn next_era(newest: &Applied, survivors: Vec<NodeInfo>) -> Applied {
+pub fn next_era(newest: &Applied, survivors: Vec<NodeInfo>) -> Applied {
     let (start, mut map) = ((era_of(newest) + 1) * ERA, newest.map.clone());
     map.take_over(&survivors, start);
     // The ballot is no member's, so the survivors elect a leader as after a death.

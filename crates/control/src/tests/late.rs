@@ -6,7 +6,7 @@ use std::thread::sleep;
 use super::cluster::{A_WHILE, Cluster, PATIENCE, eventually};
 use crate::tickets::TICKET_LIFETIME;
 use crate::wire::{Envelope, Reply, Request};
-use crate::{Control, RequestError, framing};
+use crate::{Control, RequestError, framing, node_info, takeover, voter};
 
 #[test]
 fn a_note_that_a_later_one_has_overtaken_is_dropped() {
@@ -118,4 +118,31 @@ fn a_command_that_failed_takes_no_effect_once_its_ticket_has_run_out() {
     assert!(!cluster.map(leader).is_drained(leader));
     cluster.start_all([follower]);
     assert!(!cluster.map(follower).is_drained(leader), "known bug: it commits with the majority");
+}
+
+#[test]
+fn a_restarted_survivor_does_not_register_with_the_lost_side_through_a_relay() {
+    let mut cluster = Cluster::running(3);
+    let lost = cluster.leader();
+    let [survivor, relay] = cluster.all_but(&[lost])[..] else { unreachable!() };
+    cluster.cut(&[survivor], &[lost]);
+    let left = [survivor, relay].map(|id| node_info(cluster.configs[id as usize].me()));
+    let start = takeover::next_era(&cluster.control(lost).node.feed.latest(), left.into());
+    let version = start.map.version();
+    cluster.kill(survivor);
+    // Only its disk gets the takeover, and no peer hears of that.
+    cluster.cut(&[survivor], &[relay]);
+    cluster.start(survivor);
+    cluster.on(survivor, async |it| voter::install(&it.node, start, |_| true).await).unwrap();
+    cluster.kill(survivor);
+    cluster.heal();
+    cluster.cut(&[survivor], &[lost]);
+
+    cluster.start(survivor);
+    sleep(A_WHILE);
+    let map = cluster.map(survivor);
+    assert!(!map.is_bootstrapped() || map.version() >= version, "it serves by the lost side's map");
+    cluster.kill(lost);
+    cluster.registered(survivor);
+    assert!(cluster.map(survivor).was_given_up(lost));
 }
