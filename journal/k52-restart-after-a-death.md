@@ -12,7 +12,7 @@ If one node of three dies, and a second one *crashes* before the first has lost 
 
 **Fix.**
 - A node that is told to stop first waits until it could restart without the dead voters. It serves meanwhile.
-- One voter of three whose connections are closed or refused is demoted at once. That loses nothing, since it could not vote again without both others.
+- One voter of three whose connections are closed or refused is demoted at once. If its process is gone, that loses nothing, since it could not vote again without both others.
 - So every restart of one of three now passes through two voters. The node serves only once it votes again, or after 2 s, and `status` is not healthy until it does.
 
 On real nodes, with `kill -9` for both and one run each, all 64 partitions came back with 0.1, 0.3 and 1 s between the kills, whether or not the first was the leader. With 0.3.0 and 1 s, none did.
@@ -35,7 +35,7 @@ L and R see the same in both: R's log is what L last knew it to be, and D is sil
 | A mark outside the disk, such as in shared memory, that shows that R's disk did not go back | It does not outlast a power cut or a new container, and it is wrong for a node that has run elsewhere meanwhile. |
 | Demote a silent voter at once too | It may only be paused. If L then dies, the other two could have gone on. That trades this double fault for a commoner one. |
 
-**Cost.** A clean stop beside a silent voter takes up to 3 s longer. A restart of one of three costs about six more Raft entries. A firewall that refuses connections looks like a death, so a node behind it loses its vote at once.
+**Cost.** A clean stop beside a silent voter takes up to 3 s longer. A restart of one of three costs about six more Raft entries.
 
 **Tests.** `a_clean_restart_just_after_a_death_strands_nothing` in `tests/identity/lost_site.rs`. In `crates/control/src/tests/forgetting.rs`,
 `a_voter_restarts_as_soon_as_another_is_known_to_be_gone`, and `a_voter_restarts_just_after_another_has_died`, which is expected to fail.

@@ -12,7 +12,7 @@ pub const MAX_VOTERS: usize = 5;
 ///
 /// They are spread over the racks, and are fewer than five if only that keeps each rack in the
 /// minority. Only members that [count](Map::counts) become voters. A lost voter stays one until a
-/// live node can replace it, and so does one of three that is being removed, while it has copies.
+/// live node can replace it, and a node that is being removed makes up three, while it has copies.
 pub fn voters(map: &Map, current: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
     voters_without(map, current, &BTreeSet::new())
 }
@@ -28,11 +28,12 @@ pub fn voters_without(
     let may_vote = |member: &Member| map.counts(member.info.id) || map.counted().next().is_none();
     let may_start =
         |it: &Member| may_vote(it) && (current.is_empty() || it.state == MemberState::Up);
-    let (leaving, mut candidates): (Vec<&Member>, Vec<_>) = (map.members())
+    let (mut leaving, mut candidates): (Vec<&Member>, Vec<_>) = (map.members())
         .filter(|it| !unfit.contains(&it.info.id) && (is_voter(it) || may_start(it)))
         .partition(|it| it.removing);
     let vacancies = COPIES.saturating_sub(candidates.len());
-    let can_stay = |it: &&Member| is_voter(it) && it.state.is_alive() && map.uses(it.info.id);
+    let can_stay = |it: &&Member| it.state.is_alive() && map.uses(it.info.id);
+    leaving.sort_by_key(|it| !is_voter(it));
     candidates.extend(leaving.into_iter().filter(can_stay).take(vacancies));
     // While a voter is dead, dropping a live one could leave no majority.
     let may_spread = candidates.iter().all(|it| !is_voter(it) || it.state.is_alive());

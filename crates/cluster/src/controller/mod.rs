@@ -154,7 +154,9 @@ impl Controller {
 
     pub fn poll(&mut self, now: Millis) -> Vec<Command> {
         self.view.advance_to(now);
-        self.view.note_returns();
+        if self.view.note_returns() {
+            self.next_absence_note = self.view.now;
+        }
         if std::mem::take(&mut self.links_changed) {
             for node in self.view.review_links() {
                 self.dirty.extend(self.view.map.partitions_using(node));

@@ -156,8 +156,8 @@ impl View {
         }
     }
 
-    /// Ends the absence of each node that has loaded and caught up.
-    pub fn note_returns(&mut self) {
+    /// Ends the absence of each node that has loaded and caught up. Returns whether there was one.
+    pub fn note_returns(&mut self) -> bool {
         let has_returned = |&node: &NodeId| {
             self.is_up(node)
                 && self.is_loaded(node)
@@ -167,9 +167,10 @@ impl View {
                 })
         };
         let returned: Vec<NodeId> = self.nodes.keys().copied().filter(has_returned).collect();
-        for node in returned {
+        for &node in &returned {
             self.nodes.entry(node).and_modify(|tracker| tracker.history.absent_since = None);
         }
+        !returned.is_empty()
     }
 
     /// Notes the nodes whose copies a change of the map has readmitted.

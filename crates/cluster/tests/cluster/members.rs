@@ -45,6 +45,7 @@ fn one_of_three_voters_keeps_its_vote_until_its_replacement_counts() {
     world.rebalance(Rebalance::EvenOut { add: vec![info(3)], remove: vec![2] });
     world.run(1000);
     assert_eq!(voters(&world.map, &founders), founders);
+    assert_eq!(voters(&world.map, &[0, 1].into()), founders, "as after a restart of node 2");
     world.start(3);
     world.run_until(1000, |world| world.map.counts(3));
     assert_eq!(voters(&world.map, &founders), [0, 1, 3].into());

@@ -360,3 +360,21 @@ fn the_rebuild_delay_starts_again_however_briefly_a_node_was_back() {
         assert_eq!(world.state(3), MemberState::Down, "its last absence counted too");
     }
 }
+
+#[test]
+fn an_absence_is_cleared_as_soon_as_its_node_has_caught_up() {
+    for away in (15_000..15_250).step_by(50) {
+        let settings = Settings { rebuild_delay: 20_000, ..Settings::default() };
+        let mut world = World::running_with(4, 4, settings);
+        world.kill(3);
+        world.run(away);
+        world.start(3);
+        world.run_until(4_000, |it| {
+            let mut partitions = it.map.partitions();
+            it.state(3) == MemberState::Up
+                && partitions
+                    .all(|(_, it)| it.active().is_some() && it.assignment.excluded.is_empty())
+        });
+        world.run_until(50, |it| it.map.absence(3) == 0);
+    }
+}

@@ -4,8 +4,9 @@
 //! next restart harder: with three voters, impossible. It is therefore demoted within
 //! seconds, even if no other node can replace it.
 //!
-//! One of three whose process is gone is demoted at once. It could not vote again without both
-//! others, so that loses nothing. A silent one may only be paused, and its vote may yet be needed.
+//! One of three whose connections are refused is demoted at once. If its process is gone, it could
+//! not vote again without both others anyway. If a firewall refuses for it, the group does without
+//! a vote that it might have used. A silent one is waited for, since pauses are far more common.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;

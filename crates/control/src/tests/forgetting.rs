@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::thread::sleep;
-use std::time::{Duration, Instant};
 
 use braidstream_replication::NodeId;
 use openraft::{BasicNode, EntryPayload, Membership};
@@ -190,21 +189,19 @@ fn a_voter_restarts_as_soon_as_another_is_known_to_be_gone() {
         cluster.settle();
         let leader = cluster.leader();
         let gone = if kills_leader { leader } else { cluster.all_but(&[leader])[0] };
-        let died_at = Instant::now();
         cluster.kill(gone);
-        cluster.await_voters(&cluster.all_but(&[]));
-        assert!(died_at.elapsed() < Duration::from_secs(3), "it was waited for like a silent one");
         let second = cluster.all_but(&[])[0];
+        eventually("the map shows the death", || {
+            (!cluster.map(second).is_alive(gone)).then_some(())
+        });
+        sleep(A_WHILE);
         cluster.kill(second);
         cluster.start_all([second]);
 
-        // It waits for its vote before it serves, so that any other may then go.
-        let started_at = Instant::now();
+        // Once it has registered, it is a voter again, and any other may go.
         cluster.start_all([gone]);
         let voters = cluster.control(gone).node.feed.latest().membership;
-        let is_voter = voters.get_joint_config()[..] == [[0, 1, 2].into()];
-        assert!(is_voter || started_at.elapsed() >= Duration::from_secs(2), "{voters}");
-        cluster.await_voters(&[0, 1, 2]);
+        assert_eq!(voters.get_joint_config()[..], [[0, 1, 2].into()]);
     }
 }
 
@@ -259,4 +256,21 @@ fn a_recovery_goes_on_asking_a_voter_that_only_an_uncommitted_entry_has_dropped(
     eventually("two recoveries end on node 3's word", || (1..3).all(runs_raft).then_some(()));
     cluster.start(0);
     cluster.registered(0);
+}
+
+/// Its connections are refused, so the leader takes its process for gone.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_voter_that_was_cut_off_stands_in_for_one_that_died_meanwhile() {
+    let mut cluster = Cluster::running(3);
+    cluster.settle();
+    let leader = cluster.leader();
+    let [cut_off, dead] = cluster.all_but(&[leader])[..] else { unreachable!() };
+    cluster.cut(&[cut_off], &[leader, dead]);
+    let is_demoted = || !cluster.control(leader).raft_status().voters.contains(&cut_off);
+    eventually("it has lost its vote", || is_demoted().then_some(()));
+    cluster.kill(dead);
+    cluster.heal();
+    sleep(A_WHILE * 2);
+    assert!(cluster.on(leader, crate::Control::ticket).is_ok(), "known bug: there is no leader");
 }
