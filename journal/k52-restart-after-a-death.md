@@ -35,7 +35,7 @@ L and R see the same in both: R's log is what L last knew it to be, and D is sil
 | A mark outside the disk, such as in shared memory, that shows that R's disk did not go back | It does not outlast a power cut or a new container, and it is wrong for a node that has run elsewhere meanwhile. |
 | Demote a silent voter at once too | It may only be paused. If L then dies, the other two could have gone on. That trades this double fault for a commoner one. |
 
-**Cost.** A clean stop beside a silent voter takes up to 3 s longer. A restart of one of three costs about six more Raft entries.
+**Cost.** A clean stop beside a silent voter takes up to 3 s longer. A restart of one of three costs about six more Raft entries. A firewall that resets connections looks like a death, [which has a price](new-live-voter-demoted.md).
 
 **Tests.** `a_clean_restart_just_after_a_death_strands_nothing` in `tests/identity/lost_site.rs`. In `crates/control/src/tests/forgetting.rs`,
 `a_voter_restarts_as_soon_as_another_is_known_to_be_gone`, and `a_voter_restarts_just_after_another_has_died`, which is expected to fail.

@@ -10,6 +10,9 @@ Rank 2. Fixed.
 
 **Fix.** A live voter that is leaving keeps its vote while it has copies, if there would otherwise be fewer than three.
 
+A tester of the voters (a model) found what that left: a leaver that restarted lost its vote for good, and a later death stopped 9 keys of 16, in 3 runs of 3.
+Now any live leaver with copies makes up three, whether or not it votes at the time.
+
 **Cost.** None.
 
 **Test.** `one_of_three_voters_keeps_its_vote_until_its_replacement_counts` in `crates/cluster/tests/cluster/members.rs`.
