@@ -290,7 +290,7 @@ The figures are in [scale](../docs/scale.md), [performance](../docs/performance.
 
 ### Checks still owed
 
-- The data simulator has passed 150,000 seeds of the present design, and the control simulator [3,000](control-simulation.md). The latter skips twins when fewer than two founders remain.
+- The data simulator has passed 65,000 seeds since the last change to cluster time, and the aim is 200,000. Its seed 4383, a move that crawled in tiny fragments, failed on `9317440` and was not traced.
 - The full-size tests have not been run since 0.2.0.
 - Each follower's cost in p99, alone, on separate machines.
 - The full-size stream tests (`a_minute_with_*`) in a release build. They failed in a test build on 8 busy cores, after the retention of

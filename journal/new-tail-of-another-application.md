@@ -4,7 +4,7 @@ Rank 3. Fixed.
 
 Against the ledger example's cluster, `tail` printed nothing and never ended.
 
-**Found by** a developer, a model, as a lead. Another reproduced it.
+**Found by** a developer, a model, as a lead. Another confirmed it by reading the code; the hang itself was not run.
 
 **Cause.** It decodes only the seat store's changes, and never asked what the nodes run. `backup` did.
 
