@@ -86,7 +86,16 @@ That list has since been worked off.
 | No twin, and no node that both moved and forgot, with one founder left | Both run. No node can find such a one, so the operator does what the manual says, and adds the present nodes to its config. |
 | openraft's assertion, and seed 21608 | [Both](new-leader-meets-its-own-name.md) are [traced](new-needless-request-for-the-word.md). |
 
-The searches found one fault in the product, [a recovery that stopped asking](new-recovery-stops-asking.md). The other failures were the simulated operator's, which did not force
-elections that rightly waited. Mutations of the rivals' rule and of the rule for old disks each failed at least 5 of 600 seeds.
+The searches found two faults in the product: [a recovery that stopped asking](new-recovery-stops-asking.md), and [a survivor that followed the lost side](new-survivor-follows-lost-side.md).
+The other failures were the simulated operator's. It did not force elections that rightly waited, did not tell a lost node where its cluster was, and let a partition's only copy forget.
+Mutations of the rivals' rule and of the rule for old disks each failed at least 5 of 600 seeds.
+
+| Build (release, with debug assertions) | Seeds | Failed |
+|---|---|---|
+| Before the survivor's fix | 0 to 79,999 | 3: that fault, and the operator twice |
+| With every fix of the product | 0 to 29,999 | 1: the operator |
+| With the operator corrected | 0 to 2,999 | 0 |
+
+Four cores ran 30 to 60 seeds a second. No one build has yet passed 100,000.
 
 The simulator delivers an operator's commands late, but does not check their order. The tests in `crates/control/src/tests/late.rs` do.

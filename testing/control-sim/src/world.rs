@@ -353,6 +353,10 @@ impl World {
         if self.has_twins(history) {
             return Some("a node has two processes".into());
         }
+        // Its disk may not forget yet, though a second member already counts.
+        if map.partitions().any(|(_, it)| it.assignment.copies.len() == 1 && it.is_moving()) {
+            return Some("a partition still has one copy".into());
+        }
         let mut members = map.members().map(|member| member.info.id);
         members.find_map(|id| Some(format!("node {id} {}", self.problem_of(id, &map, history)?)))
     }
