@@ -49,7 +49,7 @@ pub fn run(args: Args) -> Result<()> {
     if status.raft_leader.is_some() {
         force(&admin, consent)?;
     } else {
-        force_after(&admin, &take_over(&admin, consent)?)?;
+        force_after(&admin, &take_over(&admin, &status, consent)?)?;
     }
     if args.accept_data_loss {
         admin.swap_listed(&status, None);
@@ -132,10 +132,17 @@ fn await_leader(admin: &Admin) -> Result<ClusterStatus> {
 /// they can unforced.
 fn take_over(
     admin: &Admin,
+    before: &ClusterStatus,
     consent: impl Fn(BTreeSet<u32>, bool) -> Result<()>,
 ) -> Result<Takeover> {
     let planned = admin.plan_takeover()?;
     print(&describe(&planned.takeover))?;
+    if lacks_room(before, &planned.takeover) {
+        print(
+            "their second copies will probably not fit in the survivors' memory, and the partitions \
+             that keep too few would then go on waiting",
+        )?;
+    }
     let Takeover { left_out, blank, .. } = &planned.takeover;
     consent(left_out.keys().chain(blank).copied().collect(), true)?;
     admin.take_over(&planned)?;
@@ -155,6 +162,18 @@ fn take_over(
         progress.explain(&status, || vec!["if a survivor has died, run this command again".into()]);
         sleep(POLL_INTERVAL);
     }
+}
+
+/// An estimate, by the mean size of a copy. Survivors that have restarted have loaded none yet.
+fn lacks_room(status: &ClusterStatus, plan: &Takeover) -> bool {
+    let (mut used, mut limit, mut copies) = (0, 0, 0);
+    for node in plan.survivors.iter().filter_map(|&id| status.node(id)) {
+        used += node.usage.memory_bytes;
+        limit += node.usage.memory_limit_bytes;
+        copies += status.map.partitions_using(node.id).count() as u64;
+    }
+    let needed = used.checked_div(copies).unwrap_or(0) * plan.with_minority as u64;
+    plan.survivors.len() > 1 && needed > limit.saturating_sub(used)
 }
 
 fn has_only_lasting_waits(status: &ClusterStatus, plan: &Takeover) -> bool {

@@ -7,8 +7,9 @@ use braidstream_bench::{Load, Options, WorkloadName};
 use braidstream_config::Member;
 use braidstream_peer::Peer;
 use braidstream_replication::wire::Hello;
+use braidstream_runtime::admin::ClusterStatus;
 
-use crate::lost_site::{assert_stays_out, force, write_after_takeover};
+use crate::lost_site::{assert_stays_out, await_members, force, write_after_takeover};
 use crate::site::{PATIENCE, Site, eventually};
 
 const IN_USE: &str = "still runs as node";
@@ -86,6 +87,20 @@ fn a_restore_drill_runs_beside_the_live_cluster() {
     live.run(0, "verify");
 }
 
+/// Starts `node`, and returns whether it comes to follow a Raft leader.
+fn is_taken_in(live: &mut Site, node: u32) -> bool {
+    live.start(node).unwrap();
+    let (admin, address) = (live.admin(), live.client_address(node));
+    let mut has_a_leader = false;
+    eventually("it is taken in or turned away", || {
+        let status = admin.node_status(&address, false).unwrap_or_default();
+        has_a_leader = status.raft_leader.is_some();
+        let is_refused = status.waiting_reason.is_some_and(|it| it.contains("not admitted"));
+        has_a_leader || is_refused || !live.is_running(node)
+    });
+    has_a_leader
+}
+
 #[test]
 fn a_data_folder_from_a_drill_is_refused_by_the_live_cluster() {
     let mut live = Site::running(3, 0);
@@ -99,26 +114,75 @@ fn a_data_folder_from_a_drill_is_refused_by_the_live_cluster() {
 
     live.wipe(2);
     std::fs::rename(copy.data_dir(2), live.data_dir(2)).unwrap();
-    live.start(2).unwrap();
-    let (admin, address) = (live.admin(), live.client_address(2));
-    let mut has_a_leader = false;
-    eventually("it is taken in or turned away", || {
-        let status = admin.node_status(&address, false).unwrap_or_default();
-        has_a_leader = status.raft_leader.is_some();
-        let is_refused = status.waiting_reason.is_some_and(|it| it.contains("not admitted"));
-        has_a_leader || is_refused || !live.is_running(2)
-    });
-    assert!(!has_a_leader, "the drill's node has joined the live Raft group");
+    assert!(!is_taken_in(&mut live, 2), "the drill's node has joined the live Raft group");
 
     // With no leader to ask, its log would be the newest.
     live.kill_all().unwrap();
     std::fs::write(live.folder().log_path(2), "").unwrap();
     live.start_all().unwrap();
-    live.wait_for_log(2, "node 2 has a data folder from a copy");
+    live.wait_for_log(2, "either node 2 has a data folder from a copy");
     live.wipe(2);
     live.start(2).unwrap();
     live.settle();
     live.await_seats(2);
+}
+
+/// Gives `to` a copy of the data that `node` has in `from`, in place of its own.
+fn carry(from: &Site, to: &Site, node: u32) {
+    std::fs::remove_dir_all(to.data_dir(node)).unwrap();
+    let mut cp = Command::new("cp");
+    assert!(
+        cp.arg("-r").args([from.data_dir(node), to.data_dir(node)]).status().unwrap().success()
+    );
+}
+
+#[test]
+fn a_cluster_moves_back_beside_a_node_that_missed_the_move() {
+    let mut home = Site::running(3, 0);
+    home.run(0, "verify");
+    home.kill(2).unwrap();
+    let has_two_voters = |id, it: &ClusterStatus| it.node(id).unwrap().raft_voters == [0, 1];
+    home.wait_until(PATIENCE, |it| has_two_voters(0, it) && has_two_voters(1, it)).unwrap();
+    // If they stopped during the elections, they would wait for its copies.
+    let has_elected = |it: &ClusterStatus| it.map.partitions().all(|(_, it)| it.active().is_some());
+    home.wait_until(PATIENCE, |it| !it.map.is_alive(2) && has_elected(it)).unwrap();
+    home.kill_all().unwrap();
+    let mut away = copy_of(&home);
+    away.start_each(0..2);
+    eventually("both answer", || (0..2).all(|node| away.attempt(node, "status").0));
+    away.wait_until(PATIENCE, |it| it.raft_leader.is_some() && it.without_active == 0).unwrap();
+    eventually("it is sold", || away.call(0, &["SET", "away", "1"]).as_str() == Some("OK"));
+    away.kill_all().unwrap();
+
+    (0..2).for_each(|node| carry(&away, &home, node));
+    home.start_all().unwrap();
+    (0..2).for_each(|node| home.wait_for_log(node, "has moved, and has no vote"));
+    let dry_run = force(&home, 0);
+    assert!(!dry_run.contains("given up"), "{dry_run}");
+    home.settle();
+    home.await_seats(2);
+    assert_eq!(home.call(2, &["GET", "away"]).as_str(), Some("1"));
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_data_folder_from_a_drill_at_the_clusters_former_addresses_is_refused() {
+    let mut old = Site::running(3, 0);
+    old.kill_all().unwrap();
+    let mut live = copy_of(&old);
+    live.start_all().unwrap();
+    live.settle();
+    live.kill_all().unwrap();
+    (0..3).for_each(|node| carry(&live, &old, node));
+    old.start_all().unwrap();
+    old.settle();
+    old.kill_all().unwrap();
+    live.start_all().unwrap();
+    live.settle();
+
+    live.kill(2).unwrap();
+    carry(&old, &live, 2);
+    assert!(!is_taken_in(&mut live, 2), "known bug: the drill's node has joined");
 }
 
 #[test]
@@ -224,17 +288,23 @@ fn beside_a_forced_copy(use_copy: impl FnOnce(&Site)) -> (Site, Site) {
 
 #[test]
 fn a_forced_copy_of_a_node_does_not_stop_the_cluster_of_the_original() {
-    let (mut live, mut copy) = beside_a_forced_copy(|_| {});
-    live.start_each(0..3);
-    live.settle();
-    // It makes no difference whether the original runs, or has its data.
-    live.wipe(2);
-    copy.resume(2).unwrap();
-    eventually("a side stops", || !copy.is_running(2) || !live.is_running(0));
-    assert!(live.is_running(0) && live.is_running(1));
-    live.start(2).unwrap();
-    live.settle();
-    live.await_seats(0);
+    for is_original_running in [true, false] {
+        let (mut live, mut copy) = beside_a_forced_copy(|_| {});
+        live.start_each(0..3);
+        live.settle();
+        if !is_original_running {
+            live.wipe(2);
+        }
+        copy.resume(2).unwrap();
+        eventually("a side stops", || !copy.is_running(2) || !live.is_running(0));
+        assert!(live.is_running(0) && live.is_running(1));
+        assert_eq!(live.is_running(2), is_original_running);
+        if !is_original_running {
+            live.start(2).unwrap();
+        }
+        live.settle();
+        live.await_seats(0);
+    }
 }
 
 #[test]
@@ -361,17 +431,22 @@ fn a_node_that_was_removed_while_it_was_dead_exits_when_it_starts() {
     site.await_seats(0);
 }
 
-#[test]
-fn a_new_node_runs_at_the_address_of_a_removed_founder() {
-    let mut site = Site::running(4, 0);
-    site.remove_while_dead(3);
-    let (added, founder) = (site.add_node().unwrap(), site.config(3).me().clone());
-    drop(site.release(3));
+pub fn start_new_node_in_place_of(site: &mut Site, gone: u32) -> u32 {
+    let (added, founder) = (site.add_node().unwrap(), site.config(gone).me().clone());
+    drop(site.release(gone));
     let take_address = |config: &mut braidstream_config::Config| {
         (config.join, config.listen) = (Some(Member { id: added, ..founder }), Default::default());
     };
     site.edit_config(added, take_address).unwrap();
     site.start(added).unwrap();
+    added
+}
+
+#[test]
+fn a_new_node_runs_at_the_address_of_a_removed_founder() {
+    let mut site = Site::running(4, 0);
+    site.remove_while_dead(3);
+    let added = start_new_node_in_place_of(&mut site, 3);
     site.run(0, &format!("rebalance --add {}", site.client_address(added)));
     site.kill_all().unwrap();
     site.start_all().unwrap();
@@ -379,7 +454,7 @@ fn a_new_node_runs_at_the_address_of_a_removed_founder() {
     site.await_seats(added);
 }
 
-/// Stops the cluster, and starts it with each of `nodes` at the addresses of the next.
+/// Stops the cluster, and configures each of `nodes` at the addresses of the next.
 fn trade_addresses(site: &mut Site, nodes: &[u32]) {
     site.kill_all().unwrap();
     let mut members = site.config(0).members.clone();
@@ -392,13 +467,24 @@ fn trade_addresses(site: &mut Site, nodes: &[u32]) {
         };
         site.edit_config(id, change).unwrap();
     }
-    site.start_all().unwrap();
+}
+
+#[test]
+fn a_survivor_takes_over_at_the_address_of_a_lost_node() {
+    let mut site = Site::running(3, 0);
+    site.run(0, "verify");
+    trade_addresses(&mut site, &[0, 2]);
+    site.start(2).unwrap();
+    force(&site, 2);
+    await_members(&mut site, 1);
+    site.await_seats(2);
 }
 
 #[test]
 fn a_cluster_whose_nodes_have_all_traded_addresses_starts_on_the_operators_word() {
     let mut site = Site::running(3, 0);
     trade_addresses(&mut site, &[0, 1, 2]);
+    site.start_all().unwrap();
     site.wait_for_log(0, "has moved, and has no vote");
     force(&site, 0);
     site.settle();
@@ -409,6 +495,7 @@ fn a_cluster_whose_nodes_have_all_traded_addresses_starts_on_the_operators_word(
 fn two_nodes_of_five_trade_addresses() {
     let mut site = Site::running(5, 0);
     trade_addresses(&mut site, &[3, 4]);
+    site.start_all().unwrap();
     let admin = site.admin();
     let is_back = || admin.status().is_ok_and(|status| status.healthy);
     eventually("they register or exit", || is_back() || !site.is_running(3) || !site.is_running(4));

@@ -7,11 +7,12 @@ use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use braidstream_config::ByteSize;
+use braidstream_config::{ByteSize, Config};
 use braidstream_runtime::admin::{ClusterStatus, NodeState, NodeStatus};
 
+use crate::copies::start_new_node_in_place_of;
 use crate::lost_site::{await_members, force};
 use crate::site::{BINARY, PATIENCE, Site, eventually};
 
@@ -184,23 +185,67 @@ fn walk(path: &std::path::Path) -> Vec<std::path::PathBuf> {
 #[test]
 fn the_survivors_of_a_site_are_not_filled_past_their_memory_limit() {
     let mut site = lose_a_site_when_filled_to(58);
-    site.run(3, ACCEPT);
-    // Three copies of everything do not fit, so the moves go on until they have to wait.
+    let said = site.run(3, ACCEPT);
+    assert!(!said.contains("not fit"), "{said}");
+    await_lack_of_room(&mut site);
+    assert!(fullest(&site) < 100, "{}%", fullest(&site));
+    site.await_seats(3);
+}
+
+/// Three copies of everything do not fit, so the moves go on until they have to wait.
+fn await_lack_of_room(site: &mut Site) {
     let is_stuck = |it: &ClusterStatus| {
         it.moves.running == 0
             && it.problems.iter().any(|problem| problem.contains("wait for memory"))
     };
     site.wait_until(PATIENCE, |it| is_stuck(it) || it.nodes.iter().any(|it| it.usage.is_full))
         .unwrap();
-    assert!(fullest(&site) < 100, "{}%", fullest(&site));
-    site.await_seats(3);
+}
+
+/// Until none has run for longer than a finished one holds up the next.
+fn await_end_of_moves(site: &Site) {
+    let (admin, mut version, mut since) = (site.admin(), 0, Instant::now());
+    eventually("the moves settle", || {
+        let status = admin.status().unwrap();
+        if status.moves.running > 0 || status.map_version != version {
+            (version, since) = (status.map_version, Instant::now());
+        }
+        since.elapsed() > Duration::from_secs(3)
+    });
+}
+
+#[test]
+fn new_nodes_on_the_lost_hosts_end_a_rebuilds_wait_for_memory() {
+    let mut site = lose_a_site_when_filled_to(58);
+    site.run(3, ACCEPT);
+    await_lack_of_room(&mut site);
+    let added = [0, 1, 2].map(|lost| start_new_node_in_place_of(&mut site, lost));
+    let addresses = added.map(|id| site.client_address(id)).join(",");
+    site.run(3, &format!("rebalance --add {addresses}"));
+    await_members(&mut site, 6);
+    site.await_seats(added[0]);
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn third_copies_leave_room_for_the_second_copies_of_partitions_that_wait() {
+    let mut site = two_sites_filled_to(66, |it| it.rebuild_delay = Duration::from_secs(3));
+    (3..6).for_each(|node| site.kill(node).unwrap());
+    await_lack_of_room(&mut site);
+    await_end_of_moves(&site);
+    let (succeeded, said) = site.attempt(0, ACCEPT);
+    assert!(succeeded || said.contains("wait for the memory for a second copy"), "{said}");
+    assert!(succeeded, "known bug: {said}");
 }
 
 #[test]
 fn survivors_with_no_room_for_second_copies_are_not_filled_either() {
     let mut site = lose_a_site_when_filled_to(85);
+    let (_, dry_run) = site.attempt(3, "force-election");
+    assert!(dry_run.contains("second copies will probably not fit"), "{dry_run}");
     let (succeeded, said) = site.attempt(3, ACCEPT);
     assert!(!succeeded && said.contains("wait for the memory for a second copy"), "{said}");
+    await_end_of_moves(&site);
     assert!(fullest(&site) < 100, "{}%", fullest(&site));
     let is_set = |seat| site.call(3, &["SET", &format!("free{seat}"), "1"]).as_str() == Some("OK");
     eventually("the other partitions take writes", || (0..16).any(is_set));
@@ -226,10 +271,17 @@ fn fullest(site: &Site) -> u64 {
 }
 
 fn lose_a_site_when_filled_to(percent: u64) -> Site {
+    let mut site = two_sites_filled_to(percent, |_| {});
+    (0..3).for_each(|node| site.kill(node).unwrap());
+    site
+}
+
+fn two_sites_filled_to(percent: u64, configure: fn(&mut Config)) -> Site {
     let mut site = Site::in_racks("eeewww");
     site.kill_all().unwrap();
     for id in site.ids() {
         site.edit_config(id, |config| config.memory_limit = Some(ByteSize::b(LIMIT))).unwrap();
+        site.edit_config(id, configure).unwrap();
     }
     site.start_all().unwrap();
     site.settle();
@@ -242,7 +294,6 @@ fn lose_a_site_when_filled_to(percent: u64) -> Site {
         }
     }
     site.run(0, "verify");
-    (0..3).for_each(|node| site.kill(node).unwrap());
     site
 }
 

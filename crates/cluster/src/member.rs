@@ -5,7 +5,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::Slowness;
 
-/// What a node's config says about it. Addresses are `host:port`.
+/// What a node's config says about it. Addresses are `host:port`, or empty for a given-up node
+/// whose addresses another has taken.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeInfo {
     pub id: NodeId,
@@ -16,6 +17,16 @@ pub struct NodeInfo {
 }
 
 impl NodeInfo {
+    /// The first of its addresses that `other` has too, if that is another node.
+    pub(crate) fn shared_address(&self, other: &NodeInfo) -> Option<&String> {
+        let is_shared = |it: &&String| !it.is_empty() && other.addresses().contains(it);
+        self.addresses().into_iter().find(is_shared).filter(|_| self.id != other.id)
+    }
+
+    fn addresses(&self) -> [&String; 3] {
+        [&self.client_address, &self.link_address, &self.control_address]
+    }
+
     pub(crate) fn shares_rack_with(&self, other: &NodeInfo) -> bool {
         self.rack.is_some() && self.rack == other.rack
     }

@@ -4,11 +4,12 @@
 //! original. Both ends of a connection therefore check that the other belongs to the same
 //! deployment, and that no other process still answers under its name.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use braidstream_cluster::Map;
+use braidstream_cluster::{Map, is_majority};
 use braidstream_config::{Config, Member};
 use braidstream_net::HANDSHAKE_TIMEOUT;
 use braidstream_replication::NodeId;
@@ -48,6 +49,8 @@ pub struct Admission {
     pub map_at_start: Map,
     /// Whatever still runs at that map's addresses is of another deployment.
     has_cluster_moved: bool,
+    /// The peers whose folders, when last met, had run at addresses that this node's map never had.
+    strange_folders: Mutex<BTreeSet<NodeId>>,
     has_heard_of_cluster: AtomicBool,
     /// Held while the founding id is being set.
     founding_lock: tokio::sync::Mutex<()>,
@@ -94,6 +97,7 @@ impl Admission {
             store,
             feed,
             route,
+            strange_folders: Mutex::default(),
             has_heard_of_cluster: AtomicBool::new(false),
             founding_lock: tokio::sync::Mutex::default(),
             denial: Mutex::default(),
@@ -246,7 +250,23 @@ impl Admission {
 
     /// A copy of the cluster that has run has recorded addresses that the original never had. Its
     /// logs go on with the original's terms and epochs, but with other contents.
+    ///
+    /// To a node that missed a move and the move back, the real folders look the same. So it gives
+    /// way once most of the voters have such folders.
     fn check_folder(&self, peer: &Introduction) -> Result<(), Denial> {
+        if !self.has_strange_folder(peer) {
+            self.strange_folders.lock().remove(&peer.node);
+            return Ok(());
+        }
+        let voters = Vec::from_iter(self.store.state().membership().voter_ids());
+        let has_leader = self.is_current();
+        let mut strange = self.strange_folders.lock();
+        strange.insert(peer.node);
+        let is_outvoted = !has_leader && is_majority(&voters, |id| strange.contains(&id));
+        if is_outvoted { Ok(()) } else { Err(Denial::CopysFolder(peer.node)) }
+    }
+
+    fn has_strange_folder(&self, peer: &Introduction) -> bool {
         let (map, recorded) = (self.newest_map(), &peer.side.members);
         let is_strange = |id, at: &str| map.member(id).is_some() && !map.was_ever_at(id, at);
         // While the cluster moves, this node's own disk may be the one that is out of date.
@@ -258,10 +278,7 @@ impl Admission {
             .is_some_and(|at| *at != peer.address && is_strange(peer.node, at));
         // One alone may be a move that was never committed.
         let strange = recorded.iter().filter(|(id, at)| is_strange(**id, at)).count();
-        match is_in_place && has_come_from_afar && strange >= recorded.len().min(2) {
-            true => Err(Denial::CopysFolder(peer.node)),
-            false => Ok(()),
-        }
+        is_in_place && has_come_from_afar && strange >= recorded.len().min(2)
     }
 
     fn check_founding(&self, theirs: Option<FoundingId>) -> Result<(), Denial> {

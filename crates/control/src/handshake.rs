@@ -66,8 +66,9 @@ pub enum Denial {
     #[error("it was given up as lost when an operator forced the cluster to go on without it")]
     GivenUp,
     #[error(
-        "node {0} has a data folder from a copy of the cluster, by the addresses that it has run \
-         at; if so, move that folder aside"
+        "either node {0} has a data folder from a copy of the cluster, or the other node missed a \
+         move of the cluster; keep both folders, since either may be the real one, and start the \
+         nodes that are down"
     )]
     CopysFolder(NodeId),
 }

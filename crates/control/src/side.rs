@@ -150,6 +150,16 @@ mod tests {
             ("the survivor was removed", old().now(&[0, 1, 3], &[2]), lone()),
             ("and a takeover followed", forced(&[3], &[0, 1]).now(&[3], &[2]), lone()),
             ("all that is left was removed", old().now(&[0, 4], &[3]), pair().now(&[3], &[4])),
+            (
+                "the survivor was removed, but not a node that it added",
+                old().now(&[0, 1], &[2]),
+                lone().now(&[2, 3], &[]),
+            ),
+            (
+                "the other still has the survivor",
+                lone(),
+                forced(&[0, 1], &[3]).now(&[0, 1, 2], &[]),
+            ),
             ("a stale node never knew them", pair(), forced(&[0], &[1, 2])),
             ("only one side has writes", lone(), forced(&[0, 1], &[2]).idle()),
             ("both have", forced(&[0, 1], &[2]), lone()),

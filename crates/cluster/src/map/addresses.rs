@@ -1,12 +1,13 @@
 //! Members that change their addresses (N2).
 
+use std::collections::BTreeMap;
 use std::mem::replace;
 use std::sync::Arc;
 
 use braidstream_replication::NodeId;
 
 use super::Map;
-use crate::{CommandError, NodeInfo};
+use crate::{CommandError, Member, NodeInfo};
 
 /// A data folder from before this many of its node's moves is taken for a copy's.
 const MAX_FORMER_ADDRESSES: usize = 16;
@@ -29,6 +30,19 @@ impl Map {
             former.push(old.control_address);
             former.drain(..former.len().saturating_sub(MAX_FORMER_ADDRESSES));
         }
+    }
+
+    /// A given-up node never runs again, but stays a member until its copies are rebuilt. Here it
+    /// has no addresses if one of `takers` needs any, so that no two members share one.
+    pub(super) fn members_making_way_for(&self, takers: &[NodeInfo]) -> BTreeMap<NodeId, Member> {
+        let mut members = (*self.members).clone();
+        for Member { info, .. } in members.values_mut() {
+            let is_taker = |it: &NodeInfo| it.shared_address(info).is_some();
+            if self.was_given_up(info.id) && takers.iter().any(is_taker) {
+                *info = NodeInfo { id: info.id, rack: info.rack.take(), ..NodeInfo::default() };
+            }
+        }
+        members
     }
 
     /// Each member keeps addresses of its own, so that the last of a cycle finds its new ones free.

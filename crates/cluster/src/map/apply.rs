@@ -94,7 +94,7 @@ impl Map {
         &self,
         added: &[NodeInfo],
     ) -> Result<BTreeMap<NodeId, Member>, CommandError> {
-        let mut members = (*self.members).clone();
+        let mut members = self.members_making_way_for(added);
         for info in added {
             if info.id >= FIRST_OBSERVER_ID {
                 return Err(CommandError::IdTooLarge(info.id));
@@ -320,13 +320,8 @@ fn check_addresses_are_free(
     members: &BTreeMap<NodeId, Member>,
     info: &NodeInfo,
 ) -> Result<(), CommandError> {
-    fn addresses(info: &NodeInfo) -> [&String; 3] {
-        [&info.client_address, &info.link_address, &info.control_address]
-    }
-    for other in members.values().map(|member| &member.info).filter(|other| other.id != info.id) {
-        let is_taken =
-            |address: &&String| !address.is_empty() && addresses(other).contains(address);
-        if let Some(address) = addresses(info).into_iter().find(is_taken) {
+    for other in members.values().map(|member| &member.info) {
+        if let Some(address) = info.shared_address(other) {
             return Err(CommandError::AddressTaken { address: address.clone(), owner: other.id });
         }
     }

@@ -210,7 +210,7 @@ impl Map {
         self.partitions_using(node).next().is_some()
     }
 
-    pub(crate) fn partitions_using(&self, node: NodeId) -> impl Iterator<Item = PartitionId> {
+    pub fn partitions_using(&self, node: NodeId) -> impl Iterator<Item = PartitionId> {
         let uses = move |partition: &Partition| {
             partition.assignment.is_held_by(node)
                 || partition.movement.as_ref().is_some_and(|plan| plan.to.copies.contains(&node))

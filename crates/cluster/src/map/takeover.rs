@@ -63,6 +63,7 @@ impl Map {
                 split.given_up.insert(id, member.info.control_address.clone());
             }
         }
+        self.members = Arc::new(self.members_making_way_for(survivors));
         if !split.given_up.is_empty() {
             Arc::make_mut(&mut self.additions.splits).push(split);
             self.additions.idle_splits += 1;
