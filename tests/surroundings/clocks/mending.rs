@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use super::sale::{ABSOLUTE, BRIEF, FIVE_MINUTES, Sale, Terms};
 use super::seats::{SEAT, Seats, is_error};
 use super::{TEN_MINUTES, set_clock, unix_millis, wait_for_time};
-use crate::rig::Rig;
+use crate::rig::{PATIENCE, Rig};
 
 const ERROR_SECONDS: i64 = 4;
 /// For the nodes to hear of each other's clocks, and for the test to ask them.
@@ -77,6 +77,23 @@ fn a_step_of_more_years_than_have_passed_since_1970_does_no_harm() {
     }
     assert!(grants_a_hold(&mut rig));
     wait_for_time(&mut rig, 0);
+}
+
+#[test]
+fn a_step_of_decades_that_is_taken_back_in_a_rolling_restart_lengthens_no_hold() {
+    let (mut rig, step) = (Rig::running(3), unix_millis() / 1_000 + TEN_MINUTES);
+    rig.call(&["SET", "long", "ada", "EX", "300"]);
+    (0..3).for_each(|node| set_clock(&rig, node, step));
+    wait_for_time(&mut rig, step);
+    for node in 0..3 {
+        rig.lab.cluster.stop(node, PATIENCE).unwrap();
+        set_clock(&rig, node, 0);
+        rig.start_all();
+        sleep(NOTICING_TIME);
+    }
+    wait_for_time(&mut rig, 0);
+    let left = rig.call(&["TTL", "long"]).as_integer().unwrap();
+    assert!((200..300).contains(&left), "{left} s are left");
 }
 
 #[test]

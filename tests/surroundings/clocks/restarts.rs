@@ -7,7 +7,8 @@ use braidstream_chaos::lab::Lab;
 use braidstream_chaos::lab::network::{Plane, Trouble};
 
 use super::sale::{FIVE_MINUTES, Sale};
-use super::{TEN_MINUTES, set_clock, wait_for_time};
+use super::seats::{SEAT, Seats, assert_refused};
+use super::{TEN_MINUTES, set_clock, unix_millis, wait_for_time};
 use crate::rig::{PATIENCE, Rig};
 
 #[test]
@@ -59,4 +60,27 @@ fn two_nodes_that_restart_with_a_step_beside_a_cut_between_them_end_no_hold() {
     for seat in &seats {
         assert_eq!(rig.call(&["GET", seat]).as_str(), Some("ada"), "{seat} is free");
     }
+}
+
+/// The cut keeps up what is otherwise a moment: the new process is the first to answer.
+#[test]
+fn a_node_that_returns_with_a_step_does_not_hide_it() {
+    let mut rig = Rig::open(3, Lab::open);
+    rig.start_all();
+    let mut seats = Seats::of(&mut rig, &[0], "seat");
+    let end = unix_millis() + 2 * TEN_MINUTES * 1_000;
+    let hold = ["SET", SEAT, "ada", "PXAT", &end.to_string()];
+    rig.lab.cluster.stop(1, PATIENCE).unwrap();
+    [1, 2].into_iter().for_each(|node| set_clock(&rig, node, TEN_MINUTES));
+    rig.lab.network.trouble(Trouble::Severed, |it| it.touches(2) && it.plane == Plane::Link);
+    rig.lab.cluster.start(1).unwrap();
+    rig.wait_until(|status| status.node(1).is_some_and(|it| it.links_up() > 0));
+    seats.insist(&["SET", SEAT, "free"]);
+    assert_refused(&seats.call(&hold));
+    rig.lab.network.heal();
+    set_clock(&rig, 0, TEN_MINUTES);
+    wait_for_time(&mut rig, TEN_MINUTES);
+    let mut seats = Seats::of(&mut rig, &[0], "seat");
+    seats.insist(&hold);
+    assert_eq!(seats.assert_whole_or_absent(&rig, end..=end), seats.keys.len());
 }

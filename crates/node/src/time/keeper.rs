@@ -264,7 +264,9 @@ impl Timekeeper {
             let fresh = readings.those(|it| it.round >= round);
             // This node's clock was read both when it asked and now, and either is an answer.
             let when_asked = asked_at + self.estimate.own_offset;
-            let lead = |it: &Reading| it.wall - lag - it.steady;
+            // A new process's steady clock has taken up any step, so most members' must show it.
+            let offset = fresh.floor(majority, own.greatest_offset(), Reading::greatest_offset)?;
+            let lead = |it: &Reading| it.wall - lag - it.steady.min(it.answered_at + offset);
             Some(Bounds {
                 round,
                 // A single wall clock is doubted only once `status` names it.
@@ -319,15 +321,16 @@ impl Timekeeper {
     fn corrected_offset(&self) -> Time {
         let (Clocks { monotonic, wall }, readings) = (self.clocks, &self.readings);
         let (mut own, majority) = (self.estimate.own_offset, self.majority());
-        // A peer whose wall clock is behind its steady one may have gone back since it answered.
         let lag = self.estimate.lag as Time;
-        if let Some(passed) = readings.floor(majority, monotonic + own, |it| it.reached(lag)) {
+        // A peer whose wall clock is behind its steady one may have gone back since it answered.
+        // But no deadline can be before 1970, so for a step that far the lag is lowered instead.
+        let reached = |it: &Reading| if it.wall < lag { it.steady } else { it.reached(lag) };
+        if let Some(passed) = readings.floor(majority, monotonic + own, reached) {
             own = own.max(passed - monotonic);
         }
         // A wall clock that was read before a step, less the lag after it, would seem set back.
         let recent = readings.those(|it| it.round > self.round_before_lag);
         let walls = recent.ceiling(majority, wall - monotonic, |it| it.wall - it.asked_at);
-        // No deadline can be before 1970, so for such a step the lag is lowered instead.
         let walls = walls.map(|offset| offset - lag).filter(|offset| monotonic + offset > 0);
         let steady = readings.ceiling(majority, own, Reading::greatest_offset);
         let limits = walls.into_iter().chain(steady).chain(self.relayed_offset);
@@ -345,8 +348,12 @@ impl Timekeeper {
         self.own_lead(self.clocks) + earlier_half.map_or(0, |offset| (own - offset).max(0))
     }
 
+    /// The lag is then lowered to the wall clock's lead. A new process has started in 1970, so its
+    /// lead means nothing until it has caught up, or no member is left to hear.
     pub fn is_wall_before_lag(&self) -> bool {
+        let agrees = self.estimate.answered() > 0 && self.estimate.steady_gap <= TOLERANCE;
         self.clocks.wall < self.estimate.lag as Time
+            && (agrees || self.readings.latest.len() == self.peers.len())
     }
 
     /// This node does not count yet, and most members have not answered it, so its clock may be

@@ -143,6 +143,29 @@ fn no_unix_time_is_converted_while_most_wall_clocks_may_be_ahead_of_the_lag() {
     assert_eq!(asker.tell(1, Moment::lag), None);
 }
 
+/// The one that is ahead may have started after a step that the third member has had too.
+#[test]
+fn no_unix_time_is_converted_while_a_member_that_is_ahead_by_both_clocks_is_not_outvoted() {
+    for lead in [MINUTE, -MINUTE] {
+        let mut asker = Asker::one_of(3);
+        asker.hear(1, lead, lead);
+        assert_eq!(asker.tell(1, Moment::lag), None);
+        asker.hear(2, 0, 0);
+        assert_eq!(asker.tell(1, Moment::lag), Some(0));
+    }
+}
+
+#[test]
+fn a_process_that_starts_before_the_lag_catches_up_before_it_has_that_lowered() {
+    let mut asker = Asker::one_of(3);
+    (asker.0.estimate.lag, asker.0.estimate.own_offset) = (2 * NOW as u64, 1);
+    assert!(!asker.0.is_wall_before_lag());
+    asker.hear(1, 0, 2 * NOW);
+    assert!(!asker.0.is_wall_before_lag());
+    asker.hear(2, 0, 0);
+    assert_eq!((asker.0.is_wall_before_lag(), asker.0.wall_lead()), (true, 0));
+}
+
 /// The third member, which has yet to answer, may have stepped too.
 #[test]
 #[should_panic(expected = "known bug:")]
