@@ -3,6 +3,7 @@
 //! The short tests run in CI. For the full sizes, add `--release -- --ignored`.
 
 mod cases;
+mod declined;
 mod default_limit;
 mod hot_tag;
 mod huge_pages;

@@ -1,5 +1,6 @@
 //! A cluster with a memory limit, and what its processes hold.
 
+use std::ffi::OsString;
 use std::fs;
 use std::time::{Duration, Instant};
 
@@ -56,13 +57,10 @@ pub struct Rig {
 }
 
 impl Rig {
-    /// `BRAIDSTREAM` names another build to test.
     pub fn start(nodes: u32, partitions: u32, limit: u64, edit: impl Fn(&mut Config)) -> Self {
         let turn = Turn::shared();
         let folder = tempfile::tempdir().unwrap();
-        let binary = std::env::var_os("BRAIDSTREAM");
-        let binary = binary.unwrap_or(env!("CARGO_BIN_EXE_braidstream").into());
-        let plan = Plan::new(binary, folder.path());
+        let plan = Plan::new(built_binary(), folder.path());
         let plan = Plan { nodes: Some(nodes), partitions: Some(partitions), ..plan };
         let mut cluster = Cluster::open(plan).unwrap();
         for id in cluster.ids() {
@@ -131,6 +129,11 @@ impl Rig {
         println!("resident at most: {} MiB, of {} allowed", peak / MIB, bound / MIB);
         assert!(peak < bound, "a node held too much");
     }
+}
+
+/// `BRAIDSTREAM` names another build to test.
+pub fn built_binary() -> OsString {
+    std::env::var_os("BRAIDSTREAM").unwrap_or(env!("CARGO_BIN_EXE_braidstream").into())
 }
 
 pub fn wait_for(what: &str, mut is_so: impl FnMut() -> bool) {

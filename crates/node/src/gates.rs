@@ -111,6 +111,11 @@ impl Gates {
         has_changed
     }
 
+    /// Whether the node is out of reach, or has stopped syncing.
+    pub fn is_gone(&self, node: NodeId) -> bool {
+        self.gone.contains(&node)
+    }
+
     /// Whether so many copies are gone that no commit or election is on its way (rule H3).
     fn lacks_majority(&self, copies: &[NodeId]) -> bool {
         let is_gone = |id: &&NodeId| self.gone.contains(id);

@@ -165,6 +165,17 @@ impl<S: State> Copy<S> {
     /// Whether the stream goes to one of the copies, and too few of them follow the log of this
     /// active, on `own_node`, for it to commit.
     pub fn awaits_snapshot(&self, own_node: NodeId, link: LinkId, id: StreamId) -> bool {
+        self.awaits_snapshot_without(&[], own_node, link, id)
+    }
+
+    /// The same, if it had to do without the copies on some nodes.
+    pub fn awaits_snapshot_without(
+        &self,
+        left_out: &[NodeId],
+        own_node: NodeId,
+        link: LinkId,
+        id: StreamId,
+    ) -> bool {
         let Some(active) = self.active() else { return false };
         let base = self.stored.log.tail.base();
         let follows = |node| {
@@ -173,8 +184,9 @@ impl<S: State> Copy<S> {
         };
         let Assignment { copies, next_copies, .. } = &self.assignment;
         let mut voters = copies.iter().chain(next_copies).filter_map(|&it| active.stream_to(it));
+        let helps = |node| follows(node) && !left_out.contains(&node);
         voters.any(|stream| (stream.link, stream.id) == (link, id))
-            && self.assignment.majority_value(|node| follows(node).into()) == 0
+            && self.assignment.majority_value(|node| helps(node).into()) == 0
     }
 
     pub fn position(&self) -> Position {

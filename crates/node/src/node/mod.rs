@@ -6,7 +6,7 @@ mod memory;
 use std::collections::BTreeSet;
 use std::io;
 
-use braidstream_cluster::{Map, Space, Vitals};
+use braidstream_cluster::{Map, MemberState, Space, Vitals};
 use braidstream_log::{Offer, Store, Wanted};
 use braidstream_replication::journal::Entry;
 use braidstream_replication::{
@@ -312,6 +312,17 @@ impl<T: Table> Node<T> {
         }
     }
 
+    /// The nodes that a partition should be able to commit without.
+    fn unreliable_nodes(&self) -> Vec<NodeId> {
+        let unreliable = self.map.members().filter(|member| {
+            let id = member.info.id;
+            member.state != MemberState::Up
+                || self.gates.is_gone(id)
+                || self.map.slowness(id).is_some()
+        });
+        unreliable.map(|member| member.info.id).collect()
+    }
+
     /// Reports the vitals, which also proves to the control plane that this thread is running.
     fn do_upkeep(&mut self, host: &mut impl Host<T>) {
         let (now, settings) = (self.now, self.settings);
@@ -328,6 +339,7 @@ impl<T: Table> Node<T> {
         if self.gates.note_reachable(&Vec::from_iter(reachable), &self.map, now) {
             (0..self.identity.partitions).for_each(|index| self.review_gate(index as PartitionId));
         }
+        self.replicator.set_unreliable(self.unreliable_nodes());
         for shard in (0..settings.shards).filter(|&shard| self.meter.begin_ping(shard, now)) {
             self.outbox.lock().ping(shard);
         }

@@ -56,6 +56,7 @@ pub struct Replicator<S: State> {
     now: Millis,
     is_loaded: bool,
     fullness: Fullness,
+    unreliable: Vec<NodeId>,
     copies: Vec<Copy<S>>,
     journal: Journal,
 
@@ -113,6 +114,7 @@ impl<S: State> Replicator<S> {
             now,
             is_loaded: false,
             fullness: Fullness::HasRoom,
+            unreliable: Vec::new(),
             copies: (0..identity.partitions).map(|_| Copy::default()).collect(),
             journal: Journal::default(),
             links: BTreeMap::new(),

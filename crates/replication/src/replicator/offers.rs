@@ -1,4 +1,4 @@
-//! A copy takes a snapshot only if its node has the memory for it, or commits wait for it (rule D2).
+//! A copy takes a snapshot only if its node has the memory for it, or its partition needs it (rule D2).
 //!
 //! A node that is down holds no write back, so its partitions can outgrow it.
 
@@ -13,17 +13,24 @@ use crate::{LinkId, NodeId, PartitionId, State};
 pub(super) fn offer_snapshot<S: State>(
     copy: &Copy<S>,
     own_node: NodeId,
+    unreliable: &[NodeId],
     (id, link): (LinkId, &mut Link),
     (partition, stream): (PartitionId, StreamId),
 ) {
     let bytes = copy.stored.log.state.memory_bytes();
     if bytes > 0 && !link.is_observer() {
-        let is_needed = copy.awaits_snapshot(own_node, id, stream);
+        let is_needed = copy.awaits_snapshot_without(unreliable, own_node, id, stream);
         LinkMessage::Offer(Offer { partition, stream, bytes, is_needed }).put(&mut link.control);
     }
 }
 
 impl<S: State> Replicator<S> {
+    /// Names the nodes, perhaps this one, that have stopped syncing, are slow or are about to stop.
+    /// A copy that must stand in for one of them is told to catch up whatever its room.
+    pub fn set_unreliable(&mut self, nodes: Vec<NodeId>) {
+        self.unreliable = nodes;
+    }
+
     pub(super) fn handle_offer(&mut self, link: LinkId, offer: Offer) {
         let Offer { partition, stream, bytes, is_needed } = offer;
         let Some(copy) = self.copies.get_mut(usize::from(partition)) else { return };
@@ -32,7 +39,9 @@ impl<S: State> Replicator<S> {
         }
         // At the start of an epoch any copy seems needed, until another has opened its stream.
         let declined = Declined { epoch: copy.stored.promised, was_needed: is_needed };
-        let is_forced = is_needed && copy.declined == Some(declined);
+        // An election may need it proven (rule F4), and by then no active is left to prove it.
+        let is_unproven_witness = copy.assignment.counts(self.identity.node) && !copy.is_proven;
+        let is_forced = is_unproven_witness || (is_needed && copy.declined == Some(declined));
         if copy.stored.log.state.reserve(bytes, is_forced) {
             copy.declined = None;
         } else {

@@ -109,7 +109,7 @@ impl<S: State> Replicator<S> {
             let Some((stream, log)) = find_stream(&mut self.copies, id, queued) else { continue };
             if !keeps_its_place(partition, stream, log, link, &mut self.unreported) {
                 let copy = &self.copies[usize::from(partition)];
-                offer_snapshot(copy, self.identity.node, (id, link), queued);
+                offer_snapshot(copy, self.identity.node, &self.unreliable, (id, link), queued);
                 continue;
             }
             let is_small = log.tail.bytes_after(stream.sent) <= self.settings.small_write_bytes();
@@ -175,7 +175,7 @@ impl<S: State> Replicator<S> {
             let Some((stream, log)) = found else { continue };
             if !keeps_its_place(partition, stream, log, link, &mut self.unreported) {
                 let copy = &self.copies[usize::from(partition)];
-                offer_snapshot(copy, self.identity.node, (id, link), queued);
+                offer_snapshot(copy, self.identity.node, &self.unreliable, (id, link), queued);
                 continue;
             }
             let turn_bytes = self.settings.batch_bytes.min(room);

@@ -1,0 +1,148 @@
+//! A partition gets through one more fault while a copy declines its snapshot for want of memory.
+
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use braidstream_bench::client::hash_tags;
+use braidstream_chaos::lab::{Lab, Sickness};
+use braidstream_config::ByteSize;
+use braidstream_local::{Plan, Turn};
+use braidstream_runtime::admin::{ClusterStatus, NodeState};
+use tempfile::TempDir;
+
+use crate::rig::{PATIENCE, Size, built_binary};
+use crate::writer::{Request, Writer};
+
+const LIMIT: u64 = Size::SHORT.limit;
+const AWAY: u32 = 4;
+/// They meet only on `AWAY`, which has room for one of them.
+const LARGE: [u16; 2] = [12, 29];
+
+struct Outgrown {
+    lab: Lab,
+    /// It has no copy of the declined partition, so no fault strikes it.
+    bystander: u32,
+    _folder: TempDir,
+    _turn: Turn,
+}
+
+fn key(partition: u16, number: u64) -> String {
+    format!("{{{}}}{number}", hash_tags(64)[usize::from(partition)])
+}
+
+fn declined(status: &ClusterStatus) -> Option<u16> {
+    let is_excluded = |&it: &u16| status.map.assignment(it).unwrap().excluded[..] == [AWAY];
+    let says_so = status.problems.concat().contains("no memory to catch up 1 copies");
+    let excluded = Vec::from_iter(LARGE.into_iter().filter(is_excluded));
+    (says_so && excluded.len() == 1).then(|| excluded[0])
+}
+
+impl Outgrown {
+    /// Also returns the partition that is declined.
+    fn start() -> (Self, u16) {
+        let (_turn, _folder) = (Turn::shared(), tempfile::tempdir().unwrap());
+        let plan = Plan::new(built_binary(), _folder.path());
+        let plan = Plan { nodes: Some(5), partitions: Some(64), ..plan };
+        let mut lab = Lab::without_proxies(plan).unwrap();
+        let (cluster, limit) = (&mut lab.cluster, Some(ByteSize::b(LIMIT)));
+        (0..5).for_each(|id| cluster.edit_config(id, |it| it.memory_limit = limit).unwrap());
+        cluster.start_all().unwrap();
+        cluster.wait_until(PATIENCE, ClusterStatus::is_settled).unwrap();
+        cluster.kill(AWAY).unwrap();
+        let (mut writer, value) = (Writer::new(cluster.client_address(0)), "v".repeat(160_000));
+        for partition in LARGE {
+            for number in 0..LIMIT * 80 / 100 / 160_000 {
+                assert_eq!(writer.send(&[Request::set(&key(partition, number), &value)]), 0);
+            }
+        }
+        // A node that is taken for slow would be the further fault.
+        cluster.wait_until(PATIENCE, |it| it.nodes.iter().all(|it| it.slow.is_none())).unwrap();
+        cluster.start(AWAY).unwrap();
+        let status = cluster.wait_until(PATIENCE, |it| declined(it).is_some()).unwrap();
+        let partition = declined(&status).unwrap();
+        let assignment = status.map.assignment(partition).unwrap();
+        let bystander = (0..5).find(|&it| !assignment.is_held_by(it)).unwrap();
+        (Self { lab, bystander, _folder, _turn }, partition)
+    }
+
+    fn active_and_replica(&mut self, partition: u16) -> [u32; 2] {
+        let status = self.lab.cluster.wait_until(PATIENCE, |it| it.without_active == 0).unwrap();
+        let entry = status.map.partition(partition).unwrap();
+        let active = entry.active().unwrap();
+        let mut copies = entry.assignment.copies.iter().copied();
+        [active, copies.find(|it| ![active, AWAY].contains(it)).unwrap()]
+    }
+
+    /// Returns once a write that takes no memory has committed.
+    fn write(&self, partition: u16) {
+        let key = key(partition, 0);
+        let mut writer = Writer::new(self.lab.cluster.client_address(self.bystander));
+        assert_eq!(writer.send(&[Request::new(&key, &["EXPIRE", &key, "9999"])]), 0);
+    }
+}
+
+#[test]
+fn writes_go_on_when_the_disk_of_another_copy_hangs() {
+    for victim in 0..2 {
+        let (mut outgrown, partition) = Outgrown::start();
+        let victim = outgrown.active_and_replica(partition)[victim];
+        outgrown.lab.sicken(victim, Sickness::HungSyncs).unwrap();
+        outgrown.write(partition);
+        outgrown.lab.repair().unwrap();
+    }
+}
+
+#[test]
+fn the_active_fails_over_after_a_power_loss() {
+    let (mut outgrown, partition) = Outgrown::start();
+    let cluster = &mut outgrown.lab.cluster;
+    cluster.kill_all().unwrap();
+    cluster.start(AWAY).unwrap();
+    cluster.start_all().unwrap();
+    cluster
+        .wait_until(PATIENCE, |it| {
+            it.nodes.iter().filter(|it| it.state == NodeState::Up).count() == 5
+        })
+        .unwrap();
+    // A copy that counts must be proven first, as after any restart.
+    let is_ready = |status: &ClusterStatus| {
+        let assignment = status.map.assignment(partition).unwrap();
+        let is_proven =
+            |id| status.node(id).is_some_and(|it| it.state == NodeState::Up && it.unproven == 0);
+        let is_ready = |&id: &u32| is_proven(id) && assignment.counts(id);
+        let may_stay_behind = |&id: &u32| id == AWAY && !assignment.counts(id);
+        assignment.copies.iter().all(|id| is_ready(id) || may_stay_behind(id))
+    };
+    outgrown.write(partition);
+    outgrown.lab.cluster.wait_until(PATIENCE, is_ready).unwrap();
+    let [active, _] = outgrown.active_and_replica(partition);
+    outgrown.lab.cluster.kill(active).unwrap();
+    outgrown.write(partition);
+}
+
+#[test]
+fn another_copy_stops_cleanly_without_waiting_out_its_limit() {
+    let (mut outgrown, partition) = Outgrown::start();
+    let [_, replica] = outgrown.active_and_replica(partition);
+    let began = Instant::now();
+    assert!(outgrown.lab.cluster.stop(replica, PATIENCE).unwrap().success());
+    assert!(began.elapsed() < Duration::from_secs(10), "it took {:?}", began.elapsed());
+    outgrown.write(partition);
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_rebalance_onto_a_new_node_makes_room_for_a_declined_copy() {
+    let (mut outgrown, _) = Outgrown::start();
+    let id = outgrown.lab.add_node().unwrap();
+    let cluster = &mut outgrown.lab.cluster;
+    cluster.edit_config(id, |it| it.memory_limit = Some(ByteSize::b(32 * LIMIT))).unwrap();
+    cluster.start(id).unwrap();
+    let (seed, new) = (cluster.client_address(0), cluster.client_address(id));
+    let words = ["rebalance", "--node", &seed, "--add", &new];
+    let output = Command::new(built_binary()).args(words).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let map = cluster.admin().status().unwrap().map;
+    let has_left = |&it: &u16| !map.assignment(it).unwrap().is_held_by(AWAY);
+    assert!(LARGE.iter().any(has_left), "known bug: both stay where only one fits");
+}
