@@ -25,7 +25,8 @@ higher limits: otherwise they would be full first.
 The limit has a sixteenth and 4 MiB to spare, or an emptied node of a full cluster could not be refilled. Older nodes skip the message, so the protocol's version stays.
 
 If the partition cannot commit without that copy, it is taken whatever the room: not even a deletion could commit otherwise. Two offers in one epoch must say so, since every copy
-looks needed until another has opened its stream.
+looks needed until another has opened its stream. That rule was too narrow: a tester stopped such a partition with a [hung disk](new-declined-copy-and-hung-disk.md), and with a
+[failover after a power loss](new-declined-copy-blocks-failover.md). Both are fixed.
 
 **Cost.** Such a partition has two copies until there is room, and its node is not ready. Each try freezes a snapshot, and may send a few chunks. If the copy becomes needed, writes wait 256 ms longer,
 and the node can pass its bound as before. Records that the active still has in memory are sent without an offer.
