@@ -1,10 +1,10 @@
-# A step of decades that was taken back in a rolling restart made holds last 57 years
+# A step of decades that is taken back in a restart makes holds last 57 years
 
-Rank 3. Fixed.
+Rank 3. Partly fixed.
 
-All wall clocks stepped 73 years forward, and each node in turn was restarted with the right time. Cluster time went back to 1970, and every hold lasted longer by as much.
+If most wall clocks step forward by more years than have passed since 1970, and half of the nodes or more are then restarted together with the right time, holds that exist last that many years longer. A rolling restart of three nodes or more is safe, and no hold ends early.
 
-**Found by** a tester, a model, in 4 runs of 4. It came with [the fix for times before 1970](new-time-before-zero.md); version 0.3.0 does not have it.
+**Found by** a tester, a model, in 4 runs of 4, with a step of 73 years and a rolling restart. It came with [the fix for times before 1970](new-time-before-zero.md); version 0.3.0 does not have it.
 
 **Cause.** A process whose wall clock is before the lag starts in 1970. It caught up only to what most members had reached by both clocks, and by a right wall clock that was before 1970. So the second
 such process stayed where it was, and the leader lowered the lag to its lead.
@@ -13,7 +13,7 @@ such process stayed where it was, and the leader lowered the lag to its lead.
 
 **Cost.** While the node that could settle it is away, the lag stays, and ends, `TIME` and absolute expiries are refused.
 
-**Left.** If half of the nodes or more start in 1970 together, no majority knows the time, and one that is ahead must go back. That is the rule for any step that is taken back, and is among
-[the limits](../docs/time.md#limits). No hold ends early.
+**Left.** If half of the nodes or more start in 1970 together, no majority knows the time, and one that is ahead must go back. Starting at the wall clock's time instead would be right here,
+but would end every hold of a cluster that once started in 1970. Telling the two apart needs a saved cluster time, which was not tried.
 
-**Tests.** `cargo test --test surroundings a_step_of_decades`, and `a_process_that_starts_before_the_lag` in the node crate.
+**Tests.** `cargo test --test surroundings a_step_of_decades`, and `a_process_that_starts_before_the_lag` in the node crate. The case in which all are down is expected to fail.

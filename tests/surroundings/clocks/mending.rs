@@ -79,21 +79,41 @@ fn a_step_of_more_years_than_have_passed_since_1970_does_no_harm() {
     wait_for_time(&mut rig, 0);
 }
 
-#[test]
-fn a_step_of_decades_that_is_taken_back_in_a_rolling_restart_lengthens_no_hold() {
+/// Takes a hold of 300 s, and steps all clocks by decades. Returns its `TTL` once they are mended.
+fn left_after_a_step_of_decades(mend: impl FnOnce(&mut Rig)) -> i64 {
     let (mut rig, step) = (Rig::running(3), unix_millis() / 1_000 + TEN_MINUTES);
     rig.call(&["SET", "long", "ada", "EX", "300"]);
     (0..3).for_each(|node| set_clock(&rig, node, step));
     wait_for_time(&mut rig, step);
-    for node in 0..3 {
-        rig.lab.cluster.stop(node, PATIENCE).unwrap();
-        set_clock(&rig, node, 0);
-        rig.start_all();
-        sleep(NOTICING_TIME);
-    }
+    mend(&mut rig);
     wait_for_time(&mut rig, 0);
     let left = rig.call(&["TTL", "long"]).as_integer().unwrap();
-    assert!((200..300).contains(&left), "{left} s are left");
+    assert!(left >= 200, "only {left} s are left");
+    left
+}
+
+#[test]
+fn a_step_of_decades_that_is_taken_back_in_a_rolling_restart_lengthens_no_hold() {
+    let left = left_after_a_step_of_decades(|rig| {
+        for node in 0..3 {
+            rig.lab.cluster.stop(node, PATIENCE).unwrap();
+            set_clock(rig, node, 0);
+            rig.start_all();
+            sleep(NOTICING_TIME);
+        }
+    });
+    assert!(left < 300, "{left} s are left");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_step_of_decades_that_is_taken_back_while_all_are_down_lengthens_no_hold() {
+    let left = left_after_a_step_of_decades(|rig| {
+        rig.lab.cluster.kill_all().unwrap();
+        (0..3).for_each(|node| set_clock(rig, node, 0));
+        rig.start_all();
+    });
+    assert!(left <= 300, "known bug: {left} s are left");
 }
 
 #[test]
