@@ -25,9 +25,9 @@ runs of debug builds on four busy cores, with a bound of 1,177 MiB:
 | The port frees a long request's input at once, and takes long requests in turn | 1,093 | 25 |
 | An empty log gives up a large buffer, and free memory goes back from 128 MiB under the ceiling, without asking the link thread | 998 | 0 |
 
-Once half of the port's budget is used, each port thread reads on only one request of over 128 KiB at a time, and starts the next when that is answered. The others wait in their sockets.
-Reserving a request's size from its header does not work, since the header tells only the next word's. A sender that takes over 250 ms loses its turn, so many slow ones can still fill
-the budget, and are then closed as before.
+Once half of the port's budget is used, each port thread reads on only the oldest request of over 128 KiB that has input, and none while 8 MiB of them are unanswered. The others wait in their sockets.
+Reserving a request's size from its header does not work, since the header tells only the next word's. Nobody waits for a slow sender, so many of them can still fill
+the budget, and are then closed as before. The figures here are from the first version, which [did wait](new-slow-uploads-hold-the-turn.md).
 
 A harder case sends such requests to all three nodes at once, so that each also holds its peers' changes. That still reached 1,226 MiB. So the budget is now at most a sixteenth of the room
 under the ceiling, and at least 8 MiB. With that, and admission at the rate of commits, it peaked at 1,048 MiB with 9 connections, and at 1,118 with 60. Those cores could not

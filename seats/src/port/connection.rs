@@ -14,7 +14,6 @@ use crate::port::acceptor::Admission;
 use crate::port::arrivals::Arrivals;
 use crate::port::dispatch::{Dispatch, Sink};
 use crate::port::limits::*;
-use crate::port::long_requests::Progress;
 use crate::port::output::Output;
 use crate::port::publications::Publications;
 use crate::port::session::{Buffers, Flow, Session};
@@ -58,8 +57,8 @@ pub(crate) struct Connection {
     consumed: usize,
     /// The rest of `input` holds no whole request.
     needs_input: bool,
-    /// It has its thread's turn to read a long request.
-    pub has_long_turn: bool,
+    /// When the long request that it is reading first had to wait for memory.
+    pub long_since: Option<Instant>,
     parser: RequestParser,
     pub session: Session,
     output: Output,
@@ -83,7 +82,7 @@ impl Connection {
             input: Vec::new(),
             consumed: 0,
             needs_input: true,
-            has_long_turn: false,
+            long_since: None,
             parser: RequestParser::default(),
             session,
             output: Output::default(),
@@ -180,18 +179,12 @@ impl Connection {
         self.phase == Phase::Serving
             && self.needs_input
             && self.input.len() - self.consumed >= LONG_REQUEST_BYTES
-            && !self.has_long_turn
             && !dispatch.shared.budget.has_plenty()
     }
 
-    pub fn long_progress(&self) -> Progress {
-        if self.has_long_turn && self.socket.is_some() && self.phase == Phase::Serving {
-            Progress::Reading
-        } else if self.output.awaited_bytes() >= LONG_REQUEST_BYTES {
-            Progress::Unanswered
-        } else {
-            Progress::Done
-        }
+    /// The size of its requests that the node has not answered.
+    pub fn awaited_bytes(&self) -> usize {
+        self.output.awaited_bytes()
     }
 
     /// Reads at most once, and starts requests up to [`TURN_REQUESTS`] or [`TURN_TIME`].
@@ -409,7 +402,7 @@ impl Connection {
             }
         }
         if is_long {
-            self.has_long_turn = false;
+            self.long_since = None;
             self.shrink_input(KEPT_BUFFER_BYTES);
         }
     }

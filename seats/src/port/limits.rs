@@ -31,8 +31,8 @@ pub const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 pub const READ_AHEAD_BYTES: usize = 96 << 10;
 /// A request that is longer is read on only while memory is plentiful, or in its turn...
 pub const LONG_REQUEST_BYTES: usize = 128 << 10;
-/// ...which ends if it has not all come within this.
-pub const LONG_READ_TIME: Duration = Duration::from_millis(250);
+/// ...which does not come while the node holds this much of those that have had theirs.
+pub const LONG_FLIGHT_BYTES: usize = 8 << 20;
 /// The wait of any further input counts against its time limit until this much has moved.
 pub const BACKLOG_BYTES: usize = 2 << 20;
 /// A shorter wait is not worth a batch of its own.

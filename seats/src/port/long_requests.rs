@@ -1,60 +1,52 @@
-//! While memory is short, a thread takes one long request at a time (rule D2).
+//! While memory is short, a thread reads on the oldest long request that has input (rule D2).
 //!
 //! The others wait in their sockets. If all were read side by side, they could fill the budget
-//! before any had ended.
+//! before any had ended. Nobody waits for a sender: one whose socket is empty is not in the queue.
 
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
 use std::time::Instant;
 
-use crate::port::limits::{ANSWER_TIME, LONG_READ_TIME};
+use crate::port::limits::{ANSWER_TIME, LONG_FLIGHT_BYTES, LONG_REQUEST_BYTES};
 
 #[derive(Default)]
 pub(crate) struct LongRequests {
-    /// The connections that wait to be read on.
-    waiting: VecDeque<usize>,
-    /// The one whose turn it is, and until when.
-    current: Option<(usize, Instant)>,
+    /// The connections that wait to be read on, by when their request first had to.
+    waiting: BTreeSet<(Instant, usize)>,
+    /// The requests that came from there, and that the node still holds.
+    unanswered: Vec<Unanswered>,
 }
 
-/// How far a connection has got with its turn.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Progress {
-    Reading,
-    /// The node holds the request until it answers.
-    Unanswered,
-    Done,
+struct Unanswered {
+    connection: usize,
+    bytes: usize,
+    since: Instant,
 }
 
 impl LongRequests {
-    pub fn add(&mut self, index: usize) {
-        self.waiting.push_back(index);
+    pub fn add(&mut self, connection: usize, since: Instant) {
+        self.waiting.insert((since, connection));
     }
 
-    /// When a slow sender must make way.
-    pub fn deadline(&self, now: Instant) -> Option<Instant> {
-        self.current.map(|(_, until)| until).filter(|&it| it > now && !self.waiting.is_empty())
+    pub fn note_started(&mut self, connection: usize, bytes: usize, now: Instant) {
+        if bytes >= LONG_REQUEST_BYTES {
+            self.unanswered.push(Unanswered { connection, bytes, since: now });
+        }
     }
 
-    /// Ends the turn if that is due, and returns whose it was.
-    pub fn end_turn(
-        &mut self,
-        now: Instant,
-        progress: impl FnOnce(usize) -> Progress,
-    ) -> Option<usize> {
-        let ended = self.current.take_if(|(index, until)| match progress(*index) {
-            Progress::Reading => now >= *until,
-            // A pipeline may never run out of requests.
-            Progress::Unanswered => now >= *until + ANSWER_TIME,
-            Progress::Done => true,
-        });
-        ended.map(|(index, _)| index)
+    pub fn forget_answered(&mut self, now: Instant, awaited_bytes: impl Fn(usize) -> usize) {
+        // A pipeline may never run out of requests.
+        self.unanswered
+            .retain(|it| awaited_bytes(it.connection) >= it.bytes && now < it.since + ANSWER_TIME);
     }
 
-    /// The next connection that may go on, and whether it has the turn. With plenty, all may.
-    pub fn next(&mut self, now: Instant, has_plenty: bool) -> Option<(usize, bool)> {
-        let has_turn = self.current.is_none();
-        let index = self.waiting.pop_front_if(|_| has_turn || has_plenty)?;
-        self.current.get_or_insert((index, now + LONG_READ_TIME));
-        Some((index, has_turn))
+    pub fn has_next(&self, has_plenty: bool) -> bool {
+        let flight_bytes = || self.unanswered.iter().map(|it| it.bytes).sum::<usize>();
+        !self.waiting.is_empty() && (has_plenty || flight_bytes() < LONG_FLIGHT_BYTES)
+    }
+
+    /// The next connection that may go on.
+    pub fn next(&mut self, has_plenty: bool) -> Option<usize> {
+        let (_, connection) = self.has_next(has_plenty).then(|| self.waiting.pop_first())??;
+        Some(connection)
     }
 }

@@ -17,7 +17,7 @@ use crate::port::acceptor::Admission;
 use crate::port::connection::Connection;
 use crate::port::dispatch::Dispatch;
 use crate::port::limits::*;
-use crate::port::long_requests::{LongRequests, Progress};
+use crate::port::long_requests::LongRequests;
 use crate::port::refusal;
 use crate::port::session::Session;
 use crate::port::shared::Shared;
@@ -137,27 +137,26 @@ impl Worker {
             self.handle_events();
             self.handle_messages();
             self.give_turns();
+            self.give_long_requests_turns();
             self.release_held();
             self.dispatch.send_batches_if_due();
             if self.dispatch.now >= self.next_sweep {
                 self.sweep();
             }
             self.settle_touched();
-            self.resume_long_requests();
             self.dispatch.report();
         }
     }
 
     fn wait(&mut self) {
-        let has_work =
-            !self.ready.is_empty() || (!self.starved.is_empty() && self.dispatch.has_room());
+        let has_work = !self.ready.is_empty()
+            || (!self.starved.is_empty() && self.dispatch.has_room())
+            || self.long_requests.has_next(self.dispatch.shared.budget.has_plenty());
         let deadline = match (has_work, self.overspent.is_empty()) {
             (true, _) => self.dispatch.now,
             (false, true) => self.next_sweep,
             (false, false) => self.next_long_turn,
         };
-        let turn_ends = self.long_requests.deadline(self.dispatch.now);
-        let deadline = turn_ends.map_or(deadline, |end| end.min(deadline));
         self.poller
             .wait(deadline, self.dispatch.holdback.release())
             .expect("cannot poll the clients");
@@ -311,8 +310,14 @@ impl Worker {
         let entry = &mut self.entries[index];
         entry.starvation = None;
         if entry.connection.awaits_long_turn(&self.dispatch) {
-            return self.long_requests.add(index);
+            let since = *entry.connection.long_since.get_or_insert(self.dispatch.now);
+            return self.long_requests.add(index, since);
         }
+        self.run_turn(index);
+    }
+
+    fn run_turn(&mut self, index: usize) {
+        let entry = &mut self.entries[index];
         entry.is_queued = false;
         let started = Instant::now();
         entry.connection.set_ration(self.dispatch.shared.ration());
@@ -330,19 +335,24 @@ impl Worker {
         self.touch(index);
     }
 
-    fn resume_long_requests(&mut self) {
-        let (now, entries) = (self.dispatch.now, &mut self.entries);
-        let progress =
-            |index| entries.get(index).map_or(Progress::Done, |it| it.connection.long_progress());
-        if let Some(index) = self.long_requests.end_turn(now, progress)
-            && let Some(entry) = entries.get_mut(index)
+    /// Goes through the long requests, oldest first, as far as one that has more in its socket.
+    fn give_long_requests_turns(&mut self) {
+        let (now, entries) = (self.dispatch.now, &self.entries);
+        let awaited_bytes =
+            |index| entries.get(index).map_or(0, |it| it.connection.awaited_bytes());
+        self.long_requests.forget_answered(now, awaited_bytes);
+        while !self.is_overdrawn()
+            && let Some(index) = self.long_requests.next(self.dispatch.shared.budget.has_plenty())
         {
-            entry.connection.has_long_turn = false;
-        }
-        let has_plenty = self.dispatch.shared.budget.has_plenty();
-        while let Some((index, has_turn)) = self.long_requests.next(now, has_plenty) {
-            self.entries[index].connection.has_long_turn = has_turn;
-            self.ready.push_back(index);
+            let awaited_before = self.entries[index].connection.awaited_bytes();
+            self.cpu = CpuTimer::start();
+            self.run_turn(index);
+            let connection = &self.entries[index].connection;
+            let started_bytes = connection.awaited_bytes() - awaited_before;
+            self.long_requests.note_started(index, started_bytes, now);
+            if connection.awaits_long_turn(&self.dispatch) && connection.wants_turn() {
+                break;
+            }
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::io::Write;
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use braidstream_seats::port::Config;
 
@@ -130,6 +130,34 @@ fn long_requests_wait_in_their_sockets_until_there_is_room() {
     assert_eq!(bystander.call("ping"), "PONG");
     node.set_paused(false);
     writers.iter_mut().for_each(|client| assert_eq!(client.receive(), "OK"));
+}
+
+#[test]
+fn slow_uploads_delay_no_other_long_request_and_are_dated_from_their_end() {
+    // Their beginnings take over half of the budget.
+    const UPLOADS: usize = 36;
+    const BEGINNING: usize = 1_900_000;
+    let node = Node::start();
+    let upload = format!("*3\r\n$3\r\nset\r\n$1\r\nk\r\n$2000000\r\n{}", "w".repeat(2_000_000));
+    let (beginning, rest) = upload.as_bytes().split_at(BEGINNING);
+    let mut uploaders: Vec<_> = (0..UPLOADS).map(|_| node.connect()).collect();
+    uploaders.iter_mut().for_each(|client| client.0.send_raw(beginning).unwrap());
+    node.wait_for(|counters| counters.bytes_read >= (UPLOADS * BEGINNING) as u64);
+
+    let (mut writer, value) = (node.connect(), "v".repeat(300_000));
+    for piece in rest.chunks(10_000) {
+        uploaders.iter_mut().for_each(|client| client.0.send_raw(piece).unwrap());
+        let began = Instant::now();
+        writer.0.send(&["set", "other", &value]).unwrap();
+        assert_eq!(writer.receive(), "OK");
+        assert!(began.elapsed() < Duration::from_secs(2), "it took {:?}", began.elapsed());
+    }
+    node.settled();
+    for client in &mut uploaders {
+        let ended_at = Instant::now() - Duration::from_millis(100);
+        assert_eq!(client.call("\r"), "OK");
+        assert!(*node.engine.last_arrival.lock().unwrap() > Some(ended_at));
+    }
 }
 
 #[test]
