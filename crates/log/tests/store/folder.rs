@@ -286,27 +286,56 @@ fn a_foreign_write_during_a_commit_is_noticed() {
     assert!(notices_a_change_to_the_open_file(true), "known bug: the write goes unnoticed");
 }
 
-#[test]
-fn disk_use_levels_off_when_rounds_are_slower_than_the_writes() {
-    /// Each round takes at least this long for each partition.
-    const IMAGE_TIME: Duration = Duration::from_millis(100);
+/// Writes like a client, only once its last write is confirmed, and gives an image at most once in
+/// `image_time`. Returns the folder's size after each write that was confirmed, and the rounds done.
+fn sizes_while_writing(writes: u64, bytes: usize, image_time: Duration) -> (Vec<usize>, u64) {
     let disk = FakeDisk::new();
     let Loaded { mut store, log, checkpointer, .. } = load_tiny(&disk, 1, 1).unwrap();
     let (sender, events) = mpsc::channel();
-    let _threads = Threads::spawn(log, checkpointer, move |event| _ = sender.send(event)).unwrap();
-    let (mut token, mut supplied_at) = (0, Instant::now());
-    while store.monitor().stats().checkpoints_done < 3 {
-        token += 1;
-        let mut batch = Vec::new();
-        put_entry(&mut batch, (token % PARTITIONS as u64) as u16, &entry(kind::CHANGE, token, 40));
+    let notify = move |event| match event {
+        Event::Synced(_) => _ = sender.send(()),
+        Event::Failed(error) => panic!("{error}"),
+        Event::ImageWanted | Event::CommitTook(_) => {}
+    };
+    let _threads = Threads::spawn(log, checkpointer, notify).unwrap();
+    let (mut supplied_at, mut states) = (Instant::now(), [Digest::default(); PARTITIONS]);
+    let write = |token| {
+        let (partition, mut batch) = (token as usize % PARTITIONS, Vec::new());
+        let change = entry(kind::CHANGE, token, bytes);
+        put_entry(&mut batch, partition as u16, &change);
+        states[partition].replay(&change).unwrap();
         store.append(batch, token);
-        // Like a client, it writes only once its last write is confirmed.
-        while !matches!(events.recv_timeout(PATIENCE).unwrap(), Event::Synced(_)) {}
-        if let Some(wanted) = store.wanted_image().filter(|_| supplied_at.elapsed() > IMAGE_TIME) {
-            store.supply_image(wanted.partition, Offer::Image(Box::new(Digest::default())));
+        events.recv_timeout(PATIENCE).ok()?;
+        if let Some(wanted) = store.wanted_image().filter(|_| supplied_at.elapsed() >= image_time) {
+            let image = Digest { imaged: 0, ..states[usize::from(wanted.partition)] };
+            store.supply_image(wanted.partition, Offer::Image(Box::new(image)));
             supplied_at = Instant::now();
         }
-        let (used, floor) = (disk.used_bytes(), Options::tiny(1, 1).log_floor_bytes);
-        assert!(used as u64 <= 12 * floor, "late rounds took the folder to {used} bytes");
-    }
+        Some(disk.used_bytes())
+    };
+    ((1..=writes).map_while(write).collect(), store.monitor().stats().checkpoints_done)
+}
+
+/// The documented 2 GiB is eight floors. These partitions hold next to no data.
+fn allowed_bytes() -> usize {
+    8 * Options::tiny(1, 1).log_floor_bytes as usize
+}
+
+#[test]
+fn disk_use_levels_off_when_rounds_are_slower_than_the_writes() {
+    let (sizes, rounds) = sizes_while_writing(1001, 40, Duration::from_millis(100));
+    let (early, late) = sizes.split_at(sizes.len() / 3);
+    let [early, late] = [early, late].map(|sizes| *sizes.iter().max().unwrap());
+    assert!(early.max(late) <= allowed_bytes(), "late rounds took the folder to {early}, {late}");
+    assert!(late <= early + 1024, "{early} grew to {late}");
+    assert!(sizes.len() > 1000 && rounds > 2, "nothing was done");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn disk_use_levels_off_when_a_round_stands_still() {
+    let (sizes, rounds) = sizes_while_writing(40, 1000, Duration::MAX);
+    assert!(!sizes.is_empty() && rounds == 0);
+    let peak = *sizes.iter().max().unwrap();
+    assert!(peak <= allowed_bytes(), "known bug: the folder grew to {peak} bytes");
 }
