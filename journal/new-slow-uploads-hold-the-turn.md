@@ -26,6 +26,6 @@ Those 11 were closed because the last case passes the whole budget, as in 0.3.0.
 Not counting the wait against the time limit would let a request run after its client has given up. The wait is now short instead.
 
 **Cost.** Senders that are slower than the port are read side by side, so if their requests together pass the budget, more are closed. Twenty connections with 16 MB requests at about 12 MB/s each were closed
-148 times in 10 s, against 16 with the turn. Memory stayed within its bound. And 8 MiB of long writes that wait for a stuck partition still hold up the thread's other long requests until they are answered.
+148 times in 10 s, against 16 with the turn and 195 in 0.3.0. Memory stayed within its bound. And 8 MiB of long writes that wait for a stuck partition still hold up the thread's other long requests until they are answered.
 
 **Test.** `slow_uploads_delay_no_other_long_request_and_are_dated_from_their_end` in `seats/tests/port/flow_control.rs`. Without the fix its first write took 9 s.
