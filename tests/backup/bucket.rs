@@ -15,8 +15,8 @@ const PLACE: &str = "s3://seats";
 struct Bucket {
     files: Mutex<BTreeMap<String, Vec<u8>>>,
     holds_listings: AtomicBool,
-    /// The next write of `base` waits while this is 2. It sets that in place of 1.
-    base_hold: AtomicUsize,
+    /// Writes take 0.6 s.
+    is_slow: AtomicBool,
     /// So many segments are not stored, and get an error with the status 200.
     failures_left: AtomicUsize,
 }
@@ -60,10 +60,8 @@ impl Bucket {
         while name.is_empty() && self.holds_listings.load(Relaxed) {
             std::thread::sleep(Duration::from_millis(20));
         }
-        if (method, name) == ("PUT", "base")
-            && self.base_hold.compare_exchange(1, 2, Relaxed, Relaxed).is_ok()
-        {
-            wait_for(|| (self.base_hold.load(Relaxed) != 2).then_some(()));
+        if method == "PUT" && self.is_slow.load(Relaxed) {
+            std::thread::sleep(Duration::from_millis(600));
         }
         let error =
             |code| format!("<?xml version=\"1.0\"?><Error><Code>{code}</Code></Error>").into();
@@ -138,44 +136,27 @@ fn a_follower_starts_before_the_place_is_listed_and_stops_if_a_file_is_missing()
 }
 
 #[test]
-fn two_drops_at_once_damage_nothing_without_conditional_writes() {
+fn without_conditional_writes_a_drop_is_refused_and_two_followers_damage_nothing() {
     let mut site = Site::new();
     let (bucket, source) = (Bucket::start(&mut site), site.cluster(1, 4));
-    let (backup, drop_all) = (
-        format!("backup --to {PLACE} {}", node(&source)),
-        format!("backup --to {PLACE} --drop-older-than 0s"),
-    );
+    let backup = format!("backup --to {PLACE} {}", node(&source));
     fill(&source, "a");
     site.run(&backup);
-    bucket.base_hold.store(1, Relaxed);
-    let mut first = site.spawn(&drop_all);
-    wait_for(|| (bucket.base_hold.load(Relaxed) == 2).then_some(()));
+    let (first, (moment, _)) = (contents(&source), site.spans(PLACE)[0]);
+    let drop_all = format!("backup --to {PLACE} --drop-older-than 0s");
+    let files = bucket.files.lock().unwrap().clone();
+    site.refuses(&drop_all, "no conditional writes");
+    assert!(*bucket.files.lock().unwrap() == files);
+
+    bucket.is_slow.store(true, Relaxed);
+    let followers = [(); 2].map(|()| site.spawn(&format!("{backup} --follow")));
     say(&source, ["DEL a:sold:1"]);
+    wait_for(|| (bucket.files.lock().unwrap().len() >= files.len() + 2).then_some(()));
+    site.refuses(&drop_all, "no conditional writes");
+    site.run(&format!("backup --to {PLACE} --check"));
+    drop(followers);
+    // A write that was under way lands before the next run's, which is as slow.
     site.run(&backup);
-    let second = site.attempt(&drop_all);
-    bucket.base_hold.store(0, Relaxed);
-    wait_for(|| first.try_wait().unwrap());
-
     assert_eq!(site.restored(&format!("--from {PLACE}")), contents(&source));
-    assert!(second.unwrap_err().contains("another drop"));
-    assert!(site.run(&drop_all).contains("in 1 files"));
-}
-
-#[test]
-fn of_two_followers_one_stops_without_conditional_writes() {
-    let mut site = Site::new();
-    let (bucket, source) = (Bucket::start(&mut site), site.cluster(1, 4));
-    let follow = format!("backup --to {PLACE} {} --follow", node(&source));
-    fill(&source, "a");
-    let mut first = site.spawn(&follow);
-    wait_for(|| (bucket.files.lock().unwrap().len() > 1).then_some(()));
-    let mut second = site.spawn(&follow);
-    let ended = wait_for(|| first.try_wait().unwrap().or(second.try_wait().unwrap()));
-    assert!(!ended.success());
-
-    drop((first, second));
-    say(&source, ["DEL a:sold:1"]);
-    site.run(&format!("backup --to {PLACE} {}", node(&source)));
-    site.run(&format!("backup --to {PLACE} --drop-older-than 0s"));
-    assert_eq!(site.restored(&format!("--from {PLACE}")), contents(&source));
+    assert_eq!(site.restored(&format!("--from {PLACE} --until {moment}")), first);
 }

@@ -79,6 +79,10 @@ fn an_interrupted_restore_can_be_run_again_and_outlasts_a_failover() {
     fill(&source, "a");
     let backup = format!("backup --to b {}", node(&source));
     site.run(&backup);
+    let copy = Command::new("cp").current_dir(site.path("")).args(["-r", "b", "c"]).status();
+    assert!(copy.unwrap().success());
+    say(&source, ["SET seat ada"]);
+    site.run(&backup);
     let expected = contents(&source);
 
     // With no memory, each of the two partitions takes a pass. A pipe holds each pass back.
@@ -100,6 +104,9 @@ fn an_interrupted_restore_can_be_run_again_and_outlasts_a_failover() {
     site.run(&backup);
     let until = site.spans("b")[0].0;
     site.refuses(&format!("{restore} --until {until}"), "part of another restore");
+    // The copy has the same segment numbers, with other contents.
+    site.run(&format!("backup --to c {}", node(&source)));
+    site.refuses(&format!("restore --from c {}", node(&target)), "part of another restore");
     let mut second = site.spawn(&restore);
     let mut pipe = wait_at_the_pipe();
     fs::write(site.path("whole"), &segment).unwrap();

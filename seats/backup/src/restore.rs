@@ -24,6 +24,23 @@ struct Marker {
     backup: u64,
     until: Option<Time>,
     point: Point,
+    /// The run that wrote the point's last segment. Copies of one backup that have grown apart, or
+    /// two runs on a server without conditional writes, give the same numbers to other segments.
+    #[serde(default)]
+    run: Option<u64>,
+}
+
+impl Marker {
+    fn new(catalog: &Catalog, until: Option<Time>, point: Point) -> Self {
+        let run = Some(catalog.head.name(point.through).run);
+        Self { backup: catalog.head.id, until, point, run }
+    }
+
+    fn is_for(&self, catalog: &Catalog, until: Option<Time>) -> bool {
+        let wanted = Self::new(catalog, until, self.point);
+        (self.backup, self.until) == (wanted.backup, wanted.until)
+            && (self.run.is_none() || self.run == wanted.run)
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -45,11 +62,11 @@ pub fn restore(
     progress: &ProgressBar,
 ) -> Result<Restored> {
     let catalog = Catalog::load(place)?;
-    let wanted = Marker { backup: catalog.head.id, until, point: catalog.point(until)? };
+    let wanted = catalog.point(until)?;
     ensure_seat_store(&admin.status()?.nodes)?;
     let found = read_marker(admin)?;
-    let earlier = earlier_attempt(admin, found.as_deref(), &wanted)?;
-    let point = earlier.unwrap_or(wanted.point);
+    let earlier = earlier_attempt(admin, found.as_deref(), &catalog, until)?;
+    let point = earlier.unwrap_or(wanted);
     ensure!(
         catalog.base.is_none_or(|base| base.point.time <= point.time || earlier.is_none()),
         "the unfinished restore was to {}, which has since been dropped; {START_AGAIN}",
@@ -67,7 +84,7 @@ pub fn restore(
     replay.thread_pool()?.install(|| {
         let mut passes = replay.passes();
         let first = passes.next().transpose()?;
-        let run = Run::begin(admin, Marker { point, ..wanted }, |marker| {
+        let run = Run::begin(admin, Marker::new(&catalog, until, point), |marker| {
             // Reading the backup can have taken long.
             let is_same =
                 marker == found.as_deref() && (found.is_some() || count_keys(admin)? == 0);
@@ -100,12 +117,15 @@ const START_AGAIN: &str =
     "to start again, empty the nodes' data folders and found the cluster anew";
 
 /// Where an interrupted run was going. If there was none, the cluster must be empty.
-fn earlier_attempt(admin: &Admin, marker: Option<&[u8]>, wanted: &Marker) -> Result<Option<Point>> {
+fn earlier_attempt(
+    admin: &Admin,
+    marker: Option<&[u8]>,
+    catalog: &Catalog,
+    until: Option<Time>,
+) -> Result<Option<Point>> {
     let keys = count_keys(admin)?;
     match marker.and_then(|json| serde_json::from_slice::<Marker>(json).ok()) {
-        Some(found) if (found.backup, found.until) == (wanted.backup, wanted.until) => {
-            Ok(Some(found.point))
-        }
+        Some(found) if found.is_for(catalog, until) => Ok(Some(found.point)),
         Some(Marker { point, .. }) => bail!(
             "the cluster holds part of another restore, to {}; run that one again, or {START_AGAIN}",
             point.time

@@ -71,6 +71,12 @@ pub fn drop_older_than(
     progress: &ProgressBar,
 ) -> Result<Listing> {
     Catalog::load(place)?;
+    // Otherwise a rival's `head` or `base` could land at any later time, and name deleted files.
+    ensure!(
+        place.notices_rivals()?,
+        "the server has no conditional writes, so a drop could destroy the backup, and nothing was \
+         dropped; back up to a new place, and delete this one when its moments are no longer needed"
+    );
     let (_, mut replace) = place.claim(BASE)?;
     let catalog = &Catalog::load(place)?;
     let (timeline, mut base) = (catalog.timeline(), catalog.base);
@@ -84,9 +90,7 @@ pub fn drop_older_than(
             Replay { place, catalog, point, takes_whole_segments: true, memory_bytes, progress };
         let mut last = Name { number: 0, part: 0, run: rand::random() };
         let fold = || std::thread::scope(|scope| fold(&replay, &mut last, scope));
-        let folded = replay.thread_pool()?.install(fold).and_then(|new| {
-            new.map(|new| ensure_no_unnoticed_rival(place, catalog, new)).transpose()
-        });
+        let folded = replay.thread_pool()?.install(fold);
         let take_back =
             || delete(place, (1..=last.part).map(|part| Name { part, ..last }), progress);
         if let Some(new) = folded.inspect_err(|_| drop(take_back()))? {
@@ -107,23 +111,6 @@ pub fn drop_older_than(
         delete(place, catalog.files.keys().copied().filter(is_old), progress)?;
     }
     list(place)
-}
-
-/// Where the last base to be written wins, the other drop would have deleted its parts. Each writes
-/// its parts before it looks, so at least one of two sees the other's.
-fn ensure_no_unnoticed_rival(place: &Place, catalog: &Catalog, new: Base) -> Result<Base> {
-    let mut names = place.list()?.into_keys().filter_map(|name| Name::parse(&name));
-    let is_rivals = |it: &Name| it.part > 0 && it.number > catalog.dropped() && it.run != new.run;
-    if let Some(Name { run, .. }) = names.find(is_rivals) {
-        let own = Name { part: 1, run: new.run, ..new.replaces };
-        ensure!(
-            place.notices_rivals(&own.to_string())?,
-            "another drop has been at work, and the server has no conditional writes. Run this \
-             again. If it then says the same and no other drop is running, one was killed: delete \
-             the files whose names end in {run:016x}.segment"
-        );
-    }
-    Ok(new)
 }
 
 fn delete(place: &Place, names: impl Iterator<Item = Name>, progress: &ProgressBar) -> Result<()> {

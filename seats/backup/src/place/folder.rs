@@ -96,7 +96,7 @@ impl Store for Folder {
         true
     }
 
-    fn notices_rivals(&self, _: &str) -> Result<bool> {
+    fn notices_rivals(&self) -> Result<bool> {
         Ok(true)
     }
 }

@@ -25,8 +25,8 @@ trait Store: Send + Sync {
     fn claim(&self, name: &str) -> Result<(Option<Vec<u8>>, Replacer<'_>)>;
     /// Whether a claim shuts a rival out from the start, and not only once it replaces the file.
     fn has_locks(&self) -> bool;
-    /// Whether a replacement fails after a rival's. It may find out by writing `own_file` again.
-    fn notices_rivals(&self, own_file: &str) -> Result<bool>;
+    /// Whether a replacement fails after a rival's. It may find out with a scratch file.
+    fn notices_rivals(&self) -> Result<bool>;
 }
 
 /// Replaces one file in one step. It fails if another process has taken the file over.
@@ -71,8 +71,8 @@ impl Place {
         self.store.has_locks()
     }
 
-    pub(crate) fn notices_rivals(&self, own_file: &str) -> Result<bool> {
-        self.store.notices_rivals(own_file).with_context(|| self.unwritable(own_file))
+    pub(crate) fn notices_rivals(&self) -> Result<bool> {
+        self.store.notices_rivals().with_context(|| self.unwritable("a file"))
     }
 
     fn unwritable(&self, name: &str) -> String {

@@ -23,7 +23,6 @@ const FIRST_PATIENCE: Duration = Duration::from_secs(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 const SIGNATURE_LIFE: Duration = Duration::from_secs(900);
 const MAX_FILE_BYTES: u64 = 512 << 20;
-const IN_USE: &str = "another backup is using it";
 
 pub struct S3 {
     agent: Agent,
@@ -151,7 +150,7 @@ impl S3 {
         // An attempt whose answer was lost may have succeeded.
         match self.fetch(name)? {
             Some(present) if present.body == bytes => Ok(present.etag),
-            _ => bail!(IN_USE),
+            _ => bail!("another backup is using it"),
         }
     }
 }
@@ -191,17 +190,8 @@ impl Store for S3 {
     fn claim(&self, name: &str) -> Result<(Option<Vec<u8>>, Replacer<'_>)> {
         let (contents, etag) = self.fetch(name)?.map(|answer| (answer.body, answer.etag)).unzip();
         let (name, mut etag) = (name.to_owned(), etag.flatten());
-        let (mut written, mut notices_rivals) = (None, None);
         let replace = move |bytes: &[u8]| {
-            // A server without conditional writes would let two backups take turns for ever.
-            if written.is_some() {
-                if notices_rivals.is_none() {
-                    notices_rivals = Some(self.notices_rivals(&name)?);
-                }
-                ensure!(notices_rivals == Some(true) || self.get(&name)? == written, IN_USE);
-            }
             etag = self.replace(&name, bytes, etag.as_deref())?;
-            written = Some(bytes.to_vec());
             Ok(())
         };
         Ok((contents, Box::new(replace)))
@@ -211,12 +201,20 @@ impl Store for S3 {
         false
     }
 
-    fn notices_rivals(&self, own_file: &str) -> Result<bool> {
-        let bytes = self.get(own_file)?.context("another backup has deleted it")?;
-        let key = self.key(own_file);
-        let mut action = self.bucket.put_object(Some(&self.credentials), &key);
-        action.headers_mut().insert("if-match", format!("\"{:032}\"", 0));
-        Ok(self.send(action, &bytes)?.status == StatusCode::PRECONDITION_FAILED)
+    fn notices_rivals(&self) -> Result<bool> {
+        let name = format!("probe-{:016x}", rand::random::<u64>());
+        self.put(&name, b"probe")?;
+        let key = self.key(&name);
+        let refuses = |header, value| -> Result<bool> {
+            let mut action = self.bucket.put_object(Some(&self.credentials), &key);
+            action.headers_mut().insert(header, value);
+            let answer = self.send(action, b"probe")?;
+            Ok(answer.status == StatusCode::PRECONDITION_FAILED || answer.ok().map(|_| false)?)
+        };
+        let wrong_tag = format!("\"{:032}\"", 0);
+        let (if_match, if_none) = (refuses("if-match", &*wrong_tag), refuses("if-none-match", "*"));
+        self.delete(&name)?;
+        Ok(if_match? && if_none?)
     }
 }
 
