@@ -185,6 +185,48 @@ fn a_drop_keeps_young_moments_while_the_nodes_clocks_are_days_ahead() {
     assert!(site.spans("b")[0].0 > now());
 }
 
+/// Between two runs, each node in turn has a wrong clock, which `upset` brings about and mends.
+fn wrong_clocks_that_take_turns_cost_no_moment(upset: impl Fn(&mut Lab, u32)) {
+    let site = Site::new();
+    let mut lab = start(&site, 3, 8);
+    let backup = format!("backup --to b {}", node(&lab.cluster));
+    for_all_seats(&lab, 0, "SET", &["sold"]);
+    site.run(&backup);
+    let (expected, (moment, _)) = (contents(&lab.cluster), site.spans("b")[0]);
+    for_all_seats(&lab, 0, "DEL", &[]);
+    site.run(&backup);
+    for id in 0..3 {
+        upset(&mut lab, id);
+        // By then no peer counts an answer from the wrong clock.
+        sleep(Duration::from_secs(1));
+        lab.cluster.wait_healthy(PATIENCE).unwrap();
+    }
+    site.run(&backup);
+    site.run("backup --to b --drop-older-than 7d");
+    assert_eq!(site.restored(&format!("--from b --until {moment}")), expected);
+    assert_eq!(site.restored("--from b"), Contents::new());
+}
+
+#[test]
+fn nodes_that_boot_days_behind_one_by_one_cost_no_moment() {
+    wrong_clocks_that_take_turns_cost_no_moment(|lab, id| {
+        lab.cluster.kill(id).unwrap();
+        lab.turn(id, Knob::ClockSeconds, -8 * 86_400).unwrap();
+        lab.cluster.start(id).unwrap();
+        lab.cluster
+            .wait_until(PATIENCE, |it| it.node(id).is_some_and(|it| it.clock_skew_ms < -86_400_000))
+            .unwrap();
+        lab.turn(id, Knob::ClockSeconds, 0).unwrap();
+    });
+}
+
+#[test]
+fn nodes_that_leap_days_ahead_one_by_one_cost_no_moment() {
+    wrong_clocks_that_take_turns_cost_no_moment(|lab, id| {
+        lab.turn(id, Knob::MonotonicMicros, 8 * 86_400_000_000).unwrap();
+    });
+}
+
 /// Restores `moment`, and returns `None` if that is refused for want of detail.
 fn restore_if_possible(site: &Site, moment: Time) -> Option<Contents> {
     let target = site.cluster(1, 2);

@@ -66,7 +66,7 @@ impl Sighting {
         let way_of = |id| status.node(id).and_then(|node| self.way_of(node, time));
         let members = status.map.counted();
         let mut ways = Vec::from_iter(members.map(|it| way_of(it.info.id).unwrap_or_default()));
-        // Most have seen at least this much pass, so no single wrong clock has made it up.
+        // Most have seen at least this much pass, and none reports what only its clock has shown.
         ways.sort_by_key(|way| way.iter().map(length).sum::<u64>());
         (next, Passage::Broken(ways.swap_remove((ways.len() - 1) / 2)))
     }
@@ -74,7 +74,8 @@ impl Sighting {
     fn way_of(&self, node: &NodeStatus, time: Time) -> Option<Vec<RangeInclusive<Time>>> {
         let (&(incarnation, turn), mut turns) =
             (self.turns.get(&node.id)?, node.clock_turns.clone());
-        turns.last_mut()?[1] = time.0;
+        let [_, end] = turns.last_mut()?;
+        *end = time.0.min(*end);
         let ended_since =
             node.clock_turn.checked_sub(turn).filter(|_| node.incarnation == incarnation);
         if let Some(first) = ended_since.and_then(|it| (turns.len() - 1).checked_sub(it as usize)) {

@@ -104,9 +104,8 @@ impl Timekeeper {
         if self.estimate.version == 0 {
             let offset = self.estimate.own_offset - map.clock_lag() as Time;
             self.estimate.own_offset = offset.max(1 - self.clocks.monotonic);
-            self.turns = Turns::starting_at(self.own_unix_time());
         } else if is_lag_new {
-            self.turns.jump(before, self.own_unix_time());
+            self.turns.jump(before, self.own_unix_time(), self.max_silence());
         }
         // A new lag sets steady clocks back, which outdates their readings.
         if is_lag_new {
@@ -223,6 +222,7 @@ impl Timekeeper {
         self.reviewed_at = self.clocks.monotonic;
         self.readings.latest.retain(|_, reading| reading.answered_at >= last_asked);
         self.estimate.version += 1;
+        self.extend_turn();
         let was_behind = self.steer();
         let (own, lag) = (self.own_reading(), self.estimate.lag as Time);
         let answered = self.estimate.answered();
@@ -240,6 +240,16 @@ impl Timekeeper {
             self.turns.note_answers(self.own_unix_time(), is_disputed, self.max_silence());
         }
         self.clock.publish(&self.estimate);
+    }
+
+    fn extend_turn(&mut self) {
+        let (now, majority) = (self.own_unix_time(), self.majority());
+        let unix_time = |it: &Reading| it.steady + self.estimate.lag as Time;
+        if let Some(floor) = self.readings.floor(majority, now, unix_time)
+            && let Some(ceiling) = self.readings.ceiling(majority, now, unix_time)
+        {
+            self.turns.note_most(now, [floor, ceiling]);
+        }
     }
 
     fn own_unix_time(&self) -> Time {
@@ -299,7 +309,7 @@ impl Timekeeper {
         self.relayed_offset = None;
         let moved = offset - std::mem::replace(&mut self.estimate.own_offset, offset);
         if moved < 0 {
-            self.turns.jump(before, self.own_unix_time());
+            self.turns.jump(before, self.own_unix_time(), self.max_silence());
             self.catch_up_limit = None;
         } else if moved > SLACK {
             let took = |it: &Reading| it.answered_at - it.asked_at;
@@ -389,7 +399,8 @@ impl Timekeeper {
         };
         let (now, turn) = (clocks.wall - skew_ms, self.turns.number);
         let agreed_since = self.turns.agreed_since(now, self.max_silence()).map(|it| it as u64);
-        ClockStatus { skew_ms, problem, turn, turns: self.turns.until(now), agreed_since }
+        let turns = self.turns.until(now, self.max_silence());
+        ClockStatus { skew_ms, problem, turn, turns, agreed_since }
     }
 }
 

@@ -7,29 +7,50 @@ use crate::UnixMillis;
 
 const MAX_ENDED: usize = 16;
 
-/// A turn ends when the steady clock is set back, or the lag changes.
-#[derive(Default)]
+/// A turn ends when the steady clock is set back, or the lag changes. It covers no time that only
+/// this node's clock has shown, or nodes that were wrong one after another could agree on it.
 pub(super) struct Turns {
     /// How many have ended.
     pub number: u64,
     ended: VecDeque<[Time; 2]>,
+    /// It is `Time::MAX` until most members have been heard.
     began_at: Time,
+    /// The latest time of this turn that most members had reached.
+    reached: Time,
     /// From when to when most members have kept answering, and found the clock right.
     agreed: [Time; 2],
 }
 
+impl Default for Turns {
+    fn default() -> Self {
+        Self { number: 0, ended: VecDeque::new(), began_at: Time::MAX, reached: 0, agreed: [0; 2] }
+    }
+}
+
 impl Turns {
-    pub fn starting_at(began_at: Time) -> Self {
-        Self { began_at, ..Self::default() }
+    /// Most members' clocks have shown at least `floor`, and most have shown at most `ceiling`.
+    pub fn note_most(&mut self, now: Time, [floor, ceiling]: [Time; 2]) {
+        self.began_at = self.began_at.min(ceiling.max(now));
+        self.reached = self.reached.max(floor);
     }
 
-    pub fn jump(&mut self, from: Time, to: Time) {
+    pub fn jump(&mut self, from: Time, to: Time, patience: Time) {
         if self.ended.len() == MAX_ENDED {
             self.ended.pop_front();
         }
-        self.ended.push_back([std::mem::replace(&mut self.began_at, to), from]);
+        self.ended.push_back(self.present(from, patience));
+        // A clock that had yet to catch up with its turn is as far behind the next.
+        self.began_at = match self.began_at {
+            Time::MAX => Time::MAX,
+            began_at => to + (began_at - from).max(0),
+        };
         self.number += 1;
-        self.agreed = [to; 2];
+        (self.reached, self.agreed) = (to, [to; 2]);
+    }
+
+    /// The node's own clock is believed only for the time between two rounds of answers.
+    fn present(&self, now: Time, patience: Time) -> [Time; 2] {
+        [self.began_at, if now - self.reached <= patience { now } else { self.reached }]
     }
 
     /// Most members have just answered. A silence of over `patience` may have hidden anything.
@@ -42,9 +63,9 @@ impl Turns {
         (now - self.agreed[1] <= patience).then_some(self.agreed[0])
     }
 
-    /// The latest ones, up to the present one.
-    pub fn until(&self, now: Time) -> Vec<[UnixMillis; 2]> {
-        let turns = self.ended.iter().copied().chain([[self.began_at, now]]);
+    /// The latest ones, up to the present one. An empty one ends before it begins.
+    pub fn until(&self, now: Time, patience: Time) -> Vec<[UnixMillis; 2]> {
+        let turns = self.ended.iter().copied().chain([self.present(now, patience)]);
         turns.map(|turn| turn.map(|time| time.max(0) as u64)).collect()
     }
 }

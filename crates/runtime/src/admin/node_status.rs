@@ -44,7 +44,7 @@ pub struct NodeStatus {
     pub clock_lag_ms: u64,
     /// How often this process's Unix time has gone back, or the lag has changed.
     pub clock_turn: u64,
-    /// The first and last Unix time of its latest turns, up to the present one.
+    /// The first and last Unix time of its latest turns, as far as most members bear them out.
     pub clock_turns: Vec<[u64; 2]>,
     /// Since this Unix time it has been in touch with most members, and has needed no correction.
     pub clock_agreed_since: Option<u64>,
@@ -254,7 +254,7 @@ impl NodeStatus {
                 Some("has not registered with the Raft group".into())
             }
             NodeState::Up if self.without_room > 0 => Some(format!(
-                "has no memory to catch up {} copies; delete keys, raise its memory_limit, or add a node",
+                "has no memory to catch up {} copies; delete keys, or raise its memory_limit",
                 self.without_room
             )),
             NodeState::Up if self.unproven > 0 => Some(not_caught_up(self.unproven)),
