@@ -10,13 +10,9 @@ With conditional writes, or with one follower, the same steps left a sound backu
 **Cause.** Each follower wrote its own line of segments, and its own `head` over the other's. The drop folded the line whose `head` it happened to read, and deleted both.
 The other follower's next `head` then named files that were gone.
 
-**Fix.** Before its second write of `head`, a run tries one that should be refused. If the server takes it, the run from then on reads `head` before each write, and stops
+**Fix.** [A drop is refused on such a server](new-two-followers-on-slow-s3.md), and that entry names the test.
+
+**A first fix, which failed with slow writes and is gone.** Before its second write of `head`, a run tries one that should be refused. If the server takes it, the run from then on reads `head` before each write, and stops
 unless that is what it wrote last. So two lines part only at their newest segments, which a drop does not reach.
 
 Refusing such servers would have been simpler, but it stops backups that work today.
-
-**Cost.** Two requests for each run. On such a server, one more read of `head` twice a second, and both of two runs may stop.
-
-**What no client can close there.** A run that stalls between that read and its write, for longer than a drop's age, still writes an old `head`.
-
-**Test.** `of_two_followers_one_stops_without_conditional_writes` in `tests/backup/bucket.rs`. It fails without the fix.

@@ -27,19 +27,19 @@ struct Marker {
     /// The run that wrote the point's last segment. Copies of one backup that have grown apart, or
     /// two runs on a server without conditional writes, give the same numbers to other segments.
     #[serde(default)]
-    run: Option<u64>,
+    segment_run: Option<u64>,
 }
 
 impl Marker {
     fn new(catalog: &Catalog, until: Option<Time>, point: Point) -> Self {
-        let run = Some(catalog.head.name(point.through).run);
-        Self { backup: catalog.head.id, until, point, run }
+        let segment_run = Some(catalog.head.name(point.through).run);
+        Self { backup: catalog.head.id, until, point, segment_run }
     }
 
     fn is_for(&self, catalog: &Catalog, until: Option<Time>) -> bool {
         let wanted = Self::new(catalog, until, self.point);
         (self.backup, self.until) == (wanted.backup, wanted.until)
-            && (self.run.is_none() || self.run == wanted.run)
+            && (self.segment_run.is_none() || self.segment_run == wanted.segment_run)
     }
 }
 
