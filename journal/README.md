@@ -82,9 +82,15 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Partly fixed | [phpredis 5.3 crashes when a node is added or returns](k40-phpredis-crashes.md) |
 | 2 | Partly fixed | [A restart just after another node's death stopped the cluster](k52-restart-after-a-death.md) |
 | 2 | Open | [Unexplained pauses on overloaded machines](k73-unexplained-pauses.md) |
+| 2 | Open | [A data folder from a drill at the cluster's former addresses is taken for the node's own](new-drill-at-former-addresses.md) |
 | 2 | Partly fixed | [A command with an unknown outcome can take effect when the Raft majority returns](new-failed-command-commits-late.md) |
+| 2 | Open | [A node that is cut off loses its vote, and cannot stand in for one that dies meanwhile](new-live-voter-demoted.md) |
 | 2 | Partly fixed | [A plain transaction was dropped with nil, long after a redirected `WATCH`](new-plain-transaction-gets-nil.md) |
+| 2 | Open | [After `rebuild_delay`, third copies take the room that a forced election needs](new-third-copies-take-the-room.md) |
+| 3 | Partly fixed | [With many partitions, the log outgrows its bound](k70-log-outruns-rounds.md) |
 | 3 | Partly fixed | [Crowds cost more than the full-size tests allow](k74-crowds.md) |
+| 3 | Open | [Adding a node may not help a copy that lacks memory](new-added-node-and-declined-copy.md) |
+| 3 | Partly fixed | [A step of decades that is taken back in a restart makes holds last 57 years](new-huge-step-mended-by-reboots.md) |
 | 3 | No fix exists | [A quiet client meets a removed node's closed port](new-quiet-client-misses-farewell.md) |
 | 3 | Open | [A rebuild waits for one full node while the others have room](new-rebuild-keeps-full-target.md) |
 | 3 | Open | [An absolute hold taken just after a small step forward ends late](new-small-step-delays-absolute-hold.md) |
@@ -135,10 +141,12 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [Two restarts that set the clocks forward, beside one cut link, ended holds early](new-restarted-clock-hides-step.md) |
 | 1 | Fixed | [After the clocks were set back, a restore could give the wrong turn of a time](new-time-that-came-twice.md) |
 | 1 | Fixed | [Two drops at once could destroy a backup on some S3 servers](new-two-drops-at-once.md) |
+| 1 | Fixed | [Two followers and a drop still destroyed a backup where S3 was slow](new-two-followers-on-slow-s3.md) |
 | 1 | Fixed | [Two followers and a drop destroyed a backup on some S3 servers](new-two-followers.md) |
 | 1 | Fixed | [A lone stale node stopped survivors that it had never heard of](new-unknown-survivors-yield.md) |
 | 1 | Fixed | [A cluster stopped for a forced node that it had removed, if they met while it restarted](new-winner-restarts.md) |
 | 1 | Fixed | [A lone old node outranked the real cluster, which stopped](new-word-outranks-cluster.md) |
+| 1 | Fixed | [Wrong clocks that were outvoted one at a time spoiled a backup](new-wrong-clocks-in-turn.md) |
 | 2 | Fixed | [Overdue holds refused buyers beside one slow clock](k06-slow-clock-bare-majority.md) |
 | 2 | Fixed | [Holds lasted for hours beside one fast clock](k07-fast-clock-bare-majority.md) |
 | 2 | Fixed | [A leap of one machine's clocks made a few holds last as much longer](k08-leap-lengthens-holds.md) |
@@ -173,6 +181,8 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [A returning node passes its memory bound, and a slow `tail` makes writers get `OOM`](k67-returning-node-and-slow-observer.md) |
 | 2 | Fixed | [Deleting a hash's fields frees no memory](k68-deleting-fields-frees-nothing.md) |
 | 2 | Fixed | [A restarted replica never caught up with a large, busy partition](new-catch-up-never-ends.md) |
+| 2 | Fixed | [One hung disk stops a partition whose third copy lacks memory](new-declined-copy-and-hung-disk.md) |
+| 2 | Fixed | [After a power loss, a copy that lacks memory keeps its partition from failing over](new-declined-copy-blocks-failover.md) |
 | 2 | Fixed | [A drain gave a busy node-redis client errors](new-drain-fails-node-redis.md) |
 | 2 | Fixed | [A data folder from a restore drill is taken for the node's own](new-drill-folder-returns.md) |
 | 2 | Fixed | [Changing a large string's expiry stalled its partition](new-expire-counts-shared-value.md) |
@@ -181,6 +191,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [After a takeover, `status` says healthy while partitions have two copies](new-healthy-with-two-copies.md) |
 | 2 | Fixed | [A sole survivor whose config listed only itself could not grow](new-listed-survivor-cannot-grow.md) |
 | 2 | Fixed | [iovalkey's pipelines hung for ever after a restart of the cluster](new-loading-hangs-iovalkey.md) |
+| 2 | Fixed | [A cluster that moves back, beside a node that missed the move, never starts](new-move-back-refused.md) |
 | 2 | Fixed | [Moves to a new node that has died wait for good](new-moves-to-a-dead-newcomer.md) |
 | 2 | Fixed | [A client that sold one show stayed with a dead node](new-no-reminder-for-one-show.md) |
 | 2 | Fixed | [The way back failed if the side that was stopped had added a node](new-no-way-back.md) |
@@ -193,8 +204,12 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [A removed node exited before its clients had left](new-removed-node-leaves-clients.md) |
 | 2 | Fixed | [While a replacement waits, three nodes have two Raft voters](new-replacement-drops-a-vote.md) |
 | 2 | Fixed | [A dead node cannot be replaced while the survivors' steady clocks differ](new-replacement-never-starts.md) |
+| 2 | Fixed | [As a node returned after a step forward, `TIME` was behind and absolute holds were late](new-returning-node-hides-step.md) |
 | 2 | Fixed | [`status` took the wait for the members' time for an overload](new-round-trip-counted-as-a-queue.md) |
 | 2 | Fixed | [With a slow reader, `tail` may never get to the larger partitions](new-slow-tail-starves-partitions.md) |
+| 2 | Fixed | [A dozen slow uploads make an idle node refuse long writes](new-slow-uploads-hold-the-turn.md) |
+| 2 | Fixed | [A survivor at a given-up node's address exits at every start](new-survivor-at-lost-address.md) |
+| 2 | Fixed | [A survivor that restarted just after a takeover could serve by the lost side's map](new-survivor-follows-lost-side.md) |
 | 2 | Fixed | [A restarted `tail` said that data was lost when it was not](new-tail-blames-a-replaced-active.md) |
 | 2 | Fixed | [After a site was lost, the survivors were filled past their memory limit](new-takeover-overfills.md) |
 | 2 | Fixed | [Cluster time could be pushed before 1970, where no hold ended](new-time-before-zero.md) |
@@ -209,7 +224,6 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Fixed | [Some odd transactions and scripts ended otherwise than on Valkey](k41-unlisted-differences.md) |
 | 3 | Fixed | [A scan could not get past a page of very long keys](k42-scan-of-long-keys.md) |
 | 3 | Fixed | [Buffers that large values grew are kept](k69-large-buffers-are-kept.md) |
-| 3 | Fixed | [With many partitions, the log outgrows its bound](k70-log-outruns-rounds.md) |
 | 3 | Fixed | [Many keys that lapse in one tag delay other partitions' expiry](k71-one-tag-delays-expiry.md) |
 | 3 | Fixed | [An embedder's files were changed before a foreign folder was refused](k72-foreign-folder-changed.md) |
 | 3 | Fixed | [`10M` meant ten months, and `6m` six minutes](k75-ambiguous-units.md) |
@@ -223,6 +237,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Fixed | [An import's rehearsal passes a source that does not fit](new-import-does-not-fit.md) |
 | 3 | Fixed | [`import` refused a source whose writes were paused](new-import-from-a-paused-source.md) |
 | 3 | Fixed | [A Raft leader could be left neither leading nor able to campaign](new-leader-meets-its-own-name.md) |
+| 3 | Fixed | [New nodes on the lost hosts cannot be added while the rebuild waits for memory](new-lost-hosts-cannot-be-added.md) |
 | 3 | Fixed | [A step of "Losing a site" failed if the survivors had the Raft leader](new-lost-site-rebalance-refused.md) |
 | 3 | Fixed | [A node could ask for `force-election` with no need](new-needless-request-for-the-word.md) |
 | 3 | Fixed | [node-redis stayed 7 s with a machine that was off](new-node-redis-powered-off.md) |
@@ -242,7 +257,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | Figures | Commit |
 |---|---|
 | [Separate machines](../docs/scale.md#the-on-sale), and [the simulator's long run](../docs/simulator.md#the-long-run) | `8e46855`; later commits change only what `status` and `/ready` say |
-| [Against 0.2.0](../docs/performance.md#against-020) | `e14eb82` against `9a762b6` |
+| [Against 0.2.0](../docs/performance.md#against-020) | `8ead559` against `9a762b6` |
 | [Half an hour](../docs/scale.md#for-half-an-hour), [subscribers](../docs/events.md#what-subscribers-cost) and [loading](../docs/storage.md#speed) | About `1f1e705` |
 | [One machine for 60 s](../docs/performance.md#for-60-seconds) | `39d09c9` |
 | [Other traffic](../docs/traffic.md), [tail](../docs/tail.md#measured), [backup and restore](../docs/backup.md#speed), and import | Between `3e201bd` and `39d09c9` |

@@ -20,3 +20,8 @@ Closing admission for all, or for whole partitions, stops buyers too. Going by t
   The price is that a flood of those on a line of about 20 Mbit/s queues for a second or more.
 - Early refusal first came at a fixed 750 ms. A test with values of 2 MiB failed beside other load, when commits took twice as long.
 - Two values that each took 420 ms were admitted together, since the first left the budget a few bytes. A large change now needs a quarter of it free.
+
+## What the on-sale pays
+
+[Timed in turns with `9a762b6`](../docs/performance.md#against-020) on 32 cores, `8ead559` adds 0.9 ms to the median p50, 0.8 to 3.3 ms to p99, and 3% to the CPU a write. `e14eb82`, before the budget and
+the paced links, added 0.9 ms, 1.8 ms and 3% on another day. So these runs cannot tell their cost from the noise.
