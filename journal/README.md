@@ -306,7 +306,8 @@ The figures are in [scale](../docs/scale.md), [performance](../docs/performance.
 ### Checks still owed
 
 - The data simulator has passed 65,000 seeds since the last change to cluster time, and the aim is 200,000. Its seed 4383, a move that crawled in tiny fragments, failed on `9317440` and was not traced.
-- The full-size tests have not been run since 0.2.0.
+- The control simulator [fails 3 seeds of 100,000](control-simulation.md), which have not been traced.
+- Of the full-size tests, only those of memory and three of streams have been run since 0.2.0, on four busy cores. One of the former and all three of the latter failed there.
 - Each follower's cost in p99, alone, on separate machines.
 - The full-size stream tests (`a_minute_with_*`) in a release build. They failed in a test build on 8 busy cores, after the retention of
   records was rewritten, and were not run again.

@@ -95,7 +95,9 @@ Mutations of the rivals' rule and of the rule for old disks each failed at least
 | Before the survivor's fix | 0 to 79,999 | 3: that fault, and the operator twice |
 | With every fix of the product | 0 to 29,999 | 1: the operator |
 | With the operator corrected | 0 to 2,999 | 0 |
+| `0d9088e` | 0 to 99,999 | 3: seeds 34503, 75348 and 80613 |
 
-Four cores ran 30 to 60 seeds a second. No one build has yet passed 100,000.
+Four cores ran 30 to 60 seeds a second. No one build has yet passed 100,000. The last three failures broke no rule of safety, but the cluster did not become healthy. Each ends with two voters and a
+partition that has one copy or none. The simulated operator may be at fault again; they have not been traced.
 
 The simulator delivers an operator's commands late, but does not check their order. The tests in `crates/control/src/tests/late.rs` do.
