@@ -62,6 +62,35 @@ fn check_long_pipeline(limit: Duration) {
 }
 
 #[test]
+fn a_large_write_that_is_stuck_does_not_stop_large_writes_to_other_partitions() {
+    let mut rig = Rig::start(5, Turn::shared());
+    let victims = [3, 4];
+    let dead = victims.map(|id| rig.lab.cluster.client_address(id));
+    let with_dead_copies = |count| {
+        let dead = &dead;
+        rig.partitions.iter().filter(move |partition| {
+            !dead.contains(&partition.active)
+                && partition.copies().filter(|it| dead.contains(it)).count() == count
+        })
+    };
+    let (stuck, whole) = with_dead_copies(2)
+        .find_map(|stuck| Some((stuck, with_dead_copies(0).find(|it| it.active == stuck.active)?)))
+        .expect("a node serves both kinds");
+    let mut connection = connect(&stuck.active);
+    let mut set = |partition: &Partition, bytes| {
+        let mut request = Vec::new();
+        write::request(&mut request, &["SET", &partition.tag, &"v".repeat(bytes)]);
+        connection.stream().write_all(&request).unwrap();
+        !matches!(connection.receive().unwrap(), Value::Error(_))
+    };
+    victims.into_iter().for_each(|id| rig.lab.cluster.pause(id).unwrap());
+    assert!(!set(stuck, 8_000_000));
+    victims.into_iter().for_each(|id| rig.lab.cluster.kill(id).unwrap());
+    thread::sleep(GRACE);
+    assert_eq!([(); 3].map(|()| set(whole, 500_000)), [true; 3]);
+}
+
+#[test]
 fn stuck_partitions_do_not_hold_up_a_shared_connection() {
     // Holding the stuck partitions' requests until their time limit would cost the others 1.5 s.
     check_shared_connections(Size { nodes: 5, ..Size::SHORT }, Duration::from_millis(750), None);

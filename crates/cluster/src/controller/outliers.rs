@@ -1,6 +1,6 @@
 //! Finds the nodes that are much slower than their peers, and says when they have recovered (H1, H4).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use braidstream_replication::{Incarnation, Millis, NodeId};
 
@@ -39,9 +39,15 @@ const BUSY_BYTES: u64 = 128 << 10;
 const FORGIVENESS: u64 = 2;
 /// What a former leader's two stalls count for. The rest is time to hear whether its peers stalled too.
 const EARLIER_STALLS_MS: Millis = 400;
+/// How long what a node sent shows how wide its line is. It is over before a slow node can recover.
+const SENT_MEMORY_MS: Millis = 5000;
+/// One sample may span a stall, so this many must show it.
+const SENT_SAMPLES: usize = 10;
 
 pub(super) struct OutlierDetector {
     scores: BTreeMap<NodeId, Score>,
+    /// The recent samples of each node's `sent_bytes`, oldest first.
+    sent: VecDeque<(Millis, NodeId, u64)>,
     sampled_at: Millis,
 }
 
@@ -58,7 +64,7 @@ struct Score {
 
 impl OutlierDetector {
     pub fn new(now: Millis) -> Self {
-        Self { scores: BTreeMap::new(), sampled_at: now }
+        Self { scores: BTreeMap::new(), sent: VecDeque::new(), sampled_at: now }
     }
 
     /// Samples the nodes' latest delays, and returns the changes that the map needs.
@@ -105,6 +111,9 @@ impl OutlierDetector {
         self.scores.retain(|&node, score| {
             is_judged(node) && view.process(node).incarnation == score.incarnation
         });
+        while self.sent.pop_front_if(|(at, ..)| view.now - *at > SENT_MEMORY_MS).is_some() {}
+        let sent = |&node: &NodeId| Some((view.now, node, view.vitals(node)?.delays.sent_bytes));
+        self.sent.extend(view.nodes.keys().filter_map(sent));
         let delays = SlowCause::ALL.map(|cause| delays(view, cause));
         for &node in view.nodes.keys().filter(|&&node| is_judged(node)) {
             let score = self.scores.entry(node).or_insert_with(|| Score {
@@ -120,7 +129,7 @@ impl OutlierDetector {
             let mut over =
                 SlowCause::ALL.map(|cause| excess(view, node, cause, &delays[cause as usize]));
             let network = &mut over[SlowCause::Network as usize];
-            *network = network.or_else(|| narrow_line(view, node));
+            *network = network.or_else(|| narrow_line(view, node, &self.sent));
             score.add(over, elapsed);
             if score.is_suspect() {
                 score.well_since = view.now;
@@ -217,13 +226,30 @@ fn excess(
 }
 
 /// A full line is held against a node only if its peers show that theirs carry more, with ease.
-fn narrow_line(view: &View, node: NodeId) -> Option<Slowness> {
+///
+/// Clients that wait for their answers soon all wait at that node, and its peers then get about as
+/// much to send as it does. So for such peers, what they carried just before counts too.
+fn narrow_line(
+    view: &View,
+    node: NodeId,
+    sent: &VecDeque<(Millis, NodeId, u64)>,
+) -> Option<Slowness> {
     let (cause, delays) = (SlowCause::Network, |node| Some(&view.vitals(node)?.delays));
     let Limit { floor_ms, ratio, .. } = limit(cause);
     let own = delays(node).filter(|it| it.backlog_ms >= floor_ms * BUSY_ALLOWANCE)?;
     let peers = view.nodes.keys().filter(|&&peer| view.is_responsive(&view.nodes[&peer]));
-    let faster = peers.filter_map(|&peer| delays(peer)).filter(|it| it.sent_bytes > own.sent_bytes);
-    let backlogs = Vec::from_iter(faster.map(|it| it.backlog_ms));
+    let carried_more = |peer| {
+        let far_more = own.sent_bytes.saturating_mul(BUSY_RATIO);
+        sent.iter().filter(|&&(_, of, bytes)| of == peer && bytes > far_more).count()
+            >= SENT_SAMPLES
+    };
+    let backlog_if_faster = |&peer: &NodeId| {
+        let theirs = delays(peer).filter(|_| peer != node)?;
+        let keeps_step = theirs.sent_bytes.saturating_mul(ratio) >= own.sent_bytes;
+        (theirs.sent_bytes > own.sent_bytes || (keeps_step && carried_more(peer)))
+            .then_some(theirs.backlog_ms)
+    };
+    let backlogs = Vec::from_iter(peers.filter_map(backlog_if_faster));
     let peers_ms = backlogs.iter().copied().max().filter(|_| backlogs.len() >= COPIES - 1)?;
     (own.backlog_ms >= peers_ms.saturating_mul(ratio)).then_some(Slowness {
         cause,

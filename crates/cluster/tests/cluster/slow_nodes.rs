@@ -238,11 +238,18 @@ fn a_late_node_that_sends_as_much_as_its_peers_is_slow() {
 
 /// What each node sends between two vitals, and for how long its line has been full.
 fn slow_nodes_on_lines(lines: &[(u64, Millis)]) -> Vec<(NodeId, SlowCause)> {
-    let mut world = World::running(lines.len() as NodeId, 16);
-    for (node, &(sent_bytes, backlog_ms)) in (0..).zip(lines) {
-        world.delays.insert(node, Delays { sent_bytes, backlog_ms, ..Delays::default() });
+    slow_nodes_after(&[lines])
+}
+
+/// Each phase lasts 3 s.
+fn slow_nodes_after(phases: &[&[(u64, Millis)]]) -> Vec<(NodeId, SlowCause)> {
+    let mut world = World::running(phases[0].len() as NodeId, 16);
+    for &lines in phases {
+        for (node, &(sent_bytes, backlog_ms)) in (0..).zip(lines) {
+            world.delays.insert(node, Delays { sent_bytes, backlog_ms, ..Delays::default() });
+        }
+        world.run(3_000);
     }
-    world.run(3_000);
     slow_nodes(&world)
 }
 
@@ -263,6 +270,25 @@ fn a_line_that_its_own_load_fills_moves_nothing() {
 fn a_line_that_is_full_with_less_than_its_peers_carry_is_slow() {
     let lines = [(250_000, 5_000), (400_000, 0), (400_000, 10)];
     assert_eq!(slow_nodes_on_lines(&lines), [(SICK, SlowCause::Network)]);
+}
+
+#[test]
+fn a_narrow_line_is_slow_though_waiting_clients_leave_its_peers_as_little_to_send() {
+    let (busy, idle) = ([(2_000_000, 0); 3], [(1_000, 0); 3]);
+    let in_step = [(250_000, 5_000), (240_000, 0), (200_000, 0)];
+    assert_eq!(slow_nodes_after(&[&busy, &in_step]), [(SICK, SlowCause::Network)]);
+    // Every line may have narrowed, with only one of them in use, or since long ago.
+    assert_eq!(slow_nodes_after(&[&busy, &[in_step[0], idle[1], idle[2]]]), []);
+    assert_eq!(slow_nodes_after(&[&busy, &[in_step[0]; 3]]), []);
+    assert_eq!(slow_nodes_after(&[&busy, &idle, &idle, &in_step]), []);
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_line_that_was_narrow_before_the_waiting_clients_came_is_slow() {
+    let in_step = [(250_000, 5_000), (240_000, 0), (200_000, 0)];
+    let slow = slow_nodes_after(&[&[(1_000, 0); 3], &in_step]);
+    assert_eq!(slow, [(SICK, SlowCause::Network)], "known bug: the narrow line is not named");
 }
 
 #[test]

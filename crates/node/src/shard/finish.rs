@@ -152,9 +152,16 @@ impl<T: Table> Shard<T> {
         }
         self.unapplied_bytes += charge;
         self.unapplied_bytes -= std::mem::replace(&mut slot.charge, charge);
-        let (unapplied, committed, now) =
-            (self.unapplied_bytes, self.committed_bytes, self.millis());
-        let held = Holdings { unapplied, data: self.usage.memory_bytes, committed };
+        let given_up = if slot.gate.tenure().is_some() { 0 } else { charge };
+        self.given_up_bytes += given_up;
+        self.given_up_bytes -= std::mem::replace(&mut slot.given_up, given_up);
+        let held = Holdings {
+            unapplied: self.unapplied_bytes - self.given_up_bytes,
+            given_up: self.given_up_bytes,
+            data: self.usage.memory_bytes,
+            committed: self.committed_bytes,
+        };
+        let now = self.millis();
         self.budgets.writes.update(&mut self.told, held, now);
     }
 

@@ -104,6 +104,8 @@ pub struct Shard<T: Table> {
     /// The sum of the slots' charges, how much of it commits have ended, and what the write budget was last told.
     unapplied_bytes: u64,
     committed_bytes: u64,
+    /// The part of `unapplied_bytes` that is in closed partitions.
+    given_up_bytes: u64,
     told: Holdings,
     commit_time: CommitTime,
     now: Nanos,
@@ -165,6 +167,7 @@ impl<T: Table> Shard<T> {
             budgets,
             unapplied_bytes: 0,
             committed_bytes: 0,
+            given_up_bytes: 0,
             told: Holdings::default(),
             commit_time: CommitTime::default(),
             now: 0,

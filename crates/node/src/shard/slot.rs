@@ -36,6 +36,8 @@ pub(super) struct Slot<T: Table> {
     pub staged_bytes: u64,
     /// Its part of the write budget, and the shares of the reserve that its changes hold.
     pub charge: u64,
+    /// All of `charge` if the partition was closed when that was worked out, and else 0.
+    pub given_up: u64,
     pub shares: VecDeque<(Seqno, Permit)>,
     /// Tasks that wait for the table, or for their turn.
     pub tasks: VecDeque<TaskWithBytes<T>>,
@@ -77,6 +79,7 @@ impl<T: Table> Slot<T> {
             staged_weight: 0,
             staged_bytes: 0,
             charge: 0,
+            given_up: 0,
             shares: VecDeque::new(),
             tasks: VecDeque::new(),
             tasks_before_gate: 0,

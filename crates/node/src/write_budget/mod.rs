@@ -44,6 +44,7 @@ struct Shared {
     /// What the data and the changes may come to. Fullness goes round by the node, and comes late.
     data_limit: u64,
     unapplied: AtomicU64,
+    given_up: AtomicU64,
     data: AtomicU64,
     ceiling: u64,
     /// The limit, less what the process has no room for.
@@ -98,6 +99,8 @@ struct Claim {
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Holdings {
     pub unapplied: u64,
+    /// What closed partitions keep, for as long as they lack a majority. It takes memory, and none of the pace.
+    pub given_up: u64,
     pub data: u64,
     /// All that has been unapplied, and is no longer.
     pub committed: u64,
@@ -107,7 +110,7 @@ impl WriteBudget {
     pub fn new(settings: &Settings) -> Self {
         let limit = settings.write_budget_bytes;
         let data_limit = settings.memory_limit_bytes.saturating_add(limit / 8);
-        let (unapplied, data, line, reserve) = Default::default();
+        let (unapplied, given_up, data, line, reserve) = Default::default();
         let pace = Pace::new(limit);
         let (open_limit, state) = (pace.limit().into(), State { pace, line, reserve }.into());
         let (ceiling, resident_limit) =
@@ -116,6 +119,7 @@ impl WriteBudget {
             limit,
             data_limit,
             unapplied,
+            given_up,
             data,
             ceiling,
             resident_limit,
@@ -133,7 +137,8 @@ impl WriteBudget {
 
     /// It is 0 once every change is applied.
     pub fn used_bytes(&self) -> u64 {
-        self.0.unapplied.load(Relaxed) + self.0.state.lock().reserve.total
+        let Shared { unapplied, given_up, state, .. } = &*self.0;
+        unapplied.load(Relaxed) + given_up.load(Relaxed) + state.lock().reserve.total
     }
 
     /// `None` if the change must wait.
@@ -220,13 +225,14 @@ impl WriteBudget {
 
     #[inline]
     fn limit(&self, conditions: Conditions) -> u64 {
-        let Shared { data_limit, data, resident_limit, .. } = &*self.0;
+        let Shared { data_limit, data, given_up, resident_limit, .. } = &*self.0;
         let limit = resident_limit.load(Relaxed);
-        match conditions {
+        let room = match conditions {
             Conditions { is_congested: true, .. } => 0,
             Conditions { is_memory_full: true, .. } => limit,
             _ => data_limit.saturating_sub(data.load(Relaxed)).min(limit),
-        }
+        };
+        room.saturating_sub(given_up.load(Relaxed))
     }
 
     /// Replaces what a shard has `told` with what it holds, unless the difference is small.
@@ -234,12 +240,14 @@ impl WriteBudget {
     pub(crate) fn update(&self, told: &mut Holdings, held: Holdings, now: Millis) {
         let step = self.0.limit / STEPS;
         if told.unapplied.abs_diff(held.unapplied) > step
+            || told.given_up != held.given_up
             || held.committed - told.committed > step
             || told.data.abs_diff(held.data) > step
             || (held.unapplied == 0 && told.unapplied > 0)
         {
             // In this order, what has been applied is never in neither.
             self.0.data.fetch_add(held.data.wrapping_sub(told.data), Relaxed);
+            self.0.given_up.fetch_add(held.given_up.wrapping_sub(told.given_up), Relaxed);
             self.0.unapplied.fetch_add(held.unapplied.wrapping_sub(told.unapplied), Relaxed);
             if held.committed > told.committed {
                 self.with_state(|it| it.pace.note_committed(held.committed - told.committed, now));
@@ -323,6 +331,40 @@ mod tests {
         assert_eq!(admitted(0, Conditions { is_congested: true, ..USUAL }), 0);
         budget.note_resident(resident_ceiling(100 * MIB));
         assert_eq!(admitted(0, USUAL), 1);
+    }
+
+    #[test]
+    fn what_was_given_up_takes_memory_and_none_of_the_pace() {
+        let (budget, mut told) = (WriteBudget::new(&Settings::default()), Holdings::default());
+        let admitted = [0, 2 * MIB, 32 * MIB, 0].map(|given_up| {
+            budget.update(&mut told, Holdings { given_up, ..<_>::default() }, 0);
+            take_all(&budget, 0, MIB / 2, USUAL).len()
+        });
+        assert_eq!(admitted, [2, 2, 0, 2]);
+    }
+
+    /// Each commit takes 300 ms however much is staged, and 16 connections write one value at a time.
+    #[test]
+    #[should_panic(expected = "known bug:")]
+    fn the_pace_grows_when_commits_are_late_but_not_short_of_bandwidth() {
+        const BYTES: u64 = 500_000;
+        let (budget, mut told) = (WriteBudget::new(&Settings::default()), Holdings::default());
+        let mut writes: [Option<(Millis, Permit)>; 16] = Default::default();
+        for now in (0..30_000).step_by(5) {
+            for (client, write) in (0..).zip(&mut writes) {
+                if write.take_if(|(since, _)| now >= *since + 300).is_some() {
+                    let held = Holdings { committed: told.committed + BYTES, ..told };
+                    budget.update(&mut told, held, now);
+                }
+                if write.is_none() {
+                    let permit = budget.admit((0, client), BYTES, Conditions { now, ..USUAL });
+                    *write = permit.map(|permit| (now, permit));
+                }
+            }
+        }
+        let made = told.committed / BYTES;
+        assert!(made >= 100, "only {made} writes were made");
+        assert!(made > 1_200, "known bug: {made} of 1,600 writes were made");
     }
 
     /// Commits `bytes_per_milli` for 40 s, in order. Every 5 ms each connection asks for as
