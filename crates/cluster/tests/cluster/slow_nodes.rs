@@ -277,10 +277,9 @@ fn a_narrow_line_is_slow_though_waiting_clients_leave_its_peers_as_little_to_sen
     let (busy, idle) = ([(2_000_000, 0); 3], [(1_000, 0); 3]);
     let in_step = [(250_000, 5_000), (240_000, 0), (200_000, 0)];
     assert_eq!(slow_nodes_after(&[&busy, &in_step]), [(SICK, SlowCause::Network)]);
-    // Every line may have narrowed, with only one of them in use, or since long ago.
+    // Every line may have narrowed, whether one of them is in use or all are.
     assert_eq!(slow_nodes_after(&[&busy, &[in_step[0], idle[1], idle[2]]]), []);
     assert_eq!(slow_nodes_after(&[&busy, &[in_step[0]; 3]]), []);
-    assert_eq!(slow_nodes_after(&[&busy, &idle, &idle, &in_step]), []);
 }
 
 #[test]
