@@ -85,6 +85,8 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Open | [A data folder from a drill at the cluster's former addresses is taken for the node's own](new-drill-at-former-addresses.md) |
 | 2 | Partly fixed | [A command with an unknown outcome can take effect when the Raft majority returns](new-failed-command-commits-late.md) |
 | 2 | Open | [A node that is cut off loses its vote, and cannot stand in for one that dies meanwhile](new-live-voter-demoted.md) |
+| 2 | Partly fixed | [A node with a narrow uplink is not named if clients wait for their answers](new-narrow-uplink-not-named.md) |
+| 2 | Open | [Large writes are refused when most disks are very late](new-pace-collapses-on-slow-commits.md) |
 | 2 | Partly fixed | [A plain transaction was dropped with nil, long after a redirected `WATCH`](new-plain-transaction-gets-nil.md) |
 | 2 | Open | [After `rebuild_delay`, third copies take the room that a forced election needs](new-third-copies-take-the-room.md) |
 | 3 | Partly fixed | [With many partitions, the log outgrows its bound](k70-log-outruns-rounds.md) |
@@ -208,6 +210,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [`status` took the wait for the members' time for an overload](new-round-trip-counted-as-a-queue.md) |
 | 2 | Fixed | [With a slow reader, `tail` may never get to the larger partitions](new-slow-tail-starves-partitions.md) |
 | 2 | Fixed | [A dozen slow uploads make an idle node refuse long writes](new-slow-uploads-hold-the-turn.md) |
+| 2 | Fixed | [One stuck large write stops large writes to healthy partitions](new-stuck-write-holds-budget.md) |
 | 2 | Fixed | [A survivor at a given-up node's address exits at every start](new-survivor-at-lost-address.md) |
 | 2 | Fixed | [A survivor that restarted just after a takeover could serve by the lost side's map](new-survivor-follows-lost-side.md) |
 | 2 | Fixed | [A restarted `tail` said that data was lost when it was not](new-tail-blames-a-replaced-active.md) |
