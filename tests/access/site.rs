@@ -25,6 +25,7 @@ pub struct Site {
     pub cluster: Cluster,
     /// The nodes run from here.
     pub folder: TempDir,
+    _ports: PortBlock,
 }
 
 impl Site {
@@ -34,22 +35,12 @@ impl Site {
     }
 
     pub fn in_folder(folder: TempDir, nodes: u16) -> Self {
-        // Other tests may take the block between the search and the cluster's own claim.
-        loop {
-            let base = PortBlock::find(nodes.into()).unwrap().base();
-            let hosts: Vec<_> =
-                (base..base + nodes).map(|port| format!("localhost:{port}")).collect();
-            let line =
-                format!("init --dir . --partitions 16 --client-tls --hosts {}", hosts.join(","));
-            braidstream(folder.path(), &line).unwrap();
-            if let Ok(cluster) = Cluster::open(Plan::new(BINARY, folder.path())) {
-                return Self { cluster, folder };
-            }
-            fs::remove_file(folder.path().join("password")).unwrap();
-            (0..nodes).for_each(|id| {
-                fs::remove_dir_all(folder.path().join(format!("node{id}"))).unwrap()
-            });
-        }
+        let mut _ports = PortBlock::find(nodes.into()).unwrap();
+        let base = _ports.hand_over();
+        let hosts: Vec<_> = (base..base + nodes).map(|port| format!("localhost:{port}")).collect();
+        let line = format!("init --dir . --partitions 16 --client-tls --hosts {}", hosts.join(","));
+        braidstream(folder.path(), &line).unwrap();
+        Self { cluster: Cluster::open(Plan::new(BINARY, folder.path())).unwrap(), folder, _ports }
     }
 
     pub fn running(nodes: u16) -> Self {

@@ -21,6 +21,7 @@ pub struct Rig {
     pub cluster: Cluster,
     pub password: String,
     pub folder: TempDir,
+    _ports: PortBlock,
 }
 
 /// By name and labels, as in `braidstream_keys{node="0"}`.
@@ -28,21 +29,17 @@ pub type Series = BTreeMap<String, f64>;
 
 impl Rig {
     pub fn start() -> Self {
-        // Other tests may take the block between the search and the cluster's own claim.
-        let (folder, mut cluster) = loop {
-            let (folder, base) = (tempfile::tempdir().unwrap(), PortBlock::find(3).unwrap().base());
-            let hosts = [0, 1, 2].map(|id| format!("localhost:{}", base + id)).join(",");
-            let line = format!("init --dir . --partitions {PARTITIONS} --hosts {hosts}");
-            output_of(Command::new(BINARY).current_dir(folder.path()).args(line.split(' ')));
-            if let Ok(cluster) = Cluster::open(Plan::new(BINARY, folder.path())) {
-                break (folder, cluster);
-            }
-        };
+        let (folder, mut _ports) = (tempfile::tempdir().unwrap(), PortBlock::find(3).unwrap());
+        let base = _ports.hand_over();
+        let hosts = [0, 1, 2].map(|id| format!("localhost:{}", base + id)).join(",");
+        let line = format!("init --dir . --partitions {PARTITIONS} --hosts {hosts}");
+        output_of(Command::new(BINARY).current_dir(folder.path()).args(line.split(' ')));
+        let mut cluster = Cluster::open(Plan::new(BINARY, folder.path())).unwrap();
         (0..3).for_each(|id| cluster.edit_config(id, |it| it.client_threads = Some(2)).unwrap());
         cluster.start_all().unwrap();
         cluster.wait_until(PATIENCE, |it| it.is_settled() && it.raft_leader.is_some()).unwrap();
         let password = std::fs::read_to_string(folder.path().join("password")).unwrap();
-        Self { cluster, password: password.trim().into(), folder }
+        Self { cluster, password: password.trim().into(), folder, _ports }
     }
 
     /// The key's partition, and the node where that is active.

@@ -1,11 +1,13 @@
 //! Blocks of loopback ports, one block to a cluster.
 
+use std::io;
 use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use braidstream_config::{CONTROL_PORT_OFFSET, HTTP_PORT_OFFSET, LINK_PORT_OFFSET};
+use rustix::net::{Shutdown, shutdown};
 
 /// More would run one kind of port into the next.
 pub const MAX_NODES: u32 = LINK_PORT_OFFSET as u32;
@@ -20,9 +22,9 @@ const SEARCH_INTERVAL: Duration = Duration::from_millis(200);
 #[derive(Debug)]
 pub struct PortBlock {
     base: u16,
-    claim: Option<TcpListener>,
+    claim: Option<HeldPort>,
     /// The port before the last, which keeps out only those who search.
-    _reservation: Option<TcpListener>,
+    _reservation: Option<HeldPort>,
 }
 
 impl PortBlock {
@@ -31,12 +33,11 @@ impl PortBlock {
         let last = last.with_context(|| {
             format!("base port {base} is out of range; use 1 to {}", u16::MAX - BLOCK_PORTS + 1)
         })?;
-        let bind = |port| braidstream_net::bind((Ipv4Addr::LOCALHOST, port).into());
         let in_use = || format!("the ports from {base} are in use; is a cluster running there?");
-        let claim = bind(last).with_context(in_use)?;
+        let claim = HeldPort::bind(last).with_context(in_use)?;
         for offset in [0, LINK_PORT_OFFSET, CONTROL_PORT_OFFSET, HTTP_PORT_OFFSET] {
             for port in (base + offset..).take(nodes.min(MAX_NODES) as usize) {
-                bind(port).with_context(in_use)?;
+                HeldPort::bind(port).with_context(in_use)?;
             }
         }
         Ok(Self { base, claim: Some(claim), _reservation: None })
@@ -53,9 +54,8 @@ impl PortBlock {
     }
 
     fn reserve(base: u16, nodes: u32) -> Option<Self> {
-        let reservation =
-            braidstream_net::bind((Ipv4Addr::LOCALHOST, base + BLOCK_PORTS - 2).into());
-        Some(Self { _reservation: Some(reservation.ok()?), ..Self::claim(base, nodes).ok()? })
+        let reservation = HeldPort::bind(base + BLOCK_PORTS - 2).ok()?;
+        Some(Self { _reservation: Some(reservation), ..Self::claim(base, nodes).ok()? })
     }
 
     /// Lets a launcher that is given the base claim the block. No search takes it meanwhile.
@@ -66,5 +66,21 @@ impl PortBlock {
 
     pub fn base(&self) -> u16 {
         self.base
+    }
+}
+
+#[derive(Debug)]
+struct HeldPort(TcpListener);
+
+impl HeldPort {
+    fn bind(port: u16) -> io::Result<Self> {
+        braidstream_net::bind((Ipv4Addr::LOCALHOST, port).into()).map(Self)
+    }
+}
+
+impl Drop for HeldPort {
+    /// Closing is not enough: a child that another thread is starting has the socket until its `exec`.
+    fn drop(&mut self) {
+        shutdown(&self.0, Shutdown::Both).expect("the socket is listening");
     }
 }

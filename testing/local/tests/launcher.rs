@@ -101,3 +101,16 @@ fn children_die_with_a_killed_parent() {
     drop(parent);
     eventually(|| child().and_then(state).is_none());
 }
+
+#[test]
+fn ports_are_free_once_dropped_though_another_thread_is_starting_a_process() {
+    let mut ports = PortBlock::find(3).unwrap();
+    let base = ports.hand_over();
+    std::thread::scope(|scope| {
+        let start = |_| drop(Process::spawn(Command::new("true")).unwrap());
+        let starting = scope.spawn(move || (0..200).for_each(start));
+        while !starting.is_finished() {
+            PortBlock::claim(base, 3).unwrap();
+        }
+    });
+}

@@ -19,26 +19,27 @@ pub const LEDGER: &str = env!("CARGO_BIN_EXE_ledger");
 pub struct Site {
     pub cluster: Cluster,
     pub folder: TempDir,
+    _ports: PortBlock,
 }
 
 impl Site {
     pub fn start(nodes: u16, partitions: u32) -> Self {
-        // Other tests may take the ports between the search and the cluster's own claim.
-        let mut site = (0..10).find_map(|_| Self::init(nodes, partitions)).unwrap();
+        let mut site = Self::init(nodes, partitions);
         site.cluster.start_stopped().unwrap();
         site.manage("found");
         site.settle();
         site
     }
 
-    fn init(nodes: u16, partitions: u32) -> Option<Self> {
+    fn init(nodes: u16, partitions: u32) -> Self {
         let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-        let base = PortBlock::find(nodes.into()).unwrap().base();
+        let mut _ports = PortBlock::find(nodes.into()).unwrap();
+        let base = _ports.hand_over();
         let hosts: Vec<_> = (base..base + nodes).map(|port| format!("localhost:{port}")).collect();
         let hosts = hosts.join(",");
         let line = format!("init --dir . --partitions {partitions} --client-tls --hosts {hosts}");
         succeed(braidstream(folder.path(), &line));
-        Some(Self { cluster: Cluster::open(Plan::new(LEDGER, folder.path())).ok()?, folder })
+        Self { cluster: Cluster::open(Plan::new(LEDGER, folder.path())).unwrap(), folder, _ports }
     }
 
     pub fn settle(&mut self) {
