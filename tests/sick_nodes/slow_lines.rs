@@ -1,4 +1,4 @@
-//! Links that carry less than the clients would write.
+//! Links that carry less than the clients would write, and late disks, which look like those.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -6,6 +6,7 @@ use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
 use braidstream_bench::client::{Client, hash_tags};
+use braidstream_chaos::lab::Knob;
 use braidstream_chaos::lab::network::{Plane, Trouble};
 use braidstream_runtime::admin::ClusterStatus;
 use braidstream_seats::resp::Value;
@@ -81,6 +82,29 @@ fn a_loader_that_outruns_the_links_delays_only_itself() {
 #[test]
 fn a_hot_tag_that_fills_its_links_moves_nothing() {
     only_the_heavy_writers_wait(1, 8, 2 << 20);
+}
+
+/// With 1 MiB in flight, three commits in turn are needed, and the last writes are refused.
+#[test]
+fn late_disks_take_several_large_writes_at_once() {
+    let rig = Rig::start(3, |_| {});
+    let (keys, seed) = (keys_of(&rig.status(), 0), rig.lab.cluster.client_address(0));
+    let (value, give_up) = ("v".repeat(400_000), Instant::now() + PATIENCE);
+    let write_each = || {
+        let is_stored = |key| {
+            let reply = Client::new(None, PATIENCE).call_via(&seed, &["SET", key, &value]);
+            !matches!(reply.unwrap(), Value::Error(_))
+        };
+        scope(|scope| {
+            let writes = Vec::from_iter(keys[..8].iter().map(|key| scope.spawn(|| is_stored(key))));
+            writes.into_iter().filter_map(|write| write.join().unwrap().then_some(())).count()
+        })
+    };
+    (0..3).for_each(|node| rig.lab.turn(node, Knob::SyncMillis, 300).unwrap());
+    while let stored @ ..8 = write_each() {
+        assert!(Instant::now() < give_up, "only {stored} of 8 writes were stored");
+    }
+    rig.finish();
 }
 
 #[test]

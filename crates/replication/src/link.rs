@@ -172,6 +172,11 @@ impl Link {
         self.peer.map_or(0, |hello| hello.credit)
     }
 
+    /// What has been sent, and is not known to be synced or dropped.
+    pub fn unreturned_credit(&self) -> u64 {
+        self.peer_window().saturating_sub(self.send.available())
+    }
+
     /// While a snapshot waits, live changes leave it an eighth of the window (rule S7).
     pub fn has_credit_for_live(&self) -> bool {
         let reserved = if self.catching_up.is_empty() { 0 } else { self.peer_window() / 8 };

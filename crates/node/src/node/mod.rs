@@ -23,6 +23,7 @@ use crate::stalls::Progress;
 use crate::time::{Queries, Timekeeper};
 use crate::tombstones::Tombstones;
 use crate::waiters::Waiters;
+use crate::write_budget::round_bytes_at_disks;
 use crate::{
     ClockStatus, Clocks, ClusterClock, RemoteTable, Replies, Results, Settings, Table, Tasks,
     TimeReply, Usage,
@@ -370,6 +371,10 @@ impl<T: Table> Node<T> {
                 || !self.full_peers.is_empty(),
             compaction: self.memory.compaction,
             is_congested: self.replicator.is_journal_half_full(),
+            bytes_at_disks: round_bytes_at_disks(
+                self.replicator.bytes_at_disks(),
+                self.settings.write_budget_bytes,
+            ),
             hold_until: self.disk_hold,
         });
         self.outbox.lock().release_synced(self.last_issued, self.last_synced);

@@ -15,6 +15,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use braidstream_replication::Millis;
 use parking_lot::Mutex;
 
+pub(crate) use self::pace::round_bytes_at_disks;
 use self::{line::Line, pace::Pace};
 use crate::request::ClientId;
 use crate::{Settings, resident_ceiling};
@@ -81,6 +82,8 @@ pub(crate) struct Conditions {
     pub is_memory_full: bool,
     /// Only small changes may be made, from the reserve.
     pub is_congested: bool,
+    /// About how much has crossed the lines, and waits only for disks.
+    pub bytes_at_disks: u64,
     pub now: Millis,
 }
 
@@ -198,7 +201,8 @@ impl WriteBudget {
         bytes: u64,
         conditions: Conditions,
     ) -> Option<Part> {
-        let (limit, now) = (self.limit(conditions).min(pace.limit()), conditions.now);
+        let limit = self.limit(conditions).min(pace.limit_with(conditions.bytes_at_disks));
+        let now = conditions.now;
         // A change of any size must pass some time, but not right behind another like it.
         let used = self.0.unapplied.load(Relaxed);
         if line.is_turn_of(client, now) && used + bytes.min(limit / 4).max(1) <= limit {
@@ -218,7 +222,7 @@ impl WriteBudget {
         // One that no commit can help must not hold up those behind it.
         if limit > 0 {
             line.note_refused(client, bytes, now);
-            pace.note_held_back(now);
+            pace.note_held_back(conditions.bytes_at_disks, now);
         }
         None
     }
@@ -286,7 +290,8 @@ mod tests {
     use super::*;
 
     const MIB: u64 = 1 << 20;
-    const USUAL: Conditions = Conditions { is_memory_full: false, is_congested: false, now: 0 };
+    const USUAL: Conditions =
+        Conditions { is_memory_full: false, is_congested: false, bytes_at_disks: 0, now: 0 };
 
     /// One that has seen its node commit all that it could admit.
     fn at_full_pace(settings: &Settings) -> WriteBudget {
@@ -345,37 +350,46 @@ mod tests {
 
     /// Each commit takes 300 ms however much is staged, and 16 connections write one value at a time.
     #[test]
-    #[should_panic(expected = "known bug:")]
     fn the_pace_grows_when_commits_are_late_but_not_short_of_bandwidth() {
         const BYTES: u64 = 500_000;
         let (budget, mut told) = (WriteBudget::new(&Settings::default()), Holdings::default());
         let mut writes: [Option<(Millis, Permit)>; 16] = Default::default();
         for now in (0..30_000).step_by(5) {
+            let bytes_at_disks = budget.used_bytes();
             for (client, write) in (0..).zip(&mut writes) {
                 if write.take_if(|(since, _)| now >= *since + 300).is_some() {
                     let held = Holdings { committed: told.committed + BYTES, ..told };
                     budget.update(&mut told, held, now);
                 }
                 if write.is_none() {
-                    let permit = budget.admit((0, client), BYTES, Conditions { now, ..USUAL });
+                    let conditions = Conditions { now, bytes_at_disks, ..USUAL };
+                    let permit = budget.admit((0, client), BYTES, conditions);
                     *write = permit.map(|permit| (now, permit));
                 }
             }
         }
         let made = told.committed / BYTES;
-        assert!(made >= 100, "only {made} writes were made");
-        assert!(made > 1_200, "known bug: {made} of 1,600 writes were made");
+        assert!(made > 1_200, "{made} of 1,600 writes were made");
     }
 
     /// Commits `bytes_per_milli` for 40 s, in order. Every 5 ms each connection asks for as
     /// many of its changes as it gets, the first before the others. Returns the longest that a change
     /// took to commit near the end, and how many each connection made.
     fn saturate(budget: &WriteBudget, bytes_per_milli: u64, sizes: &[u64]) -> (Millis, Vec<u64>) {
+        saturate_with(budget, bytes_per_milli, sizes, USUAL)
+    }
+
+    fn saturate_with(
+        budget: &WriteBudget,
+        bytes_per_milli: u64,
+        sizes: &[u64],
+        state: Conditions,
+    ) -> (Millis, Vec<u64>) {
         let (mut pending, mut told) = (VecDeque::new(), Holdings::default());
         let (mut longest, mut made, mut carried) = (0, vec![0; sizes.len()], 0);
         for now in 0..40_000 {
             for (client, &bytes) in sizes.iter().enumerate().filter(|_| now % 5 == 0) {
-                let permits = take_all(budget, client as u32, bytes, Conditions { now, ..USUAL });
+                let permits = take_all(budget, client as u32, bytes, Conditions { now, ..state });
                 made[client] += permits.len() as u64;
                 pending.extend(permits.into_iter().map(|permit| (now, bytes, permit)));
             }
@@ -397,6 +411,18 @@ mod tests {
         }) {
             let (longest, made) = saturate(&budget, bytes_per_milli, &[100_000; 48]);
             assert!(longest < 600, "{longest} ms at {bytes_per_milli} kB/s");
+            assert!(made.iter().sum::<u64>() * 100_000 > 38_000 * bytes_per_milli);
+        }
+    }
+
+    #[test]
+    fn full_disks_have_a_longer_queue_only_if_they_are_slow() {
+        let all_at_disks = Conditions { bytes_at_disks: 32 * MIB, ..USUAL };
+        for (bytes_per_milli, most) in [(3_000, 1_100), (60_000, 400)] {
+            let budget = WriteBudget::new(&Settings::default());
+            let (longest, made) =
+                saturate_with(&budget, bytes_per_milli, &[100_000; 48], all_at_disks);
+            assert!(longest < most, "{longest} ms at {bytes_per_milli} kB/s");
             assert!(made.iter().sum::<u64>() * 100_000 > 38_000 * bytes_per_milli);
         }
     }
