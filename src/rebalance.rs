@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use braidstream_cluster::{
-    CommandError, Map, NodeInfo, Partition, Plan, PlanError, Rebalance, name_nodes, plan_rebalance,
+    CommandError, Map, NodeInfo, Partition, Placement, Plan, PlanError, Rebalance, name_nodes,
+    plan_rebalance,
 };
 use braidstream_config::Address;
 use braidstream_control::node_info;
@@ -59,8 +60,9 @@ pub fn run(args: Args) -> Result<()> {
     let (add, remove) = (add.collect::<Result<_>>()?, args.remove);
     let request = args.shuffle.map_or(Rebalance::EvenOut { add, remove }, Rebalance::Shuffle);
     if args.dry_run {
-        let plan = admin.rebalance(request, true)?;
+        let plan = admin.rebalance(request.clone(), true)?;
         print_moves(&before, &plan)?;
+        print(&format!("dry run: {}", summary(&plan, &before.map, &request)))?;
         return warn_of_racks(&before.map, &plan);
     }
     if before.moves.remaining() > 0 {
@@ -77,7 +79,7 @@ pub fn run(args: Args) -> Result<()> {
             plan => break plan?,
         }
     };
-    print(&summary(&plan))?;
+    print(&summary(&plan, &before.map, &request))?;
     warn_of_racks(&before.map, &plan)?;
     if plan.moves.is_empty() && plan.added.is_empty() && plan.removed.is_empty() {
         return Ok(());
@@ -85,7 +87,7 @@ pub fn run(args: Args) -> Result<()> {
     let after = watch(&admin, |status, stalled_for| {
         status.map.plan_id() > before.map.plan_id() && is_over(status, stalled_for)
     })?;
-    check_outcome(&plan, &after)?;
+    check_outcome(&plan, &before.map, &after)?;
     let seconds = started.elapsed().as_secs_f64();
     Ok(print(&format!("moved {} partitions in {seconds:.1} s", plan.moves.len()))?)
 }
@@ -211,8 +213,17 @@ fn stage(map: &Map, partition: &Partition) -> (&'static str, Vec<u32>) {
     }
 }
 
-fn check_outcome(plan: &Plan, after: &ClusterStatus) -> Result<()> {
-    let undone = plan.moves.iter().filter(|(id, to)| {
+fn check_outcome(plan: &Plan, before: &Map, after: &ClusterStatus) -> Result<()> {
+    let leaves = |node: &u32| {
+        plan.removed.contains(node) || before.member(*node).is_some_and(|it| !it.is_staying())
+    };
+    let needs_repair = |map: &Map, id, to: &Placement| {
+        let copies = map.assignment(id).map_or(&[][..], |it| &it.copies);
+        copies.len() < to.copies.len() || copies.iter().any(leaves)
+    };
+    // A repair goes to another node if its target has no room.
+    let is_repaired = |id, to| needs_repair(before, id, to) && !needs_repair(&after.map, id, to);
+    let undone = plan.moves.iter().filter(|(id, to)| !is_repaired(*id, to)).filter(|(id, to)| {
         after.map.assignment(*id).is_none_or(|now| !to.copies.iter().all(|&n| now.is_held_by(n)))
     });
     let (undone, planned) = (undone.count(), plan.moves.len());
@@ -222,9 +233,11 @@ fn check_outcome(plan: &Plan, after: &ClusterStatus) -> Result<()> {
     Ok(())
 }
 
-fn summary(plan: &Plan) -> String {
+fn summary(plan: &Plan, map: &Map, request: &Rebalance) -> String {
     if plan.moves.is_empty() {
-        return "placement is even; nothing to move".into();
+        let is_uneven = plan_rebalance(map, request).is_ok_and(|it| !it.moves.is_empty());
+        let even = if is_uneven { "as even as the nodes' memory allows" } else { "even" };
+        return format!("placement is {even}; nothing to move");
     }
     format!(
         "{} partitions to move: {} copies to build, {} actives to hand over",
@@ -242,5 +255,5 @@ fn print_moves(status: &ClusterStatus, plan: &Plan) -> Result<()> {
             from.home, to.home, from.assignment.copies, to.copies
         ))?;
     }
-    Ok(print(&format!("dry run: {}", summary(plan)))?)
+    Ok(())
 }

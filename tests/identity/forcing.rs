@@ -227,16 +227,13 @@ fn new_nodes_on_the_lost_hosts_end_a_rebuilds_wait_for_memory() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn third_copies_leave_room_for_the_second_copies_of_partitions_that_wait() {
     let mut site = two_sites_filled_to(68, |it| it.rebuild_delay = Duration::from_secs(3));
     (3..6).for_each(|node| site.kill(node).unwrap());
-    // The third copies may all fit, or some may wait.
-    eventually("the rebuild begins", || fullest(&site) >= 80);
+    await_lack_of_room(&mut site);
     await_end_of_moves(&site);
-    let (succeeded, said) = site.attempt(0, ACCEPT);
-    assert!(succeeded || said.contains("wait for the memory for a second copy"), "{said}");
-    assert!(succeeded, "known bug: {said}");
+    site.run(0, ACCEPT);
+    site.await_seats(0);
 }
 
 #[test]

@@ -131,7 +131,6 @@ fn another_copy_stops_cleanly_without_waiting_out_its_limit() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_rebalance_onto_a_new_node_makes_room_for_a_declined_copy() {
     let (mut outgrown, _) = Outgrown::start();
     let id = outgrown.lab.add_node().unwrap();
@@ -139,10 +138,14 @@ fn a_rebalance_onto_a_new_node_makes_room_for_a_declined_copy() {
     cluster.edit_config(id, |it| it.memory_limit = Some(ByteSize::b(32 * LIMIT))).unwrap();
     cluster.start(id).unwrap();
     let (seed, new) = (cluster.client_address(0), cluster.client_address(id));
-    let words = ["rebalance", "--node", &seed, "--add", &new];
-    let output = Command::new(built_binary()).args(words).output().unwrap();
-    assert!(output.status.success(), "{output:?}");
-    let map = cluster.admin().status().unwrap().map;
-    let has_left = |&it: &u16| !map.assignment(it).unwrap().is_held_by(AWAY);
-    assert!(LARGE.iter().any(has_left), "known bug: both stay where only one fits");
+    // The second would even out the counts by any copy, if it did not know their sizes.
+    for words in [&["--add", &new][..], &[]] {
+        let mut command = Command::new(built_binary());
+        let output = command.args(["rebalance", "--node", &seed]).args(words).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        let map = cluster.admin().status().unwrap().map;
+        let has_left = |&it: &u16| !map.assignment(it).unwrap().is_held_by(AWAY);
+        assert!(LARGE.iter().any(has_left), "both stay where only one fits");
+    }
+    cluster.wait_until(PATIENCE, ClusterStatus::is_settled).unwrap();
 }

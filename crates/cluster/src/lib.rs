@@ -3,7 +3,7 @@
 //! - The [`Map`] is the replicated state machine. Only [`Map::apply`] changes it.
 //! - Each node feeds its copies' reports to a [`Reporter`], which builds its [`Heartbeat`]s.
 //! - The Raft leader runs a [`Controller`], which turns heartbeats into [`Command`]s to propose.
-//! - [`plan_rebalance`] turns an operator's request into a [`Plan`], which is also its dry run.
+//! - [`plan_rebalance_within`] turns an operator's request into a [`Plan`], which is also its dry run.
 //!
 //! Nothing here reads a clock or draws a random number, so a simulation replays exactly.
 
@@ -29,7 +29,7 @@ pub use heartbeat::{Delays, Heartbeat, HeartbeatReply, Reporter, Vitals};
 pub use map::{COPIES, MAX_PARTITIONS, Map, MoveCounts, Split};
 pub use member::{Member, MemberState, NodeInfo};
 pub use partition::{Move, Partition, Placement, Step, is_majority};
-pub use placement::{Plan, PlanError, Rebalance, plan_rebalance};
+pub use placement::{Plan, PlanError, Rebalance, Room, plan_rebalance, plan_rebalance_within};
 pub use racks::{RackRisk, foresee_rack_risks, rack_risks};
 pub use settings::Settings;
 pub use slowness::{Overload, OverloadMeter, SlowCause, Slowness};

@@ -1,6 +1,6 @@
 //! What a node says of its memory, so that no move overfills it (rule D2).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use braidstream_replication::PartitionId;
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,9 @@ pub struct Space {
     /// The sizes of its large copies. To list them all would make heartbeats long.
     pub large: BTreeMap<PartitionId, u64>,
     pub largest_other: u64,
+    /// The copies that stay behind, because it has no memory for what they lack.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub declined: BTreeSet<PartitionId>,
 }
 
 impl Space {

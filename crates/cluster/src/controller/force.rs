@@ -8,6 +8,7 @@ use braidstream_replication::{NodeId, NodeList, PartitionId, Position};
 use serde::{Deserialize, Serialize};
 
 use super::health::{WaitReason, name_nodes, wait_cause};
+use super::spares::Spares;
 use super::view::View;
 use super::votes::Votes;
 use crate::partition::{majority_of, nodes_where};
@@ -73,40 +74,18 @@ pub(super) fn plan_force(view: &View) -> ForcePlan {
     ForcePlan { losses, undecided, without_room, command: Command::Steps(steps) }
 }
 
-/// The live nodes that can take new copies.
-struct Spares {
-    headroom: BTreeMap<NodeId, u64>,
-    usual_sizes: BTreeMap<NodeId, u64>,
-    are_overfilled: bool,
-}
-
-impl Spares {
-    fn new(view: &View) -> Self {
-        let (mut headroom, mut usual_sizes) = (BTreeMap::new(), BTreeMap::new());
-        for member in view.map.members().filter(|member| view.is_up(member.info.id)) {
-            let node = member.info.id;
-            let space = view.vitals(node).map(|it| it.space.clone()).unwrap_or_default();
-            usual_sizes.insert(node, space.usual_size(view.map.partitions_using(node).count()));
-            headroom.extend(member.is_staying().then_some((node, space.headroom)));
+/// What each node would give to second copies, if the partitions that lack a live majority were
+/// forced. It goes by the map and not by answers, which a new controller has yet to collect.
+pub(super) fn room_for_second_copies(view: &View) -> BTreeMap<NodeId, u64> {
+    let mut spares = None;
+    for (id, partition) in view.map.partitions().filter(|(_, entry)| entry.active().is_none()) {
+        let alive = nodes_where(&partition.assignment.holders(), |node| view.map.is_alive(node));
+        if alive.len() < majority_of(&partition.assignment.copies) {
+            let spares = spares.get_or_insert_with(|| Spares::new(view));
+            forced_copies(view, id, partition, alive.into_iter(), spares);
         }
-        Self { headroom, usual_sizes, are_overfilled: false }
     }
-
-    fn size_on(&self, view: &View, node: NodeId, id: PartitionId) -> u64 {
-        let large = view.vitals(node).and_then(|vitals| vitals.space.large.get(&id));
-        large.or(self.usual_sizes.get(&node)).copied().unwrap_or(0)
-    }
-
-    /// They take turns, unless one lacks the room.
-    fn take(&mut self, id: PartitionId, size: u64, copies: &[NodeId]) -> Option<NodeId> {
-        let mut free = Vec::from_iter(self.headroom.iter_mut().filter(|it| !copies.contains(it.0)));
-        let turn = usize::from(id) % free.len().max(1);
-        free.rotate_left(turn);
-        let (&node, headroom) = free.into_iter().min_by_key(|(_, headroom)| **headroom < size)?;
-        self.are_overfilled |= *headroom < size;
-        *headroom = headroom.saturating_sub(size);
-        Some(node)
-    }
+    spares.map(|it| it.taken).unwrap_or_default()
 }
 
 /// The holders that are present, best first. If they are no majority, other live nodes join them

@@ -11,6 +11,7 @@ mod moves;
 mod outliers;
 mod reconciler;
 mod reservations;
+mod spares;
 mod view;
 mod votes;
 
@@ -27,7 +28,7 @@ use reconciler::{Decision, Reconciler, Timers};
 use reservations::Reservations;
 use view::View;
 
-use crate::placement::{plan_repair, plan_share};
+use crate::placement::{Room, plan_repair, plan_share};
 use crate::{Command, Heartbeat, HeartbeatReply, Map, PartitionStep, Settings, Step};
 
 /// Turns heartbeats into commands. Make a new one whenever this node becomes the Raft leader.
@@ -96,6 +97,9 @@ impl Controller {
         for (id, partition) in map.changed_since(&older) {
             self.timers[usize::from(id)].follow(older.partition(id), partition, self.view.now);
             self.dirty.insert(id);
+            if older.assignment(id).is_some_and(|it| partition.was_forced_after(it.epoch)) {
+                self.reservations.note_forcing(partition, self.view.now);
+            }
         }
         let changed = map.members().filter(|member| older.member(member.info.id) != Some(member));
         for member in changed {
@@ -180,14 +184,27 @@ impl Controller {
     }
 
     pub fn health(&self) -> Health {
-        let lacking_room = self.reservations.lacking_room.iter().copied();
-        let lacking_room = lacking_room.filter(|_| !self.requeued.is_empty()).collect();
-        Health { lacking_room, ..health::health(&self.view) }
+        Health { lacking_room: self.lacking_room().collect(), ..health::health(&self.view) }
+    }
+
+    /// Which copies fit where, for [`plan_rebalance_within`](crate::plan_rebalance_within).
+    pub fn room(&self) -> Room {
+        reservations::room(&self.view)
     }
 
     /// What forcing the elections of all waiting partitions would do.
     pub fn plan_force(&self) -> ForcePlan {
         force::plan_force(&self.view)
+    }
+
+    fn lacking_room(&self) -> impl Iterator<Item = NodeId> {
+        self.reservations.lacking_room.iter().copied().filter(|_| !self.requeued.is_empty())
+    }
+
+    /// Room may turn up elsewhere with no change of the map.
+    fn waits_for_room(&self) -> bool {
+        let mut vitals = self.view.nodes.keys().filter_map(|&node| self.view.vitals(node));
+        self.lacking_room().next().is_some() || vitals.any(|it| !it.space.declined.is_empty())
     }
 
     fn decide_members(&mut self) -> Vec<Command> {
@@ -268,14 +285,14 @@ impl Controller {
     /// Rebuilds lost copies, drops removed nodes, and gives a node that was lost its share back.
     fn review_placement(&mut self) -> Vec<Command> {
         let view = &self.view;
-        if !self.review_wanted || view.now < self.next_review {
+        if view.now < self.next_review || !(self.review_wanted || self.waits_for_room()) {
             return Vec::new();
         }
         let map = &view.map;
-        let mut plan = plan_repair(map, |node| view.is_catching_up(node));
+        let mut plan = plan_repair(map, || self.room(), |node| view.is_catching_up(node));
         let all_stable = map.members().all(|m| !m.is_staying() || view.is_stable(m.info.id));
         if plan.is_none() && map.is_share_owed() && all_stable {
-            plan = plan_share(map, |node| reservations::is_full(view, node));
+            plan = plan_share(map, self.room());
         }
         let commands: Vec<Command> = (map.members())
             .filter(|member| member.removing && !map.uses(member.info.id))

@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
+use super::force::room_for_second_copies;
 use super::view::View;
 use crate::Partition;
+use crate::placement::Room;
 
 /// A finished copy keeps its reservation for this long, by when its node's heartbeats count it.
 const REPORTING_TIME: Millis = 1_000;
@@ -17,7 +19,8 @@ pub(super) struct Reservations {
     totals: BTreeMap<NodeId, u64>,
     /// Until when each node's room is unknown, because of a forced election.
     unsettled: BTreeMap<NodeId, Millis>,
-    has_looked_for_forced: bool,
+    /// Each node's room in this batch, once a move has asked.
+    free: Option<BTreeMap<NodeId, u64>>,
     /// The nodes that, in the last batch, could not have taken a copy even with no other under way.
     pub lacking_room: BTreeSet<NodeId>,
 }
@@ -27,7 +30,7 @@ impl Reservations {
     pub fn renew(&mut self, view: &View, partitions: impl Iterator<Item = PartitionId>) {
         self.lacking_room.clear();
         self.totals.clear();
-        self.has_looked_for_forced = false;
+        self.free = None;
         self.copies.retain(|_, (_, until)| view.now < *until);
         for (&(node, _), (bytes, _)) in &self.copies {
             *self.totals.entry(node).or_default() += bytes;
@@ -40,18 +43,25 @@ impl Reservations {
     }
 
     pub fn has_room(&mut self, view: &View, id: PartitionId, partition: &Partition) -> bool {
-        if !std::mem::replace(&mut self.has_looked_for_forced, true) {
+        if self.free.is_none() {
             self.note_forced_copies(view);
         }
+        let free = self.free.get_or_insert_with(|| free_bytes(view));
         let size = size_of(view, id, partition);
         partition.newcomers().into_iter().all(|node| {
             if self.unsettled.get(&node).is_some_and(|&until| view.now < until) {
                 return false;
             }
-            let room = room_on(view, node);
+            let room = free.get(&node).copied().unwrap_or(0);
             self.lacking_room.extend((size > room).then_some(node));
             self.totals.get(&node).unwrap_or(&0) + size <= room
         })
+    }
+
+    /// Its copies may be filled before any move asks for room, and yet not be reported.
+    pub fn note_forcing(&mut self, partition: &Partition, now: Millis) {
+        let copies = partition.assignment.copies.iter();
+        self.unsettled.extend(copies.map(|&node| (node, now + REPORTING_TIME)));
     }
 
     /// A forced election makes empty copies that cannot wait for room, so they take theirs first.
@@ -79,14 +89,21 @@ impl Reservations {
     }
 }
 
-/// Whether `node` lacks the room for a copy of an ordinary size.
-pub(super) fn is_full(view: &View, node: NodeId) -> bool {
-    let mut all = view.nodes.keys().filter_map(|&other| view.vitals(other));
-    all.any(|vitals| vitals.space.largest_other > room_on(view, node))
+pub(super) fn room(view: &View) -> Room {
+    let declined_by = |node| view.vitals(node).into_iter().flat_map(|it| &it.space.declined);
+    let declined = view.nodes.keys().flat_map(|&node| declined_by(node).map(move |&id| (id, node)));
+    Room::new(&view.map, free_bytes(view), declined.collect(), |id, it| size_of(view, id, it))
 }
 
-fn room_on(view: &View, node: NodeId) -> u64 {
-    view.vitals(node).map_or(0, |vitals| vitals.space.room)
+/// What moves may take on each node that has loaded. A partition that waits with one copy comes
+/// first: no copy is ever given back, so its forced election would find the room gone.
+fn free_bytes(view: &View) -> BTreeMap<NodeId, u64> {
+    let kept = room_for_second_copies(view);
+    let free_on = |&node: &NodeId| {
+        let room = view.vitals(node).filter(|vitals| vitals.loaded)?.space.room;
+        Some((node, room.saturating_sub(kept.get(&node).copied().unwrap_or(0))))
+    };
+    view.nodes.keys().filter_map(free_on).collect()
 }
 
 fn size_of(view: &View, id: PartitionId, partition: &Partition) -> u64 {

@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use arrayvec::ArrayVec;
 use braidstream_replication::{MAX_COPIES, NodeId};
 
+use super::Room;
 use crate::{COPIES, Member, NodeInfo, Placement};
 
 /// Batches shrink when they are spread over many links, so layouts aim for no more peers than this.
@@ -20,8 +21,8 @@ pub(super) struct DraftNode {
     pub stays: bool,
     /// It may be given more.
     pub receives: bool,
-    /// It may be given more actives, but only of the partitions that it holds.
-    pub is_full: bool,
+    /// The bytes of the copies that were sent here because they did not fit elsewhere.
+    promised: u64,
     /// It held nothing when the draft began.
     is_new: bool,
     pub homes: usize,
@@ -38,6 +39,7 @@ pub(super) type Team = ArrayVec<Slot, MAX_COPIES>;
 pub(super) struct Draft {
     pub nodes: Vec<DraftNode>,
     teams: Vec<Team>,
+    room: Room,
     /// A small change to a large cluster: load is passed along between nodes that are peers already.
     keeps_peers: bool,
     /// No data exists yet, so a move costs nothing.
@@ -62,7 +64,7 @@ impl Draft {
             info: member.info.clone(),
             stays: stays(member),
             receives: stays(member),
-            is_full: false,
+            promised: 0,
             is_new: false,
             homes: 0,
             copies: 0,
@@ -70,7 +72,8 @@ impl Draft {
             shared_with: vec![0; members.len()],
         };
         let nodes = members.iter().map(node_for).collect();
-        let mut draft = Self { nodes, teams: Vec::new(), keeps_peers: false, is_blank: false };
+        let (teams, room) = (Vec::new(), Room::default());
+        let mut draft = Self { nodes, teams, room, keeps_peers: false, is_blank: false };
         for (partition, to) in layout.into_iter().enumerate() {
             let mut team: Team = to.copies.iter().filter_map(|&id| draft.slot_of(id)).collect();
             team.sort_by_key(|&slot| draft.nodes[slot].info.id != to.home);
@@ -86,6 +89,40 @@ impl Draft {
     /// For a layout that holds no data: evens it out exactly, and among peers only.
     pub fn blank(self) -> Self {
         Self { keeps_peers: true, is_blank: true, ..self }
+    }
+
+    pub fn within(self, room: Room) -> Self {
+        Self { room, ..self }
+    }
+
+    /// Whether `node` has the memory for this one copy. Sizes are upper bounds, so to add up a whole
+    /// plan's would rule out plans that fit.
+    pub fn fits(&self, partition: usize, node: Slot) -> bool {
+        self.room.fits(partition, self.nodes[node].info.id, 0)
+    }
+
+    /// If the copy in place `index` does not fit on its node, gives it to one where it does. With
+    /// `keeps_racks`, that may not put more of the partition's copies in one rack.
+    pub fn find_room(&mut self, partition: usize, index: usize, keeps_racks: bool) {
+        let from = self.teams[partition][index];
+        if self.fits(partition, from) {
+            return;
+        }
+        let clashes = |slot| self.rack_clashes(partition, index, slot);
+        let helps = |slot: Slot| {
+            let node = &self.nodes[slot];
+            self.room.fits(partition, node.info.id, node.promised)
+                && !(keeps_racks && clashes(slot) > clashes(from))
+        };
+        if let Some(to) = self.best_for(partition, index, helps) {
+            self.nodes[to].promised += self.room.needed(partition, self.nodes[to].info.id);
+            self.put(partition, index, to);
+        }
+    }
+
+    /// Keeps further copies off the nodes that have not said how much room they have.
+    pub fn avoid_unknown_room(&mut self) {
+        self.nodes.iter_mut().for_each(|node| node.receives &= self.room.is_known(node.info.id));
     }
 
     /// Whether the nodes have few enough peers on average.
@@ -172,21 +209,17 @@ impl Draft {
     ) -> Option<Slot> {
         let team = &self.teams[partition];
         let fair_share = self.fair_share_of_copies();
-        let has_room = |&slot: &Slot| !self.nodes[slot].is_full;
-        self.receivers()
-            .filter(has_room)
-            .filter(|&slot| !team.contains(&slot) && test(slot))
-            .min_by_key(|&slot| {
-                let node = &self.nodes[slot];
-                (
-                    self.rack_clashes(partition, index, slot),
-                    !self.keeps_peers_few(partition, index, slot),
-                    node.copies.saturating_sub(fair_share - 1),
-                    self.new_peers(partition, index, slot),
-                    self.nodes[team[0]].replicas_on[slot],
-                    node.copies,
-                )
-            })
+        self.receivers().filter(|&slot| !team.contains(&slot) && test(slot)).min_by_key(|&slot| {
+            let node = &self.nodes[slot];
+            (
+                self.rack_clashes(partition, index, slot),
+                !self.keeps_peers_few(partition, index, slot),
+                node.copies.saturating_sub(fair_share - 1),
+                self.new_peers(partition, index, slot),
+                self.nodes[team[0]].replicas_on[slot],
+                node.copies,
+            )
+        })
     }
 
     /// The copies per receiving node, rounded up.

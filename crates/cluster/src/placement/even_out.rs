@@ -39,10 +39,15 @@ fn fresh_draft(nodes: &[NodeInfo], partitions: usize) -> Draft {
 }
 
 fn improve(mut draft: Draft) -> Draft {
+    let has_leaver = |it| draft.team(it).iter().any(|&slot| !draft.nodes[slot].stays);
+    let have_leavers = Vec::from_iter((0..draft.partition_count()).map(has_leaver));
     even_out_homes(&mut draft);
-    for partition in 0..draft.partition_count() {
+    for (partition, had_leaver) in have_leavers.into_iter().enumerate() {
         draft.replace_leavers(partition, None);
-        separate_racks(&mut draft, partition);
+        (0..draft.team(partition).len()).for_each(|index| draft.find_room(partition, index, true));
+        separate_racks(&mut draft, partition, |draft, slot| draft.fits(partition, slot));
+        // A new home may have taken the leaver's place from another rack. Better to wait for room.
+        separate_racks(&mut draft, partition, |_, _| had_leaver);
     }
     even_out_replicas(&mut draft);
     pass_homes_along(&mut draft);
@@ -66,7 +71,7 @@ fn even_out_homes(draft: &mut Draft) {
         let receiver = (neighbour.into_iter())
             .chain(draft.team(partition).iter().copied())
             .chain(draft.receivers())
-            .filter(|slot| !draft.nodes[*slot].is_full || draft.team(partition).contains(slot))
+            .filter(|&slot| draft.fits(partition, slot))
             .filter(|&slot| draft.nodes[slot].homes < quotas[slot])
             .filter_map(|slot| Some((slot, place_for(draft, partition, slot)?)))
             .find(|&(slot, place)| draft.keeps_peers_few(partition, place, slot));
@@ -137,10 +142,11 @@ fn pass_run(draft: &mut Draft, start: usize, length: usize, to: Slot) {
     }
 }
 
-fn separate_racks(draft: &mut Draft, partition: usize) {
+fn separate_racks(draft: &mut Draft, partition: usize, allows: impl Fn(&Draft, Slot) -> bool) {
     for index in 1..draft.team(partition).len() {
         let clashes = draft.rack_clashes(partition, index, draft.team(partition)[index]);
-        let is_better = |slot| draft.rack_clashes(partition, index, slot) < clashes;
+        let is_better =
+            |slot| draft.rack_clashes(partition, index, slot) < clashes && allows(draft, slot);
         if clashes > 0
             && let Some(node) = draft.best_for(partition, index, is_better)
         {
@@ -179,6 +185,7 @@ fn move_replicas(
             let helps = |to: Slot| {
                 draft.nodes[to].copies + tolerated < draft.nodes[from].copies
                     && allows(draft, home, from, to)
+                    && draft.fits(partition, to)
                     && draft.keeps_peers_few(partition, index, to)
                     && draft.rack_clashes(partition, index, to)
                         <= draft.rack_clashes(partition, index, from)

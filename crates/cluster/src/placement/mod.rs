@@ -3,6 +3,7 @@
 mod draft;
 mod even_out;
 mod ring;
+mod room;
 mod shuffle;
 
 use braidstream_replication::{NodeId, PartitionId};
@@ -11,9 +12,10 @@ use serde::{Deserialize, Serialize};
 use draft::Draft;
 pub(crate) use even_out::first_layout;
 pub(crate) use ring::ring_layout;
+pub use room::Room;
 
 use crate::partition::same_nodes;
-use crate::{COPIES, CommandError, Map, Member, MemberState, NodeInfo, Placement};
+use crate::{COPIES, CommandError, Map, Member, MemberState, NodeInfo, Partition, Placement};
 
 /// An operator's request.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,19 +59,28 @@ pub enum PlanError {
     Removed(NodeId),
 }
 
-/// Works out the moves for an operator's request. Nothing changes until the plan is proposed.
+/// As [`plan_rebalance_within`], if every node had room for everything.
 pub fn plan_rebalance(map: &Map, request: &Rebalance) -> Result<Plan, PlanError> {
+    plan_rebalance_within(map, Room::default(), request)
+}
+
+/// Works out the moves for an operator's request. Nothing changes until the plan is proposed.
+pub fn plan_rebalance_within(
+    map: &Map,
+    room: Room,
+    request: &Rebalance,
+) -> Result<Plan, PlanError> {
     if !map.is_bootstrapped() {
         return Err(CommandError::NotBootstrapped.into());
     }
     let is_emptying = map.members().any(|it| !it.is_staying() && map.uses(it.info.id));
     match (map.move_counts().remaining(), request) {
-        (0, Rebalance::EvenOut { add, remove }) => plan_even_out(map, add, remove),
+        (0, Rebalance::EvenOut { add, remove }) => plan_even_out(map, room, add, remove),
         // The earlier moves may be waiting for the memory that these nodes bring, or for a dead node.
         (_, Rebalance::EvenOut { add, remove })
             if (is_emptying && !add.is_empty()) || remove.iter().any(|&it| !map.is_alive(it)) =>
         {
-            plan_even_out(map, add, remove)
+            plan_even_out(map, room, add, remove)
         }
         (0, Rebalance::Shuffle(count)) => {
             check_all_are_up(map, |_| false)?;
@@ -81,7 +92,12 @@ pub fn plan_rebalance(map: &Map, request: &Rebalance) -> Result<Plan, PlanError>
     }
 }
 
-fn plan_even_out(map: &Map, add: &[NodeInfo], remove: &[NodeId]) -> Result<Plan, PlanError> {
+fn plan_even_out(
+    map: &Map,
+    mut room: Room,
+    add: &[NodeInfo],
+    remove: &[NodeId],
+) -> Result<Plan, PlanError> {
     if let Some(&unknown) = remove.iter().find(|&&node| map.member(node).is_none()) {
         return Err(CommandError::UnknownNode(unknown).into());
     }
@@ -98,7 +114,9 @@ fn plan_even_out(map: &Map, add: &[NodeInfo], remove: &[NodeId]) -> Result<Plan,
     if left < copies {
         return Err(PlanError::TooFewNodes { left, copies });
     }
-    let placements = even_out::even_out(Draft::new(destinations(map), members.values(), stays));
+    room.close_declining_nodes();
+    let draft = Draft::new(destinations(map), members.values(), stays).within(room);
+    let placements = even_out::even_out(draft);
     Ok(Plan { added, removed: remove.to_vec(), evens_out: true, ..plan_for(map, placements) })
 }
 
@@ -110,14 +128,14 @@ fn check_all_are_up(map: &Map, is_exempt: impl Fn(NodeId) -> bool) -> Result<(),
 }
 
 /// Gives a node that was lost its share back. Nobody asked for that, so it waits for no room.
-pub(crate) fn plan_share(map: &Map, is_full: impl Fn(NodeId) -> bool) -> Option<Plan> {
+pub(crate) fn plan_share(map: &Map, mut room: Room) -> Option<Plan> {
     if map.move_counts().remaining() > 0 {
         return None;
     }
-    let mut draft = Draft::new(destinations(map), map.members(), Member::is_staying);
+    room.close_declining_nodes();
+    let draft = Draft::new(destinations(map), map.members(), Member::is_staying).within(room);
     // Every member may be lost or leaving.
     draft.receivers().next()?;
-    draft.nodes.iter_mut().for_each(|node| node.is_full = is_full(node.info.id));
     Some(Plan { evens_out: true, ..plan_for(map, even_out::even_out(draft)) })
 }
 
@@ -130,7 +148,11 @@ fn destinations(map: &Map) -> impl Iterator<Item = Placement> {
 /// When a lost node has returned and caught up, the moves that would still take copies off it are
 /// withdrawn. They may be waiting for room that no other node has, and its share is planned only
 /// after them. A mere start is not enough, or a crash loop would undo the rebuild each time round.
-pub(crate) fn plan_repair(map: &Map, is_catching_up: impl Fn(NodeId) -> bool) -> Option<Plan> {
+pub(crate) fn plan_repair(
+    map: &Map,
+    room: impl FnOnce() -> Room,
+    is_catching_up: impl Fn(NodeId) -> bool,
+) -> Option<Plan> {
     let wanted = COPIES.min(map.members().count());
     let is_short = map.partitions().any(|(_, entry)| entry.assignment.copies.len() < wanted);
     if !is_short && !map.is_share_owed() && map.members().all(Member::is_staying) {
@@ -143,7 +165,7 @@ pub(crate) fn plan_repair(map: &Map, is_catching_up: impl Fn(NodeId) -> bool) ->
         let is_needless = from.copies.iter().any(|&node| stays(node) && !to.copies.contains(&node));
         if map.is_share_owed() && is_needless && !partition.is_joint() { from } else { to }
     });
-    let mut draft = Draft::new(layout, map.members(), Member::is_staying);
+    let mut draft = Draft::new(layout, map.members(), Member::is_staying).within(room());
     draft.avoid(|node| map.member(node).is_none_or(|member| member.state != MemberState::Up));
     for (id, partition) in map.partitions().filter(|(_, partition)| !partition.is_joint()) {
         draft.replace_leavers(id.into(), partition.last_active);
@@ -156,7 +178,28 @@ pub(crate) fn plan_repair(map: &Map, is_catching_up: impl Fn(NodeId) -> bool) ->
         };
         draft.drop_copies(id.into(), |node| map.was_given_up(node) || is_gone_target(node));
     }
+    draft.avoid_unknown_room();
+    for (id, partition) in map.partitions().filter(|(_, partition)| !partition.is_joint()) {
+        redirect_repair(map, &mut draft, id.into(), partition);
+    }
     Some(plan_for(map, draft.into_placements())).filter(|plan| !plan.moves.is_empty())
+}
+
+/// Takes a repair from a target that has no room for it to one that has. Nothing else changes its
+/// target, so plans cannot go round in circles.
+fn redirect_repair(map: &Map, draft: &mut Draft, id: usize, partition: &Partition) {
+    let copies = &partition.assignment.copies;
+    let leaves = |&node: &NodeId| map.member(node).is_none_or(|it| !it.is_staying());
+    // A copy that shares a rack is better than none, but not than one that is still there.
+    let lacks_a_copy = copies.len() < draft.team(id).len()
+        || copies.iter().any(|node| leaves(node) && !map.is_alive(*node));
+    if partition.active().is_some() && (lacks_a_copy || copies.iter().any(leaves)) {
+        for index in 0..draft.team(id).len() {
+            if !copies.contains(&draft.nodes[draft.team(id)[index]].info.id) {
+                draft.find_room(id, index, !lacks_a_copy);
+            }
+        }
+    }
 }
 
 fn plan_for(map: &Map, placements: Vec<Placement>) -> Plan {

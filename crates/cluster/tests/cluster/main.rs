@@ -5,6 +5,7 @@ mod drain;
 mod elections;
 mod map;
 mod members;
+mod memory;
 mod model;
 mod moves;
 mod placement;

@@ -238,21 +238,6 @@ fn a_lost_node_that_returns_keeps_the_copies_for_which_no_other_had_room() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
-fn a_rebuild_goes_to_the_nodes_that_have_room() {
-    let settings = Settings { rebuild_delay: 1000, ..Settings::default() };
-    let mut world = World::running_with(5, 40, settings);
-    world.full.extend([4]);
-    world.kill(0);
-    world.run_until(2000, |world| world.state(0) == MemberState::Lost);
-    world.run(10_000);
-    let waiting = world.map.move_counts().remaining();
-    world.full.clear();
-    world.run_until(5000, |world| !world.map.uses(0));
-    assert_eq!(waiting, 0, "known bug: moves waited for the one full node");
-}
-
-#[test]
 fn a_node_that_keeps_dying_before_it_has_caught_up_does_not_undo_its_rebuild() {
     let mut world = World::running(4, 20);
     world.settings.rebuild_delay = 1000;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use braidstream_cluster::{
     Command, CommandError, Map, MemberState, Plan, PlanError, PossibleLoss, Rebalance,
-    plan_rebalance,
+    plan_rebalance_within,
 };
 use braidstream_replication::NodeId;
 use openraft::impls::ProgressResponder;
@@ -119,7 +119,9 @@ impl Leader {
         let map = node.feed.latest().map;
         check_keys_are_valid(node, &map, &request)?;
         let staying = map.members().filter(|member| member.is_staying()).count();
-        let plan = node.host.blocking(move || (plan_rebalance(&map, &request), turn).0);
+        let room = self.controller.lock().room();
+        let plan =
+            node.host.blocking(move || (plan_rebalance_within(&map, room, &request), turn).0);
         let plan = plan.await.map_err(|_| RequestError::NoAnswer)??;
         // A voter leaves only if two others stay, so a sole survivor's removal would never end.
         if staying == 1 && plan.added.len() == 1 && !plan.removed.is_empty() {

@@ -46,6 +46,9 @@ impl<T: Table> Node<T> {
             space.large.extend(&sizes.large);
             space.largest_other = space.largest_other.max(sizes.largest_other);
         }
+        let partitions = (0..self.identity.partitions).map(|it| it as PartitionId);
+        let replicas = partitions.filter(|&it| !self.replicator.is_active(it));
+        space.declined.extend(replicas.filter(|&it| self.replicator.copy_status(it).lacks_room));
         space
     }
 }

@@ -254,7 +254,7 @@ impl NodeStatus {
                 Some("has not registered with the Raft group".into())
             }
             NodeState::Up if self.without_room > 0 => Some(format!(
-                "has no memory to catch up {} copies; delete keys, or raise its memory_limit",
+                "has no memory to catch up {} copies; delete keys, raise its memory_limit, or add a node",
                 self.without_room
             )),
             NodeState::Up if self.unproven > 0 => Some(not_caught_up(self.unproven)),

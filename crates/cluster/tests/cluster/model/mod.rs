@@ -1,5 +1,6 @@
 //! A cluster in which only the controller is real. It panics if a committed record is ever lost.
 
+mod memory;
 mod node;
 mod step;
 
@@ -7,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use braidstream_cluster::{
     Command, Controller, Delays, Map, MemberState, NodeInfo, Partition, Plan, Rebalance, Settings,
-    plan_rebalance,
+    plan_rebalance_within,
 };
 use braidstream_replication::{Epoch, Millis, NodeId, PartitionId};
 use rand::SeedableRng;
@@ -41,6 +42,10 @@ pub struct World {
     pub lag_ms: Millis,
     /// Nodes that have no room for another copy.
     pub full: BTreeSet<NodeId>,
+    /// How many copies a node has memory for. The others have plenty.
+    pub limits: BTreeMap<NodeId, u64>,
+    /// Copies that take no records, for want of memory.
+    pub declined: BTreeSet<(PartitionId, NodeId)>,
     /// Each node's wall clock minus its steady clock.
     pub wall_leads_ms: BTreeMap<NodeId, i64>,
     /// Nodes whose clocks most members have not confirmed.
@@ -76,7 +81,11 @@ pub fn new_map(members: Vec<NodeInfo>, partitions: u32) -> Map {
 impl World {
     /// A cluster none of whose nodes has started. Two more nodes stand by, outside it.
     pub fn new(nodes: NodeId, partitions: u32, settings: Settings, seed: u64) -> Self {
-        let map = new_map((0..nodes).map(info).collect(), partitions);
+        Self::on(new_map((0..nodes).map(info).collect(), partitions), settings, seed)
+    }
+
+    fn on(map: Map, settings: Settings, seed: u64) -> Self {
+        let (nodes, partitions) = (map.members().count(), map.partition_count());
         Self {
             now: 0,
             controller: Controller::new(settings.clone(), map.clone(), 0),
@@ -91,12 +100,14 @@ impl World {
             late_ms: BTreeMap::new(),
             lag_ms: 0,
             full: BTreeSet::new(),
+            limits: BTreeMap::new(),
+            declined: BTreeSet::new(),
             wall_leads_ms: BTreeMap::new(),
             unconfirmed: BTreeSet::new(),
             trouble: 0.0,
             write_rate: 0.1,
             applied: Vec::new(),
-            committed: vec![Default::default(); partitions as usize],
+            committed: vec![Default::default(); partitions],
             rng: ChaCha8Rng::seed_from_u64(seed),
             proposals: Vec::new(),
         }
@@ -108,7 +119,12 @@ impl World {
     }
 
     pub fn running_with(nodes: NodeId, partitions: u32, settings: Settings) -> Self {
-        let mut world = Self::new(nodes, partitions, settings, 1);
+        Self::running_on((0..nodes).map(info).collect(), partitions, settings)
+    }
+
+    pub fn running_on(members: Vec<NodeInfo>, partitions: u32, settings: Settings) -> Self {
+        let nodes = members.len() as NodeId;
+        let mut world = Self::on(new_map(members, partitions), settings, 1);
         (0..nodes).for_each(|node| world.start(node));
         world.settle();
         world.run(100);
@@ -168,7 +184,7 @@ impl World {
     }
 
     pub fn rebalance(&mut self, request: Rebalance) -> Plan {
-        let plan = plan_rebalance(&self.map, &request).unwrap();
+        let plan = plan_rebalance_within(&self.map, self.controller.room(), &request).unwrap();
         self.apply(plan.clone().into());
         plan
     }

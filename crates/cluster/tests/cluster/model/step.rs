@@ -1,10 +1,10 @@
 //! One tick of the model.
 
-use braidstream_cluster::{Command, Delays, Reporter, Space, Vitals};
+use braidstream_cluster::{Command, Delays, Reporter, Vitals};
 use braidstream_replication::{Assignment, NodeId, PartitionId, Report};
 use rand::RngExt;
 
-use super::{LEADER, TICK, World, info};
+use super::{LEADER, TICK, World};
 
 impl World {
     pub fn tick(&mut self) {
@@ -71,7 +71,7 @@ impl World {
             process.reporter = Some(Reporter::new(node, incarnation));
         } else if let Some(member) = self.map.member(node) {
             let (token, replaces) = (process.token, member.incarnation);
-            self.proposals.push(Command::Register { info: info(node), token, replaces });
+            self.proposals.push(Command::Register { info: member.info.clone(), token, replaces });
         }
     }
 
@@ -83,19 +83,18 @@ impl World {
             round_trips_ms: links_up.iter().map(|&to| (to, 1 + late(node) + late(to))).collect(),
             ..self.delays.get(&node).cloned().unwrap_or_default()
         };
-        let loaded = self.is_loaded(node);
+        let (loaded, space) = (self.is_loaded(node), self.space(node));
         let arrives = self.can_talk(node, LEADER) && !self.has_trouble();
         let Some(process) = &mut self.nodes[node as usize].process else { return };
         let Some(reporter) = &mut process.reporter else { return };
         let (stopping, lag_ms) = (process.stopping, self.lag_ms);
-        let room = if self.full.contains(&node) { 0 } else { 1 << 30 };
         reporter.set_vitals(Vitals {
             loaded,
             stopping,
             links_up,
             lag_ms,
             delays,
-            space: Space { room, largest_other: 1, ..Space::default() },
+            space,
             splits_at_last_write: 0,
             wall_lead_ms: self.wall_leads_ms.get(&node).copied().unwrap_or(0),
             wall_is_before_lag: false,
@@ -147,6 +146,7 @@ impl World {
             && !self.frozen.contains(&to)
             && !self.stalled.contains(&to)
             && !self.hung.contains(&to)
+            && !self.declined.contains(&(id, to))
             && (self.process(to).and_then(|process| process.map.assignment(id)))
                 .is_some_and(|known| known.epoch == sent.epoch && known.is_held_by(to))
     }

@@ -1,0 +1,178 @@
+//! Plans put copies where there is memory for them.
+
+use braidstream_cluster::{Command, MemberState, NodeInfo, Rebalance, Settings};
+use braidstream_replication::NodeId;
+use rand::RngExt;
+
+use crate::model::{World, info};
+
+fn even_out(add: &[NodeId], remove: &[NodeId]) -> Rebalance {
+    Rebalance::EvenOut { add: add.iter().copied().map(info).collect(), remove: remove.to_vec() }
+}
+
+fn soon_rebuilding(nodes: NodeId, partitions: u32) -> World {
+    World::running_with(nodes, partitions, Settings { rebuild_delay: 1000, ..Settings::default() })
+}
+
+/// One letter for each node's rack.
+fn in_racks(racks: &str, partitions: u32) -> World {
+    let node = |(id, rack): (_, char)| NodeInfo { rack: Some(rack.into()), ..info(id) };
+    let settings = Settings { rebuild_delay: 1000, ..Settings::default() };
+    World::running_on((0..).zip(racks.chars()).map(node).collect(), partitions, settings)
+}
+
+fn plans(world: &World) -> usize {
+    world.applied.iter().filter(|it| matches!(it, Command::Rebalance(_))).count()
+}
+
+#[test]
+fn a_rebuild_goes_to_the_nodes_that_have_room() {
+    let mut world = soon_rebuilding(5, 40);
+    world.full.extend([4]);
+    world.kill(0);
+    world.run_until(2000, |world| world.state(0) == MemberState::Lost);
+    world.run(10_000);
+    assert!(world.map.move_counts().remaining() == 0 && !world.map.uses(0));
+    assert_eq!(world.copies_on(4), 24);
+    world.start(0);
+    world.run_until(10_000, |world| world.actives_on(0) == 8);
+    world.settle();
+}
+
+#[test]
+fn a_rebuild_or_a_removal_goes_elsewhere_once_its_target_has_filled() {
+    for is_dead in [true, false] {
+        let mut world = soon_rebuilding(5, 40);
+        world.limits.insert(4, 30);
+        world.run(200);
+        match is_dead {
+            true => world.kill(0),
+            false => drop(world.rebalance(even_out(&[], &[0]))),
+        }
+        world.run_until(10_000, |world| !world.map.uses(0));
+        assert_eq!(world.copies_on(4), 27);
+    }
+}
+
+#[test]
+fn a_rebuild_that_fits_nowhere_is_planned_once_and_goes_on_when_any_node_has_room() {
+    let mut world = soon_rebuilding(5, 40);
+    world.full.extend(1..5);
+    world.kill(0);
+    world.run(5000);
+    assert_eq!((plans(&world), world.map.move_counts().queued), (1, 24));
+    world.full.remove(&2);
+    world.run(5000);
+    let mut waiting = world.map.partitions().filter(|(_, it)| it.assignment.is_held_by(0));
+    assert!(waiting.all(|(_, it)| it.assignment.is_held_by(2)));
+    assert_eq!(plans(&world), 2);
+}
+
+#[test]
+fn only_a_lost_copy_is_rebuilt_in_a_rack_that_has_one() {
+    let mut world = in_racks("aabbcc", 24);
+    world.full.insert(5);
+    world.run(200);
+    world.rebalance(even_out(&[], &[4]));
+    world.run(5000);
+    assert_eq!((world.copies_on(4), world.copies_on(5)), (12, 12));
+    world.kill(4);
+    world.run_until(5000, |world| !world.map.uses(4));
+}
+
+#[test]
+fn a_rebalance_gives_a_full_node_no_copy() {
+    let mut world = soon_rebuilding(5, 40);
+    world.full.extend([4]);
+    world.kill(0);
+    world.run_until(10_000, |world| !world.map.uses(0));
+    world.rebalance(even_out(&[], &[0]));
+    world.settle();
+    world.full.clear();
+    world.run(200);
+    world.rebalance(even_out(&[], &[]));
+    world.settle();
+    assert_eq!(world.copies_on(4), 30);
+}
+
+#[test]
+fn a_rebalance_moves_a_declined_copy_for_good_if_a_node_has_room() {
+    let held = Vec::from_iter(World::running(5, 20).map.partitions_using(4));
+    for id in held {
+        let mut world = World::running(5, 20);
+        world.kill(4);
+        world.run(500);
+        world.full.extend(0..5);
+        world.declined.insert((id, 4));
+        world.start(4);
+        world.run(500);
+        assert_eq!(world.rebalance(even_out(&[], &[])).moves, []);
+        world.start(5);
+        world.rebalance(even_out(&[5], &[]));
+        world.settle();
+        world.rebalance(even_out(&[], &[]));
+        world.settle();
+        assert!(!world.partition(id).assignment.is_held_by(4));
+    }
+}
+
+/// Two copies of everything take 43 of the 48 that a survivor has memory for.
+fn rack_lost_when_two_thirds_full() -> World {
+    let mut world = in_racks("aaabbb", 64);
+    world.limits.extend((0..6).map(|node| (node, 48)));
+    world.run(200);
+    (3..6).for_each(|node| world.kill(node));
+    world
+}
+
+#[test]
+fn third_copies_leave_room_for_second_copies_under_any_leader() {
+    let mut world = rack_lost_when_two_thirds_full();
+    for _ in 0..10 {
+        world.run(1500);
+        world.change_leader();
+    }
+    world.run(500);
+    let plan = world.controller.plan_force();
+    assert_eq!((plan.without_room, plan.losses.len()), (0, 32));
+    world.apply(plan.command);
+    world.run(5000);
+    let copies = [0, 1, 2].map(|node| world.copies_on(node));
+    assert!(world.all_serve() && copies.iter().all(|&it| it <= 48), "{copies:?}");
+}
+
+#[test]
+fn third_copies_take_the_room_that_second_copies_do_not_need() {
+    let mut world = rack_lost_when_two_thirds_full();
+    world.run(3000);
+    assert!(!world.controller.health().lacking_room.is_empty());
+    world.limits.extend((0..3).map(|node| (node, 75)));
+    world.run(5000);
+    let mut serving = world.map.partitions().filter(|(_, it)| it.active().is_some());
+    assert!(serving.all(|(_, it)| it.movement.is_none()));
+    assert_eq!(world.controller.plan_force().without_room, 0);
+}
+
+#[test]
+fn with_any_limits_plans_come_to_rest_and_leave_no_rebuild_that_fits() {
+    for seed in 0..30 {
+        let nodes = 4 + seed % 4;
+        let mut world = soon_rebuilding(nodes, 24);
+        world.rng = rand::SeedableRng::seed_from_u64(seed.into());
+        for node in 0..nodes {
+            let limit = world.copies_on(node) + world.rng.random_range(0..12);
+            world.limits.insert(node, limit);
+        }
+        world.kill(0);
+        world.run(8000);
+        let made = plans(&world);
+        world.change_leader();
+        world.run(2000);
+        assert!(plans(&world) == made && made <= 8, "seed {seed}: {made} plans");
+        let is_full = |node| (world.copies_on(node) + 1) * 10 > world.limits[&node] * 9;
+        for id in world.map.partitions_using(0) {
+            let holds = |node| world.partition(id).assignment.is_held_by(node);
+            assert!((1..nodes).all(|node| holds(node) || is_full(node)), "seed {seed}: {id} waits");
+        }
+    }
+}
