@@ -62,16 +62,24 @@ impl<const DURABLE: bool> World<DURABLE> {
     }
 
     /// Takes a seat in each partition that the node thinks it is the active of, freeing it first.
-    pub fn send_holds_to(&mut self, node: NodeId) -> Result<()> {
+    pub fn send_holds_to(&mut self, node: NodeId, is_absolute: bool) -> Result<()> {
         let mut pipeline = Vec::new();
         for partition in self.partition_ids() {
             if self.machine(node).node().is_some_and(|it| it.replicator().is_active(partition)) {
                 let (key, millis) = (self.dice.index(COUNTER), 150 + self.dice.up_to(500));
-                let commands = self.retake(partition, key, Lifetime::For(millis)).collect();
+                let lifetime = self.lifetime(millis, is_absolute);
+                let commands = self.retake(partition, key, lifetime).collect();
                 pipeline.push((partition, commands, false));
             }
         }
         self.send_requests(node, (0, 0), pipeline)
+    }
+
+    fn lifetime(&self, millis: Millis, is_absolute: bool) -> Lifetime {
+        match is_absolute {
+            true => Lifetime::Until(self.history.holds.unix_time(self.now) + millis),
+            false => Lifetime::For(millis),
+        }
     }
 
     /// Commands that release a seat, if it is held, and hold it again.
@@ -99,11 +107,8 @@ impl<const DURABLE: bool> World<DURABLE> {
         match self.dice.up_to(11) {
             0..3 => {
                 let millis = 1 + self.dice.spread(&[20, 200, 1_500]);
-                let lifetime = match self.dice.percent(25) {
-                    true => Lifetime::Until(self.history.holds.unix_time(self.now) + millis),
-                    false => Lifetime::For(millis),
-                };
-                Command::Hold { key, value, lifetime }
+                let is_absolute = self.dice.percent(25);
+                Command::Hold { key, value, lifetime: self.lifetime(millis, is_absolute) }
             }
             3 => Command::Swap { key, expected, value },
             4..6 => Command::Release { key, expected },

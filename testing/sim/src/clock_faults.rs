@@ -169,6 +169,8 @@ impl<const DURABLE: bool> World<DURABLE> {
                 self.schedule(delay, Event::SetClock(node));
             }
         }
+        let delay = spread + 1 + self.dice.spread(&[5, 200]);
+        self.schedule(delay, Event::AbsoluteHolds);
         Some(())
     }
 

@@ -38,6 +38,7 @@ pub enum Reached {
     SnapshotsOfSeveralChunks,
     SnapshotsCutShort,
     SnapshotsResumed,
+    TurnsWithADeclinedCopy,
     PartsInFragments,
     PlacesLost,
     CreditStalls,

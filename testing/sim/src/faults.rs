@@ -57,6 +57,8 @@ pub enum Fault {
     /// Each new process exits while it loads.
     CrashLoop,
     TwoDead,
+    /// No snapshot fits in the node's memory.
+    NoRoom,
     FailedSync,
     OldDisk,
     EmptyDisk,
@@ -157,6 +159,7 @@ impl<const DURABLE: bool> World<DURABLE> {
             Fault::TwoDead => {
                 [node, other].into_iter().for_each(|it| self.kill(it, Death::Exit, duration))
             }
+            Fault::NoRoom => self.machine(node).sickness.lacks_room = true,
             Fault::FailedSync => self.machine(node).disk.fail_next_sync(),
             Fault::OldDisk | Fault::EmptyDisk | Fault::CorruptDisk => self.forget(node, fault)?,
             Fault::LeaderChange => self.depose_leader(0),

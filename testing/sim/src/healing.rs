@@ -66,7 +66,7 @@ impl<const DURABLE: bool> World<DURABLE> {
     }
 
     pub fn settle(&mut self) -> Result<()> {
-        let give_up_at = self.now + SETTLE_LIMIT;
+        let give_up_at = self.now + SETTLE_LIMIT + self.time_to_copy_values();
         loop {
             for node in self.node_ids() {
                 if self.control.map.member(node).is_some() {
@@ -80,6 +80,15 @@ impl<const DURABLE: bool> World<DURABLE> {
                 result => return result.context("the cluster did not come to rest"),
             }
         }
+    }
+
+    /// A window lets only so much through in each round trip, and some are of a few bytes.
+    fn time_to_copy_values(&self) -> Millis {
+        let items = self.ledgers.iter().flat_map(|it| it.latest_state().iter().flatten());
+        let bytes: usize = items.map(|it| it.value.0.len()).sum();
+        let windows = &self.shape.node.replication;
+        let window = windows.catch_up_window_bytes.min(windows.link_window_bytes);
+        bytes as u64 / window * 2 * self.shape.network_delay
     }
 
     /// A copy that was never filled looks like one that was wiped, so with one of each F4 waits for

@@ -9,7 +9,7 @@ use crate::check::{Contents, LinkWatch, SnapshotWatch};
 use crate::coverage::Reached;
 use crate::machine::{ConnectionEvent, Process, ProcessEvent, ProcessId, Replicator, Wiring};
 use crate::sickness::PACKET_LATENESS;
-use crate::tamper::tamper;
+use crate::tamper::{inflate_offers, tamper};
 use crate::world::{Event, NEVER, World};
 
 const REDIAL_DELAY: Millis = 100;
@@ -231,6 +231,9 @@ impl<const DURABLE: bool> World<DURABLE> {
             trace!(self, "stream {stream} is tampered with");
             self.network.violations_wanted -= 1;
             watch.note_tampering(end.side, stream);
+        }
+        if self.machines[to as usize].sickness.lacks_room {
+            inflate_offers(&mut bytes);
         }
         let pipe = &mut connection.pipes[end.side];
         if pipe.closes_at.is_none() {

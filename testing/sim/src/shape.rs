@@ -14,6 +14,9 @@ const MOVES: &[Fault] = &[Fault::Shuffle, Fault::AddNode, Fault::RemoveNode, Fau
 const GENTLE_MIXES: [&[Fault]; 4] =
     [MOVES, &[Fault::SlowDisk], &[Fault::Kill, Fault::CleanStop], &[Fault::StreamViolation]];
 
+/// No table comes near it.
+pub const MEMORY_LIMIT_BYTES: u64 = 1 << 40;
+
 /// The one node that a gentle mix slows or stops.
 pub const GENTLE_VICTIM: NodeId = 0;
 
@@ -170,6 +173,7 @@ fn draw_node_settings(dice: &mut Dice, pace: Millis, is_mild: bool) -> braidstre
     let table_backlog_bytes = shrunk(&[200, 2 << 10], usual.table_backlog_bytes);
     braidstream_node::Settings {
         replication,
+        memory_limit_bytes: MEMORY_LIMIT_BYTES,
         table_backlog_bytes,
         write_budget_bytes: usual.write_budget_bytes / usual.table_backlog_bytes
             * table_backlog_bytes,

@@ -38,6 +38,8 @@ pub struct Sickness {
     /// The next job of this partition takes until then.
     pub stuck_job: (PartitionId, Millis),
     pub crash_loop: Millis,
+    /// This lasts until the healing.
+    pub lacks_room: bool,
 }
 
 impl<const DURABLE: bool> Machine<DURABLE> {

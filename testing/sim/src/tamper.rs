@@ -1,11 +1,12 @@
-//! Turns one stream's batch into a protocol violation, inside a frame that stays sound.
+//! Changes one part of a frame, and keeps the frame sound.
 
 use braidstream_replication::codec::Reader;
 use braidstream_replication::wire::{
-    Data, FRAME_HEADER_BYTES, Part, Record, StreamId, finish_frame, put_data,
+    Data, FRAME_HEADER_BYTES, LinkMessage, Offer, Part, Record, StreamId, finish_frame, put_data,
 };
 
 use crate::dice::Dice;
+use crate::shape::MEMORY_LIMIT_BYTES;
 
 /// A kind that is charged as data, and that no version has.
 const UNKNOWN_DATA_KIND: u8 = 0x3f;
@@ -35,6 +36,23 @@ pub fn tamper(frame: &mut [u8], dice: &mut Dice) -> Option<StreamId> {
             return Some(stream);
         }
     }
+}
+
+/// Makes each snapshot that is offered seem too large for the receiver's memory.
+pub fn inflate_offers(frame: &mut Vec<u8>) {
+    let mut inflated = frame[..FRAME_HEADER_BYTES].to_vec();
+    let mut reader = Reader(&frame[FRAME_HEADER_BYTES..]);
+    while let Ok(part) = Part::read(&mut reader) {
+        match LinkMessage::read(part) {
+            Ok(Some(LinkMessage::Offer(offer))) => {
+                let offer = Offer { bytes: 2 * MEMORY_LIMIT_BYTES, ..offer };
+                LinkMessage::Offer(offer).put(&mut inflated);
+            }
+            _ => part.put(&mut inflated),
+        }
+    }
+    finish_frame(&mut inflated, FRAME_HEADER_BYTES);
+    *frame = inflated;
 }
 
 fn spoil(part: Part, after: u64, commit: u64, records: &[u8], dice: &mut Dice) -> Vec<u8> {

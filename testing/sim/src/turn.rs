@@ -191,6 +191,11 @@ impl<const DURABLE: bool> World<DURABLE> {
         verdict?;
         stepped?;
         self.check_copies(wiring, node.replicator())?;
+        if self.machine(process.id.node).sickness.lacks_room {
+            let is_declined = |partition| node.replicator().copy_status(partition).lacks_room;
+            let has_declined = self.partition_ids().any(is_declined);
+            self.coverage.count_if(has_declined, Reached::TurnsWithADeclinedCopy);
+        }
         self.wake_storage(process);
         self.take_answers(process, answers)?;
         self.history.check_deadlines(process.id.node, now)?;

@@ -47,6 +47,8 @@ pub enum Event {
     Requests,
     /// Aimed at a node whose clocks have just gone wrong.
     Holds(NodeId),
+    /// Aimed at every active, just after most wall clocks have stepped.
+    AbsoluteHolds,
     Fault,
     Stutter(NodeId),
     /// The machine's wall clock is set to what most show.
@@ -141,14 +143,21 @@ impl<const DURABLE: bool> World<DURABLE> {
             Event::SetClock(node) => self.set_clock_right(node),
             Event::Process(process, event) => return self.handle_process_event(process, event),
             Event::Control(event) => return self.handle_control_event(event),
-            Event::Requests | Event::Holds(_) | Event::Fault | Event::Ambush(_)
+            Event::Requests
+            | Event::Holds(_)
+            | Event::AbsoluteHolds
+            | Event::Fault
+            | Event::Ambush(_)
                 if !self.is_storming => {}
             Event::Requests => {
                 self.send_random_requests()?;
                 let gap = self.dice.up_to(self.shape.request_gap);
                 self.schedule(gap, Event::Requests);
             }
-            Event::Holds(node) => self.send_holds_to(node)?,
+            Event::Holds(node) => self.send_holds_to(node, false)?,
+            Event::AbsoluteHolds => {
+                self.node_ids().try_for_each(|it| self.send_holds_to(it, true))?
+            }
             Event::Fault => {
                 let partition = self.dice.index(self.shape.partitions) as PartitionId;
                 self.inject_fault(partition);

@@ -3,8 +3,8 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use braidstream_chaos::lab::Lab;
 use braidstream_chaos::lab::network::{Plane, Trouble};
+use braidstream_chaos::lab::{Knob, Lab};
 
 use super::seats::{SEAT, Seats, assert_left, assert_refused, ends_of, is_error};
 use super::{TOLERANCE_MS, lose, set_clock, time_error, timed, unix_millis, wait_for_time};
@@ -123,6 +123,44 @@ fn a_slow_wall_clock_keeps_no_hold_past_its_time() {
 
     rig.start_all();
     brief.keys.iter().for_each(|key| assert_eq!(rig.call(&["PTTL", key]).as_integer(), Some(-2)));
+}
+
+fn set_ahead(rig: &Rig, node: u32, millis: i64) {
+    rig.lab.turn(node, Knob::WallMicros, millis * 1_000).unwrap();
+}
+
+/// Two wall clocks of three step, and one of them is on a node that is down.
+#[test]
+fn a_small_step_that_too_few_nodes_show_makes_no_absolute_hold_late() {
+    const STEP_MS: i64 = 400;
+    let mut rig = Rig::running(3);
+    let mut seats = Seats::of(&mut rig, &[0], "seat");
+    lose(&mut rig, 2);
+    [1, 2].into_iter().for_each(|node| set_ahead(&rig, node, STEP_MS));
+    let end = unix_millis() + LONG_MS;
+    let hold = ["SET", SEAT, "ada", "PXAT", &end.to_string()];
+    seats.insist(&["SET", SEAT, "free", "PX", "60000"]);
+    assert_refused(&seats.call(&hold));
+    assert_refused(&[rig.ask(0, &["TIME"]).unwrap()]);
+    let reason = "node 1 has a clock 0.4 s ahead of cluster time, and too few answer";
+    rig.wait_until(|status| status.problems.iter().any(|it| it.contains(reason)));
+
+    rig.start_all();
+    rig.wait_until(|status| status.clock_lag_ms() > 0);
+    let mut seats = Seats::of(&mut rig, &[0], "seat");
+    seats.insist(&hold);
+    let (left, asked) = timed(|| seats.insist(&["PTTL", SEAT]));
+    assert_left(&left, asked, &ends_of(end..=end, -STEP_MS));
+}
+
+#[test]
+fn clocks_that_differ_as_right_ones_do_refuse_no_absolute_hold_beside_a_dead_node() {
+    let mut rig = Rig::running(3);
+    let mut seats = Seats::of(&mut rig, &[0], "seat");
+    set_ahead(&rig, 1, 60);
+    lose(&mut rig, 2);
+    seats.insist(&["SET", SEAT, "ada", "PXAT", &(unix_millis() + LONG_MS).to_string()]);
+    assert_eq!(rig.call(&["TIME"]).as_array().map(<[_]>::len), Some(2));
 }
 
 #[test]

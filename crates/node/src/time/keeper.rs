@@ -14,6 +14,9 @@ use crate::{Settings, UnixMillis};
 
 /// A wall clock further than this from cluster time is reported.
 const MAX_SKEW: Time = 500;
+/// A wall clock further ahead of the lag than this may be one of most that have stepped. The lag may
+/// lack 30 ms, and right clocks differ too.
+const MAX_LEAD: Time = TOLERANCE as Time + 30;
 /// When nothing waits for a round, each is this much later for every member, so that an idle node's
 /// work does not grow with the cluster.
 const PAUSE_PER_MEMBER: Time = 25;
@@ -274,14 +277,11 @@ impl Timekeeper {
             let fresh = readings.those(|it| it.round >= round);
             // This node's clock was read both when it asked and now, and either is an answer.
             let when_asked = asked_at + self.estimate.own_offset;
-            // A new process's steady clock has taken up any step, so most members' must show it.
-            let offset = fresh.floor(majority, own.greatest_offset(), Reading::greatest_offset)?;
-            let lead = |it: &Reading| it.wall - lag - it.steady.min(it.answered_at + offset);
+            let [least_lead, greatest_lead] = self.leads(own, |it| it.round >= round)?;
             Some(Bounds {
                 round,
-                // A single wall clock is doubted only once `status` names it.
-                is_lag_in_doubt: fresh.floor(majority, lead(own), lead)? > TOLERANCE as Time
-                    || fresh.ceiling(majority, lead(own), lead)? > MAX_SKEW
+                is_lag_in_doubt: least_lead > TOLERANCE as Time
+                    || greatest_lead > MAX_LEAD
                     || fresh.floor(majority, own.wall, |it| it.wall)? < lag,
                 upper: fresh.ceiling(majority, when_asked, |it| it.steady)?,
                 reached: fresh.floor(majority, own.steady, |it| it.steady)?,
@@ -290,6 +290,23 @@ impl Timekeeper {
             })
         };
         rounds.into_iter().map_while(bounds_from).collect()
+    }
+
+    /// How far most wall clocks are ahead of the lag, at least and at most.
+    fn leads(&self, own: &Reading, are_chosen: impl Fn(&Reading) -> bool) -> Option<[Time; 2]> {
+        let (chosen, majority, lag) =
+            (self.readings.those(are_chosen), self.majority(), self.estimate.lag as Time);
+        // A new process's steady clock has taken up any step, so most members' must show it.
+        let offset = chosen.floor(majority, own.greatest_offset(), Reading::greatest_offset)?;
+        let lead = |it: &Reading| it.wall - lag - it.steady.min(it.answered_at + offset);
+        Some([chosen.floor(majority, lead(own), lead)?, chosen.ceiling(majority, lead(own), lead)?])
+    }
+
+    /// The lead of a wall clock that the responsive members neither outvote nor share.
+    fn lone_lead(&self) -> Option<Time> {
+        let lately = self.clocks.monotonic - self.max_silence();
+        let [least, greatest] = self.leads(&self.own_reading(), |it| it.answered_at >= lately)?;
+        (least <= TOLERANCE as Time && greatest > MAX_LEAD).then_some(greatest)
     }
 
     /// How far the least start that most members would allow is surely ahead of the greatest `time`
@@ -389,6 +406,13 @@ impl Timekeeper {
                  that depend on the difference are refused until more nodes answer, or the wrong \
                  ones are set right and restarted",
                 seconds(gap)
+            ))
+        } else if let Some(lead) = self.lone_lead() {
+            let heard = format!("hears a wall clock that is {} ahead", seconds(lead));
+            Some(format!(
+                "{}, and too few answer to outvote it; TIME and absolute expiries are refused \
+                 until more nodes answer, or that clock is set right",
+                if skew_ms > MAX_LEAD { skewed } else { heard }
             ))
         } else if skew_ms.abs() <= MAX_SKEW {
             None

@@ -14,9 +14,6 @@ use super::model::{self, Command, Lifetime, Value};
 use super::{FIRST_UNIX_TIME, Ledger, Operation, TOLERANCE};
 use crate::coverage::{Coverage, Reached};
 
-/// A step forward of this much can make a hold late: journal/new-small-step-delays-absolute-hold.md.
-const SMALL_STEP: i64 = 500;
-
 #[derive(Debug)]
 struct Hold {
     partition: PartitionId,
@@ -56,7 +53,7 @@ pub struct Holds {
     found: BTreeMap<Value, Millis>,
     /// When half of the clocks or more may have been wrong, so that nothing is promised.
     outvoted: Spans,
-    /// From a step of most wall clocks, back or small, until the time is mended. Holds may be late.
+    /// From a step back of most wall clocks until the time is mended. Holds may be late.
     stepped: Spans,
     /// Most wall clocks minus true time, and when they showed each earlier value.
     wall_offset: i64,
@@ -124,7 +121,7 @@ impl Holds {
     /// Most wall clocks are being set to `offset`, and the last of them is by `done_by`.
     pub fn note_walls(&mut self, offset: i64, now: Millis, done_by: Millis) {
         self.earlier_walls.push((self.wall_offset, self.walls_set_at..done_by + 1));
-        if offset - self.wall_offset <= SMALL_STEP {
+        if offset < self.wall_offset {
             self.stepped.set(true, now);
         }
         (self.wall_offset, self.walls_set_at) = (offset, now);

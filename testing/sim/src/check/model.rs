@@ -11,7 +11,7 @@ pub const KEYS: [&str; 4] = ["{k}a", "{k}b", "{k}c", "{k}n"];
 pub const COUNTER: usize = 3;
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Value(Rc<[u8]>);
+pub struct Value(pub Rc<[u8]>);
 
 impl From<Vec<u8>> for Value {
     fn from(bytes: Vec<u8>) -> Self {

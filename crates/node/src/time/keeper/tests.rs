@@ -168,12 +168,24 @@ fn a_process_that_starts_before_the_lag_catches_up_before_it_has_that_lowered() 
 
 /// The third member, which has yet to answer, may have stepped too.
 #[test]
-#[should_panic(expected = "known bug:")]
 fn no_unix_time_is_converted_just_after_a_small_step() {
     let mut asker = Asker::one_of(3);
     asker.hear(1, 0, 400);
     assert_eq!(asker.start(1), Some(0));
-    assert_eq!(asker.tell(1, Moment::lag), None, "known bug: it went by the old lag");
+    assert_eq!(asker.tell(1, Moment::lag), None);
+    assert!(asker.0.status(asker.0.clocks).problem.is_some());
+    asker.hear(2, 0, 0);
+    assert_eq!(asker.tell(1, Moment::lag), Some(0));
+    assert_eq!(asker.0.status(asker.0.clocks).problem, None);
+}
+
+/// The lag may lack 30 ms of what most wall clocks have gained.
+#[test]
+fn a_bare_majority_of_right_clocks_converts_unix_times() {
+    let mut asker = Asker::one_of(3);
+    asker.0.clocks.wall += 30;
+    asker.hear(1, 0, 30 + TOLERANCE as Time);
+    assert_eq!(asker.tell(1, Moment::lag), Some(0));
 }
 
 /// Hears both peers over links of 40 ms each way, when its monotonic clock has lost `lost`, and
