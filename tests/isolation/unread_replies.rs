@@ -1,33 +1,64 @@
-//! Clients that never read take the memory for large replies from those that do.
+//! Clients that never read do not keep the memory for large replies from those that do.
 
 use std::io::Write;
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
-use braidstream_local::{Turn, until};
-use braidstream_seats::resp::Value;
+use braidstream_local::Turn;
+use braidstream_seats::resp::{Connection, Value};
 
 use crate::rig::{Rig, connect};
 
-#[test]
-#[should_panic(expected = "known bug:")]
-fn clients_that_never_read_cost_another_no_large_reply() {
+const VALUE_BYTES: usize = 8_000_000;
+
+/// With a connection that reads.
+fn node_with_large_values() -> (Rig, Connection) {
     let rig = Rig::start(1, Turn::shared());
-    let address = rig.lab.cluster.client_address(0);
-    let (mut reader, value) = (connect(&address), "x".repeat(8_000_000));
+    let (mut reader, value) = (connect(&rig.addresses()[0]), "x".repeat(VALUE_BYTES));
     for key in ["theirs", "mine"] {
         assert_eq!(reader.call(&["SET", key, &value]).unwrap().as_str(), Some("OK"));
     }
-    let mut is_served = || !matches!(reader.call(&["GET", "mine"]).unwrap(), Value::Error(_));
-    assert!(is_served());
+    assert_served(&mut reader);
+    (rig, reader)
+}
 
+fn assert_served(reader: &mut Connection) {
+    let reply = reader.call(&["GET", "mine"]).unwrap();
+    assert!(!matches!(reply, Value::Error(_)), "a client that reads was refused");
+}
+
+#[test]
+fn clients_that_never_read_cost_another_no_large_reply() {
+    let (rig, mut reader) = node_with_large_values();
+    let address = rig.lab.cluster.client_address(0);
     let mut others = Vec::from_iter((0..64).map(|_| TcpStream::connect(&address).unwrap()));
     others.iter_mut().for_each(|it| it.write_all(&b"GET theirs\r\n".repeat(500)).unwrap());
-    let (end, mut was_refused) = (Instant::now() + Duration::from_secs(8), false);
-    while !was_refused && Instant::now() < end {
-        was_refused = !is_served();
+    let end = Instant::now() + Duration::from_secs(8);
+    while Instant::now() < end {
+        assert_served(&mut reader);
     }
-    drop(others);
-    until("its reply", is_served);
-    assert!(!was_refused, "known bug: a client that reads was refused");
+}
+
+/// Until its socket is full, each of these looks like a client that reads.
+#[test]
+fn clients_that_leave_one_reply_unread_are_closed_when_another_needs_the_memory() {
+    let (rig, mut reader) = node_with_large_values();
+    let leave_a_reply_unread = || {
+        let other = connect(&rig.addresses()[0]);
+        other.stream().write_all(b"GET theirs\r\n").unwrap();
+        other.stream().peek(&mut [0]).unwrap();
+        other
+    };
+    // While the memory lasts, a client may take its time.
+    let mut slow = leave_a_reply_unread();
+    std::thread::sleep(Duration::from_secs(1));
+    assert_served(&mut reader);
+    assert_eq!(slow.receive().unwrap().as_str().map(str::len), Some(VALUE_BYTES));
+
+    let mut others = Vec::new();
+    for _ in 0..64 {
+        others.push(leave_a_reply_unread());
+        assert_served(&mut reader);
+    }
+    assert!(others[0].receive().is_err(), "it got a part of its reply, and must get no more");
 }

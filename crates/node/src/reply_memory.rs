@@ -13,6 +13,8 @@ const SHARES: usize = 4;
 /// A reply is kept only while this many of its size would fit. So clients that do not read leave
 /// room for replies that are smaller than theirs.
 const HEADROOM_FACTOR: usize = 4;
+/// Or this many, if its client has sent nothing since, and so is likely to be waiting for it.
+const AWAITED_HEADROOM_FACTOR: usize = 2;
 
 /// Clones share one budget. A node's shards must all have the same.
 #[derive(Clone, Debug)]
@@ -24,6 +26,7 @@ struct Budget {
     total: usize,
     by_client: BTreeMap<ClientId, usize>,
     by_ticket: BTreeMap<Ticket, usize>,
+    shortages: u64,
 }
 
 /// Dropping it gives the memory back.
@@ -37,21 +40,27 @@ pub struct Reservation {
 impl ReplyMemory {
     pub fn new(settings: &Settings) -> Self {
         let (client_limit, total) = (settings.client_reply_bytes, 0);
-        let (by_client, by_ticket) = Default::default();
-        Self(Arc::new(Mutex::new(Budget { client_limit, total, by_client, by_ticket })))
+        let (by_client, by_ticket, shortages) = Default::default();
+        Self(Arc::new(Mutex::new(Budget { client_limit, total, by_client, by_ticket, shortages })))
     }
 
     pub fn reserved_bytes(&self) -> usize {
         self.0.lock().total
     }
 
-    pub(crate) fn has_room(&self, ticket: Ticket, bytes: usize) -> bool {
-        self.0.lock().has_room(ticket, bytes)
+    pub(crate) fn has_room(&self, ticket: Ticket, bytes: usize, is_latest: bool) -> bool {
+        self.0.lock().has_room(ticket, bytes, is_latest)
     }
 
-    pub(crate) fn reserve(&self, ticket: Ticket, bytes: usize) -> Option<Reservation> {
+    /// `is_latest` if the client has sent no later request.
+    pub(crate) fn reserve(
+        &self,
+        ticket: Ticket,
+        bytes: usize,
+        is_latest: bool,
+    ) -> Option<Reservation> {
         let mut budget = self.0.lock();
-        if !budget.has_room(ticket, bytes) {
+        if !budget.has_room(ticket, bytes, is_latest) {
             return None;
         }
         budget.total += bytes;
@@ -64,15 +73,25 @@ impl ReplyMemory {
 impl Budget {
     /// Only a client's earlier replies count against a request, since its later ones cannot leave
     /// before it does. The second half of the budget is for clients that hold nothing earlier.
-    fn has_room(&self, ticket: Ticket, bytes: usize) -> bool {
+    fn has_room(&mut self, ticket: Ticket, bytes: usize, is_latest: bool) -> bool {
         let later = self.by_ticket.range(ticket..=Ticket { sequence: u32::MAX, ..ticket });
         let held = self.by_client.get(&ticket.client()).copied().unwrap_or(0);
         let earlier = held - later.map(|(_, bytes)| bytes).sum::<usize>();
         let limit = SHARES * self.client_limit;
-        match earlier {
-            0 => self.total == 0 || self.total + HEADROOM_FACTOR * bytes <= limit,
-            _ => earlier + bytes <= self.client_limit && self.total + bytes <= limit / 2,
+        if earlier > 0 {
+            return earlier + bytes <= self.client_limit && self.total + bytes <= limit / 2;
         }
+        let factor = if is_latest { AWAITED_HEADROOM_FACTOR } else { HEADROOM_FACTOR };
+        let has_room = self.total == 0 || self.total + factor * bytes <= limit;
+        self.shortages += u64::from(!has_room);
+        has_room
+    }
+}
+
+impl Reservation {
+    /// It rises many times a second while a client that holds no earlier reply waits for memory.
+    pub fn shortages(&self) -> u64 {
+        self.memory.0.lock().shortages
     }
 }
 
@@ -96,15 +115,22 @@ mod tests {
     #[test]
     fn a_client_waits_for_its_own_earlier_replies_and_leaves_room_for_others() {
         let memory = ReplyMemory::new(&Settings { client_reply_bytes: 100, ..Settings::default() });
-        let reserve =
-            |connection, sequence| memory.reserve(Ticket { thread: 0, connection, sequence }, 50);
+        let reserve = |connection, sequence| {
+            memory.reserve(Ticket { thread: 0, connection, sequence }, 50, false)
+        };
         let mut held = vec![reserve(0, 5).unwrap(), reserve(0, 6).unwrap()];
         assert!(reserve(0, 7).is_none());
         held.extend([reserve(0, 4).unwrap(), reserve(1, 0).unwrap()]);
         assert!(reserve(1, 1).is_none(), "half of the budget is taken");
         held.extend((2..9).filter_map(|connection| reserve(connection, 0)));
         assert_eq!(memory.reserved_bytes(), 250);
-        assert!(memory.has_room(Ticket { thread: 0, connection: 9, sequence: 0 }, 30));
+        let (newcomer, shortages) =
+            (Ticket { thread: 0, connection: 9, sequence: 0 }, held[0].shortages());
+        assert!(memory.has_room(newcomer, 30, false) && memory.has_room(newcomer, 50, true));
+        assert!(reserve(1, 1).is_none());
+        assert_eq!(held[0].shortages(), shortages, "it waits only for its own reply");
+        assert!(!memory.has_room(newcomer, 50, false));
+        assert_eq!(held[0].shortages(), shortages + 1);
         drop(held);
         assert_eq!(memory.reserved_bytes(), 0);
     }

@@ -63,6 +63,8 @@ pub(crate) struct Connection {
     pub session: Session,
     output: Output,
     reply_estimate: usize,
+    /// What [`Output::shortages`] was at the last check of a stall.
+    shortages: Option<u64>,
     /// How many requests it may have open.
     window: usize,
     /// How many bytes it may have outstanding, while the port is short of memory.
@@ -87,6 +89,7 @@ impl Connection {
             session,
             output: Output::default(),
             reply_estimate: FIRST_REPLY_ESTIMATE,
+            shortages: None,
             window: CONNECTION_REQUESTS,
             ration: None,
             arrivals: Arrivals::default(),
@@ -260,11 +263,8 @@ impl Connection {
     /// Writes what it can, and moves on towards closing if the time has come.
     pub fn settle(&mut self, is_stopping: bool, dispatch: &mut Dispatch) {
         self.stopwatch.stop(&self.output, &mut dispatch.counters.request_times, dispatch.now);
+        self.send(dispatch);
         let Some(socket) = &mut self.socket else { return };
-        let Ok(count) = socket.send(&mut self.output, dispatch.now) else { return self.close() };
-        dispatch.counters.bytes_written += count as u64;
-        self.session.usage.buffers.bytes_written += count as u64;
-        self.arrivals.note_moved(count);
         self.arrivals.note_left(socket.readable, !self.needs_input, dispatch.now);
         if self.phase == Phase::Serving && self.needs_input && (socket.ended || is_stopping) {
             self.phase = Phase::Closing;
@@ -276,6 +276,42 @@ impl Connection {
         }
         if socket.ended && matches!(self.phase, Phase::Lingering(_)) {
             self.close();
+        }
+    }
+
+    /// Returns how much the socket took.
+    fn send(&mut self, dispatch: &mut Dispatch) -> usize {
+        let Some(socket) = &mut self.socket else { return 0 };
+        let Ok(count) = socket.send(&mut self.output, dispatch.now) else {
+            self.close();
+            return 0;
+        };
+        dispatch.counters.bytes_written += count as u64;
+        self.session.usage.buffers.bytes_written += count as u64;
+        self.arrivals.note_moved(count);
+        count
+    }
+
+    /// Whether memory for large replies waits behind its full socket.
+    pub fn is_stalled_on_large_reply(&self) -> bool {
+        self.output.has_reservations()
+            && self.socket.as_ref().is_some_and(|it| it.full_since.is_some())
+    }
+
+    /// Closes it, if it has stopped reading large replies whose memory another client waits for.
+    pub fn check_stall(&mut self, dispatch: &mut Dispatch) {
+        let shortages = self.output.shortages();
+        let before = std::mem::replace(&mut self.shortages, shortages);
+        // An event comes only when a third of the socket is free. A write finds any progress.
+        let Some(since) = self.socket.as_mut().and_then(|it| it.full_since.take()) else { return };
+        if self.send(dispatch) > 0 {
+            return;
+        }
+        let Some(socket) = &mut self.socket else { return };
+        socket.full_since = socket.full_since.map(|_| since);
+        let is_wanted = before.is_some_and(|before| shortages > Some(before));
+        if is_wanted && dispatch.now - since >= SHORTAGE_STALL_TIMEOUT {
+            self.evict("it does not read its replies, and others wait for their memory", dispatch);
         }
     }
 

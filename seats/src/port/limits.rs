@@ -27,6 +27,10 @@ pub const MIN_WINDOW: usize = 16;
 pub const FIRST_REPLY_ESTIMATE: usize = 128 << 10;
 /// How long a connection that is closing, or past [`CONNECTION_UNSENT_BYTES`], may read nothing.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same for one that holds memory for large replies, while another's request waits for that...
+pub const SHORTAGE_STALL_TIMEOUT: Duration = Duration::from_millis(500);
+/// ...which is checked this often.
+pub const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// Input that has to wait for its turn is read this far, while memory is plentiful.
 pub const READ_AHEAD_BYTES: usize = 96 << 10;
 /// A request that is longer is read on only while memory is plentiful, or in its turn...

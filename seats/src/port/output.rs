@@ -123,6 +123,11 @@ impl Output {
         !self.ordered_reservations.is_empty()
     }
 
+    /// The node's count of [shortages](Reservation::shortages), if a large reply is being sent.
+    pub fn shortages(&self) -> Option<u64> {
+        self.ordered_reservations.front().map(|(_, (reservation, _))| reservation.shortages())
+    }
+
     /// Requests whose replies are awaited, or wait behind one that is.
     pub fn open_requests(&self) -> usize {
         self.places.len()

@@ -1,7 +1,7 @@
 //! One port thread's event loop.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -103,6 +103,9 @@ pub(crate) struct Worker {
     touched: Vec<usize>,
     /// Those whose replies are being held back.
     held: Vec<usize>,
+    /// Those that were stalled on a large reply when last reviewed.
+    stalled: BTreeSet<usize>,
+    next_stall_check: Instant,
     buffer_bytes: usize,
     scratch: Box<[u8]>,
     next_sweep: Instant,
@@ -124,6 +127,8 @@ impl Worker {
             next_long_turn: Instant::now(),
             cpu: CpuTimer::start(),
             touched: Vec::new(),
+            stalled: BTreeSet::new(),
+            next_stall_check: Instant::now(),
             buffer_bytes: 0,
             scratch: vec![0; READ_BYTES].into(),
             next_sweep: Instant::now(),
@@ -143,6 +148,9 @@ impl Worker {
             if self.dispatch.now >= self.next_sweep {
                 self.sweep();
             }
+            if self.dispatch.now >= self.next_stall_check {
+                self.check_stalls();
+            }
             self.settle_touched();
             self.dispatch.report();
         }
@@ -154,7 +162,8 @@ impl Worker {
             || self.long_requests.has_next(self.dispatch.shared.budget.has_plenty());
         let deadline = match (has_work, self.overspent.is_empty()) {
             (true, _) => self.dispatch.now,
-            (false, true) => self.next_sweep,
+            (false, true) if self.stalled.is_empty() => self.next_sweep,
+            (false, true) => self.next_sweep.min(self.next_stall_check),
             (false, false) => self.next_long_turn,
         };
         self.poller
@@ -425,7 +434,21 @@ impl Worker {
             self.buffer_bytes -= entry.buffer_bytes;
             return self.dispatch.shared.budget.charge(entry.charge, 0);
         }
+        if entry.connection.is_stalled_on_large_reply() {
+            self.stalled.insert(index);
+        }
         entry.queue_if_ready(index, &mut self.ready, &mut self.overspent);
+    }
+
+    fn check_stalls(&mut self) {
+        self.next_stall_check = self.dispatch.now + STALL_CHECK_INTERVAL;
+        for index in std::mem::take(&mut self.stalled) {
+            let entry = self.entries.get_mut(index);
+            if let Some(entry) = entry.filter(|it| it.connection.is_stalled_on_large_reply()) {
+                entry.connection.check_stall(&mut self.dispatch);
+                entry.touch(index, &mut self.touched);
+            }
+        }
     }
 
     fn charge(&mut self, index: usize) {

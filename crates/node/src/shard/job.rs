@@ -62,7 +62,7 @@ pub struct Job<T: Table> {
 }
 
 pub(super) enum Work<T: Table> {
-    Request { queued: Queued, is_stale_read: bool },
+    Request { queued: Queued, is_stale_read: bool, is_latest: bool },
     Expire,
     Compact,
     Task(TaskWithBytes<T>),
@@ -155,8 +155,9 @@ impl<T: Table> Job<T> {
     pub fn run(self, workspace: &mut Workspace<T>) -> Finished<'_, T> {
         let Self { partition, mut tables, work, position, time, conditions } = self;
         let done = match work {
-            Work::Request { queued, is_stale_read } => {
-                evaluate(&tables.current, queued, (&time, is_stale_read, conditions), workspace)
+            Work::Request { queued, is_stale_read, is_latest } => {
+                let circumstances = (&time, is_stale_read, is_latest, conditions);
+                evaluate(&tables.current, queued, circumstances, workspace)
             }
             Work::Expire => {
                 let expired = tables.current.expire(time.passed(), &mut workspace.application);
@@ -201,7 +202,7 @@ impl Outcome {
 fn evaluate<'w, T: Table>(
     table: &T,
     queued: Queued,
-    (time, is_stale_read, conditions): (&Moment, bool, Conditions),
+    (time, is_stale_read, is_latest, conditions): (&Moment, bool, bool, Conditions),
     workspace: &'w mut Workspace<T>,
 ) -> io::Result<(Outcome, &'w [u8])> {
     let Workspace { application, reply, budgets, large_reply_bytes, .. } = workspace;
@@ -237,7 +238,9 @@ fn evaluate<'w, T: Table>(
     }
     let reply = if reply.len() <= *large_reply_bytes {
         Reply { bytes: SmallVec::from_slice(reply), reservation: None }
-    } else if let Some(reservation) = budgets.replies.reserve(request.ticket, reply.len()) {
+    } else if let Some(reservation) =
+        budgets.replies.reserve(request.ticket, reply.len(), is_latest)
+    {
         reply.shrink_to_fit();
         let bytes = SmallVec::from_vec(std::mem::take(reply));
         Reply { bytes, reservation: Some(Box::new(reservation)) }

@@ -99,6 +99,12 @@ impl Lanes {
         costs.and_then(|costs| costs.get(connection as usize)).map_or(Lane::New, |it| it.lane())
     }
 
+    /// Whether its connection has sent the shard nothing after it.
+    #[inline]
+    pub fn is_latest(&mut self, ticket: Ticket) -> bool {
+        self.cost_of(ticket.client()).last_sequence == ticket.sequence
+    }
+
     /// The least used first.
     pub fn in_turn(&self) -> [Lane; Lane::ALL.len()] {
         let mut lanes = Lane::ALL;

@@ -160,7 +160,9 @@ impl<T: Table> Shard<T> {
             {
                 let flow = &mut self.flows[id];
                 flow.awaits = None;
-                let work = Work::Request { queued: flow.requests.pop_front()?, is_stale_read };
+                let queued = flow.requests.pop_front()?;
+                let is_latest = self.lanes.is_latest(queued.request().ticket);
+                let work = Work::Request { queued, is_stale_read, is_latest };
                 self.turns[0].requests -= 1;
                 if self.turns.pop_front_if(|turn| turn.requests == 0).is_some() {
                     self.flows.requeue(id, lane_now);
@@ -184,7 +186,8 @@ impl<T: Table> Shard<T> {
         match flow.awaits {
             None => true,
             Some(Blocker::ReplyMemory(bytes)) => {
-                self.budgets.replies.has_room(flow.requests[0].request().ticket, bytes)
+                let ticket = flow.requests[0].request().ticket;
+                self.budgets.replies.has_room(ticket, bytes, self.lanes.is_latest(ticket))
             }
             Some(Blocker::WriteBudget(bytes)) => {
                 let slot = &self.slots[self.slot_of(flow.requests[0].request().partition)];
@@ -256,7 +259,7 @@ impl<T: Table> Shard<T> {
         slot.taken_at = taken_at;
         let (mut position, mut unanswered, mut round) = (slot.position(), None, None);
         match &work {
-            Work::Request { queued, is_stale_read } => {
+            Work::Request { queued, is_stale_read, .. } => {
                 unanswered = Some((queued.request(), queued.batch.arrived_at));
                 round = needs_round(queued.request(), *is_stale_read)
                     .then(|| slot.round_for(&queued.batch));
