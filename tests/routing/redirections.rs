@@ -60,6 +60,20 @@ fn a_removed_node_redirects_its_clients_until_they_have_left() {
 }
 
 #[test]
+#[should_panic(expected = "known bug:")]
+fn a_client_that_is_quiet_while_its_node_is_removed_gets_no_error() {
+    let mut rig = Rig::start(4);
+    let leaver = rig.holders("seat")[0];
+    let mut client = rig.connect(leaver);
+    assert_eq!(client.call("set seat ann"), "OK");
+    run(&rig.cluster.client_address((leaver + 1) % 4), &format!("rebalance --remove {leaver}"));
+    until("the node exits", || !rig.cluster.is_running(leaver));
+    assert_eq!(rig.connect(rig.holders("seat")[0]).call("get seat"), "ann");
+    let reply = client.0.call(&["GET", "seat"]);
+    assert!(reply.is_ok(), "known bug: it was not redirected: {reply:?}");
+}
+
+#[test]
 fn a_removed_node_is_not_ready_and_can_be_stopped_while_it_redirects() {
     let mut rig = Rig::start(4);
     let mut client = rig.connect(3);
