@@ -28,6 +28,7 @@ mod pacer;
 mod plan;
 mod store;
 mod threads;
+mod writers;
 
 pub use checkpoint::Checkpointer;
 pub use disk::{Disk, File, FileName, is_media_error};
