@@ -6,6 +6,7 @@ use std::{fs, thread};
 
 use braidstream_bench::client::{Client, hash_tags};
 use braidstream_bench::{Load, Options};
+use braidstream_chaos::lab::Knob;
 use braidstream_runtime::admin::NodeState;
 use braidstream_seats::resp::Value;
 
@@ -146,6 +147,64 @@ fn checkpoints_of_a_few_hot_keys_in_every_partition_leave_the_base_alone() {
     assert_eq!(get(&deleted), Value::Null);
     assert_eq!((get(&changed).as_str(), get(b"new").as_str()), (Some("sold"), Some("held")));
     assert!((1..cost.logged / 4).contains(&cost.checkpointed));
+}
+
+/// Hangs node 0's checkpoints under heavy writes until its log is full, lets them crawl, and frees them.
+fn check_hung_checkpoints(nodes: u32, while_full: impl Fn(&Rig, &Overwriter)) {
+    let rig = Rig::start(nodes, 64, |_| {});
+    let (seed, data) = (rig.lab.cluster.client_address(0), rig.lab.cluster.data_dir(0));
+    let keys = Keys { tags: hash_tags(64), groups: 64, keys_per_group: 10, value_bytes: 100_000 };
+    let allowed = keys.groups * keys.group_bytes() * 5 / 2 + 2048 * MIB;
+    let wait_until = |is_done: &dyn Fn() -> bool| {
+        let began = Instant::now();
+        while !is_done() {
+            assert!(folder_bytes(&data) <= allowed, "the folder has passed its bound");
+            assert!(began.elapsed() < 5 * PATIENCE, "nothing happens");
+            thread::sleep(SAMPLE_INTERVAL);
+        }
+    };
+    let set_delay = |millis| rig.lab.turn(0, Knob::CheckpointWriteMillis, millis).unwrap();
+    let log = rig.lab.cluster.folder().log_path(0);
+    let has_said = |words| fs::read_to_string(&log).unwrap().contains(words);
+    set_delay(i64::MAX);
+    let load = Overwriter::start(&keys, &seed, 1000 * MIB, 32);
+    wait_until(&|| has_said("the log is full"));
+    while_full(&rig, &load);
+
+    // The log now commits for each image. None of those syncs may bring in more.
+    let before = rig.status(0).counters;
+    set_delay(100);
+    let written = || rig.status(0).counters.checkpoint_written_bytes;
+    wait_until(&|| written() >= before.checkpoint_written_bytes + 4 * MIB);
+    let taken = rig.status(0).counters.writes;
+    wait_until(&|| written() >= before.checkpoint_written_bytes + 12 * MIB);
+    assert_eq!(rig.status(0).counters.writes, taken, "a full node took writes");
+
+    set_delay(0);
+    wait_until(&|| has_said("the log has room again"));
+    load.wait_for_more(16 * MIB);
+    drop(load);
+    let mut rig = rig;
+    rig.lab.cluster.wait_until(PATIENCE, |status| status.healthy).unwrap();
+}
+
+#[test]
+fn a_node_whose_checkpoints_hang_refuses_writes_until_they_go_on() {
+    check_hung_checkpoints(1, |rig, _| {
+        let (address, mut client) =
+            (rig.lab.cluster.client_address(0), Client::new(None, PATIENCE));
+        let reply = client.call_via(&address, &[b"SET".as_slice(), b"seat", b"ann"]);
+        assert!(matches!(reply, Ok(Value::Error(_))), "{reply:?}");
+    });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn partitions_go_on_without_a_node_whose_checkpoints_hang() {
+    check_hung_checkpoints(3, |rig, load| {
+        load.wait_for_more(256 * MIB);
+        assert!(rig.status(0).slow.is_some());
+    });
 }
 
 #[test]

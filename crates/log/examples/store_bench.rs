@@ -129,7 +129,7 @@ fn drive(path: &Path, arguments: &Arguments) -> Result<(Histogram<u64>, Stats)> 
                 }
             }
             Event::Failed(error) => return Err(error.into()),
-            Event::ImageWanted | Event::CommitTook(_) => {}
+            Event::ImageWanted | Event::CommitTook(_) | Event::LogFull(_) => {}
         }
     }
     Ok((micros, store.monitor().stats()))

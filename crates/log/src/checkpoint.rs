@@ -41,7 +41,7 @@ struct Rounds {
     peak_data_bytes: u64,
     /// The last round found that most of what the files hold is gone.
     is_wasteful: bool,
-    /// The log's head when the round first had only busy copies left to wait for.
+    /// The log's age when the round first had only busy copies left to wait for.
     stalled_at: Option<u64>,
     /// Partitions whose last image no delta can follow.
     owe_whole: BTreeSet<PartitionId>,
@@ -126,10 +126,10 @@ impl Rounds {
     }
 
     /// Reading the log back is dear, and most copies are busy only for a moment. So one is waited
-    /// for until the log has grown by a quarter of a round.
+    /// for until the log has aged by a quarter of a round.
     fn next_origin(&mut self, shared: &Shared) -> io::Result<Option<Origin>> {
         let mut state = shared.state.lock();
-        let (head, synced, patience) = (state.head.segment, state.synced, self.segment_limit / 4);
+        let (age, synced, patience) = (state.age(), state.synced, self.segment_limit / 4);
         let is_ready = |it: &mut Supplied| {
             it.image.as_mut().is_none_or(|image| image.is_ready())
                 && (it.is_start.is_none() || it.position <= synced)
@@ -138,7 +138,7 @@ impl Rounds {
             return Ok(state.supplied.remove(index).map(Origin::Image));
         }
         // The head may have been about to move when the image came.
-        if let Some(hung) = state.supplied.pop_front_if(|it| head - it.segment > patience.max(1)) {
+        if let Some(hung) = state.supplied.pop_front_if(|it| age - it.age > patience.max(1)) {
             drop(state);
             self.owe_whole.insert(hung.request.wanted.partition);
             return self.carry_to_cut(hung.request).map(Some);
@@ -146,7 +146,7 @@ impl Rounds {
         if !state.wanted.is_empty() || state.postponed.is_empty() {
             return Ok(None);
         }
-        let is_overdue = head - *self.stalled_at.get_or_insert(head) > patience;
+        let is_overdue = age - *self.stalled_at.get_or_insert(age) > patience;
         let carried =
             state.postponed.iter().position(|it| it.is_overdue || (is_overdue && !it.merges));
         let carried = carried.map(|index| state.postponed.remove(index));
@@ -343,6 +343,7 @@ impl Rounds {
         state.free_segments.extend(freed);
         state.first_segment = cut.segment;
         state.closed_segments = state.closed_segments.split_off(&cut.segment);
+        state.slack = state.slack.split_off(&cut.segment);
         state.stats.checkpoints_done += 1;
         state.stats.checkpoint_running = false;
         Ok(())
@@ -357,7 +358,9 @@ impl Rounds {
             self.writer.retire(&*self.disk, file)?;
             self.files.remove(&file);
         }
-        shared.state.lock().stats.checkpoint_bytes = self.files.values().sum();
+        let sizes = (self.files.values().sum(), self.manifest.whole_bytes());
+        let state = &mut *shared.state.lock();
+        (state.stats.checkpoint_bytes, state.whole_bytes) = sizes;
         Ok(())
     }
 

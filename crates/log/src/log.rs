@@ -205,6 +205,7 @@ impl Writer {
         let mut state = shared.state.lock();
         state.synced = self.written;
         state.move_head(self.head, self.offset);
+        state.slack.insert(self.head.segment, self.file_length - self.offset);
         state.stats.syncs += u64::from(length > 0);
         for Batch { bytes, .. } in &mut self.unsynced {
             if state.spare_buffers.len() < MAX_SPARE_BUFFERS

@@ -35,12 +35,25 @@ const BRAKING_FLOORS: u64 = 2;
 const SLOWEST_FLOOR_TIME: Duration = Duration::from_secs(16);
 /// A longer pause would make the node look stuck.
 const MAX_PAUSE: Duration = Duration::from_millis(250);
+/// The log is full this many floors after it has become slowest.
+const LAST_FLOORS: u64 = 1;
+
+/// The lengths of log at which it is first slowed, and at which it is slowest.
+fn braking_range(data_bytes: u64, floor_bytes: u64) -> (u64, u64) {
+    let long = LONG_LOG_FLOORS * floor_bytes + data_bytes / 5;
+    (long, long + BRAKING_FLOORS * floor_bytes + data_bytes / 8)
+}
+
+/// The length at which the log takes no more until a round has freed some of it (rule D1).
+pub(crate) fn log_limit(data_bytes: u64, floor_bytes: u64) -> u64 {
+    braking_range(data_bytes, floor_bytes).1 + LAST_FLOORS * floor_bytes
+}
 
 /// How long the log rests after it has written this much, so that it does not outrun the rounds
 /// (rule D1). To the node that is a slower disk, and so it is the heavy writers that wait.
 pub(crate) fn log_pause(stats: Stats, written_bytes: u64, floor_bytes: u64) -> Duration {
-    let long = LONG_LOG_FLOORS * floor_bytes + stats.data_bytes / 5;
-    let span = BRAKING_FLOORS * floor_bytes + stats.data_bytes / 8;
+    let (long, slowest) = braking_range(stats.data_bytes, floor_bytes);
+    let span = slowest - long;
     let braking = stats.log_bytes.saturating_sub(long).min(span) as f64 / span as f64;
     let floors = written_bytes as f64 / floor_bytes as f64;
     SLOWEST_FLOOR_TIME.mul_f64(floors * braking * braking).min(MAX_PAUSE)
@@ -72,6 +85,10 @@ impl Pacer {
         let earned = logged * pace.per_log_byte + seconds * pace.per_second;
         self.allowance = (self.allowance + earned - spent).min(MAX_BURST_BYTES);
         (self.seen, self.seen_at) = (stats, now);
+        // A full log waits for the round, and leaves it the disk.
+        if stats.is_log_full {
+            self.allowance = 0.0;
+        }
         self.allowance < 0.0
     }
 }

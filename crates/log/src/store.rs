@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::time::Duration;
 
 use braidstream_replication::PartitionId;
 use braidstream_replication::journal::Image;
@@ -61,6 +62,8 @@ pub struct Stats {
     /// How often [`Offer::Beneath`] was given.
     pub images_beneath: u64,
     pub checkpoint_running: bool,
+    /// See [`Store::is_log_full`].
+    pub is_log_full: bool,
     pub syncs: u64,
     /// The time of all group commits. Only [`crate::Threads`] has a clock to fill it in.
     pub sync_micros: u64,
@@ -85,8 +88,8 @@ pub(crate) struct Supplied {
     pub image: Option<Box<dyn Image>>,
     pub is_start: Option<IsStart>,
     pub position: Position,
-    /// The log's head at the time.
-    pub segment: u64,
+    /// [`State::age`] at the time.
+    pub age: u64,
 }
 
 /// No lock on this is held across disk I/O.
@@ -100,6 +103,8 @@ pub(crate) struct State {
     pub head_bytes: u64,
     /// How much is written of each earlier one that the manifest needs.
     pub closed_segments: BTreeMap<u64, u64>,
+    /// How much longer than that each one's file is, if this run wrote it. A reused file keeps its size.
+    pub slack: BTreeMap<u64, u64>,
     /// The first segment that the manifest needs.
     pub first_segment: u64,
     /// Segments before the first, kept for reuse.
@@ -107,6 +112,12 @@ pub(crate) struct State {
     pub wanted: VecDeque<Request>,
     pub postponed: Vec<Request>,
     pub supplied: VecDeque<Supplied>,
+    /// How far the log must be synced before the images so far can be published.
+    pub imaged: Position,
+    /// How large the published layers would be as whole images.
+    pub whole_bytes: u64,
+    /// How long the log has ever been full.
+    pub full_time: Duration,
     pub stopping: bool,
     pub stats: Stats,
 }
@@ -114,6 +125,12 @@ pub(crate) struct State {
 impl State {
     pub fn wanted_image(&self) -> Option<Wanted> {
         self.wanted.front().map(|it| it.wanted).filter(|_| self.supplied.len() < MAX_QUEUED_IMAGES)
+    }
+
+    /// A round measures its waits in segments of log. A full log does not grow, so there a second
+    /// counts as one.
+    pub fn age(&self) -> u64 {
+        self.head.segment + self.full_time.as_secs()
     }
 
     pub fn move_head(&mut self, head: Mark, head_bytes: u64) {
@@ -133,6 +150,7 @@ pub(crate) struct Shared {
     /// For each partition, where the last written batch with an entry for it ends.
     pub last_entry: Vec<AtomicU64>,
     pub data_bytes: AtomicU64,
+    pub is_log_full: AtomicBool,
     failed: AtomicBool,
 }
 
@@ -162,6 +180,7 @@ impl Shared {
             log_bytes: state.closed_segments.values().sum::<u64>() + state.head_bytes,
             synced: state.synced,
             data_bytes: self.data_bytes.load(Relaxed),
+            is_log_full: self.is_log_full.load(Relaxed),
             ..state.stats
         }
     }
@@ -196,6 +215,12 @@ impl Store {
         self.shared.data_bytes.store(bytes, Relaxed);
     }
 
+    /// Whether checkpoints are so far behind that the log has reached its bound. It then commits
+    /// only what their images need. The host must not let those syncs bring in more (rule D1).
+    pub fn is_log_full(&self) -> bool {
+        self.shared.is_log_full.load(Relaxed)
+    }
+
     /// The image that the store wants now, until [`Store::supply_image`] answers.
     pub fn wanted_image(&self) -> Option<Wanted> {
         self.shared.state.lock().wanted_image()
@@ -220,8 +245,9 @@ impl Store {
             Offer::Beneath(image, is_start) => (Some(image), Some(is_start)),
         };
         state.stats.images_beneath += u64::from(is_start.is_some());
-        let (position, segment) = (self.appended, state.head.segment);
-        state.supplied.push_back(Supplied { request, image, is_start, position, segment });
+        let (position, age) = (self.appended, state.age());
+        state.supplied.push_back(Supplied { request, image, is_start, position, age });
+        state.imaged = position;
         drop(state);
         self.shared.checkpointer_has_work.notify_one();
     }

@@ -1,13 +1,14 @@
 //! The two threads that drive the log and the checkpointer in a real node.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use parking_lot::MutexGuard;
 
-use crate::pacer::{Pacer, log_pause};
-use crate::store::Shared;
+use crate::pacer::{Pacer, log_limit, log_pause};
+use crate::store::{Shared, State};
 use crate::{Checkpointer, Error, Log, Stats};
 
 /// How long a checkpointer with nothing to do sleeps, unless an image arrives.
@@ -15,6 +16,8 @@ const IDLE_WAIT: Duration = Duration::from_millis(200);
 const PACING_WAIT: Duration = Duration::from_millis(2);
 /// The first wait for a table to freeze an image. A round waits once for every few partitions.
 const FIRST_IMAGE_WAIT: Duration = Duration::from_micros(50);
+/// How often a full log looks whether a round needs a commit, or has freed some of it.
+const FULL_WAIT: Duration = Duration::from_millis(5);
 
 /// What the threads tell the link thread.
 #[derive(Debug)]
@@ -25,6 +28,8 @@ pub enum Event {
     CommitTook(Duration),
     /// [`crate::Store::wanted_image`] has a request.
     ImageWanted,
+    /// [`crate::Store::is_log_full`] has changed to this.
+    LogFull(bool),
     /// Sent once. The store has stopped for good, and so must the node.
     Failed(Error),
 }
@@ -77,9 +82,23 @@ type Notify = Arc<dyn Fn(Event) + Send + Sync>;
 
 fn run_log(mut log: Log, notify: &Notify) -> Result<(), Error> {
     let shared = Arc::clone(&log.shared);
-    let mut state = shared.state.lock();
+    let floor_bytes = log.options().log_floor_bytes;
+    let (mut state, mut looked_at) = (shared.state.lock(), Instant::now());
     while !state.stopping && !shared.has_failed() {
-        if state.batches.is_empty() {
+        let is_full = is_log_full(&shared, &state, floor_bytes);
+        let last_look = std::mem::replace(&mut looked_at, Instant::now());
+        if is_full != shared.is_log_full.load(Relaxed) {
+            shared.is_log_full.store(is_full, Relaxed);
+            MutexGuard::unlocked(&mut state, || notify(Event::LogFull(is_full)));
+            continue;
+        }
+        if is_full {
+            state.full_time += looked_at - last_look;
+            if state.synced >= state.imaged {
+                MutexGuard::unlocked(&mut state, || thread::sleep(FULL_WAIT));
+                continue;
+            }
+        } else if state.batches.is_empty() {
             shared.log_has_work.wait(&mut state);
             continue;
         }
@@ -97,7 +116,7 @@ fn run_log(mut log: Log, notify: &Notify) -> Result<(), Error> {
             state.stats.sync_micros += micros;
         }
         let written_bytes = state.stats.log_written_bytes - log_written_bytes;
-        let pause = log_pause(shared.stats(&state), written_bytes, log.options().log_floor_bytes);
+        let pause = log_pause(shared.stats(&state), written_bytes, floor_bytes);
         if !pause.is_zero() {
             MutexGuard::unlocked(&mut state, || thread::sleep(pause));
         }
@@ -107,6 +126,14 @@ fn run_log(mut log: Log, notify: &Notify) -> Result<(), Error> {
         notify(Event::Synced(token));
     }
     Ok(())
+}
+
+/// No round can free the head, so that does not count. Data that has just been deleted, or that
+/// the host has yet to count after a start, does.
+fn is_log_full(shared: &Shared, state: &State, floor_bytes: u64) -> bool {
+    let slack = state.slack.range(..state.head.segment);
+    let taken: u64 = state.closed_segments.iter().chain(slack).map(|(_, bytes)| bytes).sum();
+    taken >= log_limit(shared.data_bytes.load(Relaxed).max(state.whole_bytes), floor_bytes)
 }
 
 fn run_checkpointer(mut checkpointer: Checkpointer, notify: &Notify) -> Result<(), Error> {

@@ -102,6 +102,13 @@ impl Storage {
             Event::Synced(batch) => outbox.send(Message::Input(Input::Synced(batch))),
             Event::CommitTook(time) => self.sync_times.lock().record(time, 1),
             Event::ImageWanted => outbox.send(Message::Wake),
+            Event::LogFull(true) => {
+                tracing::warn!("the log is full, and takes no more until a checkpoint has ended");
+            }
+            Event::LogFull(false) => {
+                tracing::info!("the log has room again");
+                outbox.send(Message::Wake);
+            }
             Event::Failed(error) => drop(fail.try_send(error)),
         })?;
         // Joining them could wait for ever on a stuck disk, and nothing unsynced was promised.

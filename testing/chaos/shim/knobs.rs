@@ -32,4 +32,6 @@ pub enum Knob {
     LookupMillis,
     /// Syncs take this much longer.
     SyncMillis,
+    /// Each write of the checkpoint thread waits this long.
+    CheckpointWriteMillis,
 }

@@ -119,6 +119,14 @@ fn wait_for_throttle(bytes: usize) {
     wait_while(|| knob(Knob::BytesPerSecond) != 0 && Instant::now() < done);
 }
 
+fn wait_if_checkpointing() {
+    let (started, delay) = (Instant::now(), || knob(Knob::CheckpointWriteMillis) as u128);
+    let name = || std::fs::read("/proc/thread-self/comm").unwrap_or_default();
+    if delay() > 0 && name() == b"checkpoint\n" {
+        wait_while(|| started.elapsed().as_millis() < delay());
+    }
+}
+
 fn slowly<T>(operation: impl FnOnce() -> T) -> T {
     let (started, result) = (Instant::now(), operation());
     if let factor @ 2.. = knob(Knob::Slowdown) {
@@ -172,6 +180,7 @@ unsafe extern "C" fn pwrite64(descriptor: c_int, bytes: *const u8, len: usize, a
     if knob(Knob::Full) != 0 {
         return fail(ENOSPC) as isize;
     }
+    wait_if_checkpointing();
     wait_for_throttle(len);
     if knob(Knob::Volatile) == 0 {
         // SAFETY: the caller's arguments are passed on.

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
@@ -51,7 +52,7 @@ fn threads_log_checkpoint_and_reload_on_real_files() {
                 match events.recv_timeout(PATIENCE).unwrap() {
                     Event::Synced(_) => break,
                     Event::Failed(error) => panic!("{error}"),
-                    Event::ImageWanted | Event::CommitTook(_) => {}
+                    Event::ImageWanted | Event::CommitTook(_) | Event::LogFull(_) => {}
                 }
                 while let Some(wanted) = store.wanted_image().map(|it| it.partition) {
                     let image =
@@ -281,61 +282,36 @@ fn a_foreign_write_to_the_open_file_is_noticed_though_commits_follow() {
 }
 
 #[test]
+fn another_process_s_write_during_a_commit_is_noticed() {
+    let root = tempfile::tempdir().unwrap();
+    let (folder, segment) = (Folder::open(&root, IDENTITY).unwrap(), FileName::Segment(1));
+    let run = |script: &str| {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", script, &segment.to_string()]).current_dir(&root);
+        assert!(shell.status().unwrap().success());
+    };
+    let file = folder.create(segment).unwrap();
+    let commit_beside = |script| {
+        file.truncate(4096).unwrap();
+        run(script);
+        file.truncate(4096).unwrap();
+        file.sync().unwrap();
+        folder.watch().check()
+    };
+    commit_beside("cp $0 copy; ln $0 link; chmod 400 $0; chmod 600 $0; echo >notes").unwrap();
+    let noticed = commit_beside("printf junk 1<>$0");
+    assert!(matches!(noticed, Err(Error::Changed { how: "modified", .. })), "{noticed:?}");
+
+    // What the store has given up may live on under another name.
+    drop(file);
+    folder.remove(segment).unwrap();
+    run("printf junk 1<>link");
+    folder.watch().check().unwrap();
+}
+
+/// The change comes from this process, so only its time can show it, as where fanotify is refused.
+#[test]
 #[should_panic(expected = "known bug:")]
-fn a_foreign_write_during_a_commit_is_noticed() {
+fn a_foreign_write_during_a_commit_is_noticed_without_the_kernel_s_help() {
     assert!(notices_a_change_to_the_open_file(true), "known bug: the write goes unnoticed");
-}
-
-/// Writes like a client, only once its last write is confirmed, and gives an image at most once in
-/// `image_time`. Returns the folder's size after each write that was confirmed, and the rounds done.
-fn sizes_while_writing(writes: u64, bytes: usize, image_time: Duration) -> (Vec<usize>, u64) {
-    let disk = FakeDisk::new();
-    let Loaded { mut store, log, checkpointer, .. } = load_tiny(&disk, 1, 1).unwrap();
-    let (sender, events) = mpsc::channel();
-    let notify = move |event| match event {
-        Event::Synced(_) => _ = sender.send(()),
-        Event::Failed(error) => panic!("{error}"),
-        Event::ImageWanted | Event::CommitTook(_) => {}
-    };
-    let _threads = Threads::spawn(log, checkpointer, notify).unwrap();
-    let (mut supplied_at, mut states) = (Instant::now(), [Digest::default(); PARTITIONS]);
-    let write = |token| {
-        let (partition, mut batch) = (token as usize % PARTITIONS, Vec::new());
-        let change = entry(kind::CHANGE, token, bytes);
-        put_entry(&mut batch, partition as u16, &change);
-        states[partition].replay(&change).unwrap();
-        store.append(batch, token);
-        events.recv_timeout(PATIENCE).ok()?;
-        if let Some(wanted) = store.wanted_image().filter(|_| supplied_at.elapsed() >= image_time) {
-            let image = Digest { imaged: 0, ..states[usize::from(wanted.partition)] };
-            store.supply_image(wanted.partition, Offer::Image(Box::new(image)));
-            supplied_at = Instant::now();
-        }
-        Some(disk.used_bytes())
-    };
-    ((1..=writes).map_while(write).collect(), store.monitor().stats().checkpoints_done)
-}
-
-/// The documented 2 GiB is eight floors. These partitions hold next to no data.
-fn allowed_bytes() -> usize {
-    8 * Options::tiny(1, 1).log_floor_bytes as usize
-}
-
-#[test]
-fn disk_use_levels_off_when_rounds_are_slower_than_the_writes() {
-    let (sizes, rounds) = sizes_while_writing(1001, 40, Duration::from_millis(100));
-    let (early, late) = sizes.split_at(sizes.len() / 3);
-    let [early, late] = [early, late].map(|sizes| *sizes.iter().max().unwrap());
-    assert!(early.max(late) <= allowed_bytes(), "late rounds took the folder to {early}, {late}");
-    assert!(late <= early + 1024, "{early} grew to {late}");
-    assert!(sizes.len() > 1000 && rounds > 2, "nothing was done");
-}
-
-#[test]
-#[should_panic(expected = "known bug:")]
-fn disk_use_levels_off_when_a_round_stands_still() {
-    let (sizes, rounds) = sizes_while_writing(40, 1000, Duration::MAX);
-    assert!(!sizes.is_empty() && rounds == 0);
-    let peak = *sizes.iter().max().unwrap();
-    assert!(peak <= allowed_bytes(), "known bug: the folder grew to {peak} bytes");
 }

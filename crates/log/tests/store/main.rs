@@ -2,6 +2,7 @@
 
 mod damage;
 mod folder;
+mod late_rounds;
 mod model;
 mod power_loss;
 mod rounds;

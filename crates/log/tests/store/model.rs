@@ -95,7 +95,7 @@ impl Image for Digest {
 }
 
 /// The image of a table that never answers.
-struct Hung;
+pub struct Hung;
 
 impl Image for Hung {
     fn is_ready(&mut self) -> bool {

@@ -81,6 +81,8 @@ pub struct Node<T: Table> {
     spare_batch: Vec<u8>,
     last_issued: u64,
     last_synced: u64,
+    /// The last batch whose sync counts. It stands still while the log is full.
+    last_counted: u64,
     /// Until when requests wait for the disk, if it is too far behind.
     disk_hold: Option<Millis>,
 
@@ -133,6 +135,7 @@ impl<T: Table> Node<T> {
             spare_batch: Vec::new(),
             last_issued: 0,
             last_synced: 0,
+            last_counted: 0,
             disk_hold: None,
             outbox: ShardOutbox::new(identity.partitions, settings),
             usage: vec![Usage::default(); settings.shards],
@@ -166,9 +169,10 @@ impl<T: Table> Node<T> {
         while let Some(input) = host.poll_input() {
             self.handle_input(input)?;
         }
+        self.count_syncs();
         // Syncs return credit and admit requests, so holding them back lets the tables catch up.
         if self.outbox.lock().backlog() < self.settings.backlog_bytes {
-            self.replicator.handle_synced(self.last_synced);
+            self.replicator.handle_synced(self.last_counted);
         }
         host.receive(&mut self.replicator);
         self.time.exchange(&mut self.replicator, || host.clocks());
@@ -207,14 +211,21 @@ impl<T: Table> Node<T> {
         match input {
             Input::Map(map) => self.handle_map(&map),
             Input::Loaded(copies, store) => self.handle_loaded(copies, store),
-            Input::Synced(batch) => {
-                self.last_synced = batch;
-                self.meter.note_synced(batch, self.now);
-            }
+            Input::Synced(batch) => self.last_synced = batch,
             Input::Results(results) => self.handle_results(results)?,
             Input::Stop => (self.is_stopping, self.vitals_due) = (true, self.now),
         }
         Ok(())
+    }
+
+    /// A full log syncs only for its checkpoints' sake. To all else it is a hung disk: the node's
+    /// peers get no credit, its clients are refused, and its actives leave (rule D1).
+    fn count_syncs(&mut self) {
+        let is_log_full = self.store.as_ref().is_some_and(Store::is_log_full);
+        if self.last_counted != self.last_synced && !is_log_full {
+            self.last_counted = self.last_synced;
+            self.meter.note_synced(self.last_counted, self.now);
+        }
     }
 
     fn handle_map(&mut self, map: &Map) {
@@ -335,7 +346,7 @@ impl<T: Table> Node<T> {
         links.sort_by_key(|link| link.peer);
         let links_up: Vec<_> = links.iter().map(|link| link.peer).collect();
         let peers = links.iter().map(|it| (it.peer, it.credit_spent, it.credit_returned));
-        let reachable = peers.chain([(self.identity.node, self.last_issued, self.last_synced)]);
+        let reachable = peers.chain([(self.identity.node, self.last_issued, self.last_counted)]);
         let reachable = reachable.map(|(node, given, synced)| Progress { node, given, synced });
         if self.gates.note_reachable(&Vec::from_iter(reachable), &self.map, now) {
             (0..self.identity.partitions).for_each(|index| self.review_gate(index as PartitionId));

@@ -1,0 +1,136 @@
+//! The folder's size while rounds are late. These run on the store's threads, which have the clock.
+
+use std::sync::mpsc::{self, Receiver};
+use std::time::{Duration, Instant};
+
+use braidstream_log::{Event, FakeDisk, Loaded, Offer, Options, Store, Threads};
+use braidstream_replication::journal::{Replay, put_entry};
+
+use crate::model::{Digest, Hung, PARTITIONS, entry, kind, load_tiny};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+struct Host {
+    disk: FakeDisk,
+    store: Store,
+    threads: Threads,
+    synced: Receiver<()>,
+    states: [Digest; PARTITIONS],
+    token: u64,
+}
+
+impl Host {
+    fn start() -> Self {
+        let disk = FakeDisk::new();
+        let Loaded { store, log, checkpointer, .. } = load_tiny(&disk, 1, 1).unwrap();
+        let (sender, synced) = mpsc::channel();
+        let notify = move |event| match event {
+            Event::Synced(_) => _ = sender.send(()),
+            Event::Failed(error) => panic!("{error}"),
+            Event::ImageWanted | Event::CommitTook(_) | Event::LogFull(_) => {}
+        };
+        let threads = Threads::spawn(log, checkpointer, notify).unwrap();
+        Self { disk, store, threads, synced, states: Default::default(), token: 0 }
+    }
+
+    /// Returns whether the write was confirmed. If not, it waits for the full log.
+    fn write(&mut self, bytes: usize) -> bool {
+        self.token += 1;
+        let (partition, mut batch) = (self.token as usize % PARTITIONS, Vec::new());
+        let change = entry(kind::CHANGE, self.token, bytes);
+        put_entry(&mut batch, partition as u16, &change);
+        self.states[partition].replay(&change).unwrap();
+        self.store.append(batch, self.token);
+        let began = Instant::now();
+        while self.synced.recv_timeout(POLL_INTERVAL).is_err() {
+            assert!(began.elapsed() < PATIENCE, "the log has stopped");
+            if self.store.is_log_full() {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Returns whether an image was wanted. The first partition may answer in a way of its own.
+    fn supply(&mut self, first: fn() -> Option<Offer>) -> bool {
+        let Some(wanted) = self.store.wanted_image() else { return false };
+        let image = Digest { imaged: 0, ..self.states[usize::from(wanted.partition)] };
+        let offer = first().filter(|_| wanted.partition == 0);
+        self.store.supply_image(wanted.partition, offer.unwrap_or(Offer::Image(Box::new(image))));
+        true
+    }
+
+    /// Gives images until the log has room, and the waiting write is confirmed.
+    fn let_rounds_go_on(&mut self, first: fn() -> Option<Offer>) {
+        let (began, mut is_confirmed) = (Instant::now(), false);
+        while self.store.is_log_full() || !is_confirmed {
+            assert!(began.elapsed() < PATIENCE, "the round and the log wait for each other");
+            self.supply(first);
+            std::thread::sleep(POLL_INTERVAL);
+            is_confirmed |= self.synced.try_recv().is_ok();
+        }
+    }
+
+    fn rounds(&self) -> u64 {
+        self.store.monitor().stats().checkpoints_done
+    }
+}
+
+/// The documented 2 GiB is eight floors. These partitions hold next to no data.
+fn allowed_bytes() -> usize {
+    8 * Options::tiny(1, 1).log_floor_bytes as usize
+}
+
+#[test]
+fn disk_use_levels_off_when_rounds_are_slower_than_the_writes() {
+    let (mut host, mut supplied_at) = (Host::start(), Instant::now());
+    let sizes = [(); 1001].map(|()| {
+        if !host.write(40) {
+            host.let_rounds_go_on(|| None);
+        }
+        if supplied_at.elapsed() >= Duration::from_millis(100) && host.supply(|| None) {
+            supplied_at = Instant::now();
+        }
+        host.disk.used_bytes()
+    });
+    let (early, late) = sizes.split_at(sizes.len() / 3);
+    let [early, late] = [early, late].map(|sizes| *sizes.iter().max().unwrap());
+    assert!(early.max(late) <= allowed_bytes(), "late rounds took the folder to {early}, {late}");
+    assert!(late <= early + 1024, "{early} grew to {late}");
+    assert!(host.rounds() > 2, "nothing was done");
+}
+
+fn check_a_round_that_stands_still(first: fn() -> Option<Offer>) {
+    let mut host = Host::start();
+    let confirmed = (0..40).take_while(|_| host.write(1000)).count();
+    // Time for a log that only seems to have stopped.
+    std::thread::sleep(Duration::from_secs(1));
+    let size = host.disk.used_bytes();
+    assert!(size <= allowed_bytes(), "the folder grew to {size} bytes");
+    assert!(confirmed > PARTITIONS && host.rounds() == 0 && host.synced.try_recv().is_err());
+
+    host.let_rounds_go_on(first);
+    for _ in 0..PARTITIONS {
+        if !host.write(1000) {
+            host.let_rounds_go_on(first);
+        }
+    }
+    drop(host.threads);
+    assert_eq!(load_tiny(&host.disk, 2, 1).unwrap().copies, host.states);
+}
+
+#[test]
+fn disk_use_levels_off_when_a_round_stands_still() {
+    check_a_round_that_stands_still(|| None);
+}
+
+#[test]
+fn a_full_log_does_not_wait_for_a_busy_copy() {
+    check_a_round_that_stands_still(|| Some(Offer::Busy));
+}
+
+#[test]
+fn a_full_log_does_not_wait_for_a_hung_table() {
+    check_a_round_that_stands_still(|| Some(Offer::Image(Box::new(Hung))));
+}
