@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use braidstream_replication::wire::{
-    Data, Direction, EndReason, Fragment, Part, StreamId, ToConsumer, ToProducer,
+    Data, Direction, EndReason, Fragment, Part, Reassembly, StreamId, ToConsumer, ToProducer,
 };
 use braidstream_replication::{NodeId, PartitionId, Seqno};
 
@@ -18,6 +18,8 @@ pub enum Fault {
     SecondEnd,
     SentAfterEnd,
     SentAfterClose,
+    /// Other data came before a part's last fragment.
+    DataAmongFragments,
 }
 
 #[derive(Clone, Debug)]
@@ -33,12 +35,15 @@ pub struct StreamTrace {
     pub data_bytes: u64,
     /// The `since` of each snapshot, which is 0 for a full copy.
     pub snapshots: Vec<Seqno>,
+    is_among_fragments: bool,
 }
 
 /// Give it the parts that the two ends sent, each end's in order.
 #[derive(Clone, Debug, Default)]
 pub struct Trace {
     streams: BTreeMap<(NodeId, StreamId), StreamTrace>,
+    /// For each consumer.
+    reassemblies: BTreeMap<NodeId, Reassembly>,
     faults: Vec<(Fault, PartitionId, StreamId)>,
 }
 
@@ -47,7 +52,8 @@ impl Trace {
         let result = match part.direction() {
             Direction::Link => Ok(()),
             Direction::ToProducer => self.record_from_consumer(from, part),
-            Direction::ToConsumer | Direction::Data => self.record_from_producer(to, part),
+            Direction::ToConsumer => self.record_from_producer(to, part),
+            Direction::Data => self.record_data(to, part),
         };
         self.faults.extend(result.err().map(|fault| (fault, part.partition, part.stream)));
     }
@@ -102,6 +108,7 @@ impl Trace {
             end: None,
             data_bytes: 0,
             snapshots: Vec::new(),
+            is_among_fragments: false,
         };
         self.streams.insert(key, stream);
         Ok(())
@@ -109,9 +116,6 @@ impl Trace {
 
     fn record_from_producer(&mut self, consumer: NodeId, part: Part) -> Result<(), Fault> {
         let stream = self.stream(consumer, part)?;
-        if part.direction() == Direction::Data {
-            return stream.record_data(part);
-        }
         match ToConsumer::read(part).or(Err(Fault::Undecodable))? {
             ToConsumer::End { .. } if stream.end.is_some() => return Err(Fault::SecondEnd),
             ToConsumer::End { reason, seqno } => stream.end = Some((reason, seqno)),
@@ -121,20 +125,31 @@ impl Trace {
         }
         Ok(())
     }
+
+    fn record_data(&mut self, consumer: NodeId, part: Part) -> Result<(), Fault> {
+        let stream = self.stream(consumer, part)?;
+        if stream.end.is_some() {
+            return Err(Fault::SentAfterEnd);
+        }
+        if !stream.is_accepted {
+            return Err(Fault::DataBeforeAccept);
+        }
+        let fragment = Fragment::read(part).or(Err(Fault::Undecodable))?;
+        if stream.is_among_fragments && fragment.is_none_or(|it| it.offset == 0) {
+            return Err(Fault::DataAmongFragments);
+        }
+        let Some(fragment) = fragment else { return stream.record_whole(part) };
+        let reassembly = self.reassemblies.entry(consumer).or_default();
+        let whole = reassembly.add((part.partition, part.stream), fragment);
+        let (whole, stream) = (whole.or(Err(Fault::Undecodable))?, self.stream(consumer, part)?);
+        stream.is_among_fragments = whole.is_none();
+        whole.map_or(Ok(()), |it| stream.record_whole(it.read().or(Err(Fault::Undecodable))?.0))
+    }
 }
 
 impl StreamTrace {
-    fn record_data(&mut self, part: Part) -> Result<(), Fault> {
-        if self.end.is_some() {
-            return Err(Fault::SentAfterEnd);
-        }
-        if !self.is_accepted {
-            return Err(Fault::DataBeforeAccept);
-        }
+    fn record_whole(&mut self, part: Part) -> Result<(), Fault> {
         self.data_bytes += part.body.len() as u64;
-        if Fragment::read(part).or(Err(Fault::Undecodable))?.is_some() {
-            return Ok(());
-        }
         let data = Data::read(part.kind, part.body).or(Err(Fault::Undecodable))?;
         if let Data::SnapshotStart { since, .. } = data {
             self.snapshots.push(since);

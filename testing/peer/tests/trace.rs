@@ -3,13 +3,22 @@
 use braidstream_peer::{Fault, Trace, parts};
 use braidstream_replication::History;
 use braidstream_replication::wire::{
-    Data, Direction, EndReason, Open, ToConsumer, ToProducer, put_data,
+    Data, Direction, EndReason, Fragment, Lane, Open, ToConsumer, ToProducer, put_data,
 };
+
+/// Appends one of the two fragments of an encoded part.
+fn put_half(out: &mut Vec<u8>, part: &[u8], is_second: bool) {
+    let (first, second) = part.split_at(part.len() / 2);
+    let (offset, bytes) = if is_second { (first.len(), second) } else { (0, first) };
+    Fragment { lane: Lane::Snapshot, offset, length: part.len(), bytes }.put(out, 7, 1);
+}
 
 /// Traces one stream's messages, given as words.
 fn trace(words: &str) -> Trace {
     let mut payload = Vec::new();
     let out = &mut payload;
+    let (mut start, garbage) = (Vec::new(), [0x3f, 7, 1, 0]);
+    put_data(&mut start, 7, 1, &Data::SnapshotStart { since: 5, to: 9, history: History::default() });
     for word in words.split(' ') {
         let open = Open {
             epoch: 1,
@@ -26,7 +35,10 @@ fn trace(words: &str) -> Trace {
             "accept" => ToConsumer::Accept { log_end: 0 }.put(out, 7, 1),
             "end" => ToConsumer::End { reason: EndReason::Closed, seqno: 0 }.put(out, 7, 1),
             "data" => _ = put_data(out, 7, 1, &Data::SnapshotEnd),
-            "garbage" => out.extend([0x3f, 7, 1, 0]),
+            "garbage" => out.extend(garbage),
+            "start" => out.extend(&start),
+            "start1" | "start2" => put_half(out, &start, word.ends_with('2')),
+            "garbage1" | "garbage2" => put_half(out, &garbage, word.ends_with('2')),
             _ => panic!("{word}"),
         }
     }
@@ -40,10 +52,21 @@ fn trace(words: &str) -> Trace {
 
 #[test]
 fn lawful_streams_have_no_fault() {
-    for words in ["open end", "open accept data ack close data end", "open accept end ack close"] {
+    for words in ["open end", "open accept data ack close data end", "open accept end ack close", "open accept start1 end"] {
         assert_eq!(trace(words).faults(), [], "{words}");
         assert_eq!(trace(words).unended().count(), 0, "{words}");
     }
+}
+
+#[test]
+fn a_message_in_fragments_counts_as_it_does_whole() {
+    let seen = |words| {
+        let trace = trace(words);
+        assert_eq!(trace.faults(), []);
+        trace.streams().map(|it| (it.data_bytes, it.snapshots.clone())).next().unwrap()
+    };
+    assert_eq!(seen("open accept start1 start2 data"), seen("open accept start data"));
+    assert_eq!(seen("open accept start1 start2").1, [5]);
 }
 
 #[test]
@@ -63,6 +86,11 @@ fn each_break_of_the_life_cycle_is_found() {
         ("open end open", Fault::IdReused),
         ("end", Fault::NeverOpened),
         ("open accept garbage", Fault::Undecodable),
+        ("open accept garbage1 garbage2", Fault::Undecodable),
+        ("open accept start2", Fault::Undecodable),
+        ("open accept start1 end start2", Fault::SentAfterEnd),
+        ("open accept start1 data", Fault::DataAmongFragments),
+        ("open accept start1 start1", Fault::DataAmongFragments),
     ] {
         assert_eq!(trace(words).faults(), [(fault, 7, 1)], "{words}");
     }
