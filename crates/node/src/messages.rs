@@ -189,6 +189,8 @@ pub struct Results {
     pub(crate) usage: Usage,
     /// Comes with the answer to a ping.
     pub(crate) sizes: Space,
+    /// So do the partitions whose tables are stuck in a job.
+    pub(crate) stuck: Vec<PartitionId>,
 }
 
 impl Results {

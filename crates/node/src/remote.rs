@@ -46,6 +46,7 @@ struct ShardQueue<T: Table> {
     due: Option<Millis>,
     weight_queued: u64,
     weight_done: u64,
+    stuck: Vec<PartitionId>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -64,7 +65,7 @@ struct Backlog {
 impl<T: Table> ShardOutbox<T> {
     pub fn new(partitions: usize, settings: Settings) -> SharedOutbox<T> {
         let queue =
-            |_| ShardQueue { open: Tasks::default(), due: None, weight_queued: 0, weight_done: 0 };
+            |_| ShardQueue { open: Tasks::default(), due: None, weight_queued: 0, weight_done: 0, stuck: Vec::new() };
         let shards = (0..settings.shards).map(queue).collect();
         let tables = vec![Backlog::default(); partitions];
         let (pressure, unsynced) = Default::default();
@@ -178,9 +179,19 @@ impl<T: Table> ShardOutbox<T> {
         self.shards.iter().filter_map(due).min().unwrap_or(Millis::MAX)
     }
 
-    /// The weight of the tasks that are not done.
+    /// The weight of the tasks that are not done. Stuck tables are left out: waiting would not help
+    /// them, each has a bound of its own, and there are no more of them than threads.
     pub fn backlog(&self) -> u64 {
-        self.shards.iter().map(|shard| shard.weight_queued - shard.weight_done).sum()
+        let of_shard = |shard: &ShardQueue<T>| {
+            let stuck = shard.stuck.iter().map(|&partition| &self.tables[usize::from(partition)]);
+            let stuck = stuck.map(|table| table.weight_queued - table.weight_done).sum();
+            (shard.weight_queued - shard.weight_done).saturating_sub(stuck)
+        };
+        self.shards.iter().map(of_shard).sum()
+    }
+
+    pub fn note_stuck(&mut self, shard: usize, partitions: Vec<PartitionId>) {
+        self.shards[shard].stuck = partitions;
     }
 
     pub fn note_shard_done(&mut self, shard: usize, weight: u64) {

@@ -33,7 +33,7 @@ pub struct Settings {
     /// The changes that one table may have uncommitted, or may be behind by. Past that its
     /// requests, or its stream, wait.
     pub table_backlog_bytes: u64,
-    /// What all the tables together may be behind by. Past that the node acknowledges nothing.
+    /// What all the tables that are not stuck may be behind by. Past that the node acknowledges nothing.
     pub backlog_bytes: u64,
     /// The changes that all the tables together may have staged. Past that only connections with
     /// little staged write, from a reserve of half as much.

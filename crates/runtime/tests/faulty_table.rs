@@ -18,6 +18,11 @@ use tempfile::TempDir;
 
 /// Set for the copy of this program that is the node.
 const CONFIG_VARIABLE: &str = "FAULTY_NODE_CONFIG";
+/// Set too if its tables are to be durable.
+const DURABLE_VARIABLE: &str = "FAULTY_NODE_IS_DURABLE";
+/// While the node's folder has this, a table that applies a change of `STICKY_BYTES` is stuck.
+const GLUE: &str = "glue";
+const STICKY_BYTES: usize = 4 << 20;
 const PATIENCE: Duration = Duration::from_secs(60);
 
 static EXPIRIES: AtomicUsize = AtomicUsize::new(0);
@@ -27,7 +32,7 @@ static KEPT_BYTES: AtomicUsize = AtomicUsize::new(0);
 /// Holds nothing. It makes a change of the size that a request names, and panics at any other
 /// request. Its expiries are too large. A reply says how many of those there have been, or if no
 /// change was asked for, what the workspaces keep.
-struct Faulty;
+struct Faulty<const IS_DURABLE: bool>(PartitionId);
 
 fn make_change(change: &mut Vec<u8>, bytes: usize) {
     let before = change.capacity();
@@ -35,18 +40,19 @@ fn make_change(change: &mut Vec<u8>, bytes: usize) {
     KEPT_BYTES.fetch_add(change.capacity() - before, Relaxed);
 }
 
-impl Application for Faulty {
+impl<const IS_DURABLE: bool> Application for Faulty<IS_DURABLE> {
     type Table = Self;
     const NAME: &str = "faulty";
 
-    fn open(&self, _: PartitionId) -> io::Result<Self> {
-        Ok(Self)
+    fn open(&self, partition: PartitionId) -> io::Result<Self> {
+        Ok(Self(partition))
     }
 }
 
-impl Table for Faulty {
+impl<const IS_DURABLE: bool> Table for Faulty<IS_DURABLE> {
     type Snapshot = Self;
     type Workspace = Vec<u8>;
+    const IS_DURABLE: bool = IS_DURABLE;
 
     fn evaluate<'w>(
         &self,
@@ -81,16 +87,20 @@ impl Table for Faulty {
 
     fn discard_staged(&mut self) {}
 
-    fn apply(&mut self, _: Seqno, _: &[u8]) -> io::Result<()> {
+    fn apply(&mut self, _: Seqno, change: &[u8]) -> io::Result<()> {
+        while change.len() == STICKY_BYTES && fs::exists(GLUE)? {
+            fs::write(format!("stuck-{}", self.0), "")?;
+            std::thread::sleep(Duration::from_millis(50));
+        }
         Ok(())
     }
 
     fn snapshot(&self, _: Seqno) -> io::Result<Self> {
-        Ok(Self)
+        Ok(Self(self.0))
     }
 
     fn successor(&self, _: bool) -> io::Result<Self> {
-        Ok(Self)
+        Ok(Self(self.0))
     }
 
     fn absorb(&mut self, _: &[u8]) -> io::Result<()> {
@@ -98,7 +108,7 @@ impl Table for Faulty {
     }
 }
 
-impl TableSnapshot for Faulty {
+impl<const IS_DURABLE: bool> TableSnapshot for Faulty<IS_DURABLE> {
     fn since(&self) -> Seqno {
         0
     }
@@ -108,10 +118,10 @@ impl TableSnapshot for Faulty {
     }
 }
 
-fn run_node(path: &Path) {
+fn run_node<const IS_DURABLE: bool>(path: &Path) {
     let config = Config::load(path).unwrap();
-    braidstream_runtime::run(path, config, Faulty, |context| {
-        SimplePort::open(context, |_, _| Ok(Route::Write(0)))
+    braidstream_runtime::run(path, config, Faulty::<IS_DURABLE>(0), |context| {
+        SimplePort::open(context, |words, _| Ok(Route::Write(str::from_utf8(words[0]).unwrap().parse().unwrap())))
     })
     .unwrap();
 }
@@ -121,27 +131,38 @@ struct Node {
     address: String,
     log: PathBuf,
     started: Instant,
-    _held: (TempDir, PortBlock),
+    /// The one that is asked.
+    partition: PartitionId,
+    folder: TempDir,
+    _ports: PortBlock,
 }
 
 impl Node {
-    /// Runs the calling test again as the node. In that copy it does not return.
     fn start() -> Self {
+        Self::start_with(1, false)
+    }
+
+    /// Runs the calling test again as the node. In that copy it does not return.
+    fn start_with(partitions: u32, is_durable: bool) -> Self {
         if let Some(path) = env::var_os(CONFIG_VARIABLE) {
-            run_node(path.as_ref());
+            match env::var_os(DURABLE_VARIABLE) {
+                Some(_) => run_node::<true>(path.as_ref()),
+                None => run_node::<false>(path.as_ref()),
+            }
             std::process::exit(0);
         }
         let (folder, mut ports) = (tempfile::tempdir().unwrap(), PortBlock::find(1).unwrap());
         let (path, log) = (folder.path().join("config.toml"), folder.path().join("log"));
         let address = Address::loopback(ports.hand_over());
         let members = vec![Member::at(0, address.clone()).unwrap()];
-        Config { partitions: 1, ..Config::new(ClusterId(1), 0, members) }.save(&path).unwrap();
+        Config { partitions, ..Config::new(ClusterId(1), 0, members) }.save(&path).unwrap();
         let mut node = Command::new(env::current_exe().unwrap());
         node.args(["--nocapture", "--test-threads=1"]);
         node.env(CONFIG_VARIABLE, &path).current_dir(&folder);
+        node.envs(is_durable.then_some((DURABLE_VARIABLE, "")));
         node.stderr(fs::File::create(&log).unwrap());
         let (process, address) = (Process::spawn(node).unwrap(), address.to_string());
-        Self { process, address, log, started: Instant::now(), _held: (folder, ports) }
+        Self { process, address, log, started: Instant::now(), partition: 0, folder, _ports: ports }
     }
 
     /// Founds the cluster if need be. Gives the reply, or the error's text, or nothing.
@@ -150,7 +171,7 @@ impl Node {
         std::thread::sleep(Duration::from_millis(50));
         Admin::new([self.address.clone()]).found(false).ok();
         let client = Connection::connect(&self.address, Duration::from_secs(3));
-        match client.and_then(|mut client| client.call(&[word])) {
+        match client.and_then(|mut client| client.call(&[&self.partition.to_string(), word])) {
             Ok(Value::Simple(text) | Value::Error(text)) => String::from_utf8_lossy(&text).into(),
             _ => String::new(),
         }
@@ -191,4 +212,25 @@ fn threads_that_sleep_keep_nothing_of_a_large_change() {
     let mut node = Node::start();
     node.insist(MAX_CHANGE_BYTES, |it| it.parse::<usize>().is_ok());
     node.insist(0, |it| it == "0");
+}
+
+/// Four are as far behind as all of a node's durable tables may be.
+#[test]
+fn stuck_tables_hold_up_no_other_partition() {
+    let mut node = Node::start_with(8, true);
+    let (folder, is_stored) = (node.folder.path().to_owned(), |it: &str| it.parse::<u64>().is_ok());
+    fs::write(folder.join(GLUE), "").unwrap();
+    for partition in 1..=4 {
+        node.partition = partition;
+        node.insist(STICKY_BYTES, |_| folder.join(format!("stuck-{partition}")).exists());
+    }
+    node.partition = 0;
+    node.insist(1, is_stored);
+    node.insist(1 << 20, is_stored);
+
+    fs::remove_file(folder.join(GLUE)).unwrap();
+    for partition in 0..=4 {
+        node.partition = partition;
+        node.insist(STICKY_BYTES, is_stored);
+    }
 }

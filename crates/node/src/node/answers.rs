@@ -29,6 +29,7 @@ impl<T: Table> Node<T> {
             weight_done,
             usage,
             sizes,
+            stuck,
             ..
         } = results;
         self.usage[shard] = usage;
@@ -36,6 +37,7 @@ impl<T: Table> Node<T> {
         if answers_ping {
             self.meter.note_pong(shard, self.now);
             self.sizes[shard] = sizes;
+            self.outbox.lock().note_stuck(shard, stuck);
         }
         // Another core has just written these.
         prefetch_slice(&reports);

@@ -145,6 +145,7 @@ impl<T: Table> Shard<T> {
     /// Brings the write budget up to date with one slot.
     #[inline]
     pub(super) fn charge_budget(&mut self, index: usize) {
+        let now = self.millis();
         let slot = &mut self.slots[index];
         let charge = slot.unapplied_bytes();
         if slot.gate.tenure().is_some() {
@@ -152,7 +153,8 @@ impl<T: Table> Shard<T> {
         }
         self.unapplied_bytes += charge;
         self.unapplied_bytes -= std::mem::replace(&mut slot.charge, charge);
-        let given_up = if slot.gate.tenure().is_some() { 0 } else { charge };
+        let is_moving = slot.gate.tenure().is_some() && !slot.is_stuck(&self.settings, now);
+        let given_up = if is_moving { 0 } else { charge };
         self.given_up_bytes += given_up;
         self.given_up_bytes -= std::mem::replace(&mut slot.given_up, given_up);
         let held = Holdings {
@@ -161,7 +163,6 @@ impl<T: Table> Shard<T> {
             data: self.usage.memory_bytes,
             committed: self.committed_bytes,
         };
-        let now = self.millis();
         self.budgets.writes.update(&mut self.told, held, now);
     }
 

@@ -233,6 +233,7 @@ impl<T: Table> Shard<T> {
         }
         if self.results.answers_ping {
             self.report_sizes();
+            self.report_stuck();
         }
         let next = self.results.of_like_size();
         let results = std::mem::replace(&mut self.results, next);
@@ -252,6 +253,18 @@ impl<T: Table> Shard<T> {
             {
                 slot.reported_bytes = Some(bytes);
                 self.results.reports.push((partition, Report::Size(bytes)));
+            }
+        }
+    }
+
+    /// What a stuck table holds must not keep the others waiting (rule I3).
+    fn report_stuck(&mut self) {
+        for place in 0..self.running.len() {
+            let (partition, now) = (self.running[place].partition, self.millis());
+            let index = self.slot_of(partition);
+            if self.slots[index].is_stuck(&self.settings, now) {
+                self.results.stuck.push(partition);
+                self.charge_budget(index);
             }
         }
     }

@@ -36,7 +36,7 @@ pub(super) struct Slot<T: Table> {
     pub staged_bytes: u64,
     /// Its part of the write budget, and the shares of the reserve that its changes hold.
     pub charge: u64,
-    /// All of `charge` if the partition was closed when that was worked out, and else 0.
+    /// All of `charge` if the partition was closed or stuck when that was worked out, and else 0.
     pub given_up: u64,
     pub shares: VecDeque<(Seqno, Permit)>,
     /// Tasks that wait for the table, or for their turn.
@@ -98,6 +98,11 @@ impl<T: Table> Slot<T> {
     #[inline]
     pub fn is_current(&self) -> bool {
         self.tables.is_some() && self.tasks_before_gate == 0
+    }
+
+    #[inline]
+    pub fn is_stuck(&self, settings: &Settings, now: Millis) -> bool {
+        self.tables.is_none() && now >= self.taken_at + settings.stuck_after
     }
 
     /// Where the next change would go, if the partition is open.
@@ -184,12 +189,11 @@ impl<T: Table> Slot<T> {
         let is_overdue = now >= arrived_at + settings.hold_limit;
         let is_full = !is_stale_read && self.backlog() >= settings.table_backlog_bytes;
         let awaits_memory = request.may_write && self.fullness(pressure) == Fullness::MakingRoom;
-        let is_stuck = self.tables.is_none() && now >= self.taken_at + settings.stuck_after;
         match hold_until {
             Some(until) if !is_overdue && now < until => Verdict::Wait,
             Some(_) if self.is_loaded => Verdict::Refuse(Refusal::Unavailable),
             Some(_) => Verdict::Refuse(Refusal::Loading),
-            None if is_overdue || is_stuck => Verdict::Refuse(Refusal::Overloaded),
+            None if is_overdue || self.is_stuck(settings, now) => Verdict::Refuse(Refusal::Overloaded),
             None if is_full || awaits_memory || !self.is_current() => Verdict::Wait,
             None if self.is_throttled && request.may_write => Verdict::Wait,
             None => Verdict::Run { is_stale_read },
