@@ -27,10 +27,25 @@ fn keys_of(status: &ClusterStatus, node: u32) -> Vec<String> {
 
 /// Has one connection for each key write it over and over, until `stop`.
 fn write(seed: &str, keys: &[String], value_bytes: usize, stop: &AtomicBool) -> Replies {
+    write_in_turn(
+        seed,
+        &Vec::from_iter(keys.iter().map(|key| vec![key.clone()])),
+        value_bytes,
+        stop,
+    )
+}
+
+/// The same with one connection for each list of keys.
+fn write_in_turn(
+    seed: &str,
+    keys: &[Vec<String>],
+    value_bytes: usize,
+    stop: &AtomicBool,
+) -> Replies {
     let (value, replies) = ("v".repeat(value_bytes), std::sync::Mutex::new(Replies::new()));
-    let write_one = |key| {
+    let write_one = |keys: &[String]| {
         let mut client = Client::new(None, PATIENCE);
-        while !stop.load(Relaxed) {
+        for key in keys.iter().cycle().take_while(|_| !stop.load(Relaxed)) {
             let kind = match client.call_via(seed, &["SET", key, &value]).unwrap() {
                 Value::Error(text) => text.escape_ascii().to_string(),
                 _ => "OK".into(),
@@ -40,7 +55,7 @@ fn write(seed: &str, keys: &[String], value_bytes: usize, stop: &AtomicBool) -> 
             sleep(Duration::from_millis(20));
         }
     };
-    scope(|scope| keys.iter().for_each(|key| drop(scope.spawn(|| write_one(key)))));
+    scope(|scope| keys.iter().for_each(|keys| drop(scope.spawn(|| write_one(keys)))));
     replies.into_inner().unwrap()
 }
 
@@ -109,9 +124,34 @@ fn late_disks_take_several_large_writes_at_once() {
 
 #[test]
 fn a_node_whose_links_carry_less_than_its_peers_do_gives_up_its_actives() {
+    a_narrow_line_is_named(|[own, second, third]| {
+        Vec::from_iter(
+            [own, second, third]
+                .into_iter()
+                .flat_map(|keys| keys.into_iter().take(4))
+                .map(|key| vec![key]),
+        )
+    });
+}
+
+/// The peers never send as much as node 0 does.
+#[test]
+fn a_line_that_was_narrow_before_a_pool_of_waiting_clients_came_is_named() {
+    a_narrow_line_is_named(|[own, second, third]| {
+        let round = |n: usize| {
+            [&own[n], &second[n], &third[n], &own[n + 1], &second[n], &third[n], &own[n + 2]]
+                .map(String::clone)
+                .to_vec()
+        };
+        Vec::from_iter((0..6).cycle().take(24).map(round))
+    });
+}
+
+/// `connections` gives each connection's keys, from those that each node serves.
+fn a_narrow_line_is_named(connections: fn([Vec<String>; 3]) -> Vec<Vec<String>>) {
     let rig = Rig::start(3, |_| {});
     let (status, seed) = (rig.status(), rig.lab.cluster.client_address(1));
-    let keys = Vec::from_iter((0..3).flat_map(|node| keys_of(&status, node).into_iter().take(4)));
+    let keys = connections([0, 1, 2].map(|node| keys_of(&status, node)));
     rig.lab.network.trouble(Trouble::Rate(500_000), |it| it.from == 0 && it.plane == Plane::Link);
     let (stop, give_up) = (AtomicBool::new(false), Instant::now() + PATIENCE);
     let is_relieved = |status: &ClusterStatus| {
@@ -119,7 +159,7 @@ fn a_node_whose_links_carry_less_than_its_peers_do_gives_up_its_actives() {
         (cause, actives_on(status, 0)) == (Some("network"), 0)
     };
     let was_relieved = scope(|scope| {
-        scope.spawn(|| write(&seed, &keys, 30_000, &stop));
+        scope.spawn(|| write_in_turn(&seed, &keys, 30_000, &stop));
         let mut looks = std::iter::from_fn(|| {
             sleep(Duration::from_millis(100));
             (Instant::now() < give_up).then(|| rig.lab.cluster.admin().status())

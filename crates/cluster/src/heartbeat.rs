@@ -63,6 +63,9 @@ pub struct Delays {
     /// For how long most of its links have had more changes than their line carries. Pings pass those.
     #[serde(default)]
     pub backlog_ms: Millis,
+    /// What its line could have sent instead of `sent_bytes`, at the least. 0 if nothing has shown it.
+    #[serde(default)]
+    pub line_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -27,6 +27,7 @@ pub(crate) struct Meter {
     pub confirmation_time: Duration,
     requests_reported: u64,
     bytes_reported: u64,
+    reported_at: Millis,
 }
 
 impl Meter {
@@ -41,6 +42,7 @@ impl Meter {
             confirmation_time,
             requests_reported: 0,
             bytes_reported: 0,
+            reported_at: 0,
         }
     }
 
@@ -100,7 +102,9 @@ impl Meter {
         self.confirmation_time = Duration::from_millis(waits) / count.max(1);
         let mut backlogs = Vec::from_iter(links.iter().map(|link| link.backlogged_for));
         backlogs.sort_unstable();
+        let width = links.iter().map(|link| link.width).max().unwrap_or(0);
         Delays {
+            line_bytes: width * (now - std::mem::replace(&mut self.reported_at, now)),
             backlog_ms: if links.len() > 1 { backlogs[(links.len() - 1) / 2] } else { 0 },
             queue_ms: self.queueing.take_median(),
             round_trips_ms: links.iter().map(|link| (link.peer, link.round_trip)).collect(),

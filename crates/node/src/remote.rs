@@ -64,8 +64,13 @@ struct Backlog {
 
 impl<T: Table> ShardOutbox<T> {
     pub fn new(partitions: usize, settings: Settings) -> SharedOutbox<T> {
-        let queue =
-            |_| ShardQueue { open: Tasks::default(), due: None, weight_queued: 0, weight_done: 0, stuck: Vec::new() };
+        let queue = |_| ShardQueue {
+            open: Tasks::default(),
+            due: None,
+            weight_queued: 0,
+            weight_done: 0,
+            stuck: Vec::new(),
+        };
         let shards = (0..settings.shards).map(queue).collect();
         let tables = vec![Backlog::default(); partitions];
         let (pressure, unsynced) = Default::default();

@@ -20,12 +20,22 @@ const SMALLEST_BURST_BYTES: u64 = 2 << 10;
 /// A peer that leaves more pings than this unanswered is timed by the oldest ones.
 const MAX_TIMED_PINGS: usize = 4096;
 
+/// How often the line's width is probed while there is data to do it with, and how long a result lasts.
+const PROBE_INTERVAL: Millis = 100;
+const WIDTH_MEMORY: Millis = 1_000;
+
 /// What a ping says of a burst.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Mark {
     Nothing,
     Start,
-    End { bytes: u64 },
+    End {
+        bytes: u64,
+    },
+    /// It left together with this much data, and behind it.
+    Probe {
+        bytes: u64,
+    },
 }
 
 pub(crate) struct Pacer {
@@ -46,6 +56,10 @@ pub(crate) struct Pacer {
     small_bytes: u64,
     small_since: Millis,
     smallest_reserve: u64,
+
+    probe_due: Millis,
+    /// The best recent probe's bytes a millisecond, and when it was answered.
+    width: (u64, Millis),
 }
 
 impl Pacer {
@@ -63,6 +77,8 @@ impl Pacer {
             small_bytes: 0,
             small_since: 0,
             smallest_reserve: 4 * settings.small_write_bytes() as u64,
+            probe_due: 0,
+            width: (0, 0),
         }
     }
 
@@ -70,6 +86,7 @@ impl Pacer {
         match mark {
             Mark::Start => (self.sent, self.awaits_start) = (Some(0), true),
             Mark::End { .. } => self.sent = None,
+            Mark::Probe { .. } => self.probe_due = Millis::MAX,
             Mark::Nothing if self.pings.len() >= MAX_TIMED_PINGS => return,
             Mark::Nothing => {}
         }
@@ -87,6 +104,14 @@ impl Pacer {
             Mark::Nothing => {}
             Mark::Start => (self.started, self.awaits_start) = ((now, self.last_round_trip), false),
             Mark::End { bytes } => self.resize_bursts(bytes, now),
+            Mark::Probe { bytes } => {
+                // The clock drops fractions of a millisecond.
+                let width = bytes / (self.last_round_trip + 1);
+                if width >= self.width(now) {
+                    self.width = (width, now);
+                }
+                self.probe_due = now + PROBE_INTERVAL;
+            }
         }
     }
 
@@ -113,6 +138,16 @@ impl Pacer {
     /// How long the last ping took, or the oldest unanswered one has taken if that is longer.
     pub fn round_trip(&self, now: Millis) -> Millis {
         self.last_round_trip.max(self.pings.front().map_or(0, |(sent_at, _)| now - sent_at))
+    }
+
+    /// The bytes a millisecond that the line has lately shown that it carries. It may carry far more.
+    pub fn width(&self, now: Millis) -> u64 {
+        let (width, measured_at) = self.width;
+        if now < measured_at + WIDTH_MEMORY { width } else { 0 }
+    }
+
+    pub fn is_probe_due(&self, now: Millis) -> bool {
+        now >= self.probe_due
     }
 
     pub fn burst_bytes(&self) -> u64 {

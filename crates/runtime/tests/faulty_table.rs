@@ -121,7 +121,9 @@ impl<const IS_DURABLE: bool> TableSnapshot for Faulty<IS_DURABLE> {
 fn run_node<const IS_DURABLE: bool>(path: &Path) {
     let config = Config::load(path).unwrap();
     braidstream_runtime::run(path, config, Faulty::<IS_DURABLE>(0), |context| {
-        SimplePort::open(context, |words, _| Ok(Route::Write(str::from_utf8(words[0]).unwrap().parse().unwrap())))
+        SimplePort::open(context, |words, _| {
+            Ok(Route::Write(str::from_utf8(words[0]).unwrap().parse().unwrap()))
+        })
     })
     .unwrap();
 }

@@ -18,7 +18,12 @@ fn trace(words: &str) -> Trace {
     let mut payload = Vec::new();
     let out = &mut payload;
     let (mut start, garbage) = (Vec::new(), [0x3f, 7, 1, 0]);
-    put_data(&mut start, 7, 1, &Data::SnapshotStart { since: 5, to: 9, history: History::default() });
+    put_data(
+        &mut start,
+        7,
+        1,
+        &Data::SnapshotStart { since: 5, to: 9, history: History::default() },
+    );
     for word in words.split(' ') {
         let open = Open {
             epoch: 1,
@@ -52,7 +57,12 @@ fn trace(words: &str) -> Trace {
 
 #[test]
 fn lawful_streams_have_no_fault() {
-    for words in ["open end", "open accept data ack close data end", "open accept end ack close", "open accept start1 end"] {
+    for words in [
+        "open end",
+        "open accept data ack close data end",
+        "open accept end ack close",
+        "open accept start1 end",
+    ] {
         assert_eq!(trace(words).faults(), [], "{words}");
         assert_eq!(trace(words).unended().count(), 0, "{words}");
     }

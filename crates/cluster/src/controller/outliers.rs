@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use braidstream_replication::{Incarnation, Millis, NodeId};
 
 use super::view::View;
-use crate::{COPIES, Command, Member, SlowCause, Slowness};
+use crate::{COPIES, Command, Delays, Member, SlowCause, Slowness};
 
 /// When one kind of delay makes a node slow.
 struct Limit {
@@ -43,6 +43,8 @@ const EARLIER_STALLS_MS: Millis = 400;
 const SENT_MEMORY_MS: Millis = 5000;
 /// One sample may span a stall, so this many must show it.
 const SENT_SAMPLES: usize = 10;
+/// A peer's probes must show this many times the width, since a shaper lets short bursts through.
+const WIDTH_RATIO: u64 = 4;
 
 pub(super) struct OutlierDetector {
     scores: BTreeMap<NodeId, Score>,
@@ -228,7 +230,8 @@ fn excess(
 /// A full line is held against a node only if its peers show that theirs carry more, with ease.
 ///
 /// Clients that wait for their answers soon all wait at that node, and its peers then get about as
-/// much to send as it does. So for such peers, what they carried just before counts too.
+/// much to send as it does. So for such peers, what they carried just before counts too, and so
+/// does what their probes show. Probes are not held against a node with far more of the load.
 fn narrow_line(
     view: &View,
     node: NodeId,
@@ -243,11 +246,17 @@ fn narrow_line(
         sent.iter().filter(|&&(_, of, bytes)| of == peer && bytes > far_more).count()
             >= SENT_SAMPLES
     };
+    let lately = |node| sent.iter().filter(|it| it.1 == node).map(|it| it.2).sum::<u64>();
+    let is_wider = |peer, theirs: &Delays| {
+        theirs.line_bytes > own.sent_bytes.saturating_mul(WIDTH_RATIO)
+            && lately(peer).saturating_mul(BUSY_RATIO) > lately(node)
+    };
     let backlog_if_faster = |&peer: &NodeId| {
         let theirs = delays(peer).filter(|_| peer != node)?;
         let keeps_step = theirs.sent_bytes.saturating_mul(ratio) >= own.sent_bytes;
-        (theirs.sent_bytes > own.sent_bytes || (keeps_step && carried_more(peer)))
-            .then_some(theirs.backlog_ms)
+        (theirs.sent_bytes > own.sent_bytes
+            || (keeps_step && (carried_more(peer) || is_wider(peer, theirs))))
+        .then_some(theirs.backlog_ms)
     };
     let backlogs = Vec::from_iter(peers.filter_map(backlog_if_faster));
     let peers_ms = backlogs.iter().copied().max().filter(|_| backlogs.len() >= COPIES - 1)?;

@@ -241,12 +241,19 @@ fn slow_nodes_on_lines(lines: &[(u64, Millis)]) -> Vec<(NodeId, SlowCause)> {
     slow_nodes_after(&[lines])
 }
 
-/// Each phase lasts 3 s.
 fn slow_nodes_after(phases: &[&[(u64, Millis)]]) -> Vec<(NodeId, SlowCause)> {
+    slow_nodes_with_probes(phases, 0)
+}
+
+/// Each phase lasts 3 s. The probes of a line that is not full show `width`.
+fn slow_nodes_with_probes(phases: &[&[(u64, Millis)]], width: u64) -> Vec<(NodeId, SlowCause)> {
     let mut world = World::running(phases[0].len() as NodeId, 16);
     for &lines in phases {
         for (node, &(sent_bytes, backlog_ms)) in (0..).zip(lines) {
-            world.delays.insert(node, Delays { sent_bytes, backlog_ms, ..Delays::default() });
+            let line_bytes = width.min(if backlog_ms > 0 { sent_bytes } else { u64::MAX });
+            world
+                .delays
+                .insert(node, Delays { sent_bytes, backlog_ms, line_bytes, ..Delays::default() });
         }
         world.run(3_000);
     }
@@ -283,11 +290,16 @@ fn a_narrow_line_is_slow_though_waiting_clients_leave_its_peers_as_little_to_sen
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_line_that_was_narrow_before_the_waiting_clients_came_is_slow() {
     let in_step = [(250_000, 5_000), (240_000, 0), (200_000, 0)];
-    let slow = slow_nodes_after(&[&[(1_000, 0); 3], &in_step]);
-    assert_eq!(slow, [(SICK, SlowCause::Network)], "known bug: the narrow line is not named");
+    let slow = |lines: &[_], width| slow_nodes_with_probes(&[&[(1_000, 0); 3], lines], width);
+    assert_eq!(slow(&in_step, 2_000_000), [(SICK, SlowCause::Network)]);
+    // Equal lines, with and without a shaper's bursts.
+    assert_eq!(slow(&in_step, 250_000), []);
+    assert_eq!(slow(&in_step, 750_000), []);
+    // A hot tag, and one line that is wider than the other two.
+    assert_eq!(slow(&[in_step[0], (100_000, 0), (100_000, 0)], 2_000_000), []);
+    assert_eq!(slow(&[in_step[0], in_step[0], in_step[1]], 2_000_000), []);
 }
 
 #[test]

@@ -193,7 +193,9 @@ impl<T: Table> Slot<T> {
             Some(until) if !is_overdue && now < until => Verdict::Wait,
             Some(_) if self.is_loaded => Verdict::Refuse(Refusal::Unavailable),
             Some(_) => Verdict::Refuse(Refusal::Loading),
-            None if is_overdue || self.is_stuck(settings, now) => Verdict::Refuse(Refusal::Overloaded),
+            None if is_overdue || self.is_stuck(settings, now) => {
+                Verdict::Refuse(Refusal::Overloaded)
+            }
             None if is_full || awaits_memory || !self.is_current() => Verdict::Wait,
             None if self.is_throttled && request.may_write => Verdict::Wait,
             None => Verdict::Run { is_stale_read },
