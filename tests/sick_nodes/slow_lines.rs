@@ -134,16 +134,13 @@ fn a_node_whose_links_carry_less_than_its_peers_do_gives_up_its_actives() {
     });
 }
 
-/// The peers never send as much as node 0 does.
+/// The peers get seven writes for node 0's eight.
 #[test]
 fn a_line_that_was_narrow_before_a_pool_of_waiting_clients_came_is_named() {
     a_narrow_line_is_named(|[own, second, third]| {
-        let round = |n: usize| {
-            [&own[n], &second[n], &third[n], &own[n + 1], &second[n], &third[n], &own[n + 2]]
-                .map(String::clone)
-                .to_vec()
-        };
-        Vec::from_iter((0..6).cycle().take(24).map(round))
+        let in_turn = (0..7).flat_map(|n| [&own[n], &second[n], &third[n]]);
+        let keys = Vec::from_iter(in_turn.chain([&own[7]]).cloned());
+        Vec::from_iter((0..keys.len()).map(|first| [&keys[first..], &keys[..first]].concat()))
     });
 }
 

@@ -45,6 +45,8 @@ const SENT_MEMORY_MS: Millis = 5000;
 const SENT_SAMPLES: usize = 10;
 /// A peer's probes must show this many times the width, since a shaper lets short bursts through.
 const WIDTH_RATIO: u64 = 4;
+/// For the same reason the peer must have sent as much, short of this fraction.
+const LIKE_LOAD: u64 = 4;
 
 pub(super) struct OutlierDetector {
     scores: BTreeMap<NodeId, Score>,
@@ -231,7 +233,7 @@ fn excess(
 ///
 /// Clients that wait for their answers soon all wait at that node, and its peers then get about as
 /// much to send as it does. So for such peers, what they carried just before counts too, and so
-/// does what their probes show. Probes are not held against a node with far more of the load.
+/// does what their probes show. Probes are not held against a node with more of the load.
 fn narrow_line(
     view: &View,
     node: NodeId,
@@ -249,7 +251,7 @@ fn narrow_line(
     let lately = |node| sent.iter().filter(|it| it.1 == node).map(|it| it.2).sum::<u64>();
     let is_wider = |peer, theirs: &Delays| {
         theirs.line_bytes > own.sent_bytes.saturating_mul(WIDTH_RATIO)
-            && lately(peer).saturating_mul(BUSY_RATIO) > lately(node)
+            && lately(peer) >= lately(node) - lately(node) / LIKE_LOAD
     };
     let backlog_if_faster = |&peer: &NodeId| {
         let theirs = delays(peer).filter(|_| peer != node)?;

@@ -297,8 +297,8 @@ fn a_line_that_was_narrow_before_the_waiting_clients_came_is_slow() {
     // Equal lines, with and without a shaper's bursts.
     assert_eq!(slow(&in_step, 250_000), []);
     assert_eq!(slow(&in_step, 750_000), []);
-    // A hot tag, and one line that is wider than the other two.
-    assert_eq!(slow(&[in_step[0], (100_000, 0), (100_000, 0)], 2_000_000), []);
+    // More of the load, and one line that is wider than the other two.
+    assert_eq!(slow(&[in_step[0], (170_000, 0), (170_000, 0)], 2_000_000), []);
     assert_eq!(slow(&[in_step[0], in_step[0], in_step[1]], 2_000_000), []);
 }
 

@@ -102,7 +102,7 @@ struct Claim {
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Holdings {
     pub unapplied: u64,
-    /// What closed partitions keep, for as long as they lack a majority. It takes memory, and none of the pace.
+    /// What closed partitions keep for as long as they lack a majority, and stuck ones. It takes memory, and none of the pace.
     pub given_up: u64,
     pub data: u64,
     /// All that has been unapplied, and is no longer.
@@ -348,16 +348,15 @@ mod tests {
         assert_eq!(admitted, [2, 2, 0, 2]);
     }
 
-    /// Each commit takes 300 ms however much is staged, and 16 connections write one value at a time.
-    #[test]
-    fn the_pace_grows_when_commits_are_late_but_not_short_of_bandwidth() {
+    /// Each commit takes `delay` however much is staged, and 16 connections write one value at a time for 30 s.
+    fn made_on_late_disks(delay: Millis) -> u64 {
         const BYTES: u64 = 500_000;
         let (budget, mut told) = (WriteBudget::new(&Settings::default()), Holdings::default());
         let mut writes: [Option<(Millis, Permit)>; 16] = Default::default();
         for now in (0..30_000).step_by(5) {
             let bytes_at_disks = budget.used_bytes();
             for (client, write) in (0..).zip(&mut writes) {
-                if write.take_if(|(since, _)| now >= *since + 300).is_some() {
+                if write.take_if(|(since, _)| now >= *since + delay).is_some() {
                     let held = Holdings { committed: told.committed + BYTES, ..told };
                     budget.update(&mut told, held, now);
                 }
@@ -368,8 +367,21 @@ mod tests {
                 }
             }
         }
-        let made = told.committed / BYTES;
+        told.committed / BYTES
+    }
+
+    #[test]
+    fn the_pace_grows_when_commits_are_late_but_not_short_of_bandwidth() {
+        let made = made_on_late_disks(300);
         assert!(made > 1_200, "{made} of 1,600 writes were made");
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug:")]
+    fn the_pace_grows_when_commits_take_a_second() {
+        let made = made_on_late_disks(1_000);
+        assert!(made >= 50, "only {made} writes were made");
+        assert!(made > 360, "known bug: {made} of 480 writes were made");
     }
 
     /// Commits `bytes_per_milli` for 40 s, in order. Every 5 ms each connection asks for as
