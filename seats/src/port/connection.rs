@@ -185,9 +185,8 @@ impl Connection {
             && !dispatch.shared.budget.has_plenty()
     }
 
-    /// The size of its requests that the node has not answered.
-    pub fn awaited_bytes(&self) -> usize {
-        self.output.awaited_bytes()
+    pub fn output(&self) -> &Output {
+        &self.output
     }
 
     /// Reads at most once, and starts requests up to [`TURN_REQUESTS`] or [`TURN_TIME`].

@@ -4,9 +4,10 @@
 //! before any had ended. Nobody waits for a sender: one whose socket is empty is not in the queue.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Instant;
 
-use crate::port::limits::{ANSWER_TIME, LONG_FLIGHT_BYTES, LONG_REQUEST_BYTES};
+use crate::port::limits::{LONG_FLIGHT_BYTES, LONG_REQUEST_BYTES};
 
 #[derive(Default)]
 pub(crate) struct LongRequests {
@@ -18,8 +19,9 @@ pub(crate) struct LongRequests {
 
 struct Unanswered {
     connection: usize,
+    /// Of the requests that its turn started.
+    sequences: Range<u32>,
     bytes: usize,
-    since: Instant,
 }
 
 impl LongRequests {
@@ -27,16 +29,17 @@ impl LongRequests {
         self.waiting.insert((since, connection));
     }
 
-    pub fn note_started(&mut self, connection: usize, bytes: usize, now: Instant) {
+    pub fn note_started(&mut self, connection: usize, sequences: Range<u32>, bytes: usize) {
         if bytes >= LONG_REQUEST_BYTES {
-            self.unanswered.push(Unanswered { connection, bytes, since: now });
+            self.unanswered.push(Unanswered { connection, sequences, bytes });
         }
     }
 
-    pub fn forget_answered(&mut self, now: Instant, awaited_bytes: impl Fn(usize) -> usize) {
-        // A pipeline may never run out of requests.
-        self.unanswered
-            .retain(|it| awaited_bytes(it.connection) >= it.bytes && now < it.since + ANSWER_TIME);
+    pub fn forget_answered(&mut self, awaited_bytes: impl Fn(usize, &Range<u32>) -> usize) {
+        self.unanswered.retain_mut(|it| {
+            it.bytes = awaited_bytes(it.connection, &it.sequences);
+            it.bytes >= LONG_REQUEST_BYTES
+        });
     }
 
     pub fn has_next(&self, has_plenty: bool) -> bool {

@@ -137,6 +137,18 @@ impl Output {
         self.awaited_bytes
     }
 
+    /// The part of that for these requests. The range may wrap around.
+    pub fn awaited_bytes_of(&self, sequences: &Range<u32>) -> usize {
+        let start = sequences.start.wrapping_sub(self.first);
+        let offsets =
+            (0..sequences.end.wrapping_sub(sequences.start)).map(|it| start.wrapping_add(it));
+        let bytes = |offset| match self.places.get(offset as usize) {
+            Some(Place::Awaited(bytes)) => *bytes,
+            _ => 0,
+        };
+        offsets.map(bytes).sum()
+    }
+
     /// What to write next. There may be more once that has been sent.
     pub fn sendable(&self) -> &[u8] {
         &self.ahead.front().unwrap_or(&self.ordered)[self.sent..]

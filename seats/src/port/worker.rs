@@ -346,19 +346,21 @@ impl Worker {
 
     /// Goes through the long requests, oldest first, as far as one that has more in its socket.
     fn give_long_requests_turns(&mut self) {
-        let (now, entries) = (self.dispatch.now, &self.entries);
-        let awaited_bytes =
-            |index| entries.get(index).map_or(0, |it| it.connection.awaited_bytes());
-        self.long_requests.forget_answered(now, awaited_bytes);
+        self.long_requests.forget_answered(|index, sequences| {
+            self.entries
+                .get(index)
+                .map_or(0, |it| it.connection.output().awaited_bytes_of(sequences))
+        });
         while !self.is_overdrawn()
             && let Some(index) = self.long_requests.next(self.dispatch.shared.budget.has_plenty())
         {
-            let awaited_before = self.entries[index].connection.awaited_bytes();
+            let first = self.entries[index].connection.output().next_sequence();
             self.cpu = CpuTimer::start();
             self.run_turn(index);
             let connection = &self.entries[index].connection;
-            let started_bytes = connection.awaited_bytes() - awaited_before;
-            self.long_requests.note_started(index, started_bytes, now);
+            let started = first..connection.output().next_sequence();
+            let bytes = connection.output().awaited_bytes_of(&started);
+            self.long_requests.note_started(index, started, bytes);
             if connection.awaits_long_turn(&self.dispatch) && connection.wants_turn() {
                 break;
             }

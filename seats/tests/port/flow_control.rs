@@ -132,18 +132,41 @@ fn long_requests_wait_in_their_sockets_until_there_is_room() {
     writers.iter_mut().for_each(|client| assert_eq!(client.receive(), "OK"));
 }
 
-#[test]
-fn slow_uploads_delay_no_other_long_request_and_are_dated_from_their_end() {
-    // Their beginnings take over half of the budget.
+/// Their beginnings take over half of the budget. Returns them, and the rest of each one's value.
+fn begin_slow_uploads(node: &Node) -> (Vec<Client>, Vec<u8>) {
     const UPLOADS: usize = 36;
     const BEGINNING: usize = 1_900_000;
-    let node = Node::start();
     let upload = format!("*3\r\n$3\r\nset\r\n$1\r\nk\r\n$2000000\r\n{}", "w".repeat(2_000_000));
     let (beginning, rest) = upload.as_bytes().split_at(BEGINNING);
     let mut uploaders: Vec<_> = (0..UPLOADS).map(|_| node.connect()).collect();
     uploaders.iter_mut().for_each(|client| client.0.send_raw(beginning).unwrap());
     node.wait_for(|counters| counters.bytes_read >= (UPLOADS * BEGINNING) as u64);
+    (uploaders, rest.to_vec())
+}
 
+#[test]
+fn long_requests_that_are_answered_delay_nobody_though_their_pipeline_is_still_open() {
+    let node = Node::start();
+    let (mut loader, mut writer, _uploads) =
+        (node.connect(), node.connect(), begin_slow_uploads(&node));
+    loader.call("get stuck");
+    let stuck = node.engine.last_request.lock().unwrap().map(|it| it.partition);
+    *node.engine.ignored.lock().unwrap() = stuck;
+    let mut set = |key, bytes| loader.0.send(&["set", key, &"v".repeat(bytes)]).unwrap();
+    (0..32).for_each(|_| set("stuck", 100_000));
+    (0..3).for_each(|_| set("long", 3_000_000));
+    node.wait_for(|counters| (counters.requests, counters.requests_in_flight) == (36, 32));
+
+    let began = Instant::now();
+    writer.0.send(&["set", "other", &"v".repeat(300_000)]).unwrap();
+    assert_eq!(writer.receive(), "OK");
+    assert!(began.elapsed() < Duration::from_secs(2), "it took {:?}", began.elapsed());
+}
+
+#[test]
+fn slow_uploads_delay_no_other_long_request_and_are_dated_from_their_end() {
+    let node = Node::start();
+    let (mut uploaders, rest) = begin_slow_uploads(&node);
     let (mut writer, value) = (node.connect(), "v".repeat(300_000));
     for piece in rest.chunks(10_000) {
         uploaders.iter_mut().for_each(|client| client.0.send_raw(piece).unwrap());

@@ -27,6 +27,8 @@ pub struct Engine {
     pub last_request: Mutex<Option<Request>>,
     pub last_arrival: Mutex<Option<Instant>>,
     pub refusing: Mutex<Vec<(u16, Refusal)>>,
+    /// Requests to this partition get no answer.
+    pub ignored: Mutex<Option<u16>>,
 }
 
 struct Queues {
@@ -146,6 +148,9 @@ impl Engine {
             let mut answers = Vec::new();
             for (request, body) in batch.iter() {
                 *self.last_request.lock().unwrap() = Some(request);
+                if *self.ignored.lock().unwrap() == Some(request.partition) {
+                    continue;
+                }
                 let refusing = self.refusing.lock().unwrap();
                 if let Some(&(_, refusal)) = refusing.iter().find(|it| it.0 == request.partition) {
                     answers.push(Answer { request, outcome: Err(refusal) });
@@ -170,7 +175,9 @@ impl Engine {
             }
             answers.shuffle(&mut random);
             let Some(port) = port.upgrade() else { return };
-            port.deliver(answers[0].request.ticket.thread.into(), answers);
+            if let Some(first) = answers.first() {
+                port.deliver(first.request.ticket.thread.into(), answers);
+            }
         }
     }
 }
