@@ -4,10 +4,10 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use braidstream_local::Turn;
-use braidstream_seats::resp::write;
+use braidstream_local::{Turn, until};
+use braidstream_seats::resp::{Value, write};
 
 use crate::bystanders::complaints;
 use crate::crowd::{Crowd, Pace, Period};
@@ -239,4 +239,30 @@ fn three_times_the_capacity(trial: &mut Trial) {
         crowd.set_pace(Pace::PerSecond(3.0 * best.rate));
         thread::sleep(bounds.period);
     });
+}
+
+/// Each script runs until its time limit, so the queue is as long on any machine.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_crowd_of_new_costly_connections_does_not_delay_a_newcomer() {
+    let rig = Rig::start_with(1, Turn::shared(), Disk::Private, |it| it.table_threads = Some(1));
+    // A machine that stalls the test for a second can let one newcomer come after the crowd.
+    (0..3).for_each(|_| check_a_newcomer_behind_a_crowd(&rig));
+}
+
+fn check_a_newcomer_behind_a_crowd(rig: &Rig) {
+    let address = rig.lab.cluster.client_address(0);
+    let (mut newcomer, own) = (connect(&address), rig.partitions[0].tag.as_str());
+    let mut crowd = Vec::from_iter((0..300).map(|_| connect(&address)));
+    for (connection, partition) in crowd.iter_mut().zip(&rig.partitions[1..]) {
+        connection.send(&["EVAL", "while true do end", "1", &partition.tag]).unwrap();
+    }
+    // Client threads may pass requests on in any order.
+    thread::sleep(Duration::from_millis(200));
+    let began = Instant::now();
+    let (reply, waited) = (newcomer.call(&["INCR", own]).unwrap(), began.elapsed());
+    crowd.iter_mut().for_each(|it| assert!(matches!(it.receive().unwrap(), Value::Error(_))));
+    until("it is served", || matches!(newcomer.call(&["INCR", own]).unwrap(), Value::Integer(_)));
+    let is_served = matches!(reply, Value::Integer(_)) && waited <= Duration::from_millis(250);
+    assert!(is_served, "known bug: it got {reply:?} after {waited:?}");
 }
