@@ -68,7 +68,7 @@ The weaker words on `OOM`, newcomers, a stutter, a restart of half the nodes and
 
 | Check | As strict as its promise? | What it does now |
 |---|---|---|
-| Simulator: a late hold after a clock fault | **Nearly** | 100 ms by true time. Any step of most wall clocks still excused it, though only a step back may. Tightening that *here* showed [a bug](new-small-step-delays-absolute-hold.md), so steps forward of up to 500 ms are still excused. |
+| Simulator: a late hold after a clock fault | Yes | 100 ms by true time. Any step of most wall clocks still excused it, though only a step back may. Tightening that *here* showed [a bug](new-small-step-delays-absolute-hold.md), which has since been fixed. |
 | Simulator: a restart after a step counts as a wrong clock | **Nearly** | Only until the step is recorded. But it asks the nodes when that is, and excuses clean stops as well as crashes. Real nodes cover those: `clean_stops_right_after_most_clocks_step_end_no_hold`, `two_nodes_that_restart_with_a_step_beside_a_cut_between_them_end_no_hold`. It takes who counts from the map. |
 | Simulator: unacknowledged holds | Yes | They are judged, and a search fails if it meets none |
 | Simulator: an absolute hold after a step back | Yes | The old wall clocks count only while the step is being made |

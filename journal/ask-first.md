@@ -90,4 +90,19 @@ Each rule was then broken on purpose (`scripts/mutations T2 T3`), and the simula
 expires keys by answers from before its tenure. `a_new_active_deletes_no_hold` shows that fault on the last release.
 
 When the rules were broken again after [`time_bound`](new-restarted-clock-hides-step.md) was added, 19 of 21 were noticed within 2,500 seeds or by their tests. The simulator missed a steady clock that follows
-the wall clocks forward, which it had found at seed 514 before, and an end that ignores a wall clock that is back. Why was not traced. Each now has a unit test that notices.
+the wall clocks forward, which it had found at seed 514 before, and an end that ignores a wall clock that is back.
+
+Both were traced later. The second needs an absolute hold within 200 ms of a step back, and clients seldom sent one, so the simulator now aims some at every step. The first did not break its rule:
+the mutated node moved forward, and in the same call went back to most members' steady clocks. It now follows the wall clocks after that correction. These are from seeds 0 to 2,499 on `2b7e484`:
+
+| Mutation of T3 | First seed that fails | If none or a late one, why |
+|---|---|---|
+| Cluster time follows most wall clocks forward | 86 | |
+| An end ignores a wall clock that is back | 208 | |
+| An absolute expiry goes by a lag that is out of date | 112 | |
+| One clock that has not stepped hides a small step | 255 | |
+| A node that catches up goes by most wall clocks, as the first was | 2,261 | No node stays ahead of most steady clocks, so they only creep forward, by a link's delay in each round. |
+| Any small step forward is followed | None | It follows only steps of under a round trip. That is about 60 ms at most there, within what a hold may be off. |
+| An added node counts before it has a copy | None | [The lag alone is enough](k02-growth-after-a-step.md), and the simulator adds one node at a time. Its checks also take who counts from the map. |
+
+The last three keep their unit tests.

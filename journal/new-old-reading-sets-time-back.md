@@ -11,6 +11,6 @@ node's it made a majority. The node went back, its lead grew, the lag was raised
 
 **Fix.** Only answers to questions that were asked since the lag changed can show that most wall clocks are back. A new lag already brought a round of questions, so this costs nothing.
 
-The simulator missed it because it lets holds last longer after any step of most wall clocks, forward too. That allowance remains.
+The simulator missed it because it let holds last longer after any step of most wall clocks, forward too. That allowance is gone.
 
 **Test.** `cargo test --test surroundings just_after_a_cut_between_them`.
