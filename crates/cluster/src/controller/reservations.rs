@@ -9,7 +9,7 @@ use super::view::View;
 use crate::Partition;
 use crate::placement::Room;
 
-/// A finished copy keeps its reservation for this long, by when its node's heartbeats count it.
+/// A finished copy keeps its reservation for at least this long. Heartbeats do not name small ones.
 const REPORTING_TIME: Millis = 1_000;
 
 #[derive(Default)]
@@ -31,7 +31,8 @@ impl Reservations {
         self.lacking_room.clear();
         self.totals.clear();
         self.free = None;
-        self.copies.retain(|_, (_, until)| view.now < *until);
+        self.copies
+            .retain(|&(node, id), (_, until)| view.now < *until || is_unreported(view, node, id));
         for (&(node, _), (bytes, _)) in &self.copies {
             *self.totals.entry(node).or_default() += bytes;
         }
@@ -82,9 +83,10 @@ impl Reservations {
     pub fn reserve(&mut self, view: &View, id: PartitionId, partition: &Partition) {
         let size = size_of(view, id, partition);
         for node in partition.newcomers() {
-            let before = self.copies.insert((node, id), (size, view.now + REPORTING_TIME));
-            let total = self.totals.entry(node).or_default();
-            *total = *total + size - before.map_or(0, |(bytes, _)| bytes);
+            // It never shrinks: the active may die, or be the new copy, which is not reported yet.
+            let (bytes, until) = self.copies.entry((node, id)).or_default();
+            *self.totals.entry(node).or_default() += size.saturating_sub(*bytes);
+            (*bytes, *until) = (size.max(*bytes), view.now + REPORTING_TIME);
         }
     }
 }
@@ -106,7 +108,16 @@ fn free_bytes(view: &View) -> BTreeMap<NodeId, u64> {
     view.nodes.keys().filter_map(free_on).collect()
 }
 
+/// Whether `node` reports far less of a large copy than another that is in step does.
+fn is_unreported(view: &View, node: NodeId, id: PartitionId) -> bool {
+    let Some(partition) = view.map.partition(id) else { return false };
+    let in_step = view.in_step(id, partition);
+    let mut sizes = in_step.iter().filter_map(|&copy| view.vitals(copy)?.space.large.get(&id));
+    in_step.contains(&node)
+        && view.vitals(node).is_some_and(|it| sizes.any(|size| it.space.size_of(id) < size / 2))
+}
+
 fn size_of(view: &View, id: PartitionId, partition: &Partition) -> u64 {
-    let source = partition.active().and_then(|active| view.vitals(active));
+    let source = partition.last_active.and_then(|active| view.vitals(active));
     source.map_or(0, |vitals| vitals.space.size_of(id))
 }

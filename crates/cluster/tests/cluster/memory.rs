@@ -55,6 +55,28 @@ fn a_rebuild_or_a_removal_goes_elsewhere_once_its_target_has_filled() {
 }
 
 #[test]
+fn a_new_copy_keeps_its_room_until_its_node_reports_it() {
+    for (are_copies_large, reported_after) in [(false, 500), (true, 5000)] {
+        let mut world = soon_rebuilding(4, 40);
+        world.are_copies_large = are_copies_large;
+        world.limits.extend((1..4).map(|node| (node, 40)));
+        world.run(200);
+        world.stale_spaces = (1..4).map(|node| (node, world.space(node))).collect();
+        world.kill(0);
+        world.run_until(2000, |world| world.map.move_counts().running > 0);
+        // An election that outlasts a batch leaves a move with no active to ask for its size.
+        world.run_until(100, |world| world.map.partitions().any(|(_, it)| it.is_joint()));
+        world.hung.extend(1..4);
+        world.run(100);
+        world.hung.clear();
+        world.run(reported_after);
+        world.stale_spaces.clear();
+        world.run(3000);
+        assert_eq!([1, 2, 3].map(|node| world.copies_on(node)), [36; 3], "{reported_after}");
+    }
+}
+
+#[test]
 fn a_rebuild_that_fits_nowhere_is_planned_once_and_goes_on_when_any_node_has_room() {
     let mut world = soon_rebuilding(5, 40);
     world.full.extend(1..5);

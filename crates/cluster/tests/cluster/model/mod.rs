@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use braidstream_cluster::{
     Command, Controller, Delays, Map, MemberState, NodeInfo, Partition, Plan, Rebalance, Settings,
-    plan_rebalance_within,
+    Space, plan_rebalance_within,
 };
 use braidstream_replication::{Epoch, Millis, NodeId, PartitionId};
 use rand::SeedableRng;
@@ -44,6 +44,10 @@ pub struct World {
     pub full: BTreeSet<NodeId>,
     /// How many copies a node has memory for. The others have plenty.
     pub limits: BTreeMap<NodeId, u64>,
+    /// Whether nodes list their copies as large.
+    pub are_copies_large: bool,
+    /// What nodes go on saying of their memory, whatever they take.
+    pub stale_spaces: BTreeMap<NodeId, Space>,
     /// Copies that take no records, for want of memory.
     pub declined: BTreeSet<(PartitionId, NodeId)>,
     /// Each node's wall clock minus its steady clock.
@@ -101,6 +105,8 @@ impl World {
             lag_ms: 0,
             full: BTreeSet::new(),
             limits: BTreeMap::new(),
+            are_copies_large: false,
+            stale_spaces: BTreeMap::new(),
             declined: BTreeSet::new(),
             wall_leads_ms: BTreeMap::new(),
             unconfirmed: BTreeSet::new(),
