@@ -378,10 +378,10 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "known bug:")]
-    fn the_pace_grows_when_commits_take_a_second() {
+    fn disks_that_are_very_late_get_all_that_they_could_take() {
         let made = made_on_late_disks(1_000);
-        assert!(made >= 50, "only {made} writes were made");
-        assert!(made > 360, "known bug: {made} of 480 writes were made");
+        assert!(made >= 400, "only {made} writes were made");
+        assert_eq!(made, 464, "known bug: writes were held back while the pace grew");
     }
 
     /// Commits `bytes_per_milli` for 40 s, in order. Every 5 ms each connection asks for as
