@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use braidstream_cluster::WaitReason::CopiesLost;
-use braidstream_cluster::{Map, MemberState, NodeInfo, voters};
+use braidstream_cluster::{COPIES, Map, MemberState, NodeInfo, Partition, voters};
 use braidstream_config::{ClusterId, Config, Member};
 use braidstream_control::Error;
 use braidstream_replication::NodeId;
@@ -353,9 +353,12 @@ impl World {
         if self.has_twins(history) {
             return Some("a node has two processes".into());
         }
-        // Its disk may not forget yet, though a second member already counts.
-        if map.partitions().any(|(_, it)| it.assignment.copies.len() == 1 && it.is_moving()) {
-            return Some("a partition still has one copy".into());
+        // `status` is not healthy then, so no disk may forget yet.
+        let wanted = COPIES.min(map.members().filter(|it| it.is_staying()).count());
+        let is_short =
+            |it: &Partition| it.active().is_some() && it.assignment.copies.len() < wanted;
+        if map.partitions().any(|(_, it)| is_short(it)) {
+            return Some("a partition lacks a copy".into());
         }
         let mut members = map.members().map(|member| member.info.id);
         members.find_map(|id| Some(format!("node {id} {}", self.problem_of(id, &map, history)?)))
