@@ -164,16 +164,15 @@ fn a_cluster_moves_back_beside_a_node_that_missed_the_move() {
     assert_eq!(home.call(2, &["GET", "away"]).as_str(), Some("1"));
 }
 
-#[test]
-#[should_panic(expected = "known bug:")]
-fn a_data_folder_from_a_drill_at_the_clusters_former_addresses_is_refused() {
+/// Moves a cluster, runs a drill where it was, and brings one of the drill's folders back.
+fn assert_drill_at_former_addresses_is_refused(prepare_drill: impl FnOnce(&Site, &Site)) {
     let mut old = Site::running(3, 0);
     old.kill_all().unwrap();
     let mut live = copy_of(&old);
     live.start_all().unwrap();
     live.settle();
     live.kill_all().unwrap();
-    (0..3).for_each(|node| carry(&live, &old, node));
+    prepare_drill(&live, &old);
     old.start_all().unwrap();
     old.settle();
     old.kill_all().unwrap();
@@ -182,7 +181,24 @@ fn a_data_folder_from_a_drill_at_the_clusters_former_addresses_is_refused() {
 
     live.kill(2).unwrap();
     carry(&old, &live, 2);
-    assert!(!is_taken_in(&mut live, 2), "known bug: the drill's node has joined");
+    assert!(!is_taken_in(&mut live, 2), "the drill's node has joined the live Raft group");
+    live.wait_for_log(2, "either node 2 has a data folder from a copy");
+    live.wipe(2);
+    live.start(2).unwrap();
+    live.settle();
+    live.await_seats(2);
+}
+
+#[test]
+fn a_data_folder_from_a_drill_at_the_clusters_former_addresses_is_refused() {
+    assert_drill_at_former_addresses_is_refused(|live, old| {
+        (0..3).for_each(|node| carry(live, old, node))
+    });
+}
+
+#[test]
+fn a_data_folder_that_a_move_left_behind_is_refused_once_it_has_run_again() {
+    assert_drill_at_former_addresses_is_refused(|_, _| {});
 }
 
 #[test]

@@ -49,7 +49,7 @@ pub struct Admission {
     pub map_at_start: Map,
     /// Whatever still runs at that map's addresses is of another deployment.
     has_cluster_moved: bool,
-    /// The peers whose folders, when last met, had run at addresses that this node's map never had.
+    /// The peers whose folders, when last met, had run where this node's map says that they did not.
     strange_folders: Mutex<BTreeSet<NodeId>>,
     has_heard_of_cluster: AtomicBool,
     /// Held while the founding id is being set.
@@ -248,8 +248,8 @@ impl Admission {
         self.check_folder(peer)
     }
 
-    /// A copy of the cluster that has run has recorded addresses that the original never had. Its
-    /// logs go on with the original's terms and epochs, but with other contents.
+    /// A copy of the cluster that has run has recorded addresses that the original never had, or had
+    /// left by then. Its logs go on with the original's terms and epochs, but with other contents.
     ///
     /// To a node that missed a move and the move back, the real folders look the same. So it gives
     /// way once most of the voters have such folders.
@@ -268,7 +268,9 @@ impl Admission {
 
     fn has_strange_folder(&self, peer: &Introduction) -> bool {
         let (map, recorded) = (self.newest_map(), &peer.side.members);
-        let is_strange = |id, at: &str| map.member(id).is_some() && !map.was_ever_at(id, at);
+        let is_strange = |id, at: &str| {
+            map.member(id).is_some() && !map.may_have_had(id, at, peer.side.last_elected)
+        };
         // While the cluster moves, this node's own disk may be the one that is out of date.
         let here = self.config.me().control.to_string();
         let is_in_place =

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use braidstream_cluster::Map;
-use braidstream_replication::NodeId;
+use braidstream_replication::{Incarnation, NodeId};
 use serde::{Deserialize, Serialize};
 
 /// A Raft group and its members, as one node's newest map describes it.
@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 pub struct Side {
     /// With their control addresses.
     pub members: BTreeMap<NodeId, String>,
+    /// [Dates](Map::last_elected) those addresses.
+    #[serde(default)]
+    pub last_elected: Incarnation,
     /// Those that it removed, and did not give up.
     removed: BTreeSet<NodeId>,
     /// Its takeovers that gave nodes up, the oldest first.
@@ -45,7 +48,7 @@ impl Side {
         if !given_up.is_empty() {
             partings.insert(0, Parting { survivors: None, given_up, is_idle: false });
         }
-        Self { members, removed, partings, has_leader }
+        Self { members, last_elected: map.last_elected(), removed, partings, has_leader }
     }
 
     pub fn has_removed(&self, node: NodeId) -> bool {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use braidstream_replication::{Millis, NodeId};
+use braidstream_replication::{Incarnation, Millis, NodeId};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
 use super::Split;
@@ -26,9 +26,15 @@ pub struct Additions {
     pub idle_splits: usize,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub absences: Arc<BTreeMap<NodeId, Millis>>,
-    /// The control addresses from which each member has moved, the oldest first.
+    /// The control addresses from which each member has moved, the oldest first. With each, the
+    /// cluster's last incarnation as the member left.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub former_addresses: Arc<BTreeMap<NodeId, Vec<String>>>,
+    pub left_addresses: Arc<BTreeMap<NodeId, Vec<(String, Incarnation)>>>,
+    /// Moves up to this incarnation may be missing there, since earlier releases recorded none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub moves_unknown_until: Option<Incarnation>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub last_elected: Option<Incarnation>,
 }
 
 /// Version 0.1.0 stored `share_owed` here. Its `false` and `true` read as the first two variants.

@@ -4,31 +4,41 @@ use std::collections::BTreeMap;
 use std::mem::replace;
 use std::sync::Arc;
 
-use braidstream_replication::NodeId;
+use braidstream_replication::{Incarnation, NodeId};
 
 use super::Map;
 use crate::{CommandError, Member, NodeInfo};
 
-/// A data folder from before this many of its node's moves is taken for a copy's.
-const MAX_FORMER_ADDRESSES: usize = 16;
+/// For each member. A data folder from before the oldest of them is not judged.
+const MAX_LEFT_ADDRESSES: usize = 16;
 
 impl Map {
-    /// Whether the member `node` has this control address, or has had it.
-    pub fn was_ever_at(&self, node: NodeId, address: &str) -> bool {
-        let former = self.additions.former_addresses.get(&node).into_iter().flatten();
-        let present = self.member(node).map(|member| &member.info.control_address);
-        former.chain(present).any(|it| it == address)
+    /// The newest incarnation that has been elected anywhere, or 0. It dates a map, even one made
+    /// from uncommitted entries, since a leader elects only processes whose registration is committed.
+    pub fn last_elected(&self) -> Incarnation {
+        self.additions.last_elected.unwrap_or(0)
+    }
+
+    /// Whether an earlier map of this cluster, with that [`Self::last_elected`], could have had the
+    /// member `node` at this control address.
+    pub fn may_have_had(&self, node: NodeId, address: &str, last_elected: Incarnation) -> bool {
+        let mut left = self.additions.left_addresses.get(&node).into_iter().flatten();
+        self.member(node).is_some_and(|member| member.info.control_address == address)
+            || last_elected <= self.additions.moves_unknown_until.unwrap_or(self.last_incarnation)
+            || left.any(|(it, until)| it == address && last_elected <= *until)
     }
 
     pub(super) fn relocate(&mut self, info: NodeInfo) {
         let Some(member) = Arc::make_mut(&mut self.members).get_mut(&info.id) else { return };
+        let unknown_until = self.additions.moves_unknown_until.get_or_insert(self.last_incarnation);
         let old = replace(&mut member.info, info);
         if old.control_address != member.info.control_address {
-            let all = Arc::make_mut(&mut self.additions.former_addresses);
-            let former = all.entry(old.id).or_default();
-            former.retain(|it| *it != old.control_address);
-            former.push(old.control_address);
-            former.drain(..former.len().saturating_sub(MAX_FORMER_ADDRESSES));
+            let left = Arc::make_mut(&mut self.additions.left_addresses).entry(old.id).or_default();
+            left.retain(|(it, _)| *it != old.control_address);
+            left.push((old.control_address, self.last_incarnation));
+            if left.len() > MAX_LEFT_ADDRESSES {
+                *unknown_until = left.remove(0).1.max(*unknown_until);
+            }
         }
     }
 

@@ -124,13 +124,13 @@ impl Map {
         if current != 0 {
             self.raise_epochs_of(info.id);
         }
+        self.relocate(info.clone());
         self.last_incarnation += 1;
         let incarnation = self.last_incarnation;
         let member = self.change_state(info.id, MemberState::Up)?;
         member.incarnation = incarnation;
         member.token = token;
         member.slow = None;
-        self.relocate(info.clone());
         Ok(())
     }
 
@@ -215,7 +215,7 @@ impl Map {
         }
         Arc::make_mut(&mut self.members).remove(&node);
         Arc::make_mut(&mut self.additions.absences).remove(&node);
-        Arc::make_mut(&mut self.additions.former_addresses).remove(&node);
+        Arc::make_mut(&mut self.additions.left_addresses).remove(&node);
         Arc::make_mut(&mut self.additions.removed).insert(node);
         Ok(())
     }
@@ -228,6 +228,9 @@ impl Map {
         });
         if !applies {
             return;
+        }
+        if let Step::Publish { active, .. } = step {
+            self.additions.last_elected = self.additions.last_elected.max(Some(active.incarnation));
         }
         let partition = self.partition_mut(*id);
         partition.take(step);

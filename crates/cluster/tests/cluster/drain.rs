@@ -70,5 +70,8 @@ fn a_drain_is_stored_and_the_json_keeps_the_keys_of_version_0_1_0() {
         [&json["share_owed"], &member["removing"], &member["drained"]],
         [false, false, true]
     );
-    assert_eq!(serde_json::from_value::<Map>(json).unwrap(), map);
+    // The JSON leaves out the map's later additions, such as its record of moves.
+    let read = serde_json::from_value::<Map>(json.clone()).unwrap();
+    assert!(read.members().eq(map.members()) && read.partitions().eq(map.partitions()));
+    assert_eq!(serde_json::to_value(&read).unwrap(), json);
 }

@@ -171,3 +171,55 @@ fn a_late_stop_does_not_stop_a_node_that_was_removed_and_added_again() {
     let late = Command::SetState { node: 3, revision, state: MemberState::Stopped };
     assert_eq!(world.map.apply(&late), Err(CommandError::Stale));
 }
+
+/// Restarts node 0 at the addresses of `host`, and elects it. Returns the date of its data folder.
+fn run_at(map: &mut Map, host: NodeId) -> u64 {
+    let (info, replaces) = (NodeInfo { id: 0, ..info(host) }, map.member(0).unwrap().incarnation);
+    map.apply(&Command::Register { info, token: replaces + 1, replaces }).unwrap();
+    let active = Appointment { node: 0, incarnation: map.member(0).unwrap().incarnation };
+    let step = Step::Publish { active, excluded: Default::default() };
+    let epoch = map.assignment(0).unwrap().epoch;
+    map.apply(&Command::Steps(vec![PartitionStep { partition: 0, epoch, step }])).unwrap();
+    map.last_elected()
+}
+
+fn may_have_had(map: &Map, host: NodeId, date: u64) -> bool {
+    map.may_have_had(0, &info(host).control_address, date)
+}
+
+#[test]
+fn every_earlier_folder_is_known_and_none_that_ran_where_the_node_had_left() {
+    let (mut live, mut folders) = (new_map(vec![info(0)], 1), Vec::new());
+    for host in [0, 0, 1, 0, 1, 1].into_iter().chain(2..40) {
+        folders.push((host, run_at(&mut live, host)));
+        assert!(folders.iter().all(|&(host, date)| may_have_had(&live, host, date)));
+        for elsewhere in (0..41).filter(|&it| it != host) {
+            assert!(!may_have_had(&live, elsewhere, run_at(&mut live.clone(), elsewhere)));
+        }
+    }
+}
+
+#[test]
+fn registrations_that_were_never_committed_do_not_make_a_folder_a_copys() {
+    let mut live = new_map(vec![info(0)], 1);
+    run_at(&mut live, 0);
+    let mut left_behind = live.clone();
+    left_behind.apply(&register(0, 99, 1)).unwrap();
+    run_at(&mut live, 1);
+    assert!(may_have_had(&live, 0, left_behind.last_elected()));
+    assert!(!may_have_had(&live, 0, run_at(&mut left_behind, 0)));
+}
+
+#[test]
+fn a_folder_from_before_a_move_that_an_earlier_release_made_is_not_a_copys() {
+    let mut live = new_map(vec![info(0)], 1);
+    let before = run_at(&mut live, 0);
+    run_at(&mut live, 1);
+    // The JSON has no record of moves, like the snapshots of those releases.
+    let mut live: Map = serde_json::from_str(&serde_json::to_string(&live).unwrap()).unwrap();
+    for host in [1, 2, 2] {
+        assert!(may_have_had(&live, 0, before));
+        assert!(!may_have_had(&live, 0, run_at(&mut live.clone(), 0)));
+        run_at(&mut live, host);
+    }
+}
