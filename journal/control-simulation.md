@@ -97,7 +97,10 @@ Mutations of the rivals' rule and of the rule for old disks each failed at least
 | With the operator corrected | 0 to 2,999 | 0 |
 | `0d9088e` | 0 to 99,999 | 3: seeds 34503, 75348 and 80613 |
 
-Four cores ran 30 to 60 seeds a second. No one build has yet passed 100,000. The last three failures broke no rule of safety, but the cluster did not become healthy. Each ends with two voters and a
-partition that has one copy or none. The simulated operator may be at fault again; they have not been traced.
+Four cores ran 30 to 60 seeds a second.
+
+The last three failures were the simulated operator's. In each, a sole survivor added a node, and a takeover cancelled the move of a partition's second copy. The operator called the cluster healthy while the
+new move was still queued (75348) or not yet planned (34503, 80613), and the next storm took the only copy back to an old disk. The partition then rightly waited. The operator had looked only for moves that were running,
+where `status` counts the copies. It now counts them too, so a missing copy that is not rebuilt within 30 s fails a seed, which it did not before.
 
 The simulator delivers an operator's commands late, but does not check their order. The tests in `crates/control/src/tests/late.rs` do.
