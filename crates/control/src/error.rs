@@ -85,4 +85,9 @@ pub enum RequestError {
     TooManyNodes { limit: usize },
     #[error("a node died or returned meanwhile, so only a part may have been forced; try again")]
     PartlyForced,
+    #[error(
+        "the founders {silent:?} do not answer node {asker}, so the outcome is unknown; \
+         connect them, and try again"
+    )]
+    FoundersApart { asker: NodeId, silent: Vec<NodeId> },
 }

@@ -12,11 +12,13 @@
 use std::time::Duration;
 
 use braidstream_replication::NodeId;
-use futures_util::future::join_all;
-use tokio::time::timeout;
+use futures_util::FutureExt;
+use futures_util::future::{join, join_all};
+use tokio::time::sleep;
 
 use crate::RequestError;
 use crate::node::Node;
+use crate::peers::CallError;
 use crate::storage::first_voters;
 use crate::types::FoundingId;
 use crate::wire::{Reply, Request};
@@ -37,9 +39,39 @@ pub async fn found(node: &Node, dry_run: bool) -> Result<bool, RequestError> {
         }
         let mut feed = node.feed.subscribe();
         let has_map = feed.wait_for(|latest| latest.applied.map.is_bootstrapped());
-        timeout(ELECTION_PATIENCE, has_map).await.map_err(|_| RequestError::NoAnswer)?.ok();
+        tokio::select! {
+            _ = has_map => {}
+            (cause, ()) = join(explain_delay(node), sleep(ELECTION_PATIENCE)) => return Err(cause),
+        }
     }
     Ok(true)
+}
+
+/// All the founders have answered this node, but they may not reach each other.
+async fn explain_delay(node: &Node) -> RequestError {
+    sleep(CALL_PATIENCE).await;
+    let others = first_voters(&node.config).into_iter().filter(|voter| voter.id != node.id);
+    let asks = others.map(|voter| async move {
+        let patience = ELECTION_PATIENCE - CALL_PATIENCE;
+        match node.peers.call(voter.id, Request::SilentFounders, patience).await {
+            Ok(Reply::SilentFounders(silent)) if !silent.is_empty() => {
+                Some(RequestError::FoundersApart { asker: voter.id, silent })
+            }
+            _ => None,
+        }
+    });
+    join_all(asks).await.into_iter().flatten().next().unwrap_or(RequestError::NoAnswer)
+}
+
+pub async fn silent_founders(node: &Node) -> Vec<NodeId> {
+    let replies = ask_founders(node, Request::Ping).await;
+    replies.into_iter().filter(|(_, reply)| reply.is_err()).map(|(founder, _)| founder).collect()
+}
+
+async fn ask_founders(node: &Node, request: Request) -> Vec<(NodeId, Result<Reply, CallError>)> {
+    let others = node.config.members.iter().map(|it| it.id).filter(|&id| id != node.id);
+    let ask = |id| node.peers.call(id, request.clone(), CALL_PATIENCE).map(move |it| (id, it));
+    join_all(others.map(ask)).await
 }
 
 fn opener(node: &Node) -> Option<NodeId> {
@@ -64,12 +96,8 @@ async fn are_all_blank(node: &Node, founding: Option<FoundingId>) -> Result<bool
     if node.admission.knows_cluster() {
         return Ok(false);
     }
-    let others = node.config.members.iter().filter(|founder| founder.id != node.id);
-    let asks = others.map(|founder| async move {
-        (founder.id, node.peers.call(founder.id, Request::Found(founding), CALL_PATIENCE).await)
-    });
     let mut silent = Vec::new();
-    for (founder, reply) in join_all(asks).await {
+    for (founder, reply) in ask_founders(node, Request::Found(founding)).await {
         match reply {
             Ok(Reply::Blank(_)) => {}
             Ok(_) => return Ok(false),

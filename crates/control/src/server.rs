@@ -130,6 +130,7 @@ async fn handle(node: &Node, caller: &Introduction, request: Request) -> Reply {
         }
         Request::Found(founding) => founding::answer(node, founding).await,
         Request::Open => founding::open(node).await,
+        Request::SilentFounders => Reply::SilentFounders(founding::silent_founders(node).await),
         Request::Remains => takeover::remains(node),
         Request::TakeOver { start, ticket } => takeover::accept(node, start, ticket).await,
         Request::Broadcast(notes) => node.broadcasts.receive(&notes),

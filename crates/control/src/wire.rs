@@ -68,6 +68,8 @@ pub enum Request {
     },
     /// Notes for the application.
     Broadcast(Vec<bytes::Bytes>),
+    /// Asks which founders do not answer this node.
+    SilentFounders,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -105,6 +107,7 @@ pub enum Reply {
     },
     /// The request is from a later version.
     NotUnderstood,
+    SilentFounders(Vec<NodeId>),
 }
 
 /// What a survivor brings to a takeover.

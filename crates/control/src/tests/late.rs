@@ -146,3 +146,19 @@ fn a_restarted_survivor_does_not_register_with_the_lost_side_through_a_relay() {
     cluster.registered(survivor);
     assert!(cluster.map(survivor).was_given_up(lost));
 }
+
+#[test]
+fn a_founding_across_a_cut_names_the_nodes_and_ends_once_they_meet() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.add_proxies();
+    cluster.cut(&[1], &[2]);
+    (0..3).for_each(|id| cluster.start(id));
+    let failure = eventually("the cut is found", || match cluster.found(0) {
+        Err(RequestError::FoundersApart { asker, silent }) => Some((asker, silent)),
+        outcome => outcome.ok().map(|_| panic!("it was founded across the cut")),
+    });
+    assert!([(1, vec![2]), (2, vec![1])].contains(&failure), "{failure:?}");
+    cluster.heal();
+    cluster.start_all([]);
+    (0..3).for_each(|id| assert_ne!(cluster.registered(id), 0));
+}
