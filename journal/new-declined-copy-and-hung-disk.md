@@ -20,6 +20,7 @@ A stopping node waits for the third copy to be in step, and that copy waited for
 The copy catches up and is readmitted, and a sick active can then be replaced.
 
 **Cost.** A passing stall, a slow node or a rolling restart makes the node take the copy, and pass its limit as in 0.3.0. It asks once a second, so the snapshot begins up to 1.3 s after the fault is known.
+[A later fix](new-passing-stall-fills-node.md) spares it the first two, and waits 3 s longer.
 A failover beside a declined copy still waits for the whole snapshot: the first write came after 0.85 s with 26 MiB (one run of a debug build, on a busy machine).
 
 **Tests.** In `tests/memory/declined.rs`, `writes_go_on_when_the_disk_of_another_copy_hangs` and `another_copy_stops_cleanly_without_waiting_out_its_limit`.

@@ -93,6 +93,21 @@ fn writes_go_on_when_the_disk_of_another_copy_hangs() {
 }
 
 #[test]
+fn a_stall_of_another_copy_that_passes_does_not_fill_the_node() {
+    let (mut outgrown, partition) = Outgrown::start();
+    let [_, replica] = outgrown.active_and_replica(partition);
+    outgrown.lab.sicken(replica, Sickness::Stutter).unwrap();
+    let is_slow = |it: &ClusterStatus| it.map.slowness(replica).is_some();
+    outgrown.lab.cluster.wait_until(PATIENCE, is_slow).unwrap();
+    outgrown.lab.repair().unwrap();
+    outgrown.lab.cluster.wait_until(PATIENCE, |it| !is_slow(it)).unwrap();
+    outgrown.write(partition);
+    let status = outgrown.lab.cluster.admin().status().unwrap();
+    let percent = status.node(AWAY).unwrap().usage.memory_bytes * 100 / LIMIT;
+    assert!(percent < 100, "the node holds {percent}% of its limit");
+}
+
+#[test]
 fn the_active_fails_over_after_a_power_loss() {
     let (mut outgrown, partition) = Outgrown::start();
     let cluster = &mut outgrown.lab.cluster;

@@ -2,9 +2,11 @@
 
 use std::time::{Duration, Instant};
 
+use braidstream_cluster::Map;
 use braidstream_peer::Peer;
 use braidstream_replication::wire::{Hello, Open, ToProducer};
 use braidstream_replication::{FIRST_OBSERVER_ID, History};
+use braidstream_runtime::admin::ClusterStatus;
 use braidstream_seats::resp::{Connection, MAX_VALUE_BYTES, Value};
 
 use crate::rig::{MIB, PATIENCE, Rig, Size, wait_for};
@@ -58,7 +60,7 @@ fn small_requests_for_large_values_stop_near_the_limit() {
         rig.writer().send(&Vec::from_iter((0..PARTITIONS).map(|it| request(rig.key("map", it)))))
     };
     // How many get in is a race with the first commits.
-    for _ in 0..5 {
+    for _ in 0..30 {
         let taken = PARTITIONS - for_each_key(&["SETBIT", &last_bit, "1"]);
         // One whose answer was late may have applied, and got `OOM` when it was repeated.
         let bytes = rig.usage()[0].memory_bytes.max(taken * MAX_VALUE_BYTES as u64);
@@ -76,7 +78,7 @@ fn large_requests_stay_within_the_bound() {
     let rig = Rig::start(1, CONNECTIONS as u32, 144 * MIB, |it| {
         (it.table_threads, it.client_threads) = (Some(8), Some(1));
     });
-    let (rig, deadline) = (&rig, Instant::now() + Duration::from_secs(15));
+    let (rig, deadline) = (&rig, Instant::now() + PATIENCE);
     let mut values = [vec![0; 8_000_000], vec![0; 8_000_000]];
     values.iter_mut().for_each(|value| rand::fill(&mut value[..]));
     let [first, second] = &values;
@@ -101,6 +103,8 @@ fn large_requests_stay_within_the_bound() {
 }
 
 const AWAY: u32 = 4;
+/// A node asks for a copy that it has declined once a second.
+const A_FEW_OFFERS: Duration = Duration::from_secs(3);
 const TAG_BYTES: u64 = LIMIT * 80 / 100;
 
 /// Two partitions that meet only on one node each grow to most of the limit while that is down.
@@ -113,6 +117,10 @@ fn outgrow_a_node() -> (Rig, [u16; 2]) {
     };
     let partitions = pairs.find(meet_only_there).unwrap();
     rig.cluster.kill(AWAY).unwrap();
+    // Until then the actives keep records for it, which at this size would be the whole data.
+    let is_left_out = |map: &Map, partition| !map.assignment(partition).unwrap().counts(AWAY);
+    let is_away = |it: &ClusterStatus| partitions.iter().all(|&id| is_left_out(&it.map, id));
+    rig.cluster.wait_until(PATIENCE, is_away).unwrap();
     for partition in partitions {
         assert_eq!(fill_tag(&rig, rig.tags[usize::from(partition)], TAG_BYTES), 0);
     }
@@ -120,12 +128,12 @@ fn outgrow_a_node() -> (Rig, [u16; 2]) {
 }
 
 /// The 512 MiB that any process may add would hide too much at this size, so it looks at the data.
-fn return_within_the_limit(rig: &mut Rig) {
+fn return_within_the_limit(rig: &mut Rig, watched_for: Duration) {
     rig.cluster.start(AWAY).unwrap();
     let percent = || rig.usage()[AWAY as usize].memory_bytes * 100 / LIMIT;
     wait_for("it has taken one partition", || percent() >= 75);
-    // It asks for the other once a second.
-    for _ in 0..30 {
+    let deadline = Instant::now() + watched_for;
+    while Instant::now() < deadline {
         assert!(percent() < 130, "the node holds {}% of its limit", percent());
         std::thread::sleep(Duration::from_millis(100));
     }
@@ -142,9 +150,9 @@ fn empty_partition(rig: &Rig, partition: u16) {
 #[test]
 fn a_node_that_returns_takes_no_more_than_it_has_room_for() {
     let (mut rig, partitions) = outgrow_a_node();
-    return_within_the_limit(&mut rig);
+    return_within_the_limit(&mut rig, PATIENCE);
     rig.cluster.kill(AWAY).unwrap();
-    return_within_the_limit(&mut rig);
+    return_within_the_limit(&mut rig, A_FEW_OFFERS);
     assert_eq!(rig.send(64, |it| Some(Request::set(&rig.key("seat", it), "ada"))), 0);
     empty_partition(&rig, partitions[0]);
     rig.cluster.wait_until(PATIENCE, |status| status.is_settled()).unwrap();
@@ -153,7 +161,7 @@ fn a_node_that_returns_takes_no_more_than_it_has_room_for() {
 #[test]
 fn a_copy_that_commits_need_is_taken_whatever_the_room() {
     let (mut rig, partitions) = outgrow_a_node();
-    return_within_the_limit(&mut rig);
+    return_within_the_limit(&mut rig, A_FEW_OFFERS);
     for partition in partitions {
         // Node 0 tells the writers where the partitions are.
         let copies = &rig.map.assignment(partition).unwrap().copies;

@@ -42,11 +42,11 @@ pub(crate) struct Copy<S: State> {
     pub interrupted: Vec<Interrupted<S>>,
 }
 
-/// The last offer of a snapshot that a copy had no room for.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// The offers of a snapshot that a copy had no room for.
+#[derive(Clone, Copy)]
 pub(crate) struct Declined {
-    pub epoch: Epoch,
-    pub was_needed: bool,
+    /// How many of the latest, in a row, said that the partition needed it.
+    pub needed_offers: u32,
 }
 
 #[derive(Default)]

@@ -326,12 +326,10 @@ impl<T: Table> Node<T> {
 
     /// The nodes that a partition should be able to commit without.
     fn unreliable_nodes(&self) -> Vec<NodeId> {
-        let unreliable = self.map.members().filter(|member| {
-            let id = member.info.id;
-            member.state != MemberState::Up
-                || self.gates.is_gone(id)
-                || self.map.slowness(id).is_some()
-        });
+        let unreliable = self
+            .map
+            .members()
+            .filter(|member| member.state != MemberState::Up || self.gates.is_gone(member.info.id));
         unreliable.map(|member| member.info.id).collect()
     }
 

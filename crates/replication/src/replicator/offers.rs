@@ -9,6 +9,10 @@ use crate::link::Link;
 use crate::wire::{EndReason, LinkMessage, Offer, StreamId};
 use crate::{LinkId, NodeId, PartitionId, State};
 
+/// A copy without room declines this many needed offers, in about 3 s. A stall may pass by then,
+/// while a node that is over its limit refuses writes to all its partitions until keys are deleted.
+const PATIENT_OFFERS: u32 = 12;
+
 /// Tells a consumer that has lost its place what its copy is about to take.
 pub(super) fn offer_snapshot<S: State>(
     copy: &Copy<S>,
@@ -25,7 +29,7 @@ pub(super) fn offer_snapshot<S: State>(
 }
 
 impl<S: State> Replicator<S> {
-    /// Names the nodes, perhaps this one, that have stopped syncing, are slow or are about to stop.
+    /// Names the nodes, perhaps this one, that have stopped syncing or are about to stop.
     /// A copy that must stand in for one of them is told to catch up whatever its room.
     pub fn set_unreliable(&mut self, nodes: Vec<NodeId>) {
         self.unreliable = nodes;
@@ -37,11 +41,11 @@ impl<S: State> Replicator<S> {
         if copy.inbound(link, stream).is_none() {
             return;
         }
-        // At the start of an epoch any copy seems needed, until another has opened its stream.
-        let declined = Declined { epoch: copy.stored.promised, was_needed: is_needed };
+        let needed_before = copy.declined.map_or(0, |it| it.needed_offers);
+        let declined = Declined { needed_offers: if is_needed { needed_before + 1 } else { 0 } };
         // An election may need it proven (rule F4), and by then no active is left to prove it.
         let is_unproven_witness = copy.assignment.counts(self.identity.node) && !copy.is_proven;
-        let is_forced = is_unproven_witness || (is_needed && copy.declined == Some(declined));
+        let is_forced = is_unproven_witness || declined.needed_offers > PATIENT_OFFERS;
         if copy.stored.log.state.reserve(bytes, is_forced) {
             copy.declined = None;
         } else {

@@ -8,6 +8,7 @@ mod fragments;
 mod harness;
 mod isolation;
 mod observers;
+mod offers;
 mod order;
 mod resuming;
 mod rollback;

@@ -18,6 +18,9 @@ pub struct Pairs {
     applied: Seqno,
     purged: Seqno,
     pub refuses_chunks: bool,
+    /// What it says that it takes. With 0, its snapshots come with no offer.
+    pub memory_bytes: u64,
+    pub lacks_memory: bool,
     /// After a snapshot's end it has no room, until the test says so.
     pub is_slow_to_install: bool,
     pub is_installing: bool,
@@ -78,6 +81,14 @@ impl State for Pairs {
 
     fn has_room(&self) -> bool {
         !self.is_installing
+    }
+
+    fn memory_bytes(&self) -> u64 {
+        self.memory_bytes
+    }
+
+    fn reserve(&mut self, _: u64, is_forced: bool) -> bool {
+        is_forced || !self.lacks_memory
     }
 
     fn absorb(&mut self, chunk: &[u8]) -> Result<(), Malformed> {

@@ -1,0 +1,29 @@
+# A stall of a second made a returning node pass its memory limit for good
+
+Rank 2. Fixed.
+
+While a returning node declined a copy for want of memory, a short stall of another copy's disk, or a node that was called slow, made it take that copy.
+It was then over its limit, and all its partitions refused writes until keys were deleted.
+
+**Found by** CI, where `a_node_that_returns_takes_no_more_than_it_has_room_for` failed once. No release had it. The failure's message was lost, so that this was its cause is an inference.
+
+| What we did to make that test fail | Failed |
+|---|---|
+| Busy cores, free cores, a folder in memory, or beside the tests that write most | 0 of 228 runs |
+| 30 ms added to each sync, or all disks stalled for 0.4 s in every 1.3 s | 0 of 32 |
+| All disks stalled for 1 s in every 3.1 s | 2 of 16 |
+| For 1.5 s in every 3.7 s | 2 of 25, and 0 of 25 with the fix |
+
+**Cause.** [An earlier fix](new-declined-copy-and-hung-disk.md) made a copy needed once another had not synced for 750 ms, or was slow, and two such offers in a row forced it.
+That traded a second's wait in one partition for a lasting refusal in many. We had listed it as a cost, and misjudged how common such a stall is.
+
+**Fix.** A copy declines twelve needed offers in a row, which takes about 3 s. They are counted and not timed, so a stall that stops the declining node too does not use them up. A slow
+node makes no copy needed, since it still commits. After a death nothing changes: the election makes the copy a witness, and it catches up at once.
+
+**Cost.** Beside a declined copy, a hung disk stops the partition's writes 3 s longer, a clean stop takes that much longer, and a slow node slows the partition for as long as it is slow.
+
+**A second way for the test to fail,** found by reading. It filled the partitions without waiting for the killed node to be left out. Until then an active keeps up to 32 MiB of records
+for it, and sends them with no offer. That is within the memory bound, but more than the test's whole limit. The test now waits.
+
+**Tests.** `a_copy_without_room_stays_behind_through_stalls_that_pass_but_not_one_that_lasts` in `crates/replication/tests/scenarios/offers.rs`, and
+`a_stall_of_another_copy_that_passes_does_not_fill_the_node` in `tests/memory/declined.rs`. Both fail without the fix.
