@@ -31,6 +31,9 @@ fn a_node_that_is_cut_off_sends_its_clients_away() {
     let old_route = other.call(&write);
     let mut library = Wire(Connection::connect(lab.cluster.client_address(0), PATIENCE).unwrap());
     assert_eq!(library.call("client setinfo lib-name node-redis"), "OK");
+    let subscribe = write.replace("set", "ssubscribe").replace(" ann", "");
+    let mut listener = Wire(Connection::connect(lab.cluster.client_address(0), PATIENCE).unwrap());
+    assert!(listener.call(&subscribe).starts_with("ssubscribe"));
 
     lab.network.trouble(Trouble::Cut, |path| path.touches(0));
     let cut_at = Instant::now();
@@ -40,7 +43,7 @@ fn a_node_that_is_cut_off_sends_its_clients_away() {
     });
     // A client is allowed 5 s to leave a node that has failed.
     std::thread::sleep(Duration::from_secs(4).saturating_sub(cut_at.elapsed()));
-    for request in [&write, "cluster slots", "cluster shards", "cluster nodes"] {
+    for request in [&write, &subscribe, "cluster slots", "cluster shards", "cluster nodes"] {
         let reply = cut_off.call(request);
         assert!(reply.starts_with("-CLUSTERDOWN"), "{request} got {reply}");
     }
@@ -51,10 +54,12 @@ fn a_node_that_is_cut_off_sends_its_clients_away() {
         assert!(redirections.iter().any(names_it), "{redirections:?}");
     }
     assert!(library.call("dbsize").starts_with("-CLUSTERDOWN"), "0 would be a wrong answer");
+    assert!(listener.receive().starts_with("sunsubscribe"));
 
     lab.network.heal();
     until("it serves again", || library.call(&write) == "OK");
     until("it gives out the map", || cut_off.call("cluster slots") == other.call("cluster slots"));
+    until("it takes subscribers", || listener.call(&subscribe).starts_with("ssubscribe"));
 }
 
 #[test]
@@ -89,4 +94,23 @@ fn phpredis_is_told_of_a_node_with_no_actives_as_a_replica() {
     let drained = rig.cluster.client_address(1).replace(':', " ");
     until("it has no slots", || !rig.connect(0).call("cluster slots").contains(&drained));
     assert_eq!(phpredis.call("cluster slots").matches(&drained).count(), 2, "one for each active");
+}
+
+/// It sends commands with no key to any node of its map, which it fetches again only for a `MOVED`.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn node_redis_publishes_without_an_error_while_a_drained_node_stops() {
+    let mut rig = Rig::start(3);
+    let mut clients = [0, 1].map(|node| rig.connect(node));
+    for client in &mut clients {
+        assert_eq!(client.call("client setinfo lib-name node-redis"), "OK");
+    }
+    rig.run("drain 1");
+    let drained = format!(" {} ", rig.cluster.client_address(1).replace(':', " "));
+    until("it has no slots", || !rig.connect(0).call("cluster slots").contains(&drained));
+    let is_listed = clients[0].call("cluster slots").contains(&drained);
+    assert!(rig.cluster.stop(1, Duration::from_secs(30)).unwrap().success());
+    assert_eq!(clients[0].call("publish released A12"), "0");
+    let reply = clients[usize::from(is_listed)].0.call(&["PUBLISH", "released", "A12"]);
+    assert!(reply.is_ok(), "known bug: it was sent to the node that stopped: {reply:?}");
 }

@@ -60,6 +60,46 @@ fn a_removed_node_redirects_its_clients_until_they_have_left() {
 }
 
 #[test]
+fn a_redis_py_subscriber_is_closed_when_its_channel_leaves() {
+    let rig = Rig::start(3);
+    let active = rig.holders("released")[0];
+    let [mut redis_py, mut other] = [(); 2].map(|()| rig.connect(active));
+    assert_eq!(redis_py.call("client setinfo lib-name redis-py"), "OK");
+    for listener in [&mut redis_py, &mut other] {
+        assert_eq!(listener.call("ssubscribe released"), "ssubscribe released 1");
+    }
+    rig.run(&format!("drain {active}"));
+    assert_eq!(other.receive(), "sunsubscribe released 0");
+    let end = redis_py.0.receive().unwrap_err();
+    assert_eq!(end.kind(), std::io::ErrorKind::UnexpectedEof);
+    until("it is redirected", || {
+        rig.connect(active).call("ssubscribe released").starts_with("-MOVED")
+    });
+}
+
+#[test]
+fn a_removed_node_sends_publishers_and_subscribers_away() {
+    let rig = Rig::start(4);
+    let (mut publisher, mut listener) = (rig.connect(3), rig.connect(3));
+    listener.call("subscribe released");
+    let http = rig.cluster.config(3).listen.http.unwrap();
+    rig.run("rebalance --remove 3");
+    until("it knows", || TcpStream::connect(http).is_err());
+    let redirection = publisher.call("publish released A12");
+    let slot = publisher.call("cluster keyslot released");
+    assert!(redirection.starts_with(&format!("-MOVED {slot} ")), "{redirection}");
+    assert!(listener.0.receive().is_err());
+    assert!(publisher.call("subscribe released").starts_with("-CLUSTERDOWN"));
+
+    let is_named = |&id: &u32| redirection.ends_with(&rig.cluster.client_address(id));
+    let named = (0..3).find(is_named).unwrap();
+    let mut listener = rig.connect((named + 1) % 3);
+    listener.call("subscribe released");
+    assert_eq!(rig.connect(named).call("publish released A12"), "0");
+    assert_eq!(listener.receive(), "message released A12");
+}
+
+#[test]
 #[should_panic(expected = "known bug:")]
 fn a_client_that_is_quiet_while_its_node_is_removed_gets_no_error() {
     let mut rig = Rig::start(4);

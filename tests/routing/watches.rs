@@ -76,7 +76,8 @@ fn a_plain_transaction_runs_long_after_a_redirected_watch() {
 fn a_library_that_would_leave_its_watch_behind_may_not_watch() {
     let mut rig = Rig::start(3);
     assert_eq!(rig.say("set seat bob nx"), "OK");
-    let names = ["ioredis", "ioredis(shop)", "GlidePy", "redis-rs"];
+    let names =
+        ["ioredis", "ioredis(shop)", "GlidePy", "redis-rs", "node-redis", "node-redis(shop)"];
     let greetings = names.map(|name| format!("client setinfo lib-name {name}"));
     for greeting in greetings.iter().map(String::as_str).chain(["auth phpredis none"]) {
         let mut ann = rig.connect(rig.holders("seat")[0]);

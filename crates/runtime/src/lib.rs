@@ -167,6 +167,7 @@ async fn serve<A: Application, P: ClientPort>(
         error = control.failed() => match error {
             braidstream_control::Error::Removed => {
                 tracing::info!("{error}");
+                port.note_removed();
                 // No health check may send it new clients.
                 http.inspect(tokio::task::AbortHandle::abort);
                 signals.see_clients_off(&*port).await;

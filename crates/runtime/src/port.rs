@@ -23,6 +23,9 @@ pub trait ClientPort: Send + Sync + 'static {
     /// Most members have been out of reach for a while, so the map may be stale, and clients should
     /// ask one of these. Empty once that is over.
     fn set_cut_off_from(&self, _members: &[NodeId]) {}
+    /// The node has been removed, so no [broadcast](Gateway::broadcast) leaves or reaches it. It
+    /// runs on only to redirect its clients.
+    fn note_removed(&self) {}
     fn connections(&self) -> u64;
     /// For `status` and the metrics.
     fn activity(&self) -> ClientActivity {

@@ -132,8 +132,9 @@ pub(crate) struct Sink<'a> {
 impl Sink<'_> {
     /// Sends [`Dispatch::program`] to the node, and empties it.
     pub fn submit(&mut self, route: Route, protocol: Protocol, allows_stale: bool) {
-        let (tag, is_keyless) =
-            (Tag { slot: route.slot.unwrap_or(0), protocol }, route.slot.is_none());
+        let tag = Tag { slot: route.slot.unwrap_or(0), protocol };
+        // At a removed node it goes by slot 0, and so is redirected.
+        let is_keyless = route.slot.is_none() && !self.dispatch.shared.is_removed();
         let (may_write, allows_stale) = (route.writes && !is_keyless, allows_stale && !is_keyless);
         let ticket = self.reserve(self.dispatch.program.len());
         let dispatch = &mut *self.dispatch;

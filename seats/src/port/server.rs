@@ -102,6 +102,11 @@ impl ClientPort for Port {
         *self.shared.cut_off_from() = members.to_vec();
     }
 
+    fn note_removed(&self) {
+        self.shared.note_removed();
+        crate::pubsub::courier::drop_subscribers();
+    }
+
     fn connections(&self) -> u64 {
         self.shared.connections() as u64
     }

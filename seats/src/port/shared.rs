@@ -1,7 +1,7 @@
 //! What all the port's threads see.
 
 use std::io;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
@@ -30,6 +30,7 @@ pub(crate) struct Shared {
     scripts: Mutex<ScriptCache>,
     view: Mutex<Arc<View>>,
     cut_off_from: Mutex<Vec<u32>>,
+    is_removed: AtomicBool,
     last_client_id: AtomicU64,
 }
 
@@ -77,6 +78,7 @@ impl Shared {
             scripts: Mutex::default(),
             view: Mutex::default(),
             cut_off_from: Mutex::default(),
+            is_removed: AtomicBool::default(),
             last_client_id: AtomicU64::new(0),
         })
     }
@@ -93,6 +95,14 @@ impl Shared {
     /// The members out of reach. Empty unless the node is cut off.
     pub fn cut_off_from(&self) -> MutexGuard<'_, Vec<u32>> {
         lock(&self.cut_off_from)
+    }
+
+    pub fn note_removed(&self) {
+        self.is_removed.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_removed(&self) -> bool {
+        self.is_removed.load(Ordering::Relaxed)
     }
 
     pub fn scripts(&self) -> MutexGuard<'_, ScriptCache> {

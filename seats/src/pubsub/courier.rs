@@ -109,11 +109,15 @@ fn run(parcels: &mpsc::Receiver<Parcel>) {
     }
 }
 
-/// A closed connection tells a subscriber that it has missed something.
 fn give_up(parcels: &mpsc::Receiver<Parcel>) {
     tracing::warn!("messages come faster than they can be delivered; dropping all subscribers");
     parcels.try_iter().for_each(|parcel| _ = QUEUED_BYTES.fetch_sub(parcel.bytes(), Relaxed));
     HAS_OVERFLOWED.store(false, Relaxed);
+    drop_subscribers();
+}
+
+/// A closed connection tells a subscriber that it has missed something.
+pub fn drop_subscribers() {
     for mailbox in board::all_topics().iter().flat_map(|topic| &topic.mailboxes) {
         mailbox.close();
         mailbox.wake();

@@ -1,7 +1,7 @@
 //! Commands that a partition runs, singly or as a transaction.
 
 use crate::commands::{Refusal, Route, Spec, encode};
-use crate::resp::{Args, write};
+use crate::resp::{Args, key_slot, write};
 
 use super::{Failure, Session, script};
 use crate::port::dispatch::{Dispatch, Sink};
@@ -30,7 +30,11 @@ impl Session {
             self.mark_queued(args.iter().map(<[u8]>::len).sum(), sink);
             return Ok(());
         }
-        let route = encode::command(spec, args, script.as_deref(), &mut sink.dispatch.program)?;
+        let mut route = encode::command(spec, args, script.as_deref(), &mut sink.dispatch.program)?;
+        // redis-py sends a `PUBLISH` to its channel's slot, and goes on doing so until that is moved.
+        if route.slot.is_none() && sink.dispatch.shared.is_removed() {
+            route.slot = args.iter().nth(1).map(key_slot);
+        }
         self.submit(route, sink);
         Ok(())
     }

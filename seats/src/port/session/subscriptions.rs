@@ -8,6 +8,7 @@ use crate::commands::Refusal;
 use crate::port::dispatch::Sink;
 use crate::port::limits::{SUBSCRIPTION_BYTES, SUBSCRIPTION_OVERHEAD_BYTES};
 use crate::port::output::Output;
+use crate::port::refusal::CUT_OFF;
 use crate::port::shared::Shared;
 use crate::pubsub::mailbox::Mailbox;
 use crate::pubsub::{Kind, board};
@@ -69,6 +70,8 @@ pub(super) fn subscribe(session: &mut Session, args: Args, sink: &mut Sink) -> R
     let kind = kind_of(&args[0], "subscribe");
     if kind == Kind::Shard {
         check_slot(args.skip(1), &sink.dispatch.shared)?;
+    } else if sink.dispatch.shared.is_removed() {
+        return Err("CLUSTERDOWN this node has been removed, so subscribe at another".into());
     }
     let outcome = args.skip(1).iter().try_for_each(|name| {
         let subscriptions = session.subscriptions.get_or_insert_with(|| {
@@ -87,6 +90,9 @@ fn check_slot(channels: Args, shared: &Shared) -> Result<(), Failure> {
     let (slot, view) = (key_slot(&channels[0]), shared.view());
     if channels.iter().any(|channel| key_slot(channel) != slot) {
         return Err(Refusal::CrossSlot.into());
+    }
+    if !shared.cut_off_from().is_empty() {
+        return Err(CUT_OFF.into());
     }
     match view.listed_for(slot) {
         Some(member) if member.id == view.topology.myself => Ok(()),
@@ -153,16 +159,23 @@ impl Session {
         true
     }
 
-    /// Ends the subscriptions to channels whose slots have left. Libraries then follow them.
+    /// Ends the subscriptions to channels whose slots have left, or may have. Libraries follow them.
     pub fn leave_moved_channels(&mut self, shared: &Shared, output: &mut Output) {
         let Some(subscriptions) = &mut self.subscriptions else { return };
-        let view = shared.view();
-        if subscriptions.reshuffles.replace(view.reshuffles) != Some(view.reshuffles) {
-            let channels = subscriptions.names[Kind::Shard as usize].iter();
-            let moved = channels.filter(|name| view.myself_if_serving(key_slot(name)).is_none());
-            let moved = Vec::from_iter(moved.cloned());
-            self.leave(Kind::Shard, &moved, output);
+        let (view, is_cut_off) = (shared.view(), !shared.cut_off_from().is_empty());
+        let is_same = subscriptions.reshuffles.replace(view.reshuffles) == Some(view.reshuffles);
+        if is_same && !is_cut_off {
+            return;
         }
+        let channels = subscriptions.names[Kind::Shard as usize].iter();
+        let has_left = |name: &&Vec<u8>| view.myself_if_serving(key_slot(name)).is_none();
+        let moved = Vec::from_iter(channels.filter(|name| is_cut_off || has_left(name)).cloned());
+        // It does nothing about a `sunsubscribe`, but subscribes again if its connection ends.
+        if self.identity.library.starts_with("redis-py") && !moved.is_empty() {
+            subscriptions.mailbox.close();
+            return subscriptions.mailbox.wake();
+        }
+        self.leave(Kind::Shard, &moved, output);
     }
 
     fn leave(&mut self, kind: Kind, names: &[Vec<u8>], output: &mut Output) {

@@ -11,9 +11,10 @@ use crate::resp::{Protocol, write};
 
 /// The errors after which a request may be sent again.
 const RETRYABLE: [&[u8]; 4] = [b"-MOVED ", b"-TRYAGAIN ", b"-LOADING ", b"-CLUSTERDOWN "];
-/// After a move or a lost connection, these send `EXEC` on another connection than its `WATCH`, and
-/// tell the application nothing. No node can know that such an `EXEC` was meant to be guarded.
-const ROAMING_LIBRARIES: [&str; 5] = ["ioredis", "iovalkey", "Glide", "redis-rs", PHPREDIS];
+/// These send `EXEC` on another connection than its `WATCH`, after a move or a lost connection, or
+/// let other callers end the watch. No node can know that such an `EXEC` was meant to be guarded.
+const UNSAFE_WATCHERS: [&str; 6] =
+    ["ioredis", "iovalkey", "Glide", "redis-rs", "node-redis", PHPREDIS];
 const MOVED_AFTER_REFUSAL: &str = "ERR keys have moved after a refused WATCH; send UNWATCH";
 
 /// The `WATCH`es that were refused since the last transaction ended.
@@ -74,11 +75,11 @@ impl Session {
 
     pub(super) fn check_library_can_watch(&mut self) -> Result<(), Failure> {
         let is_named = |name: &&str| self.identity.library.starts_with(name);
-        let Some(name) = ROAMING_LIBRARIES.into_iter().find(is_named) else { return Ok(()) };
+        let Some(name) = UNSAFE_WATCHERS.into_iter().find(is_named) else { return Ok(()) };
         self.refused_watches.must_stay = true;
         Err(Failure(format!(
-            "ERR WATCH is refused, since {name} can send EXEC on another connection, where it \
-             would run unguarded; use a script or SET IFEQ"
+            "ERR WATCH is refused, since {name} does not keep a connection for one caller, so \
+             EXEC could run unguarded; use a script or SET IFEQ"
         )))
     }
 }
