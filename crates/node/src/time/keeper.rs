@@ -29,6 +29,8 @@ pub(crate) struct Timekeeper {
     clock: ClusterClock,
     estimate: Estimate,
     clocks: Clocks,
+    /// Cluster time follows no wall clock to before this.
+    floor: Time,
     /// No reply waits longer than this.
     patience: Time,
     /// A member that leaves a question unanswered for this long is not waited for.
@@ -83,6 +85,7 @@ impl Timekeeper {
             estimate: clock.estimate(),
             clock,
             clocks,
+            floor: 0,
             patience: 2 * settings.answer_limit as Time,
             unresponsive_after: settings.unresponsive_after as Time,
             peers: Vec::new(),
@@ -103,10 +106,12 @@ impl Timekeeper {
 
     pub fn handle_map(&mut self, map: &Map) {
         let (before, is_lag_new) = (self.own_unix_time(), self.estimate.lag != map.clock_lag());
-        self.estimate.lag = map.clock_lag();
+        (self.estimate.lag, self.floor) = (map.clock_lag(), map.clock_floor() as Time);
         if self.estimate.version == 0 {
-            let offset = self.estimate.own_offset - map.clock_lag() as Time;
-            self.estimate.own_offset = offset.max(1 - self.clocks.monotonic);
+            let (wall, now) = (self.estimate.own_offset, self.clocks.monotonic);
+            // Cluster time is never ahead of most wall clocks, whatever the floor.
+            let least = (self.floor - now).min(wall).max(1 - now);
+            self.estimate.own_offset = (wall - map.clock_lag() as Time).max(least);
         } else if is_lag_new {
             self.turns.jump(before, self.own_unix_time(), self.max_silence());
         }
@@ -282,7 +287,7 @@ impl Timekeeper {
                 round,
                 is_lag_in_doubt: least_lead > TOLERANCE as Time
                     || greatest_lead > MAX_LEAD
-                    || fresh.floor(majority, own.wall, |it| it.wall)? < lag,
+                    || fresh.floor(majority, own.wall, |it| it.wall)? - lag < self.floor,
                 upper: fresh.ceiling(majority, when_asked, |it| it.steady)?,
                 reached: fresh.floor(majority, own.steady, |it| it.steady)?,
                 // A wall clock that is behind may be one of most that were set back (rule T3).
@@ -350,15 +355,17 @@ impl Timekeeper {
         let (mut own, majority) = (self.estimate.own_offset, self.majority());
         let lag = self.estimate.lag as Time;
         // A peer whose wall clock is behind its steady one may have gone back since it answered.
-        // But no deadline can be before 1970, so for a step that far the lag is lowered instead.
-        let reached = |it: &Reading| if it.wall < lag { it.steady } else { it.reached(lag) };
+        // But for a step to before the floor, the lag is lowered instead.
+        let reached =
+            |it: &Reading| if it.wall - lag < self.floor { it.steady } else { it.reached(lag) };
         if let Some(passed) = readings.floor(majority, monotonic + own, reached) {
             own = own.max(passed - monotonic);
         }
         // A wall clock that was read before a step, less the lag after it, would seem set back.
         let recent = readings.those(|it| it.round > self.round_before_lag);
         let walls = recent.ceiling(majority, wall - monotonic, |it| it.wall - it.asked_at);
-        let walls = walls.map(|offset| offset - lag).filter(|offset| monotonic + offset > 0);
+        let walls =
+            walls.map(|offset| offset - lag).filter(|offset| monotonic + offset > self.floor);
         let steady = readings.ceiling(majority, own, Reading::greatest_offset);
         let limits = walls.into_iter().chain(steady).chain(self.relayed_offset);
         limits.filter(|&most| own > most + SLACK).fold(own, Time::min)
@@ -375,11 +382,17 @@ impl Timekeeper {
         self.own_lead(self.clocks) + earlier_half.map_or(0, |offset| (own - offset).max(0))
     }
 
-    /// The lag is then lowered to the wall clock's lead. A new process has started in 1970, so its
+    /// Cluster time, if it is less than the wall clock's lead. The controller makes it the floor.
+    pub fn time_far_behind(&self) -> Option<u64> {
+        let lead = self.wall_lead();
+        u64::try_from(self.clocks.wall - lead).ok().filter(|&time| lead > time as Time)
+    }
+
+    /// The lag is then lowered to the wall clock's lead. A new process has started at the floor, so its
     /// lead means nothing until it has caught up, or no member is left to hear.
     pub fn is_wall_before_lag(&self) -> bool {
         let agrees = self.estimate.answered() > 0 && self.estimate.steady_gap <= TOLERANCE;
-        self.clocks.wall < self.estimate.lag as Time
+        self.clocks.wall < self.estimate.lag as Time + self.floor
             && (agrees || self.readings.latest.len() == self.peers.len())
     }
 

@@ -166,6 +166,22 @@ fn a_process_that_starts_before_the_lag_catches_up_before_it_has_that_lowered() 
     assert_eq!((asker.0.is_wall_before_lag(), asker.0.wall_lead()), (true, 0));
 }
 
+#[test]
+fn a_process_starts_neither_before_the_floor_nor_after_its_wall_clock() {
+    let start_by = |wall| {
+        let (mut map, clocks) = (Map::default(), Clocks { monotonic: 5, wall });
+        let (to, floor) = (2 * NOW as u64, NOW as u64);
+        map.apply(&Command::found(vec![NodeInfo::default()], 1)).unwrap();
+        map.apply(&Command::RaiseClockLagFar { from: 0, to, floor }).unwrap();
+        let mut keeper =
+            Timekeeper::new(0, ClusterClock::new(clocks), &Settings::default(), clocks);
+        keeper.handle_map(&map);
+        keeper.estimate.own_time(clocks) as Time
+    };
+    let walls = [3 * NOW + MINUTE, 3 * NOW - MINUTE, NOW + MINUTE, NOW - MINUTE];
+    assert_eq!(walls.map(start_by), [NOW + MINUTE, NOW, NOW, NOW - MINUTE]);
+}
+
 /// The third member, which has yet to answer, may have stepped too.
 #[test]
 fn no_unix_time_is_converted_just_after_a_small_step() {
