@@ -83,13 +83,15 @@ impl Budget {
         }
         let factor = if is_latest { AWAITED_HEADROOM_FACTOR } else { HEADROOM_FACTOR };
         let has_room = self.total == 0 || self.total + factor * bytes <= limit;
-        self.shortages += u64::from(!has_room);
+        // A reply that is huge itself is no reason to close anybody.
+        self.shortages += u64::from(!has_room && self.total > limit - limit / 4);
         has_room
     }
 }
 
 impl Reservation {
-    /// It rises many times a second while a client that holds no earlier reply waits for memory.
+    /// It rises many times a second while a client that holds no earlier reply waits for memory,
+    /// and three quarters of that are taken.
     pub fn shortages(&self) -> u64 {
         self.memory.0.lock().shortages
     }
@@ -124,13 +126,15 @@ mod tests {
         assert!(reserve(1, 1).is_none(), "half of the budget is taken");
         held.extend((2..9).filter_map(|connection| reserve(connection, 0)));
         assert_eq!(memory.reserved_bytes(), 250);
-        let (newcomer, shortages) =
-            (Ticket { thread: 0, connection: 9, sequence: 0 }, held[0].shortages());
-        assert!(memory.has_room(newcomer, 30, false) && memory.has_room(newcomer, 50, true));
+        let newcomer = |connection| Ticket { thread: 0, connection, sequence: 0 };
+        assert!(memory.has_room(newcomer(9), 30, false));
+        held.extend(
+            (9..20).filter_map(|connection| memory.reserve(newcomer(connection), 50, true)),
+        );
+        assert_eq!(memory.reserved_bytes(), 350);
+        assert_eq!(held[0].shortages(), 9, "only these last were refused for lack of memory");
         assert!(reserve(1, 1).is_none());
-        assert_eq!(held[0].shortages(), shortages, "it waits only for its own reply");
-        assert!(!memory.has_room(newcomer, 50, false));
-        assert_eq!(held[0].shortages(), shortages + 1);
+        assert_eq!(held[0].shortages(), 9, "it waits for its own reply");
         drop(held);
         assert_eq!(memory.reserved_bytes(), 0);
     }
