@@ -18,20 +18,10 @@ const PIPELINE_REQUESTS: usize = 75_000;
 const GRACE: Duration = Duration::from_secs(3);
 const WRITE_INTERVAL: Duration = Duration::from_millis(1);
 
-#[test]
-fn a_long_pipeline_is_refused_in_time_when_the_majority_is_gone() {
-    // The promised 2 s, and time for a test build to write and parse the requests on a small machine.
-    check_long_pipeline(Duration::from_secs(3));
-}
-
-#[test]
-#[ignore = "needs a release build"]
-fn a_long_pipeline_is_refused_within_2_s_when_the_majority_is_gone() {
-    check_long_pipeline(Duration::from_secs(2));
-}
-
 /// Killed nodes close their links. Paused ones leave the survivor to guess.
-fn check_long_pipeline(limit: Duration) {
+#[test]
+fn a_long_pipeline_is_refused_within_2_s_when_the_majority_is_gone() {
+    let limit = Duration::from_secs(2);
     let slowest = [false, true].map(|pauses| {
         let mut rig = Rig::start(3, Turn::shared());
         let survivor = rig.lab.cluster.client_address(0);
