@@ -1,4 +1,4 @@
-//! A stand-in for S3 on loopback, which has no conditional writes, and misbehaves on request.
+//! A stand-in for S3 on loopback, which ignores the conditions of writes, and misbehaves on request.
 
 use std::collections::BTreeMap;
 use std::io::{self, BufRead, BufReader, Read, Write};
@@ -15,6 +15,7 @@ const PLACE: &str = "s3://seats";
 struct Bucket {
     files: Mutex<BTreeMap<String, Vec<u8>>>,
     holds_listings: AtomicBool,
+    rejects_conditions: AtomicBool,
     /// Writes take 0.6 s.
     is_slow: AtomicBool,
     /// So many segments are not stored, and get an error with the status 200.
@@ -49,7 +50,11 @@ impl Bucket {
         reader.read_exact(&mut body)?;
         let request = head.first().and_then(|line| line.split_once('?')?.0.split_once(" /seats/"));
         let Some((method, name)) = request else { return Ok(()) };
-        let (status, body) = self.answer(method, name, body);
+        let has_condition = head.iter().any(|line| line.starts_with("if-"));
+        let (status, body) = match has_condition && self.rejects_conditions.load(Relaxed) {
+            true => (501, Vec::new()),
+            false => self.answer(method, name, body),
+        };
         let fields = format!("connection: close\r\netag: 1\r\ncontent-length: {}", body.len());
         stream.write_all(
             &[format!("HTTP/1.1 {status} -\r\n{fields}\r\n\r\n").into_bytes(), body].concat(),
@@ -99,6 +104,24 @@ fn an_error_with_the_status_200_is_an_error() {
     site.run(&format!("backup --to {PLACE} {}", node(&source)));
     assert_eq!(site.restored(&format!("--from {PLACE}")), contents(&source));
     assert_eq!(bucket.failures_left.load(Relaxed), 0);
+}
+
+#[test]
+fn a_server_that_rejects_conditional_writes_is_refused_for_that() {
+    let mut site = Site::new();
+    let (bucket, source) = (Bucket::start(&mut site), site.cluster(1, 4));
+    let backup = format!("backup --to {PLACE} {}", node(&source));
+    fill(&source, "a");
+    bucket.rejects_conditions.store(true, Relaxed);
+    site.refuses(&backup, "rejects conditional writes");
+    assert!(bucket.files.lock().unwrap().is_empty());
+
+    bucket.rejects_conditions.store(false, Relaxed);
+    site.run(&backup);
+    bucket.rejects_conditions.store(true, Relaxed);
+    site.refuses(&backup, "rejects conditional writes");
+    site.refuses(&format!("backup --to {PLACE} --drop-older-than 0s"), "no conditional writes");
+    assert_eq!(site.restored(&format!("--from {PLACE}")), contents(&source));
 }
 
 #[test]

@@ -373,6 +373,32 @@ fn the_founders_move_in_turn_while_the_later_nodes_keep_their_configs() {
 }
 
 #[test]
+fn the_last_founder_moves_without_its_data_after_a_removed_ones_address_is_used_again() {
+    let mut site = Site::running(2, 2);
+    site.run(1, "rebalance --remove 0");
+    site.kill(0).unwrap();
+    let (id, gone) = (site.add_node().unwrap(), site.config(0).me().clone());
+    drop(site.release(0));
+    let heir = braidstream_config::Member { id, ..gone };
+    site.edit_config(id, |it| (it.join, it.listen) = (Some(heir.clone()), <_>::default())).unwrap();
+    site.start(id).unwrap();
+    site.run(1, &format!("rebalance --add {}", heir.client));
+    site.run(1, "status --wait-healthy 60");
+
+    site.wipe(1);
+    let mut moved = site.config(1).me().clone();
+    for address in [&mut moved.client, &mut moved.link, &mut moved.control] {
+        address.port += 100;
+    }
+    let members = vec![moved, site.config(2).me().clone(), site.config(3).me().clone(), heir];
+    site.edit_config(1, |it| (it.members, it.listen) = (members.clone(), <_>::default())).unwrap();
+    site.start(1).unwrap();
+    site.settle();
+    site.assert_seats_are_held(1);
+    site.run(1, "verify");
+}
+
+#[test]
 fn a_stopped_cluster_restarts_on_all_new_addresses() {
     let mut old = Site::running(3, 3);
     old.kill_all().unwrap();

@@ -138,7 +138,8 @@ impl Config {
         let mut taken = HashSet::new();
         for address in self.members.iter().flat_map(|m| [&m.client, &m.link, &m.control]) {
             let fault = format!("uses {address} twice");
-            require(taken.insert(address), "members", fault, "give each port its own address")?;
+            let fix = "give each port its own address, or delete a removed founder's entry";
+            require(taken.insert(address), "members", fault, fix)?;
         }
         let mut routed = HashSet::new();
         for route in &self.routes {

@@ -9,10 +9,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use braidstream_runtime::admin::{Admin, Stream};
 
+pub(crate) use self::run::MARKER_KEY;
 pub use self::run::{Run, is_own_key, read_marker};
 pub use self::writer::BulkWriter;
 use crate::resp::Connection;
 
+/// The bulk commands may change in any release, so both sides must be of one.
+pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
 /// Longer than a node takes to answer, even with `AMBIGUOUS`.
 const TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(100);

@@ -9,17 +9,17 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
-use braidstream_runtime::admin::Admin;
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use braidstream_runtime::admin::{Admin, NodeStatus};
 use serde::Serialize;
 
-use super::BulkWriter;
 use super::pipeline::Pipeline;
+use super::{BulkWriter, RELEASE};
 use crate::port::partition_of;
 use crate::resp::{OwnedReply, key_slot};
 
 /// It is in the cluster from before a run's first key is written until after its last.
-const MARKER_KEY: &[u8] = b"braidstream:unfinished-restore";
+pub(crate) const MARKER_KEY: &[u8] = b"braidstream:unfinished-restore";
 const FENCE_PREFIX: &str = "braidstream:fence:";
 /// Enough for a failover. A run that has failed may have waited for the cluster already.
 const ABANDON_PATIENCE: Duration = Duration::from_secs(3);
@@ -56,7 +56,9 @@ impl<'a> Run<'a> {
     ) -> Result<Self> {
         let name = format!("{:032x}", rand::random::<u128>());
         let marker = serde_json::to_vec(&Marker { run: &name, purpose })?;
-        let partitions = admin.status()?.partitions;
+        let status = admin.status()?;
+        ensure_same_release(&status.nodes)?;
+        let partitions = status.partitions;
         ensure!(partitions > 0, "the cluster has no map yet; see `braidstream status`");
         let run = Self { admin, name, marker, fences: fence_keys(partitions) };
         let mut pipeline = Pipeline::new(admin);
@@ -107,7 +109,7 @@ impl<'a> Run<'a> {
         approve: impl Fn(Option<&[u8]>) -> Result<()>,
     ) -> Result<()> {
         loop {
-            let found = Versioned::of(pipeline.call(&[b"BULKFENCE", MARKER_KEY])?)?;
+            let found = Versioned::of(pipeline.call(&Versioned::request(MARKER_KEY))?)?;
             if found.value.as_ref() == Some(&self.marker) {
                 return Ok(());
             }
@@ -121,7 +123,7 @@ impl<'a> Run<'a> {
 
     fn open_fences(&self, pipeline: &mut Pipeline) -> Result<()> {
         loop {
-            self.fences.iter().for_each(|key| pipeline.push(&[b"BULKFENCE", key.as_bytes()]));
+            self.fences.iter().for_each(|key| pipeline.push(&Versioned::request(key.as_bytes())));
             let replies = pipeline.send()?;
             self.ensure_marker(pipeline)?;
             for (key, reply) in self.fences.iter().zip(replies) {
@@ -150,6 +152,10 @@ impl<'a> Run<'a> {
 }
 
 impl Versioned {
+    fn request(key: &[u8]) -> [&[u8]; 3] {
+        [b"BULKFENCE", key, RELEASE.as_bytes()]
+    }
+
     fn of(reply: OwnedReply) -> Result<Self> {
         let parse = || {
             let [value, version] = reply.as_array()? else { return None };
@@ -164,8 +170,20 @@ impl Versioned {
     }
 }
 
-/// The marker of a run that has not finished.
+/// Nodes check this too, but those before 0.4.0 can only call the request malformed.
+fn ensure_same_release(nodes: &[NodeStatus]) -> Result<()> {
+    match nodes.iter().find(|node| !["", RELEASE].contains(&&*node.version)) {
+        Some(NodeStatus { id, version, .. }) => bail!(
+            "node {id} runs version {version}, and this program is {RELEASE}, so nothing was \
+             written; use one version for the nodes and for this command"
+        ),
+        None => Ok(()),
+    }
+}
+
+/// The marker of a run that has not finished. Fails if the nodes' release would refuse a run.
 pub fn read_marker(admin: &Admin) -> Result<Option<Vec<u8>>> {
+    ensure_same_release(&admin.status()?.nodes)?;
     marker(&mut Pipeline::new(admin))
 }
 
@@ -196,6 +214,15 @@ fn fence_keys(partitions: usize) -> Vec<String> {
 mod tests {
     use super::*;
     use crate::resp::SLOT_COUNT;
+
+    #[test]
+    fn a_node_of_another_release_is_named_and_one_that_is_down_is_passed_over() {
+        let node = |id, version: &str| NodeStatus { id, version: version.into(), ..<_>::default() };
+        let nodes = [node(0, RELEASE), node(1, ""), node(2, "0.3.0")];
+        ensure_same_release(&nodes[..2]).unwrap();
+        let error = ensure_same_release(&nodes).unwrap_err().to_string();
+        assert!(error.starts_with("node 2 runs version 0.3.0"), "{error}");
+    }
 
     #[test]
     fn every_slot_can_have_a_fence_of_its_own() {

@@ -1,21 +1,31 @@
 //! The commands of `restore` and `import`.
 
+use braidstream_seats::bulk::RELEASE;
+
 use crate::assert_error;
 use crate::support::Session;
 
 fn opened() -> Session {
     let mut session = Session::default();
     session.now = 1_000;
-    session.expect("BULKFENCE fence => [nil 0]\nBULKFENCE fence 0 one => 1");
+    session.expect(&format!("BULKFENCE fence {RELEASE} => [nil 0]\nBULKFENCE fence 0 one => 1"));
     session
+}
+
+#[test]
+fn the_first_request_of_another_release_is_refused() {
+    let oldest = "SET braidstream:unfinished-restore {} NX GET";
+    for request in [oldest, "BULKFENCE fence", "BULKFENCE fence 99.0.0"] {
+        assert_error(&opened().say(request), &format!("ERR this node runs version {RELEASE};"));
+    }
 }
 
 #[test]
 fn a_late_request_cannot_open_a_fence_again() {
     let mut session = opened();
+    session.expect(&format!("BULKFENCE fence {RELEASE} => [one 1]"));
     session.expect(
-        "BULKFENCE fence => [one 1]
-         BULKFENCE fence 1 two => 1
+        "BULKFENCE fence 1 two => 1
          BULKFENCE fence 0 one => 0
          BULKFENCE fence 1 one => 0",
     );

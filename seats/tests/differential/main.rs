@@ -16,6 +16,9 @@ use crate::generator::{CLOCK_COMMANDS, Generator, KEYS, Request};
 use crate::servers::{Server, Valkey, braidstream};
 
 const PROTOCOLS: [Protocol; 2] = [Protocol::Resp2, Protocol::Resp3];
+/// The numbers in `scripts.txt` for which Valkey's digits are not the shortest: its text, and ours.
+const LONGER_IN_VALKEY: [(&str, &str); 2] =
+    [("12499999999999999000000", "1.25e+22"), ("99999999999999990000000", "1e+23")];
 
 #[test]
 #[ignore = "needs valkey-server"]
@@ -37,6 +40,20 @@ fn scripts_get_the_same_replies_as_from_valkey() {
     };
     let requests: Vec<_> = include_str!("scripts.txt").lines().map(eval).collect();
     PROTOCOLS.into_iter().for_each(|protocol| compare(&valkey, protocol, &requests));
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn the_listed_numbers_still_differ_and_only_in_their_digits() {
+    let valkey = Valkey::start();
+    for (theirs, ours) in LONGER_IN_VALKEY {
+        assert_eq!(theirs.parse::<f64>().unwrap(), ours.parse::<f64>().unwrap());
+        let script =
+            format!("redis.call('set', KEYS[1], {ours}) return redis.call('get', KEYS[1])");
+        let request = ["EVAL", &script, "1", KEYS[0]].map(String::from).into();
+        assert_eq!(valkey.connect(Protocol::Resp2).call(&request), bulk(theirs).as_bytes());
+        assert_eq!(braidstream(Protocol::Resp2).call(&request), bulk(ours).as_bytes());
+    }
 }
 
 #[test]
@@ -75,6 +92,8 @@ fn agree(command: &str, expected: &[u8], actual: &[u8]) -> bool {
     let minute = if command.starts_with('P') { 60_000 } else { 60 };
     let is_close = || Some(time(expected)?.abs_diff(time(actual)?) < minute);
     with_command_named(expected) == actual
+        || command == "EVAL"
+            && with_shortest_digits(expected).is_some_and(|it| it.as_bytes() == actual)
         || CLOCK_COMMANDS.contains(&command) && is_close() == Some(true)
 }
 
@@ -85,4 +104,13 @@ fn with_command_named(reply: &[u8]) -> Vec<u8> {
         Some(rest) => [error, &b": 'nope'"[..], rest].concat(),
         None => reply.to_vec(),
     }
+}
+
+fn with_shortest_digits(reply: &[u8]) -> Option<String> {
+    let shorten = |text: String, (theirs, ours)| text.replace(&bulk(theirs), &bulk(ours));
+    Some(LONGER_IN_VALKEY.into_iter().fold(str::from_utf8(reply).ok()?.into(), shorten))
+}
+
+fn bulk(text: &str) -> String {
+    format!("${}\r\n{text}\r\n", text.len())
 }

@@ -144,6 +144,12 @@ impl S3 {
             None => action.headers_mut().insert("if-none-match", "*"),
         }
         let answer = self.send(action, bytes)?;
+        ensure!(
+            answer.status != StatusCode::NOT_IMPLEMENTED,
+            "the server rejects conditional writes, which keep two backups apart; back up to \
+             another server, or to a folder ({})",
+            answer.refusal()
+        );
         if answer.status != StatusCode::PRECONDITION_FAILED {
             return Ok(answer.ok()?.etag);
         }
@@ -209,7 +215,11 @@ impl Store for S3 {
             let mut action = self.bucket.put_object(Some(&self.credentials), &key);
             action.headers_mut().insert(header, value);
             let answer = self.send(action, b"probe")?;
-            Ok(answer.status == StatusCode::PRECONDITION_FAILED || answer.ok().map(|_| false)?)
+            match answer.status {
+                StatusCode::PRECONDITION_FAILED => Ok(true),
+                StatusCode::NOT_IMPLEMENTED => Ok(false),
+                _ => answer.ok().map(|_| false),
+            }
         };
         let wrong_tag = format!("\"{:032}\"", 0);
         let (if_match, if_none) = (refuses("if-match", &*wrong_tag), refuses("if-none-match", "*"));

@@ -2,6 +2,7 @@
 //!
 //! A fence is an ordinary string that names a run, so it outlasts whatever a key outlasts.
 
+use crate::bulk::RELEASE;
 use crate::resp::{Args, write};
 use crate::table::{Fields, Value};
 
@@ -10,17 +11,20 @@ use super::expiry::Unit;
 use super::strings::string;
 use crate::commands::call::{Call, Failure, Outcome, integer, quoted};
 
-/// `BULKFENCE key` gives the key's string and version. `BULKFENCE key version value` sets it, unless
-/// it has changed since. Unlike `WATCH`, this can be pipelined.
+/// `BULKFENCE key release` gives the key's string and version. `BULKFENCE key version value` sets it,
+/// unless it has changed since. Unlike `WATCH`, this can be pipelined.
+///
+/// A run starts with the first form, so a program of another release fails before it has written.
 pub fn fence(call: &mut Call, args: Args) -> Outcome {
     let key = &args[0];
     match args.len() {
-        1 => {
+        2 if &args[1] == RELEASE.as_bytes() => {
             write::array(call.out, 2);
             write::bulk_or_null(call.out, call.protocol, string(call.txn.get(key))?);
             let version = call.txn.version(key);
             call.reply_integer(version as i64)
         }
+        1 | 2 => Err(other_release()),
         3 => {
             let is_unchanged = !call.txn.changed_since(key, integer(&args[1])? as u64);
             if is_unchanged {
@@ -30,6 +34,12 @@ pub fn fence(call: &mut Call, args: Args) -> Outcome {
         }
         _ => Err(SYNTAX),
     }
+}
+
+#[cold]
+pub(super) fn other_release() -> Failure {
+    let text = format!("ERR this node runs version {RELEASE}; use its restore or import");
+    Failure::Command(text.into())
 }
 
 /// `BULKSET fence run numkeys (key string|hash unix-ms|0 value)... version` replaces whole keys, while
