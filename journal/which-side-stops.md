@@ -60,5 +60,5 @@ Only the operator knows which it is. We keep the takeover, as the operator last 
 - Control protocol 5, and a new command in the Raft log. Each handshake carries the members' addresses.
 - The record follows the first write by a heartbeat and a commit. A side that loses its leader within that time counts as idle until it has one and takes another write.
 - "Idle" counts from the takeover. Until its first write, the real cluster can lose to a stale side that has been written to. Its data stays in its folders, and the manual has the way back.
-- If a side takes its first write just as the two meet, both may stop.
+- A side that takes its first write just as the two meet [may lose some of its nodes](new-first-write-at-the-meeting.md), or stop with that write.
 - The addresses of the other side's added nodes are kept in memory only.

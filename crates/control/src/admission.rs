@@ -9,7 +9,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use braidstream_cluster::{Map, is_majority};
+use braidstream_cluster::{Command, Map, is_majority};
 use braidstream_config::{Config, Member};
 use braidstream_net::HANDSHAKE_TIMEOUT;
 use braidstream_replication::NodeId;
@@ -139,8 +139,7 @@ impl Admission {
             // There is no feed yet to say so, but a node that was removed has no say here.
             Err(Denial::GivenUp)
                 if self.feed.next_index() == 0 && self.map_at_start.was_removed(node) => {}
-            Err(Denial::GivenUp) if self.side().outranks(&peer.side) => {}
-            Err(Denial::GivenUp) => self.given_up.cancel(),
+            Err(Denial::GivenUp) => _ = self.stop_if(|own| !own.outranks(&peer.side)),
             Err(Denial::Removed { map_version }) if self.was_member_before(*map_version) => {
                 self.removed.cancel()
             }
@@ -179,6 +178,25 @@ impl Admission {
 
     pub fn side(&self) -> Side {
         Side::of(&self.newest_map(), self.is_current())
+    }
+
+    /// Stops this node if its side `loses`, and returns whether it has stopped.
+    ///
+    /// The record of a first write may stop the other side. So a voter that has logged it waits for
+    /// the commit while it has a leader, and one that has stopped acknowledges nothing more.
+    pub fn stop_if(&self, loses: impl Fn(Side) -> bool) -> bool {
+        let (mut map, has_leader) = (self.newest_map(), self.is_current());
+        if loses(Side::of(&map, has_leader)) {
+            let state = self.store.state();
+            if has_leader {
+                let splits = state.newest().map.splits_written_after();
+                map.apply(&Command::NoteWrite { splits }).ok();
+            }
+            if loses(Side::of(&map, has_leader)) {
+                self.given_up.cancel();
+            }
+        }
+        self.given_up.is_cancelled()
     }
 
     /// A restarted voter's feed begins with its last snapshot.
@@ -408,6 +426,10 @@ impl Admission {
         peer: &Introduction,
         Envelope { call, founding, body }: Envelope<T>,
     ) -> io::Result<(u64, T)> {
+        // A leader could otherwise still commit, while it marks its folder.
+        if self.given_up.is_cancelled() {
+            return Err(io::ErrorKind::Interrupted.into());
+        }
         if self.directory.admitted(peer.node) != Some(peer.run) {
             return Err(io::Error::other("another process now speaks for its node"));
         }

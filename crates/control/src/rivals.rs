@@ -29,9 +29,9 @@ pub fn heed(node: &Node, peer: &Introduction) {
     let is_believed = node.admission.check_deployment(peer).is_ok()
         && !own.has_removed(peer.node)
         && other.has_leader;
-    if are_apart && is_believed && !own.members.is_empty() && other.outranks(&own) {
+    let is_rival = are_apart && is_believed && !own.members.is_empty();
+    if is_rival && node.admission.stop_if(|own| other.outranks(&own)) {
         tracing::error!(?own, ?other, "this node's side has met another, which goes on");
-        node.admission.given_up.cancel();
     }
 }
 

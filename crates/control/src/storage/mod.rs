@@ -122,10 +122,11 @@ impl Store {
 
     /// Holds up every write for as long as `stall` runs.
     #[cfg(test)]
-    pub fn stall(&self, stall: impl FnOnce()) {
+    pub fn stall<T>(&self, stall: impl FnOnce() -> T) -> T {
         let disk = self.file.disk.lock();
-        stall();
+        let outcome = stall();
         MutexGuard::unlock_fair(disk);
+        outcome
     }
 }
 

@@ -6,4 +6,5 @@ mod late;
 mod leadership;
 mod membership;
 mod pinned;
+mod rivals;
 mod versions;

@@ -233,6 +233,7 @@ pub async fn handle(node: &Node, request: RaftRequest) -> Reply {
         return Reply::Nothing;
     };
     let reply = pass_to_raft(node, raft, request).await;
+    let reply = reply.filter(|_| !node.admission.given_up.is_cancelled());
     // Stamped last, so that it names every recovery that this request's effect may have missed.
     reply.map_or(Reply::Nothing, |reply| Reply::Raft(reply, node.voter.stamp.lock().clone()))
 }
