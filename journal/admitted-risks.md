@@ -30,7 +30,7 @@ that followed 0.3.0. It wrote none of the earlier fixes or checks. What it chang
 | p99 beside a sick node is not shown to stay under 20 ms | Open, as [a missed target](README.md#speed) | It needs a quiet machine |
 | Clients that never read hold up a large reply | [Open](new-unread-replies-block-large-ones.md) | Ran |
 | A waiting move keeps its target | [Open](new-rebuild-keeps-full-target.md) | Ran |
-| A few stuck tables hold up a node's acknowledgements | [Open](new-stuck-tables-stop-acknowledgements.md) | By reading |
+| A few stuck tables hold up a node's acknowledgements | [Fixed](new-stuck-tables-stop-acknowledgements.md) | A test |
 | A crowd of costly connections delays newcomers | Open, with [the other crowds](k74-crowds.md) | A connection's cost is unknown until it has run once |
 | A voter of three restarts just after another's death | [Partly fixed](k52-restart-after-a-death.md) | That entry shows why the rest has no safe fix |
 | Small partitions wait behind a huge snapshot | [Fixed](k62-failover-behind-a-move.md) where commits wait | `a_failover_does_not_wait_behind_a_move` |

@@ -23,7 +23,7 @@ The testers' loads, on a release build with three nodes on 4 shared cores, one r
 | 100 KB values, disks of 125 MB/s | No error in 207 writes | 89 MB/s |
 | 8 MB values, lines of 1 Gbit/s | No error, longest gap 0.18 s | 163 values stored, 205 `TRYAGAIN`, none `AMBIGUOUS` |
 
-**Cost.** A loader that offers over a second's worth gets `TRYAGAIN`. Where the disks are the limit, buyers share their queue, which took about 0.2 s a write above.
+**Cost.** A loader that offers over a second's worth gets `TRYAGAIN`. Where the disks are the limit, buyers share their queue, which took about 0.2 s a write above, and takes [longer on slower disks](new-pace-collapses-on-slow-commits.md).
 A write to a partition that the loader also uses waits for the loader's earlier records there. A value that needs over a second on the line can still be `AMBIGUOUS`.
 
 **Tests.** `a_loader_that_outruns_the_links_delays_only_itself` in `tests/sick_nodes/slow_lines.rs`, on real nodes, fails on 0.3.0.

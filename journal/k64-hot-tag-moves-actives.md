@@ -26,7 +26,7 @@ That would have hidden a line that really is narrow, since its pings are now qui
 That counts against it only if at least two peers send more, and none of those has a third as long a queue. On equal lines nobody sends more than the node whose line is full.
 
 **Cost.** A node that sends far more than its peers keeps its actives while its network is late by 35 to 140 ms. A narrow line is not named while no two
-peers send more than it carries, or [have just done so](new-narrow-uplink-not-named.md); nothing then shows that theirs are wider. The heartbeat has a field for each fix.
+peers send more than it carries, and [nothing else shows](new-narrow-uplink-not-named.md) that theirs are wider. The heartbeat has a field for each fix.
 
 **Tests.** In `tests/sick_nodes/slow_lines.rs`, on real nodes: `a_hot_tag_that_fills_its_links_moves_nothing` fails on 0.3.0, and
 `a_node_whose_links_carry_less_than_its_peers_do_gives_up_its_actives` guards the other side. `crates/replication/tests/scenarios/slow_lines.rs` has lines from 5 to 200 Mbit/s.

@@ -21,7 +21,7 @@ Closing admission for all, or for whole partitions, stops buyers too. Going by t
 - Early refusal first came at a fixed 750 ms. A test with values of 2 MiB failed beside other load, when commits took twice as long.
 - Two values that each took 420 ms were admitted together, since the first left the budget a few bytes. A large change now needs a quarter of it free.
 - [A write that was given up](new-stuck-write-holds-budget.md) counted against the pace.
-- The pace [takes late commits for a lack of bandwidth](new-pace-collapses-on-slow-commits.md). That is still so.
+- The pace [took late commits for a lack of bandwidth](new-pace-collapses-on-slow-commits.md). Changes that wait only for disks now get 750 ms.
 
 ## What the on-sale pays
 
