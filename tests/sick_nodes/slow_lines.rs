@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use braidstream_bench::client::{Client, hash_tags};
 use braidstream_chaos::lab::Knob;
-use braidstream_chaos::lab::network::{Plane, Trouble};
+use braidstream_chaos::lab::network::{Path, Plane, Trouble};
 use braidstream_runtime::admin::ClusterStatus;
 use braidstream_seats::resp::Value;
 
@@ -122,34 +122,42 @@ fn late_disks_take_several_large_writes_at_once() {
     rig.finish();
 }
 
+fn four_for_each_node(keys: [Vec<String>; 3]) -> Vec<Vec<String>> {
+    keys.into_iter().flat_map(|keys| keys.into_iter().take(4)).map(|key| vec![key]).collect()
+}
+
 #[test]
 fn a_node_whose_links_carry_less_than_its_peers_do_gives_up_its_actives() {
-    a_narrow_line_is_named(|[own, second, third]| {
-        Vec::from_iter(
-            [own, second, third]
-                .into_iter()
-                .flat_map(|keys| keys.into_iter().take(4))
-                .map(|key| vec![key]),
-        )
-    });
+    a_narrow_line_is_named(|path| path.from == 0, four_for_each_node);
+}
+
+#[test]
+fn a_node_whose_links_bring_less_than_its_peers_do_gives_up_its_actives() {
+    a_narrow_line_is_named(|path| path.to == 0, four_for_each_node);
 }
 
 /// The peers get seven writes for node 0's eight.
 #[test]
 fn a_line_that_was_narrow_before_a_pool_of_waiting_clients_came_is_named() {
-    a_narrow_line_is_named(|[own, second, third]| {
-        let in_turn = (0..7).flat_map(|n| [&own[n], &second[n], &third[n]]);
-        let keys = Vec::from_iter(in_turn.chain([&own[7]]).cloned());
-        Vec::from_iter((0..keys.len()).map(|first| [&keys[first..], &keys[..first]].concat()))
-    });
+    a_narrow_line_is_named(
+        |path| path.from == 0,
+        |[own, second, third]| {
+            let in_turn = (0..7).flat_map(|n| [&own[n], &second[n], &third[n]]);
+            let keys = Vec::from_iter(in_turn.chain([&own[7]]).cloned());
+            Vec::from_iter((0..keys.len()).map(|first| [&keys[first..], &keys[..first]].concat()))
+        },
+    );
 }
 
 /// `connections` gives each connection's keys, from those that each node serves.
-fn a_narrow_line_is_named(connections: fn([Vec<String>; 3]) -> Vec<Vec<String>>) {
+fn a_narrow_line_is_named(
+    is_narrow: fn(Path) -> bool,
+    connections: fn([Vec<String>; 3]) -> Vec<Vec<String>>,
+) {
     let rig = Rig::start(3, |_| {});
     let (status, seed) = (rig.status(), rig.lab.cluster.client_address(1));
     let keys = connections([0, 1, 2].map(|node| keys_of(&status, node)));
-    rig.lab.network.trouble(Trouble::Rate(500_000), |it| it.from == 0 && it.plane == Plane::Link);
+    rig.lab.network.trouble(Trouble::Rate(500_000), |it| is_narrow(*it) && it.plane == Plane::Link);
     let (stop, give_up) = (AtomicBool::new(false), Instant::now() + PATIENCE);
     let is_relieved = |status: &ClusterStatus| {
         let cause = status.map.slowness(0).map(|it| it.cause.name());

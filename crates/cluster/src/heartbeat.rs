@@ -69,6 +69,12 @@ pub struct Delays {
     /// What its line could have sent instead of `sent_bytes`, at the least. 0 if nothing has shown it.
     #[serde(default)]
     pub line_bytes: u64,
+    /// What arrived on all its links.
+    #[serde(default)]
+    pub received_bytes: u64,
+    /// For each peer whose link has more changes than the line carries, for how long it has.
+    #[serde(default)]
+    pub backlogs_ms: Vec<(NodeId, Millis)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

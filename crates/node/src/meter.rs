@@ -1,10 +1,10 @@
 //! Measures how long the node's own work takes, for the controller to judge (rule H1).
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use braidstream_cluster::Delays;
-use braidstream_replication::{LinkStatus, Millis};
+use braidstream_replication::{LinkId, LinkStatus, Millis};
 
 use crate::Request;
 
@@ -27,6 +27,8 @@ pub(crate) struct Meter {
     pub confirmation_time: Duration,
     requests_reported: u64,
     bytes_reported: u64,
+    /// What each link had received by then.
+    received: BTreeMap<LinkId, u64>,
     reported_at: Millis,
 }
 
@@ -42,6 +44,7 @@ impl Meter {
             confirmation_time,
             requests_reported: 0,
             bytes_reported: 0,
+            received: BTreeMap::new(),
             reported_at: 0,
         }
     }
@@ -103,7 +106,13 @@ impl Meter {
         let mut backlogs = Vec::from_iter(links.iter().map(|link| link.backlogged_for));
         backlogs.sort_unstable();
         let width = links.iter().map(|link| link.width).max().unwrap_or(0);
+        let received = links.iter().map(|link| (link.link, link.bytes_received)).collect();
+        let before = std::mem::replace(&mut self.received, received);
+        let arrived = |link: &LinkStatus| Some(link.bytes_received - before.get(&link.link)?);
+        let backlogged = links.iter().filter(|link| link.backlogged_for > 0);
         Delays {
+            received_bytes: links.iter().filter_map(arrived).sum(),
+            backlogs_ms: backlogged.map(|link| (link.peer, link.backlogged_for)).collect(),
             line_bytes: width * (now - std::mem::replace(&mut self.reported_at, now)),
             backlog_ms: if links.len() > 1 { backlogs[(links.len() - 1) / 2] } else { 0 },
             queue_ms: self.queueing.take_median(),

@@ -302,6 +302,31 @@ fn a_line_that_was_narrow_before_the_waiting_clients_came_is_slow() {
     assert_eq!(slow(&[in_step[0], in_step[0], in_step[1]], 2_000_000), []);
 }
 
+/// What each node receives between two vitals, and the peers to which its changes queue.
+fn slow_nodes_on_downlinks(lines: [(u64, &[NodeId]); 3]) -> Vec<(NodeId, SlowCause)> {
+    let mut world = World::running(3, 16);
+    for (node, (received_bytes, queued_for)) in (0..).zip(lines) {
+        let backlogs_ms = Vec::from_iter(queued_for.iter().map(|&peer| (peer, 5_000)));
+        let backlog_ms = if queued_for.len() > 1 { 5_000 } else { 0 };
+        let delays = Delays { received_bytes, backlogs_ms, backlog_ms, ..Delays::default() };
+        world.delays.insert(node, delays);
+    }
+    world.run(3_000);
+    slow_nodes(&world)
+}
+
+#[test]
+fn a_downlink_that_is_full_with_less_than_its_peers_receive_is_slow() {
+    let slow = |own_bytes, second: &[_], third: &[_]| {
+        slow_nodes_on_downlinks([(own_bytes, &[]), (320_000, second), (320_000, third)])
+    };
+    assert_eq!(slow(240_000, &[SICK], &[SICK]), [(SICK, SlowCause::Network)]);
+    // It receives the most, or one link is bad, or the senders' own lines are full.
+    assert_eq!(slow(400_000, &[SICK], &[SICK]), []);
+    assert_eq!(slow(240_000, &[SICK], &[]), []);
+    assert_eq!(slow(240_000, &[SICK, 2], &[SICK, 1]), []);
+}
+
 #[test]
 fn hiccups_add_up_to_nothing() {
     let mut world = World::running(8, 8);

@@ -1,11 +1,14 @@
 //! Finds the nodes that are much slower than their peers, and says when they have recovered (H1, H4).
 
-use std::collections::{BTreeMap, VecDeque};
+mod lines;
+
+use std::collections::BTreeMap;
 
 use braidstream_replication::{Incarnation, Millis, NodeId};
 
+use self::lines::Lines;
 use super::view::View;
-use crate::{COPIES, Command, Delays, Member, SlowCause, Slowness};
+use crate::{COPIES, Command, Member, SlowCause, Slowness};
 
 /// When one kind of delay makes a node slow.
 struct Limit {
@@ -39,19 +42,10 @@ const BUSY_BYTES: u64 = 128 << 10;
 const FORGIVENESS: u64 = 2;
 /// What a former leader's two stalls count for. The rest is time to hear whether its peers stalled too.
 const EARLIER_STALLS_MS: Millis = 400;
-/// How long what a node sent shows how wide its line is. It is over before a slow node can recover.
-const SENT_MEMORY_MS: Millis = 5000;
-/// One sample may span a stall, so this many must show it.
-const SENT_SAMPLES: usize = 10;
-/// A peer's probes must show this many times the width, since a shaper lets short bursts through.
-const WIDTH_RATIO: u64 = 4;
-/// For the same reason the peer must have sent as much, short of this fraction.
-const LIKE_LOAD: u64 = 4;
 
 pub(super) struct OutlierDetector {
     scores: BTreeMap<NodeId, Score>,
-    /// The recent samples of each node's `sent_bytes`, oldest first.
-    sent: VecDeque<(Millis, NodeId, u64)>,
+    lines: Lines,
     sampled_at: Millis,
 }
 
@@ -68,7 +62,7 @@ struct Score {
 
 impl OutlierDetector {
     pub fn new(now: Millis) -> Self {
-        Self { scores: BTreeMap::new(), sent: VecDeque::new(), sampled_at: now }
+        Self { scores: BTreeMap::new(), lines: Lines::default(), sampled_at: now }
     }
 
     /// Samples the nodes' latest delays, and returns the changes that the map needs.
@@ -115,9 +109,7 @@ impl OutlierDetector {
         self.scores.retain(|&node, score| {
             is_judged(node) && view.process(node).incarnation == score.incarnation
         });
-        while self.sent.pop_front_if(|(at, ..)| view.now - *at > SENT_MEMORY_MS).is_some() {}
-        let sent = |&node: &NodeId| Some((view.now, node, view.vitals(node)?.delays.sent_bytes));
-        self.sent.extend(view.nodes.keys().filter_map(sent));
+        self.lines.sample(view);
         let delays = SlowCause::ALL.map(|cause| delays(view, cause));
         for &node in view.nodes.keys().filter(|&&node| is_judged(node)) {
             let score = self.scores.entry(node).or_insert_with(|| Score {
@@ -133,7 +125,7 @@ impl OutlierDetector {
             let mut over =
                 SlowCause::ALL.map(|cause| excess(view, node, cause, &delays[cause as usize]));
             let network = &mut over[SlowCause::Network as usize];
-            *network = network.or_else(|| narrow_line(view, node, &self.sent));
+            *network = network.or_else(|| self.lines.narrowness(view, node));
             score.add(over, elapsed);
             if score.is_suspect() {
                 score.well_since = view.now;
@@ -227,46 +219,6 @@ fn excess(
         peers_ms.saturating_mul(ratio)
     };
     (delay_ms >= threshold).then_some(Slowness { cause, delay_ms, peers_ms })
-}
-
-/// A full line is held against a node only if its peers show that theirs carry more, with ease.
-///
-/// Clients that wait for their answers soon all wait at that node, and its peers then get about as
-/// much to send as it does. So for such peers, what they carried just before counts too, and so
-/// does what their probes show. Probes are not held against a node with more of the load.
-fn narrow_line(
-    view: &View,
-    node: NodeId,
-    sent: &VecDeque<(Millis, NodeId, u64)>,
-) -> Option<Slowness> {
-    let (cause, delays) = (SlowCause::Network, |node| Some(&view.vitals(node)?.delays));
-    let Limit { floor_ms, ratio, .. } = limit(cause);
-    let own = delays(node).filter(|it| it.backlog_ms >= floor_ms * BUSY_ALLOWANCE)?;
-    let peers = view.nodes.keys().filter(|&&peer| view.is_responsive(&view.nodes[&peer]));
-    let carried_more = |peer| {
-        let far_more = own.sent_bytes.saturating_mul(BUSY_RATIO);
-        sent.iter().filter(|&&(_, of, bytes)| of == peer && bytes > far_more).count()
-            >= SENT_SAMPLES
-    };
-    let lately = |node| sent.iter().filter(|it| it.1 == node).map(|it| it.2).sum::<u64>();
-    let is_wider = |peer, theirs: &Delays| {
-        theirs.line_bytes > own.sent_bytes.saturating_mul(WIDTH_RATIO)
-            && lately(peer) >= lately(node) - lately(node) / LIKE_LOAD
-    };
-    let backlog_if_faster = |&peer: &NodeId| {
-        let theirs = delays(peer).filter(|_| peer != node)?;
-        let keeps_step = theirs.sent_bytes.saturating_mul(ratio) >= own.sent_bytes;
-        (theirs.sent_bytes > own.sent_bytes
-            || (keeps_step && (carried_more(peer) || is_wider(peer, theirs))))
-        .then_some(theirs.backlog_ms)
-    };
-    let backlogs = Vec::from_iter(peers.filter_map(backlog_if_faster));
-    let peers_ms = backlogs.iter().copied().max().filter(|_| backlogs.len() >= COPIES - 1)?;
-    (own.backlog_ms >= peers_ms.saturating_mul(ratio)).then_some(Slowness {
-        cause,
-        delay_ms: own.backlog_ms,
-        peers_ms,
-    })
 }
 
 /// Whether the node is being filled with copies, or has the hot partitions.
