@@ -297,9 +297,18 @@ fn a_line_that_was_narrow_before_the_waiting_clients_came_is_slow() {
     // Equal lines, with and without a shaper's bursts.
     assert_eq!(slow(&in_step, 250_000), []);
     assert_eq!(slow(&in_step, 750_000), []);
-    // More of the load, and one line that is wider than the other two.
+    // More of the load on equal lines with deep buckets, and one line that is wider than the other two.
     assert_eq!(slow(&[in_step[0], (170_000, 0), (170_000, 0)], 2_000_000), []);
     assert_eq!(slow(&[in_step[0], in_step[0], in_step[1]], 2_000_000), []);
+}
+
+/// The peers' lines are a hundred times as wide.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_narrow_line_that_also_has_more_of_the_load_is_slow() {
+    let lines = [(250_000, 5_000), (170_000, 0), (170_000, 0)];
+    let slow = slow_nodes_with_probes(&[&[(1_000, 0); 3], &lines], 25_000_000);
+    assert_eq!(slow, [(SICK, SlowCause::Network)], "known bug: the narrow line is not named");
 }
 
 /// What each node receives between two vitals, and the peers to which its changes queue.
