@@ -1,6 +1,7 @@
-//! A stand-in for S3 on loopback, which ignores the conditions of writes, and misbehaves on request.
+//! A stand-in for S3 on loopback, which by default ignores the conditions of writes, and misbehaves on request.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -14,8 +15,12 @@ const PLACE: &str = "s3://seats";
 #[derive(Default)]
 struct Bucket {
     files: Mutex<BTreeMap<String, Vec<u8>>>,
+    ever_written: Mutex<BTreeSet<String>>,
     holds_listings: AtomicBool,
     rejects_conditions: AtomicBool,
+    obeys_conditions: AtomicBool,
+    /// The next write of `base` waits while this is 2. It sets that in place of 1.
+    base_hold: AtomicUsize,
     /// Writes take 0.6 s.
     is_slow: AtomicBool,
     /// So many segments are not stored, and get an error with the status 200.
@@ -50,30 +55,45 @@ impl Bucket {
         reader.read_exact(&mut body)?;
         let request = head.first().and_then(|line| line.split_once('?')?.0.split_once(" /seats/"));
         let Some((method, name)) = request else { return Ok(()) };
-        let has_condition = head.iter().any(|line| line.starts_with("if-"));
-        let (status, body) = match has_condition && self.rejects_conditions.load(Relaxed) {
-            true => (501, Vec::new()),
-            false => self.answer(method, name, body),
-        };
-        let fields = format!("connection: close\r\netag: 1\r\ncontent-length: {}", body.len());
+        let condition = head.iter().find_map(|line| line.strip_prefix("if-"));
+        let written_tag = (method == "PUT").then(|| tag_of(&body));
+        let (status, body) = self.answer(method, name, condition, body);
+        let (tag, length) = (written_tag.unwrap_or_else(|| tag_of(&body)), body.len());
+        let fields = format!("connection: close\r\netag: {tag}\r\ncontent-length: {length}");
         stream.write_all(
             &[format!("HTTP/1.1 {status} -\r\n{fields}\r\n\r\n").into_bytes(), body].concat(),
         )
     }
 
-    fn answer(&self, method: &str, name: &str, body: Vec<u8>) -> (u16, Vec<u8>) {
+    fn answer(
+        &self,
+        method: &str,
+        name: &str,
+        condition: Option<&str>,
+        body: Vec<u8>,
+    ) -> (u16, Vec<u8>) {
         while name.is_empty() && self.holds_listings.load(Relaxed) {
             std::thread::sleep(Duration::from_millis(20));
         }
         if method == "PUT" && self.is_slow.load(Relaxed) {
             std::thread::sleep(Duration::from_millis(600));
         }
+        if (method, name) == ("PUT", "base")
+            && self.base_hold.compare_exchange(1, 2, Relaxed, Relaxed).is_ok()
+        {
+            wait_for(|| (self.base_hold.load(Relaxed) != 2).then_some(()));
+        }
         let error =
             |code| format!("<?xml version=\"1.0\"?><Error><Code>{code}</Code></Error>").into();
         let fails =
             || self.failures_left.try_update(Relaxed, Relaxed, |it| it.checked_sub(1)).is_ok();
         let mut files = self.files.lock().unwrap();
+        let holding =
+            files.get(name).map_or("none-match: *".into(), |it| format!("match: {}", tag_of(it)));
+        let is_unmet = condition.is_some_and(|it| it != holding);
         match method {
+            _ if condition.is_some() && self.rejects_conditions.load(Relaxed) => (501, Vec::new()),
+            _ if is_unmet && self.obeys_conditions.load(Relaxed) => (412, Vec::new()),
             "GET" if name.is_empty() => {
                 let entry = |name| format!("<Contents><Key>{name}</Key><Size>1</Size></Contents>");
                 let entries = String::from_iter(files.keys().map(entry));
@@ -88,11 +108,16 @@ impl Bucket {
             "PUT" if name.ends_with(".segment") && fails() => (200, error("InternalError")),
             "DELETE" => (204, files.remove(name).map(|_| Vec::new()).unwrap_or_default()),
             _ => {
+                self.ever_written.lock().unwrap().insert(name.into());
                 files.insert(name.into(), body);
                 (200, Vec::new())
             }
         }
     }
+}
+
+fn tag_of(file: &[u8]) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(file)
 }
 
 #[test]
@@ -159,6 +184,33 @@ fn a_follower_starts_before_the_place_is_listed_and_stops_if_a_file_is_missing()
 }
 
 #[test]
+fn a_drop_that_another_overtakes_fails_and_damages_nothing() {
+    let mut site = Site::new();
+    let (bucket, source) = (Bucket::start(&mut site), site.cluster(1, 4));
+    bucket.obeys_conditions.store(true, Relaxed);
+    let backup = format!("backup --to {PLACE} {}", node(&source));
+    let drop_all = format!("backup --to {PLACE} --drop-older-than 0s");
+    // The first round finds no `base`, and the second replaces one.
+    for round in ["a", "b"] {
+        fill(&source, round);
+        site.run(&backup);
+        bucket.base_hold.store(1, Relaxed);
+        let mut first = site.spawn(&drop_all);
+        wait_for(|| (bucket.base_hold.load(Relaxed) == 2).then_some(()));
+        say(&source, [format!("DEL {round}:sold:1")]);
+        site.run(&backup);
+        site.run(&drop_all);
+        bucket.base_hold.store(0, Relaxed);
+        assert!(!wait_for(|| first.try_wait().unwrap()).success());
+        assert_eq!(site.restored(&format!("--from {PLACE}")), contents(&source));
+    }
+    assert!(site.run(&drop_all).contains("in 1 files"));
+    // So killed drops cannot pile up files that no later one deletes.
+    let names = bucket.ever_written.lock().unwrap();
+    assert!(names.iter().filter(|it| !it.ends_with(".segment")).eq(["base", "head", "probe"]));
+}
+
+#[test]
 fn without_conditional_writes_a_drop_is_refused_and_two_followers_damage_nothing() {
     let mut site = Site::new();
     let (bucket, source) = (Bucket::start(&mut site), site.cluster(1, 4));
@@ -172,11 +224,12 @@ fn without_conditional_writes_a_drop_is_refused_and_two_followers_damage_nothing
     assert!(*bucket.files.lock().unwrap() == files);
 
     bucket.is_slow.store(true, Relaxed);
-    let followers = [(); 2].map(|()| site.spawn(&format!("{backup} --follow")));
+    let mut followers = [(); 2].map(|()| site.spawn(&format!("{backup} --follow")));
     say(&source, ["DEL a:sold:1"]);
     wait_for(|| (bucket.files.lock().unwrap().len() >= files.len() + 2).then_some(()));
     site.refuses(&drop_all, "no conditional writes");
     site.run(&format!("backup --to {PLACE} --check"));
+    assert!(followers.iter_mut().all(|it| it.try_wait().unwrap().is_none()));
     drop(followers);
     // A write that was under way lands before the next run's, which is as slow.
     site.run(&backup);

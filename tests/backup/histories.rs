@@ -84,6 +84,50 @@ fn observers_stop_beside_another_cluster_at_the_same_address() {
     });
 }
 
+#[test]
+fn a_copy_of_the_cluster_cannot_add_to_the_backup_of_its_original() {
+    let site = Site::new();
+    let mut source = site.cluster(1, 4);
+    let backup = format!("backup --to b {}", node(&source));
+    fill(&source, "old");
+    site.run(&backup);
+    source.kill_all().unwrap();
+    let mut drill = Cluster::open(site.plan(1, 4)).unwrap();
+    drill.edit_config(0, |config| config.cluster_id = source.config(0).cluster_id).unwrap();
+    let mut copy = Command::new("cp");
+    assert!(
+        copy.arg("-r").args([source.data_dir(0), drill.data_dir(0)]).status().unwrap().success()
+    );
+    for (cluster, buyer) in [(&mut source, "ada"), (&mut drill, "nobody")] {
+        restart(cluster);
+        say(cluster, [format!("SET seat {buyer}")]);
+    }
+
+    site.refuses(&format!("backup --to b {}", node(&drill)), "may be a copy");
+    site.run(&format!("backup --to other {}", node(&drill)));
+    drop(drill);
+    site.run(&backup);
+    assert_eq!(site.restored("--from b"), contents(&source));
+}
+
+#[test]
+fn a_backup_goes_on_after_its_nodes_have_moved_one_at_a_time() {
+    let site = Site::new();
+    let mut source = site.cluster(3, 4);
+    site.run(&format!("backup --to b {}", node(&source)));
+    for id in source.ids() {
+        source.stop(id, PATIENCE).unwrap();
+        let move_it = |config: &mut Config| config.members[id as usize].control.port += 100;
+        source.ids().into_iter().for_each(|it| source.edit_config(it, move_it).unwrap());
+        source.edit_config(id, |config| config.listen.control = None).unwrap();
+        source.start(id).unwrap();
+        source.wait_until(PATIENCE, |status| status.is_settled()).unwrap();
+        say(&source, [format!("SET moved {id}")]);
+        site.run(&format!("backup --to b {}", node(&source)));
+    }
+    assert_eq!(site.restored("--from b"), contents(&source));
+}
+
 /// No stream shows that the histories differ, so the survey must.
 #[test]
 fn a_run_that_reaches_no_link_of_a_cluster_that_was_founded_anew_is_not_complete() {

@@ -2,8 +2,12 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::process::Command;
 
+use braidstream_local::Cluster;
+
+use crate::line::Line;
 use crate::rig::{Contents, PATIENCE, Site, contents, fill, node, program, say, wait_for};
 
 #[test]
@@ -118,6 +122,37 @@ fn an_interrupted_restore_can_be_run_again_and_outlasts_a_failover() {
     target.start(1).unwrap();
     target.wait_until(PATIENCE, |status| status.is_settled()).unwrap();
     assert_eq!(contents(&target), expected);
+}
+
+#[test]
+fn a_shorter_copy_of_the_backup_cannot_finish_a_restore_and_is_not_called_damaged() {
+    let site = Site::new();
+    let (source, mut target) = (site.cluster(1, 2), Cluster::open(site.plan(1, 2)).unwrap());
+    let line = Line::to(&mut target);
+    target.start_all().unwrap();
+    target.wait_healthy(PATIENCE).unwrap();
+    fill(&source, "a");
+    let follower = site.spawn(&format!("backup --to b {} --follow", node(&source)));
+    site.wait_for_backup("b");
+    fs::create_dir(site.path("c")).unwrap();
+    let copy = |path: &Path| fs::copy(path, site.path("c").join(path.file_name().unwrap()));
+    copy(&site.path("b/head")).unwrap();
+    for path in site.segments("b") {
+        copy(&path).unwrap();
+    }
+    say(&source, ["SET last-seat ada"]);
+    site.wait_for_backup("b");
+    drop(follower);
+
+    let restore = |place| format!("restore --from {place} {}", node(&target));
+    line.fail_at("last-seat");
+    let first = site.spawn(&restore("b"));
+    line.wait_for_failure();
+    drop(first);
+    line.mend();
+    site.refuses(&restore("c"), "part of another restore");
+    site.run(&restore("b"));
+    assert_eq!(contents(&target), contents(&source));
 }
 
 #[test]

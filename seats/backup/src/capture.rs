@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::ScopedJoinHandle;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use braidstream_admin::Admin;
 use braidstream_net::Transport;
 use braidstream_seats::table::is_unvouched;
@@ -102,7 +102,7 @@ impl Capture<'_> {
         let position = head.as_ref().map(|head| head.position.clone());
         let consumer = Consumer::start(admin, transport, position);
         let consumer = consumer.map_err(explain)?;
-        let head = head.unwrap_or_else(|| Head {
+        let mut head = head.unwrap_or_else(|| Head {
             id: rand::random(),
             partitions: consumer.position().partitions(),
             segments: 0,
@@ -110,7 +110,14 @@ impl Capture<'_> {
             position: consumer.position().clone(),
             timeline: Timeline::default(),
             peak_memory_bytes: 0,
+            addresses: Default::default(),
         });
+        ensure!(
+            !head.knows_only_elsewhere(&surveyor.addresses()),
+            "the backup has these nodes at other addresses, so they may be a copy of its cluster; \
+             back up to a new place"
+        );
+        head.addresses.extend(surveyor.addresses());
         // Segments with no head are then a sure sign of damage.
         replace(&envelope::seal_json(&head)?)?;
         self.progress.set_length(head.partitions as u64);
@@ -307,6 +314,7 @@ impl Run<'_, '_> {
             self.trouble.clear();
         }
         self.head.peak_memory_bytes = self.head.peak_memory_bytes.max(memory_bytes);
+        self.head.addresses.extend(goal.addresses.clone());
         self.goals_reached += 1;
         self.commit()?;
         Ok(Some(attempt))

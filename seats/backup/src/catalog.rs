@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
+use braidstream_replication::NodeId;
 use braidstream_tail::Position;
 use serde::{Deserialize, Serialize};
 
@@ -28,7 +29,13 @@ pub struct Head {
     pub timeline: Timeline,
     /// The most that one copy of the keys has taken in the nodes' memory.
     pub peak_memory_bytes: u64,
+    /// Where each node last answered.
+    #[serde(default)]
+    pub addresses: Addresses,
 }
+
+/// Nodes' control addresses.
+pub type Addresses = BTreeMap<NodeId, String>;
 
 /// The net result of the segments that have been dropped.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -56,6 +63,13 @@ pub struct Catalog {
 }
 
 impl Head {
+    /// Whether it knows some of these nodes, and each at another address. They may then be a copy of
+    /// its cluster, whose history continues the backup's just as the original's does.
+    pub fn knows_only_elsewhere(&self, nodes: &Addresses) -> bool {
+        let known = nodes.iter().filter_map(|(id, at)| Some(self.addresses.get(id)? == at));
+        known.reduce(|one, other| one || other) == Some(false)
+    }
+
     pub fn name(&self, number: u64) -> Name {
         let run = self.runs.range(..=number).next_back().map_or(0, |(_, &run)| run);
         Name { number, part: 0, run }

@@ -11,6 +11,7 @@ use braidstream_seats::resp::OwnedReply;
 use braidstream_tail::{CommitPoint, Consumer, Progress, ensure_seat_store};
 
 use crate::Time;
+use crate::catalog::Addresses;
 use crate::turns::{Passage, Sighting};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -28,6 +29,7 @@ pub struct Goal {
     pub clock_lag: u64,
     /// What one copy of the keys takes.
     pub memory_bytes: u64,
+    pub addresses: Addresses,
     /// Each partition's, read after `time`.
     commits: Vec<CommitPoint>,
 }
@@ -56,6 +58,12 @@ impl Surveyor {
         let status = admin.status()?;
         ensure_seat_store(&status.nodes)?;
         Ok(Self { admin, status })
+    }
+
+    /// Those of the nodes that last answered, by their own word: a copy's map has its original's at first.
+    pub fn addresses(&self) -> Addresses {
+        let members = self.status.nodes.iter().filter_map(|node| node.member.as_ref());
+        members.map(|member| (member.id, member.control.to_string())).collect()
     }
 
     /// During a rebalance some partition is always between actives. So each commit point is kept
@@ -91,6 +99,7 @@ impl Surveyor {
                 time,
                 clock_lag,
                 memory_bytes: memory_bytes / copies.div_ceil(commits.len()).max(1) as u64,
+                addresses: self.addresses(),
                 commits: commits.into_iter().flatten().collect(),
             });
         }

@@ -39,6 +39,7 @@ impl Marker {
     fn is_for(&self, catalog: &Catalog, until: Option<Time>) -> bool {
         let wanted = Self::new(catalog, until, self.point);
         (self.backup, self.until) == (wanted.backup, wanted.until)
+            && self.point.through <= catalog.head.segments
             && (self.segment_run.is_none() || self.segment_run == wanted.segment_run)
     }
 }

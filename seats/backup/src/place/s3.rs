@@ -23,6 +23,8 @@ const FIRST_PATIENCE: Duration = Duration::from_secs(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 const SIGNATURE_LIFE: Duration = Duration::from_secs(900);
 const MAX_FILE_BYTES: u64 = 512 << 20;
+/// The file on which conditional writes are tested.
+const PROBE: &str = "probe";
 
 pub struct S3 {
     agent: Agent,
@@ -208,9 +210,8 @@ impl Store for S3 {
     }
 
     fn notices_rivals(&self) -> Result<bool> {
-        let name = format!("probe-{:016x}", rand::random::<u64>());
-        self.put(&name, b"probe")?;
-        let key = self.key(&name);
+        self.put(PROBE, b"probe")?;
+        let key = self.key(PROBE);
         let refuses = |header, value| -> Result<bool> {
             let mut action = self.bucket.put_object(Some(&self.credentials), &key);
             action.headers_mut().insert(header, value);
@@ -222,9 +223,12 @@ impl Store for S3 {
             }
         };
         let wrong_tag = format!("\"{:032}\"", 0);
-        let (if_match, if_none) = (refuses("if-match", &*wrong_tag), refuses("if-none-match", "*"));
-        self.delete(&name)?;
-        Ok(if_match? && if_none?)
+        let refuses_both = refuses("if-match", &*wrong_tag)? && refuses("if-none-match", "*")?;
+        // Where drops can run it stays, since another may be testing with it.
+        if !refuses_both {
+            self.delete(PROBE)?;
+        }
+        Ok(refuses_both)
     }
 }
 
