@@ -28,7 +28,7 @@ that followed 0.3.0. It wrote none of the earlier fixes or checks. What it chang
 |---|---|---|
 | Answers of over 2 s after a power loss; gaps of 1.6 and 2.2 s in a stutter; an election of 3.9 s | [Open](k73-unexplained-pauses.md) | None repeats on demand |
 | p99 beside a sick node is not shown to stay under 20 ms | Open, as [a missed target](README.md#speed) | It needs a quiet machine |
-| Clients that never read hold up a large reply | [Open](new-unread-replies-block-large-ones.md) | Ran |
+| Clients that never read hold up a large reply | [Fixed](new-unread-replies-block-large-ones.md) | Ran |
 | A waiting move keeps its target | [Open](new-rebuild-keeps-full-target.md) | Ran |
 | A few stuck tables hold up a node's acknowledgements | [Fixed](new-stuck-tables-stop-acknowledgements.md) | A test |
 | A crowd of costly connections delays newcomers | Open, with [the other crowds](k74-crowds.md) | A connection's cost is unknown until it has run once |
@@ -88,7 +88,7 @@ The weaker words on `OOM`, newcomers, a stutter, a restart of half the nodes and
 | Closed pipes record more | Yes | Only its input grew |
 | `NOISE` that names nothing | Yes | It fails |
 | Overload, in the size that CI runs | **No** | It asks for 33% of the best rate, where the full size asks for 80%, and judges no recovery. The full size [fails](k74-crowds.md). |
-| A long pipeline is refused in 2 s | **No** | CI's form allows 3 s. The form with 2 s needs a release build, and CI does not run it. |
+| A long pipeline is refused in 2 s | Yes | CI holds it to 2 s. |
 | Tests that CI never runs | **Partly** | It now runs `chaos` and six libraries on a release build. It still runs no full-size test, no fuzzer and no mutation. |
 | Tests that failed now and then | Not judged | That takes repeated runs of the whole suite |
 

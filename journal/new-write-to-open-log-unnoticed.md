@@ -2,19 +2,18 @@
 
 Rank 3. Partly fixed.
 
-Where the kernel refuses fanotify, as before Linux 5.13 and in many containers, a node misses another program's write that falls between its own write to that file and the sync. It misses one through `mmap` anywhere. The checksums then find the damage when that file is next read.
+A node stops if another program changes its files, but not if that falls between its own write to the file and the sync, which on a busy node is most of the time. The checksums then find the damage only when that file is next read.
 
 **Found by** the tester (a model) who tried to break [the fix to the inventory](k61-refill-stops-node.md). Earlier releases have it too.
 
 **Cause.** A file's time of change was not compared from the store's first write until it closed the file.
 
-**First fix.** The time is noted after each sync, and compared by the checks and before the next write. That costs two `stat` calls a commit, which were not timed.
+**Fix so far.** The time is noted after each sync, and compared by the checks and before the next write. That costs two `stat` calls a commit, which were not timed.
 
-**Second fix.** The store's own write sets the same time, so no `stat` can tell another one beside it. The kernel can: fanotify says of each write whether the listener's own process made it, and needs no privilege for that.
-The store marks each file while it has it open for writing. The node names the folder, since the event has only a file id.
-
-**Cost.** A killed node's process ended 7 to 33 ms after the signal, against 5 to 11 ms, in 12 kills each of release builds on a busy machine. Its connections closed as early as before, after 6 to 11 ms against 4 to 11.
-The cost for each write was not timed. A user has 128 listeners by default, and further nodes go without.
+**A second fix, built and undone.** The store's own write sets the same time, so no `stat` can tell another one beside it. The kernel can: fanotify says of each write whether the listener's own process made it,
+and needs no privilege for that. With it, the write was noticed. But a tester (a model) ran the node under the system calls of systemd's `@system-service`, which lack fanotify, and it was killed
+at every start with no log line, in 3 runs of 3. That is far worse than this bug. A killed node's process also ended 7 to 33 ms after the signal, against 5 to 11 ms, in 12 kills each.
+Leaving the call out under any filter would leave it out in most containers and hardened services, for a mechanism that still misses writes through `mmap`.
 
 **What is left.** No other way tells the writers apart.
 
@@ -25,5 +24,4 @@ The cost for each write was not timed. A user has 128 listeners by default, and 
 | A lease | A reader breaks it too, and must wait |
 | Read each file back when it is closed | It would find them all, but doubles the disk's traffic |
 
-**Tests.** In `crates/log/tests/store/folder.rs`: `a_foreign_write_to_the_open_file_is_noticed_though_commits_follow`, and `another_process_s_write_during_a_commit_is_noticed`, which needs fanotify.
-`a_foreign_write_during_a_commit_is_noticed_without_the_kernel_s_help` is expected to fail.
+**Tests.** In `crates/log/tests/store/folder.rs`: `a_foreign_write_to_the_open_file_is_noticed_though_commits_follow`, and `a_foreign_write_during_a_commit_is_noticed`, which is expected to fail.

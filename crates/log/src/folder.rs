@@ -13,7 +13,6 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use crate::inventory::{Entry, FileStamp, Inventory};
-use crate::writers::Writers;
 use crate::{Disk, Error, File, FileName, Watch, is_media_error};
 
 /// Covers every file of the store. Raise it when any of their layouts changes.
@@ -59,7 +58,6 @@ pub struct Folder {
     /// The folder itself, which carries the lock.
     handle: fs::File,
     inventory: Arc<Inventory>,
-    writers: Option<Arc<Writers>>,
 }
 
 struct DirectFile(fs::File);
@@ -68,7 +66,6 @@ struct DirectFile(fs::File);
 struct WrittenFile {
     file: DirectFile,
     entry: Entry,
-    writers: Option<Arc<Writers>>,
 }
 
 impl Folder {
@@ -82,8 +79,7 @@ impl Folder {
             TryLockError::WouldBlock => Error::Locked(path.clone()),
             TryLockError::Error(error) => cannot_open(error),
         })?;
-        let writers = Writers::listen().map(Arc::new);
-        let folder = Self { path: path.clone(), handle, inventory: Arc::default(), writers };
+        let folder = Self { path: path.clone(), handle, inventory: Arc::default() };
         match Self::read_identity(&path)? {
             Some((found, FORMAT)) if found == expected => {}
             // Before any other file changes: the older program would take a new one for damage.
@@ -104,8 +100,7 @@ impl Folder {
     }
 
     pub fn watch(&self) -> Watch {
-        let (inventory, writers) = (Arc::clone(&self.inventory), self.writers.clone());
-        Watch { folder: self.path.clone(), inventory, writers }
+        Watch(Arc::clone(&self.inventory))
     }
 
     fn take_inventory(&self) -> io::Result<()> {
@@ -181,8 +176,7 @@ impl Folder {
         let file = self
             .open_direct(name, fs::File::options().write(true).create(create).truncate(create))?;
         let entry = self.inventory.add(path, &file.0.metadata()?);
-        self.writers.iter().for_each(|writers| writers.set_watched(&file.0, true));
-        Ok(Box::new(WrittenFile { file, entry, writers: self.writers.clone() }))
+        Ok(Box::new(WrittenFile { file, entry }))
     }
 }
 
@@ -331,6 +325,5 @@ impl WrittenFile {
 impl Drop for WrittenFile {
     fn drop(&mut self) {
         _ = self.end_writing();
-        self.writers.iter().for_each(|writers| writers.set_watched(&self.file.0, false));
     }
 }

@@ -13,7 +13,6 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 
 use crate::Error;
-use crate::writers::Writers;
 
 /// An entry is out of the inventory while the store renames or removes its file. No lock is held
 /// over a disk operation, so a check neither waits for the store nor delays it.
@@ -93,11 +92,7 @@ impl Inventory {
 
 /// Looks after a [`Folder`](crate::Folder) from any thread.
 #[derive(Clone, Debug)]
-pub struct Watch {
-    pub(crate) folder: PathBuf,
-    pub(crate) inventory: Arc<Inventory>,
-    pub(crate) writers: Option<Arc<Writers>>,
-}
+pub struct Watch(pub(crate) Arc<Inventory>);
 
 impl Watch {
     /// How often a running node checks its files.
@@ -106,12 +101,6 @@ impl Watch {
     /// Fails if another program has deleted, moved, replaced or written to the folder or one of
     /// the store's files. It blocks, for one `stat` a file.
     pub fn check(&self) -> Result<(), Error> {
-        let was_written = self.writers.as_ref().is_some_and(|it| it.take_foreign_write());
-        // This goes first, since it can name the file.
-        self.inventory.check()?;
-        match was_written {
-            true => Err(Error::Changed { path: self.folder.clone(), how: "modified" }),
-            false => Ok(()),
-        }
+        self.0.check()
     }
 }

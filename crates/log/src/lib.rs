@@ -28,7 +28,6 @@ mod pacer;
 mod plan;
 mod store;
 mod threads;
-mod writers;
 
 pub use checkpoint::Checkpointer;
 pub use disk::{Disk, File, FileName, is_media_error};

@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
-use std::process::Command;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
@@ -282,36 +281,7 @@ fn a_foreign_write_to_the_open_file_is_noticed_though_commits_follow() {
 }
 
 #[test]
-fn another_process_s_write_during_a_commit_is_noticed() {
-    let root = tempfile::tempdir().unwrap();
-    let (folder, segment) = (Folder::open(&root, IDENTITY).unwrap(), FileName::Segment(1));
-    let run = |script: &str| {
-        let mut shell = Command::new("sh");
-        shell.args(["-c", script, &segment.to_string()]).current_dir(&root);
-        assert!(shell.status().unwrap().success());
-    };
-    let file = folder.create(segment).unwrap();
-    let commit_beside = |script| {
-        file.truncate(4096).unwrap();
-        run(script);
-        file.truncate(4096).unwrap();
-        file.sync().unwrap();
-        folder.watch().check()
-    };
-    commit_beside("cp $0 copy; ln $0 link; chmod 400 $0; chmod 600 $0; echo >notes").unwrap();
-    let noticed = commit_beside("printf junk 1<>$0");
-    assert!(matches!(noticed, Err(Error::Changed { how: "modified", .. })), "{noticed:?}");
-
-    // What the store has given up may live on under another name.
-    drop(file);
-    folder.remove(segment).unwrap();
-    run("printf junk 1<>link");
-    folder.watch().check().unwrap();
-}
-
-/// The change comes from this process, so only its time can show it, as where fanotify is refused.
-#[test]
 #[should_panic(expected = "known bug:")]
-fn a_foreign_write_during_a_commit_is_noticed_without_the_kernel_s_help() {
+fn a_foreign_write_during_a_commit_is_noticed() {
     assert!(notices_a_change_to_the_open_file(true), "known bug: the write goes unnoticed");
 }
