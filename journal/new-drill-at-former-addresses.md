@@ -10,7 +10,7 @@ After a restart that node could lead, and all the nodes then waited.
 **Cause.** `check_folder` accepted every address that a member had had, so that a disk from before a move is not refused.
 
 **Fix.** The map also keeps when each address was left, as the cluster's last incarnation then. A folder shows the newest incarnation that its map has seen elected. A real folder at a former address
-cannot have seen one from after the move, and a drill's has. The rest of the rule is as it was: it takes two such members, and a node with no leader gives way to most of its voters.
+cannot have seen one from after the move, and a drill's has. The rest of the rule is as it was: it takes two such members, and a node that has not registered gives way to most of its voters.
 
 | How to date a folder | Verdict |
 |---|---|

@@ -16,7 +16,7 @@ real move names addresses that the cluster did have. Only a node that is where i
 We had weighed a line of founding ids, one for each move. It needs an id to be committed before any folder is safe, and the addresses are there already.
 
 **Limits.** A copy that ran on the original's own addresses, in a network of its own, leaves no such trace. One on its [former addresses](new-drill-at-former-addresses.md) went unnoticed at first.
-A node that has no leader [gives way to most of its voters](new-move-back-refused.md). Copied folders for most of the voters make a moved cluster, and go on as one.
+A node that has not registered [gives way to most of its voters](new-move-back-refused.md). Copied folders for most of the voters [can pass for a moved cluster](new-two-drill-folders.md).
 A folder from before a move that 0.3.0 or earlier made [was refused](new-folder-from-before-an-upgrade.md) at first.
 
 **Tests.** In `tests/identity/copies.rs`, `a_data_folder_from_a_drill_is_refused_by_the_live_cluster`, and `a_stopped_cluster_restarts_on_all_new_addresses` for the old disk.

@@ -10,10 +10,10 @@ moving the good folders aside. An operator who did so lost every write since the
 **Cause.** To the stale node, a real folder that has been elsewhere looks just like a drill's. One folder cannot tell them apart, yet one node's
 verdict was final. The others needed that node, or the operator's word, and a takeover cannot be planned while a running node refuses it.
 
-**Fix.** What differs is the count: a cluster that served elsewhere had most of its voters there. A node with no leader now admits such folders once most of the voters
+**Fix.** What differs is the count: a cluster that served elsewhere had most of its voters there. A node that has not registered now admits such folders once most of the voters
 that it knows have shown one. The message gives both readings, and says to keep both folders.
 
-**Limits.** If most of the voters that the stale node knew are gone or were replaced, it goes on refusing. The manual says to stop it. Drill folders for most of the voters
-are taken for a cluster that has moved back, and ask for the operator's word.
+**Limits.** If most of the voters that the stale node knew are gone or were replaced, it goes on refusing. The manual says to stop it. [Drill folders for most of the voters](new-two-drill-folders.md)
+are taken for a cluster that has moved back.
 
 **Test.** `a_cluster_moves_back_beside_a_node_that_missed_the_move`, in `tests/identity/copies.rs`.

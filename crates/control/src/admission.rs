@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use braidstream_cluster::{Command, Map, is_majority};
 use braidstream_config::{Config, Member};
@@ -29,6 +30,9 @@ use crate::side::Side;
 use crate::storage::{Change, Store};
 use crate::types::FoundingId;
 use crate::wire::Envelope;
+
+/// Half of what a recovery waits for this node's answer.
+const FOUNDERS_PATIENCE: Duration = Duration::from_secs(1);
 
 pub struct Admission {
     pub host: Arc<dyn Host>,
@@ -270,17 +274,17 @@ impl Admission {
     /// left by then. Its logs go on with the original's terms and epochs, but with other contents.
     ///
     /// To a node that missed a move and the move back, the real folders look the same. So it gives
-    /// way once most of the voters have such folders.
+    /// way once most of the voters have such folders, unless this very process has been registered.
     fn check_folder(&self, peer: &Introduction) -> Result<(), Denial> {
         if !self.has_strange_folder(peer) {
             self.strange_folders.lock().remove(&peer.node);
             return Ok(());
         }
         let voters = Vec::from_iter(self.store.state().membership().voter_ids());
-        let has_leader = self.is_current();
+        let is_registered = self.is_registered();
         let mut strange = self.strange_folders.lock();
         strange.insert(peer.node);
-        let is_outvoted = !has_leader && is_majority(&voters, |id| strange.contains(&id));
+        let is_outvoted = !is_registered && is_majority(&voters, |id| strange.contains(&id));
         if is_outvoted { Ok(()) } else { Err(Denial::CopysFolder(peer.node)) }
     }
 
@@ -364,10 +368,27 @@ impl Admission {
     pub async fn may_have_twin(&self, peer: &Introduction) -> bool {
         let at_start = self.map_at_start.member(peer.node).map(|it| &it.info.control_address);
         let left_behind = at_start.filter(|_| self.has_cluster_moved);
-        let has_moved = |old: &String| *old != peer.address && Some(old) != left_behind;
+        let has_moved = |old: &String| *old != peer.address;
         let Some(old) = self.directory.recorded(peer.node).filter(has_moved) else { return false };
+        if Some(&old) == left_behind {
+            return self.route.fresh_leader().is_none() && self.is_taken_for_a_copy().await;
+        }
         let occupant = self.probe(peer.node, &self.config.control_route(peer.node, &old)).await;
         occupant != Occupant::Run(peer.run)
+    }
+
+    /// A copy's folders at the original's addresses look like a cluster that has moved, and may be
+    /// most of the voters. Only a node that has stayed there can tell.
+    async fn is_taken_for_a_copy(&self) -> bool {
+        let mut others = Vec::from_iter(self.config.members.iter().map(|founder| founder.id));
+        others.retain(|&id| id != self.config.node_id);
+        let dials = others.into_iter().map(|id| timeout(FOUNDERS_PATIENCE, self.dial(id)));
+        join_all(dials)
+            .await
+            .into_iter()
+            .flatten()
+            .filter_map(Result::err)
+            .any(|error| matches!(error.downcast::<Denial>(), Ok(Denial::CopysFolder(_))))
     }
 
     /// The process that runs as `node` at `address`.

@@ -168,6 +168,7 @@ pub(crate) fn is_same_deployment(ours: &NodeStatus, other: &NodeStatus) -> bool 
 fn why_missing(answers: &Answers, address: &str) -> String {
     match &answers[address] {
         Ok(other) => format!("node {} answers at {address}", other.id),
+        Err(_) if address.is_empty() => "it was given up, and another node has its address".into(),
         Err(error) => format!("{error:#}"),
     }
 }
