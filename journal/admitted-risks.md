@@ -29,7 +29,7 @@ that followed 0.3.0. It wrote none of the earlier fixes or checks. What it chang
 | Answers of over 2 s after a power loss; gaps of 1.6 and 2.2 s in a stutter; an election of 3.9 s | [Open](k73-unexplained-pauses.md) | None repeats on demand |
 | p99 beside a sick node is not shown to stay under 20 ms | Open, as [a missed target](README.md#speed) | It needs a quiet machine |
 | Clients that never read hold up a large reply | [Fixed](new-unread-replies-block-large-ones.md) | Ran |
-| A waiting move keeps its target | [Open](new-rebuild-keeps-full-target.md) | Ran |
+| A waiting move keeps its target | [Fixed](new-rebuild-keeps-full-target.md) | Ran |
 | A few stuck tables hold up a node's acknowledgements | [Fixed](new-stuck-tables-stop-acknowledgements.md) | A test |
 | A crowd of costly connections delays newcomers | Open, with [the other crowds](k74-crowds.md) | A connection's cost is unknown until it has run once |
 | A voter of three restarts just after another's death | [Partly fixed](k52-restart-after-a-death.md) | That entry shows why the rest has no safe fix |

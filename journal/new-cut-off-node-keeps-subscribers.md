@@ -1,16 +1,18 @@
-# A node that was cut off kept its sharded subscribers
+# A node that is cut off keeps its sharded subscribers
 
-Rank 3. Fixed.
+Rank 3. Open.
 
-A node that had lost its peers sent other clients away, but told its sharded subscribers nothing until the cut ended, and accepted new ones.
+A node that has lost its peers sends other clients away, but tells its sharded subscribers nothing until the cut ends, and accepts new ones. They miss the messages of that time.
 
 **Found by** a tester (a model). valkey-glide's subscriber heard nothing for the whole cut.
 
-**Cause.** Subscriptions went by the node's map, which is stale then.
+**Cause.** Subscriptions go by the node's map, which is stale then.
 
-**Fix.** Once the node sends its clients away, its sharded subscribers get `sunsubscribe`, and `SSUBSCRIBE` gets `CLUSTERDOWN`. In the tester's script that came 3.3 s into the cut.
+**A fix, built and undone.** Once the node sent its clients away, its sharded subscribers got `sunsubscribe`, and `SSUBSCRIBE` got `CLUSTERDOWN`. Beside a majority that worked, 3.3 s into the cut.
+But a node cannot tell that case from one in which nobody has a majority. A second tester (a model) cut all links for 4 s. node-redis and redis-py each tried once to subscribe again, failed, and then heard 0 of 16 channels
+for good, in 3 runs of 3. With two nodes paused, ioredis lost 6 channels and raised nothing. Deafness that ends with its fault is the lesser harm, so we undid it.
 
-**Cost.** While a whole cluster has no majority, its sharded subscriptions end too, and must be made again. Other subscriptions are kept, since nothing but a closed connection could tell
-their owners, and libraries then come back to the same node.
+Closing the connection and accepting `SSUBSCRIBE` was not built: a library comes back to the same node, which is still in its map.
 
-**Test.** `a_node_that_is_cut_off_sends_its_clients_away` in `tests/routing/maps.rs`, which fails without the fix.
+**Tests**, in `tests/routing/maps.rs`. `a_sharded_subscriber_of_a_node_that_is_cut_off_hears_that_its_slot_has_left` is expected to fail.
+`a_sharded_subscription_outlasts_a_time_with_no_majority` fails with the fix that was undone.

@@ -8,7 +8,6 @@ use crate::commands::Refusal;
 use crate::port::dispatch::Sink;
 use crate::port::limits::{SUBSCRIPTION_BYTES, SUBSCRIPTION_OVERHEAD_BYTES};
 use crate::port::output::Output;
-use crate::port::refusal::CUT_OFF;
 use crate::port::shared::Shared;
 use crate::pubsub::mailbox::Mailbox;
 use crate::pubsub::{Kind, board};
@@ -91,9 +90,6 @@ fn check_slot(channels: Args, shared: &Shared) -> Result<(), Failure> {
     if channels.iter().any(|channel| key_slot(channel) != slot) {
         return Err(Refusal::CrossSlot.into());
     }
-    if !shared.cut_off_from().is_empty() {
-        return Err(CUT_OFF.into());
-    }
     match view.listed_for(slot) {
         Some(member) if member.id == view.topology.myself => Ok(()),
         Some(member) => Err(Failure(format!("MOVED {slot} {}:{}", member.host, member.port))),
@@ -159,17 +155,16 @@ impl Session {
         true
     }
 
-    /// Ends the subscriptions to channels whose slots have left, or may have. Libraries follow them.
+    /// Ends the subscriptions to channels whose slots have left. Libraries then follow them.
     pub fn leave_moved_channels(&mut self, shared: &Shared, output: &mut Output) {
         let Some(subscriptions) = &mut self.subscriptions else { return };
-        let (view, is_cut_off) = (shared.view(), !shared.cut_off_from().is_empty());
-        let is_same = subscriptions.reshuffles.replace(view.reshuffles) == Some(view.reshuffles);
-        if is_same && !is_cut_off {
+        let view = shared.view();
+        if subscriptions.reshuffles.replace(view.reshuffles) == Some(view.reshuffles) {
             return;
         }
         let channels = subscriptions.names[Kind::Shard as usize].iter();
-        let has_left = |name: &&Vec<u8>| view.myself_if_serving(key_slot(name)).is_none();
-        let moved = Vec::from_iter(channels.filter(|name| is_cut_off || has_left(name)).cloned());
+        let moved = channels.filter(|name| view.myself_if_serving(key_slot(name)).is_none());
+        let moved = Vec::from_iter(moved.cloned());
         // It does nothing about a `sunsubscribe`, but subscribes again if its connection ends.
         if self.identity.library.starts_with("redis-py") && !moved.is_empty() {
             subscriptions.mailbox.close();
