@@ -108,6 +108,20 @@ fn a_stall_of_another_copy_that_passes_does_not_fill_the_node() {
 }
 
 #[test]
+#[should_panic(expected = "known bug:")]
+fn a_pause_of_another_copy_that_passes_does_not_fill_the_node() {
+    let (mut outgrown, partition) = Outgrown::start();
+    let [_, replica] = outgrown.active_and_replica(partition);
+    outgrown.lab.cluster.pause(replica).unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+    outgrown.lab.cluster.resume(replica).unwrap();
+    outgrown.write(partition);
+    let is_over = |it: &ClusterStatus| it.node(AWAY).unwrap().usage.memory_bytes > LIMIT;
+    let filled = outgrown.lab.cluster.wait_until(Duration::from_secs(20), is_over);
+    assert!(filled.is_err(), "known bug: the node has passed its limit");
+}
+
+#[test]
 fn the_active_fails_over_after_a_power_loss() {
     let (mut outgrown, partition) = Outgrown::start();
     let cluster = &mut outgrown.lab.cluster;

@@ -58,7 +58,16 @@ pub struct Rig {
 
 impl Rig {
     pub fn start(nodes: u32, partitions: u32, limit: u64, edit: impl Fn(&mut Config)) -> Self {
-        let turn = Turn::shared();
+        Self::in_turn(Turn::shared(), nodes, partitions, limit, edit)
+    }
+
+    pub fn in_turn(
+        turn: Turn,
+        nodes: u32,
+        partitions: u32,
+        limit: u64,
+        edit: impl Fn(&mut Config),
+    ) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let plan = Plan::new(built_binary(), folder.path());
         let plan = Plan { nodes: Some(nodes), partitions: Some(partitions), ..plan };

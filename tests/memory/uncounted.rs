@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use braidstream_cluster::Map;
+use braidstream_local::Turn;
 use braidstream_peer::Peer;
 use braidstream_replication::wire::{Hello, Open, ToProducer};
 use braidstream_replication::{FIRST_OBSERVER_ID, History};
@@ -75,7 +76,7 @@ fn small_requests_for_large_values_stop_near_the_limit() {
 fn large_requests_stay_within_the_bound() {
     const CONNECTIONS: u64 = 8;
     // The values that stay take 122 MiB.
-    let rig = Rig::start(1, CONNECTIONS as u32, 144 * MIB, |it| {
+    let rig = Rig::in_turn(Turn::alone(), 1, CONNECTIONS as u32, 144 * MIB, |it| {
         (it.table_threads, it.client_threads) = (Some(8), Some(1));
     });
     let (rig, deadline) = (&rig, Instant::now() + PATIENCE);

@@ -45,7 +45,7 @@ pub(crate) struct Copy<S: State> {
 /// The offers of a snapshot that a copy had no room for.
 #[derive(Clone, Copy)]
 pub(crate) struct Declined {
-    /// How many of the latest, in a row, said that the partition needed it.
+    /// How many said that the partition needed it, less one for each since that did not.
     pub needed_offers: u32,
 }
 

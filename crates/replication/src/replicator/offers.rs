@@ -41,8 +41,10 @@ impl<S: State> Replicator<S> {
         if copy.inbound(link, stream).is_none() {
             return;
         }
-        let needed_before = copy.declined.map_or(0, |it| it.needed_offers);
-        let declined = Declined { needed_offers: if is_needed { needed_before + 1 } else { 0 } };
+        // One offer that is not needed must not clear the count: a very late disk syncs now and then.
+        let before = copy.declined.map_or(0, |it| it.needed_offers);
+        let needed_offers = if is_needed { before + 1 } else { before.saturating_sub(1) };
+        let declined = Declined { needed_offers };
         // An election may need it proven (rule F4), and by then no active is left to prove it.
         let is_unproven_witness = copy.assignment.counts(self.identity.node) && !copy.is_proven;
         let is_forced = is_unproven_witness || declined.needed_offers > PATIENT_OFFERS;
