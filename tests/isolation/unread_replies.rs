@@ -1,6 +1,6 @@
 //! Clients that never read do not keep the memory for large replies from those that do.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
@@ -61,4 +61,27 @@ fn clients_that_leave_one_reply_unread_are_closed_when_another_needs_the_memory(
         assert_served(&mut reader);
     }
     assert!(others[0].receive().is_err(), "it got a part of its reply, and must get no more");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_client_that_reads_slowly_is_not_closed_when_another_needs_the_memory() {
+    let (rig, mut reader) = node_with_large_values();
+    let ask = || {
+        let other = connect(&rig.addresses()[0]);
+        other.stream().write_all(b"GET theirs\r\n").unwrap();
+        other.stream().peek(&mut [0]).unwrap();
+        other
+    };
+    let (slow, mut read) = (ask(), 0);
+    std::thread::scope(|scope| {
+        let shortage = scope.spawn(|| Vec::from_iter((0..64).map(|_| ask())));
+        while !shortage.is_finished() {
+            read += slow.stream().read(&mut [0; 500]).unwrap_or(0);
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    });
+    assert_served(&mut reader);
+    let rest = slow.stream().read_exact(&mut vec![0; VALUE_BYTES - read]);
+    assert!(rest.is_ok(), "known bug: it was closed, although it never stopped reading");
 }
