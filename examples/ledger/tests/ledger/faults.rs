@@ -40,12 +40,18 @@ fn it_survives_an_older_or_lost_state_beside_a_good_log() {
     let site = &mut Site::start(3, 16);
     let (mut load, state) = (Load::new(site, CLERKS), site.state_dir(VICTIM));
     let backup = site.folder.path().join("backup");
-    load.during(site, "a backup", |site| assert!(!restart(site, || copy(&state, &backup))));
-    load.during(site, "a kill of all nodes", |site| {
+    // The victim starts only once here, since a second start can begin a round that trims its log.
+    load.during(site, "a backup, and then a kill of all nodes", |site| {
+        site.cluster.kill(VICTIM).unwrap();
+        copy(&state, &backup);
+        site.cluster.wait_until(PATIENCE, |it| it.without_active == 0).unwrap();
+        site.client().insist(&[b"DEPOSIT", b"missed", b"a", b"1"]).unwrap();
         site.cluster.kill_all().unwrap();
         site.cluster.start_stopped().unwrap();
     });
     load.during(site, "an older state that the log still covers", |site| {
+        let log = fs::read_to_string(site.cluster.folder().log_path(VICTIM)).unwrap();
+        assert!(!log.contains("damaged"), "{log}");
         assert!(!restart(site, || copy(&backup, &state)));
     });
     load.during(site, "a state from before the log was trimmed", |site| {
