@@ -181,6 +181,31 @@ pub fn expiry_keeps_up_with_holds_of_many_seats(size: Size) {
     rig.check_peak_resident();
 }
 
+pub fn a_restart_makes_no_room_for_a_rebuild(size: Size) {
+    let soon = |config: &mut Config| config.rebuild_delay = Duration::from_secs(3);
+    let mut rig = Rig::start(4, size.partitions, size.limit, soon);
+    fill_to(&rig, 4, 80);
+    rig.cluster.kill(3).unwrap();
+    let await_rest = |rig: &Rig| {
+        wait_for("the rebuild waits", || {
+            let status = rig.cluster.admin().status().unwrap();
+            let percent = rig.fullest_percent();
+            assert!(percent < 95, "a rebuild filled a node to {percent}%");
+            (0..3).all(|id| status.node(id).is_some_and(|it| it.actives > 0))
+                && (status.without_active, status.moves.running) == (0, 0)
+                && status.problems.iter().any(|it| it.contains("wait for memory"))
+        });
+    };
+    await_rest(&rig);
+    for id in 0..3 {
+        rig.cluster.kill(id).unwrap();
+        rig.cluster.start(id).unwrap();
+        await_rest(&rig);
+    }
+    let hold = |number| Some(Request::set(&rig.key("hold", number), "buyer"));
+    assert_eq!(rig.send(size.partitions.into(), hold), 0, "a rebuild made writes fail");
+}
+
 pub fn a_rebuild_waits_for_room(size: Size) {
     let soon = |config: &mut Config| {
         config.rebuild_delay = Duration::from_secs(1);

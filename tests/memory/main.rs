@@ -36,5 +36,6 @@ at_both_sizes!(
     tombstones_go_before_a_write_is_refused,
     expiry_keeps_up_with_holds_of_many_seats,
     a_rebuild_waits_for_room,
+    a_restart_makes_no_room_for_a_rebuild,
     clients_that_do_not_read_cost_no_writes
 );

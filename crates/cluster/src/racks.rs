@@ -1,5 +1,6 @@
 //! Which racks the cluster could not lose, and why.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::fmt;
 
@@ -7,7 +8,7 @@ use braidstream_replication::NodeId;
 use serde::Serialize;
 
 use crate::partition::is_majority;
-use crate::{COPIES, Command, CommandError, Map, NodeInfo, voters};
+use crate::{COPIES, Command, CommandError, Map, NodeInfo, Room, voters};
 
 /// A rack whose loss would stop writes. `Display` says why, and what would help.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -21,6 +22,8 @@ pub struct RackRisk {
     pub has_members: bool,
     /// No placement would help. A node that names no rack counts as one of its own.
     pub too_few_racks: bool,
+    /// These racks lack the memory for the copies that would help. Only the Raft leader knows them.
+    pub full_racks: Vec<String>,
 }
 
 pub fn rack_risks(map: &Map, voters: &[NodeId]) -> Vec<RackRisk> {
@@ -41,6 +44,7 @@ pub fn rack_risks(map: &Map, voters: &[NodeId]) -> Vec<RackRisk> {
             has_voters: would_stop(voters),
             has_members: would_stop(&ids),
             too_few_racks,
+            full_racks: Vec::new(),
         }
     };
     named
@@ -48,6 +52,34 @@ pub fn rack_risks(map: &Map, voters: &[NodeId]) -> Vec<RackRisk> {
         .map(risk_of)
         .filter(|it| it.partitions > 0 || it.has_voters || it.has_members)
         .collect()
+}
+
+/// The racks that should take a copy from a rack that has two, unless any such copy fits.
+pub(crate) fn full_racks(map: &Map, room: impl FnOnce() -> Room) -> Vec<String> {
+    let room = LazyCell::new(|| {
+        let mut room = room();
+        room.close_declining_nodes();
+        room
+    });
+    let mut full = BTreeSet::new();
+    for (id, partition) in map.partitions() {
+        let holders = partition.assignment.copies.iter().filter_map(|&node| map.member(node));
+        let in_rack_of = |node: &NodeInfo| {
+            holders
+                .clone()
+                .filter(|it| it.info.id == node.id || it.info.shares_rack_with(node))
+                .count()
+        };
+        if holders.clone().any(|it| in_rack_of(&it.info) > 1) {
+            for member in map.members().filter(|it| it.is_staying() && in_rack_of(&it.info) == 0) {
+                if room.fits(id.into(), member.info.id, 0) {
+                    return Vec::new();
+                }
+                full.extend(&member.info.rack);
+            }
+        }
+    }
+    full.into_iter().cloned().collect()
 }
 
 /// The risks that a cluster of these nodes would have, with its placement at its best.
@@ -79,9 +111,14 @@ impl fmt::Display for RackRisk {
             (self.has_members, "the clocks that holds need"),
         ];
         let causes: Vec<&str> = causes.iter().filter(|it| it.0).map(|it| it.1).collect();
+        let add_memory = format!(
+            "add a node or memory to rack {}, then run `braidstream rebalance`",
+            self.full_racks.join(" and to rack ")
+        );
         let remedy = match self {
             Self { too_few_racks: true, .. } => "that takes nodes in three racks",
             Self { has_members: true, .. } => "add nodes to the other racks",
+            Self { partitions: 1.., full_racks, .. } if !full_racks.is_empty() => &add_memory,
             Self { partitions: 1.., .. } => "`braidstream rebalance` mends that",
             _ => "the voters are spread once a node of each rack is up",
         };

@@ -5,6 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use braidstream_replication::PartitionId;
 use serde::{Deserialize, Serialize};
 
+/// A table is large if fewer than this many like it would fill the node.
+const MAX_LARGE_TABLES: u64 = 128;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Space {
     /// The bytes that new copies may take.
@@ -23,6 +26,15 @@ pub struct Space {
 }
 
 impl Space {
+    /// Takes the size of one copy, on a node with this memory `limit`.
+    pub fn note_size(&mut self, partition: PartitionId, bytes: u64, limit: u64) {
+        if bytes > limit / MAX_LARGE_TABLES {
+            self.large.insert(partition, bytes);
+        } else {
+            self.largest_other = self.largest_other.max(bytes);
+        }
+    }
+
     /// The most that a copy of one of the node's actives takes.
     pub(crate) fn size_of(&self, partition: PartitionId) -> u64 {
         self.large.get(&partition).copied().unwrap_or(self.largest_other)

@@ -186,6 +186,8 @@ pub struct Results {
     pub(crate) wanted_round: Option<Round>,
     /// The weight of all the tasks that the shard has done.
     pub(crate) weight_done: u64,
+    /// The shard has its tables. Until then, `usage` and `sizes` leave them out.
+    pub(crate) is_loaded: bool,
     pub(crate) usage: Usage,
     /// Comes with the answer to a ping.
     pub(crate) sizes: Space,

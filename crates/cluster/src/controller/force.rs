@@ -12,7 +12,7 @@ use super::spares::Spares;
 use super::view::View;
 use super::votes::Votes;
 use crate::partition::{majority_of, nodes_where};
-use crate::{Command, Partition, PartitionStep, Step};
+use crate::{Command, Member, Partition, PartitionStep, Step};
 
 /// The dry run of a forced election, and the command that carries it out.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,7 +79,13 @@ pub(super) fn plan_force(view: &View) -> ForcePlan {
 pub(super) fn room_for_second_copies(view: &View) -> BTreeMap<NodeId, u64> {
     let mut spares = None;
     for (id, partition) in view.map.partitions().filter(|(_, entry)| entry.active().is_none()) {
-        let alive = nodes_where(&partition.assignment.holders(), |node| view.map.is_alive(node));
+        let holders = partition.assignment.holders();
+        let mut alive = nodes_where(&holders, |node| view.map.is_alive(node));
+        if alive.is_empty() {
+            // Its last copy may only be restarting.
+            let stays = |&node: &NodeId| view.map.member(node).is_some_and(Member::is_staying);
+            alive.extend(holders.into_iter().find(stays));
+        }
         if alive.len() < majority_of(&partition.assignment.copies) {
             let spares = spares.get_or_insert_with(|| Spares::new(view));
             forced_copies(view, id, partition, alive.into_iter(), spares);

@@ -28,6 +28,9 @@ pub struct Health {
     /// Nodes that have too little memory left for the copies that should move to them.
     #[serde(default)]
     pub lacking_room: Vec<NodeId>,
+    /// The racks that lack copies, if none has the memory for any. A rebalance then moves none there.
+    #[serde(default)]
+    pub full_racks: Vec<String>,
 }
 
 /// Partitions that wait for the same nodes. `Display` says why, and what to do.

@@ -184,7 +184,12 @@ impl Controller {
     }
 
     pub fn health(&self) -> Health {
-        Health { lacking_room: self.lacking_room().collect(), ..health::health(&self.view) }
+        let full_racks = crate::racks::full_racks(&self.view.map, || self.room());
+        Health {
+            lacking_room: self.lacking_room().collect(),
+            full_racks,
+            ..health::health(&self.view)
+        }
     }
 
     /// Which copies fit where, for [`plan_rebalance_within`](crate::plan_rebalance_within).
@@ -203,8 +208,12 @@ impl Controller {
 
     /// Room may turn up elsewhere with no change of the map.
     fn waits_for_room(&self) -> bool {
+        self.lacking_room().next().is_some() || self.is_any_declined()
+    }
+
+    fn is_any_declined(&self) -> bool {
         let mut vitals = self.view.nodes.keys().filter_map(|&node| self.view.vitals(node));
-        self.lacking_room().next().is_some() || vitals.any(|it| !it.space.declined.is_empty())
+        vitals.any(|it| !it.space.declined.is_empty())
     }
 
     fn decide_members(&mut self) -> Vec<Command> {
@@ -289,7 +298,12 @@ impl Controller {
             return Vec::new();
         }
         let map = &view.map;
-        let mut plan = plan_repair(map, || self.room(), |node| view.is_catching_up(node));
+        let mut plan = plan_repair(
+            map,
+            || self.room(),
+            |node| view.is_catching_up(node),
+            self.is_any_declined(),
+        );
         let all_stable = map.members().all(|m| !m.is_staying() || view.is_stable(m.info.id));
         if plan.is_none() && map.is_share_owed() && all_stable {
             plan = plan_share(map, self.room());

@@ -10,6 +10,8 @@ use super::view::View;
 pub(super) struct Spares {
     headroom: BTreeMap<NodeId, u64>,
     usual_sizes: BTreeMap<NodeId, u64>,
+    /// Stands in for a copy whose node is down or loading, and so names no sizes.
+    mean_size: u64,
     /// The bytes of the copies that fitted.
     pub taken: BTreeMap<NodeId, u64>,
     pub are_overfilled: bool,
@@ -22,22 +24,32 @@ impl Spares {
         for node in view.map.partitions().flat_map(|(_, partition)| partition.all_copies()) {
             *copies.entry(node).or_default() += 1;
         }
-        let (mut headroom, mut usual_sizes) = (BTreeMap::new(), BTreeMap::new());
-        for member in view.map.members().filter(|member| view.is_up(member.info.id)) {
-            let node = member.info.id;
-            let space = view.vitals(node).map(|it| it.space.clone()).unwrap_or_default();
-            let usual_size = space.usual_size(copies.get(&node).copied().unwrap_or(0));
-            usual_sizes.extend(view.is_loaded(node).then_some((node, usual_size)));
-            headroom.extend(member.is_staying().then_some((node, space.headroom)));
+        let copies_on = |node| copies.get(&node).copied().unwrap_or(0);
+        let loaded = view.nodes.keys().filter(|&&node| view.is_loaded(node));
+        let loaded = Vec::from_iter(loaded.filter_map(|&it| Some((it, &view.vitals(it)?.space))));
+        let usual_sizes = loaded.iter().map(|&(node, it)| (node, it.usual_size(copies_on(node))));
+        let count: usize = loaded.iter().map(|&(node, _)| copies_on(node)).sum();
+        let mean_size = loaded.iter().map(|(_, it)| it.used).sum::<u64>() / count.max(1) as u64;
+        let headroom_of = |node| {
+            let unloaded = if view.is_loaded(node) { 0 } else { copies_on(node) as u64 };
+            view.vitals(node).map_or(0, |it| it.space.headroom).saturating_sub(unloaded * mean_size)
+        };
+        let staying = view.map.members().filter(|it| it.is_staying()).map(|it| it.info.id);
+        Self {
+            headroom: staying
+                .filter(|&it| view.is_up(it))
+                .map(|it| (it, headroom_of(it)))
+                .collect(),
+            usual_sizes: usual_sizes.collect(),
+            mean_size,
+            taken: BTreeMap::new(),
+            are_overfilled: false,
         }
-        Self { headroom, usual_sizes, taken: BTreeMap::new(), are_overfilled: false }
     }
 
-    /// Until a node has loaded, its copies are taken to be like those of the others.
     pub fn size_on(&self, view: &View, node: NodeId, id: PartitionId) -> u64 {
         let large = view.vitals(node).and_then(|vitals| vitals.space.large.get(&id));
-        let usual = || self.usual_sizes.get(&node).or_else(|| self.usual_sizes.values().max());
-        large.or_else(usual).copied().unwrap_or(0)
+        large.or(self.usual_sizes.get(&node)).copied().unwrap_or(self.mean_size)
     }
 
     /// They take turns, unless one lacks the room.

@@ -101,6 +101,12 @@ impl Draft {
         self.room.fits(partition, self.nodes[node].info.id, 0)
     }
 
+    /// Whether the draft takes this copy off a node that has no memory to catch it up.
+    pub fn relieves(&self, partition: usize, node: NodeId) -> bool {
+        self.room.is_declined(partition, node)
+            && self.teams[partition].iter().all(|&slot| self.nodes[slot].info.id != node)
+    }
+
     /// If the copy in place `index` does not fit on its node, gives it to one where it does. With
     /// `keeps_racks`, that may not put more of the partition's copies in one rack.
     pub fn find_room(&mut self, partition: usize, index: usize, keeps_racks: bool) {

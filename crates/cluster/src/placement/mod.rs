@@ -152,10 +152,12 @@ pub(crate) fn plan_repair(
     map: &Map,
     room: impl FnOnce() -> Room,
     is_catching_up: impl Fn(NodeId) -> bool,
+    is_any_declined: bool,
 ) -> Option<Plan> {
     let wanted = COPIES.min(map.members().count());
     let is_short = map.partitions().any(|(_, entry)| entry.assignment.copies.len() < wanted);
-    if !is_short && !map.is_share_owed() && map.members().all(Member::is_staying) {
+    let may_relieve = is_any_declined && map.move_counts().remaining() > 0;
+    if !is_short && !may_relieve && !map.is_share_owed() && map.members().all(Member::is_staying) {
         return None;
     }
     let layout = map.partitions().map(|(_, partition)| {
@@ -193,7 +195,8 @@ fn redirect_repair(map: &Map, draft: &mut Draft, id: usize, partition: &Partitio
     // A copy that shares a rack is better than none, but not than one that is still there.
     let lacks_a_copy = copies.len() < draft.team(id).len()
         || copies.iter().any(|node| leaves(node) && !map.is_alive(*node));
-    if partition.active().is_some() && (lacks_a_copy || copies.iter().any(leaves)) {
+    let is_repair = copies.iter().any(|node| leaves(node) || draft.relieves(id, *node));
+    if partition.active().is_some() && (lacks_a_copy || is_repair) {
         for index in 0..draft.team(id).len() {
             if !copies.contains(&draft.nodes[draft.team(id)[index]].info.id) {
                 draft.find_room(id, index, !lacks_a_copy);

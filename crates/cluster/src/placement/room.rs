@@ -32,8 +32,12 @@ impl Room {
         self.free.contains_key(&node)
     }
 
+    pub(super) fn is_declined(&self, partition: usize, node: NodeId) -> bool {
+        self.declined.contains(&(partition as PartitionId, node))
+    }
+
     /// A node that cannot catch up what it has gets nothing more.
-    pub(super) fn close_declining_nodes(&mut self) {
+    pub(crate) fn close_declining_nodes(&mut self) {
         self.free.extend(self.declined.iter().map(|&(_, node)| (node, 0)));
     }
 
@@ -44,9 +48,8 @@ impl Room {
     }
 
     /// Whether `node` can have a whole copy, beside `promised` bytes of others.
-    pub(super) fn fits(&self, partition: usize, node: NodeId, promised: u64) -> bool {
+    pub(crate) fn fits(&self, partition: usize, node: NodeId, promised: u64) -> bool {
         let has_enough = |free: &u64| self.needed(partition, node) <= free.saturating_sub(promised);
-        !self.declined.contains(&(partition as PartitionId, node))
-            && self.free.get(&node).is_none_or(has_enough)
+        !self.is_declined(partition, node) && self.free.get(&node).is_none_or(has_enough)
     }
 }

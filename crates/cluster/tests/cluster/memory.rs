@@ -1,6 +1,8 @@
 //! Plans put copies where there is memory for them.
 
-use braidstream_cluster::{Command, MemberState, NodeInfo, Rebalance, Settings};
+use braidstream_cluster::{
+    Command, MemberState, NodeInfo, RackRisk, Rebalance, Settings, rack_risks,
+};
 use braidstream_replication::NodeId;
 use rand::RngExt;
 
@@ -135,6 +137,82 @@ fn a_rebalance_moves_a_declined_copy_for_good_if_a_node_has_room() {
         world.rebalance(even_out(&[], &[]));
         world.settle();
         assert!(!world.partition(id).assignment.is_held_by(4));
+    }
+}
+
+#[test]
+fn a_declined_copy_goes_elsewhere_once_its_target_has_filled() {
+    let held = Vec::from_iter(World::running(5, 20).map.partitions_using(4));
+    for id in held {
+        let mut world = World::running(5, 20);
+        world.kill(4);
+        world.run(500);
+        world.full.extend(0..6);
+        world.declined.insert((id, 4));
+        world.start(4);
+        world.run(500);
+        world.start(5);
+        world.rebalance(even_out(&[5], &[]));
+        world.run(2000);
+        assert!(world.partition(id).assignment.is_held_by(4));
+        world.full.retain(|&node| node >= 4);
+        world.run_until(10_000, |world| !world.partition(id).assignment.is_held_by(4));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_rebalance_ends_when_the_added_node_has_filled() {
+    let mut world = World::running(5, 20);
+    world.limits.insert(5, 5);
+    world.start(5);
+    world.rebalance(even_out(&[5], &[]));
+    world.run(20_000);
+    assert!(world.copies_on(5) == 4 && world.all_serve());
+    assert_eq!(world.map.move_counts().remaining(), 0, "known bug: moves wait for good");
+}
+
+#[test]
+fn a_rack_is_called_full_while_a_rebalance_can_give_it_no_copy() {
+    let mut world = in_racks("aabbcc", 24);
+    world.full.insert(5);
+    world.run(200);
+    assert!(world.controller.health().full_racks.is_empty());
+    world.kill(4);
+    world.run_until(5000, |world| !world.map.uses(4));
+    world.rebalance(even_out(&[], &[4]));
+    world.settle();
+    let full_racks = world.controller.health().full_racks;
+    let advice = RackRisk { full_racks, ..rack_risks(&world.map, &[]).remove(0) }.to_string();
+    assert!(advice.contains("add a node or memory to rack c, then"), "{advice}");
+    world.full.clear();
+    world.run(200);
+    assert!(world.controller.health().full_racks.is_empty());
+    world.rebalance(even_out(&[], &[]));
+    world.settle();
+    assert_eq!(world.copies_on(5), 24);
+}
+
+#[test]
+fn the_room_for_second_copies_is_kept_while_a_survivor_restarts() {
+    for (are_copies_large, node) in [false, true].into_iter().flat_map(|it| [(it, 1), (it, 4)]) {
+        let mut world = in_racks("aaaaabbbbb", 100);
+        world.are_copies_large = are_copies_large;
+        world.limits.extend((0..10).map(|node| (node, 45)));
+        world.run(200);
+        (5..10).for_each(|node| world.kill(node));
+        world.run(5000);
+        let copies = |world: &World| [0, 1, 2, 3, 4].map(|node| world.copies_on(node));
+        let before = copies(&world);
+        world.kill(node);
+        world.run(700);
+        world.start_loading(node, 3000);
+        world.run(8000);
+        assert_eq!(copies(&world), before, "node {node}, large: {are_copies_large}");
+        let plan = world.controller.plan_force();
+        assert_eq!(plan.without_room, 0);
+        world.apply(plan.command);
+        world.run_until(5000, World::all_serve);
     }
 }
 

@@ -27,16 +27,24 @@ impl<T: Table> Node<T> {
             batches,
             answers_ping,
             weight_done,
+            is_loaded,
             usage,
             sizes,
             stuck,
             ..
         } = results;
-        self.usage[shard] = usage;
+        // What a shard said before it got its tables must not replace their sizes.
+        if is_loaded {
+            self.usage[shard] = usage;
+        } else {
+            self.usage[shard].compacted = usage.compacted;
+        }
         self.outbox.lock().note_shard_done(shard, weight_done);
         if answers_ping {
             self.meter.note_pong(shard, self.now);
-            self.sizes[shard] = sizes;
+            if is_loaded {
+                self.sizes[shard] = sizes;
+            }
             self.outbox.lock().note_stuck(shard, stuck);
         }
         // Another core has just written these.

@@ -19,6 +19,7 @@ use crate::memory::{Memory, Supply};
 use crate::messages::{Order, Pressure, Task};
 use crate::meter::Meter;
 use crate::remote::{ShardOutbox, SharedOutbox};
+use crate::shard::shard_of;
 use crate::stalls::Progress;
 use crate::time::{Queries, Timekeeper};
 use crate::tombstones::Tombstones;
@@ -241,6 +242,10 @@ impl<T: Table> Node<T> {
 
     fn handle_loaded(&mut self, loaded: Vec<(StoredCopy<()>, T)>, store: Store) {
         let copies = (0..=PartitionId::MAX).zip(loaded).map(|(partition, (copy, table))| {
+            // The next vitals say that the node has loaded, before any shard can say how much.
+            let (shard, bytes) = (shard_of(partition, self.settings.shards), table.memory_bytes());
+            self.usage[shard].memory_bytes += bytes;
+            self.sizes[shard].note_size(partition, bytes, self.settings.memory_limit_bytes);
             self.outbox.lock().queue(partition, Order::Load(table), &[]);
             copy.map_state(|()| RemoteTable::new(&self.outbox, partition))
         });

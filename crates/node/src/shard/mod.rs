@@ -41,8 +41,6 @@ use crate::{
 /// A reading of the node's monotonic clock, which [`Millis`] are read from too.
 pub type Nanos = u64;
 const NANOS_PER_MILLI: u64 = 1_000_000;
-/// A table is large if fewer than this many like it would fill the node.
-const MAX_LARGE_TABLES: u64 = 128;
 /// The node is told a table's size when that has changed by this fraction.
 const SIZE_STEPS: u64 = 128;
 
@@ -241,7 +239,8 @@ impl<T: Table> Shard<T> {
         let usage = Usage { compacted: self.compaction.finished(), ..self.usage };
         let sizes = if results.answers_ping { self.sizes() } else { Space::default() };
         let (shard, weight_done) = (self.index, self.weight_done);
-        host.send_results(Results { shard, weight_done, usage, sizes, ..results });
+        let is_loaded = self.slots.iter().any(|slot| slot.is_loaded);
+        host.send_results(Results { shard, weight_done, is_loaded, usage, sizes, ..results });
     }
 
     fn report_sizes(&mut self) {
@@ -272,11 +271,8 @@ impl<T: Table> Shard<T> {
     fn sizes(&self) -> Space {
         let mut sizes = Space::default();
         for (index, slot) in self.slots.iter().enumerate() {
-            if slot.memory_bytes > self.settings.memory_limit_bytes / MAX_LARGE_TABLES {
-                sizes.large.insert(self.partition_in(index), slot.memory_bytes);
-            } else {
-                sizes.largest_other = sizes.largest_other.max(slot.memory_bytes);
-            }
+            let limit = self.settings.memory_limit_bytes;
+            sizes.note_size(self.partition_in(index), slot.memory_bytes, limit);
         }
         sizes
     }

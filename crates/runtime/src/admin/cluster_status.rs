@@ -214,6 +214,17 @@ impl ClusterStatus {
         self.problems.extend(self.rack_risks.iter().map(ToString::to_string));
     }
 
+    /// Corrects the advice on racks, which knew nothing of memory.
+    pub(super) fn note_full_racks(&mut self, racks: &[String]) {
+        for risk in &mut self.rack_risks {
+            let before = risk.to_string();
+            risk.full_racks = racks.to_vec();
+            if let Some(problem) = self.problems.iter_mut().find(|it| **it == before) {
+                *problem = risk.to_string();
+            }
+        }
+    }
+
     fn sum_up_nodes(&mut self) {
         let ends = || self.nodes.iter().flat_map(|node| node.links.iter().map(|l| (node.id, l)));
         let up: BTreeSet<_> = ends().filter(|(_, l)| l.up).map(|(id, l)| (id, l.peer)).collect();

@@ -90,6 +90,7 @@ impl Admin {
         let mut status = ClusterStatus::judge(map, nodes.collect());
         if let Some(health) = self.ask_leader_why(&status) {
             status.waiting = health.waiting;
+            status.note_full_racks(&health.full_racks);
             if !health.lacking_room.is_empty() {
                 let nodes = braidstream_cluster::name_nodes(&health.lacking_room);
                 status
@@ -124,10 +125,11 @@ impl Admin {
         lists.into_iter().flatten().flatten().collect()
     }
 
-    /// Only the leader hears the answers to an election.
+    /// Only the leader hears the answers to an election, and knows where copies fit.
     fn ask_leader_why(&self, status: &ClusterStatus) -> Option<Health> {
-        let leader =
-            status.raft_leader.filter(|_| status.without_active + status.moves.remaining() > 0)?;
+        let has_question = status.without_active + status.moves.remaining() > 0
+            || status.rack_risks.iter().any(|it| it.partitions > 0 && !it.too_few_racks);
+        let leader = status.raft_leader.filter(|_| has_question)?;
         let request = Request::Operate(Operation::Health);
         self.call(&status.address_of(leader)?, &request, STATUS_TIMEOUT).ok()
     }

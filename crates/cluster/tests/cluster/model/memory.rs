@@ -17,6 +17,9 @@ impl World {
             return stale.clone();
         }
         let limit = self.limits.get(&node).unwrap_or(&(1 << 20)) * COPY_BYTES;
+        if self.process(node).is_some_and(|it| it.loaded_at > self.now) {
+            return Space { room: limit / 10 * 9, headroom: limit, ..Space::default() };
+        }
         let used = self.copies_on(node) * COPY_BYTES;
         let room =
             if self.full.contains(&node) { 0 } else { (limit / 10 * 9).saturating_sub(used) };
