@@ -8,7 +8,7 @@ If an added node has no room for its whole share, the remaining moves wait, and 
 
 **Cause.** A plan is made before the new node has reported its room. Later, only the moves off lost or leaving nodes were redirected.
 
-**Fix.** A move that takes a declined copy off its node is a repair too, and goes to a node that has room.
+**Fix.** A move that takes a declined copy off its node is a repair too, and goes to a node that has room. At first the command then exited with 1, since the copy was not where it had planned; it now accepts any other node (`a_declined_copy_may_end_on_any_other_node` in `src/rebalance.rs`).
 
 **Still open.** A move that only evens out is neither redirected nor withdrawn. In the tester's case, that is the other copy's move when the declined one goes first. To withdraw it was considered and not tried: room may be short only for a while, and the command would need a way to say which moves it gave up.
 

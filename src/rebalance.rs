@@ -87,7 +87,7 @@ pub fn run(args: Args) -> Result<()> {
     let after = watch(&admin, |status, stalled_for| {
         status.map.plan_id() > before.map.plan_id() && is_over(status, stalled_for)
     })?;
-    check_outcome(&plan, &before.map, &after)?;
+    check_outcome(&plan, &before, &after)?;
     let seconds = started.elapsed().as_secs_f64();
     Ok(print(&format!("moved {} partitions in {seconds:.1} s", plan.moves.len()))?)
 }
@@ -213,13 +213,16 @@ fn stage(map: &Map, partition: &Partition) -> (&'static str, Vec<u32>) {
     }
 }
 
-fn check_outcome(plan: &Plan, before: &Map, after: &ClusterStatus) -> Result<()> {
+fn check_outcome(plan: &Plan, before: &ClusterStatus, after: &ClusterStatus) -> Result<()> {
+    let declines = |node| before.node(node).is_some_and(|it| it.without_room > 0);
+    let before = &before.map;
     let leaves = |node: &u32| {
         plan.removed.contains(node) || before.member(*node).is_some_and(|it| !it.is_staying())
     };
     let needs_repair = |map: &Map, id, to: &Placement| {
         let copies = map.assignment(id).map_or(&[][..], |it| &it.copies);
-        copies.len() < to.copies.len() || copies.iter().any(leaves)
+        let must_go = |node: &u32| leaves(node) || (declines(*node) && !to.copies.contains(node));
+        copies.len() < to.copies.len() || copies.iter().any(must_go)
     };
     // A repair goes to another node if its target has no room.
     let is_repaired = |id, to| needs_repair(before, id, to) && !needs_repair(&after.map, id, to);
@@ -256,4 +259,30 @@ fn print_moves(status: &ClusterStatus, plan: &Plan) -> Result<()> {
         ))?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use braidstream_cluster::Command;
+    use braidstream_runtime::admin::NodeStatus;
+
+    use super::*;
+
+    fn on_nodes(ids: [u32; 3]) -> ClusterStatus {
+        let info = |id| NodeInfo { id, ..NodeInfo::default() };
+        let mut status = ClusterStatus::default();
+        status.map.apply(&Command::found(ids.map(info).to_vec(), 1)).unwrap();
+        status
+    }
+
+    #[test]
+    fn a_declined_copy_may_end_on_any_other_node() {
+        let mut plan = Plan::default();
+        plan.moves.push((0, Placement { home: 0, copies: [0, 1, 3].into_iter().collect() }));
+        let (mut before, after) = (on_nodes([0, 1, 2]), on_nodes([0, 1, 4]));
+        assert!(check_outcome(&plan, &before, &after).is_err());
+        before.nodes.push(NodeStatus { id: 2, without_room: 1, ..NodeStatus::default() });
+        check_outcome(&plan, &before, &after).unwrap();
+        assert!(check_outcome(&plan, &before, &before).is_err());
+    }
 }
