@@ -50,8 +50,6 @@ pub enum Command {
     /// As [`Self::Register`], at the addresses of the dead member `other`. Until that registers, the
     /// map has it at those that this node leaves.
     RegisterInPlaceOf { info: NodeInfo, token: u64, replaces: Incarnation, other: NodeId },
-    /// Raises the lag, if it is still `from`, and sets [`Map::clock_floor`](crate::Map::clock_floor).
-    RaiseClockLagFar { from: u64, to: u64, floor: u64 },
 }
 
 impl From<Plan> for Command {

@@ -24,10 +24,7 @@ pub struct Vitals {
     pub space: Space,
     /// Its wall clock minus its steady clock.
     pub wall_lead_ms: i64,
-    /// Its steady clock, if that shows less than the lead.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub time_far_behind: Option<u64>,
-    /// Its wall clock less the lag is before the map's floor, where cluster time cannot follow.
+    /// Its wall clock less the lag is before 1970, where cluster time cannot follow.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub wall_is_before_lag: bool,
     /// It does not count yet, and has not had the time from most members.
@@ -140,7 +137,6 @@ impl Reporter {
         self.vitals_are_news |=
             vitals.delays.process_ms.max(self.vitals.delays.process_ms) >= NEWSWORTHY_STALL;
         (self.vitals.lag_ms, self.vitals.wall_lead_ms) = (vitals.lag_ms, vitals.wall_lead_ms);
-        self.vitals.time_far_behind = vitals.time_far_behind;
         self.vitals.delays.clone_from(&vitals.delays);
         self.vitals.space.clone_from(&vitals.space);
         self.vitals_are_news |= self.vitals != vitals;

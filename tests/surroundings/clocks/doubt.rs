@@ -8,7 +8,7 @@ use braidstream_chaos::lab::{Knob, Lab};
 
 use super::seats::{SEAT, Seats, assert_left, assert_refused, ends_of, is_error};
 use super::{TOLERANCE_MS, lose, set_clock, time_error, timed, unix_millis, wait_for_time};
-use crate::rig::Rig;
+use crate::rig::{Rig, eventually};
 
 const ERROR_SECONDS: i64 = 90;
 const WITHIN_THE_ERROR_MS: i64 = 75_000;
@@ -111,18 +111,40 @@ fn a_slow_wall_clock_moves_no_time_that_a_node_tells() {
 fn a_slow_wall_clock_keeps_no_hold_past_its_time() {
     let mut rig = Rig::running(3);
     let [mut brief, mut long] = ["brief", "long"].map(|row| Seats::of(&mut rig, &[0], row));
+    let ends = long.hold(LONG_MS);
     set_clock(&rig, 1, -ERROR_SECONDS);
     lose(&mut rig, 2);
-    let ends = long.hold(LONG_MS);
-    brief.hold(100);
+    eventually("an absolute hold is granted", || {
+        let end = (unix_millis() + 2_000).to_string();
+        (!brief.call(&["SET", SEAT, "ada", "PXAT", &end]).iter().any(is_error)).then_some(())
+    });
     sleep(FORGETTING_TIME);
 
-    let (left, asked) = timed(|| long.insist(&["PTTL", SEAT]));
     assert_refused(&brief.call(&["SET", SEAT, "bob", "NX"]));
-    assert_left(&left, asked, &ends);
+    assert_refused(&long.call(&["PTTL", SEAT]));
+    assert!(long.insist(&["GET", SEAT]).iter().all(|it| it.as_str() == Some("ada")));
 
     rig.start_all();
+    let (left, asked) =
+        timed(|| Vec::from_iter(long.keys.iter().map(|it| rig.call(&["PTTL", it]))));
+    assert_left(&left, asked, &ends);
     brief.keys.iter().for_each(|key| assert_eq!(rig.call(&["PTTL", key]).as_integer(), Some(-2)));
+}
+
+/// Two wall clocks of three are set back, and one of them is on a node that is down.
+#[test]
+fn a_step_back_that_too_few_nodes_show_lengthens_no_later_hold() {
+    let mut rig = with_all_clocks_ahead();
+    let mut seats = Seats::of(&mut rig, &[0], "seat");
+    lose(&mut rig, 2);
+    [1, 2].into_iter().for_each(|node| set_clock(&rig, node, 0));
+    seats.insist(&["SET", SEAT, "free"]);
+    assert_refused(&seats.call(&["SET", SEAT, "ada", "PX", "2000"]));
+
+    rig.start_all();
+    let mut seats = Seats::of(&mut rig, &[0], "seat");
+    let ends = seats.hold(LONG_MS);
+    assert_eq!(seats.assert_whole_or_absent(&rig, ends), seats.keys.len());
 }
 
 fn set_ahead(rig: &Rig, node: u32, millis: i64) {
@@ -151,6 +173,27 @@ fn a_small_step_that_too_few_nodes_show_makes_no_absolute_hold_late() {
     seats.insist(&hold);
     let (left, asked) = timed(|| seats.insist(&["PTTL", SEAT]));
     assert_left(&left, asked, &ends_of(end..=end, -STEP_MS));
+}
+
+#[test]
+fn status_tells_how_to_mend_a_node_that_started_with_a_slow_clock() {
+    let mut rig = Rig::running(3);
+    lose(&mut rig, 2);
+    sleep(FORGETTING_TIME);
+    let restart = |rig: &mut Rig| {
+        rig.lab.cluster.kill(1).unwrap();
+        rig.lab.cluster.start(1).unwrap();
+    };
+    set_ahead(&rig, 1, -300);
+    restart(&mut rig);
+    for error_ms in [-300, 0] {
+        set_ahead(&rig, 1, error_ms);
+        assert_refused(&[eventually("node 0 answers", || rig.ask(0, &["TIME"]))]);
+        let advice = "is or was wrong is set right and restarted";
+        rig.wait_until(|status| status.problems.iter().any(|it| it.contains(advice)));
+    }
+    restart(&mut rig);
+    assert!(time_error(0, || Some(rig.call(&["TIME"]))).unwrap().abs() <= TOLERANCE_MS);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 //!
 //! Cluster time never jumps ahead, since that would end holds early. The map's lag grows instead.
 //! A process starts at its wall clock's time less the lag, so the lag must follow a step at once.
-//! It shrinks only for a step back that would take cluster time to before the map's floor.
+//! It shrinks only for a step back that would take cluster time to before 1970.
 
 use braidstream_replication::{Millis, NodeId};
 
@@ -54,16 +54,10 @@ fn correction(view: &View) -> Option<Command> {
     vitals.sort_unstable_by_key(|it| it.wall_lead_ms);
     let at_least = vitals.iter().nth_back(most - 1)?.wall_lead_ms;
     if at_least.saturating_sub_unsigned(lag) > TOLERANCE {
-        let to = at_least.unsigned_abs();
-        let reached = vitals.iter().rev().take(most).map(|it| it.time_far_behind).min().flatten();
-        // A cluster that started in 1970 is far behind for good, and keeps its floor for small steps.
-        return Some(match reached.filter(|&time| lag <= time || to - lag > time) {
-            Some(floor) => Command::RaiseClockLagFar { from: lag, to, floor },
-            None => Command::RaiseClockLag { to },
-        });
+        return Some(Command::RaiseClockLag { to: at_least.unsigned_abs() });
     }
     // A low lead alone proves nothing, since a new process may not know the lag yet.
     let at_most = vitals.iter().filter(|it| it.wall_is_before_lag).nth(most - 1)?.wall_lead_ms;
-    let to = at_most.max(0).unsigned_abs().min(lag);
-    (to < lag || view.map.clock_floor() > 0).then_some(Command::LowerClockLag { from: lag, to })
+    let to = at_most.max(0).unsigned_abs();
+    (to < lag).then_some(Command::LowerClockLag { from: lag, to })
 }

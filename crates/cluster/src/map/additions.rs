@@ -17,8 +17,6 @@ pub struct Additions {
     pub removed: Arc<BTreeSet<NodeId>>,
     /// Unix time minus cluster time, in milliseconds.
     pub clock_lag: u64,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub clock_floor: Option<u64>,
     /// The survivors took the cluster over without them. They never come back.
     pub given_up: Arc<BTreeSet<NodeId>>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -57,17 +55,17 @@ pub fn serialize<S: Serializer>(additions: &Additions, serializer: S) -> Result<
         .serialize(serializer)
 }
 
-pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Box<Additions>, D::Error> {
+pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Additions, D::Error> {
     let none = Additions::default();
     if deserializer.is_human_readable() {
-        return Ok(Box::new(Additions { share_owed: bool::deserialize(deserializer)?, ..none }));
+        return Ok(Additions { share_owed: bool::deserialize(deserializer)?, ..none });
     }
-    Ok(Box::new(match Stored::deserialize(deserializer)? {
+    Ok(match Stored::deserialize(deserializer)? {
         Stored::None => none,
         Stored::ShareOwed => Additions { share_owed: true, ..none },
         Stored::Departures { share_owed, removed } => Additions { share_owed, removed, ..none },
         Stored::Json(json) => serde_json::from_str(&json).map_err(de::Error::custom)?,
-    }))
+    })
 }
 
 #[cfg(test)]
@@ -75,7 +73,7 @@ mod tests {
     use super::*;
 
     fn read(bytes: &[u8]) -> Additions {
-        *deserialize(&mut postcard::Deserializer::from_bytes(bytes)).unwrap()
+        deserialize(&mut postcard::Deserializer::from_bytes(bytes)).unwrap()
     }
 
     #[test]

@@ -55,19 +55,10 @@ impl Map {
                 traded.register(info, *token, *replaces)?;
                 *self = traded;
             }
-            Command::LowerClockLag { from, .. } | Command::RaiseClockLagFar { from, .. }
-                if self.clock_lag() != *from =>
-            {
+            Command::LowerClockLag { from, .. } if self.clock_lag() != *from => {
                 return Err(CommandError::Stale);
             }
-            Command::LowerClockLag { from, to } => {
-                self.additions.clock_lag = *to;
-                // With no lag to give up, cluster time must be free to follow the wall clocks.
-                self.additions.clock_floor.take_if(|floor| *to <= *floor || to == from);
-            }
-            Command::RaiseClockLagFar { to, floor, .. } => {
-                (self.additions.clock_lag, self.additions.clock_floor) = (*to, Some(*floor));
-            }
+            Command::LowerClockLag { to, .. } => self.additions.clock_lag = *to,
             Command::RaiseClockLag { to } => self.additions.clock_lag = self.clock_lag().max(*to),
         }
         self.version += 1;

@@ -35,7 +35,7 @@ pub struct Map {
     /// How many moves have been queued since there were last none.
     planned_moves: usize,
     #[serde(rename = "share_owed", with = "additions")]
-    additions: Box<Additions>,
+    additions: Additions,
 }
 
 /// The progress of the current rebalance, or of the last one.
@@ -122,12 +122,6 @@ impl Map {
     /// How far cluster time is behind Unix time, in milliseconds (T3).
     pub fn clock_lag(&self) -> u64 {
         self.additions.clock_lag
-    }
-
-    /// Cluster time neither starts before this nor follows a step to before it. It is 1970, or
-    /// the time of a step forward that would lead to before 1970 if it were taken back.
-    pub fn clock_floor(&self) -> u64 {
-        self.additions.clock_floor.unwrap_or(0)
     }
 
     /// At least how long `node` has been dead or not caught up. A new Raft leader counts on from it.

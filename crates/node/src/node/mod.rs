@@ -368,7 +368,6 @@ impl<T: Table> Node<T> {
             links_up,
             space: self.space(),
             wall_lead_ms: self.time.wall_lead(),
-            time_far_behind: self.time.time_far_behind(),
             splits_at_last_write: self.splits_at_last_write,
             wall_is_before_lag: self.time.is_wall_before_lag(),
             clock_is_unconfirmed: self.time.is_unconfirmed(),

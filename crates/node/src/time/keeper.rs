@@ -29,8 +29,6 @@ pub(crate) struct Timekeeper {
     clock: ClusterClock,
     estimate: Estimate,
     clocks: Clocks,
-    /// Cluster time follows no wall clock to before this.
-    floor: Time,
     /// No reply waits longer than this.
     patience: Time,
     /// A member that leaves a question unanswered for this long is not waited for.
@@ -85,7 +83,6 @@ impl Timekeeper {
             estimate: clock.estimate(),
             clock,
             clocks,
-            floor: 0,
             patience: 2 * settings.answer_limit as Time,
             unresponsive_after: settings.unresponsive_after as Time,
             peers: Vec::new(),
@@ -106,12 +103,10 @@ impl Timekeeper {
 
     pub fn handle_map(&mut self, map: &Map) {
         let (before, is_lag_new) = (self.own_unix_time(), self.estimate.lag != map.clock_lag());
-        (self.estimate.lag, self.floor) = (map.clock_lag(), map.clock_floor() as Time);
+        self.estimate.lag = map.clock_lag();
         if self.estimate.version == 0 {
-            let (wall, now) = (self.estimate.own_offset, self.clocks.monotonic);
-            // Cluster time is never ahead of most wall clocks, whatever the floor.
-            let least = (self.floor - now).min(wall).max(1 - now);
-            self.estimate.own_offset = (wall - map.clock_lag() as Time).max(least);
+            let offset = self.estimate.own_offset - map.clock_lag() as Time;
+            self.estimate.own_offset = offset.max(1 - self.clocks.monotonic);
         } else if is_lag_new {
             self.turns.jump(before, self.own_unix_time(), self.max_silence());
         }
@@ -287,7 +282,7 @@ impl Timekeeper {
                 round,
                 is_lag_in_doubt: least_lead > TOLERANCE as Time
                     || greatest_lead > MAX_LEAD
-                    || fresh.floor(majority, own.wall, |it| it.wall)? - lag < self.floor,
+                    || fresh.floor(majority, own.wall, |it| it.wall)? < lag,
                 upper: fresh.ceiling(majority, when_asked, |it| it.steady)?,
                 reached: fresh.floor(majority, own.steady, |it| it.steady)?,
                 // A wall clock that is behind may be one of most that were set back (rule T3).
@@ -307,11 +302,11 @@ impl Timekeeper {
         Some([chosen.floor(majority, lead(own), lead)?, chosen.ceiling(majority, lead(own), lead)?])
     }
 
-    /// The lead of a wall clock that the responsive members neither outvote nor share.
-    fn lone_lead(&self) -> Option<Time> {
+    /// The leads that the responsive members show, if they put the lag in doubt.
+    fn doubtful_leads(&self) -> Option<[Time; 2]> {
         let lately = self.clocks.monotonic - self.max_silence();
         let [least, greatest] = self.leads(&self.own_reading(), |it| it.answered_at >= lately)?;
-        (least <= TOLERANCE as Time && greatest > MAX_LEAD).then_some(greatest)
+        (least > TOLERANCE as Time || greatest > MAX_LEAD).then_some([least, greatest])
     }
 
     /// How far the least start that most members would allow is surely ahead of the greatest `time`
@@ -354,18 +349,17 @@ impl Timekeeper {
         let (Clocks { monotonic, wall }, readings) = (self.clocks, &self.readings);
         let (mut own, majority) = (self.estimate.own_offset, self.majority());
         let lag = self.estimate.lag as Time;
+        // A wall clock that was read before a step, less the lag after it, would seem set back. And
+        // a lower lag would hide that a peer has followed its wall clock back since it answered.
+        let recent = readings.those(|it| it.round > self.round_before_lag);
         // A peer whose wall clock is behind its steady one may have gone back since it answered.
-        // But for a step to before the floor, the lag is lowered instead.
-        let reached =
-            |it: &Reading| if it.wall - lag < self.floor { it.steady } else { it.reached(lag) };
-        if let Some(passed) = readings.floor(majority, monotonic + own, reached) {
+        // But no deadline can be before 1970, so for a step that far the lag is lowered instead.
+        let reached = |it: &Reading| if it.wall < lag { it.steady } else { it.reached(lag) };
+        if let Some(passed) = recent.floor(majority, monotonic + own, reached) {
             own = own.max(passed - monotonic);
         }
-        // A wall clock that was read before a step, less the lag after it, would seem set back.
-        let recent = readings.those(|it| it.round > self.round_before_lag);
         let walls = recent.ceiling(majority, wall - monotonic, |it| it.wall - it.asked_at);
-        let walls =
-            walls.map(|offset| offset - lag).filter(|offset| monotonic + offset > self.floor);
+        let walls = walls.map(|offset| offset - lag).filter(|offset| monotonic + offset > 0);
         let steady = readings.ceiling(majority, own, Reading::greatest_offset);
         let limits = walls.into_iter().chain(steady).chain(self.relayed_offset);
         limits.filter(|&most| own > most + SLACK).fold(own, Time::min)
@@ -382,17 +376,11 @@ impl Timekeeper {
         self.own_lead(self.clocks) + earlier_half.map_or(0, |offset| (own - offset).max(0))
     }
 
-    /// Cluster time, if it is less than the wall clock's lead. The controller makes it the floor.
-    pub fn time_far_behind(&self) -> Option<u64> {
-        let lead = self.wall_lead();
-        u64::try_from(self.clocks.wall - lead).ok().filter(|&time| lead > time as Time)
-    }
-
-    /// The lag is then lowered to the wall clock's lead. A new process has started at the floor, so its
+    /// The lag is then lowered to the wall clock's lead. A new process has started in 1970, so its
     /// lead means nothing until it has caught up, or no member is left to hear.
     pub fn is_wall_before_lag(&self) -> bool {
         let agrees = self.estimate.answered() > 0 && self.estimate.steady_gap <= TOLERANCE;
-        self.clocks.wall < self.estimate.lag as Time + self.floor
+        self.clocks.wall < self.estimate.lag as Time
             && (agrees || self.readings.latest.len() == self.peers.len())
     }
 
@@ -413,14 +401,17 @@ impl Timekeeper {
         let most_lead = readings.floor(self.majority(), own_lead, |it| it.wall - it.steady);
         let side = if skew_ms > 0 { "ahead of" } else { "behind" };
         let skewed = format!("has a clock {} {side} cluster time", seconds(skew_ms));
-        let problem = if gap > MAX_SKEW {
+        let leads = self.doubtful_leads();
+        // Leads count from the earlier steady clock, so they cannot tell which of two is wrong.
+        let is_split = self.estimate.steady_gap > TOLERANCE && leads.is_some();
+        let problem = if gap > MAX_SKEW || is_split {
             Some(format!(
                 "hears clocks that are {} apart, and too few to outvote either side; requests \
-                 that depend on the difference are refused until more nodes answer, or the wrong \
-                 ones are set right and restarted",
+                 that depend on the difference are refused until more nodes answer, or each node \
+                 whose clock is or was wrong is set right and restarted",
                 seconds(gap)
             ))
-        } else if let Some(lead) = self.lone_lead() {
+        } else if let Some([_, lead]) = leads.filter(|&[least, _]| least <= TOLERANCE as Time) {
             let heard = format!("hears a wall clock that is {} ahead", seconds(lead));
             Some(format!(
                 "{}, and too few answer to outvote it; TIME and absolute expiries are refused \

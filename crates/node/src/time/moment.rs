@@ -56,16 +56,18 @@ impl Moment {
     }
 
     /// Where a hold that begins now counts from, and what is left of one that goes on.
+    ///
+    /// A wall clock that is behind may be one of most that were set back. Cluster time would then
+    /// follow them, and the hold would last longer by the step.
     #[inline]
     pub fn start(&self) -> UnixMillis {
-        self.doubt(self.lead_over(self.reached));
+        self.doubt(self.lead_over(self.passed));
         self.now
     }
 
     /// The Unix time, for a request that may both start and end holds by it.
     pub fn unix_time(&self) -> UnixMillis {
-        self.doubt(self.lead_over(self.passed));
-        self.now + self.lag()
+        self.start() + self.lag()
     }
 
     /// The time to record in a change: one that has come, and that is at most 60 ms before the
@@ -92,7 +94,7 @@ impl Moment {
     #[inline]
     pub(crate) fn note_change(&self) {
         if !self.is_split {
-            self.start();
+            self.doubt(self.lead_over(self.reached));
         }
     }
 

@@ -97,7 +97,6 @@ impl World {
             space,
             splits_at_last_write: 0,
             wall_lead_ms: self.wall_leads_ms.get(&node).copied().unwrap_or(0),
-            time_far_behind: None,
             wall_is_before_lag: false,
             clock_is_unconfirmed: self.unconfirmed.contains(&node),
         });

@@ -7,16 +7,25 @@ use crate::time::Timeline;
 const NOW: Time = 1_000_000;
 const MINUTE: Time = 60_000;
 
+fn map_of(founders: NodeId, lag: Time) -> Map {
+    let info = |id| NodeInfo { id, client_address: format!("node:{id}"), ..Default::default() };
+    let (mut map, members) = (Map::default(), (0..founders).map(info).collect());
+    map.apply(&Command::Bootstrap { members, partitions: 1 }).unwrap();
+    map.apply(&Command::RaiseClockLag { to: lag as u64 }).unwrap();
+    map
+}
+
 /// Node 0 of a new cluster, and one of its shards. Times are given as distances from `NOW`.
 struct Asker(Timekeeper, Timeline);
 
 impl Asker {
     /// It has just asked round 1.
     fn one_of(founders: NodeId) -> Self {
-        let info = |id| NodeInfo { id, client_address: format!("node:{id}"), ..Default::default() };
-        let (mut map, members) = (Map::default(), (0..founders).map(info).collect());
-        map.apply(&Command::Bootstrap { members, partitions: 1 }).unwrap();
-        let clocks = Clocks { monotonic: 0, wall: NOW };
+        Self::with_lag(founders, 0)
+    }
+
+    fn with_lag(founders: NodeId, lag: Time) -> Self {
+        let (map, clocks) = (map_of(founders, lag), Clocks { monotonic: 0, wall: NOW + lag });
         let mut keeper =
             Timekeeper::new(0, ClusterClock::new(clocks), &Settings::default(), clocks);
         keeper.handle_map(&map);
@@ -102,13 +111,13 @@ fn a_bare_majority_whose_steady_clocks_disagree_starts_no_hold_and_stamps_no_cha
 
 /// The node that is down may have been set back too.
 #[test]
-fn a_wall_clock_that_went_back_leaves_ends_in_doubt_until_it_is_outvoted() {
+fn a_wall_clock_that_went_back_leaves_starts_and_ends_in_doubt_until_it_is_outvoted() {
     let mut asker = Asker::one_of(3);
     asker.hear(1, 0, -MINUTE);
     assert_eq!((asker.is_after(1, -1_000), asker.tell(1, Moment::unix_time)), (None, None));
-    assert_eq!((asker.start(1), asker.stamp(1)), (Some(0), Some(Some(0))));
+    assert_eq!((asker.start(1), asker.stamp(1)), (None, Some(Some(0))));
     asker.hear(2, 0, 0);
-    assert_eq!(asker.is_after(1, -1_000), Some(true));
+    assert_eq!((asker.start(1), asker.is_after(1, -1_000)), (Some(0), Some(true)));
 }
 
 #[test]
@@ -166,20 +175,72 @@ fn a_process_that_starts_before_the_lag_catches_up_before_it_has_that_lowered() 
     assert_eq!((asker.0.is_wall_before_lag(), asker.0.wall_lead()), (true, 0));
 }
 
+/// The wall clocks have stepped back by `NOW`, and less this lag they have just reached 1970.
+const OLD_LAG: Time = 2 * NOW;
+const WALL: Time = OLD_LAG + 1 - NOW;
+
+/// The leader has proposed a lower lag, which would leave cluster time where it was.
+fn after_a_step_to_1970() -> Asker {
+    let mut asker = Asker::with_lag(3, OLD_LAG);
+    asker.0.clocks.wall = NOW + WALL;
+    asker
+}
+
+impl Asker {
+    fn steady(&self) -> Time {
+        self.0.own_reading().steady - NOW
+    }
+
+    fn lower_lag(&mut self) {
+        self.0.handle_map(&map_of(3, WALL));
+    }
+
+    fn hear_anew(&mut self, steady: [Time; 2]) {
+        self.ask();
+        (1..).zip(steady).for_each(|(peer, steady)| self.hear(peer, steady, WALL));
+    }
+}
+
+/// A peer may have gone back since, and started a hold with this node.
 #[test]
-fn a_process_starts_neither_before_the_floor_nor_after_its_wall_clock() {
-    let start_by = |wall| {
-        let (mut map, clocks) = (Map::default(), Clocks { monotonic: 5, wall });
-        let (to, floor) = (2 * NOW as u64, NOW as u64);
-        map.apply(&Command::found(vec![NodeInfo::default()], 1)).unwrap();
-        map.apply(&Command::RaiseClockLagFar { from: 0, to, floor }).unwrap();
-        let mut keeper =
-            Timekeeper::new(0, ClusterClock::new(clocks), &Settings::default(), clocks);
-        keeper.handle_map(&map);
-        keeper.estimate.own_time(clocks) as Time
-    };
-    let walls = [3 * NOW + MINUTE, 3 * NOW - MINUTE, NOW + MINUTE, NOW - MINUTE];
-    assert_eq!(walls.map(start_by), [NOW + MINUTE, NOW, NOW, NOW - MINUTE]);
+fn a_node_that_went_back_catches_up_with_no_answer_from_before_a_lower_lag() {
+    let mut asker = after_a_step_to_1970();
+    asker.hear_anew([0, 0]);
+    asker.lower_lag();
+    assert_eq!(asker.steady(), 1 - NOW);
+    asker.hear_anew([0, 0]);
+    assert_eq!(asker.steady(), 0);
+}
+
+/// See journal/new-step-back-to-1970.md. The third node stays where it was.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_lower_lag_that_reaches_the_nodes_one_by_one_ends_no_hold() {
+    let [mut first, mut second] = [after_a_step_to_1970(), after_a_step_to_1970()];
+    first.hear_anew([0, 0]);
+    let late_answer = first.steady();
+    first.lower_lag();
+    first.hear_anew([second.steady(), 0]);
+
+    second.hear(1, late_answer, WALL);
+    let start = second.start(1).unwrap();
+    second.lower_lag();
+    second.hear_anew([first.steady(), 0]);
+    let has_ended = second.is_after(second.0.round, start + MINUTE).unwrap();
+    assert!(!has_ended, "known bug: a hold of a minute has ended at once");
+}
+
+#[test]
+fn status_blames_neither_of_two_steady_clocks_that_disagree() {
+    for (steady, wall) in [(-200, -200), (-200, 0), (200, 200)] {
+        let mut asker = Asker::one_of(3);
+        asker.hear(1, steady, wall);
+        assert_eq!(asker.tell(1, Moment::lag), None);
+        let problem = asker.0.status(asker.0.clocks).problem.unwrap();
+        assert!(problem.contains("0.2 s apart") && problem.contains("restarted"), "{problem}");
+        asker.hear(2, 0, 0);
+        assert_eq!(asker.0.status(asker.0.clocks).problem, None);
+    }
 }
 
 /// The third member, which has yet to answer, may have stepped too.
