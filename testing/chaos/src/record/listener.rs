@@ -18,6 +18,7 @@ const ROUND: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 struct Listener {
+    is_subscribed: bool,
     sharded_channels: HashSet<String>,
     sightings: Vec<Sighting>,
     strange: Option<String>,
@@ -77,6 +78,10 @@ impl Listener {
             if self.understand(&message).is_none() {
                 self.strange.get_or_insert_with(|| show(&message));
             }
+            // A removed node refuses the subscription, and would answer `PING` as to any client.
+            if !self.is_subscribed {
+                return Err(ErrorKind::ConnectionRefused.into());
+            }
         }
         Ok(())
     }
@@ -97,7 +102,11 @@ impl Listener {
             ["sunsubscribe", channel] => {
                 return self.sharded_channels.remove(channel).then_some(());
             }
-            ["psubscribe" | "pong", _] => return Some(()),
+            ["psubscribe", _] => {
+                self.is_subscribed = true;
+                return Some(());
+            }
+            ["pong", _] => return Some(()),
             _ => return None,
         };
         self.sightings.push(sighting(medium, name)?);
