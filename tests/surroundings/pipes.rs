@@ -109,3 +109,30 @@ fn no_command_panics_when_its_reader_has_left() {
         assert_eq!(command.status().unwrap().code(), Some(expected), "{line} ({PANIC} is a panic)");
     }
 }
+
+/// They free what the TLS library's random generator uses, and a thread in a handshake then aborts.
+#[test]
+fn no_library_destructor_runs_beside_the_threads_of_a_command_or_a_node() {
+    let (mut rig, folder) = (Rig::running(1), tempfile::tempdir().unwrap());
+    let (address, trace) = (rig.lab.cluster.client_address(0), folder.path().join("trace"));
+    let start = |line: &str| {
+        let mut command = command(line);
+        command.current_dir(&folder).env("LD_DEBUG", "files").stdout(Stdio::null());
+        command.stderr(File::create(&trace).unwrap());
+        Process::spawn(command).unwrap()
+    };
+    let outcome = |mut process: Process| {
+        (exit_code(&mut process), fs::read_to_string(&trace).unwrap().contains("calling fini"))
+    };
+    // This ends before any thread starts, and shows that the loader reports destructors.
+    assert_eq!(outcome(start("--version")), (Some(0), true));
+    assert_eq!(outcome(start(&format!("backup --to b --node {address}"))), (Some(0), false));
+    assert_eq!(outcome(start("backup --to missing --check")), (Some(1), false));
+
+    rig.lab.cluster.kill(0).unwrap();
+    let config = rig.lab.cluster.folder().config_path(0);
+    let mut node = start(&format!("node --config {}", config.display()));
+    rig.fill();
+    node.signal(Signal::TERM).unwrap();
+    assert_eq!(outcome(node), (Some(0), false));
+}

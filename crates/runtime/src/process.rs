@@ -62,7 +62,15 @@ impl NodeArgs {
 }
 
 /// Writes the log's last lines and any error to standard error. Return the result from `main`.
+///
+/// Once `main` has returned, the process ends without the exit handlers of C libraries. They would
+/// free the state of TLS under threads that still use it, which aborts the process.
 pub fn exit_code(result: Result<()>) -> ExitCode {
+    extern "C" fn exit_now<const CODE: i32>() {
+        signal_hook::low_level::exit(CODE)
+    }
+    // SAFETY: the handler only calls `_exit`. As the last to be registered, it is the first to run.
+    unsafe { libc::atexit(if result.is_ok() { exit_now::<0> } else { exit_now::<1> }) };
     logging::finish(
         result.as_ref().err().map(|error| format!("error: {error:#}\n")).unwrap_or_default(),
     );
