@@ -222,8 +222,8 @@ fn two_drill_folders_do_not_serve_while_the_real_node_is_down() {
     assert!(matches!(reply, OwnedReply::Integer(1)), "known bug: a sold seat is free");
 }
 
-#[test]
-fn a_cluster_moves_back_beside_a_node_that_missed_the_move() {
+/// A stopped cluster whose nodes 0 and 1 have sold a seat at other addresses, while node 2 was dead.
+fn moved_away_and_back() -> Site {
     let mut home = Site::running(3, 0);
     home.run(0, "verify");
     home.kill(2).unwrap();
@@ -241,6 +241,12 @@ fn a_cluster_moves_back_beside_a_node_that_missed_the_move() {
     away.kill_all().unwrap();
 
     (0..2).for_each(|node| carry(&away, &home, node));
+    home
+}
+
+#[test]
+fn a_cluster_moves_back_beside_a_node_that_missed_the_move() {
+    let mut home = moved_away_and_back();
     home.start_all().unwrap();
     (0..2).for_each(|node| home.wait_for_log(node, "has moved, and has no vote"));
     let dry_run = force(&home, 0);
@@ -248,6 +254,21 @@ fn a_cluster_moves_back_beside_a_node_that_missed_the_move() {
     home.settle();
     home.await_seats(2);
     assert_eq!(home.call(2, &["GET", "away"]).as_str(), Some("1"));
+}
+
+#[test]
+fn a_cluster_that_moves_back_without_one_disk_gives_up_the_node_that_missed_the_move() {
+    let mut home = moved_away_and_back();
+    home.wipe(1);
+    home.start_all().unwrap();
+    home.wait_for_log(0, "has a data folder from a copy");
+    home.kill(2).unwrap();
+    eventually("both answer", || (0..2).all(|node| home.attempt(node, "status").0));
+    let dry_run = force(&home, 0);
+    assert!(dry_run.contains("given up for good: node 2"), "{dry_run}");
+    await_members(&mut home, 2);
+    home.await_seats(0);
+    assert_eq!(home.call(0, &["GET", "away"]).as_str(), Some("1"));
 }
 
 /// Moves a cluster, runs a drill where it was, and brings one of the drill's folders back.
