@@ -12,6 +12,7 @@ A copy of the cluster could add to the original's backup, if that had not grown 
 so a cluster whose nodes were all replaced by rebalancing keeps its place.
 
 **Cost.** A move of the whole cluster looks just like a copy, and needs a new place. So does the move of a cluster's only node, or of every node between two runs. The old place still restores.
+[Other cases](new-real-cluster-called-a-copy.md) were found later.
 
 **Limit.** Nothing tells a copy that keeps an address of its original, and a `head` of an earlier version has no addresses until its next run. The manual says so.
 

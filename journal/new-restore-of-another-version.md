@@ -13,6 +13,7 @@ The `restore` of 0.2.0 wrote every key, without the fences that [keep a stalled 
 which now carries the program's version. That of 0.3.0 carries none, and gets an error that names the node's. The `restore` of 0.2.0 starts with a `SET` of the marker, which gets the same error.
 
 **Limit.** The `import` of 0.2.0 has no marker and writes as an application does, so no node can refuse it. Nor is a `restore` of 0.2.0 refused that goes on from its own earlier marker.
+A later tester (a model) confirmed the first, in 3 of 3 runs: that `import` writes every key and succeeds, with no fence against late writes. The changelog had said that it wrote nothing, and now says not to run it.
 
 **Cost.** No restore or import while a running node has another version, even one whose bulk commands are the same. Each `SET` compares its key with the marker's name, which was not measured.
 

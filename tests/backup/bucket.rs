@@ -195,13 +195,15 @@ fn a_drop_that_another_overtakes_fails_and_damages_nothing() {
         fill(&source, round);
         site.run(&backup);
         bucket.base_hold.store(1, Relaxed);
-        let mut first = site.spawn(&drop_all);
+        let mut first = site.spawn_with_errors_in("said", &drop_all);
         wait_for(|| (bucket.base_hold.load(Relaxed) == 2).then_some(()));
         say(&source, [format!("DEL {round}:sold:1")]);
         site.run(&backup);
         site.run(&drop_all);
         bucket.base_hold.store(0, Relaxed);
         assert!(!wait_for(|| first.try_wait().unwrap()).success());
+        let said = std::fs::read_to_string(site.path("said")).unwrap();
+        assert!(said.contains("another backup is using it"), "{said}");
         assert_eq!(site.restored(&format!("--from {PLACE}")), contents(&source));
     }
     assert!(site.run(&drop_all).contains("in 1 files"));

@@ -110,22 +110,88 @@ fn a_copy_of_the_cluster_cannot_add_to_the_backup_of_its_original() {
     assert_eq!(site.restored("--from b"), contents(&source));
 }
 
+/// Released versions' heads have no addresses.
+#[test]
+fn a_refused_run_does_not_keep_the_real_cluster_from_a_backup_without_addresses() {
+    let site = Site::new();
+    let mut source = site.cluster(1, 4);
+    let backup = format!("backup --to b {}", node(&source));
+    (0..3).for_each(|_| restart(&mut source));
+    fill(&source, "old");
+    site.run(&backup);
+    let file = fs::read(site.path("b/head")).unwrap();
+    let (preamble, frame) = file.split_at(b"braidstream backup\n\x01".len());
+    let mut head: Value = serde_json::from_slice(&zstd::decode_all(frame).unwrap()).unwrap();
+    head.as_object_mut().unwrap().remove("addresses").unwrap();
+    let mut compressor = zstd::bulk::Compressor::new(0).unwrap();
+    compressor.include_checksum(true).unwrap();
+    let frame = compressor.compress(head.to_string().as_bytes()).unwrap();
+    fs::write(site.path("b/head"), [preamble, &frame].concat()).unwrap();
+
+    let mut twin = Cluster::open(site.plan(1, 4)).unwrap();
+    twin.edit_config(0, |config| config.cluster_id = source.config(0).cluster_id).unwrap();
+    restart(&mut twin);
+    site.refuses(&format!("backup --to b {}", node(&twin)), "of another cluster");
+    drop(twin);
+    say(&source, ["SET seat ada"]);
+    site.run(&backup);
+    assert_eq!(site.restored("--from b"), contents(&source));
+}
+
+fn move_node(cluster: &mut Cluster, id: u32) {
+    cluster.stop(id, PATIENCE).unwrap();
+    let move_it = |config: &mut Config| config.members[id as usize].control.port += 100;
+    cluster.ids().into_iter().for_each(|it| cluster.edit_config(it, move_it).unwrap());
+    cluster.edit_config(id, |config| config.listen.control = None).unwrap();
+    cluster.start(id).unwrap();
+    cluster.wait_until(PATIENCE, |status| status.is_settled()).unwrap();
+    say(cluster, [format!("SET moved {id}")]);
+}
+
 #[test]
 fn a_backup_goes_on_after_its_nodes_have_moved_one_at_a_time() {
     let site = Site::new();
     let mut source = site.cluster(3, 4);
     site.run(&format!("backup --to b {}", node(&source)));
     for id in source.ids() {
-        source.stop(id, PATIENCE).unwrap();
-        let move_it = |config: &mut Config| config.members[id as usize].control.port += 100;
-        source.ids().into_iter().for_each(|it| source.edit_config(it, move_it).unwrap());
-        source.edit_config(id, |config| config.listen.control = None).unwrap();
-        source.start(id).unwrap();
-        source.wait_until(PATIENCE, |status| status.is_settled()).unwrap();
-        say(&source, [format!("SET moved {id}")]);
+        move_node(&mut source, id);
         site.run(&format!("backup --to b {}", node(&source)));
     }
     assert_eq!(site.restored("--from b"), contents(&source));
+}
+
+#[test]
+fn a_run_that_finds_only_a_moved_node_waits_for_the_others() {
+    let site = Site::new();
+    let mut source = site.cluster(3, 4);
+    let backup = format!("backup --to b {}", node(&source));
+    site.run(&backup);
+    move_node(&mut source, 0);
+    let expected = contents(&source);
+    [1, 2].into_iter().for_each(|id| source.kill(id).unwrap());
+    let mut follower = site.spawn_with_errors_in("said", &format!("{backup} --follow"));
+    let said =
+        wait_for(|| fs::read_to_string(site.path("said")).ok().filter(|it| it.contains('\n')));
+    assert!(!said.contains("new place"), "{said}");
+    [1, 2].into_iter().for_each(|id| source.start(id).unwrap());
+    source.wait_healthy(PATIENCE).unwrap();
+    site.wait_for_backup("b");
+    assert_eq!(follower.try_wait().unwrap(), None);
+    assert_eq!(site.restored("--from b"), expected);
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_backup_goes_on_after_every_node_has_moved_between_two_runs() {
+    let site = Site::new();
+    let mut source = site.cluster(3, 4);
+    let backup = format!("backup --to b {}", node(&source));
+    site.run(&backup);
+    source.ids().into_iter().for_each(|id| move_node(&mut source, id));
+    let Err(error) = site.attempt(&backup) else { return };
+    assert!(error.contains("may be a copy"), "{error}");
+    site.run(&format!("backup --to new {}", node(&source)));
+    panic!("known bug: the real cluster needs a new place: {error}");
 }
 
 /// No stream shows that the histories differ, so the survey must.

@@ -73,6 +73,12 @@ impl Site {
         Process::spawn(self.command(line)).unwrap()
     }
 
+    pub fn spawn_with_errors_in(&self, file: &str, line: &str) -> Process {
+        let mut command = self.command(line);
+        command.stderr(fs::File::create(self.path(file)).unwrap());
+        Process::spawn(command).unwrap()
+    }
+
     /// What it printed, or else why it failed.
     pub fn attempt(&self, line: &str) -> Result<String, String> {
         let output = self.command(line).output().unwrap();

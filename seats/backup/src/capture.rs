@@ -36,6 +36,8 @@ const MAX_GOALS: u32 = 10;
 const TOO_SLOW: &str = "it was too far behind the cluster's writes, and got snapshots";
 const UNVOUCHED: &str = "the nodes' clocks disagree, so a change has no time";
 const SET_BACK: &str = "the cluster's clocks were set back, and this time has come before";
+const MAY_BE_A_COPY: &str = "no node answers where the backup last saw it, so this may be a copy of \
+                             its cluster, and cannot be told from one that has moved";
 
 /// One run of `backup`.
 pub struct Capture<'a> {
@@ -102,7 +104,7 @@ impl Capture<'_> {
         let position = head.as_ref().map(|head| head.position.clone());
         let consumer = Consumer::start(admin, transport, position);
         let consumer = consumer.map_err(explain)?;
-        let mut head = head.unwrap_or_else(|| Head {
+        let head = head.unwrap_or_else(|| Head {
             id: rand::random(),
             partitions: consumer.position().partitions(),
             segments: 0,
@@ -110,14 +112,9 @@ impl Capture<'_> {
             position: consumer.position().clone(),
             timeline: Timeline::default(),
             peak_memory_bytes: 0,
-            addresses: Default::default(),
+            addresses: surveyor.addresses(),
         });
-        ensure!(
-            !head.knows_only_elsewhere(&surveyor.addresses()),
-            "the backup has these nodes at other addresses, so they may be a copy of its cluster; \
-             back up to a new place"
-        );
-        head.addresses.extend(surveyor.addresses());
+        refuse_a_copy(&head, &mut surveyor, self.is_stopping)?;
         // Segments with no head are then a sure sign of damage.
         replace(&envelope::seal_json(&head)?)?;
         self.progress.set_length(head.partitions as u64);
@@ -160,6 +157,27 @@ impl Capture<'_> {
             }
         })
     }
+}
+
+/// A node that does not answer may be where the backup knows it, so it is waited for. The map's
+/// address for it proves nothing, since a copy's map has the original's.
+fn refuse_a_copy(head: &Head, surveyor: &mut Surveyor, is_stopping: &AtomicBool) -> Result<()> {
+    let (started, mut has_warned) = (Instant::now(), false);
+    while head.knows_only_elsewhere(&surveyor.addresses()) {
+        let silent = Vec::from_iter(surveyor.silent().filter(|id| head.addresses.contains_key(id)));
+        ensure!(!silent.is_empty(), "{MAY_BE_A_COPY}; back up to a new place");
+        ensure!(
+            started.elapsed() < PATIENCE && !is_stopping.load(Relaxed),
+            "{MAY_BE_A_COPY}. Start the nodes {silent:?}, which do not answer, and run it again; \
+             if they are gone for good, back up to a new place"
+        );
+        if !std::mem::replace(&mut has_warned, true) {
+            tracing::warn!(?silent, "waiting for nodes to show that this is not a copy");
+        }
+        std::thread::sleep(INTERVAL);
+        surveyor.refresh()?;
+    }
+    Ok(())
 }
 
 fn join(inspection: ScopedJoinHandle<Result<()>>) -> Result<()> {
@@ -314,6 +332,7 @@ impl Run<'_, '_> {
             self.trouble.clear();
         }
         self.head.peak_memory_bytes = self.head.peak_memory_bytes.max(memory_bytes);
+        // No sooner, or a run that is refused for its history would keep the real cluster out.
         self.head.addresses.extend(goal.addresses.clone());
         self.goals_reached += 1;
         self.commit()?;

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use braidstream_admin::{Admin, ClusterStatus, NodeState};
+use braidstream_replication::NodeId;
 use braidstream_seats::bulk::connect;
 use braidstream_seats::resp::OwnedReply;
 use braidstream_tail::{CommitPoint, Consumer, Progress, ensure_seat_store};
@@ -64,6 +65,16 @@ impl Surveyor {
     pub fn addresses(&self) -> Addresses {
         let members = self.status.nodes.iter().filter_map(|node| node.member.as_ref());
         members.map(|member| (member.id, member.control.to_string())).collect()
+    }
+
+    /// The members that did not answer last time.
+    pub fn silent(&self) -> impl Iterator<Item = NodeId> {
+        self.status.nodes.iter().filter(|node| node.member.is_none()).map(|node| node.id)
+    }
+
+    pub fn refresh(&mut self) -> Result<()> {
+        self.status = self.admin.status()?;
+        Ok(())
     }
 
     /// During a rebalance some partition is always between actives. So each commit point is kept
