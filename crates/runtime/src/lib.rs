@@ -45,7 +45,7 @@ use crate::dialer::Dialer;
 use crate::gateway::NodeGateway;
 use crate::gauges::Gauges;
 use crate::link_thread::{Message, Wiring};
-pub use crate::port::{AdminAnswer, ClientPort, Gateway, PortContext, SLOW_REQUEST};
+pub use crate::port::{AdminAnswer, ClientPort, Gateway, PortContext, SLOW_REQUEST, Traffic};
 pub use crate::process::{NodeArgs, exit_code};
 pub use crate::simple_port::{Route, Router, SimplePort};
 use crate::stopping::Signals;

@@ -18,7 +18,7 @@ use braidstream_replication::{Event, Identity, NodeId, PartitionId, Replicator, 
 
 use crate::event_log::EventLog;
 use crate::gauges::RecentDelays;
-use crate::port::{ClientPort, deliver};
+use crate::port::{ClientPort, Traffic, deliver};
 use crate::table_threads::ShardQueue;
 use crate::timing::{Timing, read_clocks};
 
@@ -61,6 +61,8 @@ pub struct Wiring<T: Table> {
     reports: Vec<(PartitionId, Report)>,
     /// What the port was last told.
     cut_off_from: Vec<NodeId>,
+    /// The port's, at the last vitals.
+    traffic: Traffic,
 }
 
 impl<T: Table> Wiring<T> {
@@ -85,6 +87,7 @@ impl<T: Table> Wiring<T> {
             connections,
             reports,
             cut_off_from: Vec::new(),
+            traffic: Traffic::default(),
         }
     }
 
@@ -179,7 +182,11 @@ impl<T: Table> Host<T> for Wiring<T> {
         }
     }
 
-    fn set_vitals(&mut self, vitals: Vitals) {
+    fn set_vitals(&mut self, mut vitals: Vitals) {
+        let before = std::mem::replace(&mut self.traffic, self.port.traffic());
+        // Clients share the line with the links, so a line that they fill is not narrow.
+        vitals.delays.sent_bytes += self.traffic.sent_bytes - before.sent_bytes;
+        vitals.delays.received_bytes += self.traffic.received_bytes - before.received_bytes;
         self.delays.record(&vitals.delays, self.timing.millis(Instant::now()));
         self.control.set_vitals(vitals);
     }

@@ -27,6 +27,10 @@ pub trait ClientPort: Send + Sync + 'static {
     /// runs on only to redirect its clients.
     fn note_removed(&self) {}
     fn connections(&self) -> u64;
+    /// Without it, a node whose clients fill its line may be taken for one with a narrow line.
+    fn traffic(&self) -> Traffic {
+        Traffic::default()
+    }
     /// For `status` and the metrics.
     fn activity(&self) -> ClientActivity {
         ClientActivity::default()
@@ -37,6 +41,13 @@ pub trait ClientPort: Send + Sync + 'static {
     fn hear(&self, _note: &[u8]) {}
     /// Stops reading, and sends the replies that are owed. The node goes on answering meanwhile.
     fn stop(&self);
+}
+
+/// What a client port has carried since it opened.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
 }
 
 /// The node, as its client port sees it. None of the calls waits.

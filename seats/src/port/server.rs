@@ -10,7 +10,7 @@ use braidstream_cluster::Map;
 use braidstream_net::{ClientAccess, Door, Poller};
 use braidstream_node::{Answer, Request};
 use braidstream_runtime::admin::ClientActivity;
-use braidstream_runtime::{ClientPort, Gateway, PortContext};
+use braidstream_runtime::{ClientPort, Gateway, PortContext, Traffic};
 
 use crate::commands::summarise;
 use crate::port::shared::{Shared, ThreadShare};
@@ -109,6 +109,11 @@ impl ClientPort for Port {
 
     fn connections(&self) -> u64 {
         self.shared.connections() as u64
+    }
+
+    fn traffic(&self) -> Traffic {
+        let counters = self.counters();
+        Traffic { sent_bytes: counters.bytes_written, received_bytes: counters.bytes_read }
     }
 
     fn activity(&self) -> ClientActivity {

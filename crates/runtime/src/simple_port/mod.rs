@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use self::counters::Counters;
 use self::server::{Message, Server};
 use crate::admin::ClientActivity;
-use crate::{ClientPort, PortContext};
+use crate::{ClientPort, PortContext, Traffic};
 
 /// Where a request goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,6 +79,10 @@ impl ClientPort for SimplePort {
 
     fn connections(&self) -> u64 {
         self.counters.lock().connections
+    }
+
+    fn traffic(&self) -> Traffic {
+        self.counters.lock().traffic
     }
 
     fn activity(&self) -> ClientActivity {
