@@ -149,6 +149,56 @@ fn a_line_that_was_narrow_before_a_pool_of_waiting_clients_came_is_named() {
     );
 }
 
+#[test]
+fn a_line_that_replies_to_clients_fill_is_not_narrow() {
+    clients_take_most_of_the_line(|path| path.from == 0, |key, _| vec!["GET", key]);
+}
+
+#[test]
+fn a_line_that_requests_from_clients_fill_is_not_narrow() {
+    clients_take_most_of_the_line(|path| path.to == 0, |key, value| vec!["SET", key, value, "NX"]);
+}
+
+/// Node 0's links get as little as in the tests above, but its clients move far more than any link.
+fn clients_take_most_of_the_line(
+    is_shared: fn(Path) -> bool,
+    request: for<'a> fn(&'a str, &'a str) -> Vec<&'a str>,
+) {
+    let rig = Rig::start(3, |_| {});
+    let (status, seed) = (rig.status(), rig.lab.cluster.client_address(0));
+    let keys = four_for_each_node([0, 1, 2].map(|node| keys_of(&status, node)));
+    let (hot_key, value) = (keys_of(&status, 0).pop().unwrap(), "v".repeat(500_000));
+    let (mut client, give_up) = (Client::new(None, PATIENCE), Instant::now() + PATIENCE);
+    while let Value::Error(text) = client.call_via(&seed, &["SET", &hot_key, &value]).unwrap() {
+        assert!(Instant::now() < give_up, "{}", text.escape_ascii());
+    }
+    rig.lab.network.trouble(Trouble::Rate(500_000), |it| is_shared(*it) && it.plane == Plane::Link);
+    let stop = AtomicBool::new(false);
+    let ask = || {
+        let mut client = Client::new(None, PATIENCE);
+        while !stop.load(Relaxed) {
+            client.call_via(&seed, &request(&hot_key, &value)).unwrap();
+            sleep(Duration::from_millis(20));
+        }
+    };
+    let blamed = scope(|scope| {
+        (0..8).for_each(|_| drop(scope.spawn(ask)));
+        scope.spawn(|| write_in_turn(&seed, &keys, 30_000, &stop));
+        let end = Instant::now() + WATCHING;
+        let looks = std::iter::from_fn(|| {
+            sleep(Duration::from_millis(100));
+            (Instant::now() < end).then(|| rig.lab.cluster.admin().status())
+        });
+        // A busy machine may delay a ping, but only a backlog gets this old.
+        let mut marks = looks.filter_map(|status| status.ok()?.map.slowness(0));
+        let blamed = marks.find(|it| it.cause.name() == "network" && it.delay_ms >= 1_000);
+        stop.store(true, Relaxed);
+        blamed
+    });
+    assert_eq!(blamed, None);
+    rig.finish();
+}
+
 /// `connections` gives each connection's keys, from those that each node serves.
 fn a_narrow_line_is_named(
     is_narrow: fn(Path) -> bool,

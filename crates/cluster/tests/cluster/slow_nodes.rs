@@ -311,6 +311,23 @@ fn a_narrow_line_that_also_has_more_of_the_load_is_slow() {
     assert_eq!(slow, [(SICK, SlowCause::Network)], "known bug: the narrow line is not named");
 }
 
+#[test]
+fn a_node_that_sends_little_while_uploads_fill_its_downlink_is_not_slow() {
+    let slow = |own_received| {
+        let mut world = World::running(3, 16);
+        let peer = (300_000, 0, 450_000);
+        for (node, line) in (0..).zip([(120_000, 5_000, own_received), peer, peer]) {
+            let (sent_bytes, backlog_ms, received_bytes) = line;
+            let delays = Delays { sent_bytes, backlog_ms, received_bytes, ..Delays::default() };
+            world.delays.insert(node, delays);
+        }
+        world.run(3_000);
+        slow_nodes(&world)
+    };
+    assert_eq!(slow(1_250_000), []);
+    assert_eq!(slow(500_000), [(SICK, SlowCause::Network)]);
+}
+
 /// What each node receives between two vitals, and the peers to which its changes queue.
 fn slow_nodes_on_downlinks(lines: [(u64, &[NodeId]); 3]) -> Vec<(NodeId, SlowCause)> {
     let mut world = World::running(3, 16);

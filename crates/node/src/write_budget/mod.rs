@@ -439,6 +439,30 @@ mod tests {
         }
     }
 
+    /// Each disk takes the changes of three nodes, and small writes queue behind them.
+    fn first_wait_on_full_disks(bytes_per_milli: u64) -> Millis {
+        let budget = WriteBudget::new(&Settings::default());
+        let held = take_all(&budget, 0, 500_000, Conditions { bytes_at_disks: 32 * MIB, ..USUAL });
+        3 * 500_000 * held.len() as u64 / bytes_per_milli
+    }
+
+    #[test]
+    fn a_loaders_first_writes_leave_slow_disks_time_for_others() {
+        let wait = first_wait_on_full_disks(4_000);
+        assert!(wait < Settings::default().answer_limit, "{wait} ms");
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug:")]
+    fn a_full_disk_has_no_longer_a_queue_than_a_full_line() {
+        let [line, disk] = [0, 32 * MIB].map(|bytes_at_disks| {
+            let budget = WriteBudget::new(&Settings::default());
+            saturate_with(&budget, 5_000, &[100_000; 48], Conditions { bytes_at_disks, ..USUAL }).0
+        });
+        assert!(line < 400, "{line} ms on a full line");
+        assert!(disk < line * 3 / 2, "known bug: a write waits {disk} ms, against {line} ms");
+    }
+
     #[test]
     fn a_loader_does_not_shut_out_another_heavy_writer() {
         let budget = WriteBudget::new(&Settings::default());

@@ -31,8 +31,8 @@ impl Pace {
         let (least, at_disks) = (most.div_ceil(RANGE), most.div_ceil(DISK_PART));
         Self {
             usual: Window::new(PERIOD, DECAY, least, least..=most),
-            // Late commits raise it slowly, so it starts half way.
-            at_disks: Window::new(DISK_PERIOD, DISK_DECAY, at_disks.div_ceil(2), least..=at_disks),
+            // Late commits raise it slowly, but full disks must take all nodes' first writes in time.
+            at_disks: Window::new(DISK_PERIOD, DISK_DECAY, 2 * least, least..=at_disks),
         }
     }
 

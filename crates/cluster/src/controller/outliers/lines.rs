@@ -39,8 +39,7 @@ impl Lines {
     }
 
     pub fn narrowness(&self, view: &View, node: NodeId) -> Option<Slowness> {
-        narrow_uplink(view, node, &self.sent)
-            .or_else(|| narrow_downlink(view, node, &self.received))
+        narrow_uplink(view, node, self).or_else(|| narrow_downlink(view, node, &self.received))
     }
 }
 
@@ -53,11 +52,15 @@ fn total(samples: &Samples, node: NodeId) -> u64 {
 /// Clients that wait for their answers soon all wait at that node, and its peers then get about as
 /// much to send as it does. So for such peers, what they carried just before counts too, and so
 /// does what their probes show. Probes are not held against a node with more of the load.
-fn narrow_uplink(view: &View, node: NodeId, sent: &Samples) -> Option<Slowness> {
+/// Nor is anything held against one that receives far more, since a full downlink drops acknowledgements.
+fn narrow_uplink(view: &View, node: NodeId, lines: &Lines) -> Option<Slowness> {
+    let Lines { sent, received } = lines;
     let (cause, delays) = (SlowCause::Network, |node| Some(&view.vitals(node)?.delays));
     let Limit { floor_ms, ratio, .. } = limit(cause);
     let own = delays(node).filter(|it| it.backlog_ms >= floor_ms * BUSY_ALLOWANCE)?;
     let peers = view.nodes.keys().filter(|&&peer| view.is_responsive(&view.nodes[&peer]));
+    let own_received = total(received, node);
+    let peers = peers.filter(|&&peer| total(received, peer) >= own_received - own_received / 3);
     let carried_more = |peer| {
         let far_more = own.sent_bytes.saturating_mul(BUSY_RATIO);
         sent.iter().filter(|&&(_, of, bytes)| of == peer && bytes > far_more).count()
