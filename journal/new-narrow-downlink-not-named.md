@@ -11,7 +11,7 @@ When one node's downlink narrowed under large writes, it often kept its actives,
 **Fix.** A heartbeat says what the node received, and to which peers its changes queue. A node is slow if most peers' changes queue for it and not for most others, while two peers receive more.
 On equal lines nobody receives more than the node whose line is full, so neither a refill nor a [hot tag](k64-hot-tag-moves-actives.md) counts. The tester's script then named the node in 8 of 8 clusters, after 1.5 to 2.1 s.
 
-**Cost.** Two fields in the heartbeat. A narrow downlink that still receives more than all but one of its peers is judged only by its round trip.
+**Cost.** It first [blamed nodes for their clients' uploads](new-hot-uploads-called-slow.md). Two fields in the heartbeat. A narrow downlink that still receives more than all but one of its peers is judged only by its round trip.
 
 **Tests.** `a_downlink_that_is_full_with_less_than_its_peers_receive_is_slow` in `crates/cluster/tests/cluster/slow_nodes.rs`, and on real nodes
 `a_node_whose_links_bring_less_than_its_peers_do_gives_up_its_actives` in `tests/sick_nodes/slow_lines.rs`.

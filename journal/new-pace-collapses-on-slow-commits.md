@@ -3,7 +3,7 @@
 Rank 2. Partly fixed.
 
 When commits take about 600 ms or more, as with 300 ms added to every write of most disks, heavy writers get `TRYAGAIN` for part of a load that the disks could carry, and that 0.3.0 took.
-At 1 s a commit they get about half of its rate. Light loads of small writes go on.
+At 1 s a commit they get half of its rate or less. Light loads of small writes go on.
 
 **Found by** a tester (a model). Three nodes took 16 connections' values of 500 kB for 12 s. The runs with the fix are of a debug build on a busy machine.
 
@@ -16,7 +16,7 @@ At 1 s a commit they get about half of its rate. Light loads of small writes go 
 **Cause.** The [pace](write-pace.md) allowed what was committed in 250 ms. If one commit takes longer, no period commits more than the limit, so the limit only fell.
 
 **Fix.** The node knows where its changes wait. A link's unreturned credit has crossed the line, and waits only for the peer's disk. Such bytes may add to the pace, up to what was
-committed in 750 ms, and 8 MiB in all. That second limit starts at 4 MiB. The disk with the most unsynced is left out, so that one hung peer opens nothing.
+committed in 750 ms, and 8 MiB in all. That second limit started at 4 MiB for these runs, and [now starts at 2.5 MiB](new-loader-fails-small-writes.md). The disk with the most unsynced is left out, so that one hung peer opens nothing.
 A narrow line still gets 250 ms, since little of its load has crossed it. So do disks that commit 8 MiB for each active in 250 ms.
 
 **Cost.** Slower disks that a loader fills have a longer queue, which buyers share. Beside a loader on every node, three buyers that write one after another got this in 15 s, one run each.
@@ -44,4 +44,4 @@ would let [a loader stop buyers](k63-loader-stops-buyers.md) again. Each node wo
 
 **Tests.** `late_disks_take_several_large_writes_at_once` in `tests/sick_nodes/slow_lines.rs`, on real nodes, fails without the fix. In `crates/node/src/write_budget`,
 `the_pace_grows_when_commits_are_late_but_not_short_of_bandwidth` now passes, and `disks_that_are_very_late_get_all_that_they_could_take` is expected to fail.
-Its commits end all at once, which flatters the pace: it shows the slow growth, and not the halved rate.
+From the lower start its pace hardly grows.

@@ -32,7 +32,7 @@ impl Pace {
         Self {
             usual: Window::new(PERIOD, DECAY, least, least..=most),
             // Late commits raise it slowly, but full disks must take all nodes' first writes in time.
-            at_disks: Window::new(DISK_PERIOD, DISK_DECAY, 2 * least, least..=at_disks),
+            at_disks: Window::new(DISK_PERIOD, DISK_DECAY, least * 5 / 2, least..=at_disks),
         }
     }
 

@@ -1,0 +1,16 @@
+# A hot key's readers get a healthy node called slow
+
+Rank 2. Fixed.
+
+A node whose uplink was full of replies lost its actives again and again, and other writers got `AMBIGUOUS`.
+
+**Found by** a tester (a model). Three nodes had equal lines of 100 Mbit/s. Beside a pool of writers, 16 connections read one value of 500 kB. Its node was called slow in 7 of 7 runs.
+
+**Cause.** The rule for [narrow uplinks](new-narrow-uplink-not-named.md) counted only the links' bytes. Replies took most of the line, so the node had a backlog while it seemed to send little.
+
+**Fix.** The client port counts its bytes, and the node adds them to what it reports as sent and received. Nobody was then called slow in 6 runs of 40 s. Narrow uplinks were still named, after 1.5 to 6.8 s on a busy machine.
+
+**Cost.** The node cannot tell whether clients use the links' line. If they have another, their bytes can hide a narrow one, or make two peers seem faster than a node that its own writes fill.
+Separate figures in the heartbeat would let the controller ask for both comparisons. We did not try that. Other programs' traffic still looks like a narrow line, and so does that of an application's own port without `ClientPort::traffic`.
+
+**Test.** `a_line_that_replies_to_clients_fill_is_not_narrow` in `tests/sick_nodes/slow_lines.rs`.
