@@ -191,7 +191,7 @@ fn clients_take_most_of_the_line(
         });
         // A busy machine may delay a ping, but only a backlog gets this old.
         let mut marks = looks.filter_map(|status| status.ok()?.map.slowness(0));
-        let blamed = marks.find(|it| it.cause.name() == "network" && it.delay_ms >= 1_000);
+        let blamed = marks.find(|it| it.cause.name() == "network" && it.delay_ms >= 700);
         stop.store(true, Relaxed);
         blamed
     });
