@@ -13,4 +13,4 @@ A node whose uplink was full of replies lost its actives again and again, and ot
 **Cost.** The node cannot tell whether clients use the links' line. If they have another, their bytes can hide a narrow one, or make two peers seem faster than a node that its own writes fill.
 Separate figures in the heartbeat would let the controller ask for both comparisons. We did not try that. Other programs' traffic still looks like a narrow line, and so does that of an application's own port without `ClientPort::traffic`.
 
-**Test.** `a_line_that_replies_to_clients_fill_is_not_narrow` in `tests/sick_nodes/slow_lines.rs`.
+**Test.** `a_line_that_replies_to_clients_fill_is_not_narrow` in `tests/sick_nodes/slow_lines.rs`. Without the fix it failed in 3 of 6 runs on a busy machine, where a late ping can name the node first, which it lets pass.
