@@ -15,10 +15,10 @@ While a loader fills most nodes' disks of about 40 MB/s or less, other clients' 
 | 1 MiB | 0 | 8 |
 | 1.5 MiB | 0 | 6 |
 | 2 MiB | 0 in six, and 1 | 0 in four, and 1, 2, 2 |
-| 2.5 MiB | 0, 0, 0, 1, 1 | 0 in five |
+| 2.5 MiB | 0 in five, and 1, 1 | 0 in six |
 | 3 MiB | 1, 1, 2 | 0, 0, 0 |
 
-**Cost.** Very late disks get their rate later, or not at all. From 2 MiB, disks 300 ms late stored 212 values in 12 s, against 263 from 4 MiB, and disks 500 ms late 51 against 92. The unit test's commits of 1 s made 116 writes, against over 400, so we lowered its floor to 100.
+**Cost.** Very late disks get their rate later, or not at all. Disks 300 ms late stored 226 values in 12 s, against 263 from 4 MiB, and disks 500 ms late 43 against 92. The unit test's commits of 1 s made 116 writes from 2 MiB, against over 400, so we lowered its floor to 100.
 
 **What is left.** A full disk's queue counts as waiting for disks, so it keeps the longer period: a small write's median was 0.8 s, against 0.5 s with the shorter one. Mending that needs a measure of a disk's delay apart from its bandwidth.
 
