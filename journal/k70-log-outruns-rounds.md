@@ -1,8 +1,8 @@
 # With many partitions, the log outgrows its bound
 
-Rank 3. Fixed.
+Rank 3. Partly fixed.
 
-While checkpoints hung or fell far behind, the data folder grew past its documented bound.
+While checkpoints hang or fall far behind, the data folder stops growing, but it [can pass its documented bound](new-full-log-passes-the-bound.md) first: 3,283 MiB against 2,812 under heavy overwrites.
 
 At first nothing slowed the writes when checkpoints fell behind. With 16,384 partitions and 180 MB/s of overwrites on one node, the folder passed its documented bound.
 
@@ -41,6 +41,8 @@ A round also goes unpaced while the log is full. The bound goes by the larger of
 Our first try counted the bytes written to the log, and the test's folder still reached 20 floors. Its entries compress well, so the files were mostly zeros written ahead. A reused segment is as long as
 it ever was, too. The bound now counts the files' lengths.
 
+That limit on the log alone [stopped a healthy node](new-scripts-fill-the-log.md). The folder must now be near its bound too.
+
 **Cost of that.** A node that is alone, or whose peers' logs are full too, serves no reads either until a round ends. A snapshot that it is taking starts again if that takes over 10 s.
 
 **Tests.** In `crates/log/tests/store`, `a_round_does_not_sleep_for_milliseconds_on_each_image` and `disk_use_levels_off_when_rounds_are_slower_than_the_writes`
@@ -48,6 +50,8 @@ each fail without their fix. The second runs on the store's threads, since the p
 
 That tester also found its first version too weak: three rounds against twelve floors, with no count of writes and no sign of levelling off. It now makes 1,001 writes, over about 28 rounds, against
 the documented eight floors, and its last two thirds may peak at most one floor above its first. Both peaked at 5.3 floors. The test before the fix allowed four times the usual size, which is 25.
+
+For a while that test gave its images at once if the log was full, so it no longer needed the slowing. It now fails if the log is ever full.
 
 `disk_use_levels_off_when_a_round_stands_still` reached 20 floors before. It and two like it, with a busy copy and a hung table, also see the log go on and load it again.
 `a_node_whose_checkpoints_hang_refuses_writes_until_they_go_on`, in `tests/storage`, runs a real node at the real sizes, and fails without the second part. Its form with three nodes is ignored, since it takes a minute.

@@ -39,6 +39,8 @@ struct Rounds {
     segment_limit: u64,
     /// The most data that there has been since the last round began.
     peak_data_bytes: u64,
+    /// The same as the last round began, or the size of the whole images then if that is more.
+    earlier_peak_bytes: u64,
     /// The last round found that most of what the files hold is gone.
     is_wasteful: bool,
     /// The log's age when the round first had only busy copies left to wait for.
@@ -80,6 +82,7 @@ impl Checkpointer {
             files,
             segment_limit: 0,
             peak_data_bytes: 0,
+            earlier_peak_bytes: 0,
             is_wasteful: false,
             stalled_at: None,
             owe_whole: BTreeSet::new(),
@@ -210,6 +213,7 @@ impl Rounds {
                 < horizon.min(shared.last_entry[index].load(Relaxed))
         });
         (self.manifest.round_cut, self.outstanding) = (Some(cut), Some(wanted.len()));
+        self.earlier_peak_bytes = self.peak_data_bytes.max(self.manifest.whole_bytes());
         (self.peak_data_bytes, self.stalled_at) = (shared.data_bytes.load(Relaxed), None);
         let mut state = shared.state.lock();
         let request = |Wanted { partition, is_whole: merges }| {
@@ -297,7 +301,9 @@ impl Rounds {
         let length = self.writer.unwritten_bytes() as u64;
         let logged_before = shared.state.lock().stats.log_written_bytes;
         self.writer.write(&*self.disk)?;
-        let stats = &mut shared.state.lock().stats;
+        let mut state = shared.state.lock();
+        state.spare_file_bytes = self.writer.spare_bytes();
+        let stats = &mut state.stats;
         stats.checkpoint_written_bytes += length;
         // A saturated disk serves writers in turn, so only writes as large as the log's keep up.
         let logged = (stats.log_written_bytes - logged_before) as usize;
@@ -337,13 +343,15 @@ impl Rounds {
         self.draw_segment_limit();
         let first = shared.state.lock().first_segment;
         let freed = self.disk.segments_in(first..cut.segment)?;
-        let tolerated = 2 * (self.manifest.whole_bytes() + self.options.checkpoint_file_bytes);
+        let whole_bytes = self.manifest.whole_bytes();
+        let tolerated = 2 * (whole_bytes + self.options.checkpoint_file_bytes);
         self.is_wasteful = self.files.values().sum::<u64>() > tolerated;
         let mut state = shared.state.lock();
         state.free_segments.extend(freed);
         state.first_segment = cut.segment;
         state.closed_segments = state.closed_segments.split_off(&cut.segment);
         state.slack = state.slack.split_off(&cut.segment);
+        state.peak_data_bytes = self.earlier_peak_bytes.max(whole_bytes);
         state.stats.checkpoints_done += 1;
         state.stats.checkpoint_running = false;
         Ok(())
@@ -354,13 +362,15 @@ impl Rounds {
         for layer in self.manifest.layers() {
             superseded.remove(&layer.file);
         }
-        for file in superseded.into_keys() {
-            self.writer.retire(&*self.disk, file)?;
+        for (file, length) in superseded {
+            self.writer.retire(&*self.disk, file, length)?;
             self.files.remove(&file);
         }
-        let sizes = (self.files.values().sum(), self.manifest.whole_bytes());
-        let state = &mut *shared.state.lock();
-        (state.stats.checkpoint_bytes, state.whole_bytes) = sizes;
+        let whole_bytes = self.manifest.whole_bytes();
+        let mut state = shared.state.lock();
+        state.stats.checkpoint_bytes = self.files.values().sum();
+        state.spare_file_bytes = self.writer.spare_bytes();
+        state.peak_data_bytes = state.peak_data_bytes.max(whole_bytes);
         Ok(())
     }
 

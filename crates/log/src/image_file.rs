@@ -19,7 +19,8 @@ pub(crate) struct ImageWriter {
     file: Option<Box<dyn File>>,
     /// The number of the open file, or else of the next one.
     number: u64,
-    spares: Vec<u64>,
+    /// Each one's number and length.
+    spares: Vec<(u64, u64)>,
     written: u64,
     unwritten: Blocks,
     entry: Vec<u8>,
@@ -97,6 +98,10 @@ impl ImageWriter {
         self.unwritten.bytes().len()
     }
 
+    pub fn spare_bytes(&self) -> u64 {
+        self.spares.iter().map(|(_, length)| length).sum()
+    }
+
     /// Writes and syncs what is buffered. Left to pile up in the device's cache, it would delay
     /// a sync of the log.
     pub fn write(&mut self, disk: &dyn Disk) -> io::Result<()> {
@@ -107,7 +112,7 @@ impl ImageWriter {
         let file = match &mut self.file {
             Some(file) => file,
             none => none.insert(match self.spares.pop() {
-                Some(spare) => {
+                Some((spare, _)) => {
                     disk.rename(FileName::Checkpoint(spare), name).and_then(|()| disk.open(name))?
                 }
                 None => disk.create(name)?,
@@ -133,11 +138,11 @@ impl ImageWriter {
     }
 
     /// Keeps a superseded file for reuse, or else removes it.
-    pub fn retire(&mut self, disk: &dyn Disk, file: u64) -> io::Result<()> {
+    pub fn retire(&mut self, disk: &dyn Disk, file: u64, length: u64) -> io::Result<()> {
         if self.spares.len() == MAX_SPARE_FILES {
             return disk.remove(FileName::Checkpoint(file));
         }
-        self.spares.push(file);
+        self.spares.push((file, length));
         Ok(())
     }
 }

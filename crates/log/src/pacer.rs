@@ -35,8 +35,11 @@ const BRAKING_FLOORS: u64 = 2;
 const SLOWEST_FLOOR_TIME: Duration = Duration::from_secs(16);
 /// A longer pause would make the node look stuck.
 const MAX_PAUSE: Duration = Duration::from_millis(250);
-/// The log is full this many floors after it has become slowest.
+/// The log can be full from this many floors after it has become slowest...
 const LAST_FLOORS: u64 = 1;
+/// ...if the folder takes this many, plus 2.5 times the data. Its documented bound is one floor
+/// more, which is left for the checkpoint file being written, so that does not count.
+const FULL_FOLDER_FLOORS: u64 = 7;
 
 /// The lengths of log at which it is first slowed, and at which it is slowest.
 fn braking_range(data_bytes: u64, floor_bytes: u64) -> (u64, u64) {
@@ -44,9 +47,15 @@ fn braking_range(data_bytes: u64, floor_bytes: u64) -> (u64, u64) {
     (long, long + BRAKING_FLOORS * floor_bytes + data_bytes / 8)
 }
 
-/// The length at which the log takes no more until a round has freed some of it (rule D1).
+/// The length below which the log is never full, whatever the checkpoint files take. They come
+/// close to the folder's bound in a healthy node.
 pub(crate) fn log_limit(data_bytes: u64, floor_bytes: u64) -> u64 {
     braking_range(data_bytes, floor_bytes).1 + LAST_FLOORS * floor_bytes
+}
+
+/// The folder's size below which the log is never full, however long it is.
+pub(crate) fn folder_limit(data_bytes: u64, floor_bytes: u64) -> u64 {
+    FULL_FOLDER_FLOORS * floor_bytes + data_bytes * 5 / 2
 }
 
 /// How long the log rests after it has written this much, so that it does not outrun the rounds

@@ -114,8 +114,11 @@ pub(crate) struct State {
     pub supplied: VecDeque<Supplied>,
     /// How far the log must be synced before the images so far can be published.
     pub imaged: Position,
-    /// How large the published layers would be as whole images.
-    pub whole_bytes: u64,
+    /// The most data, in memory or as whole images, that the log has been written beside. A
+    /// deletion must not lower the limits under a log that is already there.
+    pub peak_data_bytes: u64,
+    /// The size of the checkpoint files that are kept for reuse.
+    pub spare_file_bytes: u64,
     /// How long the log has ever been full.
     pub full_time: Duration,
     pub stopping: bool,

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::MutexGuard;
 
-use crate::pacer::{Pacer, log_limit, log_pause};
+use crate::pacer::{Pacer, folder_limit, log_limit, log_pause};
 use crate::store::{Shared, State};
 use crate::{Checkpointer, Error, Log, Stats};
 
@@ -85,7 +85,8 @@ fn run_log(mut log: Log, notify: &Notify) -> Result<(), Error> {
     let floor_bytes = log.options().log_floor_bytes;
     let (mut state, mut looked_at) = (shared.state.lock(), Instant::now());
     while !state.stopping && !shared.has_failed() {
-        let is_full = is_log_full(&shared, &state, floor_bytes);
+        state.peak_data_bytes = state.peak_data_bytes.max(shared.data_bytes.load(Relaxed));
+        let is_full = is_log_full(&state, floor_bytes);
         let last_look = std::mem::replace(&mut looked_at, Instant::now());
         if is_full != shared.is_log_full.load(Relaxed) {
             shared.is_log_full.store(is_full, Relaxed);
@@ -128,12 +129,15 @@ fn run_log(mut log: Log, notify: &Notify) -> Result<(), Error> {
     Ok(())
 }
 
-/// No round can free the head, so that does not count. Data that has just been deleted, or that
-/// the host has yet to count after a start, does.
-fn is_log_full(shared: &Shared, state: &State, floor_bytes: u64) -> bool {
+/// Whether the log must take no more until a round has freed some of it (rule D1). No round can free
+/// the head, so that is no part of its length. Free segments are used up before the folder grows.
+fn is_log_full(state: &State, floor_bytes: u64) -> bool {
     let slack = state.slack.range(..state.head.segment);
-    let taken: u64 = state.closed_segments.iter().chain(slack).map(|(_, bytes)| bytes).sum();
-    taken >= log_limit(shared.data_bytes.load(Relaxed).max(state.whole_bytes), floor_bytes)
+    let closed: u64 = state.closed_segments.iter().chain(slack).map(|(_, bytes)| bytes).sum();
+    let head = state.head_bytes + state.slack.get(&state.head.segment).unwrap_or(&0);
+    let checkpoints = state.stats.checkpoint_bytes + state.spare_file_bytes;
+    closed >= log_limit(state.peak_data_bytes, floor_bytes)
+        && closed + head + checkpoints >= folder_limit(state.peak_data_bytes, floor_bytes)
 }
 
 fn run_checkpointer(mut checkpointer: Checkpointer, notify: &Notify) -> Result<(), Error> {

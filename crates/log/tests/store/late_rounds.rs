@@ -4,7 +4,9 @@ use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
 use braidstream_log::{Event, FakeDisk, Loaded, Offer, Options, Store, Threads};
-use braidstream_replication::journal::{Replay, put_entry};
+use braidstream_replication::journal::{Image, Replay, put_entry};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
 
 use crate::model::{Digest, Hung, PARTITIONS, entry, kind, load_tiny};
 
@@ -18,6 +20,8 @@ struct Host {
     synced: Receiver<()>,
     states: [Digest; PARTITIONS],
     token: u64,
+    /// How many of the partitions take writes.
+    partitions: usize,
 }
 
 impl Host {
@@ -31,13 +35,14 @@ impl Host {
             Event::ImageWanted | Event::CommitTook(_) | Event::LogFull(_) => {}
         };
         let threads = Threads::spawn(log, checkpointer, notify).unwrap();
-        Self { disk, store, threads, synced, states: Default::default(), token: 0 }
+        let states = Default::default();
+        Self { disk, store, threads, synced, states, token: 0, partitions: PARTITIONS }
     }
 
     /// Returns whether the write was confirmed. If not, it waits for the full log.
     fn write(&mut self, bytes: usize) -> bool {
         self.token += 1;
-        let (partition, mut batch) = (self.token as usize % PARTITIONS, Vec::new());
+        let (partition, mut batch) = (self.token as usize % self.partitions, Vec::new());
         let change = entry(kind::CHANGE, self.token, bytes);
         put_entry(&mut batch, partition as u16, &change);
         self.states[partition].replay(&change).unwrap();
@@ -77,18 +82,20 @@ impl Host {
     }
 }
 
+fn floors(count: usize) -> usize {
+    count * Options::tiny(1, 1).log_floor_bytes as usize
+}
+
 /// The documented 2 GiB is eight floors. These partitions hold next to no data.
 fn allowed_bytes() -> usize {
-    8 * Options::tiny(1, 1).log_floor_bytes as usize
+    floors(8)
 }
 
 #[test]
 fn disk_use_levels_off_when_rounds_are_slower_than_the_writes() {
     let (mut host, mut supplied_at) = (Host::start(), Instant::now());
     let sizes = [(); 1001].map(|()| {
-        if !host.write(40) {
-            host.let_rounds_go_on(|| None);
-        }
+        assert!(host.write(40), "slowing the log was not enough");
         if supplied_at.elapsed() >= Duration::from_millis(100) && host.supply(|| None) {
             supplied_at = Instant::now();
         }
@@ -123,6 +130,69 @@ fn check_a_round_that_stands_still(first: fn() -> Option<Offer>) {
 #[test]
 fn disk_use_levels_off_when_a_round_stands_still() {
     check_a_round_that_stands_still(|| None);
+}
+
+#[test]
+fn the_log_is_not_full_while_the_folder_has_room() {
+    let mut host = Host::start();
+    assert!((0..40).any(|_| !host.write(1000)), "the log did not fill");
+    let size = host.disk.used_bytes();
+    assert!(size >= allowed_bytes() - floors(1), "the log was full in a folder of {size} bytes");
+}
+
+#[test]
+fn deleting_the_data_does_not_make_a_long_log_full() {
+    let mut host = Host::start();
+    host.store.set_data_bytes(floors(32) as u64);
+    while host.disk.used_bytes() < floors(12) {
+        assert!(host.write(1000));
+    }
+    host.store.set_data_bytes(0);
+    assert!((0..3).all(|_| host.write(1000)), "the deletion stopped the log");
+}
+
+/// An image that does not compress.
+struct Noise {
+    random: Xoshiro256PlusPlus,
+    entries: usize,
+    is_delta: bool,
+}
+
+impl Image for Noise {
+    fn is_delta(&self) -> bool {
+        self.is_delta
+    }
+
+    fn next_entry(&mut self, out: &mut Vec<u8>) -> bool {
+        out.extend((0..1000).map(|_| self.random.random::<u8>()));
+        self.entries -= 1;
+        self.entries > 0
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_round_that_stands_still_beside_checkpoint_files_keeps_the_bound() {
+    let (mut host, began) = (Host { partitions: 1, ..Host::start() }, Instant::now());
+    let mut sizes = Vec::new();
+    // All of the data is overwritten in each round.
+    for (round, is_delta) in [(1, false), (2, true), (3, false)] {
+        assert!((0..3).all(|_| host.write(1000)));
+        while host.rounds() < round {
+            assert!(began.elapsed() < PATIENCE, "the round does not end");
+            // The next round cannot want an image before this one is counted.
+            if host.store.wanted_image().is_some() && host.rounds() < round {
+                let random = Xoshiro256PlusPlus::seed_from_u64(round);
+                let image = Noise { random, entries: 16, is_delta };
+                host.store.supply_image(0, Offer::Image(Box::new(image)));
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        sizes.push(host.store.monitor().stats().checkpoint_bytes as usize);
+    }
+    assert!((0..200).any(|_| !host.write(1000)), "the log did not fill");
+    let (size, allowed) = (host.disk.used_bytes(), allowed_bytes() + sizes[0] * 5 / 2);
+    assert!(size <= allowed, "known bug: the folder grew to {size} bytes, past {allowed}");
 }
 
 #[test]
