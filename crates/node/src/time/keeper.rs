@@ -153,7 +153,8 @@ impl Timekeeper {
                 TimeMessage::Question(question) => {
                     let [steady, wall] =
                         [now + self.estimate.own_offset, wall].map(|it| it.max(0) as u64);
-                    replicator.answer_time(peer, TimeAnswer { question, steady, wall });
+                    let lag = self.estimate.lag;
+                    replicator.answer_time(peer, TimeAnswer { question, steady, wall, lag });
                     let limit = self.estimate.own_offset + TOLERANCE as Time;
                     if self.readings.latest.get(&peer).is_some_and(|it| it.least_offset() > limit) {
                         let (round, expires_at) = (self.round + 1, now + self.patience);
@@ -262,7 +263,8 @@ impl Timekeeper {
     fn own_reading(&self) -> Reading {
         let Clocks { monotonic, wall } = self.clocks;
         let steady = monotonic + self.estimate.own_offset;
-        Reading { round: self.round, steady, wall, asked_at: monotonic, answered_at: monotonic }
+        let (round, lag) = (self.round, self.estimate.lag as Time);
+        Reading { round, steady, wall, lag, asked_at: monotonic, answered_at: monotonic }
     }
 
     /// It compares the times in the answers as they are. By clocks' offsets, a leap could hide a freeze.
@@ -349,17 +351,21 @@ impl Timekeeper {
         let (Clocks { monotonic, wall }, readings) = (self.clocks, &self.readings);
         let (mut own, majority) = (self.estimate.own_offset, self.majority());
         let lag = self.estimate.lag as Time;
-        // A wall clock that was read before a step, less the lag after it, would seem set back. And
-        // a lower lag would hide that a peer has followed its wall clock back since it answered.
-        let recent = readings.those(|it| it.round > self.round_before_lag);
         // A peer whose wall clock is behind its steady one may have gone back since it answered.
         // But no deadline can be before 1970, so for a step that far the lag is lowered instead.
-        let reached = |it: &Reading| if it.wall < lag { it.steady } else { it.reached(lag) };
-        if let Some(passed) = recent.floor(majority, monotonic + own, reached) {
+        // A peer that has yet to hear of that may still go back, by the lag that it has.
+        let reached = |it: &Reading| {
+            if it.wall < lag && it.lag <= lag { it.steady } else { it.reached(lag.max(it.lag)) }
+        };
+        if let Some(passed) = readings.floor(majority, monotonic + own, reached) {
             own = own.max(passed - monotonic);
         }
+        // A wall clock that was read before a step, less the lag after it, would seem set back.
+        let recent = readings.those(|it| it.round > self.round_before_lag);
+        // Most must have been read past 1970, or their next answers could bring this clock forward again.
+        let is_past_1970 = recent.floor(majority, wall, |it| it.wall).is_some_and(|it| it > lag);
         let walls = recent.ceiling(majority, wall - monotonic, |it| it.wall - it.asked_at);
-        let walls = walls.map(|offset| offset - lag).filter(|offset| monotonic + offset > 0);
+        let walls = walls.map(|offset| offset - lag).filter(|_| is_past_1970);
         let steady = readings.ceiling(majority, own, Reading::greatest_offset);
         let limits = walls.into_iter().chain(steady).chain(self.relayed_offset);
         limits.filter(|&most| own > most + SLACK).fold(own, Time::min)

@@ -18,6 +18,8 @@ pub(super) struct Reading {
     pub round: Round,
     pub steady: Time,
     pub wall: Time,
+    /// By the peer's map.
+    pub lag: Time,
     /// By this node's monotonic clock.
     pub asked_at: Time,
     pub answered_at: Time,
@@ -25,9 +27,10 @@ pub(super) struct Reading {
 
 impl Reading {
     pub fn new(answer: TimeAnswer, answered_at: Time) -> Self {
-        let [steady, wall, asked_at] = [answer.steady, answer.wall, answer.question.asked_at]
-            .map(|it| it.min(MAX_TIME) as Time);
-        Self { round: answer.question.round, steady, wall, asked_at, answered_at }
+        let [steady, wall, lag, asked_at] =
+            [answer.steady, answer.wall, answer.lag, answer.question.asked_at]
+                .map(|it| it.min(MAX_TIME) as Time);
+        Self { round: answer.question.round, steady, wall, lag, asked_at, answered_at }
     }
 
     /// The cluster time that both of its clocks show to have come.

@@ -127,6 +127,8 @@ pub struct TimeAnswer {
     pub question: TimeQuestion,
     pub steady: u64,
     pub wall: u64,
+    /// How far cluster time is behind Unix time, by the node's map.
+    pub lag: u64,
 }
 
 /// Most members' steady clocks were not past `upper`, at some moments after the question arrived.
@@ -171,8 +173,8 @@ impl LinkMessage {
             Self::Time(TimeMessage::Question(TimeQuestion { round, asked_at })) => {
                 put(TIME_QUESTION, &[round, asked_at], &[]);
             }
-            Self::Time(TimeMessage::Answer(TimeAnswer { question, steady, wall })) => {
-                put(TIME_ANSWER, &[question.round, question.asked_at, steady, wall], &[]);
+            Self::Time(TimeMessage::Answer(TimeAnswer { question, steady, wall, lag })) => {
+                put(TIME_ANSWER, &[question.round, question.asked_at, steady, wall, lag], &[]);
             }
             Self::Time(TimeMessage::Bound(TimeBound { question, upper })) => {
                 put(TIME_BOUND, &[question.round, question.asked_at, upper], &[]);
@@ -217,6 +219,7 @@ impl LinkMessage {
                 question: TimeQuestion::read(&mut reader)?,
                 steady: reader.varint()?,
                 wall: reader.varint()?,
+                lag: reader.varint()?,
             })),
             TIME_BOUND => Self::Time(TimeMessage::Bound(TimeBound {
                 question: TimeQuestion::read(&mut reader)?,

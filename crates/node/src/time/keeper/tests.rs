@@ -43,9 +43,14 @@ impl Asker {
 
     /// Takes an answer to the last round.
     fn hear(&mut self, peer: NodeId, steady: Time, wall: Time) {
+        self.hear_with_lag(peer, steady, wall, self.0.estimate.lag as Time);
+    }
+
+    fn hear_with_lag(&mut self, peer: NodeId, steady: Time, wall: Time, lag: Time) {
         let Timekeeper { round, asked_at, clocks, .. } = self.0;
         let (steady, wall, answered_at) = (NOW + steady, NOW + wall, clocks.monotonic);
-        self.0.readings.latest.insert(peer, Reading { round, steady, wall, asked_at, answered_at });
+        let reading = Reading { round, steady, wall, lag, asked_at, answered_at };
+        self.0.readings.latest.insert(peer, reading);
         self.0.review();
         self.1.follow(&self.0.clock);
     }
@@ -212,22 +217,57 @@ fn a_node_that_went_back_catches_up_with_no_answer_from_before_a_lower_lag() {
     assert_eq!(asker.steady(), 0);
 }
 
-/// See journal/new-step-back-to-1970.md. The third node stays where it was.
+/// The third node stays where it was.
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_lower_lag_that_reaches_the_nodes_one_by_one_ends_no_hold() {
     let [mut first, mut second] = [after_a_step_to_1970(), after_a_step_to_1970()];
     first.hear_anew([0, 0]);
     let late_answer = first.steady();
     first.lower_lag();
-    first.hear_anew([second.steady(), 0]);
+    first.ask();
+    first.hear_with_lag(1, second.steady(), WALL, OLD_LAG);
+    first.hear(2, 0, WALL);
 
     second.hear(1, late_answer, WALL);
     let start = second.start(1).unwrap();
     second.lower_lag();
     second.hear_anew([first.steady(), 0]);
     let has_ended = second.is_after(second.0.round, start + MINUTE).unwrap();
-    assert!(!has_ended, "known bug: a hold of a minute has ended at once");
+    assert!(!has_ended, "a hold of a minute has ended at once");
+}
+
+/// Its wall clock may pass 1970 before the lower lag reaches it.
+#[test]
+fn a_node_catches_up_with_no_peer_that_still_waits_for_a_lower_lag() {
+    let mut asker = after_a_step_to_1970();
+    asker.hear_anew([0, 0]);
+    asker.lower_lag();
+    asker.ask();
+    asker.hear_with_lag(1, 0, WALL - 10, OLD_LAG);
+    asker.hear(2, 0, WALL);
+    assert_eq!(asker.steady(), 1 - NOW);
+    asker.hear(1, 0, WALL);
+    assert_eq!(asker.steady(), 0);
+}
+
+/// It would catch up again with the next answers, and a hold may have started from it by then.
+#[test]
+fn a_node_goes_back_only_once_most_wall_clocks_were_read_past_1970() {
+    let mut asker = after_a_step_to_1970();
+    asker.0.clocks.monotonic = 50;
+    for peer in [1, 2] {
+        asker.hear(peer, 50, WALL - 10);
+        assert_eq!(asker.steady(), 50);
+    }
+    asker.hear_anew([50, 50]);
+    assert_eq!(asker.steady(), 1 - NOW);
+}
+
+#[test]
+fn a_frozen_node_catches_up_before_it_hears_of_a_higher_lag() {
+    let mut asker = Asker::one_of(3);
+    [1, 2].into_iter().for_each(|peer| asker.hear_with_lag(peer, 300, MINUTE + 300, MINUTE));
+    assert_eq!(asker.steady(), 300);
 }
 
 #[test]
