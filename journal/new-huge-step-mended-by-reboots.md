@@ -17,7 +17,7 @@ such process stayed where it was, and the leader lowered the lag to its lead.
 but would end every hold of a cluster that once started in 1970. Telling the two apart needs a saved cluster time.
 
 **Tried, and undone.** The command that recorded so large a step also saved a time that most members had reached, the *floor*, which took 1970's place in every rule. It passed the test below.
-But a tester, a model, then [ended a hold early](new-step-back-to-1970.md) in 7 runs of 7, with a step back to just before the floor. That race is not wholly closed, and the floor brought it within seconds of any step of decades. A late hold is the lesser harm.
+But a tester, a model, then [ended a hold early](new-step-back-to-1970.md) in 7 runs of 7, with a step back to just before the floor. That race was not wholly closed at the time, and the floor brought it within seconds of any step of decades. A late hold is the lesser harm.
 
 | Other options | Why not |
 |---|---|
