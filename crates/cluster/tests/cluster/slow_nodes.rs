@@ -328,6 +328,23 @@ fn a_node_that_sends_little_while_uploads_fill_its_downlink_is_not_slow() {
     assert_eq!(slow(500_000), [(SICK, SlowCause::Network)]);
 }
 
+/// Sockets take the replies at once, and the line then carries them for 1.5 s.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_line_that_is_full_of_replies_that_were_counted_earlier_is_not_slow() {
+    let mut world = World::running(3, 16);
+    let mut slow_after = |time, own: (u64, Millis)| {
+        for (node, (sent_bytes, backlog_ms)) in (0..).zip([own, (300_000, 0), (300_000, 0)]) {
+            world.delays.insert(node, Delays { sent_bytes, backlog_ms, ..Delays::default() });
+        }
+        world.run(time);
+        slow_nodes(&world)
+    };
+    assert_eq!(slow_after(3_000, (300_000, 0)), []);
+    assert_eq!(slow_after(100, (16_000_000, 100)), []);
+    assert_eq!(slow_after(1_500, (200_000, 1_000)), [], "known bug: a well node is called slow");
+}
+
 /// What each node receives between two vitals, and the peers to which its changes queue.
 fn slow_nodes_on_downlinks(lines: [(u64, &[NodeId]); 3]) -> Vec<(NodeId, SlowCause)> {
     let mut world = World::running(3, 16);
