@@ -82,22 +82,26 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Partly fixed | [phpredis 5.3 crashes when a node is added or returns](k40-phpredis-crashes.md) |
 | 2 | Partly fixed | [A restart just after another node's death stopped the cluster](k52-restart-after-a-death.md) |
 | 2 | Open | [Unexplained pauses on overloaded machines](k73-unexplained-pauses.md) |
-| 2 | Open | [A data folder from a drill at the cluster's former addresses is taken for the node's own](new-drill-at-former-addresses.md) |
 | 2 | Partly fixed | [A command with an unknown outcome can take effect when the Raft majority returns](new-failed-command-commits-late.md) |
+| 2 | Partly fixed | [A first write just as two sides of a takeover meet stops nodes of both](new-first-write-at-the-meeting.md) |
+| 2 | Partly fixed | [A hot key's readers get a healthy node called slow](new-hot-reads-called-slow.md) |
 | 2 | Open | [A node that is cut off loses its vote, and cannot stand in for one that dies meanwhile](new-live-voter-demoted.md) |
+| 2 | Partly fixed | [On slow disks that a loader fills, other clients' small writes wait](new-loader-fails-small-writes.md) |
 | 2 | Partly fixed | [A node with a narrow uplink is not named if clients wait for their answers](new-narrow-uplink-not-named.md) |
-| 2 | Open | [Large writes are refused when most disks are very late](new-pace-collapses-on-slow-commits.md) |
+| 2 | Partly fixed | [Large writes are refused when most disks are very late](new-pace-collapses-on-slow-commits.md) |
+| 2 | Partly fixed | [A stall of a second makes a returning node pass its memory limit for good](new-passing-stall-fills-node.md) |
 | 2 | Partly fixed | [A plain transaction was dropped with nil, long after a redirected `WATCH`](new-plain-transaction-gets-nil.md) |
-| 2 | Open | [After `rebuild_delay`, third copies take the room that a forced election needs](new-third-copies-take-the-room.md) |
+| 2 | Partly fixed | [Drill folders for most of the voters serve the drill's data](new-two-drill-folders.md) |
 | 3 | Partly fixed | [With many partitions, the log outgrows its bound](k70-log-outruns-rounds.md) |
 | 3 | Partly fixed | [Crowds cost more than the full-size tests allow](k74-crowds.md) |
-| 3 | Open | [Adding a node may not help a copy that lacks memory](new-added-node-and-declined-copy.md) |
+| 3 | Open | [A node that is cut off keeps its sharded subscribers](new-cut-off-node-keeps-subscribers.md) |
+| 3 | Open | [When checkpoints hang beside large checkpoint files, the folder passes its bound](new-full-log-passes-the-bound.md) |
 | 3 | Partly fixed | [A step of decades that is taken back in a restart makes holds last 57 years](new-huge-step-mended-by-reboots.md) |
+| 3 | Partly fixed | [node-redis fails a few commands with no key when a drained node stops](new-node-redis-keyless-errors.md) |
 | 3 | No fix exists | [A quiet client meets a removed node's closed port](new-quiet-client-misses-farewell.md) |
-| 3 | Open | [A rebuild waits for one full node while the others have room](new-rebuild-keeps-full-target.md) |
-| 3 | Open | [An absolute hold taken just after a small step forward ends late](new-small-step-delays-absolute-hold.md) |
-| 3 | Open | [A few stuck tables hold up all of a node's acknowledgements](new-stuck-tables-stop-acknowledgements.md) |
-| 3 | Open | [Clients that never read get others' largest replies refused](new-unread-replies-block-large-ones.md) |
+| 3 | Partly fixed | [`backup` can take the real cluster for a copy after a node has moved](new-real-cluster-called-a-copy.md) |
+| 3 | Partly fixed | [`rebalance --add` waits for good if the new node fills](new-rebalance-waits-for-added-node.md) |
+| 3 | Open | [A slow but steady reader is closed while memory for replies is short](new-steady-reader-is-closed.md) |
 | 3 | Partly fixed | [Another program's write into the open log file is not noticed](new-write-to-open-log-unnoticed.md) |
 | 1 | Fixed | [Holds end early when nodes restart after NTP has set their clocks forward](k01-restart-after-a-step.md) |
 | 1 | Fixed | [Holds end early when the cluster grows after a step of the clocks](k02-growth-after-a-step.md) |
@@ -136,11 +140,13 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [An import copies one primary of a cluster, and reports success](new-import-one-address.md) |
 | 1 | Fixed | [A killed restore or import could bring back a deleted key](new-killed-run-revives-keys.md) |
 | 1 | Fixed | [Two sides met and both went on, after an unrelated takeover](new-later-takeover-both-go-on.md) |
+| 1 | Fixed | [The manual called node-redis safe for `WATCH`, and it sold seats twice](new-node-client-is-shared.md) |
 | 1 | Fixed | [`force-election` said "nothing was changed" after it had given nodes up](new-nothing-changed-after-takeover.md) |
 | 1 | Fixed | [Two old nodes, forced to read their data, stopped the survivor that served](new-old-nodes-outrank-a-survivor.md) |
 | 1 | Fixed | [The real cluster stopped for an old site that had never known its survivors](new-old-site-from-snapshots.md) |
 | 1 | Fixed | [Nodes that version 0.2.0 had given up were never looked for](new-old-takeovers-not-looked-for.md) |
 | 1 | Fixed | [Two restarts that set the clocks forward, beside one cut link, ended holds early](new-restarted-clock-hides-step.md) |
+| 1 | Fixed | [A step back that takes cluster time to just before 1970 could end a hold early](new-step-back-to-1970.md) |
 | 1 | Fixed | [After the clocks were set back, a restore could give the wrong turn of a time](new-time-that-came-twice.md) |
 | 1 | Fixed | [Two drops at once could destroy a backup on some S3 servers](new-two-drops-at-once.md) |
 | 1 | Fixed | [Two followers and a drop still destroyed a backup where S3 was slow](new-two-followers-on-slow-s3.md) |
@@ -182,19 +188,27 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [Large requests, or many TLS connections, make a node pass its memory bound](k66-large-requests-and-tls.md) |
 | 2 | Fixed | [A returning node passes its memory bound, and a slow `tail` makes writers get `OOM`](k67-returning-node-and-slow-observer.md) |
 | 2 | Fixed | [Deleting a hash's fields frees no memory](k68-deleting-fields-frees-nothing.md) |
+| 2 | Fixed | [Long requests that were answered still held up others](new-answered-long-requests-hold-the-turn.md) |
 | 2 | Fixed | [A restarted replica never caught up with a large, busy partition](new-catch-up-never-ends.md) |
 | 2 | Fixed | [One hung disk stops a partition whose third copy lacks memory](new-declined-copy-and-hung-disk.md) |
 | 2 | Fixed | [After a power loss, a copy that lacks memory keeps its partition from failing over](new-declined-copy-blocks-failover.md) |
 | 2 | Fixed | [A drain gave a busy node-redis client errors](new-drain-fails-node-redis.md) |
+| 2 | Fixed | [A data folder from a drill at the cluster's former addresses is taken for the node's own](new-drill-at-former-addresses.md) |
+| 2 | Fixed | [A drill's backup takes over the place of its original](new-drill-backs-up-to-the-original.md) |
 | 2 | Fixed | [A data folder from a restore drill is taken for the node's own](new-drill-folder-returns.md) |
 | 2 | Fixed | [Changing a large string's expiry stalled its partition](new-expire-counts-shared-value.md) |
 | 2 | Fixed | [A failover took 3.4 s if one survivor was a little behind everywhere](new-failover-by-serial-snapshots.md) |
+| 2 | Fixed | [A node's own disk from before a move is refused after an upgrade](new-folder-from-before-an-upgrade.md) |
 | 2 | Fixed | [On slow links, repeated freezes made holds last longer](new-freezes-lose-time.md) |
 | 2 | Fixed | [After a takeover, `status` says healthy while partitions have two copies](new-healthy-with-two-copies.md) |
+| 2 | Fixed | [Holds taken after most clocks had stepped back lasted longer by the step](new-holds-after-step-back.md) |
+| 2 | Fixed | [A healthy node whose downlink its clients fill is called slow](new-hot-uploads-called-slow.md) |
+| 2 | Fixed | [A very late disk stopped a partition whose third copy lacked memory](new-late-disk-stops-declined-partition.md) |
 | 2 | Fixed | [A sole survivor whose config listed only itself could not grow](new-listed-survivor-cannot-grow.md) |
 | 2 | Fixed | [iovalkey's pipelines hung for ever after a restart of the cluster](new-loading-hangs-iovalkey.md) |
 | 2 | Fixed | [A cluster that moves back, beside a node that missed the move, never starts](new-move-back-refused.md) |
 | 2 | Fixed | [Moves to a new node that has died wait for good](new-moves-to-a-dead-newcomer.md) |
+| 2 | Fixed | [A node with a narrow downlink is often not named](new-narrow-downlink-not-named.md) |
 | 2 | Fixed | [A client that sold one show stayed with a dead node](new-no-reminder-for-one-show.md) |
 | 2 | Fixed | [The way back failed if the side that was stopped had added a node](new-no-way-back.md) |
 | 2 | Fixed | [A step forward just after a cut sent cluster time back, again and again](new-old-reading-sets-time-back.md) |
@@ -202,12 +216,16 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [The Raft group could stay without a leader, though all its nodes ran](new-recovery-stops-asking.md) |
 | 2 | Fixed | [redis-py's transactions stayed with a frozen node for 8 s](new-redis-py-transactions-stay.md) |
 | 2 | Fixed | [On a slow uplink, a refill or a move never ends](new-refill-never-ends.md) |
+| 2 | Fixed | [One refused backup of the wrong cluster keeps the real one out of its place](new-refused-run-locks-the-cluster-out.md) |
 | 2 | Fixed | [Reminders stalled redis-rs in partitions that a failure did not touch](new-reminder-stalls-bystanders.md) |
 | 2 | Fixed | [A removed node exited before its clients had left](new-removed-node-leaves-clients.md) |
+| 2 | Fixed | [A removed node confirmed messages and delivered none](new-removed-node-swallows-publish.md) |
 | 2 | Fixed | [While a replacement waits, three nodes have two Raft voters](new-replacement-drops-a-vote.md) |
 | 2 | Fixed | [A dead node cannot be replaced while the survivors' steady clocks differ](new-replacement-never-starts.md) |
+| 2 | Fixed | [A restart let moves fill a node past its limit](new-restart-looks-empty.md) |
 | 2 | Fixed | [As a node returned after a step forward, `TIME` was behind and absolute holds were late](new-returning-node-hides-step.md) |
 | 2 | Fixed | [`status` took the wait for the members' time for an overload](new-round-trip-counted-as-a-queue.md) |
+| 2 | Fixed | [With no fault, costly scripts beside a loader fill the log, and the node stops serving](new-scripts-fill-the-log.md) |
 | 2 | Fixed | [With a slow reader, `tail` may never get to the larger partitions](new-slow-tail-starves-partitions.md) |
 | 2 | Fixed | [A dozen slow uploads make an idle node refuse long writes](new-slow-uploads-hold-the-turn.md) |
 | 2 | Fixed | [One stuck large write stops large writes to healthy partitions](new-stuck-write-holds-budget.md) |
@@ -215,6 +233,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [A survivor that restarted just after a takeover could serve by the lost side's map](new-survivor-follows-lost-side.md) |
 | 2 | Fixed | [A restarted `tail` said that data was lost when it was not](new-tail-blames-a-replaced-active.md) |
 | 2 | Fixed | [After a site was lost, the survivors were filled past their memory limit](new-takeover-overfills.md) |
+| 2 | Fixed | [After `rebuild_delay`, third copies take the room that a forced election needs](new-third-copies-take-the-room.md) |
 | 2 | Fixed | [Cluster time could be pushed before 1970, where no hold ended](new-time-before-zero.md) |
 | 2 | Fixed | [Nodes that came back on each other's addresses never started](new-traded-addresses.md) |
 | 2 | Fixed | [A backup could miss a step back of all the clocks](new-unnoticed-step-back.md) |
@@ -230,30 +249,51 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Fixed | [Many keys that lapse in one tag delay other partitions' expiry](k71-one-tag-delays-expiry.md) |
 | 3 | Fixed | [An embedder's files were changed before a foreign folder was refused](k72-foreign-folder-changed.md) |
 | 3 | Fixed | [`10M` meant ten months, and `6m` six minutes](k75-ambiguous-units.md) |
+| 3 | Fixed | [A backup that has succeeded sometimes dies of SIGABRT as it exits](new-abort-at-exit.md) |
 | 3 | Fixed | [A node that was back for a moment was rebuilt early](new-absence-outlives-return.md) |
+| 3 | Fixed | [Adding a node may not help a copy that lacks memory](new-added-node-and-declined-copy.md) |
 | 3 | Fixed | [A CA whose name repeats an attribute is refused](new-ca-with-repeated-attribute.md) |
 | 3 | Fixed | [`restore` and `import` ran out of open files](new-commands-run-out-of-files.md) |
 | 3 | Fixed | [The first message to a node that had lost power never arrived](new-first-publish-after-power-loss.md) |
 | 3 | Fixed | [A forced election that was only partly done said that all or nothing was](new-force-partly-done.md) |
 | 3 | Fixed | [`force-election` takes a forwarder for a running node](new-forwarder-blocks-force.md) |
+| 3 | Fixed | [`found` blames a Raft leader when two founders cannot reach each other](new-founding-across-a-cut.md) |
 | 3 | Fixed | [A host name with a final dot gave certificates that no node accepted](new-host-with-final-dot.md) |
 | 3 | Fixed | [An import's rehearsal passes a source that does not fit](new-import-does-not-fit.md) |
 | 3 | Fixed | [`import` refused a source whose writes were paused](new-import-from-a-paused-source.md) |
+| 3 | Fixed | [The manual's steps for moving the last founder give a config that is refused](new-last-founder-cannot-move.md) |
 | 3 | Fixed | [A Raft leader could be left neither leading nor able to campaign](new-leader-meets-its-own-name.md) |
+| 3 | Fixed | [A test of the ledger failed in one run of 34](new-ledger-test-meets-a-round.md) |
 | 3 | Fixed | [New nodes on the lost hosts cannot be added while the rebuild waits for memory](new-lost-hosts-cannot-be-added.md) |
 | 3 | Fixed | [A step of "Losing a site" failed if the survivors had the Raft leader](new-lost-site-rebalance-refused.md) |
+| 3 | Fixed | [The manual's steps after a missed move and move back leave the cluster without a leader](new-move-back-needs-the-word.md) |
+| 3 | Fixed | [The manual's last step after a move back waits for a leader that never comes](new-move-back-without-a-disk.md) |
+| 3 | Fixed | [A simulated move crawled in tiny fragments](new-move-in-tiny-fragments.md) |
 | 3 | Fixed | [A node could ask for `force-election` with no need](new-needless-request-for-the-word.md) |
 | 3 | Fixed | [node-redis stayed 7 s with a machine that was off](new-node-redis-powered-off.md) |
+| 3 | Fixed | [A launcher found its own ports in use](new-ports-held-by-a-fork.md) |
+| 3 | Fixed | [Each killed drop can leave a file in the bucket for good](new-probe-files-stay.md) |
+| 3 | Fixed | [`status` advised a rebalance that could move nothing](new-rack-advice-ignores-memory.md) |
 | 3 | Fixed | [`rebuild_delay` starts again with each Raft leader](new-rebuild-delay-restarts.md) |
+| 3 | Fixed | [A rebuild waits for one full node while the others have room](new-rebuild-keeps-full-target.md) |
+| 3 | Fixed | [On a busy machine, a rebuild fills a node past 90% of its limit](new-rebuild-overfills-its-target.md) |
+| 3 | Fixed | [A redis-py client that only listened lost its sharded channels for good](new-redis-py-subscriber-goes-deaf.md) |
 | 3 | Fixed | [A removed founder's address cannot be used again](new-removed-founders-address.md) |
 | 3 | Fixed | [A node that was removed while it was dead never exited](new-removed-node-runs-on.md) |
 | 3 | Fixed | [A removed node stayed ready while it saw its clients off](new-removed-node-stays-ready.md) |
+| 3 | Fixed | [A restore of another version leaves a key, and does not say why it failed](new-restore-of-another-version.md) |
 | 3 | Fixed | [`restore --memory` takes far more than it is given](new-restore-passes-its-memory.md) |
+| 3 | Fixed | [A backup fails with a bare 501 on an S3 server that rejects conditional writes](new-s3-rejects-conditions.md) |
+| 3 | Fixed | [A restore that is run again from a shorter copy calls that copy damaged](new-shorter-copy-called-damaged.md) |
+| 3 | Fixed | [An absolute hold taken just after a small step forward ended late](new-small-step-delays-absolute-hold.md) |
+| 3 | Fixed | [`status` blamed a clock that was ahead when one was behind](new-status-blames-a-fast-clock.md) |
+| 3 | Fixed | [A few stuck tables hold up all of a node's acknowledgements](new-stuck-tables-stop-acknowledgements.md) |
 | 3 | Fixed | [`tail` waited for ever beside another application's cluster](new-tail-of-another-application.md) |
 | 3 | Fixed | [A group that shared `tail`'s output could not read its position](new-tail-position-not-shared.md) |
 | 3 | Fixed | [The dry run offered a takeover by no nodes](new-takeover-by-nobody.md) |
 | 3 | Fixed | [`TIME` in a transaction gave the time at which it was queued](new-time-in-multi-is-old.md) |
 | 3 | Fixed | [A newer program failed unclearly against older nodes](new-tool-newer-than-nodes.md) |
+| 3 | Fixed | [Clients that never read get others' largest replies refused](new-unread-replies-block-large-ones.md) |
 
 ## Where the manual's figures come from
 
