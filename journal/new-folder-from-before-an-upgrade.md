@@ -10,6 +10,6 @@ A cluster had moved to new addresses under 0.3.0, and was upgraded. A node that 
 
 **Fix.** The map notes the incarnation from which its record is whole, and a folder that is [dated](new-drill-at-former-addresses.md) no later is not judged.
 
-**Cost.** A folder from a drill that ran before the upgrade may be taken, as those releases took it.
+**Cost.** A folder from a drill that ran before the upgrade [may be taken](new-drill-from-before-an-upgrade.md), as those releases took it.
 
 **Test.** `a_folder_from_before_a_move_that_an_earlier_release_made_is_not_a_copys`, in `crates/cluster/tests/cluster/map.rs`. The case was also run with the programs of 0.2.0 and 0.3.0.

@@ -13,7 +13,7 @@ verdict was final. The others needed that node, or the operator's word, and a ta
 **Fix.** What differs is the count: a cluster that served elsewhere had most of its voters there. A node that has not registered now admits such folders once most of the voters
 that it knows have shown one. The message gives both readings, and says to keep both folders.
 
-**Limits.** If most of the voters that the stale node knew are gone or were replaced, it goes on refusing. The manual says to stop it. [Drill folders for most of the voters](new-two-drill-folders.md)
+**Limits.** If most of the voters that the stale node knew are gone and [not replaced](new-old-disk-holds-back-move-back.md), it goes on refusing. The manual says to set its folder aside. [Drill folders for most of the voters](new-two-drill-folders.md)
 are taken for a cluster that has moved back.
 
 **Test.** `a_cluster_moves_back_beside_a_node_that_missed_the_move`, in `tests/identity/copies.rs`.

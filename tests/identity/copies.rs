@@ -16,7 +16,7 @@ use crate::site::{PATIENCE, Site, eventually};
 const IN_USE: &str = "still runs as node";
 
 /// The same nodes on other ports, with a copy of their data as it is now. Nothing is started.
-fn copy_of(original: &Site) -> Site {
+pub fn copy_of(original: &Site) -> Site {
     let founders = original.config(0).members.len();
     // In the gaps of the original's block of ports, since a machine has only so many blocks.
     let mut copy = Site::at(Some(original.base_port() + 100), founders as u32);
@@ -129,7 +129,7 @@ fn a_data_folder_from_a_drill_is_refused_by_the_live_cluster() {
 }
 
 /// Gives `to` a copy of the data that `node` has in `from`, in place of its own.
-fn carry(from: &Site, to: &Site, node: u32) {
+pub fn carry(from: &Site, to: &Site, node: u32) {
     std::fs::remove_dir_all(to.data_dir(node)).unwrap();
     let mut cp = Command::new("cp");
     assert!(
@@ -269,6 +269,23 @@ fn a_cluster_that_moves_back_without_one_disk_gives_up_the_node_that_missed_the_
     await_members(&mut home, 2);
     home.await_seats(0);
     assert_eq!(home.call(0, &["GET", "away"]).as_str(), Some("1"));
+}
+
+#[test]
+fn a_cluster_that_moves_back_without_one_disk_keeps_the_node_that_missed_the_move_once_emptied() {
+    let mut home = moved_away_and_back();
+    home.wipe(1);
+    home.start_all().unwrap();
+    home.wait_for_log(0, "with its `data_dir` set aside");
+    home.wipe(2);
+    home.start(2).unwrap();
+    eventually("all three take over", || {
+        home.attempt(0, "force-election").1.contains("nodes 0, 1, 2 must take over")
+    });
+    force(&home, 0);
+    await_members(&mut home, 3);
+    home.await_seats(2);
+    assert_eq!(home.call(2, &["GET", "away"]).as_str(), Some("1"));
 }
 
 /// Moves a cluster, runs a drill where it was, and brings one of the drill's folders back.

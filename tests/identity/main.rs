@@ -5,6 +5,7 @@ mod forcing;
 mod founding;
 mod late_commands;
 mod lost_site;
+mod old_disks;
 mod racks;
 mod site;
 mod surroundings;

@@ -68,9 +68,17 @@ pub enum Denial {
     #[error(
         "either node {0} has a data folder from a copy of the cluster, or the other node missed a \
          move of the cluster; keep both folders, since either may be the real one, and start the \
-         nodes that are down"
+         nodes that are down; if this goes on, and the cluster did move away and back, start the \
+         node that missed it with its `data_dir` set aside"
     )]
     CopysFolder(NodeId),
+    /// From a process that has been registered, and so never gives way.
+    #[error(
+        "either node {0} has a data folder from a copy of the cluster, or the other node ran on \
+         through a move of the cluster; keep both folders, since either may be the real one; \
+         restart the other node only if the cluster did move away and back without it"
+    )]
+    CopysFolderToRegistered(NodeId),
 }
 
 impl From<Denial> for io::Error {

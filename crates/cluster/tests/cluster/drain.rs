@@ -72,6 +72,10 @@ fn a_drain_is_stored_and_the_json_keeps_the_keys_of_version_0_1_0() {
     );
     // The JSON leaves out the map's later additions, such as its record of moves.
     let read = serde_json::from_value::<Map>(json.clone()).unwrap();
-    assert!(read.members().eq(map.members()) && read.partitions().eq(map.partitions()));
+    let up_to_additions = |map: &Map| {
+        let text = format!("{map:?}");
+        text.split_once(" additions: ").unwrap().0.to_owned()
+    };
+    assert_eq!(up_to_additions(&read), up_to_additions(&map));
     assert_eq!(serde_json::to_value(&read).unwrap(), json);
 }

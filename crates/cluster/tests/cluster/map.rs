@@ -223,3 +223,15 @@ fn a_folder_from_before_a_move_that_an_earlier_release_made_is_not_a_copys() {
         run_at(&mut live, host);
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_folder_from_a_drill_before_the_upgrade_is_a_copys() {
+    let mut live = new_map(vec![info(0)], 1);
+    run_at(&mut live, 0);
+    let drill = run_at(&mut live.clone(), 1);
+    run_at(&mut live, 0);
+    assert!(!may_have_had(&live, 1, drill));
+    let upgraded: Map = serde_json::from_str(&serde_json::to_string(&live).unwrap()).unwrap();
+    assert!(!may_have_had(&upgraded, 1, drill), "known bug: a drill's folder is taken");
+}
