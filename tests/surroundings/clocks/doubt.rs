@@ -8,7 +8,7 @@ use braidstream_chaos::lab::{Knob, Lab};
 
 use super::seats::{SEAT, Seats, assert_left, assert_refused, ends_of, is_error};
 use super::{TOLERANCE_MS, lose, set_clock, time_error, timed, unix_millis, wait_for_time};
-use crate::rig::{Rig, eventually};
+use crate::rig::{PATIENCE, Rig, eventually};
 
 const ERROR_SECONDS: i64 = 90;
 const WITHIN_THE_ERROR_MS: i64 = 75_000;
@@ -194,6 +194,28 @@ fn status_tells_how_to_mend_a_node_that_started_with_a_slow_clock() {
     }
     restart(&mut rig);
     assert!(time_error(0, || Some(rig.call(&["TIME"]))).unwrap().abs() <= TOLERANCE_MS);
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn slow_clocks_that_are_set_right_in_a_rolling_restart_end_no_hold() {
+    let mut rig = Rig::open(3, Lab::open);
+    (0..3).for_each(|node| set_clock(&rig, node, -2 * LONG_MS / 1_000));
+    rig.start_all();
+    lose(&mut rig, 2);
+    sleep(FORGETTING_TIME);
+    rig.call(&["SET", "seat", "ada", "PX", &LONG_MS.to_string()]);
+    let mend = |rig: &mut Rig, node| {
+        set_clock(rig, node, 0);
+        rig.lab.cluster.stop(node, PATIENCE).unwrap();
+        rig.lab.cluster.start(node).unwrap();
+    };
+    mend(&mut rig, 1);
+    let warning = "restarting a node with the later one can end them early";
+    rig.wait_until(|status| status.problems.iter().any(|it| it.contains(warning)));
+    mend(&mut rig, 0);
+    let holder = rig.call(&["GET", "seat"]);
+    assert_eq!(holder.as_str(), Some("ada"), "known bug: the hold ended early");
 }
 
 #[test]

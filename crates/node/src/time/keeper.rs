@@ -412,9 +412,11 @@ impl Timekeeper {
         let is_split = self.estimate.steady_gap > TOLERANCE && leads.is_some();
         let problem = if gap > MAX_SKEW || is_split {
             Some(format!(
-                "hears clocks that are {} apart, and too few to outvote either side; requests \
+                "hears clocks that are {0} apart, and too few to outvote either side; requests \
                  that depend on the difference are refused until more nodes answer, or each node \
-                 whose clock is or was wrong is set right and restarted",
+                 whose clock is or was wrong is set right and restarted; bring a node back first, \
+                 with its clock as it was: if holds were made by the earlier time, starting or \
+                 restarting a node with the later one can end them early by {0}",
                 seconds(gap)
             ))
         } else if let Some([_, lead]) = leads.filter(|&[least, _]| least <= TOLERANCE as Time) {
