@@ -17,5 +17,27 @@ Node 1's step alone is a minority's, so the lag stays, and its new steady clock 
 
 Only the advice. It told the operator to restart, and named no risk. It now says to bring a node back first, with its clock as it was, and what
 a start with the later time can cost. "As it was" matters: if node 2 returns set right, it and node 1 outvote node 0, and the holds end as well.
+In one run each, 0 of 20 seats were sold again when it returned as it was, and 20 of 20 when it returned set right.
 
 The expected-failure test is `slow_clocks_that_are_set_right_in_a_rolling_restart_end_no_hold` in `tests/surroundings/clocks/doubt.rs`. It also checks the warning.
+
+## The attempt at a fix, undone
+
+Counting from the earlier half was added for [two halves that cannot outvote each other](cluster-time.md#what-the-simulator-showed). When all answer, it moves
+the lag only if half of the steady clocks are behind. With a member missing, one steady clock of three is enough. The attempt dropped the condition that all answer.
+
+| Case, with node 2 dead in the first two | With the condition | Without it |
+|---|---|---|
+| The tester's steps | 20 of 20 sold again | 0 of 20 (1 run) |
+| Only node 1 is ever wrong: it starts 300 s slow, is set right and restarts. Holds of 20 s, read after 25 s. | Over (1 run) | 295 s left (3 runs of 3) |
+| The simulator's 2,500 default seeds | Not rerun | 9 fail: "a minority of the clocks raised the lag (T1)". The first is 602. |
+
+So it cures this case, but lets a single wrong clock lengthen every hold by its error. For a machine that boots in 1970, that would be decades.
+That breaks the promise for a minority of wrong clocks, in a likelier case, to mend one in which most clocks were wrong.
+
+No rule on the running nodes' clocks can serve both. In each case two wall clocks and one steady clock show the later time, the other steady clock shows the earlier,
+and the third node is silent. In the first the holds must stay, and in the second they must end. Which process is newer does not settle it either: the older
+may have been frozen for the gap, and the newer restarted with a right clock.
+
+Not tried: holding back the clean stop of the node with the earlier time. It would also hold back the restart that mends the second case, and would not help
+with a kill, or with a node that returns set right. Also not tried: recording in the map that a minority has stepped, before that node may stop.
