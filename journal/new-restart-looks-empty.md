@@ -21,6 +21,6 @@ Room is kept for a partition until its last copy's node counts as lost. A copy o
 | Have the controller remember the last run's sizes | A new leader has none, and the restarted node is often the leader. |
 | Measure the tables at the handover (kept) | The first heartbeat is right. |
 
-**Cost and limit.** The mean is an estimate, until the node has loaded. A survivor that stays down past `rebuild_delay` has no room kept for its partitions.
+**Cost and limit.** The mean is an estimate, until the node has loaded. A survivor that stays down past `rebuild_delay` has no room kept for its partitions. Two cases remain open: [a node with an empty disk](new-empty-disk-takes-waiting-moves.md), and [room that the estimate gives away](new-restart-frees-kept-room.md).
 
 **Tests.** `a_restart_makes_no_room_for_a_rebuild` in `tests/memory/cases.rs` (96% without the fix), and `the_room_for_second_copies_is_kept_while_a_survivor_restarts` in `crates/cluster/tests/cluster/memory.rs`.

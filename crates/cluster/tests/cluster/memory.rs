@@ -1,7 +1,7 @@
 //! Plans put copies where there is memory for them.
 
 use braidstream_cluster::{
-    Command, MemberState, NodeInfo, RackRisk, Rebalance, Settings, rack_risks,
+    Command, MemberState, NodeInfo, Partition, RackRisk, Rebalance, Settings, rack_risks,
 };
 use braidstream_replication::NodeId;
 use rand::RngExt;
@@ -90,6 +90,33 @@ fn a_rebuild_that_fits_nowhere_is_planned_once_and_goes_on_when_any_node_has_roo
     let mut waiting = world.map.partitions().filter(|(_, it)| it.assignment.is_held_by(0));
     assert!(waiting.all(|(_, it)| it.assignment.is_held_by(2)));
     assert_eq!(plans(&world), 2);
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_node_with_an_empty_disk_keeps_the_room_for_its_own_copies() {
+    let copies_after_restart = |is_emptied: bool| {
+        let mut world = World::running(5, 40);
+        world.limits.extend((0..5).map(|node| (node, 27)));
+        world.run(200);
+        world.rebalance(even_out(&[], &[4]));
+        world.run(2000);
+        assert_eq!((world.copies_on(0), world.map.move_counts().queued), (24, 24));
+        world.kill(0);
+        if is_emptied {
+            world.node(0).disk.clear();
+        }
+        // The model would otherwise refill every copy in one tick.
+        world.stalled.insert(0);
+        world.start(0);
+        world.run(1000);
+        world.stalled.clear();
+        world.run(5000);
+        assert!(world.all_serve() && world.copies_on(0) >= 24);
+        world.copies_on(0)
+    };
+    assert_eq!(copies_after_restart(false), 24);
+    assert_eq!(copies_after_restart(true), 24, "known bug: moves took the room of its own copies");
 }
 
 #[test]
@@ -214,6 +241,36 @@ fn the_room_for_second_copies_is_kept_while_a_survivor_restarts() {
         world.apply(plan.command);
         world.run_until(5000, World::all_serve);
     }
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn the_room_for_a_large_second_copy_is_kept_while_its_survivor_restarts() {
+    let built_over_restart = |weight| {
+        let mut world = in_racks("aaaaabbbbb", 100);
+        let survivors =
+            |it: &Partition| Vec::from_iter((0..5).filter(|&n| it.assignment.is_held_by(n)));
+        let (id, node) = (world.map.partitions())
+            .find_map(|(id, it)| (survivors(it).len() == 1).then(|| (id, survivors(it)[0])))
+            .unwrap();
+        world.weights.insert(id, weight);
+        world.limits.extend((0..10).map(|node| (node, 55)));
+        world.run(200);
+        (5..10).for_each(|node| world.kill(node));
+        world.run(5000);
+        let copies = |world: &World| (0..5).map(|node| world.copies_on(node)).sum::<u64>();
+        let before = copies(&world);
+        world.run(5000);
+        assert!(copies(&world) == before && !world.controller.health().lacking_room.is_empty());
+        assert_eq!(world.controller.plan_force().without_room, 0);
+        world.kill(node);
+        world.run(700);
+        world.start_loading(node, 3000);
+        world.run(8000);
+        copies(&world) - before
+    };
+    assert_eq!(built_over_restart(1), 0);
+    assert_eq!(built_over_restart(10), 0, "known bug: third copies took the room that was kept");
 }
 
 /// Two copies of everything take 43 of the 48 that a survivor has memory for.

@@ -44,7 +44,9 @@ pub struct World {
     pub full: BTreeSet<NodeId>,
     /// How many copies a node has memory for. The others have plenty.
     pub limits: BTreeMap<NodeId, u64>,
-    /// Whether nodes list their copies as large.
+    /// Partitions whose copies each take the memory of this many. Nodes list them as large.
+    pub weights: BTreeMap<PartitionId, u64>,
+    /// Whether nodes list all their copies as large.
     pub are_copies_large: bool,
     /// What nodes go on saying of their memory, whatever they take.
     pub stale_spaces: BTreeMap<NodeId, Space>,
@@ -105,6 +107,7 @@ impl World {
             lag_ms: 0,
             full: BTreeSet::new(),
             limits: BTreeMap::new(),
+            weights: BTreeMap::new(),
             are_copies_large: false,
             stale_spaces: BTreeMap::new(),
             declined: BTreeSet::new(),
