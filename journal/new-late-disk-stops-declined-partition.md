@@ -8,6 +8,6 @@ While a returning node declined a copy, and each sync of the other replica took 
 
 **Cause.** The copy was taken after 13 needed offers in a row, and each finished sync made one that was not needed.
 
-**Fix.** Such an offer lowers the count by one, and no longer clears it.
+**Fix.** It takes two such offers in a row to clear the count. [Lowering it by one](new-short-stalls-add-up.md) was our first try.
 
 **Test.** `a_copy_without_room_catches_up_beside_one_that_stalls_at_every_sync` in `crates/replication/tests/scenarios/offers.rs`, which fails without the fix.

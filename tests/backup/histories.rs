@@ -180,6 +180,31 @@ fn a_run_that_finds_only_a_moved_node_waits_for_the_others() {
     assert_eq!(site.restored("--from b"), expected);
 }
 
+/// To the backup, this is a drill that has gained a node and lacks another.
+#[test]
+fn a_run_goes_on_waiting_when_the_moved_nodes_stop_answering() {
+    let site = Site::new();
+    let mut source = site.cluster(3, 4);
+    site.run(&format!("backup --to b {}", node(&source)));
+    [0, 1].into_iter().for_each(|id| move_node(&mut source, id));
+    let added = source.add_node().unwrap();
+    source.start(added).unwrap();
+    let at_added = source.client_address(added);
+    site.run(&format!("rebalance --add {at_added} {}", node(&source)));
+    source.wait_until(PATIENCE, |status| status.is_settled()).unwrap();
+    assert!(source.stop(2, PATIENCE).unwrap().success());
+    let mut run = site.spawn_with_errors_in("said", &format!("backup --to b --node {at_added}"));
+    wait_for(|| fs::read_to_string(site.path("said")).ok().filter(|it| it.contains("waiting")));
+    [0, 1].into_iter().for_each(|id| source.kill(id).unwrap());
+    std::thread::sleep(Duration::from_secs(2));
+    [0, 1].into_iter().for_each(|id| source.start(id).unwrap());
+    std::thread::sleep(Duration::from_secs(6));
+    assert_eq!(run.try_wait().unwrap(), None, "no node has shown that this is the original");
+    source.start(2).unwrap();
+    assert!(wait_for(|| run.try_wait().unwrap()).success());
+    assert_eq!(site.restored("--from b"), contents(&source));
+}
+
 #[test]
 #[should_panic(expected = "known bug:")]
 fn a_backup_goes_on_after_every_node_has_moved_between_two_runs() {

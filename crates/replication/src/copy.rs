@@ -45,8 +45,10 @@ pub(crate) struct Copy<S: State> {
 /// The offers of a snapshot that a copy had no room for.
 #[derive(Clone, Copy)]
 pub(crate) struct Declined {
-    /// How many said that the partition needed it, less one for each since that did not.
+    /// How many said that the partition needed it, since two in a row did not.
     pub needed_offers: u32,
+    /// The last one did.
+    pub was_needed: bool,
 }
 
 #[derive(Default)]

@@ -162,8 +162,12 @@ impl Capture<'_> {
 /// A node that does not answer may be where the backup knows it, so it is waited for. The map's
 /// address for it proves nothing, since a copy's map has the original's.
 fn refuse_a_copy(head: &Head, surveyor: &mut Surveyor, is_stopping: &AtomicBool) -> Result<()> {
+    if head.knows_any_in_place(&surveyor.addresses()) != Some(false) {
+        return Ok(());
+    }
     let (started, mut has_warned) = (Instant::now(), false);
-    while head.knows_only_elsewhere(&surveyor.addresses()) {
+    // The doubt does not end if the nodes that raised it stop answering.
+    while head.knows_any_in_place(&surveyor.addresses()) != Some(true) {
         let silent = Vec::from_iter(surveyor.silent().filter(|id| head.addresses.contains_key(id)));
         ensure!(!silent.is_empty(), "{MAY_BE_A_COPY}; back up to a new place");
         ensure!(

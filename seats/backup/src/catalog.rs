@@ -63,11 +63,11 @@ pub struct Catalog {
 }
 
 impl Head {
-    /// Whether it knows some of these nodes, and each at another address. They may then be a copy of
-    /// its cluster, whose history continues the backup's just as the original's does.
-    pub fn knows_only_elsewhere(&self, nodes: &Addresses) -> bool {
+    /// Whether one of these nodes is at the address that it knows, or `None` if it knows none of them.
+    /// If all are elsewhere they may be a copy, whose history continues the backup's just as well.
+    pub fn knows_any_in_place(&self, nodes: &Addresses) -> Option<bool> {
         let known = nodes.iter().filter_map(|(id, at)| Some(self.addresses.get(id)? == at));
-        known.reduce(|one, other| one || other) == Some(false)
+        known.reduce(|one, other| one || other)
     }
 
     pub fn name(&self, number: u64) -> Name {

@@ -42,9 +42,9 @@ impl<S: State> Replicator<S> {
             return;
         }
         // One offer that is not needed must not clear the count: a very late disk syncs now and then.
-        let before = copy.declined.map_or(0, |it| it.needed_offers);
-        let needed_offers = if is_needed { before + 1 } else { before.saturating_sub(1) };
-        let declined = Declined { needed_offers };
+        let before = copy.declined.filter(|it| is_needed || it.was_needed);
+        let needed_offers = before.map_or(0, |it| it.needed_offers) + u32::from(is_needed);
+        let declined = Declined { needed_offers, was_needed: is_needed };
         // An election may need it proven (rule F4), and by then no active is left to prove it.
         let is_unproven_witness = copy.assignment.counts(self.identity.node) && !copy.is_proven;
         let is_forced = is_unproven_witness || declined.needed_offers > PATIENT_OFFERS;

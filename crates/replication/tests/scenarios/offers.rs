@@ -25,7 +25,7 @@ fn stall(cluster: &mut Cluster, length: Millis, then_well_for: Millis) {
 #[test]
 fn a_copy_without_room_stays_behind_through_stalls_that_pass_but_not_one_that_lasts() {
     let mut cluster = declining();
-    (0..5).for_each(|_| stall(&mut cluster, 2_800, 13_000));
+    (0..5).for_each(|_| stall(&mut cluster, 2_800, 1_300));
     assert_eq!(cluster.text(2, 0), "");
     stall(&mut cluster, 4_300, 0);
     assert_eq!(cluster.text(2, 0), cluster.text(0, 0));
