@@ -30,7 +30,7 @@ the lag only if half of the steady clocks are behind. With a member missing, one
 |---|---|---|
 | The tester's steps | 20 of 20 sold again | 0 of 20 (1 run) |
 | Only node 1 is ever wrong: it starts 300 s slow, is set right and restarts. Holds of 20 s, read after 25 s. | Over (1 run) | 295 s left (3 runs of 3) |
-| The simulator's 2,500 default seeds | Not rerun | 9 fail: "a minority of the clocks raised the lag (T1)". The first is 602. |
+| The simulator's 2,500 default seeds | All pass | 9 fail: "a minority of the clocks raised the lag (T1)". The first is 602. |
 
 So it cures this case, but lets a single wrong clock lengthen every hold by its error. For a machine that boots in 1970, that would be decades.
 That breaks the promise for a minority of wrong clocks, in a likelier case, to mend one in which most clocks were wrong.

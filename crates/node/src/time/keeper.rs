@@ -410,7 +410,14 @@ impl Timekeeper {
         let leads = self.doubtful_leads();
         // Leads count from the earlier steady clock, so they cannot tell which of two is wrong.
         let is_split = self.estimate.steady_gap > TOLERANCE && leads.is_some();
-        let problem = if gap > MAX_SKEW || is_split {
+        let problem = if gap > MAX_SKEW && self.estimate.steady_gap <= TOLERANCE {
+            let heard = format!("hears a wall clock that is {} behind", seconds(gap));
+            Some(format!(
+                "{}, and too few answer to outvote it; new holds, TIME and PTTL are refused \
+                 until the wall clocks agree, or enough nodes answer",
+                if skew_ms < -MAX_SKEW { skewed } else { heard }
+            ))
+        } else if gap > MAX_SKEW || is_split {
             Some(format!(
                 "hears clocks that are {0} apart, and too few to outvote either side; requests \
                  that depend on the difference are refused until more nodes answer, or each node \
@@ -427,11 +434,21 @@ impl Timekeeper {
                 if skew_ms > MAX_LEAD { skewed } else { heard }
             ))
         } else if skew_ms.abs() <= MAX_SKEW {
-            None
+            // While all answer, the lag is sure to follow.
+            leads.filter(|_| readings.latest.len() < self.peers.len()).map(|[lead, _]| {
+                format!(
+                    "hears most wall clocks {} ahead of cluster time; TIME and absolute expiries \
+                     are refused until the cluster follows them, which may need all nodes to answer",
+                    seconds(lead)
+                )
+            })
         } else if skew_ms > 0 && most_lead.is_some_and(|lead| lead - lag > MAX_SKEW) {
             Some(format!("{skewed}, and most nodes do; the cluster will follow them by itself"))
         } else {
-            Some(format!("{skewed}; holds are not affected, but set that clock right"))
+            Some(format!(
+                "{skewed}; holds last their time, but requests may be slower, or refused if \
+                 another node or a link fails, so set that clock right"
+            ))
         };
         let (now, turn) = (clocks.wall - skew_ms, self.turns.number);
         let agreed_since = self.turns.agreed_since(now, self.max_silence()).map(|it| it as u64);

@@ -283,6 +283,32 @@ fn status_blames_neither_of_two_steady_clocks_that_disagree() {
     }
 }
 
+#[test]
+fn status_says_whose_wall_clock_is_behind_and_what_that_costs() {
+    let problem = |asker: &Asker| asker.0.status(asker.0.clocks).problem.unwrap();
+    let [mut right, mut slow] = [Asker::one_of(3), Asker::one_of(3)];
+    right.hear(1, 0, -MINUTE);
+    slow.0.clocks.wall -= MINUTE;
+    slow.hear(1, 0, 0);
+    assert_eq!((right.start(1), slow.start(1)), (None, None));
+    assert!(problem(&right).starts_with("hears a wall clock that is 60.0 s behind, and too few"));
+    assert!(problem(&slow).starts_with("has a clock 60.0 s behind cluster time, and too few"));
+    slow.hear(2, 0, 0);
+    assert_eq!(slow.start(1), Some(0));
+    assert!(problem(&slow).contains("refused if another node or a link fails"));
+}
+
+/// Node 1's lead over its own steady clock is too small for the controller to raise the lag.
+#[test]
+fn status_says_why_equal_wall_clocks_convert_no_unix_time() {
+    let mut asker = Asker::one_of(3);
+    asker.0.clocks.wall += 75;
+    asker.hear(1, 50, 75);
+    assert_eq!(asker.tell(1, Moment::lag), None);
+    let problem = asker.0.status(asker.0.clocks).problem.unwrap();
+    assert!(problem.contains("TIME and absolute expiries are refused"), "{problem}");
+}
+
 /// The third member, which has yet to answer, may have stepped too.
 #[test]
 fn no_unix_time_is_converted_just_after_a_small_step() {
