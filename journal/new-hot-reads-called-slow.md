@@ -10,8 +10,8 @@ When many readers of a large value begin to fill a node's uplink, the node may b
 
 **Fix.** The client port counts its bytes, and the node adds them to what it reports as sent and received. In 7 runs of 40 s the node was then called slow once, 2.4 s after the readers began. Narrow uplinks were still named, after 1.5 to 6.8 s on a busy machine.
 
-**Cost.** The node cannot tell whether clients use the links' line. If they have another, their bytes can hide a narrow one, or make two peers seem faster than a node that its own writes fill.
-Separate figures in the heartbeat would let the controller ask for both comparisons. We did not try that. Other programs' traffic still looks like a narrow line, and so does that of an application's own port without `ClientPort::traffic`.
+**Cost.** The node cannot tell whether clients use the links' line. If they have another, their bytes can hide a narrow one.
+They also made two peers seem faster than a node that its own writes filled, so they [now have figures of their own](new-peers-readers-get-node-called-slow.md). Other programs' traffic still looks like a narrow line, and so does that of an application's own port without `ClientPort::traffic`.
 
 **What is left.** A reply counts when its socket takes it, not when the line carries it, and the rule looks at the latest 100 ms. A trace showed it firing in about one sample of 18. We think, and have not shown,
 that the sockets' first fill makes such samples last for a second. The mean of the last second should mend that, and was not tried.

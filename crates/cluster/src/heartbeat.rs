@@ -57,7 +57,7 @@ pub struct Delays {
     pub round_trips_ms: Vec<(NodeId, Millis)>,
     /// The requests that the node's actives answered.
     pub requests: u64,
-    /// What the node sent on all its links, and to its clients. Pings wait behind it.
+    /// What the node sent on all its links. Pings wait behind it.
     #[serde(default)]
     pub sent_bytes: u64,
     /// For how long most of its links have had more changes than their line carries. Pings pass those.
@@ -66,12 +66,18 @@ pub struct Delays {
     /// What its line could have sent instead of `sent_bytes`, at the least. 0 if nothing has shown it.
     #[serde(default)]
     pub line_bytes: u64,
-    /// What arrived on all its links, and from its clients.
+    /// What arrived on all its links.
     #[serde(default)]
     pub received_bytes: u64,
     /// For each peer whose link has more changes than the line carries, for how long it has.
     #[serde(default)]
     pub backlogs_ms: Vec<(NodeId, Millis)>,
+    /// What it sent to its clients, which may or may not use the links' line.
+    #[serde(default)]
+    pub client_sent_bytes: u64,
+    /// What arrived from its clients.
+    #[serde(default)]
+    pub client_received_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -184,9 +184,8 @@ impl<T: Table> Host<T> for Wiring<T> {
 
     fn set_vitals(&mut self, mut vitals: Vitals) {
         let before = std::mem::replace(&mut self.traffic, self.port.traffic());
-        // Clients share the line with the links, so a line that they fill is not narrow.
-        vitals.delays.sent_bytes += self.traffic.sent_bytes - before.sent_bytes;
-        vitals.delays.received_bytes += self.traffic.received_bytes - before.received_bytes;
+        vitals.delays.client_sent_bytes = self.traffic.sent_bytes - before.sent_bytes;
+        vitals.delays.client_received_bytes = self.traffic.received_bytes - before.received_bytes;
         self.delays.record(&vitals.delays, self.timing.millis(Instant::now()));
         self.control.set_vitals(vitals);
     }

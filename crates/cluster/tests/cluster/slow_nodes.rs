@@ -328,6 +328,48 @@ fn a_node_that_sends_little_while_uploads_fill_its_downlink_is_not_slow() {
     assert_eq!(slow(500_000), [(SICK, SlowCause::Network)]);
 }
 
+/// The slow nodes, if the first node reports `own` and the other two `peers`.
+fn slow_nodes_with(own: Delays, peers: Delays) -> Vec<(NodeId, SlowCause)> {
+    let mut world = World::running(3, 16);
+    world.delays.extend([(SICK, own), (1, peers.clone()), (2, peers)]);
+    world.run(3_000);
+    slow_nodes(&world)
+}
+
+#[test]
+fn replies_excuse_a_full_uplink_and_never_show_that_a_peers_is_wider() {
+    let slow = |own: (u64, u64), peers: (u64, u64)| {
+        let line = |(sent_bytes, client_sent_bytes), backlog_ms| Delays {
+            sent_bytes,
+            client_sent_bytes,
+            backlog_ms,
+            ..Delays::default()
+        };
+        slow_nodes_with(line(own, 5_000), line(peers, 0))
+    };
+    assert_eq!(slow((1_200_000, 0), (10_000, 5_000_000)), []);
+    assert_eq!(slow((200_000, 1_000_000), (300_000, 0)), []);
+    assert_eq!(slow((200_000, 1_000_000), (300_000, 5_000_000)), []);
+    assert_eq!(slow((200_000, 20_000), (300_000, 20_000)), [(SICK, SlowCause::Network)]);
+}
+
+#[test]
+fn requests_never_get_a_downlink_called_narrow_that_the_links_bytes_would_not() {
+    let slow = |own: (u64, u64), peers: (u64, u64)| {
+        let line = |(received_bytes, client_received_bytes), backlogs_ms| Delays {
+            received_bytes,
+            client_received_bytes,
+            backlogs_ms,
+            ..Delays::default()
+        };
+        slow_nodes_with(line(own, vec![]), line(peers, vec![(SICK, 5_000)]))
+    };
+    assert_eq!(slow((1_200_000, 0), (600_000, 5_000_000)), []);
+    assert_eq!(slow((200_000, 1_000_000), (320_000, 160_000)), []);
+    // Evenly spread writes.
+    assert_eq!(slow((240_000, 160_000), (320_000, 160_000)), [(SICK, SlowCause::Network)]);
+}
+
 /// Sockets take the replies at once, and the line then carries them for 1.5 s.
 #[test]
 #[should_panic(expected = "known bug:")]

@@ -25,6 +25,21 @@ type Samples = VecDeque<(Millis, NodeId, u64)>;
 pub(super) struct Lines {
     sent: Samples,
     received: Samples,
+    client_sent: Samples,
+    client_received: Samples,
+}
+
+/// Whose bytes a rule counts.
+#[derive(Clone, Copy, PartialEq)]
+enum Load {
+    Links,
+    LinksAndClients,
+}
+
+impl Load {
+    fn bytes(self, links: u64, clients: u64) -> u64 {
+        if self == Load::Links { links } else { links.saturating_add(clients) }
+    }
 }
 
 impl Lines {
@@ -36,10 +51,20 @@ impl Lines {
         };
         add(&mut self.sent, SENT_MEMORY_MS, |it| it.sent_bytes);
         add(&mut self.received, RECEIVED_MEMORY_MS, |it| it.received_bytes);
+        add(&mut self.client_sent, SENT_MEMORY_MS, |it| it.client_sent_bytes);
+        add(&mut self.client_received, RECEIVED_MEMORY_MS, |it| it.client_received_bytes);
     }
 
+    /// Clients may or may not use the links' line, so a rule must hold both ways.
     pub fn narrowness(&self, view: &View, node: NodeId) -> Option<Slowness> {
-        narrow_uplink(view, node, self).or_else(|| narrow_downlink(view, node, &self.received))
+        [narrow_uplink, narrow_downlink].into_iter().find_map(|rule| {
+            rule(view, node, self, Load::Links)?;
+            rule(view, node, self, Load::LinksAndClients)
+        })
+    }
+
+    fn received(&self, node: NodeId, load: Load) -> u64 {
+        load.bytes(total(&self.received, node), total(&self.client_received, node))
     }
 }
 
@@ -53,28 +78,32 @@ fn total(samples: &Samples, node: NodeId) -> u64 {
 /// much to send as it does. So for such peers, what they carried just before counts too, and so
 /// does what their probes show. Probes are not held against a node with more of the load.
 /// Nor is anything held against one that receives far more, since a full downlink drops acknowledgements.
-fn narrow_uplink(view: &View, node: NodeId, lines: &Lines) -> Option<Slowness> {
-    let Lines { sent, received } = lines;
+/// What peers send to their clients shows nothing, since it may never cross their lines.
+fn narrow_uplink(view: &View, node: NodeId, lines: &Lines, load: Load) -> Option<Slowness> {
+    let Lines { sent, client_sent, .. } = lines;
     let (cause, delays) = (SlowCause::Network, |node| Some(&view.vitals(node)?.delays));
     let Limit { floor_ms, ratio, .. } = limit(cause);
     let own = delays(node).filter(|it| it.backlog_ms >= floor_ms * BUSY_ALLOWANCE)?;
     let peers = view.nodes.keys().filter(|&&peer| view.is_responsive(&view.nodes[&peer]));
-    let own_received = total(received, node);
-    let peers = peers.filter(|&&peer| total(received, peer) >= own_received - own_received / 3);
+    let own_sent = load.bytes(own.sent_bytes, own.client_sent_bytes);
+    let own_lately = load.bytes(total(sent, node), total(client_sent, node));
+    // On its links alone, a node with a narrow uplink always receives more than the peers it starves.
+    let own_received = if load == Load::Links { 0 } else { lines.received(node, load) };
+    let peers =
+        peers.filter(|&&peer| lines.received(peer, load) >= own_received - own_received / 3);
     let carried_more = |peer| {
-        let far_more = own.sent_bytes.saturating_mul(BUSY_RATIO);
+        let far_more = own_sent.saturating_mul(BUSY_RATIO);
         sent.iter().filter(|&&(_, of, bytes)| of == peer && bytes > far_more).count()
             >= SENT_SAMPLES
     };
-    let lately = |node| total(sent, node);
     let is_wider = |peer, theirs: &Delays| {
-        theirs.line_bytes > own.sent_bytes.saturating_mul(WIDTH_RATIO)
-            && lately(peer) >= lately(node) - lately(node) / LIKE_LOAD
+        theirs.line_bytes > own_sent.saturating_mul(WIDTH_RATIO)
+            && total(sent, peer) >= own_lately - own_lately / LIKE_LOAD
     };
     let backlog_if_faster = |&peer: &NodeId| {
         let theirs = delays(peer).filter(|_| peer != node)?;
-        let keeps_step = theirs.sent_bytes.saturating_mul(ratio) >= own.sent_bytes;
-        (theirs.sent_bytes > own.sent_bytes
+        let keeps_step = theirs.sent_bytes.saturating_mul(ratio) >= own_sent;
+        (theirs.sent_bytes > own_sent
             || (keeps_step && (carried_more(peer) || is_wider(peer, theirs))))
         .then_some(theirs.backlog_ms)
     };
@@ -89,7 +118,7 @@ fn narrow_uplink(view: &View, node: NodeId, lines: &Lines) -> Option<Slowness> {
 
 /// Most peers' changes queue for this node and not for most others, two of which receive more.
 /// On equal lines nobody receives more than the node whose line is full.
-fn narrow_downlink(view: &View, node: NodeId, received: &Samples) -> Option<Slowness> {
+fn narrow_downlink(view: &View, node: NodeId, lines: &Lines, load: Load) -> Option<Slowness> {
     let cause = SlowCause::Network;
     let Limit { floor_ms, ratio, .. } = limit(cause);
     let is_responsive =
@@ -105,7 +134,7 @@ fn narrow_downlink(view: &View, node: NodeId, received: &Samples) -> Option<Slow
     let backlogs = Vec::from_iter(peers.iter().filter_map(backlogs_of));
     let &(delay_ms, peers_ms) =
         backlogs.iter().min().filter(|_| 2 * backlogs.len() > peers.len())?;
-    let own_bytes = total(received, node);
-    let faster = peers.iter().filter(|&&peer| total(received, peer) > own_bytes);
+    let own_bytes = lines.received(node, load);
+    let faster = peers.iter().filter(|&&peer| lines.received(peer, load) > own_bytes);
     (faster.count() >= COPIES - 1).then_some(Slowness { cause, delay_ms, peers_ms })
 }

@@ -8,7 +8,7 @@ use braidstream_replication::{Incarnation, Millis, NodeId};
 
 use self::lines::Lines;
 use super::view::View;
-use crate::{COPIES, Command, Member, SlowCause, Slowness};
+use crate::{COPIES, Command, Delays, Member, SlowCause, Slowness};
 
 /// When one kind of delay makes a node slow.
 struct Limit {
@@ -235,7 +235,12 @@ fn is_busy(view: &View, node: NodeId) -> bool {
 /// then wait behind a burst or two for each link, and another active's would too. Two nodes may do so at once, and
 /// three are as slow as each other.
 fn sends_bulk(view: &View, node: NodeId) -> bool {
-    let sent = |node| Some(view.vitals(node)?.delays.sent_bytes);
+    sends_far_more(view, node, |it| it.sent_bytes)
+        || sends_far_more(view, node, |it| it.sent_bytes.saturating_add(it.client_sent_bytes))
+}
+
+fn sends_far_more(view: &View, node: NodeId, bytes: fn(&Delays) -> u64) -> bool {
+    let sent = |node| Some(bytes(&view.vitals(node)?.delays));
     let peers = view.nodes.keys().filter(|&&peer| peer != node && !view.is_slow(peer));
     let mut peers_bytes = Vec::from_iter(peers.filter_map(|&peer| sent(peer)));
     peers_bytes.sort_unstable();
