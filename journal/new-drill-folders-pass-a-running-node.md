@@ -1,6 +1,6 @@
 # Two drill folders serve beside a real node that has run all along
 
-Rank 2. Open.
+Rank 1. Open.
 
 This is part of [drill folders for most of the voters](new-two-drill-folders.md). A running real node does not hold them back if it is no founder, or if it stalls once for over 1 s. They then serve the drill's data, in which sold seats are free.
 

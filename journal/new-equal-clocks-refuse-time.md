@@ -16,3 +16,5 @@ The lesser lead is then 25 ms, too small to raise the lag. Counting from the ear
 
 `status` names the refusal. What is served is the same. `status_says_why_equal_wall_clocks_convert_no_unix_time` in `crates/node/src/time/keeper/tests.rs`
 shows the refusal and the words.
+
+`equal_wall_clocks_convert_unix_times_beside_a_dead_node`, beside it, is expected to fail.

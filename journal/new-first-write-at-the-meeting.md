@@ -1,6 +1,6 @@
 # A first write just as two sides of a takeover meet stops nodes of both
 
-Rank 2. Partly fixed.
+Rank 1. Partly fixed.
 
 If survivors take their first write since a takeover within about a second of meeting a side that outranked them until then, some of them can stop as given up although their side goes on. Delete their
 `data/raft/given-up` and start them. Or they all stop, and the writes that they acknowledged in that moment are only in their data folders.

@@ -10,4 +10,6 @@ Two to four disk stalls of 2.8 s, 3 s apart, made a node take a copy that it had
 
 **Fix.** Two offers in a row that are not needed clear the count.
 
+**Cost.** Beside a disk whose syncs take 2.5 s, the first write came after 6.6 s in five runs, and after 21.8 s in a sixth on a busier machine, which fails that tester's script.
+
 **Test.** `a_copy_without_room_stays_behind_through_stalls_that_pass_but_not_one_that_lasts` in `crates/replication/tests/scenarios/offers.rs` has its 1.3 s again, and fails without the fix.

@@ -19,3 +19,5 @@ Only the words. A skewed node's problem says that requests may be slower, or ref
 which node has the one that is behind, and advises no restart. A node that only hears that clock is still labelled `skewed`.
 
 `status_says_whose_wall_clock_is_behind_and_what_that_costs` in `crates/node/src/time/keeper/tests.rs` shows the refusal and the words.
+
+`a_hold_starts_beside_one_slow_wall_clock_without_the_third_answer`, beside it, is expected to fail.

@@ -1,6 +1,6 @@
 # Drill folders for most of the voters serve the drill's data
 
-Rank 2. Partly fixed.
+Rank 1. Partly fixed.
 
 If most voters are started with data folders from a restore drill, they can pass for a cluster that has moved, and serve the drill's data, in which sold seats are free. A real founder that has kept running
 holds them back only until it once takes over 1 s to answer, a node that was added later does not, and a real node that starts then joins them. Never bring a folder back from a drill.
@@ -11,8 +11,8 @@ holds them back only until it once takes over 1 s to answer, a node that was add
 - Folders whose recorded addresses are all gone vote with no operator's word, as after the move of a whole cluster. If the drill had ended with two voters, they needed no third, and did not mind its refusal.
 - The [fix for a move back](new-move-back-refused.md) let any node with no leader give way to most of its voters. The real node has no leader once the other two have stopped.
 
-**Fix.** A process that has been registered never gives way. And a node that has moved with its cluster dials the founders before it helps a peer to a vote. If a registered one refuses its folder, it does not help.
-At first any refusal counted, and [one old disk could stop a real cluster](new-old-disk-holds-back-move-back.md).
+**Fix.** A process that has been registered never gives way. And a node that has moved with its cluster dials the founders before it helps a peer to a vote. If one refuses its folder, it does not help.
+So [one old disk can stop a real cluster](new-old-disk-holds-back-move-back.md).
 
 **Cost.** After the move of a whole cluster, a silent founder delays each such answer by 1 s until there is a leader. A node that ran on, paused or cut off, through a move and the move back [must be restarted](new-running-node-refuses-move-back.md).
 

@@ -181,8 +181,7 @@ fn a_run_that_finds_only_a_moved_node_waits_for_the_others() {
 }
 
 /// To the backup, this is a drill that has gained a node and lacks another.
-#[test]
-fn a_run_goes_on_waiting_when_the_moved_nodes_stop_answering() {
+fn waits_for_the_node_in_place(starts_while_they_answer: bool) -> bool {
     let site = Site::new();
     let mut source = site.cluster(3, 4);
     site.run(&format!("backup --to b {}", node(&source)));
@@ -193,16 +192,34 @@ fn a_run_goes_on_waiting_when_the_moved_nodes_stop_answering() {
     site.run(&format!("rebalance --add {at_added} {}", node(&source)));
     source.wait_until(PATIENCE, |status| status.is_settled()).unwrap();
     assert!(source.stop(2, PATIENCE).unwrap().success());
-    let mut run = site.spawn_with_errors_in("said", &format!("backup --to b --node {at_added}"));
-    wait_for(|| fs::read_to_string(site.path("said")).ok().filter(|it| it.contains("waiting")));
+    let spawn = || site.spawn_with_errors_in("said", &format!("backup --to b --node {at_added}"));
+    let early = starts_while_they_answer.then(|| {
+        let run = spawn();
+        wait_for(|| fs::read_to_string(site.path("said")).ok().filter(|it| it.contains("waiting")));
+        run
+    });
     [0, 1].into_iter().for_each(|id| source.kill(id).unwrap());
+    let mut run = early.unwrap_or_else(spawn);
     std::thread::sleep(Duration::from_secs(2));
     [0, 1].into_iter().for_each(|id| source.start(id).unwrap());
     std::thread::sleep(Duration::from_secs(6));
-    assert_eq!(run.try_wait().unwrap(), None, "no node has shown that this is the original");
+    let has_waited = fs::read_to_string(site.path("said")).unwrap().contains("not a copy")
+        && run.try_wait().unwrap().is_none();
     source.start(2).unwrap();
     assert!(wait_for(|| run.try_wait().unwrap()).success());
     assert_eq!(site.restored("--from b"), contents(&source));
+    has_waited
+}
+
+#[test]
+fn a_run_goes_on_waiting_when_the_moved_nodes_stop_answering() {
+    assert!(waits_for_the_node_in_place(true), "no node had shown that this is the original");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_run_that_starts_while_no_known_node_answers_waits_too() {
+    assert!(waits_for_the_node_in_place(false), "known bug: it went ahead unchecked");
 }
 
 #[test]

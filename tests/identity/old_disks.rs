@@ -43,20 +43,25 @@ fn assert_serves(home: &mut Site) {
 }
 
 #[test]
+#[should_panic(expected = "known bug:")]
 fn an_old_disk_does_not_hold_back_a_cluster_that_replaced_one_founder_of_three() {
-    assert_serves(&mut moved_back(3, 1, &[1]));
+    assert_elects(moved_back(3, 1, &[1]));
 }
 
 #[test]
+#[should_panic(expected = "known bug:")]
 fn an_old_disk_does_not_hold_back_a_cluster_that_replaced_two_founders_of_five() {
-    assert_serves(&mut moved_back(5, 2, &[3, 4]));
+    assert_elects(moved_back(5, 2, &[3, 4]));
 }
 
 #[test]
 #[should_panic(expected = "known bug:")]
 fn an_old_disk_does_not_hold_back_a_cluster_that_shrank() {
-    let mut home = moved_back(5, 0, &[3, 4]);
-    eventually("all answer", || (0..3).all(|node| home.attempt(node, "status").0));
+    assert_elects(moved_back(5, 0, &[3, 4]));
+}
+
+fn assert_elects(mut home: Site) {
+    eventually("all answer", || home.ids().into_iter().all(|node| home.attempt(node, "status").0));
     // Several times what they would need to elect one.
     std::thread::sleep(Duration::from_secs(3));
     let has_leader = home.admin().status().unwrap().raft_leader.is_some();
@@ -98,4 +103,53 @@ fn a_node_that_ran_on_through_a_move_and_back_is_restarted_as_its_refusal_says()
     let dry_run = force(&home, 0);
     assert!(!dry_run.contains("given up"), "{dry_run}");
     assert_serves(&mut home);
+}
+
+/// The three cannot register without the two, so a rule that heeds only registered nodes lets them in.
+#[test]
+fn two_drill_folders_of_five_are_not_taken_for_a_cluster_that_moved_back() {
+    let mut live = Site::running(5, 0);
+    live.kill_all().unwrap();
+    let (mut drill, leader_of) = (copy_of(&live), |site: &Site, node| {
+        site.admin().node_status(&site.client_address(node), false).map(|it| it.raft_leader)
+    });
+    drill.start_all().unwrap();
+    drill.settle();
+    for node in 0..3 {
+        drill.kill(node).unwrap();
+        let votes = |it: &ClusterStatus, id| it.node(id).unwrap().raft_voters.contains(&node);
+        let is_replaced = |it: &ClusterStatus| {
+            let voters = it.node(4).unwrap().raft_voters.len();
+            (node + 1..5).all(|id| !votes(it, id)) && voters >= 3.min(4 - node as usize)
+        };
+        drill.wait_until(PATIENCE, |it| is_replaced(it) && !it.map.is_alive(node)).unwrap();
+    }
+    drill.kill_all().unwrap();
+    live.start_all().unwrap();
+    live.settle();
+    eventually("it is sold", || live.call(0, &["SET", "sold", "1"]).as_str() == Some("OK"));
+    (0..5).for_each(|node| live.pause(node).unwrap());
+    live.kill_all().unwrap();
+    let trade_folders = |live: &Site| {
+        for [real, other] in [3, 4].map(|id| [live.data_dir(id), drill.data_dir(id)]) {
+            let aside = real.with_extension("aside");
+            for (from, to) in [(&real, &aside), (&other, &real), (&aside, &other)] {
+                std::fs::rename(from, to).unwrap();
+            }
+        }
+    };
+    trade_folders(&live);
+    live.start_each(0..3);
+    eventually("the real nodes answer", || (0..3).all(|node| leader_of(&live, node).is_ok()));
+    live.start_each(3..5);
+    (3..5).for_each(|node| live.wait_for_log(node, "has a data folder from a copy"));
+    // Several times what they would need to elect one.
+    std::thread::sleep(Duration::from_secs(3));
+    assert!((3..5).all(|node| leader_of(&live, node).unwrap().is_none()));
+
+    live.kill_all().unwrap();
+    trade_folders(&live);
+    live.start_each(0..5);
+    live.settle();
+    assert_eq!(live.call(0, &["GET", "sold"]).as_str(), Some("1"));
 }

@@ -281,17 +281,10 @@ impl Admission {
             return Ok(());
         }
         let voters = Vec::from_iter(self.store.state().membership().voter_ids());
-        let (map, is_registered) = (self.newest_map(), self.is_registered());
+        let is_registered = self.is_registered();
         let mut strange = self.strange_folders.lock();
         strange.insert(peer.node);
-        // Each node that was added meanwhile stands in for one voter that was removed.
-        let added = strange.iter().filter(|&&id| map.member(id).is_none() && !map.was_removed(id));
-        let removed = voters.iter().filter(|&&id| peer.side.has_removed(id));
-        let replaced = Vec::from_iter(removed.take(added.count()));
-        let is_outvoted =
-            is_majority(&voters, |id| strange.contains(&id) || replaced.contains(&&id));
-        // A node that this map lacks is only counted.
-        if map.member(peer.node).is_none() || is_outvoted && !is_registered {
+        if !is_registered && is_majority(&voters, |id| strange.contains(&id)) {
             Ok(())
         } else if is_registered {
             Err(Denial::CopysFolderToRegistered(peer.node))
@@ -309,9 +302,9 @@ impl Admission {
         let here = self.config.me().control.to_string();
         let is_in_place =
             map.member(self.config.node_id).is_some_and(|me| me.info.control_address == here);
-        let has_come_from_afar = recorded.get(&peer.node).is_some_and(|at| {
-            *at != peer.address && (map.member(peer.node).is_none() || is_strange(peer.node, at))
-        });
+        let has_come_from_afar = recorded
+            .get(&peer.node)
+            .is_some_and(|at| *at != peer.address && is_strange(peer.node, at));
         // One alone may be a move that was never committed.
         let strange = recorded.iter().filter(|(id, at)| is_strange(**id, at)).count();
         is_in_place && has_come_from_afar && strange >= recorded.len().min(2)
@@ -390,14 +383,16 @@ impl Admission {
     }
 
     /// A copy's folders at the original's addresses look like a cluster that has moved, and may be
-    /// most of the voters. Only a process that was registered there can tell: any other may
-    /// have an old disk.
+    /// most of the voters. Only a node that has stayed there can tell.
     async fn is_taken_for_a_copy(&self) -> bool {
         let mut others = Vec::from_iter(self.config.members.iter().map(|founder| founder.id));
         others.retain(|&id| id != self.config.node_id);
         let dials = others.into_iter().map(|id| timeout(FOUNDERS_PATIENCE, self.dial(id)));
         join_all(dials).await.into_iter().flatten().filter_map(Result::err).any(|error| {
-            matches!(error.downcast::<Denial>(), Ok(Denial::CopysFolderToRegistered(_)))
+            matches!(
+                error.downcast::<Denial>(),
+                Ok(Denial::CopysFolder(_) | Denial::CopysFolderToRegistered(_))
+            )
         })
     }
 

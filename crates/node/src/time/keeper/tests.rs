@@ -309,6 +309,26 @@ fn status_says_why_equal_wall_clocks_convert_no_unix_time() {
     assert!(problem.contains("TIME and absolute expiries are refused"), "{problem}");
 }
 
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_hold_starts_beside_one_slow_wall_clock_without_the_third_answer() {
+    let mut asker = Asker::one_of(3);
+    asker.hear(1, 0, -MINUTE);
+    let without_the_third = asker.start(1);
+    asker.hear(2, 0, 0);
+    assert_eq!(asker.start(1), Some(0));
+    assert!(without_the_third.is_some(), "known bug: it waits for the slower link");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn equal_wall_clocks_convert_unix_times_beside_a_dead_node() {
+    let mut asker = Asker::one_of(3);
+    asker.0.clocks.wall += 75;
+    asker.hear(1, 50, 75);
+    assert!(asker.tell(1, Moment::lag).is_some(), "known bug: TIME is refused");
+}
+
 /// The third member, which has yet to answer, may have stepped too.
 #[test]
 fn no_unix_time_is_converted_just_after_a_small_step() {
