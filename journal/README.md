@@ -77,30 +77,39 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 | Rank | State | Bug |
 |---|---|---|
+| 1 | Open | [Two drill folders serve beside a real node that has run all along](new-drill-folders-pass-a-running-node.md) |
+| 1 | Partly fixed | [A first write just as two sides of a takeover meet stops nodes of both](new-first-write-at-the-meeting.md) |
 | 1 | Partly fixed | [A forced copy of one node's disk stops the healthy cluster](new-forced-copy-stops-cluster.md) |
+| 1 | Open | [Setting slow clocks right in a rolling restart, beside a dead node, ends holds early](new-restarts-beside-a-dead-node-end-holds.md) |
+| 1 | Partly fixed | [Drill folders for most of the voters serve the drill's data](new-two-drill-folders.md) |
 | 1 | Partly fixed | [A library that moves to another connection leaves its `WATCH` behind](new-watch-left-behind.md) |
 | 2 | Partly fixed | [phpredis 5.3 crashes when a node is added or returns](k40-phpredis-crashes.md) |
 | 2 | Partly fixed | [A restart just after another node's death stopped the cluster](k52-restart-after-a-death.md) |
 | 2 | Open | [Unexplained pauses on overloaded machines](k73-unexplained-pauses.md) |
+| 2 | Partly fixed | [A drill's `backup` was accepted once the nodes that gave it away stopped answering](new-drill-passes-the-backups-wait.md) |
+| 2 | Open | [A node that returns with an empty disk is given waiting moves, and passes its limit](new-empty-disk-takes-waiting-moves.md) |
 | 2 | Partly fixed | [A command with an unknown outcome can take effect when the Raft majority returns](new-failed-command-commits-late.md) |
-| 2 | Partly fixed | [A first write just as two sides of a takeover meet stops nodes of both](new-first-write-at-the-meeting.md) |
 | 2 | Partly fixed | [A hot key's readers get a healthy node called slow](new-hot-reads-called-slow.md) |
 | 2 | Open | [A node that is cut off loses its vote, and cannot stand in for one that dies meanwhile](new-live-voter-demoted.md) |
 | 2 | Partly fixed | [On slow disks that a loader fills, other clients' small writes wait](new-loader-fails-small-writes.md) |
 | 2 | Partly fixed | [A node with a narrow uplink is not named if clients wait for their answers](new-narrow-uplink-not-named.md) |
+| 2 | Open | [One old disk keeps a cluster from electing after a move back](new-old-disk-holds-back-move-back.md) |
 | 2 | Partly fixed | [Large writes are refused when most disks are very late](new-pace-collapses-on-slow-commits.md) |
 | 2 | Partly fixed | [A stall of a second makes a returning node pass its memory limit for good](new-passing-stall-fills-node.md) |
 | 2 | Partly fixed | [A plain transaction was dropped with nil, long after a redirected `WATCH`](new-plain-transaction-gets-nil.md) |
-| 2 | Partly fixed | [Drill folders for most of the voters serve the drill's data](new-two-drill-folders.md) |
+| 2 | Partly fixed | [One slow wall clock delays or refuses holds, with all nodes up](new-slow-clock-delays-holds.md) |
 | 3 | Partly fixed | [With many partitions, the log outgrows its bound](k70-log-outruns-rounds.md) |
 | 3 | Partly fixed | [Crowds cost more than the full-size tests allow](k74-crowds.md) |
 | 3 | Open | [A node that is cut off keeps its sharded subscribers](new-cut-off-node-keeps-subscribers.md) |
+| 3 | Open | [A folder from a drill that ran before the upgrade to 0.4.0 is not refused](new-drill-from-before-an-upgrade.md) |
+| 3 | Partly fixed | [Beside a dead node, `TIME` can stay refused though the wall clocks are equal](new-equal-clocks-refuse-time.md) |
 | 3 | Open | [When checkpoints hang beside large checkpoint files, the folder passes its bound](new-full-log-passes-the-bound.md) |
 | 3 | Partly fixed | [A step of decades that is taken back in a restart makes holds last 57 years](new-huge-step-mended-by-reboots.md) |
 | 3 | Partly fixed | [node-redis fails a few commands with no key when a drained node stops](new-node-redis-keyless-errors.md) |
 | 3 | No fix exists | [A quiet client meets a removed node's closed port](new-quiet-client-misses-farewell.md) |
 | 3 | Partly fixed | [`backup` can take the real cluster for a copy after a node has moved](new-real-cluster-called-a-copy.md) |
 | 3 | Partly fixed | [`rebalance --add` waits for good if the new node fills](new-rebalance-waits-for-added-node.md) |
+| 3 | Open | [A survivor's restart gives away some of the room kept for a forced election](new-restart-frees-kept-room.md) |
 | 3 | Open | [A slow but steady reader is closed while memory for replies is short](new-steady-reader-is-closed.md) |
 | 3 | Partly fixed | [Another program's write into the open log file is not noticed](new-write-to-open-log-unnoticed.md) |
 | 1 | Fixed | [Holds end early when nodes restart after NTP has set their clocks forward](k01-restart-after-a-step.md) |
@@ -140,6 +149,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [An import copies one primary of a cluster, and reports success](new-import-one-address.md) |
 | 1 | Fixed | [A killed restore or import could bring back a deleted key](new-killed-run-revives-keys.md) |
 | 1 | Fixed | [Two sides met and both went on, after an unrelated takeover](new-later-takeover-both-go-on.md) |
+| 1 | Fixed | [A minority of drill folders could take a restarted cluster over](new-minority-of-drill-folders.md) |
 | 1 | Fixed | [The manual called node-redis safe for `WATCH`, and it sold seats twice](new-node-client-is-shared.md) |
 | 1 | Fixed | [`force-election` said "nothing was changed" after it had given nodes up](new-nothing-changed-after-takeover.md) |
 | 1 | Fixed | [Two old nodes, forced to read their data, stopped the survivor that served](new-old-nodes-outrank-a-survivor.md) |
@@ -212,6 +222,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [A client that sold one show stayed with a dead node](new-no-reminder-for-one-show.md) |
 | 2 | Fixed | [The way back failed if the side that was stopped had added a node](new-no-way-back.md) |
 | 2 | Fixed | [A step forward just after a cut sent cluster time back, again and again](new-old-reading-sets-time-back.md) |
+| 2 | Fixed | [Reads at its peers got a healthy node with a loader called slow](new-peers-readers-get-node-called-slow.md) |
 | 2 | Fixed | [Predis stayed with a node that was cut off](new-predis-stays-with-cut-node.md) |
 | 2 | Fixed | [The Raft group could stay without a leader, though all its nodes ran](new-recovery-stops-asking.md) |
 | 2 | Fixed | [redis-py's transactions stayed with a frozen node for 8 s](new-redis-py-transactions-stay.md) |
@@ -225,7 +236,9 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [A restart let moves fill a node past its limit](new-restart-looks-empty.md) |
 | 2 | Fixed | [As a node returned after a step forward, `TIME` was behind and absolute holds were late](new-returning-node-hides-step.md) |
 | 2 | Fixed | [`status` took the wait for the members' time for an overload](new-round-trip-counted-as-a-queue.md) |
+| 2 | Fixed | [A node that ran on through a move and back refuses the others, and nothing says to restart it](new-running-node-refuses-move-back.md) |
 | 2 | Fixed | [With no fault, costly scripts beside a loader fill the log, and the node stops serving](new-scripts-fill-the-log.md) |
+| 2 | Fixed | [Short stalls, seconds apart, made a returning node pass its memory limit](new-short-stalls-add-up.md) |
 | 2 | Fixed | [With a slow reader, `tail` may never get to the larger partitions](new-slow-tail-starves-partitions.md) |
 | 2 | Fixed | [A dozen slow uploads make an idle node refuse long writes](new-slow-uploads-hold-the-turn.md) |
 | 2 | Fixed | [One stuck large write stops large writes to healthy partitions](new-stuck-write-holds-budget.md) |
@@ -315,7 +328,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | Target | Result | Cause | What to try next |
 |---|---|---|---|
 | The promise check passes on the release | [It failed twice on `8e46855`](final-check.md). Both causes are fixed, and it has not been run again in full. | [Late holds](k06-slow-clock-bare-majority.md), and [actives that came back late](k55-actives-return-late.md) | Run it with seed 61 and a new one |
-| `cargo test` passes five times in a row | Not shown. Of about a dozen runs, most of them side by side on one machine, six failed, in four tests. | `/ready` and `status` each said something wrong for a moment. One test counted a repeated founding's error, and one recorded too little. All four are fixed. | Run it five times, once on 2 cores, which takes 20 minutes |
+| `cargo test` passes five times in a row | Not shown. Three tests have since failed now and then. | [A port that a fork held](new-ports-held-by-a-fork.md), [a checkpoint round](new-ledger-test-meets-a-round.md), and probably [a stall](new-passing-stall-fills-node.md) | Run it five times, once on 2 cores |
 
 ### Speed
 
@@ -348,12 +361,12 @@ The figures are in [scale](../docs/scale.md), [performance](../docs/performance.
 
 ### Checks still owed
 
-- The data simulator has passed 65,000 seeds since the last change to cluster time, and the aim is 200,000. Its seed 4383, a move that crawled in tiny fragments, failed on `9317440` and was not traced.
-- The control simulator [fails 3 seeds of 100,000](control-simulation.md), which have not been traced.
-- Of the full-size tests, only those of memory and three of streams have been run since 0.2.0, on four busy cores. One of the former and all three of the latter failed there.
+- The data simulator has passed 11,500 seeds since the last change to cluster time, and the aim is 200,000. Its limit for coming to rest [grows with the stored values](new-move-in-tiny-fragments.md), which excuses a stall of minutes in the few seeds with large ones.
+- The control simulator's [three failing seeds](control-simulation.md) were its operator's fault. It has passed 8,000 since, and the aim is 100,000.
+- Of the full-size tests, those of memory and three of streams passed on a quiet machine, before the latest fixes. Four of them had failed on busy cores. Of isolation's, [`deep_pipelines` fails](k74-crowds.md) on busy cores.
+- The two tests of a loader that outruns the links, in `tests/sick_nodes/slow_lines.rs`, get an `AMBIGUOUS` in about half of their runs at a load average of 130 on 32 cores. So they did at `76de1a8`.
+- The floor of `disks_that_are_very_late_get_all_that_they_could_take` was [lowered from 400 writes to 100](new-loader-fails-small-writes.md), and the test of the pace's start uses disks of 5 MB/s, not the 4 that were reported.
 - Each follower's cost in p99, alone, on separate machines.
-- The full-size stream tests (`a_minute_with_*`) in a release build. They failed in a test build on 8 busy cores, after the retention of
-  records was rewritten, and were not run again.
 - The test of a resumed snapshot against `3d89793`, which has no such feature.
 - The short `deep_pipelines` test fails on 2 busy cores with a bystander of 8 connections. It has 32, each 8 deep, and only the full size has 8.
 - The test of closed pipes records more since it failed for want of any message. Nobody else has read that change.
