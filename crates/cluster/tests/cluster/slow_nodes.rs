@@ -370,6 +370,14 @@ fn requests_never_get_a_downlink_called_narrow_that_the_links_bytes_would_not() 
     assert_eq!(slow((240_000, 160_000), (320_000, 160_000)), [(SICK, SlowCause::Network)]);
 }
 
+/// Every line is full, and the peers' counts are 1% higher by chance.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn equal_lines_that_are_all_full_move_nothing() {
+    let slow = slow_nodes_on_lines(&[(600_000, 800), (606_000, 20), (606_000, 20)]);
+    assert_eq!(slow, [], "known bug: a well node is called slow");
+}
+
 /// Sockets take the replies at once, and the line then carries them for 1.5 s.
 #[test]
 #[should_panic(expected = "known bug:")]
