@@ -94,9 +94,11 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Partly fixed | [On slow disks that a loader fills, other clients' small writes wait](new-loader-fails-small-writes.md) |
 | 2 | Partly fixed | [A node with a narrow uplink is not named if clients wait for their answers](new-narrow-uplink-not-named.md) |
 | 2 | Open | [One old disk keeps a cluster from electing after a move back](new-old-disk-holds-back-move-back.md) |
+| 2 | Open | [When all lines are equal and full, the loader's node is called slow](new-overload-on-equal-lines-called-slow.md) |
 | 2 | Partly fixed | [Large writes are refused when most disks are very late](new-pace-collapses-on-slow-commits.md) |
 | 2 | Partly fixed | [A stall of a second makes a returning node pass its memory limit for good](new-passing-stall-fills-node.md) |
 | 2 | Partly fixed | [A plain transaction was dropped with nil, long after a redirected `WATCH`](new-plain-transaction-gets-nil.md) |
+| 2 | Open | [Clients that retry hide a narrow uplink](new-retries-hide-a-narrow-uplink.md) |
 | 2 | Partly fixed | [One slow wall clock delays or refuses holds, with all nodes up](new-slow-clock-delays-holds.md) |
 | 3 | Partly fixed | [With many partitions, the log outgrows its bound](k70-log-outruns-rounds.md) |
 | 3 | Partly fixed | [Crowds cost more than the full-size tests allow](k74-crowds.md) |
@@ -364,7 +366,8 @@ The figures are in [scale](../docs/scale.md), [performance](../docs/performance.
 - The data simulator has passed 11,500 seeds since the last change to cluster time, and the aim is 200,000. Its limit for coming to rest [grows with the stored values](new-move-in-tiny-fragments.md), which excuses a stall of minutes in the few seeds with large ones.
 - The control simulator's [three failing seeds](control-simulation.md) were its operator's fault. It has passed 8,000 since, and the aim is 100,000.
 - Of the full-size tests, those of memory and three of streams passed on a quiet machine, before the latest fixes. Four of them had failed on busy cores. Of isolation's, [`deep_pipelines` fails](k74-crowds.md) on busy cores.
-- The two tests of a loader that outruns the links, in `tests/sick_nodes/slow_lines.rs`, get an `AMBIGUOUS` in about half of their runs at a load average of 130 on 32 cores. So they did at `76de1a8`.
+- `a_loader_that_outruns_the_links_delays_only_itself` gets an `AMBIGUOUS` now and then: in 2 of 72 runs with 18 side by side, and 4 of 72 at `76de1a8`. At a load average of 130 on 32 cores, it or the hot tag's test did in
+  half of the runs of both. The cause is not traced. At a load average near 190, a chaos test had answers of 2.5 s, and a `force-election` timed out.
 - The floor of `disks_that_are_very_late_get_all_that_they_could_take` was [lowered from 400 writes to 100](new-loader-fails-small-writes.md), and the test of the pace's start uses disks of 5 MB/s, not the 4 that were reported.
 - Each follower's cost in p99, alone, on separate machines.
 - The test of a resumed snapshot against `3d89793`, which has no such feature.

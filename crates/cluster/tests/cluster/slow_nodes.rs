@@ -370,6 +370,23 @@ fn requests_never_get_a_downlink_called_narrow_that_the_links_bytes_would_not() 
     assert_eq!(slow((240_000, 160_000), (320_000, 160_000)), [(SICK, SlowCause::Network)]);
 }
 
+/// Its uplink is narrow, so its clients are refused, and send their writes again.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_narrow_uplink_is_named_though_its_clients_retry() {
+    let peers = Delays { sent_bytes: 300_000, received_bytes: 450_000, ..Delays::default() };
+    let own = |client_received_bytes| Delays {
+        sent_bytes: 120_000,
+        backlog_ms: 5_000,
+        client_received_bytes,
+        ..peers.clone()
+    };
+    let named = [(SICK, SlowCause::Network)];
+    assert_eq!(slow_nodes_with(own(0), peers.clone()), named);
+    let slow = slow_nodes_with(own(6_000_000), peers.clone());
+    assert_eq!(slow, named, "known bug: the retries excuse it");
+}
+
 /// Every line is full, and the peers' counts are 1% higher by chance.
 #[test]
 #[should_panic(expected = "known bug:")]
