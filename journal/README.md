@@ -216,6 +216,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [Holds taken after most clocks had stepped back lasted longer by the step](new-holds-after-step-back.md) |
 | 2 | Fixed | [A healthy node whose downlink its clients fill is called slow](new-hot-uploads-called-slow.md) |
 | 2 | Fixed | [A very late disk stopped a partition whose third copy lacked memory](new-late-disk-stops-declined-partition.md) |
+| 2 | Fixed | [A loader's write was admitted too late to commit](new-late-write-on-a-quiet-shard.md) |
 | 2 | Fixed | [A sole survivor whose config listed only itself could not grow](new-listed-survivor-cannot-grow.md) |
 | 2 | Fixed | [iovalkey's pipelines hung for ever after a restart of the cluster](new-loading-hangs-iovalkey.md) |
 | 2 | Fixed | [A cluster that moves back, beside a node that missed the move, never starts](new-move-back-refused.md) |
@@ -366,8 +367,7 @@ The figures are in [scale](../docs/scale.md), [performance](../docs/performance.
 - The data simulator has passed 11,500 seeds since the last change to cluster time, and the aim is 200,000. Its limit for coming to rest [grows with the stored values](new-move-in-tiny-fragments.md), which excuses a stall of minutes in the few seeds with large ones.
 - The control simulator's [three failing seeds](control-simulation.md) were its operator's fault. It has passed 8,000 since, and the aim is 100,000.
 - Of the full-size tests, those of memory and three of streams passed on a quiet machine, before the latest fixes. Four of them had failed on busy cores. Of isolation's, [`deep_pipelines` fails](k74-crowds.md) on busy cores.
-- `a_loader_that_outruns_the_links_delays_only_itself` gets an `AMBIGUOUS` now and then: in 2 of 72 runs with 18 side by side, and 4 of 72 at `76de1a8`. At a load average of 130 on 32 cores, it or the hot tag's test did in
-  half of the runs of both. The cause is not traced. At a load average near 190, a chaos test had answers of 2.5 s, and a `force-election` timed out.
+- At a load average of 130 on 32 cores, the tests of a loader that outruns the links failed half of their runs, before [one cause](new-late-write-on-a-quiet-shard.md) was fixed. Near 190, a chaos test had answers of 2.5 s, and a `force-election` timed out.
 - The floor of `disks_that_are_very_late_get_all_that_they_could_take` was [lowered from 400 writes to 100](new-loader-fails-small-writes.md), and the test of the pace's start uses disks of 5 MB/s, not the 4 that were reported.
 - Each follower's cost in p99, alone, on separate machines.
 - The test of a resumed snapshot against `3d89793`, which has no such feature.

@@ -1,16 +1,21 @@
-//! How long a shard's larger changes have lately taken, from their evaluation until they were applied.
+//! How long a node's larger changes have lately taken, from their evaluation until they were applied.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use braidstream_replication::{Millis, Seqno};
 
 /// A long time is forgotten this many times more slowly than time passes.
 const MEMORY: Millis = 4;
 
-/// It times one change at a time.
-#[derive(Default)]
+/// When the longest commit of any shard will have been forgotten. The shards share the links and
+/// the disks, so one that has had no commit of its own lately must go by the others'.
+pub(super) type ForgottenAt = Arc<AtomicU64>;
+
+/// A shard's. It times one change at a time.
 pub(super) struct CommitTime {
     timed: Option<Timed>,
-    longest: Millis,
-    measured_at: Millis,
+    forgotten_at: ForgottenAt,
 }
 
 struct Timed {
@@ -21,6 +26,10 @@ struct Timed {
 }
 
 impl CommitTime {
+    pub fn new(forgotten_at: ForgottenAt) -> Self {
+        Self { timed: None, forgotten_at }
+    }
+
     /// Small changes pass large ones on the links, so they would not show the wait.
     #[inline]
     pub fn note_staged(&mut self, slot: usize, seqno: Seqno, bytes: usize, now: Millis) {
@@ -33,12 +42,12 @@ impl CommitTime {
     #[inline]
     pub fn note_ended(&mut self, slot: usize, seqno: Seqno, now: Millis) {
         if let Some(timed) = self.timed.take_if(|it| it.slot == slot && it.seqno <= seqno) {
-            (self.longest, self.measured_at) = (self.lately(now).max(now - timed.staged_at), now);
+            self.forgotten_at.fetch_max(now + MEMORY * (now - timed.staged_at), Relaxed);
         }
     }
 
     pub fn lately(&self, now: Millis) -> Millis {
-        self.longest.saturating_sub((now - self.measured_at) / MEMORY)
+        self.forgotten_at.load(Relaxed).saturating_sub(now) / MEMORY
     }
 }
 
@@ -48,7 +57,7 @@ mod tests {
 
     #[test]
     fn quick_small_changes_do_not_hide_a_slow_large_one() {
-        let mut time = CommitTime::default();
+        let mut time = CommitTime::new(ForgottenAt::default());
         time.note_staged(0, 1, 100, 0);
         time.note_staged(1, 1, 1 << 20, 0);
         time.note_ended(0, 1, 5);
@@ -56,5 +65,14 @@ mod tests {
         time.note_staged(0, 2, 100, 800);
         time.note_ended(0, 2, 800);
         assert_eq!([800, 1_200, 4_000].map(|now| time.lately(now)), [800, 700, 0]);
+    }
+
+    #[test]
+    fn a_shard_with_no_commit_of_its_own_goes_by_the_others() {
+        let shared = ForgottenAt::default();
+        let [mut busy, waiting] = [shared.clone(), shared].map(CommitTime::new);
+        busy.note_staged(0, 1, 1 << 20, 0);
+        busy.note_ended(0, 1, 300);
+        assert_eq!(waiting.lately(300), 300);
     }
 }

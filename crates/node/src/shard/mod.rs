@@ -85,11 +85,13 @@ pub enum ShardInput<T: Table> {
 pub struct Budgets {
     pub replies: ReplyMemory,
     pub writes: WriteBudget,
+    commits_forgotten_at: commit_time::ForgottenAt,
 }
 
 impl Budgets {
     pub fn new(settings: &Settings) -> Self {
-        Self { replies: ReplyMemory::new(settings), writes: WriteBudget::new(settings) }
+        let (replies, writes) = (ReplyMemory::new(settings), WriteBudget::new(settings));
+        Self { replies, writes, commits_forgotten_at: Default::default() }
     }
 }
 
@@ -162,12 +164,12 @@ impl<T: Table> Shard<T> {
             flows: Flows::new(slots.len(), settings.shards),
             slots,
             pressure: Pressure::default(),
+            commit_time: CommitTime::new(budgets.commits_forgotten_at.clone()),
             budgets,
             unapplied_bytes: 0,
             committed_bytes: 0,
             given_up_bytes: 0,
             told: Holdings::default(),
-            commit_time: CommitTime::default(),
             now: 0,
             time: ShardTime::new(clock),
             lanes: Lanes::default(),
