@@ -13,18 +13,20 @@ use crate::{LinkId, NodeId, PartitionId, State};
 /// while a node that is over its limit refuses writes to all its partitions until keys are deleted.
 const PATIENT_OFFERS: u32 = 12;
 
-/// Tells a consumer that has lost its place what its copy is about to take.
+/// Tells a consumer that has lost its place what its copy is about to take. The offer goes
+/// straight into the frame: one that came after its snapshot would set memory aside for good.
 pub(super) fn offer_snapshot<S: State>(
     copy: &Copy<S>,
     own_node: NodeId,
     unreliable: &[NodeId],
-    (id, link): (LinkId, &mut Link),
+    (id, link): (LinkId, &Link),
     (partition, stream): (PartitionId, StreamId),
+    out: &mut Vec<u8>,
 ) {
     let bytes = copy.stored.log.state.memory_bytes();
     if bytes > 0 && !link.is_observer() {
         let is_needed = copy.awaits_snapshot_without(unreliable, own_node, id, stream);
-        LinkMessage::Offer(Offer { partition, stream, bytes, is_needed }).put(&mut link.control);
+        LinkMessage::Offer(Offer { partition, stream, bytes, is_needed }).put(out);
     }
 }
 

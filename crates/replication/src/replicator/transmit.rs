@@ -123,7 +123,7 @@ impl<S: State> Replicator<S> {
             let Some((stream, log)) = find_stream(&mut self.copies, id, queued) else { continue };
             if !keeps_its_place(partition, stream, log, link, &mut self.unreported) {
                 let copy = &self.copies[usize::from(partition)];
-                offer_snapshot(copy, self.identity.node, &self.unreliable, (id, link), queued);
+                offer_snapshot(copy, self.identity.node, &self.unreliable, (id, link), queued, out);
                 continue;
             }
             let is_small = log.tail.bytes_after(stream.sent) <= self.settings.small_write_bytes();
@@ -189,7 +189,7 @@ impl<S: State> Replicator<S> {
             let Some((stream, log)) = found else { continue };
             if !keeps_its_place(partition, stream, log, link, &mut self.unreported) {
                 let copy = &self.copies[usize::from(partition)];
-                offer_snapshot(copy, self.identity.node, &self.unreliable, (id, link), queued);
+                offer_snapshot(copy, self.identity.node, &self.unreliable, (id, link), queued, out);
                 continue;
             }
             let turn_bytes = self.settings.batch_bytes.min(room);

@@ -21,6 +21,8 @@ pub struct Pairs {
     /// What it says that it takes. With 0, its snapshots come with no offer.
     pub memory_bytes: u64,
     pub lacks_memory: bool,
+    /// What it has set aside for a snapshot, until that is installed.
+    pub reserved_bytes: u64,
     /// After a snapshot's end it has no room, until the test says so.
     pub is_slow_to_install: bool,
     pub is_installing: bool,
@@ -76,7 +78,10 @@ impl State for Pairs {
     }
 
     fn replace(&mut self, new: Self, _: Seqno) -> Self {
-        std::mem::replace(self, Self { is_installing: self.is_slow_to_install, ..new })
+        std::mem::replace(
+            self,
+            Self { is_installing: self.is_slow_to_install, reserved_bytes: 0, ..new },
+        )
     }
 
     fn has_room(&self) -> bool {
@@ -87,8 +92,12 @@ impl State for Pairs {
         self.memory_bytes
     }
 
-    fn reserve(&mut self, _: u64, is_forced: bool) -> bool {
-        is_forced || !self.lacks_memory
+    fn reserve(&mut self, bytes: u64, is_forced: bool) -> bool {
+        let is_granted = is_forced || !self.lacks_memory;
+        if is_granted {
+            self.reserved_bytes = bytes;
+        }
+        is_granted
     }
 
     fn absorb(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
