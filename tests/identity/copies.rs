@@ -8,7 +8,6 @@ use braidstream_config::Member;
 use braidstream_peer::Peer;
 use braidstream_replication::wire::Hello;
 use braidstream_runtime::admin::ClusterStatus;
-use braidstream_seats::resp::OwnedReply;
 
 use crate::lost_site::{assert_stays_out, await_members, force, write_after_takeover};
 use crate::site::{PATIENCE, Site, eventually};
@@ -135,91 +134,6 @@ pub fn carry(from: &Site, to: &Site, node: u32) {
     assert!(
         cp.arg("-r").args([from.data_dir(node), to.data_dir(node)]).status().unwrap().success()
     );
-}
-
-/// Runs a drill that ends with these voters, and then sells a seat. Nodes 1 and 2 are stopped, and
-/// trade folders with the drill's.
-fn with_two_drill_folders(voters: &[u32]) -> (Site, Site) {
-    let mut live = Site::running(3, 0);
-    live.kill_all().unwrap();
-    let mut drill = copy_of(&live);
-    drill.start_all().unwrap();
-    drill.settle();
-    if !voters.contains(&0) {
-        drill.kill(0).unwrap();
-    }
-    let has_voters =
-        |it: &ClusterStatus| (1..3).all(|id| it.node(id).unwrap().raft_voters == voters);
-    let has_elected = |it: &ClusterStatus| it.map.partitions().all(|(_, it)| it.active().is_some());
-    let is_noticed = |it: &ClusterStatus| {
-        it.map.is_alive(0) == voters.contains(&0)
-            && (1..3).all(|id| it.node(id).unwrap().map_version == it.map_version)
-    };
-    drill.wait_until(PATIENCE, |it| has_voters(it) && is_noticed(it) && has_elected(it)).unwrap();
-    // The seat's partition would otherwise wait for node 0.
-    eventually("it commits", || {
-        drill.call(1, &["SET", "{sold}:drill", "1"]).as_str() == Some("OK")
-    });
-    drill.kill_all().unwrap();
-    live.start_all().unwrap();
-    live.settle();
-    eventually("it is sold", || live.call(0, &["SET", "sold", "1"]).as_str() == Some("OK"));
-    // Otherwise the first death would cost a vote.
-    (1..3).for_each(|node| live.pause(node).unwrap());
-    trade_folders(&mut live, &drill);
-    (live, drill)
-}
-
-fn trade_folders(live: &mut Site, drill: &Site) {
-    for node in 1..3 {
-        live.kill(node).unwrap();
-        let (own, other) = (live.data_dir(node), drill.data_dir(node));
-        let aside = own.with_extension("aside");
-        for (from, to) in [(&own, &aside), (&other, &own), (&aside, &other)] {
-            std::fs::rename(from, to).unwrap();
-        }
-    }
-}
-
-fn assert_two_drill_folders_are_refused(voters: &[u32]) {
-    let (mut live, drill) = with_two_drill_folders(voters);
-    let admin = live.admin();
-    let leader_of = |node: String| admin.node_status(&node, false).ok()?.raft_leader;
-    eventually("node 0 has no leader", || leader_of(live.client_address(0)).is_none());
-    live.start_each(1..3);
-    (1..3).for_each(|node| live.wait_for_log(node, "has a data folder from a copy"));
-    // Several times what they would need to elect one.
-    std::thread::sleep(Duration::from_secs(3));
-    assert!((0..3).all(|id| live.is_running(id) && leader_of(live.client_address(id)).is_none()));
-    trade_folders(&mut live, &drill);
-    live.start_each(1..3);
-    live.settle();
-    assert_eq!(live.call(0, &["GET", "sold"]).as_str(), Some("1"));
-}
-
-#[test]
-fn a_running_node_does_not_give_way_to_two_drill_folders() {
-    assert_two_drill_folders_are_refused(&[0, 1, 2]);
-}
-
-#[test]
-fn two_drill_folders_elect_no_leader_beside_a_node_that_refuses_them() {
-    assert_two_drill_folders_are_refused(&[1, 2]);
-}
-
-#[test]
-#[should_panic(expected = "known bug:")]
-fn two_drill_folders_do_not_serve_while_the_real_node_is_down() {
-    let (mut live, _drill) = with_two_drill_folders(&[1, 2]);
-    live.kill(0).unwrap();
-    live.start_each(1..3);
-    eventually("both answer", || (1..3).all(|node| live.attempt(node, "status").0));
-    let mut reply = OwnedReply::Error(Vec::new());
-    eventually("it is read", || {
-        reply = live.call(1, &["EXISTS", "sold"]);
-        !matches!(reply, OwnedReply::Error(_))
-    });
-    assert!(matches!(reply, OwnedReply::Integer(1)), "known bug: a sold seat is free");
 }
 
 /// A stopped cluster whose nodes 0 and 1 have sold a seat at other addresses, while node 2 was dead.

@@ -154,9 +154,12 @@ impl Site {
         fs::write(self.folder().log_path(node), "").unwrap();
     }
 
+    pub fn log(&self, node: u32) -> String {
+        fs::read_to_string(self.folder().log_path(node)).unwrap()
+    }
+
     pub fn wait_for_log(&self, node: u32, words: &str) {
-        let log = || fs::read_to_string(self.folder().log_path(node)).unwrap();
-        eventually(&format!("node {node} logs {words:?}"), || log().contains(words));
+        eventually(&format!("node {node} logs {words:?}"), || self.log(node).contains(words));
     }
 }
 

@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use braidstream_cluster::{Command, Map, is_majority};
 use braidstream_config::{Config, Member};
@@ -25,18 +24,17 @@ use crate::framing::{self, invalid};
 use crate::guard::RunId;
 use crate::handshake::{self, Denial, Introduction, OtherProtocol};
 use crate::host::{Connection, Host};
+use crate::objections::Objections;
 use crate::route::Route;
 use crate::side::Side;
 use crate::storage::{Change, Store};
 use crate::types::FoundingId;
 use crate::wire::Envelope;
 
-/// Half of what a recovery waits for this node's answer.
-const FOUNDERS_PATIENCE: Duration = Duration::from_secs(1);
-
 pub struct Admission {
     pub host: Arc<dyn Host>,
     pub directory: Directory,
+    pub objections: Objections,
     /// Cancelled when a peer says that a newer process has registered as this node.
     pub superseded: CancellationToken,
     /// Cancelled when a peer says that this process's node has been removed.
@@ -91,6 +89,7 @@ impl Admission {
             has_cluster_moved,
             map_at_start,
             directory: Directory::new(&config),
+            objections: Objections::default(),
             superseded: CancellationToken::new(),
             removed: CancellationToken::new(),
             given_up: CancellationToken::new(),
@@ -137,6 +136,9 @@ impl Admission {
         self.admit(&peer, Some(at)).await?;
         let verdict: Result<(), Denial> =
             timeout(HANDSHAKE_TIMEOUT, framing::read(&mut stream)).await??;
+        if self.has_cluster_moved {
+            self.objections.hear(node, &verdict);
+        }
         match &verdict {
             Ok(()) => drop(self.denial.lock().take_if(|(by, _)| *by == node)),
             Err(Denial::Superseded) => self.superseded.cancel(),
@@ -210,7 +212,7 @@ impl Admission {
         if is_newer { heard } else { self.map_at_start.clone() }
     }
 
-    fn is_registered(&self) -> bool {
+    pub fn is_registered(&self) -> bool {
         self.feed.latest().map.incarnation_of(self.config.node_id, self.run).is_some()
     }
 
@@ -371,29 +373,20 @@ impl Admission {
     /// Whether `peer` has a new address. A process at the recorded one may be out of reach, and if
     /// there is none, one may start there at any time.
     pub async fn may_have_twin(&self, peer: &Introduction) -> bool {
-        let at_start = self.map_at_start.member(peer.node).map(|it| &it.info.control_address);
-        let left_behind = at_start.filter(|_| self.has_cluster_moved);
-        let has_moved = |old: &String| *old != peer.address;
-        let Some(old) = self.directory.recorded(peer.node).filter(has_moved) else { return false };
-        if Some(&old) == left_behind {
-            return self.route.fresh_leader().is_none() && self.is_taken_for_a_copy().await;
-        }
+        let old = self.moved_from(peer).filter(|_| !self.has_moved_with_cluster(peer));
+        let Some(old) = old else { return false };
         let occupant = self.probe(peer.node, &self.config.control_route(peer.node, &old)).await;
         occupant != Occupant::Run(peer.run)
     }
 
-    /// A copy's folders at the original's addresses look like a cluster that has moved, and may be
-    /// most of the voters. Only a node that has stayed there can tell.
-    async fn is_taken_for_a_copy(&self) -> bool {
-        let mut others = Vec::from_iter(self.config.members.iter().map(|founder| founder.id));
-        others.retain(|&id| id != self.config.node_id);
-        let dials = others.into_iter().map(|id| timeout(FOUNDERS_PATIENCE, self.dial(id)));
-        join_all(dials).await.into_iter().flatten().filter_map(Result::err).any(|error| {
-            matches!(
-                error.downcast::<Denial>(),
-                Ok(Denial::CopysFolder(_) | Denial::CopysFolderToRegistered(_))
-            )
-        })
+    /// Whether `peer` has moved, and is still recorded in the deployment that this node has left.
+    pub fn has_moved_with_cluster(&self, peer: &Introduction) -> bool {
+        let at_start = self.map_at_start.member(peer.node).map(|it| &it.info.control_address);
+        self.has_cluster_moved && self.moved_from(peer).is_some_and(|old| Some(&old) == at_start)
+    }
+
+    fn moved_from(&self, peer: &Introduction) -> Option<String> {
+        self.directory.recorded(peer.node).filter(|old| *old != peer.address)
     }
 
     /// The process that runs as `node` at `address`.

@@ -23,6 +23,7 @@ mod heartbeats;
 pub mod host;
 mod leader;
 mod node;
+mod objections;
 mod peers;
 mod registration;
 mod rivals;

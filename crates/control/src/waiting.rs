@@ -7,6 +7,7 @@ use braidstream_cluster::name_nodes;
 use tokio::time::sleep;
 
 use crate::node::Node;
+use crate::objections::Objection;
 use crate::voter;
 
 /// An ordinary start is over before its first check.
@@ -21,7 +22,20 @@ pub fn reason(node: &Node) -> Option<String> {
     let missing = voter::missing_voters(node);
     let mut other_versions = node.admission.directory.incompatible();
     other_versions.retain(|_| node.route.fresh_leader().is_none());
-    Some(if let Some((peer, denial)) = node.admission.denial() {
+    let objection = node.admission.objections.first();
+    let objection = objection.filter(|_| node.route.fresh_leader().is_none());
+    Some(if let Some((peer, Objection::Refusal(denial))) = objection {
+        format!(
+            "is not admitted by node {peer}: {denial}; if the cluster did move, and node {peer} \
+             will not run again, restart this node"
+        )
+    } else if let Some((peer, Objection::Silence(address))) = objection {
+        format!(
+            "waits for node {peer} to say whether this data folder is from a copy of the cluster; \
+             {address} takes connections but does not answer; resume the process there, or stop \
+             it if the cluster did move"
+        )
+    } else if let Some((peer, denial)) = node.admission.denial() {
         format!("is not admitted by node {peer}: {denial}")
     } else if !other_versions.is_empty() {
         format!(

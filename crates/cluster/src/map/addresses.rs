@@ -28,6 +28,13 @@ impl Map {
             || left.any(|(it, until)| it == address && last_elected <= *until)
     }
 
+    /// The member's control address, and those that it has left.
+    pub fn control_addresses_of(&self, node: NodeId) -> impl Iterator<Item = &str> {
+        let left = self.additions.left_addresses.get(&node).into_iter().flatten();
+        let present = self.member(node).map(|member| &member.info.control_address);
+        present.into_iter().chain(left.map(|(address, _)| address)).map(String::as_str)
+    }
+
     pub(super) fn relocate(&mut self, info: NodeInfo) {
         let Some(member) = Arc::make_mut(&mut self.members).get_mut(&info.id) else { return };
         let unknown_until = self.additions.moves_unknown_until.get_or_insert(self.last_incarnation);

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::guard::RunId;
 use crate::handshake::Introduction;
 use crate::node::Node;
+use crate::objections;
 use crate::types::{Ballot, LogId, Recovery};
 use crate::wire::{Reply, Request};
 
@@ -42,6 +43,10 @@ pub async fn answer(
         placed_by > *voters.log_id() || is_in_place && node.feed.latest().log_id < *voters.log_id();
     if !is_news && node.admission.may_have_twin(caller).await {
         return Reply::MayHaveTwin;
+    }
+    let has_all_moved = !is_news && node.admission.has_moved_with_cluster(caller);
+    if has_all_moved && objections::are_raised(node).await {
+        return Reply::Nothing;
     }
     let stamp = {
         let mut stamp = node.voter.stamp.lock();
