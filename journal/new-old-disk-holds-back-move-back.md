@@ -13,6 +13,7 @@ Nothing is lost: start that node with its data folder set aside.
 
 **A fix, built and undone.** Only a registered process's refusal held others back, and each added node stood in for one removed voter. Both cases then elected.
 We argued that it refused no real cluster, and forgot to ask what it admitted: [a minority of drill folders](new-minority-of-drill-folders.md), which is far worse.
+So telling a registered refuser from one that has just started does not end this bug: real nodes that restart beside a drill's folders have just started too.
 
 **Not built.** Heed the refusals of two nodes or more, registered or not. That would cure the case of five.
 
