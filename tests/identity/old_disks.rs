@@ -32,7 +32,12 @@ fn moved_back(founders: u32, added: u32, removed: &[u32]) -> Site {
     away.run(0, "verify");
     away.kill_all().unwrap();
     home.ids().into_iter().filter(|&id| id != 2).for_each(|id| carry(&away, &home, id));
-    home.start_each(home.ids());
+    // The others could otherwise elect before it listens.
+    home.start(2).unwrap();
+    eventually("node 2 answers", || {
+        home.admin().node_status(&home.client_address(2), false).is_ok()
+    });
+    home.start_each(home.ids().into_iter().filter(|&id| id != 2));
     home
 }
 
