@@ -3,11 +3,12 @@
 //! `cargo test --test backup -- --ignored --nocapture make_a` makes one with this version, or with
 //! the one that `PROGRAM` names.
 
+use std::net::SocketAddr;
 use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
-use braidstream_config::ClusterId;
+use braidstream_config::{ClusterId, Config};
 use braidstream_local::Cluster;
 
 use crate::rig::{PATIENCE, Site, contents, node, say};
@@ -23,7 +24,13 @@ fn shell(line: &str, folder: &Path) {
 /// `prepare` may fill the node's folder.
 fn start(site: &Site, prepare: impl FnOnce(&Path)) -> Cluster {
     let mut cluster = Cluster::open(site.plan(1, 2)).unwrap();
-    cluster.edit_config(0, |config| config.cluster_id = ClusterId(1)).unwrap();
+    let be_the_same_node = |config: &mut Config| {
+        config.cluster_id = ClusterId(1);
+        // A backup knows its node by this address. A lone node has no peer to call it there.
+        config.listen.control = Some(config.control_listen());
+        config.members[0].control = SocketAddr::from(([127, 0, 4, 1], 7400)).into();
+    };
+    cluster.edit_config(0, be_the_same_node).unwrap();
     prepare(&cluster.folder().node_dir(0));
     cluster.start_all().unwrap();
     cluster.wait_healthy(PATIENCE).unwrap();
@@ -59,6 +66,11 @@ fn a_backup_of_version_0_2_0_restores_whole_and_can_be_added_to() {
 #[test]
 fn a_backup_of_version_0_3_0_restores_whole_and_can_be_added_to() {
     restore_and_add_to("backup-0.3.0");
+}
+
+#[test]
+fn a_backup_of_version_0_4_0_restores_whole_and_can_be_added_to() {
+    restore_and_add_to("backup-0.4.0");
 }
 
 fn restore_and_add_to(fixture: &str) {
