@@ -2,14 +2,26 @@
 
 Rank 2. Partly fixed.
 
-If a drill's `backup` is aimed at the original's place, and starts while only nodes that the drill has added answer, it is accepted, and the place then restores the drill's keys. Give a drill its own place.
+If a drill has replaced every node that it started with, and its `backup` is aimed at the original's place, it is accepted, and the place then restores the drill's keys. Give a drill its own place.
 
-At first a run that was waiting for a silent node also went ahead if the drill's other known nodes restarted.
+At first it was enough that those nodes were down. If a drill's `backup` was aimed at the original's place while only nodes that the drill had added answered, it was accepted, and the place then restored the drill's keys.
 
-**Found by** a tester (a model), in 4 runs of 4, who broke [the wait for silent nodes](new-real-cluster-called-a-copy.md). No release had that wait.
+**Found by** a tester (a model), in 4 runs of 4, who broke [the wait for silent nodes](new-real-cluster-called-a-copy.md).
 
-**Cause.** It waited while every known node that answered was elsewhere, which is also over when none answers.
+**Cause.** Only a known node that answered from another address raised a doubt. With none answering, the cluster looked like one whose nodes had all been replaced.
 
-**Fix.** Once it has seen a node elsewhere, only a known node at its recorded address ends the wait. A run that reaches no known node from its start is still not checked: it looks like one after all nodes have been replaced. Waiting whenever a known member is silent would end that, and was not tried.
+**Fix.** A silent member raises the doubt too, if the map has it at another address than `head` does. A drill's map has that for every node that it has started. While no node has a map, the run waits for one.
+Only a known node that answers at its recorded address ends the doubt.
 
-**Test.** `a_run_goes_on_waiting_when_the_moved_nodes_stop_answering` in `tests/backup/histories.rs`, which fails without the fix. `a_run_that_starts_while_no_known_node_answers_waits_too` is expected to fail.
+| Option | Verdict |
+|---|---|
+| Wait whenever a known member is silent | Refuses a real cluster that has moved no node, if the last node that the backup knows dies while they are being replaced. That is when a backup is most wanted. |
+| Wait if a silent one has moved, by the map | Chosen. |
+
+**Cost.** A real cluster in which a known node has moved, and none answers at its recorded address, is now refused also while the moved node is down.
+
+**Why the rest is open.** A drill that has removed every node that it started with looks just like a real cluster whose nodes were replaced, and [is accepted as before](new-drill-backs-up-to-the-original.md).
+That holds too if a node that it never started is still a member, which the first option would have refused.
+
+**Tests.** In `tests/backup/histories.rs`, `a_run_that_starts_while_no_known_node_answers_waits_too`, which fails on 0.4.0, and `a_run_goes_on_waiting_when_the_moved_nodes_stop_answering`.
+`a_backup_goes_on_when_the_nodes_that_it_knows_are_dead_or_replaced` shows that the real cluster is not refused. The open case has no test of its own: `backup` sees in it what it sees in that one.

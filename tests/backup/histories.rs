@@ -8,7 +8,7 @@ use std::time::Duration;
 use braidstream_chaos::lab::Lab;
 use braidstream_chaos::lab::network::Trouble;
 use braidstream_config::{ClusterId, Config};
-use braidstream_local::{Cluster, Process};
+use braidstream_local::{Cluster, Process, Signal};
 use serde_json::Value;
 
 use crate::rig::{PATIENCE, Site, contents, fill, node, say, wait_for};
@@ -217,9 +217,51 @@ fn a_run_goes_on_waiting_when_the_moved_nodes_stop_answering() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_run_that_starts_while_no_known_node_answers_waits_too() {
-    assert!(waits_for_the_node_in_place(false), "known bug: it went ahead unchecked");
+    assert!(waits_for_the_node_in_place(false), "it went ahead unchecked");
+}
+
+#[test]
+fn a_run_that_waits_does_not_keep_others_from_the_place() {
+    let site = Site::new();
+    let mut source = site.cluster(3, 4);
+    let backup = format!("backup --to b {}", node(&source));
+    site.run(&backup);
+    move_node(&mut source, 0);
+    [1, 2].into_iter().for_each(|id| source.kill(id).unwrap());
+    let mut waiting = site.spawn_with_errors_in("said", &backup);
+    wait_for(|| fs::read_to_string(site.path("said")).ok().filter(|it| it.contains("waiting")));
+    // Paused, it waits on as a copy's run would.
+    waiting.signal(Signal::STOP).unwrap();
+    [1, 2].into_iter().for_each(|id| source.start(id).unwrap());
+    source.wait_healthy(PATIENCE).unwrap();
+    site.run(&backup);
+    assert_eq!(site.restored("--from b"), contents(&source));
+}
+
+#[test]
+fn a_backup_goes_on_when_the_nodes_that_it_knows_are_dead_or_replaced() {
+    let site = Site::new();
+    let mut source = site.cluster(3, 4);
+    site.run(&format!("backup --to b {}", node(&source)));
+    let mut copy = Command::new("cp");
+    assert!(copy.arg("-r").args(["b", "c"].map(|it| site.path(it))).status().unwrap().success());
+    say(&source, ["SET seat ada"]);
+    let expected = contents(&source);
+    let added = [(); 3].map(|()| source.add_node().unwrap());
+    added.into_iter().for_each(|id| source.start(id).unwrap());
+    let added = added.map(|id| source.client_address(id));
+    let flags = added.each_ref().map(|it| format!("--add {it}")).join(" ");
+    site.run(&format!("rebalance {flags} {}", node(&source)));
+    let run = |line: &str| site.run(&format!("{line} --node {}", added[0]));
+    run("rebalance --remove 0 --remove 1");
+
+    source.kill(2).unwrap();
+    run("backup --to b");
+    run("rebalance --remove 2");
+    run("backup --to c");
+    assert_eq!(site.restored("--from b"), expected);
+    assert_eq!(site.restored("--from c"), expected);
 }
 
 #[test]

@@ -93,8 +93,13 @@ impl Capture<'_> {
     pub fn run(self) -> Result<Captured> {
         let Self { place, admin, transport, follows, .. } = self;
         let mut surveyor = Surveyor::new(admin.clone())?;
+        let open = |file: Vec<u8>| envelope::open_json::<Head>(HEAD, &file);
+        // Before the claim, or a copy that waits would keep the original's runs out.
+        if let Some(head) = place.get(HEAD)?.map(open).transpose()? {
+            refuse_a_copy(&head, &mut surveyor, self.is_stopping)?;
+        }
         let (head, mut replace) = place.claim(HEAD)?;
-        let head = head.map(|file| envelope::open_json::<Head>(HEAD, &file)).transpose()?;
+        let head = head.map(open).transpose()?;
         // Listing a week's files takes longer than the nodes keep changes for a follower.
         let (inspect, inspects_later) =
             (|| Catalog::load_if_any(place).map(drop), follows && head.is_some());
@@ -114,6 +119,7 @@ impl Capture<'_> {
             peak_memory_bytes: 0,
             addresses: surveyor.addresses(),
         });
+        // Another run may have replaced the head before the claim.
         refuse_a_copy(&head, &mut surveyor, self.is_stopping)?;
         // Segments with no head are then a sure sign of damage.
         replace(&envelope::seal_json(&head)?)?;
@@ -159,16 +165,25 @@ impl Capture<'_> {
     }
 }
 
-/// A node that does not answer may be where the backup knows it, so it is waited for. The map's
-/// address for it proves nothing, since a copy's map has the original's.
+/// A node that does not answer may be where the backup knows it, so it is waited for. The map can
+/// raise a doubt but not end one, since a copy's map starts with the original's addresses.
 fn refuse_a_copy(head: &Head, surveyor: &mut Surveyor, is_stopping: &AtomicBool) -> Result<()> {
-    if head.knows_any_in_place(&surveyor.addresses()) != Some(false) {
-        return Ok(());
-    }
-    let (started, mut has_warned) = (Instant::now(), false);
-    // The doubt does not end if the nodes that raised it stop answering.
-    while head.knows_any_in_place(&surveyor.addresses()) != Some(true) {
+    head.position.check_cluster(surveyor.status()).map_err(explain)?;
+    let (started, mut has_warned, mut has_found_a_move) = (Instant::now(), false, false);
+    loop {
+        let any_in_place = head.knows_any_in_place(&surveyor.addresses());
+        if any_in_place == Some(true) {
+            return Ok(());
+        }
         let silent = Vec::from_iter(surveyor.silent().filter(|id| head.addresses.contains_key(id)));
+        let map = &surveyor.status().map;
+        let has_moved =
+            |&id| map.member(id).is_some_and(|it| it.info.control_address != head.addresses[&id]);
+        // The doubt does not end if the nodes that raised it stop answering.
+        has_found_a_move |= any_in_place == Some(false) || silent.iter().any(has_moved);
+        if !has_found_a_move && (silent.is_empty() || map.is_bootstrapped()) {
+            return Ok(());
+        }
         ensure!(!silent.is_empty(), "{MAY_BE_A_COPY}; back up to a new place");
         ensure!(
             started.elapsed() < PATIENCE && !is_stopping.load(Relaxed),
@@ -181,7 +196,6 @@ fn refuse_a_copy(head: &Head, surveyor: &mut Surveyor, is_stopping: &AtomicBool)
         std::thread::sleep(INTERVAL);
         surveyor.refresh()?;
     }
-    Ok(())
 }
 
 fn join(inspection: ScopedJoinHandle<Result<()>>) -> Result<()> {
