@@ -1,8 +1,8 @@
 # A node that returns with an empty disk is given waiting moves, and passes its limit
 
-Rank 2. Open.
+Rank 2. Fixed.
 
-If a node returns with an empty disk while a rebuild or a removal waits for memory, it gets those copies as well as its own. With few partitions it can pass its limit, and most writes then get `OOM` until keys are deleted or the limit is raised.
+If a node returned with an empty disk while a rebuild or a removal waited for memory, it got those copies as well as its own. With few partitions it could pass its limit, and most writes then got `OOM` until keys were deleted or the limit was raised.
 
 **Found by** a tester (a model), on real nodes. Five nodes were at 85%, with moves waiting, and one was restarted without its `data`. No loss was seen. A node that kept its disk took nothing. 0.3.0 has the fault too (1 run).
 
@@ -13,13 +13,15 @@ If a node returns with an empty disk while a rebuild or a removal waits for memo
 | 1,024 | 97% | Not recorded |
 | 4,096 (the default) | 90 to 91%, and no `OOM` | 3 |
 
-**Cause.** `room_for_copies` in `crates/node/src/memory.rs` and `free_bytes` in `crates/cluster/src/controller/reservations.rs` go by what a node holds now. Only moves have reservations, and a refill is no move. So the empty node rightly reports 90% of room, the moves start, and its own copies arrive beside them.
+**Cause.** The controller went by what a node held. Only moves had reservations, and a refill is no move. So the empty node rightly reported 90% of room, the moves started, and its own copies arrived beside them.
 
-**No fix has been tried.** It was found too late for a tester to try one, and a change to reservations can stop rebuilds.
+**Fix.** The copies that are not in step, or were not a second ago, are taken from their node's room (`crates/cluster/src/controller/refills.rs`). The amount is capped by how much less the node reports than all its copies take elsewhere. So a copy that is only a little behind, as after each election, does not count twice.
 
-| Option | Judgement, from the code alone |
+| Option | Judgement |
 |---|---|
-| In `free_bytes`, take from a node's room the sizes of its copies that are not in step (likeliest) | It counts what is missing. A copy that is only a little behind would count twice until it is in step, which delays moves. A copy just refilled must count until the node reports it, as a moved one does. |
+| Look for such copies only when a move asks for room | Tried. It failed 1 run of 6 on real nodes, probably since a small copy was in step before the first look, and not yet reported. |
 | Start no move to a node that is catching up | Simpler, but one copy that stays behind would keep every move off that node. |
 
-**Test.** `a_node_with_an_empty_disk_keeps_the_room_for_its_own_copies` in `crates/cluster/tests/cluster/memory.rs` is expected to fail. It runs the real controller on modelled nodes, with a removal waiting. A node with memory for 27 copies stays at its 24 if it keeps its disk, and ends with 34 if it does not.
+**Cost.** Copies under 1/128 of the limit count at their nodes' mean size. If their sizes differ much, a node that is behind can seem somewhat fuller or emptier than it will be. The Raft leader's version decides, so one of 0.4.0 still has the fault.
+
+**Tests.** `a_node_that_returns_with_an_empty_disk_stays_within_its_limit` in `tests/memory/moves.rs` runs real nodes, and 0.4.0 reaches 108% in it. In `crates/cluster/tests/cluster/memory.rs`, `a_node_with_an_empty_disk_keeps_the_room_for_its_own_copies` fails without the fix, and `a_node_that_is_behind_is_given_the_moves_that_fit_beside_its_own_copies` shows that moves go on.

@@ -116,7 +116,7 @@ pub fn clients_that_do_not_read_cost_no_writes(size: Size) {
 }
 
 /// Gives each of `nodes` nodes this percentage of its limit.
-fn fill_to(rig: &Rig, nodes: u64, percent: u64) {
+pub fn fill_to(rig: &Rig, nodes: u64, percent: u64) {
     let value = "v".repeat(1_900);
     let count = rig.limit * percent / 100 * nodes / 3 / (1_900 + ITEM_BYTES);
     assert_eq!(rig.send(count, |it| Some(Request::set(&rig.key("sold", it), &value))), 0);

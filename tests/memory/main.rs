@@ -7,6 +7,7 @@ mod declined;
 mod default_limit;
 mod hot_tag;
 mod huge_pages;
+mod moves;
 mod rig;
 mod uncounted;
 mod writer;

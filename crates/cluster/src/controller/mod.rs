@@ -10,6 +10,7 @@ mod liveness;
 mod moves;
 mod outliers;
 mod reconciler;
+mod refills;
 mod reservations;
 mod spares;
 mod view;
@@ -194,7 +195,7 @@ impl Controller {
 
     /// Which copies fit where, for [`plan_rebalance_within`](crate::plan_rebalance_within).
     pub fn room(&self) -> Room {
-        reservations::room(&self.view)
+        self.reservations.room(&self.view)
     }
 
     /// What forcing the elections of all waiting partitions would do.
@@ -252,6 +253,7 @@ impl Controller {
 
     fn decide_partitions(&mut self) -> Vec<PartitionStep> {
         let view = &self.view;
+        self.reservations.note_refills(view, self.dirty.iter().copied());
         let mut limits = None;
         if view.now >= self.next_batch && !(self.dirty.is_empty() && self.requeued.is_empty()) {
             self.next_batch = view.now + view.settings.batch_interval;

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
 use super::force::room_for_second_copies;
+use super::refills::Refills;
 use super::view::View;
 use crate::Partition;
 use crate::placement::Room;
@@ -19,6 +20,7 @@ pub(super) struct Reservations {
     totals: BTreeMap<NodeId, u64>,
     /// Until when each node's room is unknown, because of a forced election.
     unsettled: BTreeMap<NodeId, Millis>,
+    refills: Refills,
     /// Each node's room in this batch, once a move has asked.
     free: Option<BTreeMap<NodeId, u64>>,
     /// The nodes that, in the last batch, could not have taken a copy even with no other under way.
@@ -43,11 +45,16 @@ impl Reservations {
         }
     }
 
+    /// Call it with every partition that may have changed, before any move asks for room.
+    pub fn note_refills(&mut self, view: &View, partitions: impl Iterator<Item = PartitionId>) {
+        partitions.for_each(|id| self.refills.note(view, id, view.now + REPORTING_TIME));
+    }
+
     pub fn has_room(&mut self, view: &View, id: PartitionId, partition: &Partition) -> bool {
         if self.free.is_none() {
             self.note_forced_copies(view);
         }
-        let free = self.free.get_or_insert_with(|| free_bytes(view));
+        let free = self.free.get_or_insert_with(|| free_bytes(view, &self.refills));
         let size = size_of(view, id, partition);
         partition.newcomers().into_iter().all(|node| {
             if self.unsettled.get(&node).is_some_and(|&until| view.now < until) {
@@ -89,21 +96,23 @@ impl Reservations {
             (*bytes, *until) = (size.max(*bytes), view.now + REPORTING_TIME);
         }
     }
-}
 
-pub(super) fn room(view: &View) -> Room {
-    let declined_by = |node| view.vitals(node).into_iter().flat_map(|it| &it.space.declined);
-    let declined = view.nodes.keys().flat_map(|&node| declined_by(node).map(move |&id| (id, node)));
-    Room::new(&view.map, free_bytes(view), declined.collect(), |id, it| size_of(view, id, it))
+    pub fn room(&self, view: &View) -> Room {
+        let declined_by = |node| view.vitals(node).into_iter().flat_map(|it| &it.space.declined);
+        let declined =
+            view.nodes.keys().flat_map(|&node| declined_by(node).map(move |&id| (id, node)));
+        let free = free_bytes(view, &self.refills);
+        Room::new(&view.map, free, declined.collect(), |id, it| size_of(view, id, it))
+    }
 }
 
 /// What moves may take on each node that has loaded. A partition that waits with one copy comes
 /// first: no copy is ever given back, so its forced election would find the room gone.
-fn free_bytes(view: &View) -> BTreeMap<NodeId, u64> {
-    let kept = room_for_second_copies(view);
+fn free_bytes(view: &View, refills: &Refills) -> BTreeMap<NodeId, u64> {
+    let kept = [room_for_second_copies(view), refills.missing_bytes(view)];
     let free_on = |&node: &NodeId| {
         let room = view.vitals(node).filter(|vitals| vitals.loaded)?.space.room;
-        Some((node, room.saturating_sub(kept.get(&node).copied().unwrap_or(0))))
+        Some((node, room.saturating_sub(kept.iter().filter_map(|it| it.get(&node)).sum())))
     };
     view.nodes.keys().filter_map(free_on).collect()
 }

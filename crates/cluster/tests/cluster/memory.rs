@@ -93,7 +93,6 @@ fn a_rebuild_that_fits_nowhere_is_planned_once_and_goes_on_when_any_node_has_roo
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_node_with_an_empty_disk_keeps_the_room_for_its_own_copies() {
     let copies_after_restart = |is_emptied: bool| {
         let mut world = World::running(5, 40);
@@ -116,7 +115,30 @@ fn a_node_with_an_empty_disk_keeps_the_room_for_its_own_copies() {
         world.copies_on(0)
     };
     assert_eq!(copies_after_restart(false), 24);
-    assert_eq!(copies_after_restart(true), 24, "known bug: moves took the room of its own copies");
+    assert_eq!(copies_after_restart(true), 24, "moves took the room of its own copies");
+}
+
+#[test]
+fn a_node_that_is_behind_is_given_the_moves_that_fit_beside_its_own_copies() {
+    for is_emptied in [false, true] {
+        let mut world = World::running(5, 40);
+        world.limits.insert(0, 34);
+        world.run(200);
+        world.kill(0);
+        if is_emptied {
+            world.node(0).disk.clear();
+        }
+        world.stalled.insert(0);
+        world.start(0);
+        world.run(1000);
+        world.rebalance(even_out(&[], &[4]));
+        world.run(2000);
+        assert!(world.map.partitions().any(|(_, it)| it.assignment.learners.contains(&0)));
+        assert!(world.controller.health().lacking_room.is_empty());
+        world.stalled.clear();
+        world.run_until(10_000, |world| !world.map.uses(4));
+        assert_eq!(world.copies_on(0), 30);
+    }
 }
 
 #[test]

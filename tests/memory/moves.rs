@@ -1,0 +1,42 @@
+//! Moves that wait for memory.
+
+use std::time::Duration;
+
+use braidstream_cluster::Rebalance;
+use braidstream_runtime::admin::ClusterStatus;
+
+use crate::cases::fill_to;
+use crate::rig::{PATIENCE, Rig, Size};
+use crate::writer::Request;
+
+const SIZE: Size = Size::SHORT;
+/// The controller has heard of a write by then.
+const REPORTING_TIME: Duration = Duration::from_secs(2);
+
+fn is_waiting(status: &ClusterStatus) -> bool {
+    status.healthy
+        && status.moves.running == 0
+        && status.problems.iter().any(|it| it.contains("wait for memory"))
+}
+
+#[test]
+fn a_node_that_returns_with_an_empty_disk_stays_within_its_limit() {
+    let mut rig = Rig::start(5, SIZE.partitions, SIZE.limit, |_| {});
+    fill_to(&rig, 5, 85);
+    std::thread::sleep(REPORTING_TIME);
+    let removal = Rebalance::EvenOut { add: Vec::new(), remove: vec![4] };
+    rig.cluster.admin().rebalance(removal, false).unwrap();
+    rig.cluster.wait_until(PATIENCE, is_waiting).unwrap();
+    rig.cluster.kill(0).unwrap();
+    std::fs::remove_dir_all(rig.cluster.data_dir(0)).unwrap();
+    rig.cluster.start(0).unwrap();
+    let has_refilled = |it: &ClusterStatus| {
+        it.node(0).is_some_and(|it| it.actives > 0 && it.usage.memory_bytes > SIZE.limit / 2)
+    };
+    let is_over = |it: &ClusterStatus| it.nodes[0].usage.memory_bytes > SIZE.limit / 100 * 95;
+    let has_ended = |it: &ClusterStatus| is_over(it) || (has_refilled(it) && is_waiting(it));
+    let status = rig.cluster.wait_until(PATIENCE, has_ended).unwrap();
+    assert!(!is_over(&status), "moves took the room of its own copies");
+    let hold = |number| Some(Request::set(&rig.key("hold", number), "buyer"));
+    assert_eq!(rig.send(SIZE.partitions.into(), hold), 0);
+}
