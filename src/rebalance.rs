@@ -23,6 +23,8 @@ const STARTING_TIME: Duration = Duration::from_secs(3);
 /// How long after the last move to wait for its streams to be in step, and how long earlier moves
 /// may stand still before a request that could help them goes ahead.
 const SETTLING_TIME: Duration = Duration::from_secs(5);
+/// How long moves may stand still for want of memory. That may last for good.
+const TIME_TO_FIND_ROOM: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -67,7 +69,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     if before.moves.remaining() > 0 {
         print(&format!("waiting for {} earlier moves", before.moves.remaining()))?;
-        before = await_turn(&admin, &request)?;
+        before = await_turn(&admin, &request).context("this rebalance has not begun")?;
     }
     let started = Instant::now();
     let plan = loop {
@@ -167,9 +169,24 @@ fn watch(
         if is_done(&status, progress.stalled_for()) {
             return Ok(status);
         }
+        check_room(&status, progress.stalled_for())?;
         progress.explain(&status, || awaited(&status.map));
         std::thread::sleep(POLL_INTERVAL);
     }
+}
+
+fn check_room(status: &ClusterStatus, stalled_for: Duration) -> Result<()> {
+    ensure!(
+        status.lacking_room.is_empty()
+            || status.moves.running > 0
+            || stalled_for < TIME_TO_FIND_ROOM,
+        "{} moves are left, and there is no memory for them on {}. They stay queued, and go on \
+         once there is: delete keys, or raise `memory_limit`. Then `rebalance` follows them again. \
+         `rebalance --cancel` drops all but rebuilds",
+        status.moves.remaining(),
+        name_nodes(&status.lacking_room)
+    );
+    Ok(())
 }
 
 /// No move or removal is left, and the cluster has had its time to settle.

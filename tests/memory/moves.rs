@@ -1,12 +1,14 @@
 //! Moves that wait for memory.
 
+use std::process::Command;
 use std::time::Duration;
 
 use braidstream_cluster::Rebalance;
+use braidstream_config::ByteSize;
 use braidstream_runtime::admin::ClusterStatus;
 
 use crate::cases::fill_to;
-use crate::rig::{PATIENCE, Rig, Size};
+use crate::rig::{PATIENCE, Rig, Size, built_binary};
 use crate::writer::Request;
 
 const SIZE: Size = Size::SHORT;
@@ -39,4 +41,36 @@ fn a_node_that_returns_with_an_empty_disk_stays_within_its_limit() {
     assert!(!is_over(&status), "moves took the room of its own copies");
     let hold = |number| Some(Request::set(&rig.key("hold", number), "buyer"));
     assert_eq!(rig.send(SIZE.partitions.into(), hold), 0);
+}
+
+#[test]
+fn a_rebalance_ends_and_says_why_when_the_added_node_has_filled() {
+    let mut rig = Rig::start(3, SIZE.partitions, SIZE.limit, |_| {});
+    fill_to(&rig, 3, 50);
+    std::thread::sleep(REPORTING_TIME);
+    let cluster = &mut rig.cluster;
+    let id = cluster.add_node().unwrap();
+    cluster.edit_config(id, |it| it.memory_limit = Some(ByteSize::b(SIZE.limit / 4))).unwrap();
+    cluster.start(id).unwrap();
+    let (seed, new) = (cluster.client_address(0), cluster.client_address(id));
+    let rebalance = |words: &[&str]| {
+        let mut command = Command::new("timeout");
+        command.arg(PATIENCE.as_secs().to_string()).arg(built_binary());
+        command.args(["rebalance", "--node", &seed]).args(words).output().unwrap()
+    };
+    let output = rebalance(&["--add", &new]);
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        output.status.code() == Some(1) && said.contains("no memory for them on node 3"),
+        "{said}"
+    );
+
+    let delete = |number| {
+        let key = rig.key("sold", number);
+        Some(Request::new(&key, &["DEL", &key]))
+    };
+    assert_eq!(rig.send(rig.usage().iter().map(|it| it.keys).sum(), delete), 0);
+    let output = rebalance(&[]);
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(rig.cluster.admin().status().unwrap().map.partitions_using(id).count(), 48);
 }

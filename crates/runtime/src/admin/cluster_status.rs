@@ -43,6 +43,9 @@ pub struct ClusterStatus {
     pub hot_keys: Vec<HotKey>,
     /// In id order. A node that did not answer has only its id, and the state `down`.
     pub nodes: Vec<NodeStatus>,
+    /// The nodes whose memory moves wait for. `problems` has the same in words.
+    #[serde(skip)]
+    pub lacking_room: Vec<NodeId>,
     /// The newest map that any node had.
     #[serde(skip)]
     pub map: Map,

@@ -97,6 +97,7 @@ impl Admin {
                     .problems
                     .push(format!("moves wait for memory on {nodes}; add a node, or delete keys"));
             }
+            status.lacking_room = health.lacking_room;
         }
         Ok(status)
     }
