@@ -266,7 +266,6 @@ fn the_room_for_second_copies_is_kept_while_a_survivor_restarts() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn the_room_for_a_large_second_copy_is_kept_while_its_survivor_restarts() {
     let built_over_restart = |weight| {
         let mut world = in_racks("aaaaabbbbb", 100);
@@ -292,7 +291,25 @@ fn the_room_for_a_large_second_copy_is_kept_while_its_survivor_restarts() {
         copies(&world) - before
     };
     assert_eq!(built_over_restart(1), 0);
-    assert_eq!(built_over_restart(10), 0, "known bug: third copies took the room that was kept");
+    assert_eq!(built_over_restart(10), 0, "third copies took the room that was kept");
+}
+
+#[test]
+fn a_rebuild_goes_on_once_the_last_copy_of_another_partition_is_lost_or_has_loaded() {
+    for returns in [false, true] {
+        let mut world = soon_rebuilding(7, 70);
+        let copies = world.partition(0).assignment.copies.clone();
+        copies[..2].iter().for_each(|&node| world.kill(node));
+        world.run(900);
+        world.kill(copies[2]);
+        if returns {
+            world.start_loading(copies[2], 2000);
+        }
+        world.run_until(10_000, |world| {
+            let mut serving = world.map.partitions().filter(|(_, it)| it.active().is_some());
+            serving.all(|(_, it)| it.assignment.copies.iter().all(|&it| world.map.is_alive(it)))
+        });
+    }
 }
 
 /// Two copies of everything take 43 of the 48 that a survivor has memory for.
