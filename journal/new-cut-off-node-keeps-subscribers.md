@@ -12,6 +12,8 @@ A node that has lost its peers sends other clients away, but tells its sharded s
 But a node cannot tell that case from one in which nobody has a majority. A second tester (a model) cut all links for 4 s. node-redis and redis-py each tried once to subscribe again, failed, and then heard 0 of 16 channels
 for good, in 3 runs of 3. With two nodes paused, ioredis lost 6 channels and raised nothing. Deafness that ends with its fault is the lesser harm, so we undid it.
 
+To answer `SSUBSCRIBE` with `MOVED`, as other requests are, was not built: with no majority every node would redirect, so the one try would fail as before.
+
 Closing the connection and accepting `SSUBSCRIBE` was not built: a library comes back to the same node, which is still in its map.
 
 **Tests**, in `tests/routing/maps.rs`. `a_sharded_subscriber_of_a_node_that_is_cut_off_hears_that_its_slot_has_left` is expected to fail.
