@@ -92,6 +92,27 @@ fn a_library_that_would_leave_its_watch_behind_may_not_watch() {
 }
 
 #[test]
+fn redis_py_may_watch_only_from_the_version_that_notices_a_lost_watch() {
+    let mut rig = Rig::start(3);
+    assert_eq!(rig.say("set seat bob nx"), "OK");
+    let unsafe_ones = ["6.4.0", "7.10.0", "8.1.9", "8", "unknown"].map(|it| (it, false));
+    let safe_ones = ["8.2.0", "8.10.1", "10.0.0b1"].map(|it| (it, true));
+    for (version, is_safe) in unsafe_ones.into_iter().chain(safe_ones) {
+        let mut ann = rig.connect(rig.holders("seat")[0]);
+        assert_eq!(ann.call("client setinfo lib-name redis-py(shop)"), "OK");
+        assert_eq!(ann.call(&format!("client setinfo lib-ver {version}")), "OK");
+        let reply = ann.call("watch seat");
+        if is_safe {
+            assert_eq!(reply, "OK", "{version}");
+        } else {
+            assert!(reply.contains("refused, since redis-py before 8.2"), "{version}: {reply}");
+            assert!(take_seat(&mut ann).starts_with("-EXECABORT"));
+        }
+    }
+    assert_bob_has_the_seat_and_watches_work(&mut rig);
+}
+
+#[test]
 fn a_library_that_ignores_the_refusal_is_not_redirected_before_its_exec() {
     let mut rig = Rig::start(3);
     assert_eq!(rig.say("set seat bob nx"), "OK");

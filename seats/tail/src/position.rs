@@ -94,7 +94,6 @@ impl Position {
     }
 
     /// Fails unless it can be a position in the cluster that has answered.
-    /// Fails if `status` is of a cluster with another id or size.
     pub fn check_cluster(&self, status: &ClusterStatus) -> Result<()> {
         let (saved, found) = (self, Self::start_of(status)?);
         let name = |it: &Self| format!("{} of {} partitions", it.cluster, it.partitions());

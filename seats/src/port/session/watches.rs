@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use super::client::PHPREDIS;
+use super::client::{Identity, PHPREDIS};
 use super::{Failure, Session};
 use crate::resp::{Protocol, write};
 
@@ -15,6 +15,8 @@ const RETRYABLE: [&[u8]; 4] = [b"-MOVED ", b"-TRYAGAIN ", b"-LOADING ", b"-CLUST
 /// let other callers end the watch. No node can know that such an `EXEC` was meant to be guarded.
 const UNSAFE_WATCHERS: [&str; 6] =
     ["ioredis", "iovalkey", "Glide", "redis-rs", "node-redis", PHPREDIS];
+/// Earlier versions of redis-py go on with a new connection when the watching one is lost or moved.
+const FIRST_SAFE_REDIS_PY: (u32, u32) = (8, 2);
 const MOVED_AFTER_REFUSAL: &str = "ERR keys have moved after a refused WATCH; send UNWATCH";
 
 /// The `WATCH`es that were refused since the last transaction ended.
@@ -74,12 +76,20 @@ impl Session {
     }
 
     pub(super) fn check_library_can_watch(&mut self) -> Result<(), Failure> {
-        let is_named = |name: &&str| self.identity.library.starts_with(name);
-        let Some(name) = UNSAFE_WATCHERS.into_iter().find(is_named) else { return Ok(()) };
+        let Some(name) = unsafe_watcher(&self.identity) else { return Ok(()) };
         self.refused_watches.must_stay = true;
         Err(Failure(format!(
             "ERR WATCH is refused, since {name} does not keep a connection for one caller, so \
              EXEC could run unguarded; use a script or SET IFEQ"
         )))
     }
+}
+
+fn unsafe_watcher(Identity { library, library_version, .. }: &Identity) -> Option<&'static str> {
+    if library.starts_with("redis-py") {
+        let mut numbers = library_version.split('.').map(|it| it.parse().ok());
+        let version = numbers.next().flatten().zip(numbers.next().flatten());
+        return version.is_none_or(|it| it < FIRST_SAFE_REDIS_PY).then_some("redis-py before 8.2");
+    }
+    UNSAFE_WATCHERS.into_iter().find(|name| library.starts_with(name))
 }
