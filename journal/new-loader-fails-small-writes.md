@@ -18,8 +18,9 @@ While a loader fills most nodes' disks of about 40 MB/s or less, other clients' 
 | 2.5 MiB | 0 in five, and 1, 1 | 0 in six |
 | 3 MiB | 1, 1, 2 | 0, 0, 0 |
 
-**Cost.** Very late disks get their rate later, or not at all. Disks 300 ms late stored 226 values in 12 s, against 263 from 4 MiB, and disks 500 ms late 43 against 92. The unit test's commits of 1 s made 116 writes from 2 MiB, against over 400, so we lowered its floor to 100.
+**Cost.** Very late disks get their rate later, or not at all. Disks 300 ms late stored 226 values in 12 s, against 263 from 4 MiB, and disks 500 ms late 43 against 92. The unit test's commits of 1 s make 145 writes, against over 400.
 
 **What is left.** A full disk's queue counts as waiting for disks, so it keeps the longer period: a small write's median was 0.8 s, against 0.5 s with the shorter one. Mending that needs a measure of a disk's delay apart from its bandwidth.
 
-**Tests.** In `crates/node/src/write_budget`, `a_loaders_first_writes_leave_slow_disks_time_for_others` checks the start, and `a_full_disk_has_no_longer_a_queue_than_a_full_line` is expected to fail.
+**Tests.** In `crates/node/src/write_budget`, `a_loaders_first_writes_leave_slow_disks_time_for_others` checks the start at 5 MB/s. At the reported 4 MB/s a write waits 1,875 ms, so
+`a_loaders_first_writes_leave_even_slower_disks_time_for_others` is expected to fail. So is `a_full_disk_has_no_longer_a_queue_than_a_full_line`.

@@ -377,10 +377,22 @@ mod tests {
     }
 
     #[test]
+    fn disks_that_are_very_late_keep_the_pace_that_they_start_with() {
+        let made = made_on_late_disks(1_000);
+        assert!(made >= 145, "only {made} writes were made");
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug:")]
+    fn disks_that_are_very_late_get_most_of_what_they_could_take() {
+        let made = made_on_late_disks(1_000);
+        assert!(made >= 400, "known bug: only {made} writes were made");
+    }
+
+    #[test]
     #[should_panic(expected = "known bug:")]
     fn disks_that_are_very_late_get_all_that_they_could_take() {
         let made = made_on_late_disks(1_000);
-        assert!(made >= 100, "only {made} writes were made");
         assert_eq!(made, 464, "known bug: writes were held back while the pace grew");
     }
 
@@ -450,6 +462,13 @@ mod tests {
     fn a_loaders_first_writes_leave_slow_disks_time_for_others() {
         let wait = first_wait_on_full_disks(5_000);
         assert!(wait < Settings::default().answer_limit, "{wait} ms");
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug:")]
+    fn a_loaders_first_writes_leave_even_slower_disks_time_for_others() {
+        let wait = first_wait_on_full_disks(4_000);
+        assert!(wait < Settings::default().answer_limit, "known bug: a write waits {wait} ms");
     }
 
     #[test]
