@@ -25,4 +25,4 @@ But a tester, a model, then [ended a hold early](new-step-back-to-1970.md) in 7 
 | Save the time, and let cluster time go back past it | A step that is taken back in two parts would move it back, and the restart then forward. |
 | Save the time every few seconds, or at every step | Every step back would then lower the lag, and absolute holds would end before the wall clocks show their time. |
 
-**Tests.** `cargo test --test surroundings a_step_of_decades`, and `a_process_that_starts_before_the_lag` in the node crate. The case in which all are down is expected to fail.
+**Tests.** `cargo test --test surroundings a_step_of_decades`, and `a_process_that_starts_before_the_lag` in the node crate. Where all are down, a step that is taken back in one part or two must end no hold, and new holds must be granted. The checks that it lengthens none are expected to fail.

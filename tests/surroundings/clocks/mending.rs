@@ -80,22 +80,23 @@ fn a_step_of_more_years_than_have_passed_since_1970_does_no_harm() {
 }
 
 /// Takes a hold of 300 s, and steps all clocks by decades. Returns its `TTL` once they are mended.
-fn left_after_a_step_of_decades(mend: impl FnOnce(&mut Rig)) -> i64 {
+fn left_after_a_step_of_decades(mend: impl FnOnce(&mut Rig, i64)) -> i64 {
     let (mut rig, step) = (Rig::running(3), unix_millis() / 1_000 + TEN_MINUTES);
     let sent_at = Instant::now();
     rig.call(&["SET", "long", "ada", "EX", "300"]);
     (0..3).for_each(|node| set_clock(&rig, node, step));
     wait_for_time(&mut rig, step);
-    mend(&mut rig);
+    mend(&mut rig, step);
     wait_for_time(&mut rig, 0);
     let left = rig.call(&["TTL", "long"]).as_integer().unwrap();
     assert!(left >= 299 - sent_at.elapsed().as_secs() as i64, "only {left} s are left");
+    assert!(grants_a_hold(&mut rig));
     left
 }
 
 #[test]
 fn a_step_of_decades_that_is_taken_back_in_a_rolling_restart_lengthens_no_hold() {
-    let left = left_after_a_step_of_decades(|rig| {
+    let left = left_after_a_step_of_decades(|rig, _| {
         for node in 0..3 {
             rig.lab.cluster.stop(node, PATIENCE).unwrap();
             set_clock(rig, node, 0);
@@ -106,15 +107,39 @@ fn a_step_of_decades_that_is_taken_back_in_a_rolling_restart_lengthens_no_hold()
     assert!(left < 300, "{left} s are left");
 }
 
+fn set_right_while_all_are_down(rig: &mut Rig) {
+    rig.lab.cluster.kill_all().unwrap();
+    (0..3).for_each(|node| set_clock(rig, node, 0));
+    rig.start_all();
+}
+
 #[test]
 #[should_panic(expected = "known bug:")]
 fn a_step_of_decades_that_is_taken_back_while_all_are_down_lengthens_no_hold() {
-    let left = left_after_a_step_of_decades(|rig| {
-        rig.lab.cluster.kill_all().unwrap();
-        (0..3).for_each(|node| set_clock(rig, node, 0));
-        rig.start_all();
-    });
+    let left = left_after_a_step_of_decades(|rig, _| set_right_while_all_are_down(rig));
     assert!(left <= 300, "known bug: {left} s are left");
+}
+
+/// Cluster time goes back with the first part, and the restart must not take it forward again.
+fn take_back_in_two_parts(rig: &mut Rig, step: i64) {
+    (0..3).for_each(|node| set_clock(rig, node, step - TEN_MINUTES / 2));
+    wait_for_time(rig, step - TEN_MINUTES / 2);
+    rig.call(&["SET", "later", "ada", "EX", "200"]);
+    set_right_while_all_are_down(rig);
+    assert_eq!(rig.call(&["GET", "later"]).as_str(), Some("ada"));
+}
+
+#[test]
+fn a_step_of_decades_that_is_taken_back_in_two_parts_ends_no_hold() {
+    left_after_a_step_of_decades(take_back_in_two_parts);
+}
+
+/// The first part is a step back like any other, so holds may last that much longer.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_step_of_decades_that_is_taken_back_in_two_parts_lengthens_holds_only_by_the_first() {
+    let left = left_after_a_step_of_decades(take_back_in_two_parts);
+    assert!(left <= 300 + TEN_MINUTES / 2, "known bug: {left} s are left");
 }
 
 #[test]
