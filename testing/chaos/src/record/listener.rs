@@ -1,10 +1,11 @@
 //! A thread for each node subscribes there, and notes the messages and events of the charts.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::io::{self, ErrorKind};
+use std::sync::MutexGuard;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use braidstream_seats::resp::{Connection, OwnedReply, Value};
 
 use super::charts::sighting;
@@ -19,12 +20,38 @@ const ROUND: Duration = Duration::from_millis(200);
 #[derive(Default)]
 struct Listener {
     is_subscribed: bool,
+    is_refused: bool,
     sharded_channels: HashSet<String>,
     sightings: Vec<Sighting>,
     strange: Option<String>,
 }
 
+/// The addresses that have refused a subscription, each with whether it has taken one since.
+#[derive(Clone, Default)]
+pub(super) struct Refusals(HashMap<String, bool>);
+
+impl Refusals {
+    fn note(&mut self, address: &str, listener: &Listener) {
+        if listener.is_refused {
+            self.0.insert(address.into(), false);
+        } else if let Some(has_taken) = self.0.get_mut(address) {
+            *has_taken |= listener.is_subscribed;
+        }
+    }
+
+    /// Only a removed node may refuse. A member that is new may have the address of such a node.
+    pub(super) fn check_member(&self, address: &str, is_new: bool) -> Result<()> {
+        let is_excused = self.0.get(address).is_none_or(|&has_taken| is_new && has_taken);
+        ensure!(is_excused, "the member at {address} refused a subscription");
+        Ok(())
+    }
+}
+
 impl Run {
+    pub(super) fn refusals(&self) -> MutexGuard<'_, Refusals> {
+        self.refusals.lock().expect("no holder panics")
+    }
+
     pub(super) fn listen(&self, node: Node) -> Result<()> {
         while !self.is_over() {
             let mut client = self.client(DIAL_TIMEOUT);
@@ -46,6 +73,7 @@ impl Run {
         while outcome.is_ok() && !self.is_over() {
             outcome =
                 listener.follow(self, node, connection).and_then(|()| listener.hear(connection));
+            self.refusals().note(&self.routes.nodes.name(node), &listener);
             let sightings = std::mem::take(&mut listener.sightings);
             if !sightings.is_empty() {
                 self.history.note(&Note::Sightings { witness, sightings })?;
@@ -80,6 +108,7 @@ impl Listener {
             }
             // A removed node refuses the subscription, and would answer `PING` as to any client.
             if !self.is_subscribed {
+                self.is_refused = true;
                 return Err(ErrorKind::ConnectionRefused.into());
             }
         }
@@ -111,5 +140,23 @@ impl Listener {
         };
         self.sightings.push(sighting(medium, name)?);
         Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_member_is_excused_only_for_a_removed_node_that_had_its_address() {
+        let mut refusals = Refusals::default();
+        let mut passes_after = |is_refused, is_subscribed| {
+            refusals.note("a:1", &Listener { is_refused, is_subscribed, ..Listener::default() });
+            [false, true].map(|is_new| refusals.check_member("a:1", is_new).is_ok())
+        };
+        assert_eq!(passes_after(false, true), [true, true]);
+        assert_eq!(passes_after(true, false), [false, false]);
+        assert_eq!(passes_after(false, false), [false, false]);
+        assert_eq!(passes_after(false, true), [false, true]);
     }
 }

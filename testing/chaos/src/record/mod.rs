@@ -12,8 +12,8 @@ mod section;
 mod witness;
 mod worker;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::{Arc, Mutex};
 use std::thread::{Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
@@ -26,6 +26,7 @@ use crate::history::{FIRST_CHART, Node, Note, Traffic, Writer};
 pub use death_log::DeathLog;
 use death_log::LoggedDeaths;
 use keys::Keys;
+use listener::Refusals;
 use probe::PROBE_INTERVAL;
 use routes::Routes;
 use worker::Worker;
@@ -53,6 +54,8 @@ struct Run {
     password: Option<String>,
     keys: Keys,
     routes: Routes,
+    first_members: Vec<u32>,
+    refusals: Mutex<Refusals>,
     logged_deaths: LoggedDeaths,
     connections: AtomicU32,
     is_load_stopped: AtomicBool,
@@ -93,6 +96,8 @@ impl Run {
             password,
             keys: Keys::new(status.partitions),
             routes: Routes::default(),
+            first_members: status.map.members().map(|it| it.info.id).collect(),
+            refusals: Mutex::default(),
             logged_deaths: LoggedDeaths::default(),
             connections: AtomicU32::new(1),
             is_load_stopped: AtomicBool::new(false),
@@ -154,11 +159,17 @@ impl Run {
         let load_time = self.history.now() - started;
         let mut equal_partitions = 0;
         let outcome = outcome.and_then(|()| {
-            wait_healthy(admin)?;
+            // In this order, the map shows every removal that caused a refusal.
+            let refusals = self.refusals().clone();
+            let status = wait_healthy(admin)?;
             self.read_finally(&sections)?;
             let verification = admin.verify(|_, _| {})?;
             equal_partitions = verification.equal;
-            verification.verdict()
+            verification.verdict()?;
+            status.map.members().try_for_each(|it| {
+                let is_new = !self.first_members.contains(&it.info.id);
+                refusals.check_member(&it.info.client_address, is_new)
+            })
         });
         if let Err(error) = outcome {
             self.history.note(&Note::Failure(format!("{error:#}")))?;
