@@ -37,3 +37,7 @@ after 13.6 s (0.3.0: 8.2 s). With three quarters it was not, nor with buckets of
 **Tests.** In `crates/cluster/tests/cluster/slow_nodes.rs`, `a_narrow_line_is_slow_though_waiting_clients_leave_its_peers_as_little_to_send` shows the first fix, and
 `a_line_that_was_narrow_before_the_waiting_clients_came_is_slow` the second. `a_narrow_line_that_also_has_more_of_the_load_is_slow` is expected to fail.
 `tests/sick_nodes/slow_lines.rs` has the pool on real nodes, and `crates/replication/tests/scenarios/slow_lines.rs` checks the probes.
+
+The passing test on real nodes gives the narrow node eight writes for each peer's seven. It once gave three for two, which is past the rule's three quarters. That load was named within 6 s
+in 16 runs of 17, probably because each connection began with one write for each node. In ten longer runs, one was not named in 40 s. With the narrow node's writes first, none of ten was named
+in 6 s. So that order is `a_narrow_line_with_more_of_a_pools_writes_is_always_named`, which is expected to fail.

@@ -149,6 +149,24 @@ fn a_line_that_was_narrow_before_a_pool_of_waiting_clients_came_is_named() {
     );
 }
 
+/// The peers get two writes for node 0's three, and never as many. Chance can name it, but not each time.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_narrow_line_with_more_of_a_pools_writes_is_always_named() {
+    let connections = |[own, second, third]: [Vec<String>; 3]| {
+        let round = |n: usize| {
+            [&own[n], &own[n + 1], &second[n], &third[n], &own[n + 2], &second[n], &third[n]]
+                .map(String::clone)
+                .to_vec()
+        };
+        Vec::from_iter((0..6).cycle().take(24).map(round))
+    };
+    for _ in 0..5 {
+        let outcome = watch_narrow_line(|path| path.from == 0, connections, WATCHING);
+        outcome.expect("known bug: the narrow line is not named");
+    }
+}
+
 #[test]
 fn a_line_that_replies_to_clients_fill_is_not_narrow() {
     clients_take_most_of_the_line(|path| path.from == 0, |key, _| vec!["GET", key]);
@@ -199,16 +217,24 @@ fn clients_take_most_of_the_line(
     rig.finish();
 }
 
-/// `connections` gives each connection's keys, from those that each node serves.
-fn a_narrow_line_is_named(
+/// Gives each connection's keys, from those that each node serves.
+type Connections = fn([Vec<String>; 3]) -> Vec<Vec<String>>;
+
+fn a_narrow_line_is_named(is_narrow: fn(Path) -> bool, connections: Connections) {
+    watch_narrow_line(is_narrow, connections, PATIENCE).unwrap();
+}
+
+/// Fails with the cluster's problems unless node 0 is named, and gives up its actives, in time.
+fn watch_narrow_line(
     is_narrow: fn(Path) -> bool,
-    connections: fn([Vec<String>; 3]) -> Vec<Vec<String>>,
-) {
+    connections: Connections,
+    limit: Duration,
+) -> Result<(), Vec<String>> {
     let rig = Rig::start(3, |_| {});
     let (status, seed) = (rig.status(), rig.lab.cluster.client_address(1));
     let keys = connections([0, 1, 2].map(|node| keys_of(&status, node)));
     rig.lab.network.trouble(Trouble::Rate(500_000), |it| is_narrow(*it) && it.plane == Plane::Link);
-    let (stop, give_up) = (AtomicBool::new(false), Instant::now() + PATIENCE);
+    let (stop, give_up) = (AtomicBool::new(false), Instant::now() + limit);
     let is_relieved = |status: &ClusterStatus| {
         let cause = status.map.slowness(0).map(|it| it.cause.name());
         (cause, actives_on(status, 0)) == (Some("network"), 0)
@@ -223,6 +249,7 @@ fn a_narrow_line_is_named(
         stop.store(true, Relaxed);
         was_relieved
     });
-    assert!(was_relieved, "{:?}", rig.status().problems);
+    let outcome = if was_relieved { Ok(()) } else { Err(rig.status().problems) };
     rig.finish();
+    outcome
 }
