@@ -3,10 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
+use braidstream_replication::codec::Reader;
 use braidstream_replication::wire::{
     Data, Direction, EndReason, Fragment, Part, Reassembly, StreamId, ToConsumer, ToProducer,
 };
 use braidstream_replication::{NodeId, PartitionId, Seqno};
+
+/// The most that a few numbers in a row take, such as a part's header.
+const HEAD_BYTES: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -35,7 +39,8 @@ pub struct StreamTrace {
     pub data_bytes: u64,
     /// The `since` of each snapshot, which is 0 for a full copy.
     pub snapshots: Vec<Seqno>,
-    is_among_fragments: bool,
+    /// The length of a part whose last fragment has yet to come, and what has come of it.
+    unfinished: Option<(usize, Vec<u8>)>,
 }
 
 /// Give it the parts that the two ends sent, each end's in order.
@@ -108,7 +113,7 @@ impl Trace {
             end: None,
             data_bytes: 0,
             snapshots: Vec::new(),
-            is_among_fragments: false,
+            unfinished: None,
         };
         self.streams.insert(key, stream);
         Ok(())
@@ -118,7 +123,12 @@ impl Trace {
         let stream = self.stream(consumer, part)?;
         match ToConsumer::read(part).or(Err(Fault::Undecodable))? {
             ToConsumer::End { .. } if stream.end.is_some() => return Err(Fault::SecondEnd),
-            ToConsumer::End { reason, seqno } => stream.end = Some((reason, seqno)),
+            ToConsumer::End { reason, seqno } => {
+                stream.end = Some((reason, seqno));
+                if let Some((length, bytes)) = stream.unfinished.take() {
+                    stream.record_cut_short(length, &bytes)?;
+                }
+            }
             ToConsumer::Accept { .. } if stream.end.is_some() => return Err(Fault::SentAfterEnd),
             ToConsumer::Accept { .. } if stream.is_accepted => return Err(Fault::SecondAccept),
             ToConsumer::Accept { .. } => stream.is_accepted = true,
@@ -135,19 +145,45 @@ impl Trace {
             return Err(Fault::DataBeforeAccept);
         }
         let fragment = Fragment::read(part).or(Err(Fault::Undecodable))?;
-        if stream.is_among_fragments && fragment.is_none_or(|it| it.offset == 0) {
+        if stream.unfinished.is_some() && fragment.is_none_or(|it| it.offset == 0) {
             return Err(Fault::DataAmongFragments);
         }
         let Some(fragment) = fragment else { return stream.record_whole(part) };
         let reassembly = self.reassemblies.entry(consumer).or_default();
         let whole = reassembly.add((part.partition, part.stream), fragment);
         let (whole, stream) = (whole.or(Err(Fault::Undecodable))?, self.stream(consumer, part)?);
-        stream.is_among_fragments = whole.is_none();
-        whole.map_or(Ok(()), |it| stream.record_whole(it.read().or(Err(Fault::Undecodable))?.0))
+        let Some(whole) = whole else {
+            stream.unfinished.get_or_insert((fragment.length, Vec::new())).1.extend(fragment.bytes);
+            return Ok(());
+        };
+        stream.unfinished = None;
+        stream.record_whole(whole.read().or(Err(Fault::Undecodable))?.0)
     }
 }
 
 impl StreamTrace {
+    /// The bytes must be able to begin a data message of this stream and this length.
+    fn record_cut_short(&mut self, length: usize, bytes: &[u8]) -> Result<(), Fault> {
+        let require = |is_sound: bool| is_sound.then_some(()).ok_or(Fault::Undecodable);
+        let (kind, mut reader) = (bytes[0], Reader(&bytes[1..]));
+        // Each kind that has a body can have this one.
+        let sample = Data::read(kind, &[0; 3]).or(Err(Fault::Undecodable))?;
+        let [Ok(partition), Ok(id), Ok(body_length)] = [(); 3].map(|()| reader.varint()) else {
+            return require(bytes.len() < HEAD_BYTES);
+        };
+        let body = reader.rest();
+        let whole_body = (body.len() + length - bytes.len()) as u64;
+        require((partition, id, body_length) == (self.partition.into(), self.id, whole_body))?;
+        self.data_bytes += body.len() as u64;
+        let is_readable = Data::read(kind, body).is_ok();
+        if let Data::SnapshotStart { .. } = sample {
+            self.snapshots.extend(Reader(body).varint());
+            // Only this kind shows its own end, which cannot have come.
+            return require(!is_readable);
+        }
+        require(is_readable || body.len() < HEAD_BYTES)
+    }
+
     fn record_whole(&mut self, part: Part) -> Result<(), Fault> {
         self.data_bytes += part.body.len() as u64;
         let data = Data::read(part.kind, part.body).or(Err(Fault::Undecodable))?;

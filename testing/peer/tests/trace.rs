@@ -24,6 +24,11 @@ fn trace(words: &str) -> Trace {
         1,
         &Data::SnapshotStart { since: 5, to: 9, history: History::default() },
     );
+    let chunk = |stream| {
+        let mut part = Vec::new();
+        put_data(&mut part, 7, stream, &Data::SnapshotChunk(&[0xff; 96]));
+        part
+    };
     for word in words.split(' ') {
         let open = Open {
             epoch: 1,
@@ -44,6 +49,21 @@ fn trace(words: &str) -> Trace {
             "start" => out.extend(&start),
             "start1" | "start2" => put_half(out, &start, word.ends_with('2')),
             "garbage1" | "garbage2" => put_half(out, &garbage, word.ends_with('2')),
+            "chunk1" => put_half(out, &chunk(1), false),
+            "foreign1" => put_half(out, &chunk(2), false),
+            "overlong1" => put_half(out, &[chunk(1), vec![0]].concat(), false),
+            // Changes whose first number never ends.
+            "changes1" => {
+                let mut part = Vec::new();
+                put_data(
+                    &mut part,
+                    7,
+                    1,
+                    &Data::Changes { after: 0, commit: 0, records: &[0; 94] },
+                );
+                part[4..].fill(0xff);
+                put_half(out, &part, false);
+            }
             _ => panic!("{word}"),
         }
     }
@@ -62,6 +82,7 @@ fn lawful_streams_have_no_fault() {
         "open accept data ack close data end",
         "open accept end ack close",
         "open accept start1 end",
+        "open accept chunk1 end",
     ] {
         assert_eq!(trace(words).faults(), [], "{words}");
         assert_eq!(trace(words).unended().count(), 0, "{words}");
@@ -77,6 +98,11 @@ fn a_message_in_fragments_counts_as_it_does_whole() {
     };
     assert_eq!(seen("open accept start1 start2 data"), seen("open accept start data"));
     assert_eq!(seen("open accept start1 start2").1, [5]);
+}
+
+#[test]
+fn a_message_that_an_end_cuts_short_counts_as_far_as_it_came() {
+    assert_eq!(trace("open accept chunk1 end").streams().next().unwrap().data_bytes, 46);
 }
 
 #[test]
@@ -97,6 +123,10 @@ fn each_break_of_the_life_cycle_is_found() {
         ("end", Fault::NeverOpened),
         ("open accept garbage", Fault::Undecodable),
         ("open accept garbage1 garbage2", Fault::Undecodable),
+        ("open accept garbage1 end", Fault::Undecodable),
+        ("open accept foreign1 end", Fault::Undecodable),
+        ("open accept overlong1 end", Fault::Undecodable),
+        ("open accept changes1 end", Fault::Undecodable),
         ("open accept start2", Fault::Undecodable),
         ("open accept start1 end start2", Fault::SentAfterEnd),
         ("open accept start1 data", Fault::DataAmongFragments),
