@@ -39,6 +39,7 @@ pub enum Reached {
     SnapshotsCutShort,
     SnapshotsResumed,
     TurnsWithADeclinedCopy,
+    Fragments,
     PartsInFragments,
     PlacesLost,
     CreditStalls,
@@ -91,6 +92,10 @@ impl Coverage {
 
     pub(crate) fn add(&mut self, kind: Reached, count: u64) {
         self.events[kind as usize] += count;
+    }
+
+    pub(crate) fn total(&self, kind: Reached) -> u64 {
+        self.events[kind as usize]
     }
 
     pub(crate) fn count_fault(&mut self, fault: Fault) {

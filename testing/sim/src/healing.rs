@@ -7,11 +7,14 @@ use braidstream_replication::{Millis, NodeId, PartitionId, State};
 
 use crate::check::Command;
 use crate::control::ControlEvent;
+use crate::coverage::Reached;
 use crate::disk::Storage;
 use crate::sickness::Sickness;
 use crate::world::{Event, World};
 
 const SETTLE_LIMIT: Millis = 60_000;
+/// Fragments still flow after a pause this long, which is about the slowest shape's round trip.
+const FRAGMENT_GAP: Millis = 200;
 const CHECK_INTERVAL: Millis = 40;
 /// A late command from before the healing can still move an active once or twice.
 pub const WRITE_ATTEMPTS: usize = 5;
@@ -65,15 +68,24 @@ impl<const DURABLE: bool> World<DURABLE> {
         anyhow::bail!("partition {partition} takes no write")
     }
 
+    /// The limit leaves out the time in which fragments flow, up to what the values need.
     pub fn settle(&mut self) -> Result<()> {
-        let give_up_at = self.now + SETTLE_LIMIT + self.time_to_copy_values();
+        let mut give_up_at = self.now + SETTLE_LIMIT;
+        let (latest, mut flows_until) = (give_up_at + self.time_to_copy_values(), 0);
         loop {
             for node in self.node_ids() {
                 if self.control.map.member(node).is_some() {
                     self.start(node);
                 }
             }
+            let fragments = self.coverage.total(Reached::Fragments);
             self.run_for(CHECK_INTERVAL)?;
+            if self.coverage.total(Reached::Fragments) > fragments {
+                flows_until = self.now + FRAGMENT_GAP;
+            }
+            if self.now < flows_until {
+                give_up_at = latest.min(give_up_at + CHECK_INTERVAL);
+            }
             self.force_where_two_copies_are_empty()?;
             match self.check_at_rest() {
                 Err(_) if self.now < give_up_at => {}

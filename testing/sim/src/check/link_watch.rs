@@ -191,12 +191,14 @@ impl LinkWatch {
         let flow = &mut self.flows[side];
         ensure!(flow.spent < flow.limit, "data was sent without the link's credit (S6)");
         flow.spent += bytes;
+        let fragment = Fragment::read(part)?;
+        coverage.count_if(fragment.is_some(), Reached::Fragments);
         let mut check_whole = |flow: &mut Flow, part: Part, bytes| -> Result<bool> {
             let data = Data::read(part.kind, part.body)?;
             flow.stream(part)?.check_data(&data, bytes, snapshots, coverage)?;
             Ok(matches!(data, Data::Changes { .. }))
         };
-        let is_live = match Fragment::read(part)? {
+        let is_live = match fragment {
             None => check_whole(flow, part, bytes)?,
             Some(fragment) => {
                 ensure!(!flow.stream(part)?.is_ended, "a fragment follows its stream's end (S4)");
