@@ -180,6 +180,23 @@ fn a_process_that_starts_before_the_lag_catches_up_before_it_has_that_lowered() 
     assert_eq!((asker.0.is_wall_before_lag(), asker.0.wall_lead()), (true, 0));
 }
 
+#[test]
+fn a_process_starts_no_earlier_than_1970() {
+    let clocks = Clocks { monotonic: 5, wall: NOW };
+    let mut keeper = Timekeeper::new(0, ClusterClock::new(clocks), &Settings::default(), clocks);
+    keeper.handle_map(&map_of(3, 2 * NOW));
+    assert_eq!(keeper.own_reading().steady, 1);
+}
+
+/// Cluster time has not followed them, so the lag is too high.
+#[test]
+fn no_unix_time_is_converted_while_most_wall_clocks_are_before_the_lag() {
+    let mut asker = Asker::with_lag(3, 2 * NOW);
+    asker.0.clocks.wall = NOW;
+    [1, 2].into_iter().for_each(|peer| asker.hear(peer, 0, 0));
+    assert_eq!(asker.tell(1, Moment::lag), None);
+}
+
 /// The wall clocks have stepped back by `NOW`, and less this lag they have just reached 1970.
 const OLD_LAG: Time = 2 * NOW;
 const WALL: Time = OLD_LAG + 1 - NOW;
