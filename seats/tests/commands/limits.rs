@@ -100,8 +100,24 @@ fn a_string_grows_in_parts_only_up_to_the_limit() {
     assert_eq!(session.say(&format!("SETRANGE k {last} v")), MAX_VALUE_BYTES.to_string());
     assert_error(&session.say("APPEND k v"), "exceeds maximum allowed size");
     assert_error(&session.say(&format!("SETRANGE k {last} vv")), "exceeds maximum allowed size");
-    assert_error(&session.say(&format!("SETBIT k {} 1", 8 * MAX_VALUE_BYTES)), "out of range");
+    assert_error(&session.say(&format!("SETBIT k {} 1", 8 * MAX_VALUE_BYTES)), "exceeds maximum");
     let rewrites = "for bit = 1, 99 do redis.call('SETBIT', KEYS[1], bit, 1) end";
     assert_error(&session.eval(rewrites, "1 k"), "ERR");
     assert_eq!(session.seqno, 1);
+}
+
+#[test]
+fn a_string_that_would_pass_the_limit_undoes_its_transaction_or_script() {
+    let mut session = Session::default();
+    let bit = 8 * MAX_VALUE_BYTES;
+    for edit in [
+        format!("'SETRANGE', KEYS[2], {MAX_VALUE_BYTES}, 1"),
+        format!("'SETBIT', KEYS[2], {bit}, 1"),
+    ] {
+        let script = format!("redis.call('SET', KEYS[1], 1) redis.pcall({edit}) return 1");
+        assert_error(&session.eval(&script, "2 {s}a {s}b"), "exceeds maximum allowed size");
+        assert_eq!(session.seqno, 0);
+    }
+    assert_eq!(session.say(&format!("GETBIT k {bit}")), "0");
+    assert_error(&session.say(&format!("SETBIT k {} 1", 1_u64 << 32)), "out of range");
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::resp::{Args, MAX_VALUE_BYTES, parse_integer};
+use crate::resp::{Args, parse_integer};
 
 use super::SYNTAX;
 use super::ranges::{clamp, clamp_forwards, edit};
@@ -11,10 +11,9 @@ use crate::commands::call::{Call, Failure, Outcome, integer, is_option};
 
 /// The byte that holds a bit, and the bit's mask.
 fn locate(offset: &[u8]) -> Outcome<(usize, u8)> {
-    let offset = parse_integer(offset).and_then(|offset| usize::try_from(offset).ok());
-    let offset = (offset.filter(|offset| offset / 8 < MAX_VALUE_BYTES))
+    let offset = (parse_integer(offset).and_then(|offset| u32::try_from(offset).ok()))
         .ok_or(Failure::text("ERR bit offset is not an integer or out of range"))?;
-    Ok((offset / 8, 0x80 >> (offset % 8)))
+    Ok((offset as usize / 8, 0x80 >> (offset % 8)))
 }
 
 pub fn getbit(call: &mut Call, args: Args) -> Outcome {

@@ -7,8 +7,9 @@ use crate::resp::{Args, MAX_VALUE_BYTES, write};
 use super::strings::string;
 use crate::commands::call::{Call, Failure, Outcome, integer};
 
-const TOO_LONG: Failure =
-    Failure::text("ERR string exceeds maximum allowed size (proto-max-bulk-len)");
+const TOO_LONG: &str = "ERR string exceeds maximum allowed size (proto-max-bulk-len)";
+/// Past this, Valkey fails the command too, and goes on with its transaction.
+const VALKEY_MAX_BYTES: usize = 512 << 20;
 
 /// The positions from `first` to `last`, of which negative ones count from the end.
 pub(super) fn clamp(first: i64, last: i64, length: usize) -> Range<usize> {
@@ -33,8 +34,10 @@ pub(super) fn edit(
     let entry = call.txn.get(key);
     let (old, expires_at) =
         (string(entry)?.unwrap_or_default(), entry.and_then(|it| it.expires_at));
-    if least > MAX_VALUE_BYTES {
-        return Err(TOO_LONG);
+    if least > VALKEY_MAX_BYTES {
+        return Err(Failure::text(TOO_LONG));
+    } else if least > MAX_VALUE_BYTES {
+        return Err(Failure::Program(TOO_LONG.into()));
     }
     let length = old.len().max(least);
     call.limits.charge(length)?;
