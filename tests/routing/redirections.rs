@@ -60,18 +60,35 @@ fn a_removed_node_redirects_its_clients_until_they_have_left() {
 }
 
 #[test]
+#[should_panic(expected = "known bug:")]
+fn a_nameless_subscriber_that_ignores_sunsubscribe_hears_on_or_gets_an_error() {
+    let rig = Rig::start(3);
+    let active = rig.holders("released")[0];
+    let mut listener = rig.connect(active);
+    assert_eq!(listener.call("ssubscribe released"), "ssubscribe released 1");
+    rig.run(&format!("drain {active}"));
+    assert_eq!(listener.receive(), "sunsubscribe released 0");
+    let mut publisher = rig.connect(rig.holders("released")[0]);
+    assert_eq!(publisher.call("spublish released a1"), "0");
+    assert_ne!(listener.call("ping"), "PONG", "known bug: it heard nothing, and seems well");
+}
+
+#[test]
 fn a_redis_py_subscriber_is_closed_when_its_channel_leaves() {
     let rig = Rig::start(3);
     let active = rig.holders("released")[0];
-    let [mut redis_py, mut other] = [(); 2].map(|()| rig.connect(active));
+    let [mut redis_py, mut valkey_py, mut other] = [(); 3].map(|()| rig.connect(active));
     assert_eq!(redis_py.call("client setinfo lib-name redis-py"), "OK");
-    for listener in [&mut redis_py, &mut other] {
+    assert_eq!(valkey_py.call("client setinfo lib-name valkey-py"), "OK");
+    for listener in [&mut redis_py, &mut valkey_py, &mut other] {
         assert_eq!(listener.call("ssubscribe released"), "ssubscribe released 1");
     }
     rig.run(&format!("drain {active}"));
     assert_eq!(other.receive(), "sunsubscribe released 0");
-    let end = redis_py.0.receive().unwrap_err();
-    assert_eq!(end.kind(), std::io::ErrorKind::UnexpectedEof);
+    for mut listener in [redis_py, valkey_py] {
+        let end = listener.0.receive().unwrap_err();
+        assert_eq!(end.kind(), std::io::ErrorKind::UnexpectedEof);
+    }
     until("it is redirected", || {
         rig.connect(active).call("ssubscribe released").starts_with("-MOVED")
     });

@@ -165,8 +165,9 @@ impl Session {
         let channels = subscriptions.names[Kind::Shard as usize].iter();
         let moved = channels.filter(|name| view.myself_if_serving(key_slot(name)).is_none());
         let moved = Vec::from_iter(moved.cloned());
-        // It does nothing about a `sunsubscribe`, but subscribes again if its connection ends.
-        if self.identity.library.starts_with("redis-py") && !moved.is_empty() {
+        // These do nothing about a `sunsubscribe`, but subscribe again if their connection ends.
+        let is_named = |name| self.identity.library.starts_with(name);
+        if ["redis-py", "valkey-py"].into_iter().any(is_named) && !moved.is_empty() {
             subscriptions.mailbox.close();
             return subscriptions.mailbox.wake();
         }
