@@ -156,6 +156,7 @@ fn a_prefix_that_a_url_would_shorten_is_refused() {
     for prefix in ["./east", "east/../west", "."] {
         site.refuses(&format!("backup --to {PLACE}/{prefix} {}", node(&source)), "`.` or `..`");
     }
+    site.refuses(&format!("backup --to {PLACE}/east\\west {}", node(&source)), "backslash");
     assert!(bucket.files.lock().unwrap().is_empty());
     site.run(&format!("backup --to {PLACE} {}", node(&source)));
 }

@@ -196,6 +196,8 @@ impl Store for S3 {
     }
 
     fn claim(&self, name: &str) -> Result<(Option<Vec<u8>>, Replacer<'_>)> {
+        // Some servers store it as a slash, and then do not list the files. Others' can still be read.
+        ensure!(!self.prefix.contains('\\'), "the prefix has a backslash; use another");
         let (contents, etag) = self.fetch(name)?.map(|answer| (answer.body, answer.etag)).unzip();
         let (name, mut etag) = (name.to_owned(), etag.flatten());
         let replace = move |bytes: &[u8]| {
