@@ -85,11 +85,11 @@ struct Part<'a> {
 
 pub fn run(args: Args) -> Result<()> {
     let (admin, login, started) = (args.target.admin()?, Login::new(&args.source)?, Instant::now());
-    let node = live_node(&admin)?;
+    live_node(&admin)?;
     let approve = |marker: Option<&[u8]>| ensure_importable(&admin, marker, args.overwrite);
     let survey = || {
         let source = Source::survey(&login)?;
-        source.primaries.iter().try_for_each(|it| compare_clocks(&login, it, &admin, &node))?;
+        source.primaries.iter().try_for_each(|it| compare_clocks(&login, it, &admin))?;
         anyhow::Ok(source)
     };
     let refuse_unsupported = |tally: &Tally| {
@@ -184,14 +184,17 @@ fn live_node(admin: &Admin) -> Result<String> {
 }
 
 /// Expiry times are copied as they are, so a gap between the clocks would end holds early or late.
-fn compare_clocks(login: &Login, primary: &Primary, admin: &Admin, node: &str) -> Result<()> {
+fn compare_clocks(login: &Login, primary: &Primary, admin: &Admin) -> Result<()> {
     let mut server = primary.connect(login)?;
-    let mut cluster = bulk::connect(admin, node, TIMEOUT)?;
-    let mut cluster_time = || {
-        let reply = cluster.call(&["TIME"])?;
-        time_in(&reply).context("the cluster does not know the time yet; see `braidstream status`")
-    };
-    let (before, theirs, after) = (cluster_time()?, server.time()?, cluster_time()?);
+    let readings = bulk::retry(|| {
+        let mut cluster = bulk::connect(admin, &live_node(admin)?, TIMEOUT)?;
+        let mut cluster_time = || {
+            let time = time_in(&cluster.call(&["TIME"])?);
+            time.context("the cluster does not know the time yet; see `braidstream status`")
+        };
+        Ok((cluster_time()?, server.time()?, cluster_time()?))
+    });
+    let (before, theirs, after) = readings.context("cannot compare the clocks")?;
     let gap = before.saturating_sub(theirs).max(theirs.saturating_sub(after));
     ensure!(
         gap <= MAX_CLOCK_GAP_MILLIS,

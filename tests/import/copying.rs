@@ -89,6 +89,20 @@ fn an_import_from_valkey_outlasts_a_node() {
 
 #[test]
 #[ignore = "needs valkey-server"]
+fn an_import_from_valkey_outlasts_the_first_node_before_the_clocks_are_compared() {
+    let (mut valkey, mut rig) = (Valkey::single(&[]), Rig::start(3));
+    fill(&mut valkey, 100);
+    valkey.say("CLIENT PAUSE 3000 ALL");
+    let import = rig.spawn(&valkey.flags());
+    braidstream_local::until("the run has begun", || {
+        rig.say("EXISTS braidstream:unfinished-restore").as_integer() == Some(1)
+    });
+    rig.lab.cluster.kill(0).unwrap();
+    assert_says(&import.join().unwrap().unwrap(), "imported 100 keys");
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
 fn a_second_import_from_valkey_needs_overwrite_and_replaces_whole_keys() {
     let (mut valkey, mut rig) = (Valkey::single(&[]), Rig::start(1));
     for line in ["HSET a old 1", "EXPIRE a 3600", "SET b 1 EX 3600", "SET c 1", "HSET d old 1"] {

@@ -31,11 +31,16 @@ pub fn connect(admin: &Admin, node: &str, timeout: Duration) -> Result<Connectio
 
 /// Counts a cluster's keys, at a moment when no partition changes hands.
 pub fn count_keys(admin: &Admin) -> Result<i64> {
+    retry(|| count_keys_once(admin)).context("cannot count the cluster's keys")
+}
+
+/// Tries again for as long as a failover may take.
+pub fn retry<T>(mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
     let deadline = Instant::now() + TIMEOUT;
     loop {
-        match count_keys_once(admin) {
+        match attempt() {
             Err(_) if Instant::now() < deadline => std::thread::sleep(RETRY_DELAY),
-            result => return result.context("cannot count the cluster's keys"),
+            result => return result,
         }
     }
 }
