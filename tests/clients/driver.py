@@ -8,8 +8,8 @@ import sys
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable
-from contextlib import ExitStack
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
 from pathlib import Path
 
@@ -164,6 +164,30 @@ def expect_crash(flow: Flow) -> None:
     print("known bug: phpredis with no user name crashed when the node returned")
 
 
+@contextmanager
+def expect_shunning(nodes: Nodes, node: int) -> Iterator[None]:
+    """Known bug: phpredis 5.3 gives up on a node that it found down. The body kills `node`."""
+    port = nodes.port
+    with process(["php", str(HERE / "one_client.php"), HOST, str(port)]) as child:
+
+        def expect(key: str, wanted: str) -> None:
+            assert child.stdin and child.stdout
+            print(key, file=child.stdin, flush=True)
+            reply = child.stdout.readline().strip()
+            require([] if reply == wanted else [f"phpredis said {reply!r}, not {wanted!r}"])
+
+        key = show_on_node(port, node, "shunned")
+        expect(key, "OK")
+        yield
+        expect(key, "OK")
+        nodes.start(node)
+        wait_for_return(nodes, node)
+        key = show_on_node(port, node, "shunned")
+        expect(key, "Timed out attempting to find data in the correct node!")
+        expect(key, "OK")
+    print("known bug: phpredis threw once when the killed node returned")
+
+
 def map_on_node(port: int, node: int, name: str, recheck_s: float) -> LiveMap:
     """A seat map of a new show on that node."""
     live_map = LiveMap(lambda: connect(port), show_on_node(port, node, name), recheck_s)
@@ -253,10 +277,12 @@ def main() -> None:
         relay.send_signal(signal.SIGCONT)
         wait_for_return(nodes, CUT_NODE)
 
-        fail("kill", KILLED_NODE, partial(nodes.signal, KILLED_NODE, signal.SIGKILL), KILL_LIMIT_S)
-        for flow in flows:
-            flow.stop()
-        check_holds(port, started)
+        kill = partial(nodes.signal, KILLED_NODE, signal.SIGKILL)
+        with expect_shunning(nodes, KILLED_NODE) if "phpredis" in libraries else nullcontext():
+            fail("kill", KILLED_NODE, kill, KILL_LIMIT_S)
+            for flow in flows:
+                flow.stop()
+            check_holds(port, started)
 
 
 if __name__ == "__main__":

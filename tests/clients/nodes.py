@@ -61,12 +61,15 @@ class Nodes:
         self.dev.terminate()
         self.dev.wait()
 
+    def start(self, node: int) -> None:
+        log = self.stack.enter_context((self.folder / f"node{node}/log").open("a"))
+        command = [self.binary, "node", "--config", str(self.config(node))]
+        self.stack.enter_context(process(command, stderr=log.fileno()))
+
     def start_all(self, early: int) -> None:
         """After `kill_all`. Returns when the last has been started."""
         for node in sorted(range(NODES), key=lambda node: node != early):
-            log = self.stack.enter_context((self.folder / f"node{node}/log").open("a"))
-            command = [self.binary, "node", "--config", str(self.config(node))]
-            self.stack.enter_context(process(command, stderr=log.fileno()))
+            self.start(node)
             time.sleep(HEAD_START_S if node == early else 0)
 
     def relay(self, node: int) -> "subprocess.Popen[str]":
