@@ -16,6 +16,8 @@ pub(super) type ForgottenAt = Arc<AtomicU64>;
 pub(super) struct CommitTime {
     timed: Option<Timed>,
     forgotten_at: ForgottenAt,
+    /// No change counts for longer, or a pause of the node would be remembered long after it.
+    limit: Millis,
 }
 
 struct Timed {
@@ -26,8 +28,8 @@ struct Timed {
 }
 
 impl CommitTime {
-    pub fn new(forgotten_at: ForgottenAt) -> Self {
-        Self { timed: None, forgotten_at }
+    pub fn new(forgotten_at: ForgottenAt, limit: Millis) -> Self {
+        Self { timed: None, forgotten_at, limit }
     }
 
     /// Small changes pass large ones on the links, so they would not show the wait.
@@ -42,7 +44,8 @@ impl CommitTime {
     #[inline]
     pub fn note_ended(&mut self, slot: usize, seqno: Seqno, now: Millis) {
         if let Some(timed) = self.timed.take_if(|it| it.slot == slot && it.seqno <= seqno) {
-            self.forgotten_at.fetch_max(now + MEMORY * (now - timed.staged_at), Relaxed);
+            let taken = (now - timed.staged_at).min(self.limit);
+            self.forgotten_at.fetch_max(now + MEMORY * taken, Relaxed);
         }
     }
 
@@ -55,9 +58,19 @@ impl CommitTime {
 mod tests {
     use super::*;
 
+    const LIMIT: Millis = 1_500;
+
+    #[test]
+    fn a_pause_is_forgotten_as_soon_as_the_slowest_commit_is() {
+        let mut time = CommitTime::new(ForgottenAt::default(), LIMIT);
+        time.note_staged(0, 1, 100, 0);
+        time.note_ended(0, Seqno::MAX, 60_000);
+        assert_eq!([60_000, 66_000].map(|now| time.lately(now)), [LIMIT, 0]);
+    }
+
     #[test]
     fn quick_small_changes_do_not_hide_a_slow_large_one() {
-        let mut time = CommitTime::new(ForgottenAt::default());
+        let mut time = CommitTime::new(ForgottenAt::default(), LIMIT);
         time.note_staged(0, 1, 100, 0);
         time.note_staged(1, 1, 1 << 20, 0);
         time.note_ended(0, 1, 5);
@@ -70,7 +83,7 @@ mod tests {
     #[test]
     fn a_shard_with_no_commit_of_its_own_goes_by_the_others() {
         let shared = ForgottenAt::default();
-        let [mut busy, waiting] = [shared.clone(), shared].map(CommitTime::new);
+        let [mut busy, waiting] = [shared.clone(), shared].map(|it| CommitTime::new(it, LIMIT));
         busy.note_staged(0, 1, 1 << 20, 0);
         busy.note_ended(0, 1, 300);
         assert_eq!(waiting.lately(300), 300);

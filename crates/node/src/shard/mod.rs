@@ -164,7 +164,7 @@ impl<T: Table> Shard<T> {
             flows: Flows::new(slots.len(), settings.shards),
             slots,
             pressure: Pressure::default(),
-            commit_time: CommitTime::new(budgets.commits_forgotten_at.clone()),
+            commit_time: CommitTime::new(budgets.commits_forgotten_at.clone(), settings.hold_limit),
             budgets,
             unapplied_bytes: 0,
             committed_bytes: 0,
