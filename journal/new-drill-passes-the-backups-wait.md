@@ -24,4 +24,4 @@ Only a known node that answers at its recorded address ends the doubt.
 That holds too if a node that it never started is still a member, which the first option would have refused.
 
 **Tests.** In `tests/backup/histories.rs`, `a_run_that_starts_while_no_known_node_answers_waits_too`, which fails on 0.4.0, and `a_run_goes_on_waiting_when_the_moved_nodes_stop_answering`.
-`a_backup_goes_on_when_the_nodes_that_it_knows_are_dead_or_replaced` shows that the real cluster is not refused. The open case has no test of its own: `backup` sees in it what it sees in that one.
+`a_backup_goes_on_when_the_nodes_that_it_knows_are_dead_or_replaced` shows that the real cluster is not refused. `a_drill_that_has_replaced_its_nodes_cannot_add_to_the_backup_of_its_original` shows the open case, and is expected to fail.

@@ -84,6 +84,18 @@ fn observers_stop_beside_another_cluster_at_the_same_address() {
     });
 }
 
+/// Copies a cluster to new addresses, and leaves both stopped.
+fn drill_of(site: &Site, source: &mut Cluster) -> Cluster {
+    source.kill_all().unwrap();
+    let mut drill = Cluster::open(site.plan(source.ids().len() as u32, 4)).unwrap();
+    for id in source.ids() {
+        drill.edit_config(id, |config| config.cluster_id = source.config(id).cluster_id).unwrap();
+        let folders = [source.data_dir(id), drill.data_dir(id)];
+        assert!(Command::new("cp").arg("-r").args(folders).status().unwrap().success());
+    }
+    drill
+}
+
 #[test]
 fn a_copy_of_the_cluster_cannot_add_to_the_backup_of_its_original() {
     let site = Site::new();
@@ -91,13 +103,7 @@ fn a_copy_of_the_cluster_cannot_add_to_the_backup_of_its_original() {
     let backup = format!("backup --to b {}", node(&source));
     fill(&source, "old");
     site.run(&backup);
-    source.kill_all().unwrap();
-    let mut drill = Cluster::open(site.plan(1, 4)).unwrap();
-    drill.edit_config(0, |config| config.cluster_id = source.config(0).cluster_id).unwrap();
-    let mut copy = Command::new("cp");
-    assert!(
-        copy.arg("-r").args([source.data_dir(0), drill.data_dir(0)]).status().unwrap().success()
-    );
+    let mut drill = drill_of(&site, &mut source);
     for (cluster, buyer) in [(&mut source, "ada"), (&mut drill, "nobody")] {
         restart(cluster);
         say(cluster, [format!("SET seat {buyer}")]);
@@ -239,6 +245,16 @@ fn a_run_that_waits_does_not_keep_others_from_the_place() {
     assert_eq!(site.restored("--from b"), contents(&source));
 }
 
+/// Returns the flag that names one of them.
+fn add_three_nodes(site: &Site, cluster: &mut Cluster) -> String {
+    let added = [(); 3].map(|()| cluster.add_node().unwrap());
+    added.into_iter().for_each(|id| cluster.start(id).unwrap());
+    let added = added.map(|id| cluster.client_address(id));
+    let flags = added.each_ref().map(|it| format!("--add {it}")).join(" ");
+    site.run(&format!("rebalance {flags} {}", node(cluster)));
+    format!("--node {}", added[0])
+}
+
 #[test]
 fn a_backup_goes_on_when_the_nodes_that_it_knows_are_dead_or_replaced() {
     let site = Site::new();
@@ -248,12 +264,8 @@ fn a_backup_goes_on_when_the_nodes_that_it_knows_are_dead_or_replaced() {
     assert!(copy.arg("-r").args(["b", "c"].map(|it| site.path(it))).status().unwrap().success());
     say(&source, ["SET seat ada"]);
     let expected = contents(&source);
-    let added = [(); 3].map(|()| source.add_node().unwrap());
-    added.into_iter().for_each(|id| source.start(id).unwrap());
-    let added = added.map(|id| source.client_address(id));
-    let flags = added.each_ref().map(|it| format!("--add {it}")).join(" ");
-    site.run(&format!("rebalance {flags} {}", node(&source)));
-    let run = |line: &str| site.run(&format!("{line} --node {}", added[0]));
+    let at_added = add_three_nodes(&site, &mut source);
+    let run = |line: &str| site.run(&format!("{line} {at_added}"));
     run("rebalance --remove 0 --remove 1");
 
     source.kill(2).unwrap();
@@ -262,6 +274,25 @@ fn a_backup_goes_on_when_the_nodes_that_it_knows_are_dead_or_replaced() {
     run("backup --to c");
     assert_eq!(site.restored("--from b"), expected);
     assert_eq!(site.restored("--from c"), expected);
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_drill_that_has_replaced_its_nodes_cannot_add_to_the_backup_of_its_original() {
+    let site = Site::new();
+    let mut source = site.cluster(3, 4);
+    say(&source, ["SET seat ada"]);
+    site.run(&format!("backup --to b {}", node(&source)));
+    let expected = contents(&source);
+    let mut drill = drill_of(&site, &mut source);
+    restart(&mut drill);
+    say(&drill, ["SET seat nobody"]);
+    let at_added = add_three_nodes(&site, &mut drill);
+    site.run(&format!("rebalance --remove 0 --remove 1 --remove 2 {at_added}"));
+
+    let outcome = site.attempt(&format!("backup --to b {at_added}"));
+    assert_eq!(site.restored("--from b"), expected, "known bug: the drill's keys are restored");
+    assert!(outcome.is_err());
 }
 
 #[test]
