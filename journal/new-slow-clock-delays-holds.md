@@ -2,7 +2,7 @@
 
 Rank 2. Partly fixed.
 
-While one wall clock of three is behind, new holds wait for the slower link, and a cut link stops one node's holds. With two nodes, all are refused.
+While one wall clock of three is behind, new holds wait for the slower link, and a cut link stops the holds of one node or two. With two nodes, all wait or are refused.
 `status` says so, and setting the clock right ends it.
 
 A tester, a model, found it, with node 1's wall clock 90 s slow. With 100 ms each way to node 2, holds on the other nodes took 301 ms, against 1 ms.

@@ -1,7 +1,7 @@
 //! One node of three does not answer, so the other two cannot outvote a wrong clock.
 
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use braidstream_chaos::lab::network::{Plane, Trouble};
 use braidstream_chaos::lab::{Knob, Lab};
@@ -164,7 +164,7 @@ fn a_small_step_that_too_few_nodes_show_makes_no_absolute_hold_late() {
     seats.insist(&["SET", SEAT, "free", "PX", "60000"]);
     assert_refused(&seats.call(&hold));
     assert_refused(&[rig.ask(0, &["TIME"]).unwrap()]);
-    let reason = "node 1 has a clock 0.4 s ahead of cluster time, and too few answer";
+    let reason = "node 1 has a clock 0.4 s ahead of cluster time, and no majority outvotes it";
     rig.wait_until(|status| status.problems.iter().any(|it| it.contains(reason)));
 
     rig.start_all();
@@ -196,23 +196,62 @@ fn status_tells_how_to_mend_a_node_that_started_with_a_slow_clock() {
     assert!(time_error(0, || Some(rig.call(&["TIME"]))).unwrap().abs() <= TOLERANCE_MS);
 }
 
-#[test]
-#[should_panic(expected = "known bug:")]
-fn slow_clocks_that_are_set_right_in_a_rolling_restart_end_no_hold() {
+fn with_all_clocks_slow() -> Rig {
     let mut rig = Rig::open(3, Lab::open);
     (0..3).for_each(|node| set_clock(&rig, node, -2 * LONG_MS / 1_000));
     rig.start_all();
+    rig
+}
+
+fn mend(rig: &mut Rig, node: u32) {
+    set_clock(rig, node, 0);
+    rig.lab.cluster.stop(node, PATIENCE).unwrap();
+    rig.lab.cluster.start(node).unwrap();
+}
+
+fn wait_for_the_warning(rig: &mut Rig) {
+    let warning = "; before you start or restart any node, stop making holds and wait as long as \
+                   the longest lasts, or they can end early";
+    rig.wait_until(|status| status.problems.iter().any(|it| it.contains(warning)));
+}
+
+/// Node 2 was set right before it died, so its return outvotes the time that the hold was made by.
+#[test]
+fn a_node_that_is_started_as_status_advises_ends_no_hold_early() {
+    const HOLD: Duration = Duration::from_secs(5);
+    let mut rig = with_all_clocks_slow();
+    set_clock(&rig, 2, 0);
+    lose(&mut rig, 2);
+    sleep(FORGETTING_TIME);
+    let sent_at = Instant::now();
+    rig.call(&["SET", "seat", "ada", "PX", &HOLD.as_millis().to_string()]);
+    let over_at = Instant::now() + HOLD;
+    mend(&mut rig, 1);
+    wait_for_the_warning(&mut rig);
+
+    let mut has_started = false;
+    eventually("the seat is sold again", || {
+        if !has_started && Instant::now() >= over_at {
+            rig.lab.cluster.start(2).unwrap();
+            has_started = true;
+        }
+        let mut replies = (0..2).filter_map(|node| rig.ask(node, &["SET", "seat", "bob", "NX"]));
+        replies.find(|it| it.as_str() == Some("OK"))
+    });
+    let early = HOLD.saturating_sub(sent_at.elapsed());
+    assert!(early.as_millis() as i64 <= TOLERANCE_MS, "the hold ended {early:?} early");
+    assert_eq!(rig.call(&["GET", "seat"]).as_str(), Some("bob"));
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn slow_clocks_that_are_set_right_in_a_rolling_restart_end_no_hold() {
+    let mut rig = with_all_clocks_slow();
     lose(&mut rig, 2);
     sleep(FORGETTING_TIME);
     rig.call(&["SET", "seat", "ada", "PX", &LONG_MS.to_string()]);
-    let mend = |rig: &mut Rig, node| {
-        set_clock(rig, node, 0);
-        rig.lab.cluster.stop(node, PATIENCE).unwrap();
-        rig.lab.cluster.start(node).unwrap();
-    };
     mend(&mut rig, 1);
-    let warning = "restarting a node with the later one can end them early";
-    rig.wait_until(|status| status.problems.iter().any(|it| it.contains(warning)));
+    wait_for_the_warning(&mut rig);
     mend(&mut rig, 0);
     let holder = rig.call(&["GET", "seat"]);
     assert_eq!(holder.as_str(), Some("ada"), "known bug: the hold ended early");

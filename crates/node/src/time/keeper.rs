@@ -410,32 +410,34 @@ impl Timekeeper {
         let leads = self.doubtful_leads();
         // Leads count from the earlier steady clock, so they cannot tell which of two is wrong.
         let is_split = self.estimate.steady_gap > TOLERANCE && leads.is_some();
+        let is_one_silent = readings.latest.len() < self.peers.len();
+        let or_more = if is_one_silent { ", or more nodes answer" } else { "" };
         let problem = if gap > MAX_SKEW && self.estimate.steady_gap <= TOLERANCE {
             let heard = format!("hears a wall clock that is {} behind", seconds(gap));
             Some(format!(
-                "{}, and too few answer to outvote it; new holds, TIME and PTTL are refused \
-                 until the wall clocks agree, or enough nodes answer",
+                "{}, and no majority outvotes it; new holds, TIME and PTTL wait or are refused \
+                 until the wall clocks agree{or_more}",
                 if skew_ms < -MAX_SKEW { skewed } else { heard }
             ))
         } else if gap > MAX_SKEW || is_split {
             Some(format!(
                 "hears clocks that are {0} apart, and too few to outvote either side; requests \
-                 that depend on the difference are refused until more nodes answer, or each node \
-                 whose clock is or was wrong is set right and restarted; bring a node back first, \
-                 with its clock as it was: if holds were made by the earlier time, starting or \
-                 restarting a node with the later one can end them early by {0}",
+                 that depend on the difference wait or are refused until each node whose clock is \
+                 or was wrong is set right and restarted{or_more}; before you start or restart any \
+                 node, stop making holds and wait as long as the longest lasts, or they can end \
+                 early by {0}",
                 seconds(gap)
             ))
         } else if let Some([_, lead]) = leads.filter(|&[least, _]| least <= TOLERANCE as Time) {
             let heard = format!("hears a wall clock that is {} ahead", seconds(lead));
             Some(format!(
-                "{}, and too few answer to outvote it; TIME and absolute expiries are refused \
-                 until more nodes answer, or that clock is set right",
+                "{}, and no majority outvotes it; TIME and absolute expiries are refused until \
+                 that clock is set right{or_more}",
                 if skew_ms > MAX_LEAD { skewed } else { heard }
             ))
         } else if skew_ms.abs() <= MAX_SKEW {
             // While all answer, the lag is sure to follow.
-            leads.filter(|_| readings.latest.len() < self.peers.len()).map(|[lead, _]| {
+            leads.filter(|_| is_one_silent).map(|[lead, _]| {
                 format!(
                     "hears most wall clocks {} ahead of cluster time; TIME and absolute expiries \
                      are refused until the cluster follows them, which may need all nodes to answer",

@@ -308,11 +308,25 @@ fn status_says_whose_wall_clock_is_behind_and_what_that_costs() {
     slow.0.clocks.wall -= MINUTE;
     slow.hear(1, 0, 0);
     assert_eq!((right.start(1), slow.start(1)), (None, None));
-    assert!(problem(&right).starts_with("hears a wall clock that is 60.0 s behind, and too few"));
-    assert!(problem(&slow).starts_with("has a clock 60.0 s behind cluster time, and too few"));
+    assert!(problem(&right).starts_with("hears a wall clock that is 60.0 s behind, and no"));
+    assert!(problem(&slow).starts_with("has a clock 60.0 s behind cluster time, and no"));
+    assert!(
+        problem(&slow)
+            .ends_with("wait or are refused until the wall clocks agree, or more nodes answer")
+    );
     slow.hear(2, 0, 0);
     assert_eq!(slow.start(1), Some(0));
     assert!(problem(&slow).contains("refused if another node or a link fails"));
+}
+
+#[test]
+fn status_asks_for_no_more_nodes_when_all_answer() {
+    for (steady, wall) in [(0, -MINUTE), (0, MINUTE), (MINUTE, MINUTE)] {
+        let mut asker = Asker::one_of(2);
+        asker.hear(1, steady, wall);
+        let problem = asker.0.status(asker.0.clocks).problem.unwrap();
+        assert!(problem.contains("outvote") && !problem.contains("answer"), "{problem}");
+    }
 }
 
 /// Node 1's lead over its own steady clock is too small for the controller to raise the lag.
