@@ -8,5 +8,6 @@ mod late_commands;
 mod lost_site;
 mod old_disks;
 mod racks;
+mod removed_founders;
 mod site;
 mod surroundings;

@@ -427,9 +427,19 @@ impl Admission {
         routes
     }
 
+    /// Whether `founder` was removed before the cluster moved. Its entry is easily left as it was,
+    /// and must not tie a copy to its original. But a last founder that moves alone looks like a
+    /// cluster that has moved, and shares only such entries with its peers.
+    pub fn has_left_behind(&self, founder: NodeId) -> bool {
+        let was_removed = |id| self.map_at_start.was_removed(id);
+        let remaining = self.config.members.iter().filter(|it| !was_removed(it.id));
+        self.has_cluster_moved && was_removed(founder) && remaining.count() >= 2
+    }
+
     /// Their addresses in the config, and where they have been found since it was read.
     fn founders(&self) -> Vec<String> {
-        let founders = &self.config.members;
+        let founders = self.config.members.iter().filter(|it| !self.has_left_behind(it.id));
+        let founders = Vec::from_iter(founders);
         let mut found = self.directory.found();
         found.retain(|(id, at)| {
             founders.iter().any(|it| it.id == *id && it.control.to_string() != *at)

@@ -141,6 +141,12 @@ impl Control {
         members.map(|it| (it.info.id, it.info.client_address.clone())).collect()
     }
 
+    /// Whether `founder` was removed before the cluster moved, so that its address is no sign of
+    /// this deployment (N2).
+    pub fn has_left_behind(&self, founder: NodeId) -> bool {
+        self.node.admission.has_left_behind(founder)
+    }
+
     /// Whether this node has already [confirmed](Self::confirm) `member`.
     pub fn has_confirmed(&self, member: &braidstream_cluster::Member) -> bool {
         self.node.admission.directory.admitted(member.info.id) == Some(member.token)

@@ -152,6 +152,7 @@ impl<T: Table> Admin<T> {
         status.overload = self.control.overload();
         let map = self.control.maps().borrow().clone();
         status.take_marks_from(&map);
+        status.founders.retain(|&id, _| !self.control.has_left_behind(id));
         // The config was read before these founders moved.
         for member in map.members().filter(|member| self.control.has_confirmed(member)) {
             let address = &member.info.client_address;

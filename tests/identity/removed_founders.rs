@@ -1,0 +1,73 @@
+//! A drill gives every node new addresses, but leaves the entries of removed founders as they were.
+
+use std::ops::Range;
+
+use crate::copies::copy_of;
+use crate::site::{Site, eventually};
+
+const APART: &str = "one is a copy of the other's cluster";
+
+/// A running cluster with three founders, of which the first `removed` were replaced, and its drill.
+fn live_and_drill(removed: u32) -> (Site, Site, Range<u32>) {
+    let (mut live, members) = (Site::running(3, removed), removed..3 + removed);
+    for id in 0..removed {
+        live.run(2, &format!("rebalance --remove {id}"));
+        live.kill(id).unwrap();
+    }
+    let version = live.settle().map_version;
+    eventually("all have heard", || {
+        let status = live.admin().status().unwrap();
+        status.nodes.iter().all(|node| node.map_version >= version)
+    });
+    live.kill_all().unwrap();
+    let mut drill = copy_of(&live);
+    let gone = &live.config(2).members[..removed as usize];
+    for id in members.clone() {
+        drill.edit_config(id, |it| it.members[..gone.len()].clone_from_slice(gone)).unwrap();
+    }
+    live.start_each(members.clone());
+    eventually("all answer", || members.clone().all(|id| live.attempt(id, "status").0));
+    live.settle();
+    (live, drill, members)
+}
+
+/// Whether `status`, sent to the drill's node 2, is answered by the original's last node.
+fn reaches_original(drill: &Site, members: &Range<u32>) -> bool {
+    eventually("it answers", || drill.attempt(2, "status").0);
+    let status = drill.admin().status().unwrap();
+    status.node(members.end - 1).is_some_and(|node| node.incarnation != 0)
+}
+
+#[test]
+fn a_removed_founders_entry_does_not_tie_a_drill_to_its_original() {
+    let (mut live, mut drill, members) = live_and_drill(1);
+    drill.start(2).unwrap();
+    assert!(!reaches_original(&drill, &members), "the drill's status shows the original");
+    drill.wait_for_log(2, APART);
+    drill.start_each([1, 3]);
+    drill.settle();
+    assert_eq!(drill.call(2, &["SET", "drill", "1"]).as_str(), Some("OK"));
+
+    // Restarted and blank nodes list all the founders, beside one that does not.
+    live.kill(1).unwrap();
+    drill.kill(1).unwrap();
+    drill.start(1).unwrap();
+    drill.settle();
+    drill.wipe(3);
+    drill.start(3).unwrap();
+    drill.settle();
+    drill.await_seats(3);
+
+    live.start(1).unwrap();
+    let status = live.settle();
+    assert!(members.into_iter().all(|id| status.address_of(id) == Some(live.client_address(id))));
+    eventually("it is free", || live.call(2, &["SET", "drill", "2", "NX"]).as_str() == Some("OK"));
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn removed_founders_entries_do_not_tie_a_drill_with_one_founder_left_to_its_original() {
+    let (_live, mut drill, members) = live_and_drill(2);
+    drill.start(2).unwrap();
+    assert!(!reaches_original(&drill, &members), "known bug: its status shows the original");
+}
