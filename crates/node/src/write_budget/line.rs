@@ -11,8 +11,9 @@ const SLACK: Millis = 50;
 /// One that has not asked for this long has gone. Shards ask at least twice as often.
 const ABSENCE: Millis = 200;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Line {
+    absence: Millis,
     places: BTreeMap<ClientId, Place>,
     order: BTreeSet<(Millis, ClientId)>,
 }
@@ -25,13 +26,19 @@ struct Place {
 }
 
 impl Line {
+    /// A write may be refused after a sixth of `hold_limit`. One that has gone must leave sooner.
+    pub fn new(hold_limit: Millis) -> Self {
+        let (places, order) = Default::default();
+        Self { absence: ABSENCE.min(hold_limit / 7), places, order }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.order.is_empty()
     }
 
     pub fn is_turn_of(&mut self, client: ClientId, now: Millis) -> bool {
         while let Some(&(since, first)) = self.order.first() {
-            if first == client || now < self.places[&first].asked_at + ABSENCE {
+            if first == client || now < self.places[&first].asked_at + self.absence {
                 return self.places.get(&client).map_or(now, |it| it.since) <= since + SLACK;
             }
             self.remove(first);

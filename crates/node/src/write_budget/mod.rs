@@ -113,8 +113,8 @@ impl WriteBudget {
     pub fn new(settings: &Settings) -> Self {
         let limit = settings.write_budget_bytes;
         let data_limit = settings.memory_limit_bytes.saturating_add(limit / 8);
-        let (unapplied, given_up, data, line, reserve) = Default::default();
-        let pace = Pace::new(limit);
+        let (unapplied, given_up, data, reserve) = Default::default();
+        let (pace, line) = (Pace::new(limit), Line::new(settings.hold_limit));
         let (open_limit, state) = (pace.limit().into(), State { pace, line, reserve }.into());
         let (ceiling, resident_limit) =
             (resident_ceiling(settings.memory_limit_bytes), limit.into());
@@ -487,6 +487,19 @@ mod tests {
         let budget = WriteBudget::new(&Settings::default());
         let (_, made) = saturate(&budget, 12_000, &[100_000, 100_000, 2 * MIB]);
         assert!(made[2] > 20, "{made:?}");
+    }
+
+    #[test]
+    fn a_writer_that_has_gone_loses_its_place_before_the_next_is_refused() {
+        for hold_limit in [120, Settings::default().hold_limit] {
+            let budget = WriteBudget::new(&Settings { hold_limit, ..Settings::default() });
+            let at = |now| Conditions { now, ..USUAL };
+            let ([gone, next], taken) = ([(0, 0), (0, 1)], take_all(&budget, 0, MIB, USUAL));
+            assert!(!budget.has_room(gone, MIB, at(100)));
+            drop(taken);
+            assert!(!budget.has_room(next, MIB, at(101)), "it is not its turn yet");
+            assert!(budget.has_room(next, MIB, at(100 + hold_limit / 6)), "{hold_limit}");
+        }
     }
 
     #[test]
