@@ -77,7 +77,6 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 | Rank | State | Bug |
 |---|---|---|
-| 1 | Open | [Two drill folders serve beside a real node that has run all along](new-drill-folders-pass-a-running-node.md) |
 | 1 | Partly fixed | [A first write just as two sides of a takeover meet stops nodes of both](new-first-write-at-the-meeting.md) |
 | 1 | Partly fixed | [A forced copy of one node's disk stops the healthy cluster](new-forced-copy-stops-cluster.md) |
 | 1 | Open | [Setting slow clocks right in a rolling restart, beside a dead node, ends holds early](new-restarts-beside-a-dead-node-end-holds.md) |
@@ -87,7 +86,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Partly fixed | [A restart just after another node's death stopped the cluster](k52-restart-after-a-death.md) |
 | 2 | Open | [Unexplained pauses on overloaded machines](k73-unexplained-pauses.md) |
 | 2 | Partly fixed | [A drill's `backup` was accepted once the nodes that gave it away stopped answering](new-drill-passes-the-backups-wait.md) |
-| 2 | Open | [A node that returns with an empty disk is given waiting moves, and passes its limit](new-empty-disk-takes-waiting-moves.md) |
+| 2 | Partly fixed | [A removed founder's entry ties a drill to its original](new-drill-tied-by-removed-founder.md) |
 | 2 | Partly fixed | [A command with an unknown outcome can take effect when the Raft majority returns](new-failed-command-commits-late.md) |
 | 2 | Partly fixed | [A hot key's readers get a healthy node called slow](new-hot-reads-called-slow.md) |
 | 2 | Open | [A node that is cut off loses its vote, and cannot stand in for one that dies meanwhile](new-live-voter-demoted.md) |
@@ -108,11 +107,13 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Open | [When checkpoints hang beside large checkpoint files, the folder passes its bound](new-full-log-passes-the-bound.md) |
 | 3 | Partly fixed | [A step of decades that is taken back in a restart makes holds last 57 years](new-huge-step-mended-by-reboots.md) |
 | 3 | Partly fixed | [node-redis fails a few commands with no key when a drained node stops](new-node-redis-keyless-errors.md) |
+| 3 | Open | [phpredis shuns a node that has restarted](new-phpredis-shuns-a-restarted-node.md) |
 | 3 | No fix exists | [A quiet client meets a removed node's closed port](new-quiet-client-misses-farewell.md) |
 | 3 | Partly fixed | [`backup` can take the real cluster for a copy after a node has moved](new-real-cluster-called-a-copy.md) |
 | 3 | Partly fixed | [`rebalance --add` waits for good if the new node fills](new-rebalance-waits-for-added-node.md) |
-| 3 | Open | [A survivor's restart gives away some of the room kept for a forced election](new-restart-frees-kept-room.md) |
+| 3 | Partly fixed | [A survivor's restart gives away some of the room kept for a forced election](new-restart-frees-kept-room.md) |
 | 3 | Open | [A slow but steady reader is closed while memory for replies is short](new-steady-reader-is-closed.md) |
+| 3 | Partly fixed | [Sharded subscribers of valkey-py and iovalkey do not follow a move](new-subscribers-that-do-not-follow.md) |
 | 3 | Partly fixed | [Another program's write into the open log file is not noticed](new-write-to-open-log-unnoticed.md) |
 | 1 | Fixed | [Holds end early when nodes restart after NTP has set their clocks forward](k01-restart-after-a-step.md) |
 | 1 | Fixed | [Holds end early when the cluster grows after a step of the clocks](k02-growth-after-a-step.md) |
@@ -144,6 +145,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [A survivor with an empty disk let the old site go on](new-blank-survivor-shields-old-site.md) |
 | 1 | Fixed | [Clean stops just after a forward step leave it unrecorded, and holds end early](new-clean-stop-after-a-step.md) |
 | 1 | Fixed | [`--accept-data-loss` accepted the loss of a node that the dry run had not listed](new-death-after-the-dry-run.md) |
+| 1 | Fixed | [Two drill folders serve beside a real node that has run all along](new-drill-folders-pass-a-running-node.md) |
 | 1 | Fixed | [A drop destroyed recent moments while the nodes' clocks were days ahead](new-drop-after-a-step-forward.md) |
 | 1 | Fixed | [The dry run left out partitions whose survivor was still loading](new-dry-run-omits-loading.md) |
 | 1 | Fixed | [`force-election` took a node with an untrusted certificate for one that was off](new-force-beside-untrusted-nodes.md) |
@@ -155,6 +157,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [The manual called node-redis safe for `WATCH`, and it sold seats twice](new-node-client-is-shared.md) |
 | 1 | Fixed | [`force-election` said "nothing was changed" after it had given nodes up](new-nothing-changed-after-takeover.md) |
 | 1 | Fixed | [Two old nodes, forced to read their data, stopped the survivor that served](new-old-nodes-outrank-a-survivor.md) |
+| 1 | Fixed | [redis-py before 8.2 lost its `WATCH`, and a seat was sold twice](new-old-redis-py-loses-its-watch.md) |
 | 1 | Fixed | [The real cluster stopped for an old site that had never known its survivors](new-old-site-from-snapshots.md) |
 | 1 | Fixed | [Nodes that version 0.2.0 had given up were never looked for](new-old-takeovers-not-looked-for.md) |
 | 1 | Fixed | [Two restarts that set the clocks forward, beside one cut link, ended holds early](new-restarted-clock-hides-step.md) |
@@ -200,6 +203,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [Large requests, or many TLS connections, make a node pass its memory bound](k66-large-requests-and-tls.md) |
 | 2 | Fixed | [A returning node passes its memory bound, and a slow `tail` makes writers get `OOM`](k67-returning-node-and-slow-observer.md) |
 | 2 | Fixed | [Deleting a hash's fields frees no memory](k68-deleting-fields-frees-nothing.md) |
+| 2 | Fixed | [The advice to bring a node back first could sell a seat twice](new-advice-to-bring-a-node-back-ends-holds.md) |
 | 2 | Fixed | [Long requests that were answered still held up others](new-answered-long-requests-hold-the-turn.md) |
 | 2 | Fixed | [A restarted replica never caught up with a large, busy partition](new-catch-up-never-ends.md) |
 | 2 | Fixed | [One hung disk stops a partition whose third copy lacks memory](new-declined-copy-and-hung-disk.md) |
@@ -208,6 +212,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [A data folder from a drill at the cluster's former addresses is taken for the node's own](new-drill-at-former-addresses.md) |
 | 2 | Fixed | [A drill's backup takes over the place of its original](new-drill-backs-up-to-the-original.md) |
 | 2 | Fixed | [A data folder from a restore drill is taken for the node's own](new-drill-folder-returns.md) |
+| 2 | Fixed | [A node that returns with an empty disk is given waiting moves, and passes its limit](new-empty-disk-takes-waiting-moves.md) |
 | 2 | Fixed | [Changing a large string's expiry stalled its partition](new-expire-counts-shared-value.md) |
 | 2 | Fixed | [A failover took 3.4 s if one survivor was a little behind everywhere](new-failover-by-serial-snapshots.md) |
 | 2 | Fixed | [A node's own disk from before a move is refused after an upgrade](new-folder-from-before-an-upgrade.md) |
@@ -268,18 +273,23 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Fixed | [A backup that has succeeded sometimes dies of SIGABRT as it exits](new-abort-at-exit.md) |
 | 3 | Fixed | [A node that was back for a moment was rebuilt early](new-absence-outlives-return.md) |
 | 3 | Fixed | [Adding a node may not help a copy that lacks memory](new-added-node-and-declined-copy.md) |
+| 3 | Fixed | [`backup` did not say that the nodes were too old for it](new-backup-silent-beside-old-nodes.md) |
 | 3 | Fixed | [A CA whose name repeats an attribute is refused](new-ca-with-repeated-attribute.md) |
 | 3 | Fixed | [`restore` and `import` ran out of open files](new-commands-run-out-of-files.md) |
+| 3 | Fixed | [Three sentences about a slow wall clock were false](new-false-sentences-about-a-slow-clock.md) |
 | 3 | Fixed | [The first message to a node that had lost power never arrived](new-first-publish-after-power-loss.md) |
 | 3 | Fixed | [A forced election that was only partly done said that all or nothing was](new-force-partly-done.md) |
 | 3 | Fixed | [`force-election` takes a forwarder for a running node](new-forwarder-blocks-force.md) |
 | 3 | Fixed | [`found` blames a Raft leader when two founders cannot reach each other](new-founding-across-a-cut.md) |
+| 3 | Fixed | [With a short `hold_limit`, an idle node refused writes behind a writer that had gone](new-gone-writer-keeps-its-place.md) |
 | 3 | Fixed | [A host name with a final dot gave certificates that no node accepted](new-host-with-final-dot.md) |
+| 3 | Fixed | [`import` failed if the first node died as it started](new-import-asks-one-node.md) |
 | 3 | Fixed | [An import's rehearsal passes a source that does not fit](new-import-does-not-fit.md) |
 | 3 | Fixed | [`import` refused a source whose writes were paused](new-import-from-a-paused-source.md) |
 | 3 | Fixed | [The manual's steps for moving the last founder give a config that is refused](new-last-founder-cannot-move.md) |
 | 3 | Fixed | [A Raft leader could be left neither leading nor able to campaign](new-leader-meets-its-own-name.md) |
 | 3 | Fixed | [A test of the ledger failed in one run of 34](new-ledger-test-meets-a-round.md) |
+| 3 | Fixed | [A transaction went on after one of its strings had passed the limit](new-long-string-keeps-transaction.md) |
 | 3 | Fixed | [New nodes on the lost hosts cannot be added while the rebuild waits for memory](new-lost-hosts-cannot-be-added.md) |
 | 3 | Fixed | [A step of "Losing a site" failed if the survivors had the Raft leader](new-lost-site-rebalance-refused.md) |
 | 3 | Fixed | [The manual's steps after a missed move and move back leave the cluster without a leader](new-move-back-needs-the-word.md) |
@@ -287,6 +297,8 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Fixed | [A simulated move crawled in tiny fragments](new-move-in-tiny-fragments.md) |
 | 3 | Fixed | [A node could ask for `force-election` with no need](new-needless-request-for-the-word.md) |
 | 3 | Fixed | [node-redis stayed 7 s with a machine that was off](new-node-redis-powered-off.md) |
+| 3 | Fixed | [A late offer kept memory set aside, and other copies stayed behind](new-offer-after-its-snapshot.md) |
+| 3 | Fixed | [After a pause, a node refused heavy writers for four times as long](new-pause-counts-as-a-slow-commit.md) |
 | 3 | Fixed | [A launcher found its own ports in use](new-ports-held-by-a-fork.md) |
 | 3 | Fixed | [Each killed drop can leave a file in the bucket for good](new-probe-files-stay.md) |
 | 3 | Fixed | [`status` advised a rebalance that could move nothing](new-rack-advice-ignores-memory.md) |
@@ -299,6 +311,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Fixed | [A removed node stayed ready while it saw its clients off](new-removed-node-stays-ready.md) |
 | 3 | Fixed | [A restore of another version leaves a key, and does not say why it failed](new-restore-of-another-version.md) |
 | 3 | Fixed | [`restore --memory` takes far more than it is given](new-restore-passes-its-memory.md) |
+| 3 | Fixed | [A backup to an S3 prefix with a backslash could not be read](new-s3-prefix-with-backslash.md) |
 | 3 | Fixed | [A backup fails with a bare 501 on an S3 server that rejects conditional writes](new-s3-rejects-conditions.md) |
 | 3 | Fixed | [A restore that is run again from a shorter copy calls that copy damaged](new-shorter-copy-called-damaged.md) |
 | 3 | Fixed | [An absolute hold taken just after a small step forward ended late](new-small-step-delays-absolute-hold.md) |
@@ -310,6 +323,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Fixed | [`TIME` in a transaction gave the time at which it was queued](new-time-in-multi-is-old.md) |
 | 3 | Fixed | [A newer program failed unclearly against older nodes](new-tool-newer-than-nodes.md) |
 | 3 | Fixed | [Clients that never read get others' largest replies refused](new-unread-replies-block-large-ones.md) |
+| 3 | Fixed | [A drill's waiting `backup` kept the original's out of their folder](new-waiting-backup-holds-the-place.md) |
 
 ## Where the manual's figures come from
 
