@@ -1,8 +1,10 @@
 # A node that returns with an empty disk is given waiting moves, and passes its limit
 
-Rank 2. Fixed.
+Rank 2. Partly fixed.
 
-If a node returned with an empty disk while a rebuild or a removal waited for memory, it got those copies as well as its own. With few partitions it could pass its limit, and most writes then got `OOM` until keys were deleted or the limit was raised.
+If a node returns with an empty disk while moves wait for memory, and the other two copies of its partitions are down or loading, it can be given those moves and pass its limit. Writes then get `OOM` until keys are deleted or the limit is raised.
+
+At first it was enough that it returned with an empty disk: it got those copies as well as its own. With few partitions it could pass its limit, and most writes then got `OOM` until keys were deleted or the limit was raised.
 
 **Found by** a tester (a model), on real nodes. Five nodes were at 85%, with moves waiting, and one was restarted without its `data`. No loss was seen. A node that kept its disk took nothing. 0.3.0 has the fault too (1 run).
 
@@ -23,5 +25,8 @@ If a node returned with an empty disk while a rebuild or a removal waited for me
 | Start no move to a node that is catching up | Simpler, but one copy that stays behind would keep every move off that node. |
 
 **Cost.** Copies under 1/128 of the limit count at their nodes' mean size. If their sizes differ much, a node that is behind can seem somewhat fuller or emptier than it will be. The Raft leader's version decides, so one of 0.4.0 still has the fault.
+
+**What remains.** A second tester (a model) stopped two other nodes of eight meanwhile. The emptied node then passed its limit in 3 runs of 3 at 88%, as on 0.4.0. A partition's size is taken from its loaded copies, and the only one was the empty one.
+To hold back moves while a size is unknown [was tried, and undone](new-restart-frees-kept-room.md). `a_node_with_an_empty_disk_keeps_its_room_while_the_other_copies_load` is expected to fail.
 
 **Tests.** `a_node_that_returns_with_an_empty_disk_stays_within_its_limit` in `tests/memory/moves.rs` runs real nodes, and 0.4.0 reaches 108% in it. In `crates/cluster/tests/cluster/memory.rs`, `a_node_with_an_empty_disk_keeps_the_room_for_its_own_copies` fails without the fix, and `a_node_that_is_behind_is_given_the_moves_that_fit_beside_its_own_copies` shows that moves go on.

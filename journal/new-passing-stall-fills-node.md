@@ -30,6 +30,9 @@ That fix had [a fault of its own](new-late-disk-stops-declined-partition.md).
 the election if the replica is declared dead. A copy that counts must be proven, or [a later failover hangs](new-declined-copy-blocks-failover.md). Not letting a declined copy count would move the
 threshold only as far as that death. Making it stop counting afterwards needs a new rule for shrinking the witnesses, on which safety rests, so we did not build it.
 
+**A disk's stall.** Another tester (a model) saw stalls of 2.5 to 2.8 s do the same, in 2 runs of 8 on busy cores, and never one of 2 s or less, in 7. Twelve back-offs take 3.07 s, so either the busy cores made the stall longer
+or it is this same path. That was not traced.
+
 **A second way for the test to fail,** found by reading. It filled the partitions without waiting for the killed node to be left out. Until then an active keeps up to 32 MiB of records
 for it, and sends them with no offer. That is within the memory bound, but more than the test's whole limit. The test now waits. The test beside it that saturates the disk now runs alone.
 

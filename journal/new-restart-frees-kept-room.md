@@ -1,10 +1,8 @@
 # A survivor's restart gives away some of the room kept for a forced election
 
-Rank 3. Partly fixed.
+Rank 3. Open.
 
-If a survivor restarts while partitions wait with one copy, it can report less than it will hold. If the second copies barely fit, `force-election` can then take it past its limit, and writes get `OOM`.
-
-Third copies could also take some of the room kept for the second copies. That part is fixed.
+If a survivor restarts while partitions wait with one copy, third copies can take some of the room kept for their second copies, and the node can report less than it will hold. If the second copies barely fit, `force-election` can then take it past its limit, and writes get `OOM`.
 
 **Found by** a tester (a model), on real nodes: two racks of five, 64 partitions, and one rack lost. One waiting partition was ten times the others, and its survivor was stopped for 2 s.
 
@@ -17,10 +15,14 @@ Third copies could also take some of the room kept for the second copies. That p
 2. While the node is down, the second copies are shared out anew among fewer nodes, which may free room on some. That would explain the runs with even sizes. It is inferred.
 3. A loaded table leaves out the log's tail whose commit was not yet on disk, and a partition with no active does not apply it until the force. That would explain the low report. It is inferred too, and was 1 to 2 MiB, which matters little on large nodes.
 
-**Fix, for 1 and 2.** No move starts while a partition has no loaded copy, and one of its nodes is neither lost nor being removed (`is_size_awaited` in `crates/cluster/src/controller/force.rs`). That needs no estimate, and holds under any leader. To remember the last run's sizes would leave 2, and a new leader has none, as [before](new-restart-looks-empty.md).
+**A fix that was undone** (`51362e0`). It was the first option below, and passed the test. A tester (a model) then showed that it stopped every rebuild, however much memory there was, with no word in `status`.
+With nine nodes and three down, 0 of 22 rebuilds were done in place of 15. A fourth death then left 12 partitions waiting for an operator in place of 5. That is worse than this bug.
+To keep as much as that node last reported, and let the other moves go on, was not tried.
 
-**Cost.** While all copies of any partition are down or loading, every rebuild waits, however much memory there is: for one of them to load, or for `rebuild_delay` after the last went down. `status` names the waiting partition, but does not say that moves wait for it.
+| Option | Judgement, from the code alone |
+|---|---|
+| Start no move that takes room while a waiting partition's last copy is on a node that is loading, or is down and not yet lost | It needs no estimate, so it covers 1 and 2 under any leader. Rebuilds would wait for that node to load, or for `rebuild_delay`. |
+| Have the controller remember the last run's sizes | A new leader has none, as [before](new-restart-looks-empty.md), and it leaves 2. |
+| Count the log's unapplied tail in what the node reports | For 3, beside either of the others. |
 
-**Still open.** Cause 3. To count the log's unapplied tail in what the node reports has not been tried. It has no test: the model has no such tail.
-
-**Tests**, in `crates/cluster/tests/cluster/memory.rs`, with the real controller on modelled nodes. Without the fix, `the_room_for_a_large_second_copy_is_kept_while_its_survivor_restarts` builds 6 third copies. It does not show 2. `a_rebuild_goes_on_once_the_last_copy_of_another_partition_is_lost_or_has_loaded` shows that the wait ends. The tester's case was not run again on real nodes.
+**Test.** `the_room_for_a_large_second_copy_is_kept_while_its_survivor_restarts` in `crates/cluster/tests/cluster/memory.rs` is expected to fail. It runs the real controller on modelled nodes. The restart lets 6 third copies be built if the waiting partition is ten times the others, and none if it is their size. So it does not show 2, and the model has no unapplied tail to show 3.

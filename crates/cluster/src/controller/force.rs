@@ -94,16 +94,6 @@ pub(super) fn room_for_second_copies(view: &View) -> BTreeMap<NodeId, u64> {
     spares.map(|it| it.taken).unwrap_or_default()
 }
 
-/// Whether a partition waits for a node that is loading or may yet return, and no other can say how
-/// large its second copy would be.
-pub(super) fn is_size_awaited(view: &View, partition: &Partition) -> bool {
-    let copies = &partition.assignment.copies;
-    let may_say = |&node: &NodeId| view.map.member(node).is_some_and(Member::is_staying);
-    partition.active().is_none()
-        && !copies.iter().any(|&node| view.is_loaded(node))
-        && copies.iter().any(may_say)
-}
-
 /// The holders that are present, best first. If they are no majority, other live nodes join them
 /// with empty copies, so that later writes are still on two disks where that is possible. Any
 /// further copy is left to a move, which waits for room. Also returns whether they take any.

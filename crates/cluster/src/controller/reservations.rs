@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
-use super::force::{is_size_awaited, room_for_second_copies};
+use super::force::room_for_second_copies;
 use super::refills::Refills;
 use super::view::View;
 use crate::Partition;
@@ -18,7 +18,7 @@ pub(super) struct Reservations {
     /// The bytes, and until when.
     copies: BTreeMap<(NodeId, PartitionId), (u64, Millis)>,
     totals: BTreeMap<NodeId, u64>,
-    /// Until when each node's room is unknown, because of a forced election that has come or may.
+    /// Until when each node's room is unknown, because of a forced election.
     unsettled: BTreeMap<NodeId, Millis>,
     refills: Refills,
     /// Each node's room in this batch, once a move has asked.
@@ -77,7 +77,7 @@ impl Reservations {
         let until = view.now + REPORTING_TIME;
         for (id, partition) in view.map.partitions() {
             let assignment = &partition.assignment;
-            if partition.forcing.is_some() || is_size_awaited(view, partition) {
+            if partition.forcing.is_some() {
                 return self.unsettled.extend(view.nodes.keys().map(|&node| (node, until)));
             } else if assignment.forced_epoch == assignment.epoch {
                 let in_step = view.in_step(id, partition);
