@@ -113,7 +113,7 @@ impl fmt::Display for Overload {
             SlowCause::Process => "its process stalled for",
             SlowCause::Disk => "its disk kept a sync waiting for",
             SlowCause::Tables => "its tables kept requests waiting for",
-            SlowCause::Network => "its network round trips took",
+            SlowCause::Network => "its network kept messages waiting for",
         };
         write!(f, "{what} {} ms", self.delay_ms)
     }
