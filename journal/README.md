@@ -87,10 +87,12 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Open | [Unexplained pauses on overloaded machines](k73-unexplained-pauses.md) |
 | 2 | Partly fixed | [A drill's `backup` was accepted once the nodes that gave it away stopped answering](new-drill-passes-the-backups-wait.md) |
 | 2 | Partly fixed | [A removed founder's entry ties a drill to its original](new-drill-tied-by-removed-founder.md) |
+| 2 | Partly fixed | [A node that returns with an empty disk is given waiting moves, and passes its limit](new-empty-disk-takes-waiting-moves.md) |
 | 2 | Partly fixed | [A command with an unknown outcome can take effect when the Raft majority returns](new-failed-command-commits-late.md) |
 | 2 | Partly fixed | [A hot key's readers get a healthy node called slow](new-hot-reads-called-slow.md) |
 | 2 | Open | [A node that is cut off loses its vote, and cannot stand in for one that dies meanwhile](new-live-voter-demoted.md) |
 | 2 | Partly fixed | [On slow disks that a loader fills, other clients' small writes wait](new-loader-fails-small-writes.md) |
+| 2 | Open | [A narrowed uplink is named late under large writes](new-narrow-uplink-named-late.md) |
 | 2 | Partly fixed | [A node with a narrow uplink is not named if clients wait for their answers](new-narrow-uplink-not-named.md) |
 | 2 | Open | [One old disk keeps a cluster from electing after a move back](new-old-disk-holds-back-move-back.md) |
 | 2 | Open | [When all lines are equal and full, the loader's node is called slow](new-overload-on-equal-lines-called-slow.md) |
@@ -111,7 +113,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | No fix exists | [A quiet client meets a removed node's closed port](new-quiet-client-misses-farewell.md) |
 | 3 | Partly fixed | [`backup` can take the real cluster for a copy after a node has moved](new-real-cluster-called-a-copy.md) |
 | 3 | Partly fixed | [`rebalance --add` waits for good if the new node fills](new-rebalance-waits-for-added-node.md) |
-| 3 | Partly fixed | [A survivor's restart gives away some of the room kept for a forced election](new-restart-frees-kept-room.md) |
+| 3 | Open | [A survivor's restart gives away some of the room kept for a forced election](new-restart-frees-kept-room.md) |
 | 3 | Open | [A slow but steady reader is closed while memory for replies is short](new-steady-reader-is-closed.md) |
 | 3 | Partly fixed | [Sharded subscribers of valkey-py and iovalkey do not follow a move](new-subscribers-that-do-not-follow.md) |
 | 3 | Partly fixed | [Another program's write into the open log file is not noticed](new-write-to-open-log-unnoticed.md) |
@@ -212,7 +214,6 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [A data folder from a drill at the cluster's former addresses is taken for the node's own](new-drill-at-former-addresses.md) |
 | 2 | Fixed | [A drill's backup takes over the place of its original](new-drill-backs-up-to-the-original.md) |
 | 2 | Fixed | [A data folder from a restore drill is taken for the node's own](new-drill-folder-returns.md) |
-| 2 | Fixed | [A node that returns with an empty disk is given waiting moves, and passes its limit](new-empty-disk-takes-waiting-moves.md) |
 | 2 | Fixed | [Changing a large string's expiry stalled its partition](new-expire-counts-shared-value.md) |
 | 2 | Fixed | [A failover took 3.4 s if one survivor was a little behind everywhere](new-failover-by-serial-snapshots.md) |
 | 2 | Fixed | [A node's own disk from before a move is refused after an upgrade](new-folder-from-before-an-upgrade.md) |
@@ -330,7 +331,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | Figures | Commit |
 |---|---|
 | [Separate machines](../docs/scale.md#the-on-sale), and [the simulator's long run](../docs/simulator.md#the-long-run) | `8e46855`; later commits change only what `status` and `/ready` say |
-| [Against 0.2.0](../docs/performance.md#against-020) | `8ead559` against `9a762b6` |
+| [Against 0.2.0](../docs/performance.md#against-020) | `a6f3d85` against `9a762b6` |
 | [Half an hour](../docs/scale.md#for-half-an-hour), [subscribers](../docs/events.md#what-subscribers-cost) and [loading](../docs/storage.md#speed) | About `1f1e705` |
 | [One machine for 60 s](../docs/performance.md#for-60-seconds) | `39d09c9` |
 | [Other traffic](../docs/traffic.md), [tail](../docs/tail.md#measured), [backup and restore](../docs/backup.md#speed), and import | Between `3e201bd` and `39d09c9` |

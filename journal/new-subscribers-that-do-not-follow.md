@@ -2,13 +2,14 @@
 
 Rank 3. Partly fixed.
 
-When a channel's slot moves, a sharded subscriber of iovalkey 0.4 hears nothing more, and gets no error. One of valkey-py 6.2 gets an error. Subscribe again, or use `SUBSCRIBE`. The fault is the libraries'.
+When a channel's slot moves, a sharded subscriber of iovalkey 0.4 hears nothing more, and gets no error. One of valkey-py 6.2 gets an error. Make a new client and subscribe again, or use `SUBSCRIBE`. The fault is the libraries'.
 
 **Found by** an independent tester of the clients, a model: both were still deaf 14 s after a drain. ioredis, node-redis, valkey-glide and redis-py followed.
 
 **Cause.** They do nothing about the `sunsubscribe` that a node sends, as Valkey does, when a slot leaves.
 
 **Fix.** valkey-py's connection is closed, as [redis-py's](new-redis-py-subscriber-goes-deaf.md) is. It reconnects, but raises the `MOVED` that it gets and does not follow it. So the application now knows.
+The manual first said only to subscribe again. A second tester (a model) showed that valkey-py then uses its old slot map, and that a new client hears again within 0.9 s.
 
 **What remains.** iovalkey gives no name, and to close every nameless subscriber would cost those that do follow their other channels' messages.
 

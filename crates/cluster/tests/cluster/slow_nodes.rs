@@ -387,6 +387,28 @@ fn a_narrow_uplink_is_named_though_its_clients_retry() {
     assert_eq!(slow, named, "known bug: the retries excuse it");
 }
 
+/// The peers send as much on average either way, but a sample holds only a few large writes.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_narrow_uplink_is_named_though_its_peers_send_in_lumps() {
+    let slow = |samples: [u64; 2]| {
+        let mut world = World::running(3, 16);
+        let own = Delays { sent_bytes: 300_000, backlog_ms: 5_000, ..Delays::default() };
+        world.delays.insert(SICK, own);
+        for turn in 0..50 {
+            for peer in [1, 2] {
+                let sent_bytes = samples[(turn + peer as usize) % 2];
+                world.delays.insert(peer, Delays { sent_bytes, ..Delays::default() });
+            }
+            world.run(100);
+        }
+        slow_nodes(&world)
+    };
+    let named = [(SICK, SlowCause::Network)];
+    assert_eq!(slow([384_000; 2]), named);
+    assert_eq!(slow([256_000, 512_000]), named, "known bug: each small sample excuses it");
+}
+
 /// Every line is full, and the peers' counts are 1% higher by chance.
 #[test]
 #[should_panic(expected = "known bug:")]

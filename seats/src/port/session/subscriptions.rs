@@ -165,7 +165,7 @@ impl Session {
         let channels = subscriptions.names[Kind::Shard as usize].iter();
         let moved = channels.filter(|name| view.myself_if_serving(key_slot(name)).is_none());
         let moved = Vec::from_iter(moved.cloned());
-        // These do nothing about a `sunsubscribe`, but subscribe again if their connection ends.
+        // These do nothing about a `sunsubscribe`, but notice if their connection ends.
         let is_named = |name| self.identity.library.starts_with(name);
         if ["redis-py", "valkey-py"].into_iter().any(is_named) && !moved.is_empty() {
             subscriptions.mailbox.close();
