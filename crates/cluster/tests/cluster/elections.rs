@@ -218,6 +218,29 @@ fn an_empty_and_a_damaged_copy_wait_for_the_operator() {
 }
 
 #[test]
+fn a_copy_that_was_never_filled_and_a_wiped_one_wait_for_the_operator() {
+    let wiped = |is_filled: bool| {
+        let mut world = World::new(3, 1, Settings::default(), 0);
+        world.stalled.extend((!is_filled).then_some(1));
+        (0..3).for_each(|node| world.start(node));
+        world.run(500);
+        assert!(world.all_serve());
+        assert_eq!(world.controller.health().healthy, is_filled);
+        wipe(&mut world, 2);
+        world.start(0);
+        world.stalled.clear();
+        world
+    };
+    wiped(true).settle();
+
+    let mut world = wiped(false);
+    assert_waits(&mut world, WaitReason::CopiesLost, &[1, 2]);
+    // Unlike `force`, this leaves the model to check that no commit is lost.
+    world.apply(world.controller.plan_force().command);
+    world.settle();
+}
+
+#[test]
 fn copies_that_are_all_behind_a_committed_epoch_wait_for_the_operator() {
     let gone_back = || {
         let mut world = World::running(3, 1);

@@ -1,6 +1,7 @@
 //! Moves, their cancellation, and rebuilding.
 
 use braidstream_cluster::{MemberState, Placement, Rebalance, Settings};
+use braidstream_replication::Millis;
 
 use crate::model::{TICK, World, info};
 
@@ -270,6 +271,47 @@ fn a_new_node_that_has_died_can_be_removed_while_moves_wait_for_it() {
         world.settle();
         assert!(world.map.member(new).is_none());
     }
+}
+
+/// A cluster of two adds node 2 and removes it again. The node starts `delay` ms after that.
+fn with_third_node_withdrawn(delay: Millis) -> World {
+    let mut world = World::running(2, 4);
+    world.run(2000);
+    world.rebalance(Rebalance::EvenOut { add: vec![info(2)], remove: vec![] });
+    world.run(TICK);
+    world.rebalance(Rebalance::EvenOut { add: vec![], remove: vec![2] });
+    world.run(delay);
+    world.start(2);
+    world.run(30_000);
+    world
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn the_removal_of_a_new_third_node_ends_though_the_node_starts() {
+    assert!(with_third_node_withdrawn(2000).map.was_removed(2));
+    let world = with_third_node_withdrawn(0);
+    assert!(world.map.was_removed(2), "known bug: node 2 was given copies, and cannot leave");
+}
+
+#[test]
+fn a_removal_that_too_few_nodes_hold_up_ends_with_a_cancel_or_another_node() {
+    let held_up = || {
+        let world = with_third_node_withdrawn(0);
+        assert!(world.map.member(2).unwrap().removing && world.copies_on(2) == 4);
+        assert!(world.all_serve() && world.map.move_counts().remaining() == 0);
+        world
+    };
+    let mut world = held_up();
+    world.cancel_moves();
+    world.settle();
+    assert_eq!(world.map.members().count(), 3);
+
+    let mut world = held_up();
+    world.start(3);
+    world.rebalance(Rebalance::EvenOut { add: vec![info(3)], remove: vec![] });
+    world.settle();
+    assert!(world.map.was_removed(2));
 }
 
 #[test]
