@@ -104,3 +104,14 @@ new move was still queued (75348) or not yet planned (34503, 80613), and the nex
 where `status` counts the copies. It now counts them too, so a missing copy that is not rebuilt within 30 s fails a seed, which it did not before.
 
 The simulator delivers an operator's commands late, but does not check their order. The tests in `crates/control/src/tests/late.rs` do.
+
+## The search on 0.4.0
+
+On `69726dd`, 3 of seeds 0 to 99,999 failed. In each the cluster did not become healthy, and no check of safety failed. Both causes are in the product and are open, so the three seeds still fail.
+
+| Seeds | What happened | Cause |
+|---|---|---|
+| 16892, 99798 | A cluster of two added a node and removed it at once. The removal never ended. | [The moves to the node stayed queued](new-withdrawn-node-cannot-leave.md), and gave it copies. |
+| 73236 | A disk was emptied 0.35 s after the founding. A partition waited for `force-election`. | [A copy that was never filled counts as lost](new-unfilled-copy-counts-as-lost.md). |
+
+We first thought that an earlier removal had lowered the number of nodes that must stay. The maps show none under way, and the controller's model needs none.

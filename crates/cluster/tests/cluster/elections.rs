@@ -217,26 +217,36 @@ fn an_empty_and_a_damaged_copy_wait_for_the_operator() {
     world.settle();
 }
 
-#[test]
-fn a_copy_that_was_never_filled_and_a_wiped_one_wait_for_the_operator() {
-    let wiped = |is_filled: bool| {
-        let mut world = World::new(3, 1, Settings::default(), 0);
-        world.stalled.extend((!is_filled).then_some(1));
-        (0..3).for_each(|node| world.start(node));
-        world.run(500);
-        assert!(world.all_serve());
-        assert_eq!(world.controller.health().healthy, is_filled);
-        wipe(&mut world, 2);
-        world.start(0);
-        world.stalled.clear();
-        world
-    };
-    wiped(true).settle();
+/// A new cluster serves, perhaps without filling node 1's copy. Then node 2's disk is wiped.
+fn wiped_after_founding(is_filled: bool) -> World {
+    let mut world = World::new(3, 1, Settings::default(), 0);
+    world.stalled.extend((!is_filled).then_some(1));
+    (0..3).for_each(|node| world.start(node));
+    world.run(500);
+    assert!(world.all_serve());
+    assert_eq!(world.controller.health().healthy, is_filled);
+    wipe(&mut world, 2);
+    world.run(100);
+    world.stalled.clear();
+    world.run(3000);
+    world
+}
 
-    let mut world = wiped(false);
+#[test]
+#[should_panic(expected = "known bug:")]
+fn one_wiped_disk_beside_a_copy_that_was_never_filled_needs_no_operator() {
+    assert!(wiped_after_founding(true).all_serve());
+    assert!(wiped_after_founding(false).all_serve(), "known bug: both copies count as lost");
+}
+
+#[test]
+fn forcing_beside_a_wiped_copy_and_one_that_was_never_filled_loses_nothing() {
+    let mut world = wiped_after_founding(false);
     assert_waits(&mut world, WaitReason::CopiesLost, &[1, 2]);
+    let plan = world.controller.plan_force();
+    assert!(plan.losses[0].to_string().contains("the last on node 0, may be lost"));
     // Unlike `force`, this leaves the model to check that no commit is lost.
-    world.apply(world.controller.plan_force().command);
+    world.apply(plan.command);
     world.settle();
 }
 
