@@ -6,7 +6,7 @@ On SeaweedFS the first run succeeded, and the next run and `--check` called the 
 
 **Found by** an independent tester of the operator's tools, a model, once. Ten other odd prefixes passed.
 
-**Cause.** The backslash is sent escaped, so the server probably stores it as a slash and then lists nothing under the prefix. That was not traced.
+**Cause.** The backslash is sent escaped, and the server stores it as a slash, and then lists nothing under the prefix. A second tester (a model) restored such a backup by writing the slash.
 
 **Fix.** `backup` and drops refuse such a prefix before they write. Reading is still allowed, since a backup on another server may be sound.
 

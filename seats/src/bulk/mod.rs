@@ -35,14 +35,22 @@ pub fn count_keys(admin: &Admin) -> Result<i64> {
 }
 
 /// Tries again for as long as a failover may take.
-pub fn retry<T>(mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
-    let deadline = Instant::now() + TIMEOUT;
-    loop {
-        match attempt() {
-            Err(_) if Instant::now() < deadline => std::thread::sleep(RETRY_DELAY),
-            result => return result,
+pub fn retry<T>(attempt: impl FnMut() -> Result<T>) -> Result<T> {
+    retry_for(TIMEOUT, attempt)
+}
+
+fn retry_for<T>(limit: Duration, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
+    let mut result = attempt();
+    // A silent node makes the first attempt take all of the limit.
+    let deadline = Instant::now() + limit;
+    while result.is_err() {
+        std::thread::sleep(RETRY_DELAY);
+        result = attempt();
+        if Instant::now() >= deadline {
+            break;
         }
     }
+    result
 }
 
 fn count_keys_once(admin: &Admin) -> Result<i64> {
@@ -59,4 +67,20 @@ fn count_keys_once(admin: &Admin) -> Result<i64> {
         bail!("partitions are changing hands");
     }
     Ok(keys)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_attempt_that_times_out_is_not_the_last() {
+        let (limit, mut is_first) = (Duration::from_millis(20), true);
+        let attempt = || {
+            std::thread::sleep(limit);
+            if std::mem::take(&mut is_first) { bail!("a silent node") } else { Ok(()) }
+        };
+        retry_for(limit, attempt).unwrap();
+        assert!(retry_for::<()>(limit, || bail!("no node")).is_err());
+    }
 }
