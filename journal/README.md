@@ -101,13 +101,17 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Partly fixed | [A plain transaction was dropped with nil, long after a redirected `WATCH`](new-plain-transaction-gets-nil.md) |
 | 2 | Open | [Clients that retry hide a narrow uplink](new-retries-hide-a-narrow-uplink.md) |
 | 2 | Partly fixed | [One slow wall clock delays or refuses holds, with all nodes up](new-slow-clock-delays-holds.md) |
+| 2 | Open | [One emptied disk stops a partition whose other copy was never filled](new-unfilled-copy-counts-as-lost.md) |
+| 2 | Open | [A third node that starts just as it is removed never leaves](new-withdrawn-node-cannot-leave.md) |
 | 3 | Partly fixed | [With many partitions, the log outgrows its bound](k70-log-outruns-rounds.md) |
 | 3 | Partly fixed | [Crowds cost more than the full-size tests allow](k74-crowds.md) |
 | 3 | Open | [A node that is cut off keeps its sharded subscribers](new-cut-off-node-keeps-subscribers.md) |
 | 3 | Open | [A folder from a drill that ran before the upgrade to 0.4.0 is not refused](new-drill-from-before-an-upgrade.md) |
+| 3 | Open | [A drill does not start while its original is paused](new-drill-waits-for-paused-original.md) |
 | 3 | Partly fixed | [Beside a dead node, `TIME` can stay refused though the wall clocks are equal](new-equal-clocks-refuse-time.md) |
 | 3 | Open | [When checkpoints hang beside large checkpoint files, the folder passes its bound](new-full-log-passes-the-bound.md) |
 | 3 | Partly fixed | [A step of decades that is taken back in a restart makes holds last 57 years](new-huge-step-mended-by-reboots.md) |
+| 3 | Open | [A founder that moves with old entries in its config is taken for a copy](new-moved-founder-taken-for-a-copy.md) |
 | 3 | Partly fixed | [node-redis fails a few commands with no key when a drained node stops](new-node-redis-keyless-errors.md) |
 | 3 | Open | [phpredis shuns a node that has restarted](new-phpredis-shuns-a-restarted-node.md) |
 | 3 | No fix exists | [A quiet client meets a removed node's closed port](new-quiet-client-misses-farewell.md) |
@@ -279,6 +283,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Fixed | [`restore` and `import` ran out of open files](new-commands-run-out-of-files.md) |
 | 3 | Fixed | [Three sentences about a slow wall clock were false](new-false-sentences-about-a-slow-clock.md) |
 | 3 | Fixed | [The first message to a node that had lost power never arrived](new-first-publish-after-power-loss.md) |
+| 3 | Fixed | [A follower that started in an outage took the cluster for a copy](new-follower-exits-in-an-outage.md) |
 | 3 | Fixed | [A forced election that was only partly done said that all or nothing was](new-force-partly-done.md) |
 | 3 | Fixed | [`force-election` takes a forwarder for a running node](new-forwarder-blocks-force.md) |
 | 3 | Fixed | [`found` blames a Raft leader when two founders cannot reach each other](new-founding-across-a-cut.md) |

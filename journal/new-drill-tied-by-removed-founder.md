@@ -16,6 +16,6 @@ Leaving removed founders out at every start would cover restarts, but would chan
 A blank node cannot know who was removed.
 
 **Cost.** If all the remaining founders have moved one at a time, and their entries were not given to the other configs as the manual asks, a node that then moves with such a config
-can be refused until its `members` is brought up to date. The removed founder's entry used to let it in. No format or message changes.
+can be refused until its `members` is brought up to date. The removed founder's entry used to let it in. A tester [found three such cases](new-moved-founder-taken-for-a-copy.md). No format or message changes.
 
 **Test.** `a_removed_founders_entry_does_not_tie_a_drill_to_its_original` in `tests/identity/removed_founders.rs`. The expected failure beside it shows the case with one founder left.

@@ -228,6 +228,30 @@ fn a_run_that_starts_while_no_known_node_answers_waits_too() {
 }
 
 #[test]
+#[ignore = "takes over a minute"]
+fn a_follower_outlasts_an_outage_in_which_only_a_new_node_answers() {
+    let site = Site::new();
+    let mut source = site.cluster(3, 4);
+    site.run(&format!("backup --to b {}", node(&source)));
+    let added = source.add_node().unwrap();
+    source.start(added).unwrap();
+    let at_added = source.client_address(added);
+    site.run(&format!("rebalance --add {at_added} {}", node(&source)));
+    source.kill_all().unwrap();
+    source.start(added).unwrap();
+    wait_for(|| source.admin().node_status(&at_added, false).ok());
+    let mut follower = site.spawn(&format!("backup --follow --to b --node {at_added}"));
+    std::thread::sleep(Duration::from_secs(70));
+    assert!(follower.try_wait().unwrap().is_none(), "it took the cluster for a copy");
+
+    (0..3).for_each(|id| source.start(id).unwrap());
+    source.wait_healthy(PATIENCE).unwrap();
+    say(&source, ["SET seat ada"]);
+    site.wait_for_backup("b");
+    assert_eq!(site.restored("--from b"), contents(&source));
+}
+
+#[test]
 fn a_run_that_waits_does_not_keep_others_from_the_place() {
     let site = Site::new();
     let mut source = site.cluster(3, 4);

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use braidstream_config::Config;
+
 use crate::copies::copy_of;
 use crate::site::{Site, eventually};
 
@@ -70,4 +72,48 @@ fn removed_founders_entries_do_not_tie_a_drill_with_one_founder_left_to_its_orig
     let (_live, mut drill, members) = live_and_drill(2);
     drill.start(2).unwrap();
     assert!(!reaches_original(&drill, &members), "known bug: its status shows the original");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn founders_that_move_in_turn_with_only_their_own_entries_changed_are_admitted() {
+    let (mut live, ..) = live_and_drill(1);
+    let move_entry =
+        |id: u32| move |config: &mut Config| config.members[id as usize].control.port += 100;
+    for id in [1, 2] {
+        live.settle();
+        live.kill(id).unwrap();
+        live.edit_config(id, move_entry(id)).unwrap();
+        live.edit_config(id, |config| config.listen.control = None).unwrap();
+        live.start(id).unwrap();
+    }
+    let is_refused = |live: &Site| live.log(2).contains(APART);
+    eventually("it is admitted or refused", || {
+        is_refused(&live) || live.admin().status().is_ok_and(|it| it.is_settled())
+    });
+    let was_refused = is_refused(&live);
+
+    live.kill(2).unwrap();
+    live.edit_config(2, move_entry(1)).unwrap();
+    live.start(2).unwrap();
+    live.settle();
+    live.await_seats(2);
+    assert!(!was_refused, "known bug: it was taken for a copy");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_drill_starts_beside_a_paused_original() {
+    let (mut live, mut drill, members) = live_and_drill(0);
+    members.clone().for_each(|id| live.pause(id).unwrap());
+    drill.start_each(members.clone());
+    let waits = |drill: &Site| members.clone().any(|id| drill.log(id).contains("still runs as"));
+    eventually("it settles or waits", || {
+        waits(&drill) || drill.admin().status().is_ok_and(|it| it.is_settled())
+    });
+    let has_waited = waits(&drill);
+    members.clone().for_each(|id| live.resume(id).unwrap());
+    drill.settle();
+    drill.await_seats(2);
+    assert!(!has_waited, "known bug: it waited for the original");
 }

@@ -91,7 +91,7 @@ async fn ask(node: &Node, peer: NodeId) -> bool {
                 is_refused |= is_founder && matches!(verdict, Err(Denial::CopysFolder(_)));
                 objections.hear(peer, &verdict);
             }
-            // A drill must not wait for a paused original, which is where the map has it.
+            // A paused original is where the map has it, and objects to nothing.
             Finding::Silence if member.is_some_and(|it| it.info.control_address != address) => {
                 silent_at = Some(address)
             }

@@ -96,7 +96,7 @@ impl Capture<'_> {
         let open = |file: Vec<u8>| envelope::open_json::<Head>(HEAD, &file);
         // Before the claim, or a copy that waits would keep the original's runs out.
         if let Some(head) = place.get(HEAD)?.map(open).transpose()? {
-            refuse_a_copy(&head, &mut surveyor, self.is_stopping)?;
+            refuse_a_copy(&head, &mut surveyor, follows, self.is_stopping)?;
         }
         let (head, mut replace) = place.claim(HEAD)?;
         let head = head.map(open).transpose()?;
@@ -120,7 +120,7 @@ impl Capture<'_> {
             addresses: surveyor.addresses(),
         });
         // Another run may have replaced the head before the claim.
-        refuse_a_copy(&head, &mut surveyor, self.is_stopping)?;
+        refuse_a_copy(&head, &mut surveyor, follows, self.is_stopping)?;
         // Segments with no head are then a sure sign of damage.
         replace(&envelope::seal_json(&head)?)?;
         self.progress.set_length(head.partitions as u64);
@@ -167,9 +167,14 @@ impl Capture<'_> {
 
 /// A node that does not answer may be where the backup knows it, so it is waited for. The map can
 /// raise a doubt but not end one, since a copy's map starts with the original's addresses.
-fn refuse_a_copy(head: &Head, surveyor: &mut Surveyor, is_stopping: &AtomicBool) -> Result<()> {
+fn refuse_a_copy(
+    head: &Head,
+    surveyor: &mut Surveyor,
+    follows: bool,
+    is_stopping: &AtomicBool,
+) -> Result<()> {
     head.position.check_cluster(surveyor.status()).map_err(explain)?;
-    let (started, mut has_warned, mut has_found_a_move) = (Instant::now(), false, false);
+    let (mut started, mut has_warned, mut has_found_a_move) = (Instant::now(), false, false);
     loop {
         let any_in_place = head.knows_any_in_place(&surveyor.addresses());
         if any_in_place == Some(true) {
@@ -183,6 +188,10 @@ fn refuse_a_copy(head: &Head, surveyor: &mut Surveyor, is_stopping: &AtomicBool)
         has_found_a_move |= any_in_place == Some(false) || silent.iter().any(has_moved);
         if !has_found_a_move && (silent.is_empty() || map.is_bootstrapped()) {
             return Ok(());
+        }
+        // With no sign of a move it is only an outage, which a follower sits out.
+        if follows && !has_found_a_move {
+            started = Instant::now();
         }
         ensure!(!silent.is_empty(), "{MAY_BE_A_COPY}; back up to a new place");
         ensure!(
