@@ -36,6 +36,9 @@ take turns. A thread can then have one more request open for each connection. Th
 So no share was missed, and shares above 100% show how much the best rate itself varies. In the one failure, eight connections each wait for their last write, so they keep their pace only if one takes 8 ms. These took 41 ms.
 We think that they wait for commits that also carry the crowd's tens of thousands of open writes, but did not trace it.
 
+**On `69380f6`,** one run on 32 cores at a load of about 40: the stuck partitions and four of the five overloads passed, deep pipelines among them. The crowd at one section kept 78%, where 80% is asked.
+The noisy clients failed, with waits of up to 774 ms, but so did that run's case with no noise, at 323 ms.
+
 **Why CI asks for only 33%.** It compares two rates that are taken seconds apart, so it also measures the neighbours. In 40 runs of the short cases on two and four busy cores, the shares ran from 52% to 255%, and
 10 were under 80%. The collapses that the test is for left 1 to 36%, and [an earlier build](final-check.md#changed-tests) fell to 20% on shared cores. Half would leave almost no margin, so the bound stays.
 

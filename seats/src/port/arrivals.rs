@@ -93,4 +93,17 @@ mod tests {
         arrivals.note_read(10, true, at(6));
         assert_eq!(arrivals.date(0), Some(at(6)));
     }
+
+    #[test]
+    #[should_panic(expected = "known bug:")]
+    fn a_backlog_outlasts_the_moment_in_which_its_sender_refills_the_socket() {
+        let (mut arrivals, start) = (Arrivals::default(), Instant::now());
+        let resumed = start + Duration::from_secs(1);
+        arrivals.note_left(true, true, start);
+        arrivals.note_read(10, true, resumed);
+        assert_eq!(arrivals.date(0), Some(start));
+        arrivals.note_left(false, false, resumed);
+        arrivals.note_read(10, true, resumed + Duration::from_micros(100));
+        assert_eq!(arrivals.date(0), Some(start), "known bug: the rest is dated anew");
+    }
 }
