@@ -98,10 +98,12 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Open | [When all lines are equal and full, the loader's node is called slow](new-overload-on-equal-lines-called-slow.md) |
 | 2 | Partly fixed | [Large writes are refused when most disks are very late](new-pace-collapses-on-slow-commits.md) |
 | 2 | Partly fixed | [A stall of a second makes a returning node pass its memory limit for good](new-passing-stall-fills-node.md) |
+| 2 | Open | [The end of a long pipeline can be answered after 2.9 s](new-pipeline-stalls-twice.md) |
 | 2 | Partly fixed | [A plain transaction was dropped with nil, long after a redirected `WATCH`](new-plain-transaction-gets-nil.md) |
 | 2 | Open | [Clients that retry hide a narrow uplink](new-retries-hide-a-narrow-uplink.md) |
 | 2 | Partly fixed | [One slow wall clock delays or refuses holds, with all nodes up](new-slow-clock-delays-holds.md) |
 | 2 | Open | [One emptied disk stops a partition whose other copy was never filled](new-unfilled-copy-counts-as-lost.md) |
+| 2 | Open | [A request that has waited can find a hold beside a write from after its end](new-waiting-request-sees-an-ended-hold.md) |
 | 2 | Open | [A third node that starts just as it is removed never leaves](new-withdrawn-node-cannot-leave.md) |
 | 3 | Partly fixed | [With many partitions, the log outgrows its bound](k70-log-outruns-rounds.md) |
 | 3 | Partly fixed | [Crowds cost more than the full-size tests allow](k74-crowds.md) |
@@ -335,7 +337,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 | Figures | Commit |
 |---|---|
-| [Separate machines](../docs/scale.md#the-on-sale), and [the simulator's long run](../docs/simulator.md#the-long-run) | `8e46855`; later commits change only what `status` and `/ready` say |
+| [Separate machines](../docs/scale.md#the-on-sale), and the counts of [the simulator's long run](../docs/simulator.md#the-long-run) | `8e46855`; later commits change only what `status` and `/ready` say |
 | [Against 0.2.0](../docs/performance.md#against-020) | `a6f3d85` against `9a762b6` |
 | [Half an hour](../docs/scale.md#for-half-an-hour), [subscribers](../docs/events.md#what-subscribers-cost) and [loading](../docs/storage.md#speed) | About `1f1e705` |
 | [One machine for 60 s](../docs/performance.md#for-60-seconds) | `39d09c9` |
@@ -350,8 +352,8 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 | Target | Result | Cause | What to try next |
 |---|---|---|---|
-| The promise check passes on the release | [It failed twice on `8e46855`](final-check.md). Both causes are fixed, and it has not been run again in full. | [Late holds](k06-slow-clock-bare-majority.md), and [actives that came back late](k55-actives-return-late.md) | Run it with seed 61 and a new one |
-| `cargo test` passes five times in a row | Not shown. Three tests have since failed now and then. | [A port that a fork held](new-ports-held-by-a-fork.md), [a checkpoint round](new-ledger-test-meets-a-round.md), and probably [a stall](new-passing-stall-fills-node.md) | Run it five times, once on 2 cores |
+| The promise check passes on the release | [`chaos` passes, and the independent check found two bugs](final-check.md) | [A pipeline's date](new-pipeline-stalls-twice.md), and [a waiting request's time](new-waiting-request-sees-an-ended-hold.md) | Each file has an idea |
+| `cargo test` passes five times in a row, once on 2 cores | Not shown. Beside other load, the short overload of slow scripts and two tests of loaders on slow lines each failed once. | Not traced. The machine was losing up to a fifth of its time to its host, and the two loaders' tests then passed 10 runs of 10. | Run it five times, once on 2 cores |
 
 ### Speed
 
@@ -384,15 +386,15 @@ The figures are in [scale](../docs/scale.md), [performance](../docs/performance.
 
 ### Checks still owed
 
-- The data simulator has passed 11,500 seeds since the last change to cluster time, and the aim is 200,000. Its limit for coming to rest [grows with the stored values](new-move-in-tiny-fragments.md), which excuses a stall of minutes in the few seeds with large ones.
-- The control simulator's [three failing seeds](control-simulation.md) were its operator's fault. It has passed 8,000 since, and the aim is 100,000.
-- Of the full-size tests, those of memory and three of streams passed on a quiet machine, before the latest fixes. Four of them had failed on busy cores. Of isolation's, [`deep_pipelines` fails](k74-crowds.md) on busy cores.
+- The data simulator passed 199,998 of 200,000 seeds on `304b5f9`. The [other two](new-gone-writer-keeps-its-place.md) are fixed, and seeds 100,000 to 199,999 then passed. One stream that crawls still gives the others more time to come to rest.
+- The control simulator passed 99,997 of 100,000 seeds on 0.4.0. The [other three](control-simulation.md#the-search-on-040) are open bugs. Only its default seeds have run since.
+- Of the 26 full-size tests, 23 passed on `69380f6`, mostly beside other load. One of those, the replica that takes a tenth, failed beside the whole test suite, and passed alone. [Two of isolation's](k74-crowds.md) failed.
+  `a_node_loading_4_gb_refuses_every_stream` failed 5 runs of 5, once on a quiet machine. In the four that were read, its fill got `MOVED`, which it does not follow. In three, the logs show a node called slow for a sync of 276 to 1,055 ms. So it has shown nothing about loading on this release.
+- The whole of `scripts/mutations` has not been run on this release, nor the kinds of fault of seed 71 in that order.
 - At a load average of 130 on 32 cores, the tests of a loader that outruns the links failed half of their runs, before [one cause](new-late-write-on-a-quiet-shard.md) was fixed. Near 190, a chaos test had answers of 2.5 s, and a `force-election` timed out.
-- The floor of `disks_that_are_very_late_get_all_that_they_could_take` was [lowered from 400 writes to 100](new-loader-fails-small-writes.md), and the test of the pace's start uses disks of 5 MB/s, not the 4 that were reported.
 - Each follower's cost in p99, alone, on separate machines.
 - The test of a resumed snapshot against `3d89793`, which has no such feature.
 - The short `deep_pipelines` test fails on 2 busy cores with a bystander of 8 connections. It has 32, each 8 deep, and only the full size has 8.
-- The test of closed pipes records more since it failed for want of any message. Nobody else has read that change.
 
 ### Code to simplify
 

@@ -6,6 +6,27 @@ Each check was made by readers who wrote none of the system, so the judgements a
 was wrong, but the 8-machine run failed its check of the 2 s limit. `6dd35c6` changed that check, and not the node. The change
 proved less strict, and was taken back.
 
+## On 0.5.0
+
+**No record shows a lost write or a seat held twice. The independent check found two new bugs, and both are open:** [a late end of a pipeline](new-pipeline-stalls-twice.md), and
+[a hold seen beside a later write](new-waiting-request-sees-an-ended-hold.md). `1396455` has the last change to the product. All were release builds on one shared 32-core machine.
+
+| Build | Command, run by the authors | Result |
+|---|---|---|
+| `1396455` | `chaos --faults 200 --rate 80000 --seed 2701` | Passed: 203 faults, 79,279,492 requests, 25 whole scans |
+| `69726dd` (0.4.0) | The same with seed 61, which had failed | Passed: 204 faults, 105,159,124 requests, at a load average of up to 140 |
+| `c636998` | `chaos trials --rate 80000 --partitions 1024 --seed 62` | Passed: 18,030,744 requests. The longest gaps were 137 ms after a kill, 1,016 ms after a silent failure, 154 ms in a rolling restart, and 76 ms with no Raft leader. |
+
+Two testers used a load and a checker that are not the project's, on 3 to 8 nodes. The faults were kills, pauses, dropped packets, old, empty and damaged disks, moves, and wrong clocks. Power losses were simulated, and most runs skipped real syncs.
+
+| Build | Runs | Faults | Requests | Result |
+|---|---|---|---|---|
+| `1396455` | 4 | 149 | 597,231 | Three passed. One found the hold beside a later write. |
+| `c6e63f3` | 9 | 328 | 1,172,863 | Seven passed, one of them beside nodes of 0.4.0. One found the late pipeline. One had four gaps over their limits on overloaded cores, and its seed passed when it ran nearly alone. |
+| `69726dd` | 11 | 424 | 1.42 million | Seven passed. Three broke the checker's model, which took a `PXAT` in the past for a write; their records pass the corrected one. In one, a stalled recorder noticed a kill late. |
+
+The checker failed as it should when every disk went back, and on all 22 kinds of falsified record. These records do not cover single streams, differences from Valkey, the memory bound, monitoring or access control, and only parts of backup and of the operator's procedures.
+
 ## On `8e46855`
 
 **Two runs of three failed, so the check has not passed on this commit.** In one, holds lasted too long. In the other, the harness

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use braidstream_chaos::lab::network::{Plane, Trouble};
 use braidstream_chaos::lab::{Knob, Lab};
+use braidstream_seats::resp::{Connection, write};
 
 use super::seats::{SEAT, Seats, assert_left, assert_refused, ends_of, is_error};
 use super::{TOLERANCE_MS, lose, set_clock, time_error, timed, unix_millis, wait_for_time};
@@ -289,4 +290,33 @@ fn a_fast_steady_clock_lengthens_no_hold_and_stops_no_other_request() {
     let mut new = Seats::of(&mut rig, &[1], "new");
     let ends = new.hold(LONG_MS);
     assert_eq!(new.assert_whole_or_absent(&rig, ends), new.keys.len());
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_read_that_has_waited_shows_no_hold_beside_a_write_from_after_its_end() {
+    let mut rig = Rig::running(3);
+    let seat = Seats::of(&mut rig, &[0], "seat").keys.remove(0);
+    lose(&mut rig, 2);
+    sleep(FORGETTING_TIME);
+    set_clock(&rig, 1, -1);
+    let address = rig.lab.cluster.client_address(0);
+    let sleep_until = |at: i64| sleep(Duration::from_millis((at - unix_millis()).max(0) as u64));
+    // A busy machine can miss the moment.
+    for attempt in 0..10 {
+        let [seat, note, other] = ["", "note", "other"].map(|it| format!("{seat}{it}{attempt}"));
+        let end = unix_millis() + 2_000;
+        rig.call(&["SET", &seat, "held", "PXAT", &end.to_string()]);
+        let (mut reader, mut pipeline) = (Connection::connect(&address, PATIENCE).unwrap(), vec![]);
+        // A new hold waits for the slow clock, and the read behind it.
+        write::request(&mut pipeline, &["SET", &other, "1", "PX", "5000"]);
+        write::request(&mut pipeline, &["MGET", &seat, &note]);
+        sleep_until(end - 200);
+        reader.send_raw(&pipeline).unwrap();
+        sleep_until(end + 300);
+        rig.ask(0, &["SET", &note, "late"]);
+        let [_, read] = [(); 2].map(|()| reader.receive().unwrap());
+        let seen = Vec::from_iter(read.as_array().into_iter().flatten().map(|it| it.as_str()));
+        assert_ne!(seen, [Some("held"), Some("late")], "known bug: no moment had both");
+    }
 }
