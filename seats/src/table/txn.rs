@@ -121,7 +121,7 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
     ) -> Result<(), WriteError> {
         let key = self.key(key);
         self.check_room(key, value.len(), value.len())?;
-        if self.is_overdue(expires_at) {
+        if self.is_born_overdue(expires_at) {
             self.expire_if_present(key);
         } else {
             self.scratch.put(key, Content::String, value, expires_at);
@@ -138,7 +138,7 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
     ) -> Result<(), WriteError> {
         let key = self.key(key);
         self.check_room(key, fields.byte_len(), fields.byte_len())?;
-        if self.is_overdue(expires_at) {
+        if self.is_born_overdue(expires_at) {
             self.expire_if_present(key);
         } else {
             let log = Box::new(EditLog::of(fields, &self.base.table.hasher.0));
@@ -181,7 +181,7 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
     pub fn set_expiry(&mut self, key: &[u8], expires_at: Option<UnixMillis>) -> bool {
         let key = self.key(key);
         let exists = self.touch(key).is_some();
-        if exists && self.is_overdue(expires_at) {
+        if exists && self.is_born_overdue(expires_at) {
             self.expire(key);
         } else if exists {
             self.scratch.write(key).expires_at = expires_at;
@@ -328,6 +328,12 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
     #[inline]
     fn is_overdue(&self, expires_at: Option<UnixMillis>) -> bool {
         expires_at.is_some_and(|last| self.time.is_after(last))
+    }
+
+    /// For an expiry that this transaction gives.
+    #[inline]
+    fn is_born_overdue(&self, expires_at: Option<UnixMillis>) -> bool {
+        expires_at.is_some_and(|last| self.time.starts_after(last))
     }
 
     /// Reads a key, and on the active deletes it if it is overdue.

@@ -292,31 +292,67 @@ fn a_fast_steady_clock_lengthens_no_hold_and_stops_no_other_request() {
     assert_eq!(new.assert_whole_or_absent(&rig, ends), new.keys.len());
 }
 
+/// A busy machine can miss the moment, and then finds nothing.
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_read_that_has_waited_shows_no_hold_beside_a_write_from_after_its_end() {
+    const CONFIRM: &str = "return redis.call('GET', KEYS[2]) and redis.call('PERSIST', KEYS[1])";
+    const LEFT: &str = "return redis.call('GET', KEYS[2]) and redis.call('PTTL', KEYS[1])";
     let mut rig = Rig::running(3);
-    let seat = Seats::of(&mut rig, &[0], "seat").keys.remove(0);
+    let row = Seats::of(&mut rig, &[0], "seat").keys.remove(0);
+    let [seat, paid, long, note, other] =
+        ["seat", "paid", "long", "note", "other"].map(|it| format!("{row}{it}"));
     lose(&mut rig, 2);
-    sleep(FORGETTING_TIME);
     set_clock(&rig, 1, -1);
+    rig.call(&["DEL", &note]);
     let address = rig.lab.cluster.client_address(0);
     let sleep_until = |at: i64| sleep(Duration::from_millis((at - unix_millis()).max(0) as u64));
-    // A busy machine can miss the moment.
-    for attempt in 0..10 {
-        let [seat, note, other] = ["", "note", "other"].map(|it| format!("{seat}{it}{attempt}"));
-        let end = unix_millis() + 2_000;
-        rig.call(&["SET", &seat, "held", "PXAT", &end.to_string()]);
-        let (mut reader, mut pipeline) = (Connection::connect(&address, PATIENCE).unwrap(), vec![]);
-        // A new hold waits for the slow clock, and the read behind it.
-        write::request(&mut pipeline, &["SET", &other, "1", "PX", "5000"]);
-        write::request(&mut pipeline, &["MGET", &seat, &note]);
-        sleep_until(end - 200);
-        reader.send_raw(&pipeline).unwrap();
-        sleep_until(end + 300);
-        rig.ask(0, &["SET", &note, "late"]);
-        let [_, read] = [(); 2].map(|()| reader.receive().unwrap());
-        let seen = Vec::from_iter(read.as_array().into_iter().flatten().map(|it| it.as_str()));
-        assert_ne!(seen, [Some("held"), Some("late")], "known bug: no moment had both");
+    let end = unix_millis() + 2_000;
+    for (key, end) in [(&seat, end), (&paid, end), (&long, end + LONG_MS)] {
+        rig.call(&["SET", key, "held", "PXAT", &end.to_string()]);
     }
+    let requests: [&[&str]; 3] = [
+        &["MGET", &seat, &note],
+        &["EVAL", CONFIRM, "2", &paid, &note],
+        &["EVAL", LEFT, "2", &long, &note],
+    ];
+    let mut clients = requests.map(|_| Connection::connect(&address, PATIENCE).unwrap());
+    sleep_until(end - 200);
+    for (client, request) in clients.iter_mut().zip(requests) {
+        // A new hold waits for the slow clock, and the request behind it.
+        let mut pipeline = Vec::new();
+        write::request(&mut pipeline, &["SET", &other, "1", "PX", "5000"]);
+        write::request(&mut pipeline, request);
+        client.send_raw(&pipeline).unwrap();
+    }
+    sleep_until(end + 300);
+    rig.call(&["SET", &note, "late"]);
+    let [read, confirmed, left] = clients.map(|mut client| {
+        client.receive().unwrap();
+        client.receive().unwrap()
+    });
+    let seen = Vec::from_iter(read.as_array().into_iter().flatten().map(|it| it.as_str()));
+    let wrong = [
+        seen == [Some("held"), Some("late")],
+        confirmed.as_integer() == Some(1),
+        left.as_integer().is_some_and(|it| it > LONG_MS - 300 + TOLERANCE_MS),
+    ];
+    assert_eq!(wrong, [false; 3], "no moment had {seen:?}, {confirmed:?} and {left:?}");
+    assert_eq!(rig.call(&["GET", &seat]).as_str(), None);
+}
+
+#[test]
+fn a_short_hold_that_waits_for_a_slow_clock_is_granted_on_a_busy_partition() {
+    let mut rig = Rig::running(3);
+    let mut seats = Seats::of(&mut rig, &[0], "seat");
+    let mut busy = Seats::of(&mut rig, &[0], "busy");
+    seats.keys.truncate(1);
+    busy.keys.truncate(1);
+    lose(&mut rig, 2);
+    set_ahead(&rig, 1, -300);
+    std::thread::scope(|scope| {
+        let holder = scope.spawn(|| seats.insist(&["SET", SEAT, "ada", "PX", "100"]));
+        while !holder.is_finished() {
+            busy.call(&["GET", SEAT]);
+        }
+    });
 }

@@ -15,7 +15,7 @@ impl<T: Table> Shard<T> {
     /// The job is charged no more than `cpu_time`, so that a wait for a core does not count.
     #[inline(always)]
     pub fn finish(&mut self, finished: Finished<T>, now: Nanos, cpu_time: Option<Nanos>) {
-        let Finished { partition, tables, position, change, outcome } = finished;
+        let Finished { partition, tables, position, change, latest_time, outcome } = finished;
         let index = self.slot_of(partition);
         self.now = self.now.max(now);
         let was_given_up = self.charge(partition, cpu_time);
@@ -26,6 +26,11 @@ impl<T: Table> Shard<T> {
         // The tenure may have ended while the job ran. What it staged is then discarded by a task.
         let position = position.filter(|_| position == self.slots[index].position());
         let is_task = matches!(outcome, Ok(Outcome::TaskDone { .. }));
+        if let Ok(Outcome::Evaluated { is_stale_read: false, .. } | Outcome::Expired { .. }) =
+            outcome
+        {
+            self.slots[index].latest_time = latest_time;
+        }
         match outcome {
             // Its sender was told that it may apply.
             Ok(_) if was_given_up => {

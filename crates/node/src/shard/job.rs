@@ -12,7 +12,7 @@ use crate::arrival::Arrival;
 use crate::frozen::FrozenList;
 use crate::messages::{Generation, Queued, Task, Tenure, weight};
 use crate::write_budget::{Conditions, Permit};
-use crate::{Budgets, Call, Moment, Reply, Request, Settings, Spools, Table};
+use crate::{Budgets, Call, Moment, Reply, Request, Settings, Spools, Table, UnixMillis};
 
 /// A reply buffer that a large reply grew past this is given back.
 const KEPT_BYTES: usize = 64 << 10;
@@ -82,6 +82,7 @@ pub struct Finished<'w, T: Table> {
     pub(super) position: Option<(Tenure, Seqno)>,
     /// Staged at `position`, unless it is empty.
     pub(super) change: &'w [u8],
+    pub(super) latest_time: UnixMillis,
     pub(super) outcome: io::Result<Outcome>,
 }
 
@@ -183,7 +184,7 @@ impl<T: Table> Job<T> {
             }
             (done, _) => (done.map(|(outcome, _)| outcome), &[][..]),
         };
-        Finished { partition, tables, position, change, outcome }
+        Finished { partition, tables, position, change, latest_time: time.latest(), outcome }
     }
 }
 

@@ -258,8 +258,13 @@ impl<T: Table> Shard<T> {
         let tables = slot.tables.take().expect("the table is at hand");
         slot.taken_at = taken_at;
         let (mut position, mut unanswered, mut round) = (slot.position(), None, None);
+        let mut latest = slot.latest_time;
         match &work {
             Work::Request { queued, is_stale_read, .. } => {
+                // It has no place among the partition's requests.
+                if *is_stale_read {
+                    latest = 0;
+                }
                 unanswered = Some((queued.request(), queued.batch.arrived_at));
                 round = needs_round(queued.request(), *is_stale_read)
                     .then(|| slot.round_for(&queued.batch));
@@ -275,7 +280,8 @@ impl<T: Table> Shard<T> {
         self.running.push(Running { partition, lane, ticket, unanswered, started, was_overtaken });
         let conditions = slot.conditions(self.pressure, taken_at);
         let time = match round {
-            Some(round) => self.time.timeline.moment(round).expect("the round has been answered"),
+            Some(round) => (self.time.timeline.moment_following(round, latest))
+                .expect("the round has been answered"),
             None => self.time.unvouched(),
         };
         Job { partition, tables, work, position, time, conditions }

@@ -10,7 +10,7 @@ use super::load::Load;
 use crate::messages::{Admission, Gate, Pressure, StaleReads, Tenure};
 use crate::time::Round;
 use crate::write_budget::{Conditions, Permit};
-use crate::{Refusal, Request, RequestBatch, Settings, Table};
+use crate::{Refusal, Request, RequestBatch, Settings, Table, UnixMillis};
 
 /// Once its tenure has ended, a change has this many times fewer copies in memory.
 const COPIES_WHILE_OPEN: u64 = 4;
@@ -25,6 +25,9 @@ pub(super) struct Slot<T: Table> {
     /// The first round of questions about the time since the tenure opened. An earlier active may
     /// have taken holds by clocks that were set back after the answers to earlier ones (rule T3).
     pub opened_before: Round,
+    /// The latest time that a result on this table has gone by. A request that has waited takes
+    /// effect after that result, so it must find no hold that was over by then (rule T2).
+    pub latest_time: UnixMillis,
     pub fullest_peer: Fullness,
     pub is_throttled: bool,
     /// The last change that was staged in this tenure, and the last that was applied.
@@ -72,6 +75,7 @@ impl<T: Table> Slot<T> {
             taken_at: 0,
             gate: Gate::closed(settings.hold_limit),
             opened_before: 0,
+            latest_time: 0,
             fullest_peer: Fullness::HasRoom,
             is_throttled: false,
             staged: 0,

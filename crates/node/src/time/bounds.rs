@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::{ClusterClock, Estimate, Moment, Round, TOLERANCE, Time};
+use crate::UnixMillis;
 
 /// They differ by a millisecond at least, so these reach further back than any request waits.
 const MAX_UPPERS: usize = 4096;
@@ -76,6 +77,14 @@ impl Timeline {
         let (lag, is_split) = (self.estimate.lag, self.estimate.steady_gap > TOLERANCE);
         let (is_lag_in_doubt, now) = (bounds.is_lag_in_doubt, upper.max(passed));
         Some(Moment { passed, reached, lag, is_lag_in_doubt, is_split, ..now.into() })
+    }
+
+    /// The same on a partition whose last request went by `latest`.
+    #[inline]
+    pub fn moment_following(&self, round: Round, latest: UnixMillis) -> Option<Moment> {
+        // That request came before the newest round that is answered, and time may have gone back.
+        let newest = self.upper(self.estimate.answered())?.max(0) as u64;
+        Some(self.moment(round)?.following(latest.min(newest)))
     }
 
     /// Whether waiting for `patience` cannot settle what a request found in doubt.

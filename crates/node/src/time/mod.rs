@@ -36,5 +36,7 @@ pub(crate) type Round = u64;
 /// A hold may be 100 ms off. This much of that is for the doubt about its start, and the rest for
 /// what right clocks differ by.
 const TOLERANCE: u64 = 60;
+/// That rest. A request that is overtaken by no more than this is in no new doubt.
+const LEEWAY: u64 = 100 - TOLERANCE;
 /// For the rounding of readings.
 const SLACK: Time = 5;

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use super::TOLERANCE;
+use super::{LEEWAY, TOLERANCE};
 use crate::UnixMillis;
 
 /// Deadlines in a table are in cluster time. Clients speak Unix time, which is ahead of that by
@@ -18,6 +18,8 @@ pub struct Moment {
     pub(super) reached: UnixMillis,
     /// Most members' steady clocks were not past this when the request came. It is not before `passed`.
     pub(super) now: UnixMillis,
+    /// The same for every request that has run before it on its partition, even one that came later.
+    pub(super) latest: UnixMillis,
     pub(super) lag: u64,
     pub(super) is_lag_in_doubt: bool,
     /// The steady clocks are known to disagree, so no stamp is worth waiting for.
@@ -30,7 +32,16 @@ pub struct Moment {
 impl From<UnixMillis> for Moment {
     fn from(now: UnixMillis) -> Self {
         let (lag, is_lag_in_doubt, is_split, shortfall) = Default::default();
-        Self { passed: now, reached: now, now, lag, is_lag_in_doubt, is_split, shortfall }
+        Self {
+            passed: now,
+            reached: now,
+            now,
+            latest: now,
+            lag,
+            is_lag_in_doubt,
+            is_split,
+            shortfall,
+        }
     }
 }
 
@@ -38,6 +49,22 @@ impl Moment {
     /// One node's own opinion.
     pub(crate) fn unvouched(now: UnixMillis, lag: u64) -> Self {
         Self { lag, ..now.into() }
+    }
+
+    /// For a request that takes effect after one that went by `latest`.
+    ///
+    /// `now` follows only as far as is not in doubt, or a busy partition would start no hold.
+    #[inline]
+    pub(super) fn following(mut self, latest: UnixMillis) -> Self {
+        self.latest = self.latest.max(latest);
+        self.now = self.now.max(self.turn().min(self.passed + TOLERANCE));
+        self
+    }
+
+    /// What the partition's next request must follow.
+    #[inline]
+    pub(crate) fn latest(&self) -> UnixMillis {
+        self.latest
     }
 
     /// Whatever ended before this is surely overdue.
@@ -49,13 +76,17 @@ impl Moment {
     /// Whether a hold whose last millisecond is `deadline` has ended. Either answer needs most members.
     #[inline]
     pub fn is_after(&self, deadline: UnixMillis) -> bool {
-        if (self.passed..self.now).contains(&deadline) {
-            self.doubt(deadline + 1 - self.passed);
-        }
-        deadline < self.passed
+        self.has_ended(deadline, self.turn())
     }
 
-    /// Where a hold that begins now counts from, and what is left of one that goes on.
+    /// The same for a deadline that the request counts from [`Self::start`]. That moves on with each
+    /// evaluation, so [`Self::is_after`] could find a short hold in doubt every time.
+    #[inline]
+    pub fn starts_after(&self, deadline: UnixMillis) -> bool {
+        self.has_ended(deadline, self.now)
+    }
+
+    /// Where a hold that begins now counts from. That may be before requests that overtook this one.
     ///
     /// A wall clock that is behind may be one of most that were set back. Cluster time would then
     /// follow them, and the hold would last longer by the step.
@@ -65,9 +96,16 @@ impl Moment {
         self.now
     }
 
+    /// The same time, to tell a client. It must fit the data, whoever has overtaken the request.
+    #[inline]
+    pub fn present(&self) -> UnixMillis {
+        self.doubt(self.turn() - self.now);
+        self.start()
+    }
+
     /// The Unix time, for a request that may both start and end holds by it.
     pub fn unix_time(&self) -> UnixMillis {
-        self.start() + self.lag()
+        self.present() + self.lag()
     }
 
     /// The time to record in a change: one that has come, and that is at most 60 ms before the
@@ -102,6 +140,20 @@ impl Moment {
     #[inline]
     pub(crate) fn shortfall(&self) -> u64 {
         self.shortfall.get()
+    }
+
+    /// The request's place among its partition's may be as late as this.
+    #[inline]
+    fn turn(&self) -> UnixMillis {
+        self.now.max(self.latest.saturating_sub(LEEWAY))
+    }
+
+    #[inline]
+    fn has_ended(&self, deadline: UnixMillis, upper: UnixMillis) -> bool {
+        if (self.passed..upper).contains(&deadline) {
+            self.doubt(deadline + 1 - self.passed);
+        }
+        deadline < self.passed
     }
 
     #[inline]

@@ -16,7 +16,10 @@ pub(super) struct Unit {
 
 /// A time that a client gave, in cluster time. It may be negative.
 #[derive(Clone, Copy)]
-pub(super) struct Deadline(i64);
+pub(super) struct Deadline {
+    time: i64,
+    from_now: bool,
+}
 
 impl Unit {
     pub const SECONDS: Self = Self { millis: 1000, from_now: true };
@@ -39,7 +42,8 @@ impl Unit {
             _ if self.from_now => millis.checked_add_unsigned(now.start()),
             _ => millis.checked_sub_unsigned(now.lag()),
         });
-        deadline.map(Deadline).ok_or_else(|| invalid_time(command))
+        let time = deadline.ok_or_else(|| invalid_time(command))?;
+        Ok(Deadline { time, from_now: self.from_now })
     }
 }
 
@@ -47,9 +51,10 @@ impl Deadline {
     /// The expiry to give the table. A deadline of now, or earlier, deletes the key.
     #[inline]
     pub fn expires_at(self, txn: &Txn) -> UnixMillis {
-        u64::try_from(self.0)
+        let has_ended = if self.from_now { Moment::starts_after } else { Moment::is_after };
+        u64::try_from(self.time)
             .ok()
-            .filter(|&time| time > 0 && !txn.time().is_after(time - 1))
+            .filter(|&time| time > 0 && !has_ended(txn.time(), time - 1))
             .unwrap_or(0)
     }
 }
@@ -79,7 +84,9 @@ fn set_expiry(call: &mut Call, args: Args, unit: Unit, command: &str) -> Outcome
     let deadline = unit.deadline(integer(&args[1])?, call.txn.time(), command)?;
     let allowed = call.txn.get(&args[0]).is_some_and(|entry| match entry.expires_at {
         None => !xx && !gt,
-        Some(old) => !nx && (!gt || deadline.0 > old as i64) && (!lt || deadline.0 < old as i64),
+        Some(old) => {
+            !nx && (!gt || deadline.time > old as i64) && (!lt || deadline.time < old as i64)
+        }
     });
     if allowed {
         call.txn.set_expiry(&args[0], Some(deadline.expires_at(call.txn)));
@@ -138,7 +145,7 @@ fn read_expiry(call: &mut Call, args: Args, unit: Unit) -> Outcome {
         Some(None) => -1,
         Some(Some(time)) => {
             let (now, millis) = (call.txn.time(), unit.millis as u64);
-            let shift = if unit.from_now { -(now.start() as i64) } else { now.lag() as i64 };
+            let shift = if unit.from_now { -(now.present() as i64) } else { now.lag() as i64 };
             (time.saturating_add_signed(shift).saturating_add(millis / 2) / millis) as i64
         }
     };

@@ -276,7 +276,7 @@ impl History {
         operation: &Operation,
         place: &Place,
         now: Millis,
-        ledger: &Ledger,
+        ledger: &mut Ledger,
         coverage: &mut Coverage,
     ) -> Result<()> {
         let [one, other] = [place.floor, place.ceiling].map(|it| &ledger.committed[it as usize]);
@@ -284,7 +284,10 @@ impl History {
             if let Some(item) = one.state[key].as_ref().filter(|it| it.expires_at.is_some())
                 && one.state[key] == other.state[key]
             {
-                self.holds.note_found(&item.value, operation.sent_at, now);
+                // It cannot have happened before a write that it follows was sent.
+                let earlier = ledger.committed[..=place.floor as usize].iter().map(|it| it.sent_at);
+                let found_at = earlier.fold(operation.sent_at, Millis::max);
+                self.holds.note_found(&item.value, operation.sent_at..now, found_at);
             }
         }
         // A request that only found a key overdue can be put down to the search's deletion of it.
@@ -292,6 +295,7 @@ impl History {
             coverage.count_if(one.time.is_none(), Reached::UnvouchedChanges);
             (self.times.check_change(one.time, operation.sent_at, one.stamp.at))
                 .with_context(|| format!("the change of {operation:?}"))?;
+            ledger.committed[place.floor as usize].sent_at = operation.sent_at;
         }
         Ok(())
     }

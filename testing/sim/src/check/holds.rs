@@ -2,7 +2,7 @@
 //!
 //! It reads no deadline and no node's clock. A hold counts from some moment between its sending and
 //! its commit. It ends when a commit takes its value away without its owner having asked, and no
-//! request that is sent after its time may find it.
+//! request that is sent after its time may find it, nor one that follows a write that was.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -49,7 +49,7 @@ pub struct Holds {
     holds: Vec<Hold>,
     /// The values that owners gave up or replaced, each with the seqnos that may have done it.
     released: Vec<(Value, Range<Seqno>)>,
-    /// For each hold, when the last request that found it was sent.
+    /// For each hold, when the last request that found it was sent, or a write that came before that.
     found: BTreeMap<Value, Millis>,
     /// When half of the clocks or more may have been wrong, so that nothing is promised.
     outvoted: Spans,
@@ -90,10 +90,10 @@ impl Holds {
         }
     }
 
-    pub fn note_found(&mut self, value: &Value, sent_at: Millis, now: Millis) {
-        if self.is_end_promised(sent_at, now) {
+    pub fn note_found(&mut self, value: &Value, during: Range<Millis>, found_at: Millis) {
+        if self.is_end_promised(during.start, during.end) {
             let latest = self.found.entry(value.clone()).or_default();
-            *latest = sent_at.max(*latest);
+            *latest = found_at.max(*latest);
         }
     }
 

@@ -44,6 +44,8 @@ pub(super) struct Committed {
     pub time: Option<UnixMillis>,
     /// A reply has been put down to this record.
     pub is_claimed: bool,
+    /// When that request was sent, or 0 if the record may be the search's deletion.
+    pub sent_at: Millis,
 }
 
 /// When a record was committed.

@@ -78,6 +78,30 @@ impl Asker {
 }
 
 #[test]
+fn a_request_that_is_overtaken_starts_a_hold_but_tells_no_old_time() {
+    let mut asker = Asker::one_of(3);
+    asker.hear(1, 0, -700);
+    asker.wait_until(700);
+    asker.ask();
+    asker.hear(1, 700, 0);
+    let following = |latest: Time| asker.1.moment_following(1, (NOW + latest) as u64).unwrap();
+    let is_sure = |latest, ask: fn(&Moment) -> bool| {
+        let moment = following(latest);
+        ask(&moment) && moment.shortfall() == 0
+    };
+    const END: u64 = NOW as u64 + 200;
+    for latest in [0, 100, 700] {
+        assert!(is_sure(latest, |it| it.start() <= NOW as u64 + TOLERANCE));
+        assert!(is_sure(latest, |it| !it.starts_after(it.start() + 1)));
+        assert_eq!(is_sure(latest, |it| !it.is_after(END)), latest < 700);
+        assert_eq!(is_sure(latest, |it| it.present() == it.start()), latest < 700);
+        assert_eq!(is_sure(latest, |it| it.unix_time() == it.start()), latest < 700);
+    }
+    // A time from before a step back is forgotten.
+    assert_eq!(following(MINUTE).latest(), NOW as u64 + 700);
+}
+
+#[test]
 fn the_first_founders_to_run_start_no_hold_alone() {
     let mut asker = Asker::one_of(5);
     asker.hear(1, 0, 0);
