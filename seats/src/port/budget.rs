@@ -24,9 +24,12 @@ impl Budget {
 
     /// What one connection may have outstanding. Only the last quarter is rationed, in equal shares.
     pub fn ration(&self, connections: impl FnOnce() -> usize) -> Option<usize> {
-        let last_quarter = self.limit / 4;
-        let is_short = self.charged.load(Ordering::Relaxed) > self.limit - last_quarter;
-        is_short.then(|| (last_quarter / connections().max(1)).max(1))
+        self.is_short().then(|| (self.limit / 4 / connections().max(1)).max(1))
+    }
+
+    /// Whether the last quarter is in use.
+    pub fn is_short(&self) -> bool {
+        self.charged.load(Ordering::Relaxed) > self.limit - self.limit / 4
     }
 
     /// Whether memory may be used for what is merely useful. That never brings on rations.

@@ -23,6 +23,8 @@ use crate::port::stopwatch::Stopwatch;
 const ESTIMATE_STEP: usize = 16;
 /// A longer reply is sent from the buffer that it came in, by a write of its own.
 const MAX_COPIED_REPLY_BYTES: usize = 128 << 10;
+/// On a ration, the input's buffer grows by this fraction.
+const RATIONED_GROWTH: usize = 8;
 /// Reading the clock costs a fifth of what a plain request does.
 const REQUESTS_PER_CLOCK_READ: usize = 8;
 
@@ -229,8 +231,11 @@ impl Connection {
             if self.consumed >= self.input.len() / 2 {
                 self.input.drain(..std::mem::take(&mut self.consumed));
             }
-            // Doubling would be charged as twice the longest request.
-            if self.input.len() + count > self.input.capacity().max(MAX_REQUEST_BYTES / 2) {
+            // Doubling would be charged as twice the request.
+            let length = self.input.len() + count;
+            if self.ration.is_some() && length > self.input.capacity() {
+                self.input.reserve_exact(count + length / RATIONED_GROWTH);
+            } else if length > self.input.capacity().max(MAX_REQUEST_BYTES / 2) {
                 let longest = self.consumed + MAX_REQUEST_BYTES + READ_BYTES;
                 self.input.reserve_exact(longest.saturating_sub(self.input.len()));
             }

@@ -37,6 +37,8 @@ pub const READ_AHEAD_BYTES: usize = 96 << 10;
 pub const LONG_REQUEST_BYTES: usize = 128 << 10;
 /// ...which does not come while the node holds this much of those that have had theirs.
 pub const LONG_FLIGHT_BYTES: usize = 8 << 20;
+/// How long a thread waits for their senders, in all, between two sweeps.
+pub const LONG_PATIENCE: Duration = Duration::from_millis(250);
 /// The wait of any further input counts against its time limit until this much has moved.
 pub const BACKLOG_BYTES: usize = 2 << 20;
 /// A shorter wait is not worth a batch of its own.

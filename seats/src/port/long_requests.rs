@@ -1,20 +1,29 @@
 //! While memory is short, a thread reads on the oldest long request that has input (rule D2).
 //!
 //! The others wait in their sockets. If all were read side by side, they could fill the budget
-//! before any had ended. Nobody waits for a sender: one whose socket is empty is not in the queue.
+//! before any had ended. A fast sender's socket also runs empty now and then, so near the end of
+//! the budget the thread waits for it. Those waits share one allowance, which bounds what any
+//! number of slow senders can cost the rest.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use crate::port::limits::{LONG_FLIGHT_BYTES, LONG_REQUEST_BYTES};
+use crate::port::limits::{LONG_FLIGHT_BYTES, LONG_PATIENCE, LONG_REQUEST_BYTES};
+
+/// When a request first had to wait, and its connection.
+pub(crate) type Place = (Instant, usize);
 
 #[derive(Default)]
 pub(crate) struct LongRequests {
-    /// The connections that wait to be read on, by when their request first had to.
-    waiting: BTreeSet<(Instant, usize)>,
-    /// The requests that came from there, and that the node still holds.
+    /// The connections that wait to be read on.
+    waiting: BTreeSet<Place>,
+    /// The long requests that the node still holds.
     unanswered: Vec<Unanswered>,
+    /// The place of the request that was read last, and until when nobody passes it.
+    kept: Option<(Place, Instant)>,
+    /// How much longer places may be kept, until the next sweep.
+    patience: Duration,
 }
 
 struct Unanswered {
@@ -25,8 +34,16 @@ struct Unanswered {
 }
 
 impl LongRequests {
-    pub fn add(&mut self, connection: usize, since: Instant) {
-        self.waiting.insert((since, connection));
+    pub fn add(&mut self, place: Place) {
+        self.waiting.insert(place);
+    }
+
+    pub fn keep(&mut self, place: Place, now: Instant) {
+        self.kept = Some((place, now + self.patience));
+    }
+
+    pub fn renew_patience(&mut self) {
+        (self.kept, self.patience) = (None, LONG_PATIENCE);
     }
 
     pub fn note_started(&mut self, connection: usize, sequences: Range<u32>, bytes: usize) {
@@ -42,14 +59,48 @@ impl LongRequests {
         });
     }
 
-    pub fn has_next(&self, has_plenty: bool) -> bool {
+    /// When the next connection may go on, unless that takes an answer or more input.
+    pub fn next_turn(&self, has_plenty: bool, now: Instant) -> Option<Instant> {
+        let first = *self.waiting.first()?;
         let flight_bytes = || self.unanswered.iter().map(|it| it.bytes).sum::<usize>();
-        !self.waiting.is_empty() && (has_plenty || flight_bytes() < LONG_FLIGHT_BYTES)
+        match self.kept {
+            _ if has_plenty => Some(now),
+            _ if flight_bytes() >= LONG_FLIGHT_BYTES => None,
+            Some((kept, until)) if first > kept => Some(until),
+            _ => Some(now),
+        }
     }
 
     /// The next connection that may go on.
-    pub fn next(&mut self, has_plenty: bool) -> Option<usize> {
-        let (_, connection) = self.has_next(has_plenty).then(|| self.waiting.pop_first())??;
-        Some(connection)
+    pub fn next(&mut self, has_plenty: bool, now: Instant) -> Option<Place> {
+        self.next_turn(has_plenty, now).filter(|&at| at <= now)?;
+        if let Some((_, until)) = self.kept.take() {
+            self.patience = until.saturating_duration_since(now);
+        }
+        self.waiting.pop_first()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn kept_places_share_one_allowance() {
+        let (mut requests, start) = (LongRequests::default(), Instant::now());
+        let [oldest, second, third] = [0, 1, 2].map(|connection| (start, connection));
+        let (half_way, end) = (start + LONG_PATIENCE / 2, start + LONG_PATIENCE);
+        requests.renew_patience();
+        requests.add(second);
+        requests.add(third);
+        requests.keep(oldest, start);
+        assert_eq!(requests.next(false, start), None);
+        requests.add(oldest);
+        assert_eq!(requests.next(false, half_way), Some(oldest));
+        requests.keep(oldest, half_way);
+        assert_eq!(requests.next_turn(false, half_way), Some(end));
+        assert_eq!(requests.next(false, end), Some(second));
+        requests.keep(second, end);
+        assert_eq!(requests.next(false, end), Some(third));
     }
 }

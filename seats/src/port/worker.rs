@@ -157,15 +157,17 @@ impl Worker {
     }
 
     fn wait(&mut self) {
-        let has_work = !self.ready.is_empty()
-            || (!self.starved.is_empty() && self.dispatch.has_room())
-            || self.long_requests.has_next(self.dispatch.shared.budget.has_plenty());
+        let has_work =
+            !self.ready.is_empty() || (!self.starved.is_empty() && self.dispatch.has_room());
         let deadline = match (has_work, self.overspent.is_empty()) {
             (true, _) => self.dispatch.now,
             (false, true) if self.stalled.is_empty() => self.next_sweep,
             (false, true) => self.next_sweep.min(self.next_stall_check),
             (false, false) => self.next_long_turn,
         };
+        let has_plenty = self.dispatch.shared.budget.has_plenty();
+        let long_turn = self.long_requests.next_turn(has_plenty, self.dispatch.now);
+        let deadline = long_turn.map_or(deadline, |it| it.min(deadline));
         self.poller
             .wait(deadline, self.dispatch.holdback.release())
             .expect("cannot poll the clients");
@@ -320,7 +322,7 @@ impl Worker {
         entry.starvation = None;
         if entry.connection.awaits_long_turn(&self.dispatch) {
             let since = *entry.connection.long_since.get_or_insert(self.dispatch.now);
-            return self.long_requests.add(index, since);
+            return self.long_requests.add((since, index));
         }
         self.run_turn(index);
     }
@@ -330,7 +332,12 @@ impl Worker {
         entry.is_queued = false;
         let started = Instant::now();
         entry.connection.set_ration(self.dispatch.shared.ration());
+        let output = entry.connection.output();
+        let (first, awaited_before) = (output.next_sequence(), output.awaited_bytes());
         entry.connection.take_turn(index, started, &mut self.scratch, &mut self.dispatch);
+        let output = entry.connection.output();
+        let bytes = output.awaited_bytes().saturating_sub(awaited_before);
+        self.long_requests.note_started(index, first..output.next_sequence(), bytes);
         let mut time = started.elapsed();
         if time > TURN_TIME {
             time = time.min(std::mem::replace(&mut self.cpu, CpuTimer::start()).elapsed());
@@ -352,16 +359,20 @@ impl Worker {
                 .map_or(0, |it| it.connection.output().awaited_bytes_of(sequences))
         });
         while !self.is_overdrawn()
-            && let Some(index) = self.long_requests.next(self.dispatch.shared.budget.has_plenty())
+            && let Some(place @ (_, index)) =
+                self.long_requests.next(self.dispatch.shared.budget.has_plenty(), Instant::now())
         {
-            let first = self.entries[index].connection.output().next_sequence();
             self.cpu = CpuTimer::start();
             self.run_turn(index);
             let connection = &self.entries[index].connection;
-            let started = first..connection.output().next_sequence();
-            let bytes = connection.output().awaited_bytes_of(&started);
-            self.long_requests.note_started(index, started, bytes);
-            if connection.awaits_long_turn(&self.dispatch) && connection.wants_turn() {
+            if !connection.awaits_long_turn(&self.dispatch) {
+                continue;
+            }
+            // Even with more in its socket, it may be slow to queue again after a long turn.
+            if self.dispatch.shared.budget.is_short() {
+                self.long_requests.keep(place, Instant::now());
+            }
+            if connection.wants_turn() {
                 break;
             }
         }
@@ -469,6 +480,7 @@ impl Worker {
         };
         self.next_sweep = self.dispatch.now + interval;
         self.dispatch.report_hot_keys();
+        self.long_requests.renew_patience();
         for (index, entry) in &mut self.entries {
             entry.debt /= 2;
             entry.connection.sweep(linger, &mut self.dispatch);

@@ -118,12 +118,31 @@ fn requests_that_never_end_cannot_outgrow_the_budget() {
 
 #[test]
 fn long_requests_wait_in_their_sockets_until_there_is_room() {
+    check_that_long_requests_wait(|client, request| flood(client, request, 1));
+}
+
+#[test]
+#[ignore = "its senders must not be held up for longer than they mean to"]
+fn long_requests_also_wait_for_senders_that_halt_for_moments() {
+    check_that_long_requests_wait(|client, request| {
+        let (mut socket, request) =
+            (client.0.stream().try_clone().unwrap(), format!("{request}\n"));
+        thread::spawn(move || {
+            request.as_bytes().chunks(1_000_000).try_for_each(|piece| {
+                thread::sleep(Duration::from_millis(10));
+                socket.write_all(piece)
+            })
+        });
+    });
+}
+
+fn check_that_long_requests_wait(send: impl Fn(&Client, &str)) {
     let node = Node::with(Config { threads: 2, ..crate::node::config() });
     let request = format!("*3\r\n$3\r\nset\r\n$1\r\nk\r\n$8000000\r\n{}\r", "w".repeat(8_000_000));
     let mut bystander = node.connect();
     let mut writers: Vec<_> = (0..40).map(|_| node.connect()).collect();
     node.set_paused(true);
-    writers.iter().for_each(|client| flood(client, &request, 1));
+    writers.iter().for_each(|client| send(client, &request));
     node.wait_for(|counters| counters.requests_in_flight >= 2);
     let counters = node.settled();
     assert!(counters.bytes_read < 128 << 20, "{counters:?}");
