@@ -137,6 +137,29 @@ fn a_library_that_ignores_the_refusal_is_not_redirected_before_its_exec() {
 }
 
 #[test]
+fn a_nameless_library_gets_an_error_before_it_is_sent_away_from_its_watch() {
+    let mut rig = Rig::start(3);
+    let active = rig.holders("seat")[0];
+    let [mut reader, mut watcher, mut finished, mut named] = [(); 4].map(|()| rig.connect(active));
+    assert_eq!(named.call("client setinfo lib-name go-redis"), "OK");
+    for buyer in [&mut reader, &mut watcher, &mut finished, &mut named] {
+        assert_eq!(buyer.call("watch seat"), "OK");
+    }
+    assert_eq!(finished.call("unwatch"), "OK");
+    assert_eq!(rig.say("set seat bob nx"), "OK");
+    rig.run(&format!("drain {active}"));
+    for (mut ann, request) in [(reader, "get {seat}price"), (watcher, "watch {seat}price")] {
+        let reply = ann.call(request);
+        assert!(reply.starts_with("-ERR keys have moved"), "{request}: {reply}");
+        assert!(ann.call("watch seat").starts_with("-MOVED"), "it can start again");
+    }
+    for mut buyer in [finished, named] {
+        assert!(buyer.call("get seat").starts_with("-MOVED"));
+    }
+    assert_bob_has_the_seat_and_watches_work(&mut rig);
+}
+
+#[test]
 #[should_panic(expected = "known bug:")]
 fn a_nameless_library_that_replaces_a_lost_connection_sells_no_seat_twice() {
     let mut rig = Rig::start(3);

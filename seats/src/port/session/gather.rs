@@ -40,11 +40,15 @@ impl Session {
     }
 
     /// Whether a node that is cut off must answer this request with `MOVED` to be rid of the client.
-    /// A count or a scan would take that for a partition that it need not cover.
     pub fn needs_moved(&self, sequence: u32) -> bool {
+        !self.identity.library.is_empty() && self.is_routed(sequence)
+    }
+
+    /// Whether a `MOVED` for this request would reach the client. A count or a scan takes that for a
+    /// partition that it need not cover.
+    pub(super) fn is_routed(&self, sequence: u32) -> bool {
         let is_watch = |gather: &Gather| matches!(gather.purpose, Purpose::Watch { .. });
-        !self.identity.library.is_empty()
-            && (!self.is_gathering(sequence) || self.gather.as_deref().is_some_and(is_watch))
+        !self.is_gathering(sequence) || self.gather.as_deref().is_some_and(is_watch)
     }
 
     pub fn gather(&mut self, sequence: u32, reply: &[u8], sink: &mut Sink) {
@@ -89,6 +93,8 @@ impl Session {
         let reply = decode(part)?;
         let conditions = reply.as_bytes().ok_or(UNEXPECTED)?;
         (self.is_watching, self.transaction_bytes) = (true, self.transaction_bytes + part.len());
+        // A library that gives no name may be one that follows a `MOVED` and leaves its watch here.
+        self.must_stay |= self.identity.library.is_empty();
         self.transaction.watch(slot, conditions)?;
         write::ok(out);
         Ok(())

@@ -91,6 +91,8 @@ pub(crate) struct Session {
     /// Between `MULTI` and `EXEC`.
     is_queueing: bool,
     is_watching: bool,
+    /// A `MOVED` could take the library's `EXEC` to a node that knows nothing of its `WATCH`.
+    must_stay: bool,
     refused_watches: RefusedWatches,
     watched_execs: WatchedExecs,
     transaction: Transaction,
@@ -120,6 +122,7 @@ impl Session {
             reads_stale: false,
             is_queueing: false,
             is_watching: false,
+            must_stay: false,
             refused_watches: RefusedWatches::default(),
             watched_execs: WatchedExecs::default(),
             transaction: Transaction::default(),
@@ -195,7 +198,7 @@ impl Session {
 
     fn leave_transaction(&mut self) {
         (self.is_queueing, self.is_watching, self.transaction_bytes) = (false, false, 0);
-        self.refused_watches = RefusedWatches::default();
+        (self.refused_watches, self.must_stay) = (RefusedWatches::default(), false);
     }
 
     fn own_command(&mut self, args: Args, sink: &mut Sink) -> Result<Flow, Failure> {

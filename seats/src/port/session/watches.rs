@@ -17,14 +17,12 @@ const UNSAFE_WATCHERS: [&str; 6] =
     ["ioredis", "iovalkey", "Glide", "redis-rs", "node-redis", PHPREDIS];
 /// Earlier versions of redis-py go on with a new connection when the watching one is lost or moved.
 const FIRST_SAFE_REDIS_PY: (u32, u32) = (8, 2);
-const MOVED_AFTER_REFUSAL: &str = "ERR keys have moved after a refused WATCH; send UNWATCH";
+const MOVED_SINCE_WATCH: &str = "ERR keys have moved since WATCH; send UNWATCH, and start again";
 
 /// The `WATCH`es that were refused since the last transaction ended.
 #[derive(Default)]
 pub(super) struct RefusedWatches {
     slots: BTreeSet<Option<u16>>,
-    /// A `MOVED` would take the library's `EXEC` to a node that knows of no refusal.
-    must_stay: bool,
 }
 
 impl RefusedWatches {
@@ -61,14 +59,11 @@ impl Session {
         if let Some(protocol) = self.watched_execs.take(sequence) {
             RETRYABLE.iter().find(|code| reply.starts_with(code))?;
             write::null_array(&mut safer, protocol);
-        } else if self.refused_watches.must_stay
-            && reply.starts_with(b"-MOVED ")
-            && !self.is_gathering(sequence)
-        {
+        } else if self.must_stay && reply.starts_with(b"-MOVED ") && self.is_routed(sequence) {
             // phpredis hides the refusal, so its `EXEC` is sure to come. Others may never send one,
             // and must then be able to learn where the keys are.
-            self.refused_watches.must_stay = self.identity.library == PHPREDIS;
-            write::error(&mut safer, MOVED_AFTER_REFUSAL);
+            self.must_stay = self.identity.library == PHPREDIS;
+            write::error(&mut safer, MOVED_SINCE_WATCH);
         } else {
             return None;
         }
@@ -77,7 +72,7 @@ impl Session {
 
     pub(super) fn check_library_can_watch(&mut self) -> Result<(), Failure> {
         let Some(name) = unsafe_watcher(&self.identity) else { return Ok(()) };
-        self.refused_watches.must_stay = true;
+        self.must_stay = true;
         Err(Failure(format!(
             "ERR WATCH is refused, since {name} does not keep a connection for one caller, so \
              EXEC could run unguarded; use a script or SET IFEQ"
