@@ -2,7 +2,7 @@
 
 Rank 1. Partly fixed.
 
-A library that does not name itself, such as iovalkey or an old ioredis, can send `EXEC` on another connection than its `WATCH`. It then runs unguarded, as on Valkey, and a seat can be sold twice. No node can detect that, so use a script or `SET IFEQ` with such a library.
+A library that does not name itself, such as iovalkey, redis-rb or an old ioredis, can send `EXEC` on another connection than its `WATCH`, if it reconnects or learns of a move from another node. It then runs unguarded, as on Valkey, and a seat can be sold twice. No node can detect that, so use a script or `SET IFEQ` with such a library.
 
 **Found by** an independent tester (a model). Two ioredis buyers watched a seat, its node was drained, and each read the price. That got `MOVED`, so both
 sent `EXEC` to the new node, and both were told OK.
@@ -20,7 +20,7 @@ sent `EXEC` to the new node, and both were told OK.
 to hear. A developer meets this at the first run, and not a buyer in a failover.
 
 We deleted the first fix as needless, which was wrong. A tester (a model) found that phpredis's `watch()` returns true after an error, and that a drain then still sold a seat twice. So after the refusal, a `MOVED` is
-again replaced by an error: once for most libraries, and until its `EXEC` for phpredis.
+again replaced by an error: once for most libraries, and until its `EXEC` for phpredis. A nameless connection that is watching [gets the same](new-redis-rb-follows-moved-from-its-watch.md).
 
 **What remains** has no fix. The node that gets the stray `EXEC` sees exactly the bytes of a plain transaction, so it must refuse either every `WATCH` of nameless clients, or their plain transactions.
 

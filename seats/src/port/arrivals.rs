@@ -122,6 +122,12 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known bug:")]
+    fn a_backlog_outlasts_a_long_round_trip() {
+        assert_eq!(inherit(false, [80]), [true], "known bug: the rest is dated anew");
+    }
+
+    #[test]
     fn a_client_that_has_every_reply_begins_anew() {
         assert_eq!(inherit(true, [0]), [false]);
     }
