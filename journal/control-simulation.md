@@ -107,7 +107,7 @@ The simulator delivers an operator's commands late, but does not check their ord
 
 ## The search on 0.4.0
 
-On `69726dd`, 3 of seeds 0 to 99,999 failed. In each the cluster did not become healthy, and no check of safety failed. Both causes are in the product and are open, so the three seeds still fail.
+On `69726dd`, 3 of seeds 0 to 99,999 failed. In each the cluster did not become healthy, and no check of safety failed. Both causes were in the product. The first is fixed, and the second is open.
 
 | Seeds | What happened | Cause |
 |---|---|---|

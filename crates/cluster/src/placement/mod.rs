@@ -115,7 +115,13 @@ fn plan_even_out(
         return Err(PlanError::TooFewNodes { left, copies });
     }
     room.close_declining_nodes();
-    let draft = Draft::new(destinations(map), members.values(), stays).within(room);
+    // With so few nodes none can take a spare's place, and a copy that reached it could not leave.
+    let is_withdrawn = |&node: &NodeId| left < COPIES && map.member(node).is_some_and(is_spare);
+    let layout = map.partitions().map(|(_, partition)| {
+        let to = partition.destination();
+        if to.copies.iter().any(is_withdrawn) { partition.placement() } else { to }
+    });
+    let draft = Draft::new(layout, members.values(), stays).within(room);
     let placements = even_out::even_out(draft);
     Ok(Plan { added, removed: remove.to_vec(), evens_out: true, ..plan_for(map, placements) })
 }

@@ -1,7 +1,9 @@
 //! Moves, their cancellation, and rebuilding.
 
-use braidstream_cluster::{MemberState, Placement, Rebalance, Settings};
-use braidstream_replication::Millis;
+use std::collections::BTreeSet;
+
+use braidstream_cluster::{MemberState, Placement, Plan, Rebalance, Settings, plan_rebalance};
+use braidstream_replication::NodeId;
 
 use crate::model::{TICK, World, info};
 
@@ -273,31 +275,71 @@ fn a_new_node_that_has_died_can_be_removed_while_moves_wait_for_it() {
     }
 }
 
-/// A cluster of two adds node 2 and removes it again. The node starts `delay` ms after that.
-fn with_third_node_withdrawn(delay: Millis) -> World {
+/// A cluster of two has added the nodes `new`, which have not started, and plans to remove them.
+fn withdrawing(new: &[NodeId]) -> (World, Plan) {
     let mut world = World::running(2, 4);
     world.run(2000);
-    world.rebalance(Rebalance::EvenOut { add: vec![info(2)], remove: vec![] });
+    let add = new.iter().copied().map(info).collect();
+    world.rebalance(Rebalance::EvenOut { add, remove: vec![] });
     world.run(TICK);
-    world.rebalance(Rebalance::EvenOut { add: vec![], remove: vec![2] });
-    world.run(delay);
-    world.start(2);
-    world.run(30_000);
-    world
+    let removal = Rebalance::EvenOut { add: vec![], remove: new.to_vec() };
+    let plan = plan_rebalance(&world.map, &removal).unwrap();
+    (world, plan)
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn the_removal_of_a_new_third_node_ends_though_the_node_starts() {
-    assert!(with_third_node_withdrawn(2000).map.was_removed(2));
-    let world = with_third_node_withdrawn(0);
-    assert!(world.map.was_removed(2), "known bug: node 2 was given copies, and cannot leave");
+    for (new, delay) in [(&[2][..], 0), (&[2], 2000), (&[2, 3], 0)] {
+        let (mut world, plan) = withdrawing(new);
+        world.apply(plan.into());
+        world.run(delay);
+        new.iter().for_each(|&node| world.start(node));
+        world.settle();
+        assert!(new.iter().all(|&node| world.map.was_removed(node)));
+        assert_eq!([0, 1].map(|node| world.copies_on(node)), [4; 2]);
+    }
+}
+
+#[test]
+fn the_removal_of_a_new_third_node_ends_though_another_node_is_replaced_at_once() {
+    for replaced in [0, 1] {
+        let (mut world, plan) = withdrawing(&[2]);
+        world.kill(replaced);
+        world.run_until(2000, |world| !world.map.is_alive(replaced));
+        world.apply(plan.into());
+        world.rebalance(Rebalance::EvenOut { add: vec![info(3)], remove: vec![replaced] });
+        [replaced, 2, 3].into_iter().for_each(|node| world.start(node));
+        world.settle();
+        assert!(world.map.was_removed(2) && world.map.was_removed(replaced));
+    }
+}
+
+#[test]
+fn the_removal_of_a_new_third_node_is_refused_or_ends_however_late_it_commits() {
+    let mut outcomes = BTreeSet::new();
+    for ticks in 0..40 {
+        let (mut world, plan) = withdrawing(&[2]);
+        world.start(2);
+        world.run(ticks * TICK);
+        let had_copies = !world.map.member(2).unwrap().is_new;
+        world.apply(plan.into());
+        let is_accepted = world.map.member(2).unwrap().removing;
+        world.settle();
+        assert_eq!(world.map.was_removed(2), is_accepted);
+        outcomes.insert((had_copies, is_accepted));
+    }
+    assert_eq!(outcomes, [(false, true), (true, false), (true, true)].into());
 }
 
 #[test]
 fn a_removal_that_too_few_nodes_hold_up_ends_with_a_cancel_or_another_node() {
     let held_up = || {
-        let world = with_third_node_withdrawn(0);
+        let (mut world, mut plan) = withdrawing(&[2]);
+        // As a leader of 0.4.0 plans it.
+        plan.moves.clear();
+        world.apply(plan.into());
+        world.start(2);
+        world.run(30_000);
         assert!(world.map.member(2).unwrap().removing && world.copies_on(2) == 4);
         assert!(world.all_serve() && world.map.move_counts().remaining() == 0);
         world
