@@ -2,7 +2,7 @@
 
 Rank 2. Partly fixed.
 
-If a node returns with an empty disk while moves wait for memory, and the other two copies of its partitions are down or loading, it can be given those moves and pass its limit. Writes then get `OOM` until keys are deleted or the limit is raised.
+If a node returns with an empty disk while moves wait for memory, and the other two copies of its partitions are down or loading, room is kept for copies of the mean size. If those partitions are much larger, it can be given the moves and pass its limit. Writes then get `OOM` until keys are deleted or the limit is raised.
 
 At first it was enough that it returned with an empty disk: it got those copies as well as its own. With few partitions it could pass its limit, and most writes then got `OOM` until keys were deleted or the limit was raised.
 
@@ -26,7 +26,15 @@ At first it was enough that it returned with an empty disk: it got those copies 
 
 **Cost.** Copies under 1/128 of the limit count at their nodes' mean size. If their sizes differ much, a node that is behind can seem somewhat fuller or emptier than it will be. The Raft leader's version decides, so one of 0.4.0 still has the fault.
 
-**What remains.** A second tester (a model) stopped two other nodes of eight meanwhile. The emptied node then passed its limit in 3 runs of 3 at 88%, as on 0.4.0. A partition's size is taken from its loaded copies, and the only one was the empty one.
-To hold back moves while a size is unknown [was tried, and undone](new-restart-frees-kept-room.md). `a_node_with_an_empty_disk_keeps_its_room_while_the_other_copies_load` is expected to fail.
+**With the other copies down.** A second tester (a model) stopped two other nodes of eight meanwhile. The emptied node then passed its limit in 3 runs of 3 at 88%, as on 0.4.0. A partition's size was taken from its loaded copies, and the only one was the empty one.
+
+Now the mean size on the other nodes stands in, until a loaded copy is the active or answers the election with a branch. The mean leaves out the partition's own nodes, since the emptied one would pull it down.
+A developer (a model) repeated the case on real nodes at 87%. The node ended at 102% without this change and at 87% with it, in 2 runs each.
+
+That takes room only from the node with the empty copy, so other moves and rebuilds go on. To hold back all moves while a size is unknown [was tried, and undone](new-restart-frees-kept-room.md).
+
+**What remains.** No running node knows the size of such a partition, so too little is kept for one that is larger than the mean. A copy that came back old or partly filled counts at its own size.
+The first has been shown only in the controller's model, where `a_node_with_an_empty_disk_keeps_the_room_for_a_large_copy_while_the_others_load` is expected to fail. The second is read from the code.
 
 **Tests.** `a_node_that_returns_with_an_empty_disk_stays_within_its_limit` in `tests/memory/moves.rs` runs real nodes, and 0.4.0 reaches 108% in it. In `crates/cluster/tests/cluster/memory.rs`, `a_node_with_an_empty_disk_keeps_the_room_for_its_own_copies` fails without the fix, and `a_node_that_is_behind_is_given_the_moves_that_fit_beside_its_own_copies` shows that moves go on.
+`a_node_with_an_empty_disk_keeps_its_room_while_the_other_copies_load` fails without the mean, and `rebuilds_go_on_beside_an_empty_copy_whose_size_no_node_knows` shows that it stops no rebuild that fits.

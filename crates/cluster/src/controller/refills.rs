@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use braidstream_replication::{Millis, NodeId, PartitionId};
+use braidstream_replication::{Assignment, Millis, NodeId, PartitionId};
 
 use super::spares::Spares;
 use super::view::View;
+use crate::Partition;
 
 #[derive(Default)]
 pub(super) struct Refills {
@@ -32,13 +33,13 @@ impl Refills {
         let mut totals = BTreeMap::<NodeId, (u64, u64)>::new();
         for (id, partition) in view.map.partitions() {
             let loaded = partition.assignment.copies.iter().filter(|&&node| view.is_loaded(node));
-            let size = loaded.clone().map(|&node| spares.size_on(view, node, id)).max();
+            let size = full_size(view, &spares, id, partition);
             let takes = |node| view.vitals(node).is_some_and(|it| !it.space.declined.contains(&id));
             for &node in loaded.filter(|&&node| takes(node)) {
                 let (all, behind) = totals.entry(node).or_default();
-                *all += size.unwrap_or(0);
+                *all += size;
                 if self.is_behind(view, node, id) {
-                    *behind += size.unwrap_or(0);
+                    *behind += size;
                 }
             }
         }
@@ -51,4 +52,17 @@ impl Refills {
     fn is_behind(&self, view: &View, node: NodeId, id: PartitionId) -> bool {
         self.behind.get(&id).and_then(|it| it.get(&node)).is_some_and(|&until| view.now < until)
     }
+}
+
+/// What a copy takes once it has caught up. While the only ones that have loaded may be empty, the
+/// other nodes' mean stands in: an emptied node would pull it down.
+fn full_size(view: &View, spares: &Spares, id: PartitionId, partition: &Partition) -> u64 {
+    let Assignment { copies, epoch, .. } = &partition.assignment;
+    let loaded = copies.iter().copied().filter(|&node| view.is_loaded(node));
+    let size = loaded.clone().map(|node| spares.size_on(view, node, id)).max().unwrap_or(0);
+    let is_filled = |node| {
+        partition.active() == Some(node)
+            || view.position(id, *epoch, node).is_some_and(|it| it.branch_epoch > 0)
+    };
+    if loaded.clone().any(is_filled) { size } else { size.max(spares.mean_size_without(copies)) }
 }

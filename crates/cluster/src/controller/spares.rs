@@ -10,6 +10,8 @@ use super::view::View;
 pub(super) struct Spares {
     headroom: BTreeMap<NodeId, u64>,
     usual_sizes: BTreeMap<NodeId, u64>,
+    /// The bytes and the number of copies on each node that has loaded.
+    loads: BTreeMap<NodeId, (u64, usize)>,
     /// Stands in for a copy whose node is down or loading, and so names no sizes.
     mean_size: u64,
     /// The bytes of the copies that fitted.
@@ -28,8 +30,8 @@ impl Spares {
         let loaded = view.nodes.keys().filter(|&&node| view.is_loaded(node));
         let loaded = Vec::from_iter(loaded.filter_map(|&it| Some((it, &view.vitals(it)?.space))));
         let usual_sizes = loaded.iter().map(|&(node, it)| (node, it.usual_size(copies_on(node))));
-        let count: usize = loaded.iter().map(|&(node, _)| copies_on(node)).sum();
-        let mean_size = loaded.iter().map(|(_, it)| it.used).sum::<u64>() / count.max(1) as u64;
+        let loads = loaded.iter().map(|&(node, it)| (node, (it.used, copies_on(node)))).collect();
+        let mean_size = mean_size(&loads, &[]);
         let headroom_of = |node| {
             let unloaded = if view.is_loaded(node) { 0 } else { copies_on(node) as u64 };
             view.vitals(node).map_or(0, |it| it.space.headroom).saturating_sub(unloaded * mean_size)
@@ -41,6 +43,7 @@ impl Spares {
                 .map(|it| (it, headroom_of(it)))
                 .collect(),
             usual_sizes: usual_sizes.collect(),
+            loads,
             mean_size,
             taken: BTreeMap::new(),
             are_overfilled: false,
@@ -50,6 +53,10 @@ impl Spares {
     pub fn size_on(&self, view: &View, node: NodeId, id: PartitionId) -> u64 {
         let large = view.vitals(node).and_then(|vitals| vitals.space.large.get(&id));
         large.or(self.usual_sizes.get(&node)).copied().unwrap_or(self.mean_size)
+    }
+
+    pub fn mean_size_without(&self, nodes: &[NodeId]) -> u64 {
+        mean_size(&self.loads, nodes)
     }
 
     /// They take turns, unless one lacks the room.
@@ -66,4 +73,9 @@ impl Spares {
         }
         Some(node)
     }
+}
+
+fn mean_size(loads: &BTreeMap<NodeId, (u64, usize)>, left_out: &[NodeId]) -> u64 {
+    let loads = loads.iter().filter(|(node, _)| !left_out.contains(node)).map(|(_, load)| load);
+    loads.clone().map(|it| it.0).sum::<u64>() / loads.map(|it| it.1).sum::<usize>().max(1) as u64
 }

@@ -118,30 +118,72 @@ fn a_node_with_an_empty_disk_keeps_the_room_for_its_own_copies() {
     assert_eq!(copies_after_restart(true), 24, "moves took the room of its own copies");
 }
 
+/// How many copies node 0 has in the end, if it restarts while moves wait and nodes 1 and 2 load.
+fn copies_after_restart_beside_loading(mut world: World, is_emptied: bool) -> u64 {
+    world.run(200);
+    world.rebalance(even_out(&[], &[7]));
+    world.run(2000);
+    (0..3).for_each(|node| world.kill(node));
+    if is_emptied {
+        world.node(0).disk.clear();
+    }
+    world.stalled.insert(0);
+    world.start(0);
+    [1, 2].into_iter().for_each(|node| world.start_loading(node, 3000));
+    world.run(4000);
+    world.stalled.clear();
+    world.run(5000);
+    assert!(world.all_serve());
+    world.copies_on(0)
+}
+
+fn eight_full_nodes() -> World {
+    let mut world = World::running(8, 64);
+    world.limits.extend((0..8).map(|node| (node, 27)));
+    world
+}
+
+#[test]
+fn a_node_with_an_empty_disk_keeps_its_room_while_the_other_copies_load() {
+    for (is_emptied, are_copies_large) in [(false, false), (true, false), (true, true)] {
+        let mut world = eight_full_nodes();
+        world.are_copies_large = are_copies_large;
+        let copies = copies_after_restart_beside_loading(world, is_emptied);
+        assert_eq!(copies, 24, "moves took the room of its own copies");
+    }
+}
+
 #[test]
 #[should_panic(expected = "known bug:")]
-fn a_node_with_an_empty_disk_keeps_its_room_while_the_other_copies_load() {
-    let copies_after_restart = |is_emptied: bool| {
-        let mut world = World::running(8, 64);
-        world.limits.extend((0..8).map(|node| (node, 27)));
-        world.run(200);
-        world.rebalance(even_out(&[], &[7]));
-        world.run(2000);
-        (0..3).for_each(|node| world.kill(node));
-        if is_emptied {
-            world.node(0).disk.clear();
-        }
-        world.stalled.insert(0);
-        world.start(0);
-        [1, 2].into_iter().for_each(|node| world.start_loading(node, 3000));
-        world.run(4000);
-        world.stalled.clear();
-        world.run(5000);
-        assert!(world.all_serve());
-        world.copies_on(0)
+fn a_node_with_an_empty_disk_keeps_the_room_for_a_large_copy_while_the_others_load() {
+    let copies_after_restart = |is_emptied| {
+        let mut world = eight_full_nodes();
+        let is_shared = |it: &Partition| (0..3).all(|node| it.assignment.is_held_by(node));
+        let (id, _) = world.map.partitions().find(|(_, it)| is_shared(it)).unwrap();
+        world.weights.insert(id, 4);
+        world.limits.extend((0..3).map(|node| (node, 30)));
+        copies_after_restart_beside_loading(world, is_emptied)
     };
     assert_eq!(copies_after_restart(false), 24);
-    assert_eq!(copies_after_restart(true), 24, "known bug: moves took the room of its own copies");
+    assert_eq!(copies_after_restart(true), 24, "known bug: the mean size kept too little room");
+}
+
+#[test]
+fn rebuilds_go_on_beside_an_empty_copy_whose_size_no_node_knows() {
+    let mut world = soon_rebuilding(8, 64);
+    world.limits.extend((0..8).map(|node| (node, 70)));
+    world.run(200);
+    (0..3).for_each(|node| world.kill(node));
+    world.node(0).disk.clear();
+    world.start(0);
+    world.run(10_000);
+    assert!(!world.all_serve() && world.controller.health().lacking_room.is_empty());
+    let mut not_rebuilt = Vec::from_iter((1..3).flat_map(|node| world.map.partitions_using(node)));
+    not_rebuilt.retain(|&id| world.serves(id));
+    assert!(not_rebuilt.is_empty(), "{not_rebuilt:?}");
+    assert!(world.map.partitions_using(0).count() > 24);
+    (1..3).for_each(|node| world.start(node));
+    world.run_until(5000, World::all_serve);
 }
 
 #[test]
