@@ -251,6 +251,32 @@ fn forcing_beside_a_wiped_copy_and_one_that_was_never_filled_loses_nothing() {
 }
 
 #[test]
+fn a_copy_that_was_never_filled_looks_like_a_wiped_one_that_had_the_last_writes() {
+    let after_wipes = |is_filled: bool| {
+        let mut world = World::new(3, 1, Settings::default(), 0);
+        world.write_rate = 0.0;
+        world.stalled.extend((!is_filled).then_some(1));
+        (0..3).for_each(|node| world.start(node));
+        world.run(500);
+        world.stalled.insert(2);
+        world.write_rate = 1.0;
+        world.run(50);
+        if is_filled {
+            world.node(1).disk.clear();
+        }
+        world.node(0).disk.clear();
+        (0..2).for_each(|node| world.start(node));
+        assert_waits(&mut world, WaitReason::CopiesLost, &[0, 1]);
+        let answers = [0, 1, 2].map(|node| world.node(node).disk[&0].position());
+        let is_whole = world.committed[0].0.len() as u64 <= answers[2].seqno;
+        ((world.partition(0).clone(), answers), is_whole)
+    };
+    let (one_wiped, two_wiped) = (after_wipes(false), after_wipes(true));
+    assert_eq!(one_wiped.0, two_wiped.0);
+    assert!(one_wiped.1 && !two_wiped.1);
+}
+
+#[test]
 fn copies_that_are_all_behind_a_committed_epoch_wait_for_the_operator() {
     let gone_back = || {
         let mut world = World::running(3, 1);
