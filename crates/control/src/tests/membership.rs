@@ -52,10 +52,10 @@ fn every_node_registers_and_follows_the_map() {
 fn a_force_that_a_change_overtakes_says_that_a_part_may_be_done() {
     let mut cluster = Cluster::new(8, 0);
     cluster.start_all(0..8);
-    let leader = cluster.leader();
-    let dead = [cluster.all_but(&[leader])[0], 5, 6, 7];
+    let dead = [cluster.all_but(&[cluster.leader()])[0], 5, 6, 7];
     dead.iter().for_each(|&id| cluster.kill(id));
     let force_when_listed = || {
+        let leader = cluster.leader();
         let plan =
             cluster.on(leader, Control::plan_force).ok().filter(|it| it.uncounted == dead)?;
         let ticket = cluster.on(leader, Control::ticket).ok()?;
@@ -71,6 +71,7 @@ fn a_force_that_a_change_overtakes_says_that_a_part_may_be_done() {
         answer.err().filter(|it| *it != RequestError::PlanChanged)
     };
     assert_eq!(eventually("it is tried", force_when_listed), RequestError::PartlyForced);
+    let leader = cluster.leader();
     eventually("the rest is done", || (!cluster.map(leader).counts(6)).then_some(()));
 }
 

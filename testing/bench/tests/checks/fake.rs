@@ -43,6 +43,10 @@ pub struct State {
     pub down: [bool; 2],
     /// A node that hangs takes requests and never answers.
     pub hangs: [bool; 2],
+    /// Whether a node has run a command as the active one.
+    pub has_served: [bool; 2],
+    /// Whether a node that hangs has taken a write.
+    pub has_swallowed_a_write: bool,
 }
 
 #[derive(Clone)]
@@ -82,6 +86,8 @@ impl Fake {
         loop {
             let count = stream.read(&mut chunk).ok().filter(|&count| count > 0)?;
             if self.state().hangs[node] {
+                let is_write = chunk[..count].windows(3).any(|it| it == b"SET");
+                self.state().has_swallowed_a_write |= is_write;
                 continue;
             }
             input.extend_from_slice(&chunk[..count]);
@@ -156,6 +162,7 @@ impl State {
             return Some(());
         }
         self.requests += 1;
+        self.has_served[node] = true;
         let is_read = commands[0][0].ends_with(b"GET");
         if is_read && !self.has_been_read && self.quirk == Quirk::ForgetsAllAtTheEnd {
             self.keys.clear();

@@ -2,11 +2,13 @@
 
 mod fake;
 
+use std::sync::mpsc;
 use std::thread::{scope, sleep};
 use std::time::Duration;
 
 use braidstream_bench::WorkloadName::{Counter, LargeValues, MostlyReads, OnSale, Plain};
-use braidstream_bench::{Fault, Load, Options, Report, WorkloadName};
+use braidstream_bench::{Fault, Load, Options, Report, Second, WorkloadName};
+use braidstream_local::until;
 use fake::{Fake, Quirk};
 
 fn options(fake: &Fake, workload: WorkloadName) -> Options {
@@ -24,6 +26,13 @@ fn run_each<const N: usize>(quirk: Quirk, workloads: [WorkloadName; N]) -> [Repo
     scope(|scope| {
         workloads.map(|workload| scope.spawn(move || run(workload))).map(|run| run.join().unwrap())
     })
+}
+
+/// Returns once the load has followed.
+fn move_to_node_1(fake: &Fake) {
+    fake.state().active = 1;
+    until("node 1 gets requests", || fake.state().has_served[1]);
+    sleep(Duration::from_millis(500));
 }
 
 #[track_caller]
@@ -94,8 +103,7 @@ fn the_load_follows_a_move_and_then_a_failover() {
     let fake = Fake::start(Quirk::None);
     let load = start(Options { duration: 600, ..options(&fake, OnSale) });
     sleep(Duration::from_millis(300));
-    fake.state().active = 1;
-    sleep(Duration::from_millis(500));
+    move_to_node_1(&fake);
     fake.state().down[1] = true;
     sleep(Duration::from_millis(600));
     fake.state().active = 0;
@@ -110,12 +118,14 @@ fn the_load_follows_a_move_and_then_a_failover() {
 #[test]
 fn a_node_that_hangs_is_left_once_it_has_lost_its_slots() {
     let fake = Fake::start(Quirk::None);
-    let load = start(Options { duration: 2, ..options(&fake, OnSale) });
-    for (pause_ms, hangs, active) in [(100, false, 1), (500, true, 0)] {
-        sleep(Duration::from_millis(pause_ms));
-        let mut state = fake.state();
-        (state.hangs[1], state.active) = (hangs, active);
-    }
+    let load = start(Options { duration: 600, ..options(&fake, OnSale) });
+    sleep(Duration::from_millis(100));
+    move_to_node_1(&fake);
+    fake.state().hangs[1] = true;
+    until("a write waits at node 1", || fake.state().has_swallowed_a_write);
+    fake.state().active = 0;
+    sleep(Duration::from_secs(1));
+    load.stop();
     let report = load.finish().unwrap();
     report.verdict().unwrap();
     assert_eq!(Vec::from_iter(report.total.errors.keys()), [&Fault::ConnectionLost], "{report}");
@@ -150,7 +160,13 @@ fn a_stall_counts_against_the_requests_that_were_due_during_it() {
 #[test]
 fn a_lagging_replica_shows_in_the_report() {
     let fake = Fake::start(Quirk::Lags);
-    let report = start(Options { duration: 2, ..options(&fake, OnSale) }).finish().unwrap();
+    let (sender, lags) = mpsc::channel();
+    let note = move |second: &Second| second.lag_ms.values().for_each(|&ms| _ = sender.send(ms));
+    let load = Load::start(Options { duration: 600, ..options(&fake, OnSale) }, note).unwrap();
+    // A busy machine can keep the probes from running for a second or two.
+    until("a probe sees the lag", || lags.try_iter().any(|ms| ms > 150.0));
+    load.stop();
+    let report = load.finish().unwrap();
     assert!(report.max_lag_ms[&fake.address(1)] > 150.0, "{report}");
 }
 
@@ -158,7 +174,11 @@ fn a_lagging_replica_shows_in_the_report() {
 fn runs_with_different_seeds_merge_and_a_used_seed_is_refused() {
     let fake = Fake::start(Quirk::None);
     let seeded = |seed| Options { seed: Some(seed), ..options(&fake, OnSale) };
-    let [mut merged, other] = [start(seeded(1)), start(seeded(2))].map(|run| run.finish().unwrap());
+    let [mut merged, mut other] = [1, 2].map(|it| start(seeded(it))).map(|it| it.finish().unwrap());
+    // How far apart they really started is up to the machine.
+    other.started_unix_ms = merged.started_unix_ms + 1_000;
+    assert!(merged.merge(&other).unwrap_err().to_string().contains("started 1000 ms apart"));
+    other.started_unix_ms -= 1;
     let writes = merged.total.writes + other.total.writes;
     merged.merge(&serde_json::from_str(&serde_json::to_string(&other).unwrap()).unwrap()).unwrap();
     merged.verdict().unwrap();
