@@ -45,6 +45,8 @@ pub struct State {
     pub hangs: [bool; 2],
     /// Whether a node has run a command as the active one.
     pub has_served: [bool; 2],
+    /// Whether a node that is down has hung up on a request.
+    pub has_hung_up: bool,
     /// Whether a node that hangs has taken a write.
     pub has_swallowed_a_write: bool,
 }
@@ -114,6 +116,7 @@ impl State {
         transaction: &mut Option<Vec<Words>>,
         out: &mut Vec<u8>,
     ) -> Option<()> {
+        self.has_hung_up |= self.down[node] && words[0] != b"CLUSTER";
         (!self.down[node]).then_some(())?;
         match (&words[0][..], &mut *transaction) {
             (b"PING" | b"READONLY", _) => write::ok(out),

@@ -105,6 +105,7 @@ fn the_load_follows_a_move_and_then_a_failover() {
     sleep(Duration::from_millis(300));
     move_to_node_1(&fake);
     fake.state().down[1] = true;
+    until("the load meets the outage", || fake.state().has_hung_up);
     sleep(Duration::from_millis(600));
     fake.state().active = 0;
     load.stop();
