@@ -63,10 +63,13 @@ fn a_force_that_a_change_overtakes_says_that_a_part_may_be_done() {
         let revision = cluster.map(leader).member(7)?.revision;
         let change = Command::SetState { node: 7, revision, state: MemberState::Down };
         let order = Question::Order(ticket, Order::Force(plan));
-        // The change is logged first, and cannot commit before the force has been planned.
-        let both = cluster.on(leader, async |it| {
-            tokio::join!(biased; leading.commit(change), leading.answer(&it.node, order))
-        });
+        // The change is logged first, and cannot commit before the force has been planned,
+        // since a task has the node's only worker.
+        let node = cluster.control(leader).node.clone();
+        let both = async move {
+            tokio::join!(biased; leading.commit(change), leading.answer(&node, order))
+        };
+        let both = cluster.on(leader, async |_| tokio::spawn(both).await).unwrap();
         let Reply::Leader { answer, .. } = both.1 else { return None };
         answer.err().filter(|it| *it != RequestError::PlanChanged)
     };
