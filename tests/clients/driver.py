@@ -19,7 +19,7 @@ from redis.crc import key_slot
 from ledger import Event, audit, errors, holders, recovered_at
 from live_map import LiveMap
 from nodes import HOST, Nodes, free_base_port
-from processes import PATIENCE_S, process, require, run, wait_until
+from processes import PATIENCE_S, ask, process, require, run, wait_until
 
 HERE = Path(__file__).resolve().parent
 SHUFFLED, SHUFFLES = 32, 3
@@ -171,9 +171,7 @@ def expect_shunning(nodes: Nodes, node: int) -> Iterator[None]:
     with process(["php", str(HERE / "one_client.php"), HOST, str(port)]) as child:
 
         def expect(key: str, wanted: str) -> None:
-            assert child.stdin and child.stdout
-            print(key, file=child.stdin, flush=True)
-            reply = child.stdout.readline().strip()
+            reply = ask(child, key)
             require([] if reply == wanted else [f"phpredis said {reply!r}, not {wanted!r}"])
 
         key = show_on_node(port, node, "shunned")
@@ -188,6 +186,29 @@ def expect_shunning(nodes: Nodes, node: int) -> Iterator[None]:
     print("known bug: phpredis threw once when the killed node returned")
 
 
+def expect_frozen_seed_to_throw(port: int) -> None:
+    """Known bug: phpredis asks a seed at random, and tries no other after a timeout."""
+    live, frozen = f"{HOST}:{port}", f"{HOST}:{port + FROZEN_NODE}"
+    with process(["php", str(HERE / "new_client.php")]) as child:
+        what = "phpredis to throw; if that known bug is gone, expect it no longer"
+        wait_until(what, lambda: "socket error" in ask(child, f"{live} {frozen}"))
+        wait_until("phpredis to start from the live seed", lambda: ask(child, live) == "OK")
+    print("known bug: a new phpredis client threw, though one of its seeds was live")
+
+
+@contextmanager
+def expect_moved_pipeline(port: int, node: int) -> Iterator[None]:
+    """Known bug: node-redis raises a pipeline's `MOVED`. The body drains `node`."""
+    key = show_on_node(port, node, "pipelined")
+    with process(["node", str(HERE / "node/one-pipeline.js"), HOST, str(port)]) as child:
+        wait_until("node-redis's pipeline to run", lambda: ask(child, key) == "OK")
+        yield
+        reply = ask(child, key)
+        require([] if "MOVED" in reply else [f"node-redis said {reply!r}, and raised no MOVED"])
+        wait_until("node-redis's pipeline to run again", lambda: ask(child, key) == "OK")
+    print("known bug: node-redis raised MOVED for a pipeline")
+
+
 def map_on_node(port: int, node: int, name: str, recheck_s: float) -> LiveMap:
     """A seat map of a new show on that node."""
     live_map = LiveMap(lambda: connect(port), show_on_node(port, node, name), recheck_s)
@@ -200,9 +221,10 @@ def check_seat_maps(nodes: Nodes) -> None:
     # This one would wait too long to pass by reading again, so it needs the events.
     map_on_node(port, 0, "steady", recheck_s=10 * PATIENCE_S)
     live_map = map_on_node(port, 0, "moved", recheck_s=1)
-    nodes.admin("drain", 0)
     slot = key_slot(live_map.show.encode())
-    require(["the show did not move"] if ports_by_slot(port)[slot] == port else [])
+    with expect_moved_pipeline(port, 0):
+        nodes.admin("drain", 0)
+        require(["the show did not move"] if ports_by_slot(port)[slot] == port else [])
     live_map.exercise(wait_until)
     nodes.admin("drain", "--undo", 0)
     wait_until("the show to move back", lambda: ports_by_slot(port)[slot] == port)
@@ -264,6 +286,8 @@ def main() -> None:
 
         freeze = partial(nodes.signal, FROZEN_NODE, signal.SIGSTOP)
         fail("freeze", FROZEN_NODE, freeze, FREEZE_LIMIT_S)
+        if "phpredis" in libraries:
+            expect_frozen_seed_to_throw(port)
         nameless = start(["nameless-phpredis"] if "phpredis" in libraries else [])
         nodes.signal(FROZEN_NODE, signal.SIGCONT)
         wait_for_return(nodes, FROZEN_NODE)

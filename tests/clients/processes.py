@@ -42,3 +42,9 @@ def process(
     finally:
         child.kill()
         child.wait()
+
+
+def ask(child: "subprocess.Popen[str]", line: str) -> str:
+    assert child.stdin and child.stdout
+    print(line, file=child.stdin, flush=True)
+    return str(child.stdout.readline()).strip()
