@@ -1,6 +1,6 @@
 //! Clients that never read do not keep the memory for large replies from those that do.
 
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
@@ -27,6 +27,16 @@ fn assert_served(reader: &mut Connection) {
     assert!(!matches!(reply, Value::Error(_)), "a client that reads was refused");
 }
 
+/// Returns once a large reply has begun to arrive, and reads none of it.
+fn ask(rig: &Rig) -> Connection {
+    let other = connect(&rig.addresses()[0]);
+    other.stream().write_all(b"GET theirs\r\n").unwrap();
+    while let Err(error) = other.stream().peek(&mut [0]) {
+        assert_eq!(error.kind(), ErrorKind::Interrupted);
+    }
+    other
+}
+
 #[test]
 fn clients_that_never_read_cost_another_no_large_reply() {
     let (rig, mut reader) = node_with_large_values();
@@ -43,21 +53,15 @@ fn clients_that_never_read_cost_another_no_large_reply() {
 #[test]
 fn clients_that_leave_one_reply_unread_are_closed_when_another_needs_the_memory() {
     let (rig, mut reader) = node_with_large_values();
-    let leave_a_reply_unread = || {
-        let other = connect(&rig.addresses()[0]);
-        other.stream().write_all(b"GET theirs\r\n").unwrap();
-        other.stream().peek(&mut [0]).unwrap();
-        other
-    };
     // While the memory lasts, a client may take its time.
-    let mut slow = leave_a_reply_unread();
+    let mut slow = ask(&rig);
     std::thread::sleep(Duration::from_secs(1));
     assert_served(&mut reader);
     assert_eq!(slow.receive().unwrap().as_str().map(str::len), Some(VALUE_BYTES));
 
     let mut others = Vec::new();
     for _ in 0..64 {
-        others.push(leave_a_reply_unread());
+        others.push(ask(&rig));
         assert_served(&mut reader);
     }
     assert!(others[0].receive().is_err(), "it got a part of its reply, and must get no more");
@@ -67,15 +71,9 @@ fn clients_that_leave_one_reply_unread_are_closed_when_another_needs_the_memory(
 #[should_panic(expected = "known bug:")]
 fn a_client_that_reads_slowly_is_not_closed_when_another_needs_the_memory() {
     let (rig, mut reader) = node_with_large_values();
-    let ask = || {
-        let other = connect(&rig.addresses()[0]);
-        other.stream().write_all(b"GET theirs\r\n").unwrap();
-        other.stream().peek(&mut [0]).unwrap();
-        other
-    };
-    let (slow, mut read) = (ask(), 0);
+    let (slow, mut read) = (ask(&rig), 0);
     std::thread::scope(|scope| {
-        let shortage = scope.spawn(|| Vec::from_iter((0..64).map(|_| ask())));
+        let shortage = scope.spawn(|| Vec::from_iter((0..64).map(|_| ask(&rig))));
         while !shortage.is_finished() {
             read += slow.stream().read(&mut [0; 500]).unwrap_or(0);
             std::thread::sleep(Duration::from_millis(20));

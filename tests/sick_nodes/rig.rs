@@ -8,7 +8,7 @@ use std::time::Duration;
 use braidstream_bench::{Load, Options};
 use braidstream_chaos::lab::Lab;
 use braidstream_config::Config;
-use braidstream_local::Plan;
+use braidstream_local::{Plan, Turn};
 use braidstream_runtime::admin::ClusterStatus;
 use tempfile::TempDir;
 
@@ -19,10 +19,15 @@ pub struct Rig {
     pub lab: Lab,
     load: Load,
     _folder: TempDir,
+    _turn: Turn,
 }
 
 impl Rig {
     pub fn start(nodes: u32, edit: fn(&mut Config)) -> Self {
+        Self::in_turn(Turn::shared(), nodes, edit)
+    }
+
+    pub fn in_turn(turn: Turn, nodes: u32, edit: fn(&mut Config)) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let plan = Plan::new(BINARY, folder.path());
         let mut lab = Lab::open(Plan { nodes: Some(nodes), partitions: Some(32), ..plan }).unwrap();
@@ -31,7 +36,7 @@ impl Rig {
         lab.cluster.wait_until(PATIENCE, |it| it.is_settled() && it.raft_leader.is_some()).unwrap();
         let node = lab.cluster.client_address(0);
         let options = Options { node, rate: Some(500), duration: 600, ..Options::default() };
-        Self { load: Load::start(options, |_| {}).unwrap(), lab, _folder: folder }
+        Self { load: Load::start(options, |_| {}).unwrap(), lab, _folder: folder, _turn: turn }
     }
 
     pub fn status(&self) -> ClusterStatus {

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use braidstream_bench::client::{Client, hash_tags};
 use braidstream_chaos::lab::Knob;
 use braidstream_chaos::lab::network::{Path, Plane, Trouble};
+use braidstream_local::Turn;
 use braidstream_runtime::admin::ClusterStatus;
 use braidstream_seats::resp::Value;
 
@@ -62,7 +63,8 @@ fn write_in_turn(
 /// Connections write large values to some of node 0's partitions, and buyers to its others.
 fn only_the_heavy_writers_wait(partitions: usize, connections: usize, value_bytes: usize) {
     const RATE: u32 = 5_000_000;
-    let rig = Rig::start(3, |_| {});
+    // Other tests would share its disk and its proxies' threads, and a late commit is `AMBIGUOUS`.
+    let rig = Rig::in_turn(Turn::alone(), 3, |_| {});
     let epochs = |status: &ClusterStatus| {
         Vec::from_iter(status.map.partitions().map(|(_, partition)| partition.assignment.epoch))
     };
