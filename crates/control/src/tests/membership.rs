@@ -20,16 +20,18 @@ fn add(cluster: &Cluster, ids: &[NodeId]) {
 
 /// These nodes have no data path, so no move ever ends. Forced elections put the copies there instead.
 fn give_copies(cluster: &Cluster, ids: &[NodeId]) {
-    let leader = cluster.leader();
-    let map = cluster.map(leader);
-    let steps = map.partitions().map(|(partition, entry)| PartitionStep {
-        partition,
-        epoch: entry.assignment.epoch,
-        step: Step::Force { copies: ids.iter().copied().collect() },
+    eventually("a leader commits the elections", || {
+        let leader = cluster.leader();
+        let map = cluster.map(leader);
+        let steps = map.partitions().map(|(partition, entry)| PartitionStep {
+            partition,
+            epoch: entry.assignment.epoch,
+            step: Step::Force { copies: ids.iter().copied().collect() },
+        });
+        let command = Command::Steps(steps.collect());
+        let leading = cluster.control(leader).node.leader.lock().clone()?;
+        cluster.on(leader, async |_| leading.commit(command).await).ok()
     });
-    let command = Command::Steps(steps.collect());
-    let leading = cluster.control(leader).node.leader.lock().clone().unwrap();
-    cluster.on(leader, async |_| leading.commit(command).await).unwrap();
 }
 
 #[test]
