@@ -17,9 +17,6 @@ use crate::rig::PATIENCE;
 const DIALS_AT_ONCE: usize = 500;
 /// Making a deep crowd's first requests can take a second, which the node must not spend idle.
 const SENDS_AT_ONCE: usize = 16 << 10;
-/// A thread's CPU clock also counts interrupts and some of a host's stalls, so the limit on time
-/// can stop any script. It then had no effect, and is a refusal like the others.
-const MAX_STOPPED_SCRIPTS: usize = 10;
 
 #[derive(Clone, Copy)]
 pub enum Pace {
@@ -188,7 +185,7 @@ impl Sockets {
         // A connection is here once for each request that it has room for.
         let mut free = VecDeque::from_iter((0..places).map(|place| place % self.pipelines.len()));
         let (mut due, mut paced_until) = (VecDeque::new(), Instant::now());
-        let (mut to_send, mut serial, mut stopped) = (Vec::new(), 0, 0);
+        let (mut to_send, mut serial) = (Vec::new(), 0);
         loop {
             let (mut waits, mut errors) = (Vec::new(), 0);
             self.receive(|index, Answer { request: due_at, reply, .. }| {
@@ -198,15 +195,7 @@ impl Sockets {
                 };
                 let text = String::from_utf8_lossy(text);
                 let expected = ["TRYAGAIN", "AMBIGUOUS", "MOVED"];
-                if text.starts_with("ERR Script exceeded its limit of") {
-                    stopped += 1;
-                    assert!(stopped <= MAX_STOPPED_SCRIPTS, "the crowd keeps getting: {text}");
-                } else {
-                    assert!(
-                        expected.iter().any(|it| text.starts_with(it)),
-                        "the crowd got: {text}"
-                    );
-                }
+                assert!(expected.iter().any(|it| text.starts_with(it)), "the crowd got: {text}");
                 errors += 1;
                 to_send.push((index, due_at));
             })?;
