@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use braidstream_chaos::lab::Lab;
-use braidstream_chaos::lab::network::Trouble;
+use braidstream_chaos::lab::network::{Plane, Trouble};
 use braidstream_seats::resp::Connection;
 
 use crate::rig::{PATIENCE, Rig, Wire, until};
@@ -27,6 +27,15 @@ fn a_node_that_starts_before_the_others_gives_out_no_empty_map() {
 
 #[test]
 fn a_node_that_is_cut_off_sends_its_clients_away() {
+    check_that_clients_are_sent_away(&[Plane::Link, Plane::Control]);
+}
+
+#[test]
+fn a_node_that_has_lost_only_its_control_connections_sends_its_clients_away() {
+    check_that_clients_are_sent_away(&[Plane::Control]);
+}
+
+fn check_that_clients_are_sent_away(planes: &[Plane]) {
     let (_folder, lab) = three_nodes_behind_proxies();
     let [mut cut_off, mut other] = [0, 1]
         .map(|node| Wire(Connection::connect(lab.cluster.client_address(node), PATIENCE).unwrap()));
@@ -36,7 +45,7 @@ fn a_node_that_is_cut_off_sends_its_clients_away() {
     let mut library = Wire(Connection::connect(lab.cluster.client_address(0), PATIENCE).unwrap());
     assert_eq!(library.call("client setinfo lib-name node-redis"), "OK");
 
-    lab.network.trouble(Trouble::Cut, |path| path.touches(0));
+    lab.network.trouble(Trouble::Cut, |path| path.touches(0) && planes.contains(&path.plane));
     let cut_at = Instant::now();
     until("the others take over", || {
         let reply = other.call(&write);

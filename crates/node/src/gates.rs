@@ -34,6 +34,10 @@ pub(crate) struct Gates {
     /// Since when so many members are gone that no question about the time is on its way to an
     /// answer (rule H3).
     lacks_members_since: Option<Millis>,
+    /// The peers that have left this node's streams for a newer map, each with since when.
+    ahead: BTreeMap<NodeId, Millis>,
+    /// That map has had time to arrive.
+    is_left_behind: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -58,9 +62,17 @@ impl Gates {
     pub fn new(node: NodeId, partitions: usize, settings: Settings) -> Self {
         let gate = Gate::closed(settings.hold_limit);
         let entry = Entry { gate, last_tenure: 0, awaits_close: false, hold_until: None };
-        let (unreachable, stalls, gone) = Default::default();
-        let entries = vec![entry; partitions];
-        Self { node, settings, entries, unreachable, stalls, gone, lacks_members_since: None }
+        Self {
+            node,
+            settings,
+            entries: vec![entry; partitions],
+            unreachable: BTreeMap::new(),
+            stalls: Stalls::default(),
+            gone: BTreeSet::new(),
+            lacks_members_since: None,
+            ahead: BTreeMap::new(),
+            is_left_behind: false,
+        }
     }
 
     #[inline]
@@ -72,10 +84,19 @@ impl Gates {
         self.lacks_members_since.is_some()
     }
 
-    /// The members with no link, once they have had time to go on without this node.
+    /// The members with no link, once they have had time to go on without this node. Or those that
+    /// have gone on, once their map has had time to arrive.
     pub fn cut_off_from(&self, now: Millis) -> impl Iterator<Item = NodeId> {
         let is_cut_off = self.lacks_members_since.is_some_and(|since| now >= since + CUT_OFF_AFTER);
-        self.unreachable.keys().copied().filter(move |_| is_cut_off)
+        let ahead = self.ahead.keys().filter(|_| self.is_left_behind);
+        self.unreachable.keys().filter(move |_| is_cut_off).chain(ahead).copied()
+    }
+
+    /// Returns whether every gate needs a review.
+    pub fn note_ahead(&mut self, peers: impl Iterator<Item = NodeId>, now: Millis) -> bool {
+        self.ahead = peers.map(|id| (id, self.ahead.get(&id).copied().unwrap_or(now))).collect();
+        let is_left_behind = self.ahead.values().any(|since| now >= since + CUT_OFF_AFTER);
+        std::mem::replace(&mut self.is_left_behind, is_left_behind) != is_left_behind
     }
 
     pub fn note_closed(&mut self, partition: PartitionId) {
@@ -128,6 +149,7 @@ impl Gates {
         let Review { replicator, outbox, waiters, now } = review;
         let assignment = replicator.assignment(partition);
         let is_stuck = self.lacks_members()
+            || self.is_left_behind
             || self.lacks_majority(&assignment.copies)
             || self.lacks_majority(&assignment.next_copies);
         let entry = &mut self.entries[usize::from(partition)];

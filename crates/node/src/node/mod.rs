@@ -351,7 +351,11 @@ impl<T: Table> Node<T> {
         let peers = links.iter().map(|it| (it.peer, it.credit_spent, it.credit_returned));
         let reachable = peers.chain([(self.identity.node, self.last_issued, self.last_counted)]);
         let reachable = reachable.map(|(node, given, synced)| Progress { node, given, synced });
-        if self.gates.note_reachable(&Vec::from_iter(reachable), &self.map, now) {
+        // While any stream is left, some clients are still served here.
+        let is_deserted = links.iter().all(|link| link.outbound_streams == 0);
+        let ahead = self.replicator.peers_ahead().filter(|_| is_deserted);
+        let has_changed = self.gates.note_ahead(ahead, now);
+        if self.gates.note_reachable(&Vec::from_iter(reachable), &self.map, now) || has_changed {
             (0..self.identity.partitions).for_each(|index| self.review_gate(index as PartitionId));
         }
         self.replicator.set_unreliable(self.unreliable_nodes());
@@ -429,7 +433,7 @@ impl<T: Table> Node<T> {
         self.time.ask_all();
     }
 
-    /// The members out of reach, if they are so many that this node's map may be stale. Else none.
+    /// If this node's map may be stale, the members that may have a newer one. Else none.
     pub fn cut_off_from(&self) -> impl Iterator<Item = NodeId> {
         self.gates.cut_off_from(self.now)
     }

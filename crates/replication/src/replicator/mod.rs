@@ -62,6 +62,8 @@ pub struct Replicator<S: State> {
 
     links: BTreeMap<LinkId, Link>,
     peers: BTreeMap<NodeId, Peer>,
+    /// The members that have closed a stream for a newer epoch, since an assignment last changed.
+    peers_ahead: BTreeSet<NodeId>,
     /// The most observers that were linked at a time lately, and when that many last were.
     expected_observers: usize,
     observers_seen_at: Millis,
@@ -119,6 +121,7 @@ impl<S: State> Replicator<S> {
             journal: Journal::default(),
             links: BTreeMap::new(),
             peers: BTreeMap::new(),
+            peers_ahead: BTreeSet::new(),
             expected_observers: 0,
             observers_seen_at: now,
             aging: Default::default(),
