@@ -17,7 +17,7 @@ If clients still reached a node that its peers did not, it answered `TRYAGAIN` a
 
 **Fix.** A second after the node finds that it lacks most members, it refuses the slot map, and turns its `TRYAGAIN`s into those replies. `MOVED` names a member that it cannot reach, so
 that two nodes which are cut off together do not pass a client back and forth. It names another at each try. `DBSIZE` and `SCAN` never get it, since they skip a partition that has moved, and would count 0.
-A node that is cut off from the Raft leader alone needs none of this: its peers relay the map.
+A node that is cut off from the Raft leader alone needs none of this: its peers relay the map. One with no control connection at all [did need it](new-control-cut-keeps-clients.md).
 
 **Cost.** While a whole cluster has no majority, libraries get connection errors where they got `TRYAGAIN`, and a new client gets no map. `CLUSTER COPIES` still answers, for stale reads.
 

@@ -35,3 +35,5 @@ as [the limits](../docs/clients.md) say.
 
 **Tests.** `kept_places_share_one_allowance` in `seats/src/port/long_requests.rs`. `long_requests_also_wait_for_senders_that_halt_for_moments`, in `seats/tests/port/flow_control.rs`, is the case above. CI does not run it,
 since its halts use much of the allowance.
+
+On real nodes, a tester (a model) saw six crowds of uploaders lose 25 connections, against 117. A bystander's worst wait beside dripping uploaders rose from 16 to 249 ms.

@@ -12,6 +12,7 @@ After a drain, a redis-rb buyer who read another key between `WATCH` and `MULTI`
 
 A nameless library that learns of the move from another node, or reconnects in silence, is [still unguarded](new-watch-left-behind.md). So is an application that ignores the error. The manual now names redis-rb.
 
-**Cost.** A nameless client that handles `MOVED` rightly gets one error when a partition moves under its watch. `CLIENT SETINFO LIB-NAME` avoids it.
+**Cost.** A nameless client that handles `MOVED` rightly gets one error when a partition moves under its watch. `CLIENT SETINFO LIB-NAME` avoids it. So does one that has [left a watch open](new-abandoned-watch-errors-in-a-move.md).
 
 **Test.** `a_nameless_library_gets_an_error_before_it_is_sent_away_from_its_watch`, in `tests/routing/watches.rs`.
+The first tester's script now ends at the error, which it does not catch. A second tester's copy, which does, sold 0 of 40 seats twice, against 40 of 40.

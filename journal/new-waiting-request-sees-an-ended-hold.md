@@ -18,6 +18,8 @@ The first 40 ms are not counted. Right clocks may differ by that much anyway, an
 - Counting only the writes that a request reads. A pipeline could then read the later write with one command, and the hold with the next.
 - Keeping later requests behind one that is in doubt. One slow clock would then delay every request of the partition.
 
-**Cost.** None while most answers lie within 40 ms. Otherwise a request that was overtaken and meets a hold near its end waits for that end, or gets `TRYAGAIN`. If they stay over 100 ms apart, `PTTL`, and `TIME` in a script or transaction, get `TRYAGAIN` for as long as the partition is busy, where they used to wait and tell an old time. So can a request that reads many keys which keep expiring. That takes a slow clock that only a slow link can outvote, or none can. With right clocks it takes four nodes or more, of which the nearest majority has links that differ by over 100 ms each way.
+**Cost.** None while most answers lie within 40 ms. Otherwise a request that was overtaken and meets a hold near its end waits for that end, or gets `TRYAGAIN`. If they stay over 100 ms apart, `PTTL`, and `TIME` in a script or transaction, get `TRYAGAIN` for as long as the partition is busy, where they used to wait and tell an old time. So can [a request that reads many keys](new-reads-of-a-row-starve.md) which keep expiring. That takes a slow clock that only a slow link can outvote, or none can. With right clocks it takes four nodes or more, of which the nearest majority has links that differ by over 100 ms each way.
 
 **Tests.** In `tests/surroundings/clocks/doubt.rs`, `a_read_that_has_waited_shows_no_hold_beside_a_write_from_after_its_end` showed a wrong read, confirmation and `PTTL` without the fix. `a_short_hold_that_waits_for_a_slow_clock_is_granted_on_a_busy_partition` guards against the first option, and `a_request_that_is_overtaken_starts_a_hold_but_tells_no_old_time` tests the rule alone. The simulator had judged a request only by when it was sent. It now counts from the latest write before it too, and seed 4,765 fails that without the fix.
+
+A new tester (a model) found no wrong answer in 166,184 requests under faults, of which 1,372 were overtaken. Its checker found 178 in two runs without the fix.

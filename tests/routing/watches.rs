@@ -161,6 +161,17 @@ fn a_nameless_library_gets_an_error_before_it_is_sent_away_from_its_watch() {
 
 #[test]
 #[should_panic(expected = "known bug:")]
+fn a_plain_write_is_redirected_long_after_a_nameless_watch() {
+    let mut rig = Rig::start(3);
+    let mut ann = overtaken_buyer(&mut rig);
+    rig.run(&format!("drain {}", rig.holders("seat")[0]));
+    let replies = [(); 2].map(|()| ann.call("set {seat}note gone"));
+    assert!(replies[1].starts_with("-MOVED"));
+    assert!(replies[0].starts_with("-MOVED"), "known bug: it got {}", replies[0]);
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
 fn a_nameless_library_that_replaces_a_lost_connection_sells_no_seat_twice() {
     let mut rig = Rig::start(3);
     drop(overtaken_buyer(&mut rig));

@@ -24,15 +24,12 @@ struct UnreadInput {
     since: Instant,
     /// Read and written since then.
     moved_bytes: usize,
-    /// When the input first ran out, unless more has since been left in the socket.
-    drained_at: Option<Instant>,
 }
 
 impl Arrivals {
     /// `is_first` says that no whole request waits before these bytes.
     pub fn note_read(&mut self, bytes: usize, is_first: bool, now: Instant) {
         self.note_moved(bytes);
-        self.backlog.take_if(|it| it.drained_at.is_some_and(|at| now - at >= NEGLIGIBLE_WAIT));
         self.read_bytes += bytes as u64;
         if is_first {
             self.runs.clear();
@@ -53,16 +50,12 @@ impl Arrivals {
     }
 
     /// A backlog begins with input that is left in the socket. Its sender may be blocked, so it ends
-    /// only when the requests that were read have run out too, and TCP has had a moment to bring
-    /// more. A client that has every reply may begin anew at once, so then it ends at once.
-    pub fn note_left(&mut self, in_socket: bool, in_buffer: bool, is_idle: bool, now: Instant) {
-        if in_socket {
-            let new = UnreadInput { since: now, moved_bytes: 0, drained_at: None };
-            self.backlog.get_or_insert(new).drained_at = None;
-        } else if !in_buffer && let Some(backlog) = &mut self.backlog {
-            backlog.drained_at.get_or_insert(now);
-            self.backlog.take_if(|_| is_idle);
-        }
+    /// only when the requests that were read have run out too.
+    pub fn note_left(&mut self, in_socket: bool, in_buffer: bool, now: Instant) {
+        self.backlog = match self.backlog {
+            None => in_socket.then_some(UnreadInput { since: now, moved_bytes: 0 }),
+            backlog => backlog.filter(|_| in_socket || in_buffer),
+        };
     }
 
     pub fn has_backlog(&self) -> bool {
@@ -89,46 +82,42 @@ mod tests {
         let start = Instant::now();
         let (mut arrivals, at) = (Arrivals::default(), |s| start + Duration::from_secs(s));
         arrivals.note_read(10, true, at(0));
-        arrivals.note_left(false, true, false, at(0));
+        arrivals.note_left(false, true, at(0));
         arrivals.note_read(10, false, at(1));
-        arrivals.note_left(true, true, false, at(2));
+        arrivals.note_left(true, true, at(2));
         arrivals.note_read(10, false, at(3));
-        arrivals.note_left(false, true, false, at(3));
+        arrivals.note_left(false, true, at(3));
         arrivals.note_read(10, false, at(4));
         assert_eq!([30, 29, 10, 0].map(|it| arrivals.date(it)), [0, 1, 2, 2].map(|s| Some(at(s))));
-        arrivals.note_left(false, false, false, at(5));
+        arrivals.note_left(false, false, at(5));
         arrivals.note_read(10, true, at(6));
         assert_eq!(arrivals.date(0), Some(at(6)));
     }
 
-    /// Whether reads this many milliseconds after a backlog ran out have its date.
-    fn inherit<const N: usize>(is_idle: bool, delays: [u64; N]) -> [bool; N] {
+    #[test]
+    #[should_panic(expected = "known bug:")]
+    fn a_backlog_outlasts_the_moment_in_which_its_sender_refills_the_socket() {
         let (mut arrivals, start) = (Arrivals::default(), Instant::now());
         let resumed = start + Duration::from_secs(1);
-        arrivals.note_left(true, true, false, start);
+        arrivals.note_left(true, true, start);
         arrivals.note_read(10, true, resumed);
-        arrivals.note_left(false, false, is_idle, resumed);
-        delays.map(|delay| {
-            let now = resumed + Duration::from_millis(delay);
-            arrivals.note_read(10, true, now);
-            arrivals.note_left(false, false, false, now);
-            arrivals.date(0) == Some(start)
-        })
-    }
-
-    #[test]
-    fn a_backlog_outlasts_the_moment_in_which_its_sender_refills_the_socket() {
-        assert_eq!(inherit(false, [0, 20, 30]), [true, true, false]);
+        assert_eq!(arrivals.date(0), Some(start));
+        arrivals.note_left(false, false, resumed);
+        arrivals.note_read(10, true, resumed + Duration::from_micros(100));
+        assert_eq!(arrivals.date(0), Some(start), "known bug: the rest is dated anew");
     }
 
     #[test]
     #[should_panic(expected = "known bug:")]
-    fn a_backlog_outlasts_a_long_round_trip() {
-        assert_eq!(inherit(false, [80]), [true], "known bug: the rest is dated anew");
-    }
-
-    #[test]
-    fn a_client_that_has_every_reply_begins_anew() {
-        assert_eq!(inherit(true, [0]), [false]);
+    fn a_trickle_that_follows_a_burst_is_dated_by_itself() {
+        let (mut arrivals, start) = (Arrivals::default(), Instant::now());
+        let later = start + Duration::from_millis(1500);
+        // Each `WATCH` holds up the next read, so something is always left.
+        for now in (0..=150).map(|step| start + Duration::from_millis(10 * step)) {
+            arrivals.note_read(100, true, now);
+            arrivals.note_left(true, false, now);
+        }
+        let age = later - arrivals.date(0).unwrap();
+        assert!(age < Duration::from_secs(1), "known bug: a new request is {age:?} old");
     }
 }

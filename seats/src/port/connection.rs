@@ -269,12 +269,11 @@ impl Connection {
         self.stopwatch.stop(&self.output, &mut dispatch.counters.request_times, dispatch.now);
         self.send(dispatch);
         let Some(socket) = &mut self.socket else { return };
-        let is_idle = self.output.open_requests() == 0;
-        self.arrivals.note_left(socket.readable, !self.needs_input, is_idle, dispatch.now);
+        self.arrivals.note_left(socket.readable, !self.needs_input, dispatch.now);
         if self.phase == Phase::Serving && self.needs_input && (socket.ended || is_stopping) {
             self.phase = Phase::Closing;
         }
-        let is_flushed = is_idle && socket.full_since.is_none();
+        let is_flushed = self.output.open_requests() == 0 && socket.full_since.is_none();
         if self.phase == Phase::Closing && is_flushed {
             self.phase = Phase::Lingering(dispatch.now);
             let _ = socket.stream.socket().shutdown(Shutdown::Write);

@@ -103,4 +103,15 @@ mod tests {
         requests.keep(second, end);
         assert_eq!(requests.next(false, end), Some(third));
     }
+
+    #[test]
+    #[should_panic(expected = "known bug:")]
+    fn a_request_has_its_turn_in_time_to_be_answered() {
+        let (mut requests, start) = (LongRequests::default(), Instant::now());
+        (0..=400).for_each(|connection| requests.add((start, connection)));
+        // Each upload takes 10 ms.
+        let mut turns = (0..200).map(|turn| start + Duration::from_millis(10 * turn));
+        let has_turn = turns.any(|now| requests.next(false, now) == Some((start, 400)));
+        assert!(has_turn, "known bug: it is still unread after 2 s");
+    }
 }

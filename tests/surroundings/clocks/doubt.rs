@@ -292,52 +292,54 @@ fn a_fast_steady_clock_lengthens_no_hold_and_stops_no_other_request() {
     assert_eq!(new.assert_whole_or_absent(&rig, ends), new.keys.len());
 }
 
-/// A busy machine can miss the moment, and then finds nothing.
 #[test]
 fn a_read_that_has_waited_shows_no_hold_beside_a_write_from_after_its_end() {
     const CONFIRM: &str = "return redis.call('GET', KEYS[2]) and redis.call('PERSIST', KEYS[1])";
     const LEFT: &str = "return redis.call('GET', KEYS[2]) and redis.call('PTTL', KEYS[1])";
     let mut rig = Rig::running(3);
     let row = Seats::of(&mut rig, &[0], "seat").keys.remove(0);
-    let [seat, paid, long, note, other] =
-        ["seat", "paid", "long", "note", "other"].map(|it| format!("{row}{it}"));
     lose(&mut rig, 2);
     set_clock(&rig, 1, -1);
-    rig.call(&["DEL", &note]);
     let address = rig.lab.cluster.client_address(0);
     let sleep_until = |at: i64| sleep(Duration::from_millis((at - unix_millis()).max(0) as u64));
-    let end = unix_millis() + 2_000;
-    for (key, end) in [(&seat, end), (&paid, end), (&long, end + LONG_MS)] {
-        rig.call(&["SET", key, "held", "PXAT", &end.to_string()]);
+    // A busy machine can miss the moment.
+    for attempt in 0..10 {
+        let [seat, paid, long, note, other] =
+            ["seat", "paid", "long", "note", "other"].map(|it| format!("{row}{it}{attempt}"));
+        rig.call(&["DEL", &note]);
+        let end = unix_millis() + 2_000;
+        for (key, end) in [(&seat, end), (&paid, end), (&long, end + LONG_MS)] {
+            rig.call(&["SET", key, "held", "PXAT", &end.to_string()]);
+        }
+        let requests: [&[&str]; 3] = [
+            &["MGET", &seat, &note],
+            &["EVAL", CONFIRM, "2", &paid, &note],
+            &["EVAL", LEFT, "2", &long, &note],
+        ];
+        let mut clients = requests.map(|_| Connection::connect(&address, PATIENCE).unwrap());
+        sleep_until(end - 200);
+        for (client, request) in clients.iter_mut().zip(requests) {
+            // A new hold waits for the slow clock, and the request behind it.
+            let mut pipeline = Vec::new();
+            write::request(&mut pipeline, &["SET", &other, "1", "PX", "5000"]);
+            write::request(&mut pipeline, request);
+            client.send_raw(&pipeline).unwrap();
+        }
+        sleep_until(end + 300);
+        rig.call(&["SET", &note, "late"]);
+        let [read, confirmed, left] = clients.map(|mut client| {
+            client.receive().unwrap();
+            client.receive().unwrap()
+        });
+        let seen = Vec::from_iter(read.as_array().into_iter().flatten().map(|it| it.as_str()));
+        let wrong = [
+            seen == [Some("held"), Some("late")],
+            confirmed.as_integer() == Some(1),
+            left.as_integer().is_some_and(|it| it > LONG_MS - 300 + TOLERANCE_MS),
+        ];
+        assert_eq!(wrong, [false; 3], "no moment had {seen:?}, {confirmed:?} and {left:?}");
+        assert_eq!(rig.call(&["GET", &seat]).as_str(), None);
     }
-    let requests: [&[&str]; 3] = [
-        &["MGET", &seat, &note],
-        &["EVAL", CONFIRM, "2", &paid, &note],
-        &["EVAL", LEFT, "2", &long, &note],
-    ];
-    let mut clients = requests.map(|_| Connection::connect(&address, PATIENCE).unwrap());
-    sleep_until(end - 200);
-    for (client, request) in clients.iter_mut().zip(requests) {
-        // A new hold waits for the slow clock, and the request behind it.
-        let mut pipeline = Vec::new();
-        write::request(&mut pipeline, &["SET", &other, "1", "PX", "5000"]);
-        write::request(&mut pipeline, request);
-        client.send_raw(&pipeline).unwrap();
-    }
-    sleep_until(end + 300);
-    rig.call(&["SET", &note, "late"]);
-    let [read, confirmed, left] = clients.map(|mut client| {
-        client.receive().unwrap();
-        client.receive().unwrap()
-    });
-    let seen = Vec::from_iter(read.as_array().into_iter().flatten().map(|it| it.as_str()));
-    let wrong = [
-        seen == [Some("held"), Some("late")],
-        confirmed.as_integer() == Some(1),
-        left.as_integer().is_some_and(|it| it > LONG_MS - 300 + TOLERANCE_MS),
-    ];
-    assert_eq!(wrong, [false; 3], "no moment had {seen:?}, {confirmed:?} and {left:?}");
-    assert_eq!(rig.call(&["GET", &seat]).as_str(), None);
 }
 
 #[test]

@@ -17,7 +17,8 @@ const UNSAFE_WATCHERS: [&str; 6] =
     ["ioredis", "iovalkey", "Glide", "redis-rs", "node-redis", PHPREDIS];
 /// Earlier versions of redis-py go on with a new connection when the watching one is lost or moved.
 const FIRST_SAFE_REDIS_PY: (u32, u32) = (8, 2);
-const MOVED_SINCE_WATCH: &str = "ERR keys have moved since WATCH; send UNWATCH, and start again";
+const MOVED_SINCE_WATCH: &str =
+    "ERR keys have moved since WATCH; start again, after UNWATCH if this repeats";
 
 /// The `WATCH`es that were refused since the last transaction ended.
 #[derive(Default)]

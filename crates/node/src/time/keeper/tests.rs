@@ -102,6 +102,25 @@ fn a_request_that_is_overtaken_starts_a_hold_but_tells_no_old_time() {
 }
 
 #[test]
+#[should_panic(expected = "known bug:")]
+fn a_read_of_many_holds_that_keep_ending_is_served_on_a_busy_partition() {
+    let is_served = |is_busy: bool| {
+        let mut asker = Asker::one_of(3);
+        (0..150).map(|step| 10 * step).any(|time| {
+            asker.wait_until(time);
+            asker.hear(1, time, time - 300);
+            asker.ask();
+            let latest = if is_busy { (NOW + time) as u64 } else { 0 };
+            let moment = asker.1.moment_following(1, latest).unwrap();
+            (0..500).for_each(|seat| _ = moment.is_after(NOW as u64 - 1000 + 20 * seat));
+            moment.shortfall() == 0
+        })
+    };
+    assert!(is_served(false));
+    assert!(is_served(true), "known bug: some hold is always in doubt");
+}
+
+#[test]
 fn the_first_founders_to_run_start_no_hold_alone() {
     let mut asker = Asker::one_of(5);
     asker.hear(1, 0, 0);
