@@ -40,6 +40,7 @@ const MAX_THREADS_PER_PRIMARY: usize = 8;
 const MAX_CLOCK_GAP_MILLIS: u64 = 500;
 const TIMEOUT: Duration = Duration::from_secs(10);
 const INCOMPLETE: &str = "the import is incomplete; run it again with --overwrite";
+const UNCHECKED: &str = "the keys were copied, but not checked; run it again with --overwrite";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -129,7 +130,8 @@ pub fn run(args: Args) -> Result<()> {
         refuse_unsupported(&scanned.tally).map(|()| scanned)
     });
     let Scanned { tally, repeats, .. } = run.end(copied, INCOMPLETE)?;
-    let (found, copied) = (bulk::count_keys(&admin)? as u64, tally.lasting.saturating_sub(repeats));
+    let found = bulk::count_keys(&admin).context(UNCHECKED)? as u64;
+    let copied = tally.lasting.saturating_sub(repeats);
     ensure!(
         found >= copied,
         "{INCOMPLETE}: {copied} keys were copied, and the cluster has {found}"
@@ -173,10 +175,11 @@ fn ensure_room(admin: &Admin, tally: &Tally) -> Result<()> {
     Ok(())
 }
 
-/// The client address of a node of the cluster that is up.
+/// The client address of a node of the cluster that is up, and in touch with the others if any is.
 fn live_node(admin: &Admin) -> Result<String> {
     let status = admin.status()?;
-    let node = status.nodes.iter().find(|node| node.state == NodeState::Up);
+    let up = status.nodes.iter().filter(|node| node.state == NodeState::Up);
+    let node = up.min_by_key(|node| (!status.map.is_alive(node.id), node.outnumbered));
     let node = node.context("no node of the cluster is up; see `braidstream status`")?;
     let application = &node.application;
     ensure!(application == Seats::NAME, "the cluster runs {application:?}, not the seat store");

@@ -1,6 +1,7 @@
 //! `braidstream import`, from real Valkey servers.
 
 mod copying;
+mod cut_off;
 mod doubts;
 #[path = "../support/line.rs"]
 mod line;

@@ -31,7 +31,22 @@ pub fn connect(admin: &Admin, node: &str, timeout: Duration) -> Result<Connectio
 
 /// Counts a cluster's keys, at a moment when no partition changes hands.
 pub fn count_keys(admin: &Admin) -> Result<i64> {
-    retry(|| count_keys_once(admin)).context("cannot count the cluster's keys")
+    let moves_left = || Ok(admin.status()?.moves.remaining());
+    outlast_moves(moves_left, || retry(|| count_keys_once(admin)))
+        .context("cannot count the cluster's keys")
+}
+
+/// Tries again while moves go on, since some partition may be between actives until they end.
+fn outlast_moves<T>(
+    mut moves_left: impl FnMut() -> Result<usize>,
+    mut attempt: impl FnMut() -> Result<T>,
+) -> Result<T> {
+    loop {
+        let (before, result) = (moves_left().ok(), attempt());
+        if result.is_ok() || moves_left().ok() == before {
+            return result;
+        }
+    }
 }
 
 /// Tries again for as long as a failover may take.
@@ -55,11 +70,13 @@ fn retry_for<T>(limit: Duration, mut attempt: impl FnMut() -> Result<T>) -> Resu
 
 fn count_keys_once(admin: &Admin) -> Result<i64> {
     let (before, mut keys, mut actives) = (admin.status()?, 0, 0);
-    for node in before.nodes.iter().filter(|node| node.actives > 0) {
+    // A node that is cut off keeps its old map, and claims actives that have left it.
+    let current = before.nodes.iter().filter(|node| node.map_version == before.map_version);
+    for node in current.filter(|node| node.actives > 0) {
         let address = before.address_of(node.id).context("a node is not in the map")?;
         let reply = connect(admin, &address, TIMEOUT)?.call(&["DBSIZE"])?;
         keys += reply.as_integer().with_context(|| format!("{address} is not ready"))?;
-        actives += node.actives as usize * usize::from(node.map_version == before.map_version);
+        actives += node.actives as usize;
     }
     if actives == 0 || actives != before.partitions {
         bail!("not every partition has an active; see `braidstream status`");
@@ -71,7 +88,20 @@ fn count_keys_once(admin: &Admin) -> Result<i64> {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
     use super::*;
+
+    #[test]
+    fn a_count_outlasts_moves_unless_they_stand_still() {
+        let left = Cell::new(3);
+        let attempt = || match left.replace(left.get().max(1) - 1) {
+            0 => Ok(()),
+            _ => bail!("partitions are changing hands"),
+        };
+        outlast_moves(|| Ok(left.get()), attempt).unwrap();
+        assert!(outlast_moves::<()>(|| Ok(3), || bail!("no active")).is_err());
+    }
 
     #[test]
     fn an_attempt_that_times_out_is_not_the_last() {

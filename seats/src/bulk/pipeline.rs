@@ -111,7 +111,8 @@ impl<'a> Pipeline<'a> {
             return Ok(());
         }
         let status = self.admin.status()?;
-        let newest = status.nodes.iter().max_by_key(|node| node.map_version);
+        // A node without links may have the newest map, but it refuses to list the slots.
+        let newest = status.nodes.iter().max_by_key(|node| (node.map_version, !node.outnumbered));
         let node = newest.and_then(|node| status.address_of(node.id)).context("no node is up")?;
         let listing = connect(self.admin, &node, TIMEOUT)?.call(&["CLUSTER", "SLOTS"])?;
         let mut routes = vec![None; SLOT_COUNT];

@@ -174,7 +174,10 @@ impl ClusterStatus {
             }
             problems.push(problem);
         }
-        let reported: usize = self.nodes.iter().map(|node| node.not_in_step as usize).sum();
+        // A node with an old map also reports actives that have left it.
+        let actives = |id| count(&self.map, |entry| entry.active() == Some(id));
+        let reported: usize =
+            self.nodes.iter().map(|node| actives(node.id).min(node.not_in_step as usize)).sum();
         let short = reported.max(count(&self.map, |entry| !entry.assignment.excluded.is_empty()));
         if short > 0 {
             let mut problem = format!("{short} partitions have a copy that is not in step");
