@@ -129,6 +129,7 @@ fn cancel(admin: &Admin, before: &ClusterStatus) -> Result<()> {
 
 /// Asks a new node who it is.
 fn newcomer(admin: &Admin, cluster: &ClusterStatus, address: &Address) -> Result<NodeInfo> {
+    ensure!(cluster.map.is_bootstrapped(), "{}", cluster.problems.join("; "));
     let started = Instant::now();
     let node = loop {
         let node = admin.node_status(&address.to_string(), false);

@@ -130,3 +130,20 @@ fn a_cluster_founded_by_mistake_does_no_harm_to_the_real_one() {
     site.wait_until(PATIENCE, |it| it.healthy && it.problems.is_empty()).unwrap();
     site.assert_seats_are_held(0);
 }
+
+#[test]
+fn a_new_node_is_not_blamed_while_the_cluster_has_no_map() {
+    let mut site = Site::running(3, 0);
+    site.kill_all().unwrap();
+    let new = site.add_node().unwrap();
+    [0, new].into_iter().for_each(|node| site.start(node).unwrap());
+    for node in [0, new] {
+        eventually("it answers", || site.attempt(node, "status").0);
+    }
+    let add = format!("rebalance --dry-run --add {}", site.client_address(new));
+    let (succeeded, output) = site.attempt(0, &add);
+    assert!(!succeeded && output.contains("the Raft group has no leader"), "{output}");
+    site.start_stopped().unwrap();
+    site.settle();
+    site.run(0, &add);
+}
