@@ -252,6 +252,33 @@ fn a_follower_outlasts_an_outage_in_which_only_a_new_node_answers() {
 }
 
 #[test]
+fn a_waiting_follower_outlasts_the_only_node_that_answers() {
+    let site = Site::new();
+    let mut source = site.cluster(3, 4);
+    site.run(&format!("backup --to b {}", node(&source)));
+    let added = source.add_node().unwrap();
+    source.start(added).unwrap();
+    let at_added = source.client_address(added);
+    site.run(&format!("rebalance --add {at_added} {}", node(&source)));
+    source.kill_all().unwrap();
+    source.start(added).unwrap();
+    wait_for(|| source.admin().node_status(&at_added, false).ok());
+    let line = format!("backup --follow --to b --node {at_added}");
+    let mut follower = site.spawn_with_errors_in("log", &line);
+    let log = || std::fs::read_to_string(site.path("log")).unwrap();
+    wait_for(|| log().contains("waiting for nodes").then_some(()));
+    source.kill(added).unwrap();
+    std::thread::sleep(Duration::from_millis(1500));
+    assert!(follower.try_wait().unwrap().is_none(), "{}", log());
+
+    source.start_stopped().unwrap();
+    source.wait_healthy(PATIENCE).unwrap();
+    say(&source, ["SET seat ada"]);
+    site.wait_for_backup("b");
+    assert_eq!(site.restored("--from b"), contents(&source));
+}
+
+#[test]
 fn a_run_that_waits_does_not_keep_others_from_the_place() {
     let site = Site::new();
     let mut source = site.cluster(3, 4);

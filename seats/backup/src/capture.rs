@@ -190,7 +190,9 @@ fn refuse_a_copy(
             return Ok(());
         }
         // With no sign of a move it is only an outage, which a follower sits out.
-        if follows && !has_found_a_move {
+        let sits_out = follows && !has_found_a_move;
+        if sits_out {
+            ensure!(!is_stopping.load(Relaxed), "stopped while waiting for the nodes {silent:?}");
             started = Instant::now();
         }
         ensure!(!silent.is_empty(), "{MAY_BE_A_COPY}; back up to a new place");
@@ -203,7 +205,7 @@ fn refuse_a_copy(
             tracing::warn!(?silent, "waiting for nodes to show that this is not a copy");
         }
         std::thread::sleep(INTERVAL);
-        surveyor.refresh()?;
+        surveyor.refresh().or_else(|error| if sits_out { Ok(()) } else { Err(error) })?;
     }
 }
 
