@@ -2,7 +2,7 @@
 
 Rank 2. Partly fixed.
 
-If a node returns with an empty disk while moves wait for memory, and the other two copies of its partitions are down or loading, room is kept for copies of the mean size. If those partitions are much larger, it can be given the moves and pass its limit. Writes then get `OOM` until keys are deleted or the limit is raised.
+If a node returns with an empty disk while moves wait for memory, and the other two copies of its partitions are down or loading, room is kept for copies of the mean size. If those partitions are much larger, it can be given the moves and pass its limit. So can a node whose disk is intact but lacks most of the data, also by rebuilds. Writes then get `OOM` until keys are deleted or the limit is raised.
 
 At first it was enough that it returned with an empty disk: it got those copies as well as its own. With few partitions it could pass its limit, and most writes then got `OOM` until keys were deleted or the limit was raised.
 
@@ -34,7 +34,10 @@ A developer (a model) repeated the case on real nodes at 87%. The node ended at 
 That takes room only from the node with the empty copy, so other moves and rebuilds go on. To hold back all moves while a size is unknown [was tried, and undone](new-restart-frees-kept-room.md).
 
 **What remains.** No running node knows the size of such a partition, so too little is kept for one that is larger than the mean. A copy that came back old or partly filled counts at its own size.
-The first has been shown only in the controller's model, where `a_node_with_an_empty_disk_keeps_the_room_for_a_large_copy_while_the_others_load` is expected to fail. The second is read from the code.
+The first has been shown only in the controller's model, where `a_node_with_an_empty_disk_keeps_the_room_for_a_large_copy_while_the_others_load` is expected to fail. A third tester (a model) showed the second on real nodes: 100 to 104% in 3 runs of 3, with a node that had been down during the load, and the same before this change.
+To keep the mean for every lone copy was not tried. After the loss of a site every copy is one, and we feared for the room that `force-election` needs. That case has no test of its own.
+
+The same tester saw the mean's cost. If the unknown partitions are tiny, rebuilds onto the emptied node wait until their nodes return, or an election is forced.
 
 **Tests.** `a_node_that_returns_with_an_empty_disk_stays_within_its_limit` in `tests/memory/moves.rs` runs real nodes, and 0.4.0 reaches 108% in it. In `crates/cluster/tests/cluster/memory.rs`, `a_node_with_an_empty_disk_keeps_the_room_for_its_own_copies` fails without the fix, and `a_node_that_is_behind_is_given_the_moves_that_fit_beside_its_own_copies` shows that moves go on.
 `a_node_with_an_empty_disk_keeps_its_room_while_the_other_copies_load` fails without the mean, and `rebuilds_go_on_beside_an_empty_copy_whose_size_no_node_knows` shows that it stops no rebuild that fits.

@@ -18,3 +18,5 @@ A move can still get further between the plan and its commit. In its joint phase
 **Cost.** The removal lists moves that copy nothing, and another rebalance waits until they end. The Raft leader's version decides, so one of 0.4.0 still has the fault. Then run `rebalance --cancel` to keep the node, or add another.
 
 **Tests.** The three tests named `the_removal_of_a_new_third_node_…` in `crates/cluster/tests/cluster/moves.rs` fail without the fix. `a_removal_that_too_few_nodes_hold_up_ends_with_a_cancel_or_another_node` shows both ways out of 0.4.0's plan.
+
+A tester (a model) raced 23 removals on real nodes, and none stuck, but the old build's hang did not show either. A node that first starts after its removal logs that it was removed, and waits to be added, as any new node does.
