@@ -89,9 +89,11 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Partly fixed | [A removed founder's entry ties a drill to its original](new-drill-tied-by-removed-founder.md) |
 | 2 | Partly fixed | [A node that returns with an empty disk is given waiting moves, and passes its limit](new-empty-disk-takes-waiting-moves.md) |
 | 2 | Partly fixed | [A command with an unknown outcome can take effect when the Raft majority returns](new-failed-command-commits-late.md) |
+| 2 | Open | [Fresh requests are refused 1.5 s after a burst](new-fresh-requests-get-a-bursts-date.md) |
 | 2 | Partly fixed | [A hot key's readers get a healthy node called slow](new-hot-reads-called-slow.md) |
 | 2 | Open | [A node that is cut off loses its vote, and cannot stand in for one that dies meanwhile](new-live-voter-demoted.md) |
 | 2 | Partly fixed | [On slow disks that a loader fills, other clients' small writes wait](new-loader-fails-small-writes.md) |
+| 2 | Open | [A long request waits over 2 s behind hundreds of uploads](new-long-request-waits-behind-uploads.md) |
 | 2 | Open | [A narrowed uplink is named late under large writes](new-narrow-uplink-named-late.md) |
 | 2 | Partly fixed | [A node with a narrow uplink is not named if clients wait for their answers](new-narrow-uplink-not-named.md) |
 | 2 | Open | [One old disk keeps a cluster from electing after a move back](new-old-disk-holds-back-move-back.md) |
@@ -100,28 +102,32 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Partly fixed | [A stall of a second makes a returning node pass its memory limit for good](new-passing-stall-fills-node.md) |
 | 2 | Open | [The end of a long pipeline can be answered after 2.9 s](new-pipeline-stalls-twice.md) |
 | 2 | Partly fixed | [A plain transaction was dropped with nil, long after a redirected `WATCH`](new-plain-transaction-gets-nil.md) |
+| 2 | Open | [While a clock is in doubt, a read of many ending holds is refused](new-reads-of-a-row-starve.md) |
 | 2 | Open | [Clients that retry hide a narrow uplink](new-retries-hide-a-narrow-uplink.md) |
 | 2 | Partly fixed | [One slow wall clock delays or refuses holds, with all nodes up](new-slow-clock-delays-holds.md) |
 | 2 | Open | [One emptied disk stops a partition whose other copy was never filled](new-unfilled-copy-counts-as-lost.md) |
-| 2 | Open | [A request that has waited can find a hold beside a write from after its end](new-waiting-request-sees-an-ended-hold.md) |
-| 2 | Open | [A third node that starts just as it is removed never leaves](new-withdrawn-node-cannot-leave.md) |
 | 3 | Partly fixed | [With many partitions, the log outgrows its bound](k70-log-outruns-rounds.md) |
 | 3 | Partly fixed | [Crowds cost more than the full-size tests allow](k74-crowds.md) |
+| 3 | No fix exists | [A watch that was left open costs a nameless client an error in a move](new-abandoned-watch-errors-in-a-move.md) |
 | 3 | Open | [A node that is cut off keeps its sharded subscribers](new-cut-off-node-keeps-subscribers.md) |
 | 3 | Open | [A folder from a drill that ran before the upgrade to 0.4.0 is not refused](new-drill-from-before-an-upgrade.md) |
 | 3 | Open | [A drill does not start while its original is paused](new-drill-waits-for-paused-original.md) |
 | 3 | Partly fixed | [Beside a dead node, `TIME` can stay refused though the wall clocks are equal](new-equal-clocks-refuse-time.md) |
+| 3 | Partly fixed | [A frozen node among the seeds holds up new phpredis and redis-rb clients](new-frozen-seed-holds-up-clients.md) |
 | 3 | Open | [When checkpoints hang beside large checkpoint files, the folder passes its bound](new-full-log-passes-the-bound.md) |
 | 3 | Partly fixed | [A step of decades that is taken back in a restart makes holds last 57 years](new-huge-step-mended-by-reboots.md) |
 | 3 | Open | [A founder that moves with old entries in its config is taken for a copy](new-moved-founder-taken-for-a-copy.md) |
 | 3 | Partly fixed | [node-redis fails a few commands with no key when a drained node stops](new-node-redis-keyless-errors.md) |
+| 3 | Partly fixed | [Four tests of real nodes failed on a machine that stalled](new-node-tests-on-a-stalling-machine.md) |
 | 3 | Open | [phpredis shuns a node that has restarted](new-phpredis-shuns-a-restarted-node.md) |
+| 3 | Open | [Pipelines of node-redis and valkey-glide can raise `MOVED`](new-pipelines-raise-moved.md) |
 | 3 | No fix exists | [A quiet client meets a removed node's closed port](new-quiet-client-misses-farewell.md) |
 | 3 | Partly fixed | [`backup` can take the real cluster for a copy after a node has moved](new-real-cluster-called-a-copy.md) |
 | 3 | Partly fixed | [`rebalance --add` waits for good if the new node fills](new-rebalance-waits-for-added-node.md) |
 | 3 | Open | [A survivor's restart gives away some of the room kept for a forced election](new-restart-frees-kept-room.md) |
 | 3 | Open | [A slow but steady reader is closed while memory for replies is short](new-steady-reader-is-closed.md) |
 | 3 | Partly fixed | [Sharded subscribers of valkey-py and iovalkey do not follow a move](new-subscribers-that-do-not-follow.md) |
+| 3 | Partly fixed | [Tests of the crates failed on a machine that stalls](new-tests-on-a-stalled-machine.md) |
 | 3 | Partly fixed | [Another program's write into the open log file is not noticed](new-write-to-open-log-unnoticed.md) |
 | 1 | Fixed | [Holds end early when nodes restart after NTP has set their clocks forward](k01-restart-after-a-step.md) |
 | 1 | Fixed | [Holds end early when the cluster grows after a step of the clocks](k02-growth-after-a-step.md) |
@@ -168,6 +174,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [redis-py before 8.2 lost its `WATCH`, and a seat was sold twice](new-old-redis-py-loses-its-watch.md) |
 | 1 | Fixed | [The real cluster stopped for an old site that had never known its survivors](new-old-site-from-snapshots.md) |
 | 1 | Fixed | [Nodes that version 0.2.0 had given up were never looked for](new-old-takeovers-not-looked-for.md) |
+| 1 | Fixed | [redis-rb followed a `MOVED` away from its `WATCH`, and sold a seat twice](new-redis-rb-follows-moved-from-its-watch.md) |
 | 1 | Fixed | [Two restarts that set the clocks forward, beside one cut link, ended holds early](new-restarted-clock-hides-step.md) |
 | 1 | Fixed | [A step back that takes cluster time to just before 1970 could end a hold early](new-step-back-to-1970.md) |
 | 1 | Fixed | [After the clocks were set back, a restore could give the wrong turn of a time](new-time-that-came-twice.md) |
@@ -214,6 +221,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [The advice to bring a node back first could sell a seat twice](new-advice-to-bring-a-node-back-ends-holds.md) |
 | 2 | Fixed | [Long requests that were answered still held up others](new-answered-long-requests-hold-the-turn.md) |
 | 2 | Fixed | [A restarted replica never caught up with a large, busy partition](new-catch-up-never-ends.md) |
+| 2 | Fixed | [A node that had lost only its control connections kept its clients](new-control-cut-keeps-clients.md) |
 | 2 | Fixed | [One hung disk stops a partition whose third copy lacks memory](new-declined-copy-and-hung-disk.md) |
 | 2 | Fixed | [After a power loss, a copy that lacks memory keeps its partition from failing over](new-declined-copy-blocks-failover.md) |
 | 2 | Fixed | [A drain gave a busy node-redis client errors](new-drain-fails-node-redis.md) |
@@ -227,6 +235,8 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [After a takeover, `status` says healthy while partitions have two copies](new-healthy-with-two-copies.md) |
 | 2 | Fixed | [Holds taken after most clocks had stepped back lasted longer by the step](new-holds-after-step-back.md) |
 | 2 | Fixed | [A healthy node whose downlink its clients fill is called slow](new-hot-uploads-called-slow.md) |
+| 2 | Fixed | [`import` and `restore` failed while one node was cut off](new-import-beside-a-cut-off-node.md) |
+| 2 | Fixed | [`import` and `restore` failed beside a long rebalance](new-import-beside-a-rebalance.md) |
 | 2 | Fixed | [A very late disk stopped a partition whose third copy lacked memory](new-late-disk-stops-declined-partition.md) |
 | 2 | Fixed | [A loader's write was admitted too late to commit](new-late-write-on-a-quiet-shard.md) |
 | 2 | Fixed | [A sole survivor whose config listed only itself could not grow](new-listed-survivor-cannot-grow.md) |
@@ -265,6 +275,8 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [Cluster time could be pushed before 1970, where no hold ended](new-time-before-zero.md) |
 | 2 | Fixed | [Nodes that came back on each other's addresses never started](new-traded-addresses.md) |
 | 2 | Fixed | [A backup could miss a step back of all the clocks](new-unnoticed-step-back.md) |
+| 2 | Fixed | [A request that has waited can find a hold beside a write from after its end](new-waiting-request-sees-an-ended-hold.md) |
+| 2 | Fixed | [A third node that starts just as it is removed never leaves](new-withdrawn-node-cannot-leave.md) |
 | 3 | Fixed | [Scripts that call `TIME` were refused on slow links](k13-script-time-on-slow-links.md) |
 | 3 | Fixed | [A backup of large hashes does not fit a cluster like its own](k29-restore-into-the-same-size.md) |
 | 3 | Fixed | [A restore or a check beside a drop called a sound backup damaged](k30-restore-beside-a-drop.md) |
@@ -279,6 +291,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Fixed | [`10M` meant ten months, and `6m` six minutes](k75-ambiguous-units.md) |
 | 3 | Fixed | [A backup that has succeeded sometimes dies of SIGABRT as it exits](new-abort-at-exit.md) |
 | 3 | Fixed | [A node that was back for a moment was rebuilt early](new-absence-outlives-return.md) |
+| 3 | Fixed | [`rebalance --add` blamed the new node while the cluster had no map](new-add-blames-the-config.md) |
 | 3 | Fixed | [Adding a node may not help a copy that lacks memory](new-added-node-and-declined-copy.md) |
 | 3 | Fixed | [`backup` did not say that the nodes were too old for it](new-backup-silent-beside-old-nodes.md) |
 | 3 | Fixed | [A CA whose name repeats an attribute is refused](new-ca-with-repeated-attribute.md) |
@@ -290,6 +303,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Fixed | [`force-election` takes a forwarder for a running node](new-forwarder-blocks-force.md) |
 | 3 | Fixed | [`found` blames a Raft leader when two founders cannot reach each other](new-founding-across-a-cut.md) |
 | 3 | Fixed | [With a short `hold_limit`, an idle node refused writes behind a writer that had gone](new-gone-writer-keeps-its-place.md) |
+| 3 | Fixed | [Fast senders of long requests were closed when they halted for a moment](new-halting-senders-are-closed.md) |
 | 3 | Fixed | [A host name with a final dot gave certificates that no node accepted](new-host-with-final-dot.md) |
 | 3 | Fixed | [`import` failed if the first node died as it started](new-import-asks-one-node.md) |
 | 3 | Fixed | [An import's rehearsal passes a source that does not fit](new-import-does-not-fit.md) |
@@ -332,6 +346,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Fixed | [A newer program failed unclearly against older nodes](new-tool-newer-than-nodes.md) |
 | 3 | Fixed | [Clients that never read get others' largest replies refused](new-unread-replies-block-large-ones.md) |
 | 3 | Fixed | [A drill's waiting `backup` kept the original's out of their folder](new-waiting-backup-holds-the-place.md) |
+| 3 | Fixed | [A follower that waited out an outage exited if the last node fell silent](new-waiting-follower-exits.md) |
 
 ## Where the manual's figures come from
 
