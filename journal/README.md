@@ -353,7 +353,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | Figures | Commit |
 |---|---|
 | [Separate machines](../docs/scale.md#the-on-sale), and the counts of [the simulator's long run](../docs/simulator.md#the-long-run) | `8e46855`; later commits change only what `status` and `/ready` say |
-| [Against 0.2.0](../docs/performance.md#against-020) | `a6f3d85` against `9a762b6` |
+| [Against 0.2.0](../docs/performance.md#against-020) | `47c26fa` against `9a762b6` |
 | [Half an hour](../docs/scale.md#for-half-an-hour), [subscribers](../docs/events.md#what-subscribers-cost) and [loading](../docs/storage.md#speed) | About `1f1e705` |
 | [One machine for 60 s](../docs/performance.md#for-60-seconds) | `39d09c9` |
 | [Other traffic](../docs/traffic.md), [tail](../docs/tail.md#measured), [backup and restore](../docs/backup.md#speed), and import | Between `3e201bd` and `39d09c9` |
@@ -367,8 +367,8 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 | Target | Result | Cause | What to try next |
 |---|---|---|---|
-| The promise check passes on the release | [`chaos` passes, and the independent check found two bugs](final-check.md) | [A pipeline's date](new-pipeline-stalls-twice.md), and [a waiting request's time](new-waiting-request-sees-an-ended-hold.md) | Each file has an idea |
-| `cargo test` passes five times in a row, once on 2 cores | Not shown. Beside other load, the short overload of slow scripts and two tests of loaders on slow lines each failed once. | Not traced. The machine was losing up to a fifth of its time to its host, and the two loaders' tests then passed 10 runs of 10. | Run it five times, once on 2 cores |
+| The promise check passes on the release | [One bug that it found is open](final-check.md), and the long `chaos` is from before the last fixes | [A pipeline's date](new-pipeline-stalls-twice.md) | Repeat both |
+| `cargo test` passes five times in a row, once on 2 cores | Not shown. Some tests [of nodes](new-node-tests-on-a-stalling-machine.md) and [of the crates](new-tests-on-a-stalled-machine.md) fail on a machine that stalls. | They bound times | Run it five times, once on 2 cores |
 
 ### Speed
 
@@ -401,8 +401,8 @@ The figures are in [scale](../docs/scale.md), [performance](../docs/performance.
 
 ### Checks still owed
 
-- The data simulator passed 199,998 of 200,000 seeds on `304b5f9`. The [other two](new-gone-writer-keeps-its-place.md) are fixed, and seeds 100,000 to 199,999 then passed. One stream that crawls still gives the others more time to come to rest.
-- The control simulator passed 99,997 of 100,000 seeds on 0.4.0. The [other three](control-simulation.md#the-search-on-040) are open bugs. Only its default seeds have run since.
+- The data simulator passed 199,998 of 200,000 seeds on `304b5f9`. The [other two](new-gone-writer-keeps-its-place.md) are fixed, and seeds 100,000 to 199,999 then passed. Since its check of holds was tightened, 15,000 have. One stream that crawls still gives the others more time to come to rest.
+- The control simulator passed 99,997 of 100,000 seeds on 0.4.0. Of the [other three](control-simulation.md#the-search-on-040), two are fixed. Seeds 0 to 5,999 passed with that fix.
 - Of the 26 full-size tests, 23 passed on `69380f6`, mostly beside other load. One of those, the replica that takes a tenth, failed beside the whole test suite, and passed alone. [Two of isolation's](k74-crowds.md) failed.
   `a_node_loading_4_gb_refuses_every_stream` failed 5 runs of 5, once on a quiet machine. In the four that were read, its fill got `MOVED`, which it does not follow. In three, the logs show a node called slow for a sync of 276 to 1,055 ms. So it has shown nothing about loading on this release.
 - The whole of `scripts/mutations` has not been run on this release, nor the kinds of fault of seed 71 in that order.

@@ -8,8 +8,8 @@ proved less strict, and was taken back.
 
 ## On 0.5.0
 
-**No record shows a lost write or a seat held twice. The independent check found two new bugs, and both are open:** [a late end of a pipeline](new-pipeline-stalls-twice.md), and
-[a hold seen beside a later write](new-waiting-request-sees-an-ended-hold.md). `1396455` has the last change to the product. All were release builds on one shared 32-core machine.
+**No record shows a lost write or a seat held twice. The independent checks found four bugs:** [a late end of a pipeline](new-pipeline-stalls-twice.md), which is open, [a hold seen beside a later write](new-waiting-request-sees-an-ended-hold.md),
+[a node that kept its clients](new-control-cut-keeps-clients.md), and [a misleading error](new-add-blames-the-config.md). The runs below are from before those three were fixed: `75e6f8b` has the last change to the product, and has had only CI's short `chaos`. All were release builds on one shared 32-core machine.
 
 | Build | Command, run by the authors | Result |
 |---|---|---|
@@ -17,15 +17,27 @@ proved less strict, and was taken back.
 | `69726dd` (0.4.0) | The same with seed 61, which had failed | Passed: 204 faults, 105,159,124 requests, at a load average of up to 140 |
 | `c636998` | `chaos trials --rate 80000 --partitions 1024 --seed 62` | Passed: 18,030,744 requests. The longest gaps were 137 ms after a kill, 1,016 ms after a silent failure, 154 ms in a rolling restart, and 76 ms with no Raft leader. |
 
-Two testers used a load and a checker that are not the project's, on 3 to 8 nodes. The faults were kills, pauses, dropped packets, old, empty and damaged disks, moves, and wrong clocks. Power losses were simulated, and most runs skipped real syncs.
+Three testers used a load and a checker that are not the project's, on 3 to 8 nodes. The faults were kills, pauses, dropped packets, old, empty and damaged disks, moves, and wrong clocks. Power losses were simulated, and most runs skipped real syncs.
 
 | Build | Runs | Faults | Requests | Result |
 |---|---|---|---|---|
+| `d894ea3` | 22 | 1,121 | 4.1 million | All passed, five only after the harness was corrected. They allowed the hold beside a later write. |
 | `1396455` | 4 | 149 | 597,231 | Three passed. One found the hold beside a later write. |
 | `c6e63f3` | 9 | 328 | 1,172,863 | Seven passed, one of them beside nodes of 0.4.0. One found the late pipeline. One had four gaps over their limits on overloaded cores, and its seed passed when it ran nearly alone. |
 | `69726dd` | 11 | 424 | 1.42 million | Seven passed. Three broke the checker's model, which took a `PXAT` in the past for a write; their records pass the corrected one. In one, a stalled recorder noticed a kill late. |
 
 The checker failed as it should when every disk went back, and on all 22 kinds of falsified record. These records do not cover single streams, differences from Valkey, the memory bound, monitoring or access control, and only parts of backup and of the operator's procedures.
+
+### The cost on a quieter host
+
+[The manual's comparison](../docs/performance.md#against-020), with `a6f3d85` for 0.5.0. The first runs were on a cold machine.
+
+| Run | Version | p50 (ms) | p99 (ms) | Nodes' CPU a write (µs) |
+|---|---|---|---|---|
+| In memory | 0.2.0 | 2.3, 2.0, 2.0 | 9.0, 4.8, 4.5 | 30.2, 28.2, 28.0 |
+| | 0.5.0 | 3.0, 2.9, 2.9 | 6.5, 5.9, 5.7 | 29.1, 29.2, 29.2 |
+| With faults | 0.2.0 | 4.2, 4.4, 4.3 | 10.8, 11.5, 10.6 | |
+| | 0.5.0 | 6.0, 5.5, 5.8 | 15.0, 13.1, 13.8 | |
 
 ## On `8e46855`
 

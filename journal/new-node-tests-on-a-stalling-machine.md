@@ -2,7 +2,7 @@
 
 Rank 3. Partly fixed.
 
-Each failed now and then under heavy load. The nodes did what the manual says in every case.
+Four tests of real nodes failed now and then under heavy load, and three still can. The nodes did what the manual says in every case.
 
 **Found by** developers (models). We then ran the tests on crowded cores, and stopped their processes for moments.
 

@@ -2,7 +2,7 @@
 
 Rank 3. Partly fixed.
 
-Some tests failed now and then when the machine was far too busy, or paused them. In the cases that are fixed, the product did the right thing.
+Some of the crates' tests failed now and then when the machine was far too busy, or paused them. In the cases that are fixed, the product did the right thing. One other run hit an assertion in the Raft library after a takeover, which may be the product's fault, and has not been reproduced.
 
 **Found by** a developer (a model), who ran them with many more threads than cores, and paused them at random for up to 0.7 s.
 
@@ -10,15 +10,14 @@ Some tests failed now and then when the machine was far too busy, or paused them
 
 | Test | It counted on | Now |
 |---|---|---|
-| `a_node_cut_off_from_the_leader_alone_is_relayed_and_deposes_nobody`, and by reading `voters_whose_disks_are_all_slow_elect_a_leader_and_keep_it` | A leader that never stalls. We saw silences of 700 ms. | It tries again if a follower saw a stall before the ballot changed. Any other change fails it. |
-| `a_stopping_leader_hands_over_first` | A transfer within the 500 ms that a stop waits | It tries again if the stop gave up. |
 | `a_force_that_a_change_overtakes_says_that_a_part_may_be_done` | No commit between two polls on its own thread, and one leader for all its tries | Both polls run on the node's only worker, and each try asks who leads. |
 | The control tests' `start_all` | No founding that succeeds after its attempt has given up | The cluster may exist already, but only after such an attempt. |
 | The control tests' `give_copies` | No change of leader during its commit | It asks the next leader. |
 | `runs_with_different_seeds_merge_and_a_used_seed_is_refused` | Two loads that start within 1 s | It sets the start times: 999 ms apart merge, and 1,000 do not. |
 | `a_node_that_hangs_is_left_once_it_has_lost_its_slots`, `the_load_follows_a_move_and_then_a_failover` | A load that meets a move or a fault at once | Each step waits until a request has met the one before. |
-| `a_lagging_replica_shows_in_the_report` | A probe within 2 s | The load runs until a probe has seen the lag. |
-| `unfinished_requests_are_bounded_and_then_dropped` | 160 MB sent before the first request is dropped, at 10 s | The bound of 135 holds for each 10 s of sending. |
+
+**Undone.** A second reader (a model) kept the changes above, and undid five that were looser. Three tests of leadership tried again after a stall, `a_lagging_replica_shows_in_the_report` waited 60 s for 2, and the ledger's bound on unfinished requests grew with the time taken.
+They can still fail on a machine that stalls for a quarter of a second or more.
 
 **Still open.** These failed only with the pauses.
 

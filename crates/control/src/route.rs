@@ -15,7 +15,7 @@ const PATH_STALE_AFTER: Duration = Duration::from_millis(150);
 pub const LEADER_FRESH_FOR: Duration = Duration::from_millis(450);
 /// A leader that was silent for this long has stalled. One that stalls over and over would take a
 /// stall for each step of its own failover, so for a while its next silence is not waited out.
-pub const STALL: Duration = Duration::from_millis(250);
+const STALL: Duration = Duration::from_millis(250);
 const STALL_REMEMBERED_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -2,41 +2,16 @@
 
 use std::sync::{Arc, mpsc};
 use std::thread::{self, sleep};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use braidstream_replication::NodeId;
 use openraft::raft::VoteRequest;
 
 use super::cluster::{A_WHILE, Cluster, eventually};
-use crate::route::STALL;
 use crate::types::Vote;
 use crate::wire::RaftRequest;
 use crate::{Control, RequestError, voter};
 
 const SLOW_SYNC: Duration = Duration::from_millis(600);
-
-/// Fails if `leader` loses its ballot during `work`. But a busy machine can stall it, and then it
-/// is rightly replaced. If `witness` saw that first, the try proves nothing, and gives `None`.
-fn keeps_leading(
-    cluster: &Cluster,
-    [leader, witness]: [NodeId; 2],
-    work: impl FnOnce() + Send,
-) -> Option<()> {
-    let vote = || cluster.control(leader).node.store.state().vote;
-    let (ballot, mut heard_at, mut has_stalled) = (vote(), Instant::now(), false);
-    thread::scope(|scope| {
-        let work = scope.spawn(work);
-        while !work.is_finished() && vote() == ballot {
-            let heard = cluster.control(witness).node.route.last_heard();
-            heard_at = heard.map_or(heard_at, |(_, at)| at.into_std());
-            sleep(Duration::from_millis(2));
-            has_stalled |= heard_at.elapsed() >= STALL;
-        }
-    });
-    let is_kept = vote() == ballot;
-    assert!(is_kept || has_stalled, "{ballot:?} gave way to {:?}", vote());
-    is_kept.then_some(())
-}
 
 #[test]
 fn a_killed_leader_is_replaced_and_declared_dead() {
@@ -91,21 +66,15 @@ fn a_leader_that_reaches_only_a_minority_gives_way() {
 #[test]
 fn a_node_cut_off_from_the_leader_alone_is_relayed_and_deposes_nobody() {
     let cluster = Cluster::running(3);
-    let (leader, cut_off) = eventually("the leader does not stall", || {
-        cluster.heal();
-        cluster.await_voters(&[0, 1, 2]);
-        let leader = cluster.leader();
-        let [cut_off, relay] = cluster.all_but(&[leader])[..] else { unreachable!() };
-        keeps_leading(&cluster, [leader, relay], || {
-            cluster.cut(&[leader], &[cut_off]);
-            sleep(A_WHILE);
-            let version = cluster.commit_something(cut_off);
-            let has_map = || (cluster.map(cut_off).version() >= version).then_some(());
-            eventually("it has the map", has_map);
-        })?;
-        Some((leader, cut_off))
-    });
+    let leader = cluster.leader();
+    let cut_off = cluster.all_but(&[leader])[0];
+    let ballot = cluster.control(leader).node.store.state().vote;
+    cluster.cut(&[leader], &[cut_off]);
+    sleep(A_WHILE);
+    let version = cluster.commit_something(cut_off);
+    eventually("it has the map", || (cluster.map(cut_off).version() >= version).then_some(()));
     assert!(cluster.map(leader).is_alive(cut_off));
+    assert_eq!(cluster.control(leader).node.store.state().vote, ballot);
 }
 
 #[test]
@@ -139,32 +108,20 @@ fn voters_whose_disks_are_all_slow_elect_a_leader_and_keep_it() {
         });
     }
     cluster.kill(old);
-    eventually("the leader does not stall", || {
-        let new = cluster.leader();
-        keeps_leading(&cluster, [new, cluster.all_but(&[new])[0]], || {
-            cluster.commit_something(new);
-            cluster.commit_something(new);
-        })
-    });
+    let new = cluster.leader();
+    let ballot = cluster.control(new).node.store.state().vote;
+    cluster.commit_something(new);
+    cluster.commit_something(new);
+    assert_eq!(cluster.control(new).node.store.state().vote, ballot);
 }
 
 #[test]
 fn a_stopping_leader_hands_over_first() {
     let mut cluster = Cluster::new(3, 0);
     cluster.start_all(0..3);
-    // A stop waits only so long for the transfer, and a busy machine can take longer.
-    let old = eventually("a stop does not give up", || {
-        cluster.await_voters(&[0, 1, 2]);
-        cluster.settle();
-        let (old, began) = (cluster.leader(), Instant::now());
-        cluster.on(old, Control::stop);
-        if began.elapsed() < voter::RETIRE_PATIENCE {
-            return Some(old);
-        }
-        cluster.kill(old);
-        cluster.start_all([old]);
-        None
-    });
+    cluster.settle();
+    let old = cluster.leader();
+    cluster.on(old, Control::stop);
     let heir = cluster.control(old).node.route.path().expect("a successor").leader.node_id;
     assert_ne!(heir, old);
     assert_eq!(cluster.leader_among(&cluster.all_but(&[old])), heir);

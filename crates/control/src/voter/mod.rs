@@ -30,7 +30,7 @@ use crate::{Error, leader};
 const RAFT_HEARTBEAT_MS: u64 = 250;
 const RAFT_LEASE_MS: u64 = 1000;
 const ENTRIES_PER_SNAPSHOT: u64 = 1000;
-pub const RETIRE_PATIENCE: Duration = Duration::from_millis(500);
+const RETIRE_PATIENCE: Duration = Duration::from_millis(500);
 
 pub struct Voter {
     pub raft: OnceLock<Raft>,

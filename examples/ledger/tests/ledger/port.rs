@@ -2,7 +2,6 @@
 
 use std::io::ErrorKind;
 use std::process::Command;
-use std::time::Instant;
 
 use braidstream_runtime::admin::framing::write_request;
 
@@ -77,16 +76,13 @@ fn unfinished_requests_are_bounded_and_then_dropped() {
         connection.send_bytes(&request[..request.len() - 1]);
         connection
     };
-    let began = Instant::now();
     let stalled: Vec<_> = (0..160).map(begin).collect();
     assert_eq!(site.client().balance("b", "a"), 0);
-    // A request is dropped after 10 s, and on a slow machine a later one then takes its room.
-    let most = 135 * (1 + began.elapsed().as_secs() as usize / 10);
 
     let ends = stalled.into_iter().map(|mut connection| connection.receive());
     let (refused, closed): (Vec<_>, Vec<_>) = ends.partition(Result::is_ok);
     assert!(refused.iter().flatten().all(|reply| is_error(reply, "TRYAGAIN")));
     assert!(closed.iter().all(|end| end.as_ref().unwrap_err().kind() != ErrorKind::WouldBlock));
-    assert!((1..=most).contains(&closed.len()), "it held {} requests of 1 MB", closed.len());
+    assert!((1..=135).contains(&closed.len()), "it held {} requests of 1 MB", closed.len());
     site.client().insist(&large).unwrap();
 }

@@ -2,12 +2,11 @@
 
 mod fake;
 
-use std::sync::mpsc;
 use std::thread::{scope, sleep};
 use std::time::Duration;
 
 use braidstream_bench::WorkloadName::{Counter, LargeValues, MostlyReads, OnSale, Plain};
-use braidstream_bench::{Fault, Load, Options, Report, Second, WorkloadName};
+use braidstream_bench::{Fault, Load, Options, Report, WorkloadName};
 use braidstream_local::until;
 use fake::{Fake, Quirk};
 
@@ -161,13 +160,7 @@ fn a_stall_counts_against_the_requests_that_were_due_during_it() {
 #[test]
 fn a_lagging_replica_shows_in_the_report() {
     let fake = Fake::start(Quirk::Lags);
-    let (sender, lags) = mpsc::channel();
-    let note = move |second: &Second| second.lag_ms.values().for_each(|&ms| _ = sender.send(ms));
-    let load = Load::start(Options { duration: 600, ..options(&fake, OnSale) }, note).unwrap();
-    // A busy machine can keep the probes from running for a second or two.
-    until("a probe sees the lag", || lags.try_iter().any(|ms| ms > 150.0));
-    load.stop();
-    let report = load.finish().unwrap();
+    let report = start(Options { duration: 2, ..options(&fake, OnSale) }).finish().unwrap();
     assert!(report.max_lag_ms[&fake.address(1)] > 150.0, "{report}");
 }
 
