@@ -85,6 +85,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Partly fixed | [phpredis 5.3 crashes when a node is added or returns](k40-phpredis-crashes.md) |
 | 2 | Partly fixed | [A restart just after another node's death stopped the cluster](k52-restart-after-a-death.md) |
 | 2 | Open | [Unexplained pauses on overloaded machines](k73-unexplained-pauses.md) |
+| 2 | Partly fixed | [A node that had lost only its control connections kept its clients](new-control-cut-keeps-clients.md) |
 | 2 | Partly fixed | [A drill's `backup` was accepted once the nodes that gave it away stopped answering](new-drill-passes-the-backups-wait.md) |
 | 2 | Partly fixed | [A removed founder's entry ties a drill to its original](new-drill-tied-by-removed-founder.md) |
 | 2 | Partly fixed | [A node that returns with an empty disk is given waiting moves, and passes its limit](new-empty-disk-takes-waiting-moves.md) |
@@ -221,7 +222,6 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [The advice to bring a node back first could sell a seat twice](new-advice-to-bring-a-node-back-ends-holds.md) |
 | 2 | Fixed | [Long requests that were answered still held up others](new-answered-long-requests-hold-the-turn.md) |
 | 2 | Fixed | [A restarted replica never caught up with a large, busy partition](new-catch-up-never-ends.md) |
-| 2 | Fixed | [A node that had lost only its control connections kept its clients](new-control-cut-keeps-clients.md) |
 | 2 | Fixed | [One hung disk stops a partition whose third copy lacks memory](new-declined-copy-and-hung-disk.md) |
 | 2 | Fixed | [After a power loss, a copy that lacks memory keeps its partition from failing over](new-declined-copy-blocks-failover.md) |
 | 2 | Fixed | [A drain gave a busy node-redis client errors](new-drain-fails-node-redis.md) |
@@ -310,6 +310,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Fixed | [`import` refused a source whose writes were paused](new-import-from-a-paused-source.md) |
 | 3 | Fixed | [The manual's steps for moving the last founder give a config that is refused](new-last-founder-cannot-move.md) |
 | 3 | Fixed | [A Raft leader could be left neither leading nor able to campaign](new-leader-meets-its-own-name.md) |
+| 3 | Fixed | [The test of leaks miscounted a node's sockets](new-leak-test-miscounts-sockets.md) |
 | 3 | Fixed | [A test of the ledger failed in one run of 34](new-ledger-test-meets-a-round.md) |
 | 3 | Fixed | [A transaction went on after one of its strings had passed the limit](new-long-string-keeps-transaction.md) |
 | 3 | Fixed | [New nodes on the lost hosts cannot be added while the rebuild waits for memory](new-lost-hosts-cannot-be-added.md) |

@@ -9,7 +9,7 @@ proved less strict, and was taken back.
 ## On 0.5.0
 
 **No record shows a lost write or a seat held twice. The independent checks found four bugs:** [a late end of a pipeline](new-pipeline-stalls-twice.md), which is open, [a hold seen beside a later write](new-waiting-request-sees-an-ended-hold.md),
-[a node that kept its clients](new-control-cut-keeps-clients.md), and [a misleading error](new-add-blames-the-config.md). The runs below are from before those three were fixed: `75e6f8b` has the last change to the product, and has had only CI's short `chaos`. All were release builds on one shared 32-core machine.
+[a node that kept its clients](new-control-cut-keeps-clients.md), and [a misleading error](new-add-blames-the-config.md). The runs below are from before the fixes for those three: `75e6f8b` has the last change to the product, and has had only CI's short `chaos`. All were release builds on one shared 32-core machine.
 
 | Build | Command, run by the authors | Result |
 |---|---|---|

@@ -35,6 +35,30 @@ fn a_node_that_has_lost_only_its_control_connections_sends_its_clients_away() {
     check_that_clients_are_sent_away(&[Plane::Control]);
 }
 
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_node_whose_links_return_without_its_control_connections_gives_out_no_old_map() {
+    let (_folder, lab) = three_nodes_behind_proxies();
+    let [mut cut_off, mut other] = [0, 1]
+        .map(|node| Wire(Connection::connect(lab.cluster.client_address(node), PATIENCE).unwrap()));
+    let old_map = cut_off.call("cluster slots");
+    let is_refusal = |reply: &str| reply.starts_with("-CLUSTERDOWN");
+    lab.network.trouble(Trouble::Cut, |path| path.touches(0));
+    until("it is cut off", || is_refusal(&cut_off.call("cluster slots")));
+    until("the others take over", || {
+        let map = other.call("cluster slots");
+        map != old_map && !is_refusal(&map)
+    });
+    // Its streams end with its links, and so no close can tell it of the new epochs.
+    let status = || lab.cluster.admin().node_status(&lab.cluster.client_address(0), true);
+    until("its streams have ended", || {
+        status().is_ok_and(|it| it.links.iter().all(|link| link.streams_out == 0))
+    });
+    lab.network.heal_where(|path| path.plane == Plane::Link);
+    until("it gives out a map", || !is_refusal(&cut_off.call("cluster slots")));
+    assert_eq!(cut_off.call("cluster slots"), other.call("cluster slots"), "known bug: it is old");
+}
+
 fn check_that_clients_are_sent_away(planes: &[Plane]) {
     let (_folder, lab) = three_nodes_behind_proxies();
     let [mut cut_off, mut other] = [0, 1]

@@ -1,5 +1,6 @@
 //! Opens, closes and reconnects leave nothing behind (rule S4).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -24,9 +25,11 @@ fn levels(rig: &Rig, node: NodeId) -> Levels {
     let links = links.map(|link| (link.streams_in, link.streams_out, link.credit_available));
     // Sockets that the process still holds have an inode. Those that it has closed do not.
     let port = format!(":{:04X}", rig.cluster.config(node).me().link.port);
-    let table = std::fs::read_to_string("/proc/net/tcp").unwrap();
-    let rows = table.lines().map(|row| Vec::from_iter(row.split_whitespace()));
-    let link_port_sockets = rows.filter(|row| row[1].ends_with(&port) && row[9] != "0").count();
+    // One reading can repeat or skip a row while other sockets come and go.
+    let tables = [(); 5].map(|()| std::fs::read_to_string("/proc/net/tcp").unwrap()).concat();
+    let rows = tables.lines().map(|row| Vec::from_iter(row.split_whitespace()));
+    let held = rows.filter(|row| row[1].ends_with(&port) && row[9] != "0");
+    let link_port_sockets = BTreeSet::from_iter(held.map(|row| row[9])).len();
     Levels { link_port_sockets, links: links.collect() }
 }
 
@@ -103,7 +106,7 @@ fn churn(connections: u64, streams_each: usize, cuts: usize) {
     churn_the_nodes(&rig, cuts);
     finish(load);
     rig.audit();
-    wait_for("the idle levels", || (idle_levels(&rig) == idle).then_some(()));
+    wait_for(&format!("the idle levels, {idle:?}"), || (idle_levels(&rig) == idle).then_some(()));
     let between_nodes: usize = rig.relays[0].traces().iter().map(|it| it.streams().count()).sum();
     println!("{connections} connections, {opened} + {between_nodes} streams; back at {idle:?}");
 }

@@ -57,7 +57,12 @@ impl Network {
     }
 
     pub fn heal(&self) {
-        self.0.iter().for_each(|(_, proxy)| proxy.heal());
+        self.heal_where(|_| true);
+    }
+
+    /// Heals both directions of the connections that are dialed along these paths.
+    pub fn heal_where(&self, is_healed: impl Fn(&Path) -> bool) {
+        self.0.iter().filter(|(path, _)| is_healed(path)).for_each(|(_, proxy)| proxy.heal());
     }
 
     fn proxy(&mut self, path: Path, target: &Address) -> Result<Address> {
