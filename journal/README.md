@@ -368,7 +368,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 | Target | Result | Cause | What to try next |
 |---|---|---|---|
-| The promise check passes on the release | [One bug that it found is open](final-check.md), and the long `chaos` is from before the last fixes | [A pipeline's date](new-pipeline-stalls-twice.md) | Repeat both |
+| The promise check passes on the release | [One bug that it found is open](final-check.md), and the long `chaos` is from before the last fixes | [A pipeline's date](new-pipeline-stalls-twice.md) | Repeat `chaos` |
 | `cargo test` passes five times in a row, once on 2 cores | Not shown. Some tests [of nodes](new-node-tests-on-a-stalling-machine.md) and [of the crates](new-tests-on-a-stalled-machine.md) fail on a machine that stalls. | They bound times | Run it five times, once on 2 cores |
 
 ### Speed

@@ -9,7 +9,7 @@ proved less strict, and was taken back.
 ## On 0.5.0
 
 **No record shows a lost write or a seat held twice. The independent checks found four bugs:** [a late end of a pipeline](new-pipeline-stalls-twice.md), which is open, [a hold seen beside a later write](new-waiting-request-sees-an-ended-hold.md),
-[a node that kept its clients](new-control-cut-keeps-clients.md), and [a misleading error](new-add-blames-the-config.md). The runs below are from before the fixes for those three: `75e6f8b` has the last change to the product, and has had only CI's short `chaos`. All were release builds on one shared 32-core machine.
+[a node that kept its clients](new-control-cut-keeps-clients.md), and [a misleading error](new-add-blames-the-config.md). `75e6f8b` has the last change to the product. The check of `47c26fa` came after it, and found nothing. The long `chaos` runs came before it. All were release builds on one shared 32-core machine.
 
 | Build | Command, run by the authors | Result |
 |---|---|---|
@@ -17,10 +17,11 @@ proved less strict, and was taken back.
 | `69726dd` (0.4.0) | The same with seed 61, which had failed | Passed: 204 faults, 105,159,124 requests, at a load average of up to 140 |
 | `c636998` | `chaos trials --rate 80000 --partitions 1024 --seed 62` | Passed: 18,030,744 requests. The longest gaps were 137 ms after a kill, 1,016 ms after a silent failure, 154 ms in a rolling restart, and 76 ms with no Raft leader. |
 
-Three testers used a load and a checker that are not the project's, on 3 to 8 nodes. The faults were kills, pauses, dropped packets, old, empty and damaged disks, moves, and wrong clocks. Power losses were simulated, and most runs skipped real syncs.
+Four testers used a load and a checker that are not the project's, on 3 to 8 nodes. The faults were kills, pauses, dropped packets, old, empty and damaged disks, moves, and wrong clocks. Power losses were simulated, and most runs skipped real syncs.
 
 | Build | Runs | Faults | Requests | Result |
 |---|---|---|---|---|
+| `47c26fa` | 6 | 239 | 1,556,656 | All passed at the first run, with no allowance for a hold beside a later write. |
 | `d894ea3` | 22 | 1,121 | 4.1 million | All passed, five only after the harness was corrected. They allowed the hold beside a later write. |
 | `1396455` | 4 | 149 | 597,231 | Three passed. One found the hold beside a later write. |
 | `c6e63f3` | 9 | 328 | 1,172,863 | Seven passed, one of them beside nodes of 0.4.0. One found the late pipeline. One had four gaps over their limits on overloaded cores, and its seed passed when it ran nearly alone. |
