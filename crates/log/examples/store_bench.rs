@@ -123,7 +123,7 @@ fn drive(path: &Path, arguments: &Arguments) -> Result<(Histogram<u64>, Stats)> 
     let (mut micros, mut next) = (Histogram::new(3)?, 0);
     for (event, at) in events {
         match event {
-            Event::Synced(last) => {
+            Event::Synced(last, _) => {
                 for token in std::mem::replace(&mut next, last + 1)..=last {
                     micros.record((at - due(token)).as_micros() as u64)?;
                 }

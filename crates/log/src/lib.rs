@@ -27,6 +27,7 @@ mod pacer;
 mod plan;
 pub mod run;
 mod store;
+mod sync_mark;
 mod threads;
 
 pub use checkpoint::Checkpointer;
@@ -40,6 +41,7 @@ pub use load::{Cause, Damage, LoadProgress, Loaded, load, load_with};
 pub use log::Log;
 pub use options::Options;
 pub use store::{IsStart, Monitor, Offer, Stats, Store, Wanted};
+pub use sync_mark::SyncMark;
 pub use threads::{Event, Threads};
 
 /// How many bytes of batches were ever appended before some point in the log.

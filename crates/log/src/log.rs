@@ -10,7 +10,7 @@ use crate::compression::Compressor;
 use crate::frame::{Blocks, frame_bytes};
 use crate::manifest::{Mark, Run};
 use crate::store::{Batch, Shared};
-use crate::{Disk, Error, File, FileName, Options, Position};
+use crate::{Disk, Error, File, FileName, Options, Position, SyncMark};
 
 /// A commit takes no further batch past this size, which bounds the buffers here and in loading.
 const MAX_COMMIT_BYTES: usize = 4 << 20;
@@ -28,6 +28,7 @@ const ZERO_AHEAD_BLOCKS: usize = 64;
 /// written or reported as synced again.
 pub struct Log {
     pub(crate) shared: Arc<Shared>,
+    pub(crate) origin: u64,
     writer: Writer,
 }
 
@@ -76,7 +77,7 @@ impl Log {
             blocks: Blocks::new(options.block_bytes),
             compressor: Compressor::default(),
         };
-        Ok(Self { shared, writer })
+        Ok(Self { shared, origin: run.salt, writer })
     }
 
     pub(crate) fn options(&self) -> &Options {
@@ -99,9 +100,15 @@ impl Log {
         self.shared.unless_failed(|| self.writer.sync(&self.shared))
     }
 
+    /// The host must have kept this before it acts on a sync.
+    pub fn sync_mark(&self) -> SyncMark {
+        let position = self.shared.state.lock().synced;
+        SyncMark { origin: self.origin, run: self.writer.run.salt, position }
+    }
+
     /// Commits what is queued, then an empty frame. Since a frame now follows the last batch,
     /// damage to that batch cannot pass for a torn write.
-    pub fn close(mut self) -> Result<Option<u64>, Error> {
+    pub fn close(&mut self) -> Result<Option<u64>, Error> {
         let mut token = None;
         while self.write()? {
             token = self.sync()?.or(token);

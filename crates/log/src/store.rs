@@ -197,6 +197,7 @@ impl Shared {
 pub struct Store {
     pub(crate) shared: Arc<Shared>,
     pub(crate) appended: Position,
+    pub(crate) origin: u64,
 }
 
 impl Store {
@@ -253,6 +254,11 @@ impl Store {
         state.imaged = position;
         drop(state);
         self.shared.checkpointer_has_work.notify_one();
+    }
+
+    /// See [`crate::SyncMark::origin`].
+    pub fn origin(&self) -> u64 {
+        self.origin
     }
 
     pub fn monitor(&self) -> Monitor {

@@ -9,7 +9,7 @@ use parking_lot::MutexGuard;
 
 use crate::pacer::{Pacer, folder_limit, log_limit, log_pause};
 use crate::store::{Shared, State};
-use crate::{Checkpointer, Error, Log, Stats};
+use crate::{Checkpointer, Error, Log, Stats, SyncMark};
 
 /// How long a checkpointer with nothing to do sleeps, unless an image arrives.
 const IDLE_WAIT: Duration = Duration::from_millis(200);
@@ -23,7 +23,7 @@ const FULL_WAIT: Duration = Duration::from_millis(5);
 #[derive(Debug)]
 pub enum Event {
     /// Every batch up to this token is durable.
-    Synced(u64),
+    Synced(u64, SyncMark),
     /// Follows each group commit, with the time to compress, write and sync it.
     CommitTook(Duration),
     /// [`crate::Store::wanted_image`] has a request.
@@ -108,7 +108,7 @@ fn run_log(mut log: Log, notify: &Notify) -> Result<(), Error> {
         let started = Instant::now();
         log.write()?;
         if let Some(token) = log.sync()? {
-            notify(Event::Synced(token));
+            notify(Event::Synced(token, log.sync_mark()));
             notify(Event::CommitTook(started.elapsed()));
         }
         let micros = started.elapsed().as_micros() as u64;
@@ -124,7 +124,7 @@ fn run_log(mut log: Log, notify: &Notify) -> Result<(), Error> {
     }
     drop(state);
     if let Some(token) = log.close()? {
-        notify(Event::Synced(token));
+        notify(Event::Synced(token, log.sync_mark()));
     }
     Ok(())
 }

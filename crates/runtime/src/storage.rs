@@ -99,7 +99,7 @@ impl Storage {
 
         let (fail, mut failure) = mpsc::channel(1);
         let threads = Threads::spawn(loaded.log, loaded.checkpointer, move |event| match event {
-            Event::Synced(batch) => outbox.send(Message::Input(Input::Synced(batch))),
+            Event::Synced(batch, _) => outbox.send(Message::Input(Input::Synced(batch))),
             Event::CommitTook(time) => self.sync_times.lock().record(time, 1),
             Event::ImageWanted => outbox.send(Message::Wake),
             Event::LogFull(true) => {

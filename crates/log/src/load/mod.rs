@@ -21,7 +21,7 @@ use self::segments::Extent;
 use crate::log::add_segment;
 use crate::manifest::{Manifest, Mark, Run};
 use crate::store::{Shared, State};
-use crate::{Checkpointer, Disk, Error, FileName, Log, Options, Store};
+use crate::{Checkpointer, Disk, Error, FileName, Log, Options, Position, Store};
 
 /// Everything that [`load`] returns.
 pub struct Loaded<R> {
@@ -32,6 +32,8 @@ pub struct Loaded<R> {
     pub store: Store,
     pub log: Log,
     pub checkpointer: Checkpointer,
+    /// Where each earlier run that the manifest still lists has ended.
+    pub(crate) run_ends: Vec<(u64, Position)>,
 }
 
 /// Copies that lost entries, and why.
@@ -162,7 +164,10 @@ pub fn load_with<R: Replay, D: Disk>(
             .into_iter()
             .map(|(cause, partitions)| Damage { cause, partitions })
             .collect(),
-        store: Store { shared: Arc::clone(&shared), appended: end },
+        run_ends: (manifest.runs.array_windows())
+            .map(|[run, next]| (run.salt, next.start.position))
+            .collect(),
+        store: Store { shared: Arc::clone(&shared), appended: end, origin: run.salt },
         log: Log::open(Arc::clone(&disk), options, Arc::clone(&shared), run)?,
         checkpointer: Checkpointer::open(disk, options, shared, random, manifest, checkpoints)?,
     })

@@ -30,7 +30,7 @@ fn threads_log_checkpoint_and_reload_on_real_files() {
     for loading_threads in [1, 2, 8] {
         let folder = Folder::open(root.path().join("new/data"), IDENTITY).unwrap();
         let (progress, watch) = (LoadProgress::default(), folder.watch());
-        let Loaded { copies, damage, mut store, log, checkpointer } =
+        let Loaded { copies, damage, mut store, log, checkpointer, .. } =
             load::<Digest, _>(folder, options, loading_threads, &progress).unwrap();
         assert_eq!((&copies[..], &damage[..]), (&expected[..], &[][..]));
         assert_eq!(progress.bytes_done(), progress.bytes_total());
@@ -49,7 +49,7 @@ fn threads_log_checkpoint_and_reload_on_real_files() {
             watch.check().expect("the store's own work is no change");
             loop {
                 match events.recv_timeout(PATIENCE).unwrap() {
-                    Event::Synced(_) => break,
+                    Event::Synced(..) => break,
                     Event::Failed(error) => panic!("{error}"),
                     Event::ImageWanted | Event::CommitTook(_) | Event::LogFull(_) => {}
                 }

@@ -30,7 +30,7 @@ impl Host {
         let Loaded { store, log, checkpointer, .. } = load_tiny(&disk, 1, 1).unwrap();
         let (sender, synced) = mpsc::channel();
         let notify = move |event| match event {
-            Event::Synced(_) => _ = sender.send(()),
+            Event::Synced(..) => _ = sender.send(()),
             Event::Failed(error) => panic!("{error}"),
             Event::ImageWanted | Event::CommitTook(_) | Event::LogFull(_) => {}
         };

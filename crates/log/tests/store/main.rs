@@ -6,4 +6,5 @@ mod late_rounds;
 mod model;
 mod power_loss;
 mod rounds;
+mod sync_marks;
 mod writing;
