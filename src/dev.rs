@@ -9,6 +9,7 @@ use braidstream_config::{DEFAULT_CLIENT_PORT, DefaultWatchMode};
 use braidstream_local::{Cluster, Folder, Plan};
 use braidstream_runtime::admin::ClusterStatus;
 
+use crate::redundancy::parse_copies;
 use crate::terminal::{interrupt_flag, print, warn};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -25,6 +26,10 @@ pub struct Args {
     #[arg(long)]
     partitions: Option<u32>,
 
+    /// The copies of each partition: 3 or 5 [default: 3, or what the folder has]
+    #[arg(long, value_name = "N", value_parser = parse_copies)]
+    copies: Option<usize>,
+
     /// Where the nodes keep their files. A folder from an earlier run is reopened
     #[arg(long, default_value = "braidstream-dev")]
     dir: PathBuf,
@@ -40,11 +45,11 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let interrupted = interrupt_flag()?;
-    let Args { nodes, partitions, dir, base_port, watch } = args;
+    let Args { nodes, partitions, copies, dir, base_port, watch } = args;
     let is_new = Folder(dir.clone()).configs()?.is_empty();
     let base_port = base_port.or(is_new.then_some(DEFAULT_CLIENT_PORT));
     let binary = std::env::current_exe()?;
-    let mut cluster = Cluster::open(Plan { binary, dir, nodes, partitions, base_port })?;
+    let mut cluster = Cluster::open(Plan { binary, dir, nodes, partitions, copies, base_port })?;
     if let Some(watch) = watch {
         for id in cluster.ids() {
             cluster.edit_config(id, |config| config.watch = watch)?;

@@ -5,14 +5,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use braidstream_cluster::{
-    CommandError, Map, NodeInfo, Partition, Placement, Plan, PlanError, Rebalance, name_nodes,
-    plan_rebalance,
+    CommandError, Map, NodeInfo, Partition, Placement, Plan, PlanError, Policy, Rebalance,
+    forecast, name_nodes, plan_rebalance,
 };
 use braidstream_config::Address;
 use braidstream_control::node_info;
 use braidstream_runtime::admin::{Admin, ClusterStatus};
 
-use crate::racks::warn_of_risks;
+use crate::redundancy::{describe_preference, describe_tolerance, parse_copies, warn_of_risks};
 use crate::target::Target;
 use crate::terminal::print;
 use crate::waiting::Progress;
@@ -40,6 +40,18 @@ pub struct Args {
     #[arg(long, value_name = "N", conflicts_with_all = ["add", "remove"])]
     shuffle: Option<usize>,
 
+    /// Give each partition this many copies: 3 or 5
+    #[arg(long, value_name = "N", value_parser = parse_copies)]
+    #[arg(conflicts_with_all = ["add", "remove", "shuffle", "cancel"])]
+    copies: Option<usize>,
+
+    // Spares writes the way to a far rack. Off, since the other racks' nodes then serve no client;
+    // turn it on when the racks are regions. See journal/preferred-racks.md.
+    /// Keep actives in the first of these racks that can take them. '' clears the preference
+    #[arg(long, value_name = "RACK,...")]
+    #[arg(conflicts_with_all = ["add", "remove", "shuffle", "cancel"])]
+    prefer_racks: Option<String>,
+
     /// Print the moves, and make none
     #[arg(long)]
     dry_run: bool,
@@ -59,8 +71,13 @@ pub fn run(args: Args) -> Result<()> {
         return cancel(&admin, &before);
     }
     let add = args.add.iter().map(|address| newcomer(&admin, &before, address));
-    let (add, remove) = (add.collect::<Result<_>>()?, args.remove);
-    let request = args.shuffle.map_or(Rebalance::EvenOut { add, remove }, Rebalance::Shuffle);
+    let request = match (args.shuffle, args.copies, args.prefer_racks.as_deref().map(split_racks)) {
+        (Some(count), ..) => Rebalance::Shuffle(count),
+        (_, None, None) => {
+            Rebalance::EvenOut { add: add.collect::<Result<_>>()?, remove: args.remove }
+        }
+        (_, copies, preferred_racks) => Rebalance::SetPolicy { copies, preferred_racks },
+    };
     if args.dry_run {
         let plan = admin.rebalance(request.clone(), true)?;
         print_moves(&before, &plan)?;
@@ -84,14 +101,29 @@ pub fn run(args: Args) -> Result<()> {
     print(&summary(&plan, &before.map, &request))?;
     warn_of_racks(&before.map, &plan)?;
     if plan.moves.is_empty() && plan.added.is_empty() && plan.removed.is_empty() {
-        return Ok(());
+        return plan.policy.map_or(Ok(()), |it| print_changes(before.map.policy(), &it));
     }
     let after = watch(&admin, |status, stalled_for| {
         status.map.plan_id() > before.map.plan_id() && is_over(status, stalled_for)
     })?;
     check_outcome(&plan, &before, &after)?;
     let seconds = started.elapsed().as_secs_f64();
-    Ok(print(&format!("moved {} partitions in {seconds:.1} s", plan.moves.len()))?)
+    print(&format!("moved {} partitions in {seconds:.1} s", plan.moves.len()))?;
+    print_changes(before.map.policy(), after.map.policy())
+}
+
+fn split_racks(list: &str) -> Vec<String> {
+    list.split_terminator(',').map(|rack| rack.trim().to_owned()).collect()
+}
+
+fn print_changes(before: &Policy, after: &Policy) -> Result<()> {
+    if before.copies != after.copies {
+        print(&format!("now {}", describe_tolerance(after.copies, None)))?;
+    }
+    if before.preferred_racks != after.preferred_racks {
+        print(&format!("now {}", describe_preference(&after.preferred_racks)))?;
+    }
+    Ok(())
 }
 
 /// Waits for the earlier moves, unless they are stuck and `request` may be what they need.
@@ -108,8 +140,12 @@ fn is_stale(error: &anyhow::Error) -> bool {
 
 fn warn_of_racks(map: &Map, plan: &Plan) -> Result<()> {
     let staying = map.members().filter(|it| it.is_staying() && !plan.removed.contains(&it.info.id));
-    let nodes = staying.map(|member| &member.info).chain(&plan.added).cloned();
-    warn_of_risks(nodes, map.partition_count() as u32)
+    let nodes = Vec::from_iter(staying.map(|member| &member.info).chain(&plan.added).cloned());
+    if nodes.iter().any(|node| node.rack.is_some()) {
+        let copies = plan.policy.as_ref().unwrap_or(map.policy()).copies;
+        warn_of_risks(&forecast(nodes, map.partition_count() as u32, copies)?.rack_risks);
+    }
+    Ok(())
 }
 
 fn cancel(admin: &Admin, before: &ClusterStatus) -> Result<()> {
@@ -124,7 +160,7 @@ fn cancel(admin: &Admin, before: &ClusterStatus) -> Result<()> {
     if left > 0 {
         print(&format!("{left} moves rebuild missing copies, and cannot be cancelled"))?;
     }
-    Ok(())
+    print_changes(before.map.policy(), after.map.policy())
 }
 
 /// Asks a new node who it is.
@@ -224,8 +260,14 @@ fn stage(map: &Map, partition: &Partition) -> (&'static str, Vec<u32>) {
     match partition.active() {
         None => ("need an election among", assignment.copies.to_vec()),
         Some(_) if !dead.is_empty() => ("need the start of", dead),
-        Some(_) if partition.is_joint() => ("are switching over to", newcomers),
+        Some(_) if partition.is_joint() => (
+            "are switching over to",
+            if newcomers.is_empty() { to.copies.to_vec() } else { newcomers },
+        ),
         Some(_) if partition.is_moving() => ("are filling copies on", newcomers),
+        Some(_) if newcomers.is_empty() && to.copies.len() < assignment.copies.len() => {
+            ("need copies in step on", to.copies.to_vec())
+        }
         Some(_) if newcomers.is_empty() => ("are handing over to", vec![to.home]),
         Some(_) => ("are queued for", newcomers),
     }
@@ -249,6 +291,8 @@ fn check_outcome(plan: &Plan, before: &ClusterStatus, after: &ClusterStatus) -> 
     });
     let (undone, planned) = (undone.count(), plan.moves.len());
     ensure!(undone == 0, "{undone} of the {planned} moves were cancelled or replaced");
+    let has_policy = plan.policy.as_ref().is_none_or(|it| it == after.map.policy());
+    ensure!(has_policy, "the change was cancelled or replaced");
     let stayed = plan.removed.iter().find(|&&id| after.map.member(id).is_some());
     ensure!(stayed.is_none(), "the removal of node {} was cancelled", stayed.unwrap_or(&0));
     Ok(())

@@ -10,6 +10,7 @@ use braidstream_runtime::admin::{ClusterStatus, ConditionKind, NodeState, NodeSt
 use comfy_table::{CellAlignment, Table, presets};
 
 use crate::hottest::{KEY_COLUMNS, PARTITION_COLUMNS, key_rows, partition_rows};
+use crate::redundancy::{describe_preference, describe_tolerance};
 use crate::target::Target;
 use crate::terminal::{bytes, print};
 
@@ -64,7 +65,7 @@ pub fn run(args: Args) -> Result<()> {
 fn describe(status: &ClusterStatus) -> String {
     let nodes = status.nodes.iter().map(|node| node_cells(status, node));
     let nodes = table(&NODE_COLUMNS, TEXT_COLUMNS..NODE_COLUMNS.len(), nodes.collect());
-    let mut parts = vec![headline(status), nodes, notes(status).join("\n")];
+    let mut parts = vec![headline(status), nodes, redundancy(status), notes(status).join("\n")];
     if !status.hot_partitions.is_empty() {
         let partitions = table(&PARTITION_COLUMNS, 0..4, partition_rows(status));
         parts.push(format!("hottest partitions\n{partitions}"));
@@ -74,6 +75,13 @@ fn describe(status: &ClusterStatus) -> String {
     }
     parts.retain(|part| !part.is_empty());
     parts.join("\n\n")
+}
+
+fn redundancy(status: &ClusterStatus) -> String {
+    let ClusterStatus { copies, tolerance, preferred_racks, .. } = status;
+    let mut lines = Vec::from_iter((*copies > 0).then(|| describe_tolerance(*copies, *tolerance)));
+    lines.extend((!preferred_racks.is_empty()).then(|| describe_preference(preferred_racks)));
+    lines.join("\n")
 }
 
 fn table(columns: &[&str], numbers: Range<usize>, rows: Vec<Vec<String>>) -> String {

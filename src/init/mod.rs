@@ -6,8 +6,9 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use braidstream_cluster::forecast;
 use braidstream_config::{
-    Address, ClientTls, ClusterId, Config, DEFAULT_CLIENT_PORT, DEFAULT_PARTITIONS,
+    Address, ClientTls, ClusterId, Config, DEFAULT_CLIENT_PORT, DEFAULT_COPIES, DEFAULT_PARTITIONS,
     DefaultWatchMode, HTTP_PORT_OFFSET, Listen, Member, read_text,
 };
 use braidstream_control::node_info;
@@ -17,7 +18,7 @@ use rand::distr::{Alphanumeric, SampleString};
 use self::authority::{
     Authority, CA_CERT, CA_KEY, DEFAULT_DAYS, OBSERVER_DIR, REQUEST_FILE, Subject, node_files, save,
 };
-use crate::racks::warn_of_risks;
+use crate::redundancy::{describe_tolerance, parse_copies, warn_of_risks};
 use crate::terminal::{print, warn};
 
 const PASSWORD_FILE: &str = "password";
@@ -44,6 +45,10 @@ pub struct Args {
     #[arg(long, default_value_t = DEFAULT_PARTITIONS)]
     partitions: u32,
 
+    /// The copies of each partition: 3 survive the loss of any one node, and 5 of any two
+    #[arg(long, value_name = "N", default_value_t = DEFAULT_COPIES, value_parser = parse_copies)]
+    copies: usize,
+
     // Tries clients with TLS before a deployment. Off, since loopback has no eavesdropper, and
     // other hosts get TLS anyway. Cost not measured. See journal/audit.md.
     /// Use TLS on the client port even if every host is this machine's loopback
@@ -67,7 +72,7 @@ pub struct Args {
     watch: DefaultWatchMode,
 
     /// Add the hosts to the cluster in --dir. For a `dev` folder, leave out --hosts to add one node
-    #[arg(long, conflicts_with_all = ["partitions", "client_tls", "public_metrics"])]
+    #[arg(long, conflicts_with_all = ["partitions", "copies", "client_tls", "public_metrics"])]
     add: bool,
 }
 
@@ -96,6 +101,7 @@ fn found(args: &Args, folder: &Folder) -> Result<()> {
         plaintext_clients: args.plaintext_clients,
         watch: args.watch,
         partitions: args.partitions,
+        copies: args.copies,
         password: Some(password.as_str().into()),
         admin_password: Some(admin_password.as_str().into()),
         client_tls: has_client_tls.then(client_files),
@@ -113,8 +119,10 @@ fn found(args: &Args, folder: &Folder) -> Result<()> {
     authority.issue(Subject::Observer, DEFAULT_DAYS)?.save(&folder.0.join(OBSERVER_DIR))?;
     save(&folder.0.join(PASSWORD_FILE), &format!("{password}\n"))?;
     save(&folder.0.join(ADMIN_PASSWORD_FILE), &format!("{admin_password}\n"))?;
+    let forecast = forecast(members.iter().map(node_info).collect(), args.partitions, args.copies)?;
+    print(&describe_tolerance(args.copies.min(members.len()), forecast.tolerance))?;
+    warn_of_risks(&forecast.rack_risks);
     write_nodes(folder, &configs, Some(&authority))?;
-    warn_of_risks(members.iter().map(node_info), args.partitions)?;
 
     Ok(print(&format!(
         "Then found the cluster, once:\n  braidstream found {}\n\

@@ -4,6 +4,7 @@
 mod copies;
 mod drill_folders;
 mod fencing;
+mod five_copies;
 mod forcing;
 mod founding;
 mod late_commands;

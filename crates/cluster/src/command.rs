@@ -31,6 +31,7 @@ pub enum Command {
     /// soon as they have run.
     Rebalance(Plan),
     /// Cancels all moves and removals, if [`Map::plan_id`](crate::Map::plan_id) is still this.
+    /// The policy goes back to what it was before them.
     CancelMoves { plan_id: u64 },
     /// Marks a member as slow, or with `None` as recovered, unless it has restarted since (H2).
     SetSlow { node: NodeId, incarnation: Incarnation, slow: Option<Slowness> },
@@ -40,6 +41,7 @@ pub enum Command {
     RaiseClockLag { to: u64 },
     /// Creates the cluster. Each partition has its first election once all its nodes have started.
     /// It carries the layout, so that a later release can choose another and still replay this.
+    /// The layout also shows the number of copies.
     Found { members: Vec<NodeInfo>, layout: Vec<Placement> },
     /// As [`Self::Rebalance`], and the nodes that it adds count only once they are given a copy.
     Grow(Plan),
@@ -66,7 +68,11 @@ impl From<Plan> for Command {
 
 impl Command {
     pub fn found(members: Vec<NodeInfo>, partitions: u32) -> Self {
-        Self::Found { layout: first_layout(&members, partitions as usize, crate::COPIES), members }
+        Self::found_with_copies(members, partitions, crate::COPIES)
+    }
+
+    pub fn found_with_copies(members: Vec<NodeInfo>, partitions: u32, copies: usize) -> Self {
+        Self::Found { layout: first_layout(&members, partitions as usize, copies), members }
     }
 }
 

@@ -15,11 +15,13 @@ mod map;
 mod member;
 mod partition;
 mod placement;
+mod policy;
 mod racks;
 mod settings;
 mod slowness;
 mod space;
 mod time_base;
+mod tolerance;
 mod voters;
 
 pub use command::{Command, CommandError, PartitionStep};
@@ -29,17 +31,19 @@ pub use controller::{
 };
 pub use heartbeat::{Delays, Heartbeat, HeartbeatReply, Reporter, Vitals};
 pub use lineage::{Lineage, LineageId};
-pub use map::{CLUSTER_VERSION, COPIES, MAX_PARTITIONS, Map, MoveCounts};
+pub use map::{CLUSTER_VERSION, MAX_PARTITIONS, Map, MoveCounts};
 pub use member::{Member, MemberState, NodeInfo};
 pub use partition::{Move, Partition, Placement, Step, is_majority};
 pub use placement::{
     Plan, PlanError, Rebalance, Room, first_layout, plan_rebalance, plan_rebalance_within,
 };
-pub use racks::{RackRisk, foresee_rack_risks, rack_risks};
+pub use policy::{COPIES, COPY_COUNTS, Policy};
+pub use racks::{Forecast, RackRisk, forecast, rack_risks};
 pub use settings::Settings;
 pub use slowness::{Overload, OverloadMeter, SlowCause, Slowness};
 pub use space::Space;
 pub use time_base::{
     ClockReport, MAX_CLOCK_SKEW, MAX_CLOCK_SPREAD, MAX_STEP_BACK, TimeBase, step_forward,
 };
+pub use tolerance::Tolerance;
 pub use voters::{MAX_VOTERS, awaited_voters, voters, voters_without};

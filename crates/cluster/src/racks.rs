@@ -8,7 +8,7 @@ use braidstream_replication::NodeId;
 use serde::Serialize;
 
 use crate::partition::is_majority;
-use crate::{COPIES, Command, CommandError, Map, NodeInfo, Room, voters};
+use crate::{COPIES, Command, CommandError, Map, NodeInfo, Room, Tolerance, voters};
 
 /// A rack whose loss would stop writes. `Display` says why, and what would help.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -24,13 +24,19 @@ pub struct RackRisk {
     pub too_few_racks: bool,
     /// These racks lack the memory for the copies that would help. Only the Raft leader knows them.
     pub full_racks: Vec<String>,
+    /// How many each partition should have.
+    #[serde(skip)]
+    pub copies: usize,
 }
 
 pub fn rack_risks(map: &Map, voters: &[NodeId]) -> Vec<RackRisk> {
     let ids = Vec::from_iter(map.counted().map(|member| member.info.id));
     let racks = Vec::from_iter(map.members().filter(|it| it.is_staying()).map(|it| &it.info.rack));
     let named: BTreeSet<&String> = racks.iter().copied().flatten().collect();
-    let too_few_racks = named.len() + racks.iter().filter(|rack| rack.is_none()).count() < COPIES;
+    let (copies, per_rack) = (map.policy().copies, map.policy().copies_per_rack());
+    let nodes_in = |rack| racks.iter().filter(|it| it.as_ref() == rack).count();
+    let places: usize = named.iter().map(|&rack| nodes_in(Some(rack)).min(per_rack)).sum();
+    let too_few_racks = places + nodes_in(None) < copies;
     let risk_of = |&rack: &&String| {
         let is_elsewhere =
             |node| map.member(node).is_none_or(|it| it.info.rack.as_ref() != Some(rack));
@@ -45,6 +51,7 @@ pub fn rack_risks(map: &Map, voters: &[NodeId]) -> Vec<RackRisk> {
             has_members: would_stop(&ids),
             too_few_racks,
             full_racks: Vec::new(),
+            copies,
         }
     };
     named
@@ -54,14 +61,14 @@ pub fn rack_risks(map: &Map, voters: &[NodeId]) -> Vec<RackRisk> {
         .collect()
 }
 
-/// The racks that should take a copy from a rack that has two, unless any such copy fits.
+/// The racks that should take a copy from a rack that has too many, unless any such copy fits.
 pub(crate) fn full_racks(map: &Map, room: impl FnOnce() -> Room) -> Vec<String> {
     let room = LazyCell::new(|| {
         let mut room = room();
         room.close_declining_nodes();
         room
     });
-    let mut full = BTreeSet::new();
+    let (mut full, per_rack) = (BTreeSet::new(), map.policy().copies_per_rack());
     for (id, partition) in map.partitions() {
         let holders = partition.assignment.copies.iter().filter_map(|&node| map.member(node));
         let in_rack_of = |node: &NodeInfo| {
@@ -70,8 +77,10 @@ pub(crate) fn full_racks(map: &Map, room: impl FnOnce() -> Room) -> Vec<String> 
                 .filter(|it| it.info.id == node.id || it.info.shares_rack_with(node))
                 .count()
         };
-        if holders.clone().any(|it| in_rack_of(&it.info) > 1) {
-            for member in map.members().filter(|it| it.is_staying() && in_rack_of(&it.info) == 0) {
+        if holders.clone().any(|it| in_rack_of(&it.info) > per_rack) {
+            for member in
+                map.members().filter(|it| it.is_staying() && in_rack_of(&it.info) < per_rack)
+            {
                 if room.fits(id.into(), member.info.id, 0) {
                     return Vec::new();
                 }
@@ -82,17 +91,22 @@ pub(crate) fn full_racks(map: &Map, room: impl FnOnce() -> Room) -> Vec<String> 
     full.into_iter().cloned().collect()
 }
 
-/// The risks that a cluster of these nodes would have, with its placement at its best.
-pub fn foresee_rack_risks(
+/// What a cluster could and could not lose, with all its nodes up and its placement at its best.
+pub struct Forecast {
+    pub tolerance: Option<Tolerance>,
+    pub rack_risks: Vec<RackRisk>,
+}
+
+pub fn forecast(
     nodes: Vec<NodeInfo>,
     partitions: u32,
-) -> Result<Vec<RackRisk>, CommandError> {
-    if nodes.iter().all(|node| node.rack.is_none()) {
-        return Ok(Vec::new());
-    }
+    copies: usize,
+) -> Result<Forecast, CommandError> {
     let mut map = Map::default();
-    map.apply(&Command::found(nodes, partitions))?;
-    Ok(rack_risks(&map, &Vec::from_iter(voters(&map, &BTreeSet::new()))))
+    map.apply(&Command::found_with_copies(nodes, partitions, copies))?;
+    let voters = Vec::from_iter(voters(&map, &BTreeSet::new()));
+    let tolerance = Tolerance::of(&map, &voters, |_| true);
+    Ok(Forecast { tolerance, rack_risks: rack_risks(&map, &voters) })
 }
 
 impl RackRisk {
@@ -116,7 +130,8 @@ impl fmt::Display for RackRisk {
             self.full_racks.join(" and to rack ")
         );
         let remedy = match self {
-            Self { too_few_racks: true, .. } => "that takes nodes in three racks",
+            Self { too_few_racks: true, copies: COPIES, .. } => "that takes nodes in three racks",
+            Self { too_few_racks: true, .. } => "that takes five nodes, at most two to a rack",
             Self { has_members: true, .. } => "add nodes to the other racks",
             Self { partitions: 1.., full_racks, .. } if !full_racks.is_empty() => &add_memory,
             Self { partitions: 1.., .. } => "`braidstream rebalance` mends that",

@@ -4,15 +4,19 @@ use std::collections::BTreeSet;
 
 use braidstream_replication::NodeId;
 
-use crate::{COPIES, Map, Member, MemberState};
+use crate::{Map, Member, MemberState};
 
 pub const MAX_VOTERS: usize = 5;
+/// The smallest group that outlasts a voter.
+const MIN_VOTERS: usize = 3;
 
 /// The nodes that should be Raft voters, given those that are (none, for a new cluster).
 ///
-/// They are spread over the racks, and are fewer than five if only that keeps each rack in the
-/// minority. Only members that [count](Map::counts) become voters. A lost voter stays one until a
-/// live node can replace it, and a node that is being removed makes up three, while it has copies.
+/// They are spread over the racks. They are fewer than five if only that keeps each rack in the
+/// minority, but not fewer than a partition's copies, so that they outlast as many deaths.
+///
+/// Only members that [count](Map::counts) become voters. A lost voter stays one until a live node
+/// can replace it. A node that is being removed makes up the number, while it has copies.
 pub fn voters(map: &Map, current: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
     voters_without(map, current, &BTreeSet::new())
 }
@@ -31,7 +35,8 @@ pub fn voters_without(
     let (mut leaving, mut candidates): (Vec<&Member>, Vec<_>) = (map.members())
         .filter(|it| !unfit.contains(&it.info.id) && (is_voter(it) || may_start(it)))
         .partition(|it| it.removing);
-    let vacancies = COPIES.saturating_sub(candidates.len());
+    let copies = map.policy().copies;
+    let vacancies = copies.saturating_sub(candidates.len());
     let can_stay = |it: &&Member| it.state.is_alive() && map.uses(it.info.id);
     leaving.sort_by_key(|it| !is_voter(it));
     candidates.extend(leaving.into_iter().filter(can_stay).take(vacancies));
@@ -48,14 +53,16 @@ pub fn voters_without(
     }
     let outlasts_any_rack =
         |group: &[&Member]| group.iter().all(|it| in_rack_of(it, group) * 2 < group.len());
-    let safe_size = (3..=chosen.len()).rfind(|&size| outlasts_any_rack(&chosen[..size]));
+    let fewest = if chosen.len() >= copies { copies } else { MIN_VOTERS };
+    let safe_size = (fewest..=chosen.len()).rfind(|&size| outlasts_any_rack(&chosen[..size]));
     chosen.truncate(safe_size.filter(|_| may_spread).unwrap_or(MAX_VOTERS));
     chosen.iter().map(|member| member.info.id).collect()
 }
 
-/// The nodes that are about to join `current`, if that is too small to outlast a voter.
+/// The nodes that are about to join `current`, if that outlasts fewer deaths than the copies do.
 pub fn awaited_voters(map: &Map, current: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
-    if matches!(current.len(), 1 | 2) { &voters(map, current) - current } else { BTreeSet::new() }
+    let is_too_small = (1..map.policy().copies).contains(&current.len());
+    if is_too_small { &voters(map, current) - current } else { BTreeSet::new() }
 }
 
 fn in_rack_of(member: &Member, group: &[&Member]) -> usize {

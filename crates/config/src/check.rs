@@ -56,6 +56,18 @@ impl Config {
             format!("use a power of two up to {MAX_PARTITIONS}"),
         )?;
         require(
+            matches!(self.copies, 3 | 5),
+            "copies",
+            format!("is {}", self.copies),
+            "use 3 or 5",
+        )?;
+        require(
+            self.copies <= self.members.len().max(crate::DEFAULT_COPIES),
+            "copies",
+            format!("is {}, and there are only {} founders", self.copies, self.members.len()),
+            "found the cluster with more nodes, or add them later and run `rebalance --copies 5`",
+        )?;
+        require(
             self.client_threads.is_none_or(|count| (1..=MAX_CLIENT_THREADS).contains(&count)),
             "client_threads",
             "is out of range",

@@ -31,6 +31,7 @@ pub const FORMAT_VERSION: u32 = 1;
 /// One partition for each Redis Cluster hash slot.
 pub const MAX_PARTITIONS: u32 = 16_384;
 pub const DEFAULT_PARTITIONS: u32 = 4096;
+pub const DEFAULT_COPIES: usize = 3;
 pub const DEFAULT_MAX_CONNECTIONS: usize = 20_000;
 pub const DEFAULT_CLIENT_PORT: u16 = 7000;
 /// How far above its client port a generated config puts a node's other ports.
@@ -47,6 +48,11 @@ pub struct Config {
     pub node_id: u32,
     #[serde(default = "default_partitions")]
     pub partitions: u32,
+    // Five outlast any two nodes. Three are the default, since five take two thirds more memory and
+    // disk; choose five where two nodes may fail together. See journal/five-copies.md.
+    /// The copies of each partition at the founding. Afterwards only the map's number counts.
+    #[serde(default = "default_copies", skip_serializing_if = "is_default_copies")]
+    pub copies: usize,
     /// [`Config::load`] resolves this, and every other path, against the file's folder.
     #[serde(default = "default_data_dir")]
     pub data_dir: PathBuf,
@@ -201,6 +207,7 @@ impl Config {
             cluster_id,
             node_id,
             partitions: DEFAULT_PARTITIONS,
+            copies: DEFAULT_COPIES,
             data_dir: default_data_dir(),
             pid_file: None,
             password: None,
@@ -305,6 +312,14 @@ fn loopback_for(advertised: &Address) -> SocketAddr {
 
 fn format_version() -> u32 {
     FORMAT_VERSION
+}
+
+fn default_copies() -> usize {
+    DEFAULT_COPIES
+}
+
+fn is_default_copies(copies: &usize) -> bool {
+    *copies == DEFAULT_COPIES
 }
 
 fn default_partitions() -> u32 {

@@ -58,6 +58,8 @@ fn errors_name_the_file_the_key_and_the_fix() {
         (0, "rebuild_delay = 'soon'", "line 3: `rebuild_delay`", "a duration"),
         (0, "rebuild_delay = '10M'", "line 3: `rebuild_delay`", "\"10m\""),
         (0, "[tls]", "line 3", "`ca` is missing"),
+        (0, "copies = 4", "`copies`", "3 or 5"),
+        (0, "copies = 5", "`copies`", "more nodes"),
         (0, "partitions = 100", "`partitions`", "power of two"),
         (0, "memory_limit = 16", "`memory_limit`", "give a unit"),
         (0, "[[routes]]\nnode = 1\nlink = 'host'", "line 5: `routes.link`", "expected host:port"),

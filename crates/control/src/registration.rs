@@ -62,7 +62,8 @@ fn publish(node: &Node, map: &Map) {
     });
 }
 
-/// A group of two cannot lose a voter, so a node that it has demoted serves only once it votes again.
+/// A group with too few voters outlasts fewer deaths, so a node that it has demoted serves only once
+/// it votes again.
 async fn regain_vote(node: &Node) {
     let is_awaited = |Applied { map, membership, .. }: &Applied| {
         membership.get_joint_config().iter().any(|it| awaited_voters(map, it).contains(&node.id))

@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 
 use anstream::{eprintln, print, println};
 use anyhow::{Result, ensure};
-use braidstream_local::Scratch;
+use braidstream_cluster::COPIES;
+use braidstream_local::{Plan, Scratch};
 use braidstream_runtime::admin::Admin;
 use clap::{ValueEnum, value_parser};
 
@@ -40,6 +41,10 @@ struct LabArgs {
 
     #[arg(long, default_value_t = braidstream_config::DEFAULT_PARTITIONS)]
     partitions: u32,
+
+    /// The copies of each partition: 3 or 5 [default: 3; a run of faults with no --seed draws it]
+    #[arg(long, value_name = "N")]
+    copies: Option<usize>,
 
     #[command(flatten)]
     scratch: Scratch,
@@ -75,6 +80,10 @@ pub struct TrialArgs {
     /// How many kills, and how many silent failures
     #[arg(long, default_value_t = 20)]
     count: usize,
+
+    /// Kill every pair of nodes instead, and then freeze every pair. That takes five copies
+    #[arg(long, conflicts_with_all = ["count", "copies"])]
+    pairs: bool,
 }
 
 #[derive(clap::Args)]
@@ -137,7 +146,9 @@ pub fn check_file(path: &Path) -> Result<()> {
 /// Starts a local cluster, injects faults under load, and checks the history.
 pub fn run_faults(args: FaultArgs, interrupted: Arc<AtomicBool>) -> Result<()> {
     let kinds = if args.kinds.is_empty() { Kind::value_variants() } else { &args.kinds };
-    in_lab(&args.lab, interrupted, |nemesis| {
+    // A given seed always means the same run.
+    let has_five = args.lab.load.seed.is_none() && args.lab.nodes >= 5 && rand::random();
+    in_lab(&args.lab, if has_five { 5 } else { COPIES }, interrupted, |nemesis| {
         nemesis.cuts = args.cuts;
         nemesis.run_faults(kinds, args.faults)
     })
@@ -145,21 +156,32 @@ pub fn run_faults(args: FaultArgs, interrupted: Arc<AtomicBool>) -> Result<()> {
 
 /// Starts a local cluster, times its recoveries under load, and checks the history.
 pub fn run_trials(args: TrialArgs, interrupted: Arc<AtomicBool>) -> Result<()> {
-    in_lab(&args.lab, interrupted, |nemesis| nemesis.run_trials(args.count))
+    if args.pairs {
+        ensure!(args.lab.nodes >= 5, "--pairs needs five copies, and so at least five nodes");
+        return in_lab(&args.lab, 5, interrupted, Nemesis::run_pair_trials);
+    }
+    in_lab(&args.lab, COPIES, interrupted, |nemesis| nemesis.run_trials(args.count))
 }
 
 fn in_lab(
     args: &LabArgs,
+    default_copies: usize,
     interrupted: Arc<AtomicBool>,
     script: impl FnOnce(&mut Nemesis) -> Result<()>,
 ) -> Result<()> {
     let (mut folder, plan) =
         args.scratch.plan("braidstream-chaos-", args.nodes, args.partitions)?;
+    let copies = args.copies.unwrap_or(default_copies);
+    let plan = Plan { copies: Some(copies), ..plan };
     let (path, load) = (folder.path().join("history"), args.load.load(None, true));
     let history = Arc::new(Writer::create(&path)?);
     let mut nemesis =
         Nemesis::start(plan, load.seed, Arc::clone(&history), Arc::clone(&interrupted))?;
-    eprintln!("{} nodes are running in {}", args.nodes, folder.path().display());
+    eprintln!(
+        "{} nodes with {copies} copies are running in {}",
+        args.nodes,
+        folder.path().display()
+    );
     crate::record::record(&nemesis.lab.cluster.admin(), load, history, None, || {
         let outcome = script(&mut nemesis);
         nemesis.read_logs().and(outcome)

@@ -8,7 +8,7 @@ use std::process::ExitStatus;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use braidstream_config::{Config, DEFAULT_PARTITIONS};
+use braidstream_config::{Config, DEFAULT_COPIES, DEFAULT_PARTITIONS};
 use braidstream_runtime::admin::{Admin, ClusterStatus};
 
 use crate::folder::{base_port, founding_configs};
@@ -32,6 +32,8 @@ pub struct Plan {
     pub nodes: Option<u32>,
     /// 4,096 by default.
     pub partitions: Option<u32>,
+    /// At the founding. 3 by default.
+    pub copies: Option<usize>,
     /// A free block of ports by default.
     pub base_port: Option<u16>,
 }
@@ -39,7 +41,7 @@ pub struct Plan {
 impl Plan {
     pub fn new(binary: impl Into<PathBuf>, dir: impl Into<PathBuf>) -> Self {
         let (binary, dir) = (binary.into(), dir.into());
-        Self { binary, dir, nodes: None, partitions: None, base_port: None }
+        Self { binary, dir, nodes: None, partitions: None, copies: None, base_port: None }
     }
 }
 
@@ -70,7 +72,8 @@ impl Cluster {
             let claim = |base| PortBlock::claim(base, nodes);
             let ports = plan.base_port.map_or_else(|| PortBlock::find(nodes), claim)?;
             let partitions = plan.partitions.unwrap_or(DEFAULT_PARTITIONS);
-            configs = founding_configs(nodes, partitions, ports.base())?;
+            let copies = plan.copies.unwrap_or(DEFAULT_COPIES);
+            configs = founding_configs(nodes, partitions, copies, ports.base())?;
             configs.iter().try_for_each(|config| folder.save(config))?;
             ports
         } else {
@@ -324,6 +327,7 @@ fn reclaim_ports(plan: &Plan, configs: &[Config]) -> Result<PortBlock> {
     let asked_nodes = plan.nodes.filter(|&nodes| nodes as usize != first.members.len());
     same(plan, "number of nodes", asked_nodes, configs.len() as u32)?;
     same(plan, "number of partitions", plan.partitions, first.partitions)?;
+    same(plan, "number of copies at the founding", plan.copies, first.copies)?;
     same(plan, "base port", plan.base_port, base)?;
     let started = Instant::now();
     loop {

@@ -88,11 +88,16 @@ pub fn create_private_dir(path: &Path) -> Result<()> {
 }
 
 /// The configs of a new cluster whose nodes share this machine.
-pub(crate) fn founding_configs(nodes: u32, partitions: u32, base_port: u16) -> Result<Vec<Config>> {
+pub(crate) fn founding_configs(
+    nodes: u32,
+    partitions: u32,
+    copies: usize,
+    base_port: u16,
+) -> Result<Vec<Config>> {
     let members = (0..nodes).map(|id| loopback_member(id, base_port));
     let members = members.collect::<Result<Vec<_>>>()?;
     let mut shared = Config::new(ClusterId(rand::random()), 0, members.clone());
-    shared.partitions = partitions;
+    (shared.partitions, shared.copies) = (partitions, copies);
     shared.pid_file = Some("pid".into());
     shared.memory_limit = Some(ByteSize::b(default_memory_limit() / u64::from(nodes)));
     let cores_each = (cores() as f64 / f64::from(nodes)).round() as usize;

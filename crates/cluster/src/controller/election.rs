@@ -1,5 +1,7 @@
 //! Decisions about a partition that has no active.
 
+use std::cmp::Reverse;
+
 use braidstream_replication::{Millis, NodeId};
 
 use super::reconciler::{Decision, Reconciler};
@@ -86,6 +88,7 @@ impl Reconciler<'_> {
                 Some(node) == partition.last_active,
                 view.is_up(node),
                 node == home,
+                Reverse(view.map.tier(node)),
             )
         });
         best.map(|&(node, _)| node)

@@ -41,11 +41,35 @@ impl Reconciler<'_> {
             self.hand_over_within(&partition.all_copies(), &in_step)
         } else if let Some(decision) = self.step_down(active, &in_step) {
             decision
-        } else if partition.movement.is_some() {
-            self.advance_move(active, &in_step)
         } else {
-            self.return_home(active, &in_step)
+            self.improve_placement(active, &in_step)
         }
+    }
+
+    /// A better rack comes first, since a move may wait for long, and the home may be dead.
+    fn improve_placement(&self, active: NodeId, in_step: &[NodeId]) -> Decision {
+        let as_planned = match self.partition.movement {
+            Some(_) => self.advance_move(active, in_step),
+            None => self.return_home(active, in_step),
+        };
+        match (self.hand_over_to_better_tier(active, in_step), as_planned) {
+            (decision @ Decision::Batched(_), _) | (decision, Decision::Idle) | (_, decision) => {
+                decision
+            }
+        }
+    }
+
+    /// An election goes to the longest log, whichever rack has it (M4).
+    fn hand_over_to_better_tier(&self, active: NodeId, in_step: &[NodeId]) -> Decision {
+        let Reconciler { view, partition, .. } = *self;
+        let to = partition.destination();
+        // A home in a worse tier would take the partition back, again and again.
+        if active == to.home || partition.is_joint() {
+            return Decision::Idle;
+        }
+        let is_better =
+            |copy| partition.assignment.counts(copy) && view.map.tier(copy) < view.map.tier(active);
+        self.hand_over_once_stable(&nodes_where(&to.copies, is_better), in_step)
     }
 
     /// The active is alive, but lacks links to a majority of the copies that count, or of the
@@ -82,20 +106,27 @@ impl Reconciler<'_> {
     }
 
     fn return_home(&self, active: NodeId, in_step: &[NodeId]) -> Decision {
-        let Reconciler { view, partition, .. } = *self;
-        let home = partition.home;
-        let feeds_as_many = in_step.iter().all(|&copy| view.are_linked(home, copy));
-        if active == home || !feeds_as_many || !self.is_home_ready(home, in_step) {
-            Decision::Idle
-        } else if view.is_stable(home) {
-            self.hand_over_within(&[home], in_step)
-        } else {
-            Decision::Requeue
+        match self.partition.home {
+            home if home == active => Decision::Idle,
+            home => self.hand_over_once_stable(&[home], in_step),
         }
     }
 
-    pub(super) fn is_home_ready(&self, home: NodeId, in_step: &[NodeId]) -> bool {
-        self.view.takes_actives(home) && self.can_take_over(home, in_step)
+    /// For a handover that nothing forces, and that must therefore make nothing worse.
+    fn hand_over_once_stable(&self, candidates: &[NodeId], in_step: &[NodeId]) -> Decision {
+        let feeds_as_many = |node| in_step.iter().all(|&copy| self.view.are_linked(node, copy));
+        let ready =
+            nodes_where(candidates, |it| feeds_as_many(it) && self.is_ready_to_lead(it, in_step));
+        let stable = nodes_where(&ready, |node| self.view.is_stable(node));
+        if stable.is_empty() && !ready.is_empty() {
+            Decision::Requeue
+        } else {
+            self.hand_over_within(&stable, in_step)
+        }
+    }
+
+    pub(super) fn is_ready_to_lead(&self, node: NodeId, in_step: &[NodeId]) -> bool {
+        self.view.takes_actives(node) && self.can_take_over(node, in_step)
     }
 
     fn can_take_over(&self, node: NodeId, in_step: &[NodeId]) -> bool {
@@ -105,7 +136,7 @@ impl Reconciler<'_> {
             && self.view.reaches_majority(self.partition, node)
     }
 
-    /// The partition's future home if possible, and a drained node only as the last resort.
+    /// The partition's future home if possible, or else the best tier. A drained node is the last resort.
     pub(super) fn successor_among(
         &self,
         candidates: &[NodeId],
@@ -113,7 +144,9 @@ impl Reconciler<'_> {
     ) -> Option<NodeId> {
         let home = self.partition.destination().home;
         let fit = candidates.iter().copied().filter(|&node| self.can_take_over(node, in_step));
-        fit.min_by_key(|&node| (self.view.map.is_drained(node), node != home))
+        fit.min_by_key(|&node| {
+            (self.view.map.is_drained(node), node != home, self.view.map.tier(node))
+        })
     }
 
     /// Starts a handover to one of `candidates` (M2).

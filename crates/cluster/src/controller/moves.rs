@@ -14,7 +14,7 @@ impl Reconciler<'_> {
         let Reconciler { view, partition, .. } = *self;
         let to = partition.destination();
         let newcomers = partition.newcomers();
-        let home_can_take_over = active != to.home && self.is_home_ready(to.home, in_step);
+        let home_can_take_over = active != to.home && self.is_ready_to_lead(to.home, in_step);
         if partition.is_joint() {
             self.leave_joint(active, in_step)
         } else if same_nodes(&to.copies, &partition.assignment.copies) {
@@ -43,9 +43,13 @@ impl Reconciler<'_> {
     pub(super) fn can_enter_joint(&self, in_step: &[NodeId]) -> bool {
         let has_time =
             |&node: &NodeId| self.view.vitals(node).is_some_and(|it| !it.clock_is_unconfirmed);
+        let to = self.partition.destination().copies;
+        // Good copies are dropped for nothing in return only if all that stay are good too.
+        let needs_all = self.partition.assignment.copies.len() > self.view.map.policy().copies;
         self.partition.allows(&Step::EnterJoint)
             && self.partition.assignment.learners.iter().all(has_time)
-            && self.are_ready(&self.partition.destination().copies, in_step)
+            && self.are_ready(&to, in_step)
+            && (!needs_all || to.iter().all(|node| in_step.contains(node)))
     }
 
     /// Goes forward, or back if the move was cancelled or a newcomer has died. Either way the

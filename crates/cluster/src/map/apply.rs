@@ -12,7 +12,7 @@ use super::{CHUNK, MAX_PARTITIONS, Map};
 use crate::placement::ring_layout;
 use crate::{
     Command, CommandError, Member, MemberState, NodeInfo, Partition, PartitionStep, Placement,
-    Plan, Slowness, Step,
+    Plan, Policy, Slowness, Step,
 };
 
 impl Map {
@@ -92,6 +92,8 @@ impl Map {
             .chunks(CHUNK)
             .map(|chunk| Arc::new(chunk.iter().cloned().map(Partition::new).collect()))
             .collect();
+        let copies = self.partitions().map(|(_, it)| it.assignment.copies.len());
+        self.policy = Arc::new(Policy::with_copies(copies.fold(crate::COPIES, usize::max)));
         Ok(())
     }
 
@@ -279,6 +281,12 @@ impl Map {
         Arc::make_mut(&mut self.removed).retain(|node| !members.contains_key(node));
         self.members = Arc::new(members);
         let before = self.move_counts();
+        if before.remaining() == 0 {
+            self.policy_before_moves = self.policy.clone();
+        }
+        if let Some(policy) = &plan.policy {
+            self.policy = Arc::new(policy.clone());
+        }
         for (id, to) in &plan.moves {
             self.partition_mut(*id).set_move(Some(to.clone()));
         }
@@ -292,6 +300,9 @@ impl Map {
     fn cancel_moves(&mut self, plan_id: u64) -> Result<(), CommandError> {
         if plan_id != self.plan_id {
             return Err(CommandError::Stale);
+        }
+        if self.move_counts().remaining() > 0 {
+            self.policy = self.policy_before_moves.clone();
         }
         self.drop_moves();
         Ok(())

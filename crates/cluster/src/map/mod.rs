@@ -10,7 +10,7 @@ use std::sync::Arc;
 use braidstream_replication::{Assignment, Incarnation, Millis, NodeId, PartitionId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Lineage, Member, MemberState, Partition, Slowness};
+use crate::{Lineage, Member, MemberState, Partition, Policy, Slowness};
 
 /// The latest [`Map::cluster_version`] that this build can take part in.
 ///
@@ -19,8 +19,6 @@ use crate::{Lineage, Member, MemberState, Partition, Slowness};
 /// the new format only from then on. So the nodes can be upgraded in turn.
 pub const CLUSTER_VERSION: u32 = 1;
 pub const MAX_PARTITIONS: u32 = 16_384;
-/// The copies of each partition, in a cluster with at least that many nodes.
-pub const COPIES: usize = 3;
 /// Partitions are shared between versions of the map in chunks of this many.
 const CHUNK: usize = 64;
 
@@ -54,6 +52,9 @@ pub struct Map {
     clock_lag: i64,
     /// See [`TimeBase::floor`](crate::TimeBase::floor).
     clock_floor: i64,
+    policy: Arc<Policy>,
+    /// What the policy was when there were last no moves. Cancelling them brings it back.
+    policy_before_moves: Arc<Policy>,
 }
 
 /// The progress of the current rebalance, or of the last one.
@@ -97,6 +98,15 @@ impl Map {
     /// Rises whenever moves are queued or cancelled.
     pub fn plan_id(&self) -> u64 {
         self.plan_id
+    }
+
+    pub fn policy(&self) -> &Policy {
+        &self.policy
+    }
+
+    /// See [`Policy::tier`].
+    pub fn tier(&self, node: NodeId) -> usize {
+        self.member(node).map_or(usize::MAX, |member| self.policy.tier(&member.info))
     }
 
     /// The members in id order.

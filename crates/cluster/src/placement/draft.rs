@@ -6,7 +6,7 @@ use arrayvec::ArrayVec;
 use braidstream_replication::{MAX_COPIES, NodeId};
 
 use super::Room;
-use crate::{Member, NodeInfo, Placement};
+use crate::{COPIES, Member, NodeInfo, Placement, Policy};
 
 /// Batches shrink when they are spread over many links, so layouts aim for no more peers than this.
 const MAX_PEERS: usize = 16;
@@ -17,6 +17,8 @@ pub(super) type Slot = usize;
 
 pub(super) struct DraftNode {
     pub info: NodeInfo,
+    /// See [`Policy::tier`].
+    pub tier: usize,
     /// It may keep the copies it has.
     pub stays: bool,
     /// It may be given more.
@@ -39,8 +41,7 @@ pub(super) type Team = ArrayVec<Slot, MAX_COPIES>;
 pub(super) struct Draft {
     pub nodes: Vec<DraftNode>,
     teams: Vec<Team>,
-    /// The size of a full team.
-    copies: usize,
+    policy: Policy,
     room: Room,
     /// A small change to a large cluster: load is passed along between nodes that are peers already.
     keeps_peers: bool,
@@ -58,13 +59,14 @@ impl Draft {
     /// Starts from a placement for each partition. `members` are in id order.
     pub fn new<'a>(
         layout: impl IntoIterator<Item = Placement>,
-        copies: usize,
+        policy: &Policy,
         members: impl Iterator<Item = &'a Member>,
         stays: impl Fn(&Member) -> bool,
     ) -> Self {
         let members: Vec<&Member> = members.collect();
         let node_for = |member: &&Member| DraftNode {
             info: member.info.clone(),
+            tier: policy.tier(&member.info),
             stays: stays(member),
             receives: stays(member),
             promised: 0,
@@ -75,8 +77,8 @@ impl Draft {
             shared_with: vec![0; members.len()],
         };
         let nodes = members.iter().map(node_for).collect();
-        let (teams, room) = (Vec::new(), Room::default());
-        let mut draft = Self { nodes, teams, copies, room, keeps_peers: false, is_blank: false };
+        let (teams, policy, room) = (Vec::new(), policy.clone(), Room::default());
+        let mut draft = Self { nodes, teams, policy, room, keeps_peers: false, is_blank: false };
         for (partition, to) in layout.into_iter().enumerate() {
             let mut team: Team = to.copies.iter().filter_map(|&id| draft.slot_of(id)).collect();
             team.sort_by_key(|&slot| draft.nodes[slot].info.id != to.home);
@@ -111,17 +113,17 @@ impl Draft {
     }
 
     /// If the copy in place `index` does not fit on its node, gives it to one where it does. With
-    /// `keeps_racks`, that may not put more of the partition's copies in one rack.
+    /// `keeps_racks`, that may not raise its [`Self::rack_cost`].
     pub fn find_room(&mut self, partition: usize, index: usize, keeps_racks: bool) {
         let from = self.teams[partition][index];
         if self.fits(partition, from) {
             return;
         }
-        let clashes = |slot| self.rack_clashes(partition, index, slot);
+        let cost = |slot| self.rack_cost(partition, index, slot);
         let helps = |slot: Slot| {
             let node = &self.nodes[slot];
             self.room.fits(partition, node.info.id, node.promised)
-                && !(keeps_racks && clashes(slot) > clashes(from))
+                && !(keeps_racks && cost(slot) > cost(from))
         };
         if let Some(to) = self.best_for(partition, index, helps) {
             self.nodes[to].promised += self.room.needed(partition, self.nodes[to].info.id);
@@ -153,8 +155,8 @@ impl Draft {
         self.nodes.iter_mut().for_each(|node| node.receives &= !is_unfit(node.info.id));
     }
 
-    pub fn copies(&self) -> usize {
-        self.copies
+    pub fn policy(&self) -> &Policy {
+        &self.policy
     }
 
     pub fn partition_count(&self) -> usize {
@@ -190,13 +192,30 @@ impl Draft {
         self.set_team(partition, team);
     }
 
-    /// How many other copies that stay would be in the rack of `node`, if it took place `index`.
-    pub fn rack_clashes(&self, partition: usize, index: usize, node: Slot) -> usize {
+    /// Makes a copy in the best tier the home. Among equals, one that prolongs a run goes first.
+    pub fn promote_preferred(&mut self, partition: usize) {
+        let team = &self.teams[partition];
+        let neighbour = partition.checked_sub(1).map(|before| self.teams[before][0]);
+        let node = |index: usize| &self.nodes[team[index]];
+        let better = (1..team.len()).filter(|&it| node(it).stays && node(it).tier < node(0).tier);
+        if let Some(best) = better.min_by_key(|&it| (node(it).tier, Some(team[it]) != neighbour)) {
+            self.promote(partition, best);
+        }
+    }
+
+    /// How badly the rack of `node` suits place `index`. Racks with no other copy that stays are the
+    /// best, in order of preference. Then come those with one such copy, and so on.
+    pub fn rack_cost(&self, partition: usize, index: usize, node: Slot) -> usize {
         let info = &self.nodes[node].info;
-        self.others(partition, index)
+        let clashes = self
+            .others(partition, index)
             .map(|other| &self.nodes[other])
             .filter(|other| other.stays && info.shares_rack_with(&other.info))
-            .count()
+            .count();
+        match clashes {
+            0 => self.nodes[node].tier,
+            _ => self.policy.preferred_racks.len() + clashes,
+        }
     }
 
     /// Whether `node` may take place `index` without spreading partitions over too many links.
@@ -205,7 +224,11 @@ impl Draft {
             return true;
         }
         let (node, new_peers) = (&self.nodes[node], self.new_peers(partition, index, node));
-        new_peers == 0 || (node.is_new && node.peers() + new_peers <= MAX_PEERS)
+        // A ring's peers are enough for three copies. Further ones would crowd onto a few of them.
+        let team = &self.teams[partition];
+        let may_spread = index >= team.len().max(COPIES)
+            && team.iter().all(|&other| self.nodes[other].peers() < MAX_PEERS);
+        new_peers == 0 || ((node.is_new || may_spread) && node.peers() + new_peers <= MAX_PEERS)
     }
 
     /// How far apart two peers' counts may stay. Passing load along costs a move at every step.
@@ -225,23 +248,36 @@ impl Draft {
         self.receivers().filter(|&slot| !team.contains(&slot) && test(slot)).min_by_key(|&slot| {
             let node = &self.nodes[slot];
             (
-                self.rack_clashes(partition, index, slot),
+                self.rack_cost(partition, index, slot),
                 !self.keeps_peers_few(partition, index, slot),
                 node.copies.saturating_sub(fair_share - 1),
                 self.new_peers(partition, index, slot),
+                !self.prolongs_block(partition, slot),
                 self.nodes[team[0]].replicas_on[slot],
                 node.copies,
             )
         })
     }
 
+    /// Whether `node` has the previous partition of the same block. Replicas become homes when their
+    /// rack is preferred, and scattered ones would make the clients' slot maps long.
+    fn prolongs_block(&self, partition: usize, node: Slot) -> bool {
+        let block = (self.teams.len() / (self.nodes.len() * MAX_PEERS)).max(1);
+        // The default policy's replicas come from the ring, which has them in blocks already.
+        self.policy != Policy::default()
+            && !partition.is_multiple_of(block)
+            && self.teams[partition - 1].contains(&node)
+    }
+
     /// The copies per receiving node, rounded up.
     pub fn fair_share_of_copies(&self) -> usize {
-        (self.teams.len() * self.copies).div_ceil(self.receivers().count().max(self.copies))
+        let copies = self.policy.copies;
+        (self.teams.len() * copies).div_ceil(self.receivers().count().max(copies))
     }
 
     /// Replaces the partition's copies on nodes that do not stay, and adds missing ones, as far
-    /// as there are nodes to take them. A home that does not stay yields to `active`.
+    /// as there are nodes to take them. Drops those that are too many. A home that does not stay
+    /// yields to `active`, unless another copy's rack is preferred.
     pub fn replace_leavers(&mut self, partition: usize, active: Option<NodeId>) {
         let team = &self.teams[partition];
         let heir = (0..team.len()).max_by_key(|&index| {
@@ -254,13 +290,33 @@ impl Draft {
         {
             self.promote(partition, heir);
         }
-        for index in 0..self.copies {
+        while self.teams[partition].len() > self.policy.copies {
+            self.drop_worst_replica(partition);
+        }
+        for index in 0..self.policy.copies {
             if self.teams[partition].get(index).is_none_or(|&slot| !self.nodes[slot].stays)
                 && let Some(node) = self.best_for(partition, index, |_| true)
             {
                 self.put(partition, index, node);
             }
         }
+        self.promote_preferred(partition);
+    }
+
+    fn drop_worst_replica(&mut self, partition: usize) {
+        let mut team = self.teams[partition].clone();
+        let worst = (1..team.len()).max_by_key(|&index| {
+            let (slot, node) = (team[index], &self.nodes[team[index]]);
+            (
+                !node.stays,
+                self.rack_cost(partition, index, slot),
+                !node.receives || !self.fits(partition, slot),
+                self.nodes[team[0]].replicas_on[slot],
+                node.copies,
+            )
+        });
+        team.remove(worst.expect("a team that is too large has replicas"));
+        self.set_team(partition, team);
     }
 
     /// Makes do with fewer copies, unless that leaves none.

@@ -2,9 +2,9 @@
 
 use std::cmp::Reverse;
 
-use super::draft::{Draft, Slot, runs};
+use super::draft::{Draft, DraftNode, Slot, runs};
 use super::ring_layout;
-use crate::{Member, NodeInfo, Placement};
+use crate::{Member, NodeInfo, Placement, Policy};
 
 /// A layout whose nodes would average too many peers is given up, if a fresh one has few.
 pub(super) fn even_out(draft: Draft) -> Vec<Placement> {
@@ -13,7 +13,7 @@ pub(super) fn even_out(draft: Draft) -> Vec<Placement> {
         return draft.into_placements();
     }
     let staying: Vec<_> = draft.receivers().map(|slot| draft.nodes[slot].info.clone()).collect();
-    let fresh = fresh_draft(&staying, draft.partition_count(), draft.copies());
+    let fresh = fresh_draft(&staying, draft.partition_count(), draft.policy());
     if fresh.has_few_peers() { fresh } else { draft }.into_placements()
 }
 
@@ -21,15 +21,15 @@ pub(super) fn even_out(draft: Draft) -> Vec<Placement> {
 ///
 /// `copies` is from 3 to 5. A cluster with fewer nodes has a copy on each.
 pub fn first_layout(nodes: &[NodeInfo], partitions: usize, copies: usize) -> Vec<Placement> {
-    fresh_draft(nodes, partitions, copies).into_placements()
+    fresh_draft(nodes, partitions, &Policy::with_copies(copies)).into_placements()
 }
 
 /// A ring has few peers, but with racks of unequal size it is far from even. It has three
 /// copies, and `improve` adds any others.
-fn fresh_draft(nodes: &[NodeInfo], partitions: usize, copies: usize) -> Draft {
+fn fresh_draft(nodes: &[NodeInfo], partitions: usize, policy: &Policy) -> Draft {
     let mut members: Vec<Member> = nodes.iter().cloned().map(Member::new).collect();
     members.sort_by_key(|member| member.info.id);
-    let draft = |layout| Draft::new(layout, copies, members.iter(), |_| true);
+    let draft = |layout| Draft::new(layout, policy, members.iter(), |_| true);
     let ring = ring_layout(&Vec::from_iter(members.iter().map(|it| &it.info)), partitions);
     let mut layout = improve(draft(ring).blank()).into_placements();
     loop {
@@ -39,6 +39,16 @@ fn fresh_draft(nodes: &[NodeInfo], partitions: usize, copies: usize) -> Draft {
         }
         layout = better;
     }
+}
+
+/// Meets a new policy with the copies that exist, as far as it can, so that few have to be built.
+pub(super) fn adapt_to_policy(draft: &mut Draft) {
+    pass_homes_along(draft);
+    for partition in 0..draft.partition_count() {
+        draft.replace_leavers(partition, None);
+        separate_racks(draft, partition, |draft, slot| draft.fits(partition, slot));
+    }
+    pass_homes_along(draft);
 }
 
 fn improve(mut draft: Draft) -> Draft {
@@ -90,9 +100,11 @@ fn even_out_homes(draft: &mut Draft) {
     }
 }
 
-/// Equal shares. What is left over goes to the nodes that already have the most.
+/// Equal shares for the nodes of the best tier. What is left over goes to those that have the most.
 fn home_quotas(draft: &Draft) -> Vec<usize> {
     let mut receivers: Vec<Slot> = draft.receivers().collect();
+    let best_tier = receivers.iter().map(|&slot| draft.nodes[slot].tier).min();
+    receivers.retain(|&slot| Some(draft.nodes[slot].tier) == best_tier);
     receivers.sort_by_key(|&slot| Reverse(draft.nodes[slot].homes));
     let mut quotas = vec![0; draft.nodes.len()];
     for (rank, &slot) in receivers.iter().enumerate() {
@@ -105,14 +117,15 @@ fn home_quotas(draft: &Draft) -> Vec<usize> {
 fn place_for(draft: &Draft, partition: usize, receiver: Slot) -> Option<usize> {
     let team = draft.team(partition);
     (0..team.len()).min_by_key(|&index| {
-        let clashes = draft.rack_clashes(partition, index, receiver);
-        (team[index] != receiver, draft.nodes[team[index]].stays, clashes)
+        let cost = draft.rack_cost(partition, index, receiver);
+        (team[index] != receiver, draft.nodes[team[index]].stays, cost)
     })
 }
 
 /// Settles what the bound on peers left uneven, by trading places with replicas, which copies
 /// nothing. Small differences stay, because each trade adds a range to the clients' slot maps.
-fn pass_homes_along(draft: &mut Draft) {
+pub(super) fn pass_homes_along(draft: &mut Draft) {
+    (0..draft.partition_count()).for_each(|partition| draft.promote_preferred(partition));
     let mut gap = draft.partition_count() / draft.nodes.len();
     let tolerated = draft.tolerated_gap(gap);
     while gap > tolerated {
@@ -120,7 +133,8 @@ fn pass_homes_along(draft: &mut Draft) {
         for start in 0..draft.partition_count() {
             let team = draft.team(start);
             let homes = |slot: &Slot| draft.nodes[*slot].homes;
-            let replicas = team[1..].iter().copied().filter(|&slot| draft.nodes[slot].receives);
+            let may_lead = |it: &DraftNode| it.receives && it.tier <= draft.nodes[team[0]].tier;
+            let replicas = team[1..].iter().copied().filter(|&slot| may_lead(&draft.nodes[slot]));
             if let Some(to) = replicas.min_by_key(homes)
                 && homes(&to) + gap <= homes(&team[0])
             {
@@ -147,10 +161,10 @@ fn pass_run(draft: &mut Draft, start: usize, length: usize, to: Slot) {
 
 fn separate_racks(draft: &mut Draft, partition: usize, allows: impl Fn(&Draft, Slot) -> bool) {
     for index in 1..draft.team(partition).len() {
-        let clashes = draft.rack_clashes(partition, index, draft.team(partition)[index]);
+        let cost = draft.rack_cost(partition, index, draft.team(partition)[index]);
         let is_better =
-            |slot| draft.rack_clashes(partition, index, slot) < clashes && allows(draft, slot);
-        if clashes > 0
+            |slot| draft.rack_cost(partition, index, slot) < cost && allows(draft, slot);
+        if cost > 0
             && let Some(node) = draft.best_for(partition, index, is_better)
         {
             draft.put(partition, index, node);
@@ -190,8 +204,8 @@ fn move_replicas(
                     && allows(draft, home, from, to)
                     && draft.fits(partition, to)
                     && draft.keeps_peers_few(partition, index, to)
-                    && draft.rack_clashes(partition, index, to)
-                        <= draft.rack_clashes(partition, index, from)
+                    && draft.rack_cost(partition, index, to)
+                        <= draft.rack_cost(partition, index, from)
             };
             if draft.nodes[from].copies >= least
                 && let Some(to) = draft.best_for(partition, index, helps)

@@ -6,6 +6,8 @@ mod ring;
 mod room;
 mod shuffle;
 
+use std::collections::BTreeSet;
+
 use braidstream_replication::{NodeId, PartitionId};
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +17,9 @@ pub(crate) use ring::ring_layout;
 pub use room::Room;
 
 use crate::partition::same_nodes;
-use crate::{COPIES, CommandError, Map, Member, MemberState, NodeInfo, Partition, Placement};
+use crate::{
+    COPY_COUNTS, CommandError, Map, Member, MemberState, NodeInfo, Partition, Placement, Policy,
+};
 
 /// An operator's request.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +28,8 @@ pub enum Rebalance {
     EvenOut { add: Vec<NodeInfo>, remove: Vec<NodeId> },
     /// Moves the active of this many partitions to nodes that hold no copy of them.
     Shuffle(usize),
+    /// Changes the parts of the [`Policy`] that are given, and evens out placement.
+    SetPolicy { copies: Option<usize>, preferred_racks: Option<Vec<String>> },
 }
 
 /// The answer to a dry run. Turn it into a [`Command`](crate::Command) to propose it.
@@ -39,6 +45,9 @@ pub struct Plan {
     pub copies_to_build: usize,
     /// How many partitions get another active.
     pub actives_to_move: usize,
+    /// Replaces the map's policy.
+    #[serde(default)]
+    pub policy: Option<Policy>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -57,6 +66,12 @@ pub enum PlanError {
         "node {0} was removed, and its id and key are refused for good; `init --add` writes a new node"
     )]
     Removed(NodeId),
+    #[error("a partition has 3 or 5 copies, not {0}")]
+    CopyCount(usize),
+    #[error("no node is in rack {0:?}; a node's rack is in its config")]
+    UnknownRack(String),
+    #[error("rack {0:?} is named twice")]
+    RepeatedRack(String),
 }
 
 /// As [`plan_rebalance_within`], if every node had room for everything.
@@ -84,17 +99,62 @@ pub fn plan_rebalance_within(
         }
         (0, Rebalance::Shuffle(count)) => {
             check_all_are_up(map, |_| false)?;
-            let mut draft = Draft::new(
-                destinations(map),
-                copies_wanted(map),
-                map.members(),
-                Member::is_staying,
-            );
+            let mut draft =
+                Draft::new(destinations(map), map.policy(), map.members(), Member::is_staying);
             shuffle::shuffle(&mut draft, *count)?;
             Ok(plan_for(map, draft.into_placements()))
         }
+        (0, Rebalance::SetPolicy { copies, preferred_racks }) => {
+            plan_policy(map, room, changed_policy(map, *copies, preferred_racks.as_deref())?)
+        }
         (remaining, _) => Err(PlanError::Busy(remaining)),
     }
+}
+
+fn changed_policy(
+    map: &Map,
+    copies: Option<usize>,
+    racks: Option<&[String]>,
+) -> Result<Policy, PlanError> {
+    if let Some(count) = copies.filter(|count| !COPY_COUNTS.contains(count)) {
+        return Err(PlanError::CopyCount(count));
+    }
+    let mut named = BTreeSet::new();
+    for rack in racks.unwrap_or_default() {
+        if !map.members().any(|member| member.info.rack.as_ref() == Some(rack)) {
+            return Err(PlanError::UnknownRack(rack.clone()));
+        } else if !named.insert(rack) {
+            return Err(PlanError::RepeatedRack(rack.clone()));
+        }
+    }
+    Ok(Policy {
+        copies: copies.unwrap_or(map.policy().copies),
+        preferred_racks: racks.unwrap_or(&map.policy().preferred_racks).to_vec(),
+    })
+}
+
+fn plan_policy(map: &Map, mut room: Room, policy: Policy) -> Result<Plan, PlanError> {
+    let (copies, left) = (policy.copies, map.members().filter(|it| it.is_staying()).count());
+    let changes_copies = copies != map.policy().copies;
+    if left == 0 || (changes_copies && left < copies) {
+        return Err(PlanError::TooFewNodes { left, copies });
+    }
+    room.close_declining_nodes();
+    let mut draft =
+        Draft::new(destinations(map), &policy, map.members(), Member::is_staying).within(room);
+    let placements = match check_all_are_up(map, |_| false) {
+        Ok(()) => {
+            even_out::adapt_to_policy(&mut draft);
+            even_out::even_out(draft)
+        }
+        Err(error) if changes_copies => return Err(error),
+        // The application may have left a site because it is down. Actives can follow it at once.
+        Err(_) => {
+            even_out::pass_homes_along(&mut draft);
+            draft.into_placements()
+        }
+    };
+    Ok(Plan { policy: Some(policy), ..plan_for(map, placements) })
 }
 
 fn plan_even_out(
@@ -112,7 +172,7 @@ fn plan_even_out(
     let members = map.members_with(&added)?;
     let stays = |member: &Member| member.is_staying() && !remove.contains(&member.info.id);
     let left = members.values().filter(|member| stays(member)).count();
-    let wanted = copies_wanted(map);
+    let wanted = map.policy().copies;
     // A node that never had a copy may go again, unless it is to replace one.
     let none_leaves = map.members().all(|member| !member.removing);
     let is_spare = |it: &Member| it.is_new && none_leaves && remove.contains(&it.info.id);
@@ -127,7 +187,7 @@ fn plan_even_out(
         let to = partition.destination();
         if to.copies.iter().any(is_withdrawn) { partition.placement() } else { to }
     });
-    let draft = Draft::new(layout, wanted, members.values(), stays).within(room);
+    let draft = Draft::new(layout, map.policy(), members.values(), stays).within(room);
     let placements = even_out::even_out(draft);
     Ok(Plan { added, removed: remove.to_vec(), evens_out: true, ..plan_for(map, placements) })
 }
@@ -146,24 +206,18 @@ pub(crate) fn plan_share(map: &Map, mut room: Room) -> Option<Plan> {
     }
     room.close_declining_nodes();
     let draft =
-        Draft::new(destinations(map), copies_wanted(map), map.members(), Member::is_staying)
-            .within(room);
+        Draft::new(destinations(map), map.policy(), map.members(), Member::is_staying).within(room);
     // Every member may be lost or leaving.
     draft.receivers().next()?;
     Some(Plan { evens_out: true, ..plan_for(map, even_out::even_out(draft)) })
-}
-
-/// How many copies each partition should have, given enough nodes. A cluster keeps the number that
-/// it was founded with, which its longest list shows.
-fn copies_wanted(map: &Map) -> usize {
-    map.partitions().map(|(_, it)| it.assignment.copies.len()).fold(COPIES, usize::max)
 }
 
 fn destinations(map: &Map) -> impl Iterator<Item = Placement> {
     map.partitions().map(|(_, partition)| partition.destination())
 }
 
-/// The moves that rebuild the copies of lost or leaving nodes, and any that are missing.
+/// The moves that rebuild the copies of lost or leaving nodes, and any that are missing. They also
+/// drop those that a cancelled change of policy has left over.
 ///
 /// When a lost node has returned and caught up, the moves that would still take copies off it are
 /// withdrawn. They may be waiting for room that no other node has, and its share is planned only
@@ -174,10 +228,10 @@ pub(crate) fn plan_repair(
     is_catching_up: impl Fn(NodeId) -> bool,
     is_any_declined: bool,
 ) -> Option<Plan> {
-    let wanted = copies_wanted(map).min(map.members().count());
-    let is_short = map.partitions().any(|(_, entry)| entry.assignment.copies.len() < wanted);
+    let wanted = map.policy().copies.min(map.members().count())..=map.policy().copies;
+    let is_whole = map.partitions().all(|(_, it)| wanted.contains(&it.assignment.copies.len()));
     let may_relieve = is_any_declined && map.move_counts().remaining() > 0;
-    if !is_short && !may_relieve && !map.is_share_owed() && map.members().all(Member::is_staying) {
+    if is_whole && !may_relieve && !map.is_share_owed() && map.members().all(Member::is_staying) {
         return None;
     }
     let layout = map.partitions().map(|(_, partition)| {
@@ -188,7 +242,7 @@ pub(crate) fn plan_repair(
         if map.is_share_owed() && is_needless && !partition.is_joint() { from } else { to }
     });
     let mut draft =
-        Draft::new(layout, copies_wanted(map), map.members(), Member::is_staying).within(room());
+        Draft::new(layout, map.policy(), map.members(), Member::is_staying).within(room());
     draft.avoid(|node| map.member(node).is_none_or(|member| member.state != MemberState::Up));
     for (id, partition) in map.partitions().filter(|(_, partition)| !partition.is_joint()) {
         draft.replace_leavers(id.into(), partition.last_active);

@@ -6,10 +6,11 @@ use std::collections::BTreeMap;
 
 use braidstream_replication::NodeList;
 
-use crate::{COPIES, NodeInfo, Placement};
+use crate::{NodeInfo, Placement};
 
 /// Nodes share partitions only with those this near on the ring, which gives each 8 peers.
 const REACH: usize = 4;
+const TEAM_SIZE: usize = 3;
 
 /// Gives each node one run of actives, cut into blocks whose replicas go to its ring neighbours.
 pub(crate) fn ring_layout(nodes: &[&NodeInfo], partitions: usize) -> Vec<Placement> {
@@ -45,7 +46,7 @@ fn alternate_racks<'a>(nodes: &[&'a NodeInfo]) -> Vec<&'a NodeInfo> {
 /// and so first in line for that block in a failover.
 fn teams_of(ring: &[&NodeInfo], place: usize) -> Vec<NodeList> {
     let size = ring.len();
-    if size < COPIES {
+    if size < TEAM_SIZE {
         return vec![(0..size).map(|offset| ring[(place + offset) % size].id).collect()];
     }
     let at = |offset: usize| ring[(place + offset) % size];

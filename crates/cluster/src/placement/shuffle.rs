@@ -71,8 +71,8 @@ impl Shuffler<'_> {
     fn movable(&self, from: Slot, to: Slot) -> Vec<usize> {
         let fits = |&partition: &usize| {
             !self.draft.team(partition).contains(&to)
-                && self.draft.rack_clashes(partition, 0, to)
-                    <= self.draft.rack_clashes(partition, 0, from)
+                && self.draft.rack_cost(partition, 0, to)
+                    <= self.draft.rack_cost(partition, 0, from)
         };
         let fitting: Vec<usize> = self.unmoved[from].iter().copied().filter(fits).collect();
         let mut runs = runs(&fitting);

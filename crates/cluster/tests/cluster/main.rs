@@ -9,6 +9,7 @@ mod memory;
 mod model;
 mod moves;
 mod placement;
+mod policy;
 mod racks;
 mod random;
 mod slow_nodes;

@@ -21,7 +21,7 @@ pub fn cluster(members: Vec<NodeInfo>, partitions: u32) -> Map {
     map
 }
 
-fn start_all(map: &mut Map) {
+pub fn start_all(map: &mut Map) {
     for member in map.clone().members().filter(|member| member.incarnation == 0) {
         map.apply(&Command::Register { info: member.info.clone(), token: 1, replaces: 0 }).unwrap();
     }

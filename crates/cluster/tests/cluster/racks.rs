@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use braidstream_cluster::{
-    Command, Controller, Map, MemberState, NodeInfo, Rebalance, Settings, foresee_rack_risks,
-    plan_rebalance, rack_risks, voters,
+    Command, Controller, Map, MemberState, NodeInfo, Rebalance, Settings, forecast, plan_rebalance,
+    rack_risks, voters,
 };
 use braidstream_replication::NodeId;
 use rand::seq::IteratorRandom;
@@ -14,14 +14,14 @@ use rand_chacha::ChaCha8Rng;
 use crate::model::info;
 use crate::placement::{carry_out, cluster, take_steps};
 
-const EVEN_OUT: Rebalance = Rebalance::EvenOut { add: Vec::new(), remove: Vec::new() };
+pub const EVEN_OUT: Rebalance = Rebalance::EvenOut { add: Vec::new(), remove: Vec::new() };
 
-fn in_rack(id: NodeId, rack: char) -> NodeInfo {
+pub fn in_rack(id: NodeId, rack: char) -> NodeInfo {
     NodeInfo { rack: Some(rack.into()), ..info(id) }
 }
 
 /// One letter for each node's rack.
-fn nodes(racks: &str) -> Vec<NodeInfo> {
+pub fn nodes(racks: &str) -> Vec<NodeInfo> {
     (0..).zip(racks.chars()).map(|(id, rack)| in_rack(id, rack)).collect()
 }
 
@@ -63,7 +63,7 @@ fn check(map: &Map, group: &mut BTreeSet<NodeId>, case: &str) {
 }
 
 /// Loses a node for so long that its copies are rebuilt.
-fn rebuild(map: &mut Map, node: NodeId) {
+pub fn rebuild(map: &mut Map, node: NodeId) {
     set_state(map, node, MemberState::Lost);
     for command in Controller::new(Settings::default(), map.clone(), 0).poll(0) {
         if let Command::Rebalance(plan) = command {
@@ -87,7 +87,7 @@ fn any_layout_outlasts_any_rack_through_any_change_of_members() {
         let mut group = first_voters(&map);
         check(&map, &mut group, &layout);
         assert_eq!(plan_rebalance(&map, &EVEN_OUT).unwrap().moves, [], "{layout}");
-        let foreseen = foresee_rack_risks(nodes(&layout), 200).unwrap();
+        let foreseen = forecast(nodes(&layout), 200, 3).unwrap().rack_risks;
         assert_eq!(foreseen, rack_risks(&map, &Vec::from_iter(group.clone())), "{layout}");
         for change in 0..6 {
             let case = format!("seed {seed}, change {change}");

@@ -205,6 +205,29 @@ fn suspicions_and_drains_among_random_faults_lose_no_committed_record() {
     }
 }
 
+fn change_copies(world: &mut World) {
+    if world.rng.random_ratio(1, 3) {
+        let copies = Some(if world.map.policy().copies == 3 { 5 } else { 3 });
+        request(world, Rebalance::SetPolicy { copies, preferred_racks: None });
+    }
+}
+
+#[test]
+fn changes_of_the_copy_count_among_random_faults_lose_no_committed_record() {
+    let mut reached = BTreeSet::new();
+    // These seeds have five or six nodes.
+    for seed in (0..seeds()).filter(|seed| seed % 4 >= 2) {
+        println!("seed {seed}");
+        let mut world = Schedule::run_with(seed, change_copies);
+        let copies = world.map.policy().copies.min(world.map.members().count());
+        world.run_until(10_000, |world| {
+            world.map.partitions().all(|(_, it)| it.assignment.holders().len() == copies)
+        });
+        reached.insert(copies);
+    }
+    assert!(reached.is_superset(&[3, 5].into()), "only reached {reached:?}");
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     assert_eq!(Schedule::run(7).applied, Schedule::run(7).applied);

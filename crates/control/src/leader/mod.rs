@@ -74,8 +74,9 @@ async fn act(node: &Arc<Node>, raft: &Raft, ballot: Ballot) -> Result<Infallible
 async fn bootstrap(node: &Node, raft: &Raft) -> Result<(), Error> {
     while !node.feed.latest().map.is_bootstrapped() {
         let members = node.config.members.iter().map(node_info).collect();
-        let partitions = node.config.partitions;
-        let command = node.host.blocking(move || Command::found(members, partitions)).await?;
+        let (partitions, copies) = (node.config.partitions, node.config.copies);
+        let found = move || Command::found_with_copies(members, partitions, copies);
+        let command = node.host.blocking(found).await?;
         match raft.client_write(command.into()).await {
             Ok(response) if !node.feed.latest().map.is_bootstrapped() => {
                 response.data.map_err(Error::Refused)?;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use braidstream_cluster::{
-    COPIES, Lineage, Map, MoveCounts, Partition, RackRisk, Waiting, awaited_voters, name_nodes,
+    Lineage, Map, MoveCounts, Partition, RackRisk, Tolerance, Waiting, awaited_voters, name_nodes,
     rack_risks,
 };
 use braidstream_replication::NodeId;
@@ -28,6 +28,11 @@ pub struct ClusterStatus {
     pub conditions: Vec<Condition>,
     /// The racks whose loss would stop writes. `problems` has the same in words.
     pub rack_risks: Vec<RackRisk>,
+    /// What could fail now with no write stopped. `None` without a Raft leader or a majority.
+    pub tolerance: Option<Tolerance>,
+    /// How many each partition should have, on the nodes that there are.
+    pub copies: usize,
+    pub preferred_racks: Vec<String>,
     pub max_lag_ms: u64,
     pub partitions: usize,
     pub without_active: usize,
@@ -65,6 +70,8 @@ impl ClusterStatus {
         let mut status = Self {
             format: STATUS_FORMAT,
             healthy: true,
+            copies: map.policy().copies.min(map.members().filter(|it| it.is_staying()).count()),
+            preferred_racks: map.policy().preferred_racks.clone(),
             partitions: map.partition_count(),
             without_active: count(&map, |entry| entry.active().is_none()),
             away_from_home: count(&map, |entry| {
@@ -224,7 +231,7 @@ impl ClusterStatus {
             }
             problems.push(problem);
         }
-        let wanted = COPIES.min(self.map.members().filter(|member| member.is_staying()).count());
+        let wanted = self.copies;
         let lacking = count(&self.map, |entry| entry.assignment.copies.len() < wanted);
         if lacking > 0 {
             problems.push(format!("{lacking} partitions have fewer than {wanted} copies"));
@@ -251,7 +258,10 @@ impl ClusterStatus {
     /// A cluster in two racks is as well as it can be, so only a risk that will pass is unhealthy.
     fn judge_racks(&mut self) {
         let leader = self.raft_leader.and_then(|id| self.node(id));
-        self.rack_risks = rack_risks(&self.map, leader.map_or(&[], |it| &it.raft_voters));
+        let voters = leader.map(|it| it.raft_voters.clone()).unwrap_or_default();
+        self.rack_risks = rack_risks(&self.map, &voters);
+        let is_up = |id| self.node(id).is_some_and(|node| node.absence().is_none());
+        self.tolerance = Tolerance::of(&self.map, &voters, is_up);
         self.healthy &= !self.rack_risks.iter().any(RackRisk::is_passing);
         self.problems.extend(self.rack_risks.iter().map(ToString::to_string));
     }

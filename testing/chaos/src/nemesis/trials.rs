@@ -1,4 +1,4 @@
-//! Times recovery, one failure at a time, in a cluster that has settled.
+//! Times recovery, from one failure or one pair of them at a time, in a cluster that has settled.
 
 use anyhow::Result;
 use braidstream_runtime::admin::ClusterStatus;
@@ -33,6 +33,22 @@ impl Nemesis {
         self.heal()
     }
 
+    /// With five copies, two failures at once have the same limits as one.
+    pub fn run_pair_trials(&mut self) -> Result<()> {
+        let nodes = self.lab.cluster.ids();
+        let kinds =
+            [("two kills", KILL_LIMIT, Kind::Kill), ("two freezes", SILENCE_LIMIT, Kind::Pause)];
+        for (name, gap_limit, kind) in kinds {
+            for (place, &second) in nodes.iter().enumerate() {
+                for &first in &nodes[..place] {
+                    self.settle()?;
+                    self.fail_together(name, gap_limit, kind, &[first, second])?;
+                }
+            }
+        }
+        self.heal()
+    }
+
     fn settle(&mut self) -> Result<()> {
         self.heal()?;
         self.healthy = self.wait_until("settle", ClusterStatus::is_settled)?;
@@ -50,20 +66,32 @@ impl Nemesis {
         let leader = self.healthy.raft_leader.filter(|_| round.is_multiple_of(LEADER_EVERY));
         let nodes = self.lab.cluster.ids();
         let node = leader.unwrap_or(nodes[round % nodes.len()]);
-        let partitions = self.healthy.map.partitions();
-        let is_spared = partitions.map(|(_, it)| !it.assignment.is_held_by(node)).collect();
+        self.fail_together(name, gap_limit, kind, &[node])
+    }
+
+    fn fail_together(
+        &mut self,
+        name: &str,
+        gap_limit: Micros,
+        kind: Kind,
+        nodes: &[u32],
+    ) -> Result<()> {
+        let holders = self.healthy.map.partitions().map(|(_, it)| it.assignment.holders());
+        let is_spared = holders.map(|it| !it.iter().any(|node| nodes.contains(node))).collect();
         let from = self.history.now();
-        match kind {
-            Kind::Kill => self.lab.cluster.kill(node)?,
-            Kind::Pause => self.pause(node)?,
-            _ => self.lab.network.trouble(Trouble::Cut, |path| path.touches(node)),
+        for &node in nodes {
+            match kind {
+                Kind::Kill => self.lab.cluster.kill(node)?,
+                Kind::Pause => self.pause(node)?,
+                _ => self.lab.network.trouble(Trouble::Cut, |path| path.touches(node)),
+            }
         }
-        let is_leader = self.healthy.raft_leader == Some(node);
+        let is_leader = self.healthy.raft_leader.is_some_and(|leader| nodes.contains(&leader));
         self.note_fault(
             from,
             &kind.name(),
             if is_leader { "of the leader" } else { "alone" },
-            &[node],
+            nodes,
         )?;
         self.sleep(gap_limit / 1000 + MARGIN_MILLIS)?;
         let (name, until) = (name.into(), self.history.now());
