@@ -31,6 +31,7 @@ pub struct Checkpointer {
 
 struct Rounds {
     disk: Arc<dyn Disk>,
+    pool: Arc<crate::files::Files>,
     options: Options,
     random: Xoshiro256PlusPlus,
     manifest: Manifest,
@@ -75,6 +76,7 @@ impl Checkpointer {
     ) -> io::Result<Self> {
         let named = manifest.layers().map(|layer| layer.file);
         let next_file = named.chain(files.keys().copied()).max().map_or(0, |last| last + 1);
+        let pool = crate::files::Files::new(Arc::clone(&disk), options, false, next_file);
         let mut rounds = Rounds {
             disk,
             options,
@@ -88,7 +90,8 @@ impl Checkpointer {
             stalled_at: None,
             owe_whole: BTreeSet::new(),
             outstanding: None,
-            writer: ImageWriter::new(options, next_file),
+            writer: ImageWriter::new(&pool),
+            pool,
             write_bytes: options.transfer_bytes,
             current: None,
             unpublished: Vec::new(),
@@ -308,9 +311,9 @@ impl Rounds {
     fn write(&mut self, shared: &Shared) -> io::Result<()> {
         let length = self.writer.unwritten_bytes() as u64;
         let logged_before = shared.state.lock().stats.log_written_bytes;
-        self.writer.write(&*self.disk)?;
+        self.writer.write()?;
         let mut state = shared.state.lock();
-        state.spare_file_bytes = self.writer.spare_bytes();
+        state.spare_file_bytes = self.pool.spare_bytes();
         let stats = &mut state.stats;
         stats.checkpoint_written_bytes += length - self.writer.unwritten_bytes() as u64;
         // A saturated disk serves writers in turn, so only writes as large as the log's keep up.
@@ -371,13 +374,13 @@ impl Rounds {
             superseded.remove(&layer.file);
         }
         for (file, length) in superseded {
-            self.writer.retire(&*self.disk, file, length)?;
+            self.pool.retire(file, length)?;
             self.files.remove(&file);
         }
         let whole_bytes = self.manifest.whole_bytes();
         let mut state = shared.state.lock();
         state.stats.checkpoint_bytes = self.files.values().sum();
-        state.spare_file_bytes = self.writer.spare_bytes();
+        state.spare_file_bytes = self.pool.spare_bytes();
         state.peak_data_bytes = state.peak_data_bytes.max(whole_bytes);
         Ok(())
     }

@@ -2,48 +2,53 @@
 
 use std::io;
 use std::mem::take;
+use std::sync::Arc;
 
-use braidstream_replication::PartitionId;
 use braidstream_replication::journal::{Entry, Image, put_entry};
 use braidstream_replication::wire::Data;
+use braidstream_replication::{Malformed, PartitionId};
 
 use crate::compression::Compressor;
+use crate::files::Files;
 use crate::frame::Blocks;
 use crate::layer::{Kind, Layer, Records, put_record};
-use crate::{Disk, File, FileName, Options, run};
-
-/// Freeing and allocating blocks stalls the log's syncs, so superseded files are overwritten.
-const MAX_SPARE_FILES: usize = 2;
+use crate::run::{Run, RunOpener};
+use crate::{File, FileName, Options, run};
 
 /// Streams images into one checkpoint file at a time.
 pub(crate) struct ImageWriter {
+    files: Arc<Files>,
     options: Options,
     file: Option<Box<dyn File>>,
     /// The number of the open file, or else of the next one.
     number: u64,
-    /// Each one's number and length.
-    spares: Vec<(u64, u64)>,
     written: u64,
     unwritten: Blocks,
     entry: Vec<u8>,
     batch: Vec<u8>,
     compressor: Compressor,
+    record: Vec<u8>,
+    /// For the run of the layer being written.
+    opener: RunOpener,
 }
 
 impl ImageWriter {
-    pub fn new(options: Options, number: u64) -> Self {
-        let unwritten = Blocks::new(options.block_bytes);
-        let (spares, entry, batch, compressor) = Default::default();
+    pub fn new(files: &Arc<Files>) -> Self {
+        let (options, number) = (files.options, files.draw_number());
+        let (files, unwritten) = (Arc::clone(files), Blocks::new(options.block_bytes));
+        let (file, written, entry, batch, compressor, record, opener) = Default::default();
         Self {
+            files,
             options,
-            file: None,
+            file,
             number,
-            spares,
-            written: 0,
+            written,
             unwritten,
             entry,
             batch,
             compressor,
+            record,
+            opener,
         }
     }
 
@@ -69,16 +74,18 @@ impl ImageWriter {
         while more && bytes < step_bytes {
             entry.clear();
             more = image.next_entry(&mut entry);
-            let run_bytes = loaded_bytes_of_run_block(&entry);
-            bytes += 1 + entry.len().max(run_bytes.unwrap_or(0));
-            if run_bytes.is_none() {
+            let block = run_block(&entry);
+            bytes += 1 + entry.len().max(block.and_then(run::loaded_bytes).unwrap_or(0) as usize);
+            if block.is_none() {
                 put_entry(&mut batch, partition, &entry);
             }
-            if !batch.is_empty() && (run_bytes.is_some() || !more || bytes >= step_bytes) {
+            if !batch.is_empty() && (block.is_some() || !more || bytes >= step_bytes) {
                 self.put_batch(layer, &batch, image.is_delta())?;
                 batch.clear();
             }
-            run_bytes.inspect(|&loaded_bytes| self.put_run_block(layer, &entry, loaded_bytes));
+            if let Some(block) = block {
+                self.put_run_block(layer, block).map_err(io::Error::other)?;
+            }
         }
         (self.entry, self.batch) = (entry, batch);
         Ok(more)
@@ -97,57 +104,61 @@ impl ImageWriter {
         Ok(())
     }
 
-    fn put_run_block(&mut self, layer: &mut Layer, entry: &[u8], loaded_bytes: usize) {
-        let start = layer.length;
-        layer.raw_bytes += loaded_bytes.max(entry.len()) as u64;
-        put_record(&mut self.unwritten, layer, Kind::RunBlock, entry);
+    pub fn put_run_block(&mut self, layer: &mut Layer, block: &[u8]) -> Result<(), Malformed> {
+        let (start, loaded_bytes) = (layer.length, run::loaded_bytes(block).ok_or(Malformed)?);
+        if self.files.opens_runs {
+            self.opener.push(block)?;
+        }
+        self.record.clear();
+        Entry::Data(Data::SnapshotChunk(block)).put(&mut self.record);
+        layer.raw_bytes += self.record.len().max(loaded_bytes as usize) as u64;
+        put_record(&mut self.unwritten, layer, Kind::RunBlock, &self.record);
         let records = layer.records.get_or_insert_default();
         if records.run_end == 0 {
             records.run_start = start;
         }
         (records.run_footer, records.run_end) = (start, layer.length);
+        Ok(())
     }
 
-    /// Pads a layer, so that the next starts on a block's boundary.
-    pub fn end_layer(&mut self, layer: &mut Layer) {
+    /// Pads a layer, so that the next starts on a block's boundary. Returns its run, if it has one
+    /// and runs are read from disk.
+    pub fn end_layer(&mut self, layer: &mut Layer) -> Option<Arc<Run>> {
         let block_bytes = self.options.block_bytes;
         layer.records.get_or_insert_default().end = layer.length;
         self.unwritten.resize(self.unwritten_bytes().next_multiple_of(block_bytes));
         for bytes in [&mut layer.length, &mut layer.raw_bytes] {
             *bytes = bytes.next_multiple_of(block_bytes as u64);
         }
+        take(&mut self.opener).finish(&self.files, *layer)
     }
 
     pub fn unwritten_bytes(&self) -> usize {
         self.unwritten.bytes().len()
     }
 
-    pub fn spare_bytes(&self) -> u64 {
-        self.spares.iter().map(|(_, length)| length).sum()
+    /// What the open file has so far.
+    pub fn written_bytes(&self) -> u64 {
+        self.written
     }
 
     /// Writes and syncs the whole blocks that are buffered. Left to pile up in the device's cache,
     /// they would delay a sync of the log.
-    pub fn write(&mut self, disk: &dyn Disk) -> io::Result<()> {
+    /// Returns how much it wrote.
+    pub fn write(&mut self) -> io::Result<u64> {
         let length = self.unwritten_bytes() - self.unwritten_bytes() % self.options.block_bytes;
         if length == 0 {
-            return Ok(());
+            return Ok(0);
         }
-        let name = FileName::Checkpoint(self.number);
         let file = match &mut self.file {
             Some(file) => file,
-            none => none.insert(match self.spares.pop() {
-                Some((spare, _)) => {
-                    disk.rename(FileName::Checkpoint(spare), name).and_then(|()| disk.open(name))?
-                }
-                None => disk.create(name)?,
-            }),
+            none => none.insert(self.files.create(self.number)?),
         };
         file.write_at(&self.unwritten.bytes()[..length], self.written)?;
         file.sync()?;
         self.written += length as u64;
         self.unwritten.consume(length);
-        Ok(())
+        Ok(length as u64)
     }
 
     /// Moves on from a file that is fully written. Returns its number and length, if it exists.
@@ -158,21 +169,18 @@ impl ImageWriter {
         if file.length()? > written + written / 8 {
             file.truncate(written)?;
         }
-        self.number += 1;
-        Ok(Some((self.number - 1, file.length()?)))
+        let number = std::mem::replace(&mut self.number, self.files.draw_number());
+        Ok(Some((number, file.length()?)))
     }
 
-    /// Keeps a superseded file for reuse, or else removes it.
-    pub fn retire(&mut self, disk: &dyn Disk, file: u64, length: u64) -> io::Result<()> {
-        if self.spares.len() == MAX_SPARE_FILES {
-            return disk.remove(FileName::Checkpoint(file));
-        }
-        self.spares.push((file, length));
-        Ok(())
+    /// Removes the open file, and forgets what is buffered.
+    pub fn abandon(&mut self) -> io::Result<()> {
+        let Self { file, number, .. } = std::mem::replace(self, Self::new(&self.files));
+        file.map_or(Ok(()), |_| self.files.disk.remove(FileName::Checkpoint(number)))
     }
 }
 
-fn loaded_bytes_of_run_block(entry: &[u8]) -> Option<usize> {
+fn run_block(entry: &[u8]) -> Option<&[u8]> {
     let Ok(Entry::Data(Data::SnapshotChunk(chunk))) = Entry::read(entry) else { return None };
-    run::loaded_bytes(chunk).map(|bytes| bytes as usize)
+    run::loaded_bytes(chunk).map(|_| chunk)
 }

@@ -44,6 +44,12 @@ pub(crate) struct Records {
     pub run_footer: u64,
 }
 
+impl Layer {
+    pub fn has_run(&self) -> bool {
+        self.records.is_some_and(|records| records.run_start < records.run_end)
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Kind {
     /// Journal entries. One with none stands for a mark of damage.
@@ -69,6 +75,12 @@ fn header(kind: Kind, payload: &[u8], (file, offset): (u64, u64)) -> [u8; HEADER
     (word | u64::from(crc32c(covered.as_flattened())) << 32).to_le_bytes()
 }
 
+/// Whether this is a whole record with a block of a run, as it was written at this place.
+pub(crate) fn is_intact_run_block(record: &[u8], place: (u64, u64)) -> bool {
+    record.len() > RUN_BLOCK_OVERHEAD_BYTES
+        && record[..HEADER_BYTES] == header(Kind::RunBlock, &record[HEADER_BYTES..], place)
+}
+
 /// Replays one layer, in as many steps as its caller likes.
 pub(crate) struct LayerReader {
     partition: PartitionId,
@@ -81,6 +93,16 @@ impl LayerReader {
     pub fn new(partition: PartitionId, layer: Layer) -> Self {
         let length = layer.records.map_or(layer.length, |records| records.end);
         Self { partition, layer, unread: layer.offset..layer.offset + length }
+    }
+
+    /// Readers of what comes before a layer's run, and of what follows it.
+    pub fn around_run(partition: PartitionId, layer: Layer) -> [Self; 2] {
+        let Records { run_start, run_end, end, .. } = layer.records.unwrap_or_default();
+        [(0, run_start), (run_end, end)].map(|(from, to)| Self {
+            partition,
+            layer,
+            unread: layer.offset + from..layer.offset + to,
+        })
     }
 
     pub fn is_done(&self) -> bool {

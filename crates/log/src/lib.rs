@@ -13,6 +13,7 @@ mod compression;
 mod disk;
 mod error;
 mod fake;
+mod files;
 mod folder;
 mod frame;
 mod fuzzing;

@@ -38,8 +38,14 @@ impl TableImage {
         let since = if items.imaged.replace(items.seqno).is_some() { since } else { 0 };
         let snapshot = TableSnapshot::new(items, since);
         let Items { seqno, purged, live, .. } = *items;
-        let footer =
-            Footer { since: snapshot.since(), seqno, purged, key_count: live.count as u64, seed };
+        let footer = Footer {
+            since: snapshot.since(),
+            seqno,
+            purged,
+            key_count: live.count as u64,
+            seed,
+            table_id: 0,
+        };
         Self {
             footer,
             whole_bytes: items.live_encoded_bytes(),

@@ -8,6 +8,8 @@ use braidstream_replication::codec::{Reader, put_bytes, put_varint, varint_len};
 use braidstream_replication::{MAX_CHANGE_BYTES, Malformed, Seqno};
 
 const KIND_MASK: u8 = 3;
+/// The kind of a collection's head.
+const HEAD: u8 = 3;
 const IS_ROW: u8 = 1 << 2;
 const EXISTED: u8 = 1 << 3;
 const SAME_SEQNO: u8 = 1 << 4;
@@ -23,14 +25,40 @@ pub struct Entry<'a> {
     pub subkey: Option<&'a [u8]>,
     pub seqno: Seqno,
     pub deadline: Option<u64>,
-    /// 0 for a tombstone. The table gives 1, 2 and 3 their meanings.
+    /// 0 for a tombstone. A key has 3 if it is a collection's head. The table gives 1 and 2 their meanings.
     pub kind: u8,
     pub value: &'a [u8],
     /// Of a row: it takes the place of a live one in the runs below.
     pub existed: bool,
 }
 
-impl Entry<'_> {
+impl<'a> Entry<'a> {
+    /// What entries are ordered by.
+    #[inline]
+    pub fn name(&self) -> (&'a [u8], Option<&'a [u8]>) {
+        (self.key, self.subkey)
+    }
+
+    /// Of a key's own entry: the seqno from which the key's rows count, if it hides all those in
+    /// older runs. Only a head that continues its collection does not.
+    #[inline]
+    pub fn generation(&self) -> Option<Seqno> {
+        match self.split_head() {
+            Some((_, start)) => Some(self.seqno.saturating_sub(start.checked_sub(1)?)),
+            None => Some(self.seqno.saturating_add(1)),
+        }
+    }
+
+    /// A head's value ends in a varint: 0, or 1 more than the age of the collection that it starts.
+    #[inline]
+    pub(super) fn split_head(&self) -> Option<(&'a [u8], u64)> {
+        let (_, rest) =
+            self.value.split_last().filter(|_| self.kind == HEAD && self.subkey.is_none())?;
+        let length = rest.iter().rposition(|&byte| byte < 0x80).map_or(0, |last| last + 1);
+        let (head, start) = self.value.split_at(length);
+        Some((head, Reader(start).varint().ok()?))
+    }
+
     /// What it would take by itself.
     #[inline]
     pub(super) fn loaded_bytes(&self) -> usize {

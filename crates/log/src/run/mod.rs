@@ -7,7 +7,14 @@
 //!
 //! `docs/storage.md` has the bytes of each.
 
+mod block;
+pub(crate) mod cache;
 mod data;
+mod filter;
+mod index;
+mod merge;
+mod reader;
+mod stack;
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -15,7 +22,15 @@ mod writer;
 use braidstream_replication::codec::Reader;
 use braidstream_replication::{Malformed, Seqno};
 
+pub use self::block::DataBlock;
 pub use self::data::{Entries, Entry};
+pub use self::filter::{key_hash, row_hash};
+pub use self::index::Line;
+pub use self::merge::Merge;
+pub(crate) use self::merge::MergedRun;
+pub(crate) use self::reader::RunOpener;
+pub use self::reader::{BadBlock, Run};
+pub use self::stack::Stack;
 pub use self::writer::RunWriter;
 use crate::compression::unpack;
 
@@ -28,7 +43,7 @@ const INDEX: u8 = 3;
 const FOOTER: u8 = 4;
 
 /// What a run says about itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Footer {
     /// It has what changed after this seqno, or everything if this is 0.
     pub since: Seqno,
@@ -40,6 +55,22 @@ pub struct Footer {
     pub key_count: u64,
     /// Of the hashes in its filters. A cluster uses one, so that a key is hashed once for all runs.
     pub seed: u64,
+    /// Tells the table that wrote it from one that has replaced that. It is 0 in format 3.
+    pub table_id: u64,
+}
+
+impl Footer {
+    /// With the offset and length of each index block.
+    fn read(block: &[u8]) -> Result<(Self, Vec<[u64; 2]>), Malformed> {
+        let Some((FOOTER, _, mut body)) = split_header(block) else { return Err(Malformed) };
+        let numbers = std::iter::from_fn(|| (!body.is_empty()).then(|| body.varint()));
+        let numbers = numbers.collect::<Result<Vec<_>, _>>()?;
+        let (&[since, seqno, purged, key_count, seed], rest) =
+            numbers.split_first_chunk().ok_or(Malformed)?;
+        let (index_blocks, table_id) = rest.as_chunks();
+        let table_id = table_id.first().copied().unwrap_or(0);
+        Ok((Self { since, seqno, purged, key_count, seed, table_id }, index_blocks.to_vec()))
+    }
 }
 
 /// As much of a block as loading needs.
@@ -52,19 +83,13 @@ pub enum Block<'a> {
 impl<'a> Block<'a> {
     /// `buffer` is for decompressing it.
     pub fn read(chunk: &'a [u8], buffer: &'a mut Vec<u8>) -> Result<Self, Malformed> {
-        let (kind, _, mut body) = split_header(chunk).ok_or(Malformed)?;
+        let (kind, _, body) = split_header(chunk).ok_or(Malformed)?;
         Ok(match kind {
             DATA | COMPRESSED_DATA => {
                 Self::Data(Entries(unpack(body.0, kind != DATA, buffer).ok_or(Malformed)?))
             }
             INDEX => Self::Index,
-            FOOTER => Self::Footer(Footer {
-                since: body.varint()?,
-                seqno: body.varint()?,
-                purged: body.varint()?,
-                key_count: body.varint()?,
-                seed: body.varint()?,
-            }),
+            FOOTER => Self::Footer(Footer::read(chunk)?.0),
             _ => return Err(Malformed),
         })
     }

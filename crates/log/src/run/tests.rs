@@ -51,13 +51,19 @@ fn store(footer: Footer) -> (Vec<u8>, usize) {
     }
     image.0.push_back(b"after".to_vec());
 
-    let (disk, mut writer) = (FakeDisk::new(), ImageWriter::new(Options::new(1, 0), 0));
+    let disk = FakeDisk::new();
+    let mut writer = ImageWriter::new(&crate::files::Files::new(
+        std::sync::Arc::new(disk.clone()),
+        Options::new(1, 0),
+        true,
+        0,
+    ));
     let mut layer = writer.end();
     while writer.put_some(&mut layer, 0, &mut image).unwrap() {
-        writer.write(&disk).unwrap();
+        writer.write().unwrap();
     }
     writer.end_layer(&mut layer);
-    writer.write(&disk).unwrap();
+    writer.write().unwrap();
     let (mut bytes, records) = (vec![0; layer.length as usize], layer.records.unwrap());
     disk.open_to_read(FileName::Checkpoint(0)).unwrap().read_at(&mut bytes, 0).unwrap();
     let run = bytes[records.run_start as usize..records.run_end as usize].to_vec();
@@ -104,7 +110,8 @@ fn check_block(rest: &[u8], index: &mut Reader, filter: &BinaryFuse16, number: &
 
 #[test]
 fn the_footer_index_and_filter_lead_to_every_entry() {
-    let footer = Footer { since: 9, seqno: 50_000, purged: 3, key_count: 5, seed: SEED };
+    let footer =
+        Footer { since: 9, seqno: 50_000, purged: 3, key_count: 5, seed: SEED, table_id: 0 };
     let (run, footer_at) = store(footer);
     let last = &run[footer_at + RUN_BLOCK_OVERHEAD_BYTES..];
     assert!(matches!(Block::read(last, &mut vec![]), Ok(Block::Footer(it)) if it == footer));

@@ -5,11 +5,10 @@ use std::mem::take;
 
 use braidstream_replication::Seqno;
 use braidstream_replication::codec::{put_bytes, put_varint};
-use xorf::BinaryFuse16;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::data::Encoder;
-use super::{DATA, Entry, FOOTER, Footer, INDEX, MAGIC};
+use super::filter::Filter;
+use super::{DATA, Entry, FOOTER, Footer, INDEX, MAGIC, key_hash, row_hash};
 use crate::layer::RUN_BLOCK_OVERHEAD_BYTES;
 
 /// A data block ends with the entry that takes it to this size...
@@ -62,6 +61,10 @@ impl RunWriter {
     /// Entries must come in order, and a row only after its key's own entry.
     #[inline]
     pub fn push(&mut self, entry: &Entry) {
+        // A large value gets a block of its own, so that reading a neighbour does not read it too.
+        if entry.value.len() >= BLOCK_BYTES {
+            self.end_block();
+        }
         let summary = self.summary.get_or_insert_with(|| {
             self.encoder.start(entry.key);
             put_bytes(&mut self.index, entry.key);
@@ -77,9 +80,9 @@ impl RunWriter {
         if let Some(subkey) = entry.subkey {
             summary.created_rows += u64::from(entry.kind != 0 && !entry.existed);
             summary.removed_rows += u64::from(entry.kind == 0 && entry.existed);
-            self.hashes.push(xxh3_64_with_seed(subkey, self.key_hash));
+            self.hashes.push(row_hash(subkey, self.key_hash));
         } else {
-            self.key_hash = xxh3_64_with_seed(entry.key, self.footer.seed);
+            self.key_hash = key_hash(entry.key, self.footer.seed);
             self.hashes.push(self.key_hash);
         }
         if self.encoder.bytes.len() >= BLOCK_BYTES || summary.loaded_bytes >= LOADED_BLOCK_BYTES {
@@ -96,13 +99,14 @@ impl RunWriter {
         if !self.index.is_empty() {
             self.put_index();
         }
-        let (Footer { since, seqno, purged, key_count, seed }, mut body) =
+        let (Footer { since, seqno, purged, key_count, seed, table_id }, mut body) =
             (self.footer, Vec::new());
         for &number in
             [since, seqno, purged, key_count, seed].iter().chain(self.index_blocks.as_flattened())
         {
             put_varint(&mut body, number);
         }
+        put_varint(&mut body, table_id);
         self.output.put(FOOTER, 0, &body);
     }
 
@@ -131,20 +135,9 @@ impl RunWriter {
     fn put_index(&mut self) {
         let mut body = Vec::new();
         put_bytes(&mut body, &take(&mut self.index));
-        put_filter(&mut body, take(&mut self.hashes));
+        Filter::put(&mut body, take(&mut self.hashes));
         self.index_blocks.push([self.output.length, self.output.put(INDEX, 0, &body)]);
     }
-}
-
-/// Appends nothing if no filter can be built, which a reader takes for one that admits every key.
-fn put_filter(out: &mut Vec<u8>, mut hashes: Vec<u64>) {
-    hashes.sort_unstable();
-    hashes.dedup();
-    let Ok(BinaryFuse16 { descriptor, fingerprints }) = hashes.try_into() else { return };
-    put_varint(out, descriptor.seed);
-    put_varint(out, descriptor.segment_length.into());
-    put_varint(out, descriptor.segment_count_length.into());
-    out.extend(fingerprints.iter().flat_map(|fingerprint| fingerprint.to_le_bytes()));
 }
 
 impl Output {

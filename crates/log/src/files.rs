@@ -1,0 +1,136 @@
+//! The checkpoint files, as their writers and the readers of runs share them.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use parking_lot::Mutex;
+
+use crate::run::cache::Cache;
+use crate::{Disk, File, FileName, Options, is_media_error};
+
+/// Freeing and allocating blocks stalls the log's syncs, so superseded files are overwritten.
+const MAX_SPARE_FILES: usize = 2;
+
+pub(crate) struct Files {
+    pub disk: Arc<dyn Disk>,
+    pub options: Options,
+    /// See [`Restore::READS_RUNS`](crate::Restore::READS_RUNS).
+    pub opens_runs: bool,
+    pub cache: Cache,
+    /// How many blocks lookups have read from the disk.
+    pub block_reads: AtomicU64,
+    next_number: AtomicU64,
+    /// Each one's number and length.
+    spares: Mutex<Vec<(u64, u64)>>,
+    /// How many open runs each file has.
+    pins: Mutex<BTreeMap<u64, usize>>,
+    has_new_damage: AtomicBool,
+    /// A read's error that says nothing about the data. It must stop the store.
+    failure: Mutex<Option<io::Error>>,
+}
+
+impl Files {
+    pub fn new(
+        disk: Arc<dyn Disk>,
+        options: Options,
+        opens_runs: bool,
+        next_number: u64,
+    ) -> Arc<Self> {
+        let (block_reads, spares, pins, has_new_damage, failure) = Default::default();
+        Arc::new(Self {
+            disk,
+            options,
+            opens_runs,
+            cache: Cache::new(options.segment_bytes),
+            block_reads,
+            next_number: next_number.into(),
+            spares,
+            pins,
+            has_new_damage,
+            failure,
+        })
+    }
+
+    pub fn draw_number(&self) -> u64 {
+        self.next_number.fetch_add(1, Relaxed)
+    }
+
+    /// Makes the file with this number, out of a spare if there is one.
+    pub fn create(&self, number: u64) -> io::Result<Box<dyn File>> {
+        let (name, spare) = (FileName::Checkpoint(number), self.spares.lock().pop());
+        let Some((spare, _)) = spare else { return self.disk.create(name) };
+        self.disk.rename(FileName::Checkpoint(spare), name)?;
+        self.disk.open(name)
+    }
+
+    /// Keeps a superseded file for reuse, or else removes it.
+    pub fn retire(&self, number: u64, length: u64) -> io::Result<()> {
+        let mut spares = self.spares.lock();
+        if spares.len() < MAX_SPARE_FILES {
+            spares.push((number, length));
+            return Ok(());
+        }
+        drop(spares);
+        self.disk.remove(FileName::Checkpoint(number))
+    }
+
+    pub fn remove_spares(&self) -> io::Result<()> {
+        let spares = std::mem::take(&mut *self.spares.lock());
+        spares.iter().try_for_each(|&(number, _)| self.disk.remove(FileName::Checkpoint(number)))
+    }
+
+    pub fn spare_bytes(&self) -> u64 {
+        self.spares.lock().iter().map(|(_, length)| length).sum()
+    }
+
+    pub fn pin(&self, number: u64) {
+        *self.pins.lock().entry(number).or_default() += 1;
+    }
+
+    pub fn unpin(&self, number: u64) {
+        let mut pins = self.pins.lock();
+        let left = pins.remove(&number).expect("it was pinned") - 1;
+        pins.extend((left > 0).then_some((number, left)));
+    }
+
+    pub fn is_pinned(&self, number: u64) -> bool {
+        self.pins.lock().contains_key(&number)
+    }
+
+    /// Reads any part of a file, and returns where in `buffer` it starts. The file is open only
+    /// meanwhile, so there are never more open files than reading threads.
+    pub fn read(&self, number: u64, part: Range<u64>, buffer: &mut Vec<u8>) -> io::Result<usize> {
+        let block_bytes = self.options.block_bytes;
+        let skipped = part.start as usize % block_bytes;
+        let needed = skipped + (part.end - part.start) as usize;
+        let length = needed.next_multiple_of(block_bytes);
+        buffer.resize(length + block_bytes, 0);
+        let start = buffer.as_ptr().addr().wrapping_neg() % block_bytes;
+        let file = self.disk.open_to_read(FileName::Checkpoint(number))?;
+        let filled = file.read_at(&mut buffer[start..][..length], part.start - skipped as u64)?;
+        if filled < needed { Err(io::ErrorKind::InvalidData.into()) } else { Ok(start + skipped) }
+    }
+
+    /// Takes the error for which a run has been marked as damaged.
+    pub fn report(&self, error: io::Error) {
+        if !is_damage(&error) {
+            self.failure.lock().get_or_insert(error);
+        }
+        self.has_new_damage.store(true, SeqCst);
+    }
+
+    /// Whether any run has been marked since the last call.
+    pub fn take_damage(&self) -> io::Result<bool> {
+        let is_new = self.has_new_damage.swap(false, SeqCst);
+        self.failure.lock().take().map_or(Ok(is_new), Err)
+    }
+}
+
+/// Whether the error shows that stored bytes are unreadable or wrong.
+pub(crate) fn is_damage(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::InvalidData || is_media_error(error)
+}

@@ -1,0 +1,111 @@
+//! A data block, decoded so that its entries can be searched.
+
+use braidstream_replication::{Malformed, Seqno};
+
+use super::{Block, Entry};
+
+/// The entries of one block, in order.
+#[derive(Default)]
+pub struct DataBlock {
+    /// The block as it was encoded, which has the values, and then the names in full.
+    bytes: Vec<u8>,
+    entries: Vec<Decoded>,
+}
+
+struct Decoded {
+    key: Span,
+    /// Only if `is_row`.
+    subkey: Span,
+    value: Span,
+    seqno: Seqno,
+    /// Only if `has_deadline`.
+    deadline: u64,
+    kind: u8,
+    is_row: bool,
+    has_deadline: bool,
+    existed: bool,
+}
+
+/// A start and a length.
+type Span = (u32, u32);
+
+impl DataBlock {
+    /// Replaces the contents, and keeps the allocations.
+    pub fn decode(&mut self, block: &[u8]) -> Result<(), Malformed> {
+        let (Self { bytes, entries }, mut buffer) = (self, Vec::new());
+        entries.clear();
+        let Block::Data(encoded) = Block::read(block, &mut buffer)? else { return Err(Malformed) };
+        encoded.0.clone_into(bytes);
+        let mut put = |name: &[u8]| {
+            bytes.extend_from_slice(name);
+            ((bytes.len() - name.len()) as u32, name.len() as u32)
+        };
+        encoded.try_for_each(|Entry { key, subkey, seqno, deadline, kind, value, existed }| {
+            let same_key = entries.last().filter(|_| subkey.is_some()).map(|last| last.key);
+            let value_at = value.first().and_then(|first| encoded.0.element_offset(first));
+            entries.push(Decoded {
+                key: same_key.unwrap_or_else(|| put(key)),
+                subkey: put(subkey.unwrap_or_default()),
+                value: (value_at.unwrap_or(0) as u32, value.len() as u32),
+                seqno,
+                deadline: deadline.unwrap_or(0),
+                kind,
+                is_row: subkey.is_some(),
+                has_deadline: deadline.is_some(),
+                existed,
+            });
+            Ok(())
+        })?;
+        if entries.is_empty() { Err(Malformed) } else { Ok(()) }
+    }
+
+    pub(super) fn shrink_to_fit(&mut self) {
+        self.bytes.shrink_to_fit();
+        self.entries.shrink_to_fit();
+    }
+
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// No block of a run is.
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    #[inline]
+    pub fn entry(&self, index: usize) -> Entry<'_> {
+        self.expand(&self.entries[index])
+    }
+
+    /// How many entries come before the first for which `is_before` is false.
+    #[inline]
+    pub fn partition_point(&self, mut is_before: impl FnMut(Entry) -> bool) -> usize {
+        self.entries.partition_point(|entry| is_before(self.expand(entry)))
+    }
+
+    /// Where the entry is, or else where it would be.
+    #[inline]
+    pub fn search(&self, key: &[u8], subkey: Option<&[u8]>) -> Result<usize, usize> {
+        self.entries.binary_search_by(|entry| self.expand(entry).name().cmp(&(key, subkey)))
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.bytes.capacity() + self.entries.capacity() * size_of::<Decoded>()
+    }
+
+    #[inline]
+    fn expand(&self, entry: &Decoded) -> Entry<'_> {
+        let bytes = |(start, length): Span| &self.bytes[start as usize..][..length as usize];
+        Entry {
+            key: bytes(entry.key),
+            subkey: entry.is_row.then(|| bytes(entry.subkey)),
+            seqno: entry.seqno,
+            deadline: entry.has_deadline.then_some(entry.deadline),
+            kind: entry.kind,
+            value: bytes(entry.value),
+            existed: entry.existed,
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! The data blocks that were read lately.
+
+use std::hash::{BuildHasherDefault, DefaultHasher};
+use std::sync::Arc;
+
+use quick_cache::{Lifecycle, OptionsBuilder, Weighter};
+
+use super::{BadBlock, DataBlock};
+
+/// Not by the number of cores, so that a simulator's run is the same on any machine.
+const SHARDS: usize = 16;
+/// It sets how many evicted blocks are remembered, so that one that comes back is kept for longer.
+const EXPECTED_BLOCKS: usize = 32 << 10;
+
+/// A file's number, which is never reused, and an offset.
+type Place = (u64, u64);
+type Hasher = BuildHasherDefault<DefaultHasher>;
+
+pub(crate) struct Cache(quick_cache::sync::Cache<Place, Arc<DataBlock>, Policy, Hasher, Policy>);
+
+#[derive(Clone, Copy)]
+struct Policy;
+
+impl Weighter<Place, Arc<DataBlock>> for Policy {
+    fn weight(&self, _: &Place, block: &Arc<DataBlock>) -> u64 {
+        block.memory_bytes() as u64
+    }
+}
+
+impl Lifecycle<Place, Arc<DataBlock>> for Policy {
+    type RequestState = ();
+
+    /// A request that waited for a block must find it when it is evaluated again.
+    fn is_pinned(&self, _: &Place, block: &Arc<DataBlock>) -> bool {
+        Arc::strong_count(block) > 1
+    }
+}
+
+impl Cache {
+    pub fn new(bytes: u64) -> Self {
+        let mut options = OptionsBuilder::new();
+        options.shards(SHARDS).estimated_items_capacity(EXPECTED_BLOCKS).weight_capacity(bytes);
+        let options = options.build().expect("the options are complete");
+        Self(quick_cache::sync::Cache::with_options(options, Policy, Hasher::default(), Policy))
+    }
+
+    pub fn get(&self, place: Place) -> Option<Arc<DataBlock>> {
+        self.0.get(&place)
+    }
+
+    /// Threads that want the same block share one read.
+    pub fn get_or_read(
+        &self,
+        place: Place,
+        read: impl FnOnce() -> Result<Arc<DataBlock>, BadBlock>,
+    ) -> Result<Arc<DataBlock>, BadBlock> {
+        self.0.get_or_insert_with(&place, read)
+    }
+
+    pub fn set_capacity(&self, bytes: u64) {
+        self.0.set_capacity(bytes);
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.0.weight()
+    }
+}

@@ -1,0 +1,81 @@
+//! A 3-wise binary fuse filter with 16-bit fingerprints.
+//!
+//! The `xorf` crate builds it. The probe is written out here because it is part of the format:
+//! filters on disk must keep their meaning whatever a new version of that crate does.
+
+use braidstream_replication::Malformed;
+use braidstream_replication::codec::{Reader, put_varint};
+use xorf::BinaryFuse16;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// What the filters of runs with this seed hold for a key.
+#[inline]
+pub fn key_hash(key: &[u8], seed: u64) -> u64 {
+    xxh3_64_with_seed(key, seed)
+}
+
+/// What they hold for one of its rows.
+#[inline]
+pub fn row_hash(subkey: &[u8], key_hash: u64) -> u64 {
+    xxh3_64_with_seed(subkey, key_hash)
+}
+
+/// The default admits everything.
+#[derive(Default)]
+pub(super) struct Filter {
+    seed: u64,
+    segment_length: u32,
+    /// How many slots a hash's first one is chosen from.
+    first_slots: u32,
+    fingerprints: Box<[[u8; 2]]>,
+}
+
+impl Filter {
+    /// Appends nothing if no filter can be built.
+    pub fn put(out: &mut Vec<u8>, mut hashes: Vec<u64>) {
+        hashes.sort_unstable();
+        hashes.dedup();
+        let Ok(BinaryFuse16 { descriptor, fingerprints }) = hashes.try_into() else { return };
+        put_varint(out, descriptor.seed);
+        put_varint(out, descriptor.segment_length.into());
+        put_varint(out, descriptor.segment_count_length.into());
+        out.extend(fingerprints.iter().flat_map(|fingerprint| fingerprint.to_le_bytes()));
+    }
+
+    pub fn read(mut reader: Reader) -> Result<Self, Malformed> {
+        if reader.is_empty() {
+            return Ok(Self::default());
+        }
+        Ok(Self {
+            seed: reader.varint()?,
+            segment_length: reader.narrow()?,
+            first_slots: reader.narrow()?,
+            fingerprints: reader.0.as_chunks().0.into(),
+        })
+    }
+
+    #[inline]
+    pub fn admits(&self, hash: u64) -> bool {
+        let hash = avalanche(hash.wrapping_add(self.seed));
+        let length = u64::from(self.segment_length);
+        let first = ((u128::from(hash) * u128::from(self.first_slots)) >> 64) as u64;
+        let within = |bits: u64| bits & length.wrapping_sub(1);
+        let slots =
+            [first, (first + length) ^ within(hash >> 18), (first + 2 * length) ^ within(hash)];
+        let stored = slots.iter().try_fold(0, |sum, &slot| {
+            Some(sum ^ u16::from_le_bytes(*self.fingerprints.get(slot as usize)?))
+        });
+        stored.is_none_or(|stored| stored == (hash ^ hash >> 32) as u16)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<Self>() + size_of_val(&*self.fingerprints)
+    }
+}
+
+/// MurmurHash3's 64-bit finalizer.
+#[inline]
+fn avalanche(hash: u64) -> u64 {
+    let fold = |hash: u64| hash ^ hash >> 33;
+    fold(fold(fold(hash).wrapping_mul(0xff51_afd7_ed55_8ccd)).wrapping_mul(0xc4ce_b9fe_1a85_ec53))
+}

@@ -1,0 +1,114 @@
+//! What memory keeps of a run: a line for each data block, and the filters.
+
+use std::ops::Range;
+
+use braidstream_replication::codec::Reader;
+use braidstream_replication::{Malformed, Seqno};
+
+use super::filter::Filter;
+use super::{INDEX, split_header};
+
+/// What the index says about a data block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Line<'a> {
+    /// Of its first entry.
+    pub key: &'a [u8],
+    pub subkey: Option<&'a [u8]>,
+    pub newest: Seqno,
+    pub earliest_deadline: Option<u64>,
+    /// How many rows the earlier blocks create, less those that they remove.
+    pub rows_before: i64,
+}
+
+#[derive(Default)]
+pub(super) struct Index {
+    /// As the index blocks have them.
+    lines: Vec<u8>,
+    blocks: Vec<Located>,
+    /// Each with the first block that it covers.
+    filters: Vec<(usize, Filter)>,
+    net_rows: i64,
+}
+
+struct Located {
+    line_at: usize,
+    /// From the start of the run.
+    offset: u64,
+    rows_before: i64,
+}
+
+type Name<'a> = (&'a [u8], Option<&'a [u8]>);
+
+impl Index {
+    /// Takes the next index block, whose data blocks must fill `part` of the run.
+    pub fn push(&mut self, block: &[u8], part: Range<u64>) -> Result<(), Malformed> {
+        let Some((INDEX, _, mut body)) = split_header(block) else { return Err(Malformed) };
+        let lines = body.bytes()?;
+        self.filters.push((self.blocks.len(), Filter::read(body)?));
+        self.lines.extend_from_slice(lines);
+        let (mut reader, mut offset) = (Reader(lines), part.start);
+        while !reader.is_empty() {
+            let line_at = self.lines.len() - reader.0.len();
+            self.blocks.push(Located { line_at, offset, rows_before: self.net_rows });
+            read_name(&mut reader)?;
+            offset += u64::from(reader.narrow::<u32>()?);
+            let (_newest, _deadline) = (reader.varint()?, reader.varint()?);
+            self.net_rows += i64::from(reader.narrow::<u32>()?);
+            self.net_rows -= i64::from(reader.narrow::<u32>()?);
+        }
+        if offset == part.end && !lines.is_empty() { Ok(()) } else { Err(Malformed) }
+    }
+
+    pub fn shrink_to_fit(&mut self) {
+        self.lines.shrink_to_fit();
+        self.blocks.shrink_to_fit();
+        self.filters.shrink_to_fit();
+    }
+
+    pub fn block_count(&self) -> usize {
+        self.blocks.len()
+    }
+
+    #[inline]
+    pub fn admits(&self, name: Name, hash: u64) -> bool {
+        // Most runs have one filter, and then no key is compared.
+        let Some(later) = self.filters.get(1..) else { return false };
+        let at = later.partition_point(|&(first, _)| self.name(&self.blocks[first]).0 <= name);
+        self.filters[at].1.admits(hash)
+    }
+
+    pub fn seek(&self, name: Name) -> usize {
+        self.blocks.partition_point(|block| self.name(block).0 <= name).saturating_sub(1)
+    }
+
+    /// The last block that starts at or before this offset.
+    pub fn block_at(&self, offset: u64) -> Option<usize> {
+        self.blocks.partition_point(|block| block.offset <= offset).checked_sub(1)
+    }
+
+    /// With the part of the run that the block takes.
+    pub fn line(&self, block: usize) -> (Line<'_>, Range<u64>) {
+        let located @ &Located { offset, rows_before, .. } = &self.blocks[block];
+        let ((key, subkey), mut rest) = self.name(located);
+        let [length, newest, deadline] = [(); 3].map(|()| rest.varint().expect("it was checked"));
+        let earliest_deadline = deadline.checked_sub(1);
+        (Line { key, subkey, newest, earliest_deadline, rows_before }, offset..offset + length)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let filters: usize = self.filters.iter().map(|(_, filter)| filter.memory_bytes()).sum();
+        self.lines.len() + size_of_val(&*self.blocks) + filters
+    }
+
+    #[inline]
+    fn name(&self, block: &Located) -> (Name<'_>, Reader<'_>) {
+        let mut reader = Reader(&self.lines[block.line_at..]);
+        (read_name(&mut reader).expect("it was checked"), reader)
+    }
+}
+
+#[inline]
+fn read_name<'a>(reader: &mut Reader<'a>) -> Result<Name<'a>, Malformed> {
+    let (key, subkey_length) = (reader.bytes()?, reader.narrow::<usize>()?.checked_sub(1));
+    Ok((key, subkey_length.map(|length| reader.take(length)).transpose()?))
+}

@@ -1,0 +1,257 @@
+//! A run in its file, of which memory has only the index and the filters.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::{fmt, io};
+
+use braidstream_replication::Malformed;
+
+use super::index::Index;
+use super::{DataBlock, Entry, Footer, Line};
+use crate::files::Files;
+use crate::layer::{Layer, RUN_BLOCK_OVERHEAD_BYTES, Records, is_intact_run_block};
+
+/// A block could not be read. Its run [is damaged](Run::is_damaged) from then on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a block of a checkpoint file cannot be read")]
+pub struct BadBlock;
+
+/// Its file is neither reused nor removed while it lives.
+pub struct Run {
+    index: Index,
+    id: u64,
+    footer: Footer,
+    pub(crate) layer: Layer,
+    /// Where it starts in its file.
+    start: u64,
+    files: Arc<Files>,
+    is_damaged: AtomicBool,
+}
+
+impl Run {
+    /// Reads the footer and the index blocks of a layer's run.
+    pub(crate) fn open(files: &Arc<Files>, layer: Layer) -> io::Result<Arc<Self>> {
+        let Records { run_start, run_footer, run_end, .. } = layer.records.unwrap_or_default();
+        let (start, mut buffer) = (layer.offset + run_start, Vec::new());
+        let last = layer.offset + run_footer..layer.offset + run_end;
+        let (footer, index_blocks) =
+            Footer::read(read_block(files, layer.file, last, &mut buffer)?).map_err(invalid)?;
+        let (mut index, mut data_at) = (Index::default(), 0);
+        for [offset, length] in index_blocks {
+            let part = start + offset..start + offset + length;
+            let block = read_block(files, layer.file, part, &mut buffer)?;
+            index.push(block, data_at..offset).map_err(invalid)?;
+            data_at = offset + length;
+        }
+        Ok(Self::new(files, layer, footer, index))
+    }
+
+    fn new(files: &Arc<Files>, layer: Layer, footer: Footer, mut index: Index) -> Arc<Self> {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(1);
+        files.pin(layer.file);
+        index.shrink_to_fit();
+        let start = layer.offset + layer.records.unwrap_or_default().run_start;
+        let (id, files) = (NEXT_ID.fetch_add(1, Relaxed), Arc::clone(files));
+        Arc::new(Self { index, id, footer, layer, start, files, is_damaged: false.into() })
+    }
+
+    /// No other run in this process has it.
+    #[inline]
+    pub fn id(&self) -> u64 {
+        self.id
+    }
+
+    #[inline]
+    pub fn footer(&self) -> Footer {
+        self.footer
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.index.memory_bytes()
+    }
+
+    /// What its entries would take with nothing shared or compressed.
+    pub fn loaded_bytes(&self) -> u64 {
+        self.layer.raw_bytes
+    }
+
+    /// What it takes on disk.
+    pub fn stored_bytes(&self) -> u64 {
+        self.layer.length
+    }
+
+    /// Whether any read of it has failed.
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged.load(SeqCst)
+    }
+
+    pub fn block_count(&self) -> usize {
+        self.index.block_count()
+    }
+
+    /// The one block that may have the entry. `hash` is its [`key_hash`](super::key_hash), or for a
+    /// row its [`row_hash`](super::row_hash).
+    #[inline]
+    pub fn find(&self, key: &[u8], subkey: Option<&[u8]>, hash: u64) -> Option<usize> {
+        self.index.admits((key, subkey), hash).then(|| self.seek(key, subkey))
+    }
+
+    /// The last block whose first entry is not after this one, or else 0.
+    pub fn seek(&self, key: &[u8], subkey: Option<&[u8]>) -> usize {
+        self.index.seek((key, subkey))
+    }
+
+    pub fn line(&self, block: usize) -> Line<'_> {
+        self.index.line(block).0
+    }
+
+    /// The line of the block that is about this far into the run.
+    pub(crate) fn line_at(&self, offset: u64) -> Option<Line<'_>> {
+        Some(self.line(self.index.block_at(offset)?))
+    }
+
+    /// It never waits for the disk. It finds a block for as long as anybody holds it.
+    pub fn cached(&self, block: usize) -> Option<Arc<DataBlock>> {
+        self.files.cache.get((self.layer.file, self.part(block).start))
+    }
+
+    /// Waits for the disk, unless the block is cached.
+    pub fn read(&self, block: usize) -> Result<Arc<DataBlock>, BadBlock> {
+        let (file, part) = (self.layer.file, self.part(block));
+        self.files.cache.get_or_read((file, part.start), || {
+            self.files.block_reads.fetch_add(1, Relaxed);
+            let (mut buffer, mut decoded) = (Vec::new(), DataBlock::default());
+            read_block(&self.files, file, part, &mut buffer)
+                .and_then(|block| decoded.decode(block).map_err(invalid))
+                .map_err(|error| self.fail(error))?;
+            decoded.shrink_to_fit();
+            Ok(Arc::new(decoded))
+        })
+    }
+
+    pub(crate) fn fail(&self, error: io::Error) -> BadBlock {
+        self.is_damaged.store(true, SeqCst);
+        self.files.report(error);
+        BadBlock
+    }
+
+    /// The part of the file that a block takes.
+    fn part(&self, block: usize) -> Range<u64> {
+        let Range { start, end } = self.index.line(block).1;
+        self.start + start..self.start + end
+    }
+}
+
+impl Drop for Run {
+    fn drop(&mut self) {
+        self.files.unpin(self.layer.file);
+    }
+}
+
+impl fmt::Debug for Run {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Run").field(&self.footer).field(&self.layer).finish()
+    }
+}
+
+fn read_block<'b>(
+    files: &Files,
+    file: u64,
+    part: Range<u64>,
+    buffer: &'b mut Vec<u8>,
+) -> io::Result<&'b [u8]> {
+    let at = files.read(file, part.clone(), buffer)?;
+    check_block(&buffer[at..], file, part)
+}
+
+/// The block in the record that `bytes` start with, which was read from this part of this file.
+fn check_block(bytes: &[u8], file: u64, part: Range<u64>) -> io::Result<&[u8]> {
+    let record = &bytes[..(part.end - part.start) as usize];
+    match is_intact_run_block(record, (file, part.start)) {
+        true => Ok(&record[RUN_BLOCK_OVERHEAD_BYTES..]),
+        false => Err(invalid(Malformed)),
+    }
+}
+
+fn invalid(_: Malformed) -> io::Error {
+    io::ErrorKind::InvalidData.into()
+}
+
+/// Opens a run from its blocks while they are written, which spares reading them back.
+#[derive(Default)]
+pub(crate) struct RunOpener {
+    index: Index,
+    footer: Option<Footer>,
+    /// The data blocks since the last index block.
+    unindexed: Range<u64>,
+}
+
+impl RunOpener {
+    pub fn push(&mut self, block: &[u8]) -> Result<(), Malformed> {
+        let end = self.unindexed.end + (RUN_BLOCK_OVERHEAD_BYTES + block.len()) as u64;
+        match super::split_header(block).filter(|_| self.footer.is_none()).ok_or(Malformed)?.0 {
+            super::INDEX => {
+                self.index.push(block, std::mem::replace(&mut self.unindexed, end..end))?
+            }
+            super::FOOTER => self.footer = Some(Footer::read(block)?.0),
+            _ => self.unindexed.end = end,
+        }
+        Ok(())
+    }
+
+    /// `None` unless the run is complete. It cannot be read until its layer is on disk.
+    pub fn finish(self, files: &Arc<Files>, layer: Layer) -> Option<Arc<Run>> {
+        let footer = self.footer.filter(|_| self.unindexed.is_empty())?;
+        Some(Run::new(files, layer, footer, self.index))
+    }
+}
+
+/// Goes through a run's entries in large reads, past the cache.
+pub(super) struct Scan {
+    run: Arc<Run>,
+    buffer: Vec<u8>,
+    /// The part of the file that `buffer` holds, from `held_at` on.
+    held: Range<u64>,
+    held_at: usize,
+    next_block: usize,
+    block: DataBlock,
+    entry: usize,
+}
+
+impl Scan {
+    /// It stands before the first entry.
+    pub fn new(run: Arc<Run>) -> Self {
+        let (buffer, held, held_at, next_block, block, entry) = Default::default();
+        Self { run, buffer, held, held_at, next_block, block, entry }
+    }
+
+    #[inline]
+    pub fn entry(&self) -> Option<Entry<'_>> {
+        (self.entry < self.block.len()).then(|| self.block.entry(self.entry))
+    }
+
+    #[inline]
+    pub fn advance(&mut self) -> Result<(), BadBlock> {
+        self.entry += 1;
+        if self.entry >= self.block.len() && self.next_block < self.run.block_count() {
+            self.decode_next().map_err(|error| self.run.fail(error))?;
+        }
+        Ok(())
+    }
+
+    fn decode_next(&mut self) -> io::Result<()> {
+        let (Run { files, layer, .. }, part) = (&*self.run, self.run.part(self.next_block));
+        if part.end > self.held.end {
+            let ahead = part.start + files.options.transfer_bytes as u64 / 2;
+            let wanted = part.start..ahead.min(layer.offset + layer.length).max(part.end);
+            self.held_at = files.read(layer.file, wanted.clone(), &mut self.buffer)?;
+            self.held = wanted;
+        }
+        let bytes = &self.buffer[self.held_at + (part.start - self.held.start) as usize..];
+        self.block.decode(check_block(bytes, layer.file, part)?).map_err(invalid)?;
+        (self.next_block, self.entry) = (self.next_block + 1, 0);
+        Ok(())
+    }
+}
