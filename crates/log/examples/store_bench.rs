@@ -41,6 +41,8 @@ struct Arguments {
 #[derive(Default)]
 struct Entries(usize);
 
+impl braidstream_log::Restore for Entries {}
+
 impl Replay for Entries {
     fn replay(&mut self, _: &[u8]) -> std::result::Result<(), Malformed> {
         self.0 += 1;
@@ -129,7 +131,7 @@ fn drive(path: &Path, arguments: &Arguments) -> Result<(Histogram<u64>, Stats)> 
                 }
             }
             Event::Failed(error) => return Err(error.into()),
-            Event::ImageWanted | Event::CommitTook(_) | Event::LogFull(_) => {}
+            Event::ImageWanted | Event::Damaged(_) | Event::CommitTook(_) | Event::LogFull(_) => {}
         }
     }
     Ok((micros, store.monitor().stats()))

@@ -60,7 +60,13 @@ pub trait Disk: Send + Sync + 'static {
     fn remove(&self, name: FileName) -> io::Result<()>;
 
     fn sync_folder(&self) -> io::Result<()>;
+
+    /// How much the files can still grow by.
+    fn free_bytes(&self) -> io::Result<u64>;
 }
+
+/// What a disk with no limit has free. Sums of it do not overflow.
+pub(crate) const UNLIMITED_BYTES: u64 = 1 << 50;
 
 /// An open file. Offsets, lengths and buffer addresses are multiples of the block size.
 pub trait File: Send {

@@ -10,6 +10,7 @@ use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use rustix::io::Errno;
 
+use crate::disk::UNLIMITED_BYTES;
 use crate::{Disk, File, FileName};
 
 /// A torn write keeps or loses each run of this many bytes on its own.
@@ -150,6 +151,11 @@ impl State {
         self.contents.values().map(|content| content.bytes.len()).sum()
     }
 
+    /// A removed file's space is free at once, though a power loss may bring the file back.
+    fn named_bytes(&self) -> usize {
+        self.names.values().map(|inode| self.contents[inode].bytes.len()).sum()
+    }
+
     fn admit_change(&mut self) -> io::Result<()> {
         if let Some(left) = &mut self.changes_left {
             *left = left.checked_sub(1).ok_or(Errno::IO)?;
@@ -254,6 +260,12 @@ impl Disk for FakeDisk {
         state.sync_folder();
         Ok(())
     }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        let state = self.0.lock();
+        let free = state.capacity.map(|bytes| bytes.saturating_sub(state.named_bytes()) as u64);
+        Ok(free.unwrap_or(UNLIMITED_BYTES))
+    }
 }
 
 struct FakeFile {
@@ -280,7 +292,7 @@ impl File for FakeFile {
         state.admit_change()?;
         let (start, end) = (offset as usize, offset as usize + bytes.len());
         let growth = end.saturating_sub(state.content(self.inode)?.bytes.len());
-        if growth > 0 && state.capacity.is_some_and(|limit| state.used_bytes() + growth > limit) {
+        if growth > 0 && state.capacity.is_some_and(|limit| state.named_bytes() + growth > limit) {
             return Err(Errno::NOSPC.into());
         }
         let content = state.content(self.inode)?;

@@ -18,8 +18,6 @@ const MAX_SPARE_FILES: usize = 2;
 pub(crate) struct Files {
     pub disk: Arc<dyn Disk>,
     pub options: Options,
-    /// See [`Restore::READS_RUNS`](crate::Restore::READS_RUNS).
-    pub opens_runs: bool,
     pub cache: Cache,
     /// How many blocks lookups have read from the disk.
     pub block_reads: AtomicU64,
@@ -34,17 +32,11 @@ pub(crate) struct Files {
 }
 
 impl Files {
-    pub fn new(
-        disk: Arc<dyn Disk>,
-        options: Options,
-        opens_runs: bool,
-        next_number: u64,
-    ) -> Arc<Self> {
+    pub fn new(disk: Arc<dyn Disk>, options: Options, next_number: u64) -> Arc<Self> {
         let (block_reads, spares, pins, has_new_damage, failure) = Default::default();
         Arc::new(Self {
             disk,
             options,
-            opens_runs,
             cache: Cache::new(options.segment_bytes),
             block_reads,
             next_number: next_number.into(),

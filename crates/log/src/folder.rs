@@ -8,15 +8,16 @@ use std::time::SystemTime;
 use std::{fmt, io};
 
 use braidstream_replication::NodeId;
-use rustix::fs::{OFlags, fcntl_setfl};
+use rustix::fs::{OFlags, fcntl_setfl, fstatvfs};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
+use crate::disk::UNLIMITED_BYTES;
 use crate::inventory::{Entry, FileStamp, Inventory};
 use crate::{Disk, Error, File, FileName, Watch, is_media_error};
 
 /// Covers every file of the store. Raise it when any of their layouts changes.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 /// The files of every format since are valid in the current one, so only the number has to change.
 const FIRST_FORMAT: u32 = 1;
 const IDENTITY_FILE: &str = "identity.json";
@@ -233,6 +234,12 @@ impl Disk for Folder {
 
     fn sync_folder(&self) -> io::Result<()> {
         self.handle.sync_all()
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        let sizes = fstatvfs(&self.handle)?;
+        // A file system with no limit, such as ramfs, says that it has no blocks.
+        Ok(if sizes.f_blocks == 0 { UNLIMITED_BYTES } else { sizes.f_bavail * sizes.f_frsize })
     }
 }
 

@@ -4,9 +4,9 @@ use std::io;
 use std::mem::take;
 use std::sync::Arc;
 
+use braidstream_replication::PartitionId;
 use braidstream_replication::journal::{Entry, Image, put_entry};
 use braidstream_replication::wire::Data;
-use braidstream_replication::{Malformed, PartitionId};
 
 use crate::compression::Compressor;
 use crate::files::Files;
@@ -84,11 +84,16 @@ impl ImageWriter {
                 batch.clear();
             }
             if let Some(block) = block {
-                self.put_run_block(layer, block).map_err(io::Error::other)?;
+                self.put_run_block(layer, block);
             }
         }
         (self.entry, self.batch) = (entry, batch);
         Ok(more)
+    }
+
+    /// Buffers journal entries, unless there are none: an empty record is a mark of damage.
+    pub fn put_entries(&mut self, layer: &mut Layer, batch: &[u8]) -> io::Result<()> {
+        if batch.is_empty() { Ok(()) } else { self.put_batch(layer, batch, false) }
     }
 
     /// Buffers journal entries as the layer's next record.
@@ -104,11 +109,9 @@ impl ImageWriter {
         Ok(())
     }
 
-    pub fn put_run_block(&mut self, layer: &mut Layer, block: &[u8]) -> Result<(), Malformed> {
-        let (start, loaded_bytes) = (layer.length, run::loaded_bytes(block).ok_or(Malformed)?);
-        if self.files.opens_runs {
-            self.opener.push(block)?;
-        }
+    pub fn put_run_block(&mut self, layer: &mut Layer, block: &[u8]) {
+        let (start, loaded_bytes) = (layer.length, run::loaded_bytes(block).unwrap_or(0));
+        self.opener.push(block);
         self.record.clear();
         Entry::Data(Data::SnapshotChunk(block)).put(&mut self.record);
         layer.raw_bytes += self.record.len().max(loaded_bytes as usize) as u64;
@@ -118,11 +121,9 @@ impl ImageWriter {
             records.run_start = start;
         }
         (records.run_footer, records.run_end) = (start, layer.length);
-        Ok(())
     }
 
-    /// Pads a layer, so that the next starts on a block's boundary. Returns its run, if it has one
-    /// and runs are read from disk.
+    /// Pads a layer, so that the next starts on a block's boundary. Returns its run, if it has one.
     pub fn end_layer(&mut self, layer: &mut Layer) -> Option<Arc<Run>> {
         let block_bytes = self.options.block_bytes;
         layer.records.get_or_insert_default().end = layer.length;

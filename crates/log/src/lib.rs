@@ -8,6 +8,7 @@
 //!
 //! A node hands the last two to [`Threads`]. A simulator steps them itself, over the `FakeDisk` of the `testing` feature.
 
+mod catalog;
 mod checkpoint;
 mod compression;
 mod disk;
@@ -23,10 +24,14 @@ mod layer;
 mod load;
 mod log;
 mod manifest;
+mod merges;
 mod options;
 mod pacer;
 mod plan;
+mod rounds;
 pub mod run;
+mod scrubber;
+mod space;
 mod store;
 mod sync_mark;
 mod threads;
@@ -38,7 +43,7 @@ pub use fake::FakeDisk;
 pub use folder::{Folder, Identity};
 pub use fuzzing::{encode_frame, parse_segment};
 pub use inventory::{FileStamp, Watch};
-pub use load::{Cause, Damage, LoadProgress, Loaded, load, load_with};
+pub use load::{Cause, Damage, LoadProgress, Loaded, Restore, load, load_with};
 pub use log::Log;
 pub use options::Options;
 pub use store::{IsStart, Monitor, Offer, Stats, Store, Wanted};

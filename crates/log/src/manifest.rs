@@ -2,13 +2,14 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 
 use braidstream_replication::Malformed;
 use braidstream_replication::codec::{Reader, put_varint};
 
 use crate::frame::{Blocks, Scanner};
 use crate::layer::{Layer, Records};
-use crate::{Disk, FileName, Options, Position};
+use crate::{Disk, FileName, Options, Position, run};
 
 const TAG: u64 = u64::from_le_bytes(*b"manifest");
 /// Losing the manifest loses every partition, so the file holds it more than once.
@@ -44,6 +45,42 @@ pub(crate) struct Slot {
     pub position: Position,
     /// Stretches of log given up to damage, in order. Replay marks the copy at each and skips it.
     pub lost: Vec<Range<Position>>,
+    /// Those of the first layers, if the table reads them from disk. Only the rest are replayed.
+    pub runs: Vec<Arc<run::Run>>,
+    /// About how much of them newer ones hide, once that has been estimated.
+    pub garbage_bytes: OnceLock<u64>,
+}
+
+impl Slot {
+    /// With one more layer on top, unless that is empty.
+    pub fn with(mut self, layer: Layer, run: Option<Arc<run::Run>>) -> Self {
+        self.layers.extend((layer.length > 0).then_some(layer));
+        self.runs.extend(run);
+        self
+    }
+
+    pub fn only_runs(&self) -> Self {
+        let (layers, runs) = (self.layers[..self.runs.len()].to_vec(), self.runs.clone());
+        Self { layers, runs, whole_bytes: self.whole_bytes, ..Self::default() }
+    }
+
+    /// The layers that a start reads whole.
+    pub fn replayed(&self) -> &[Layer] {
+        &self.layers[self.runs.len()..]
+    }
+
+    pub fn stack(&self) -> Option<run::Stack> {
+        let (runs, whole_bytes) = (self.runs.iter().rev().cloned().collect(), self.whole_bytes);
+        (!self.runs.is_empty()).then_some(run::Stack { runs, whole_bytes })
+    }
+
+    pub fn stack_bytes(&self) -> u64 {
+        self.runs.iter().map(|run| run.stored_bytes()).sum()
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.runs.iter().any(|run| run.is_damaged())
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -92,6 +129,11 @@ impl Manifest {
         self.slots.iter().map(|slot| slot.whole_bytes).sum()
     }
 
+    /// The part of that which a start loads into memory.
+    pub fn loaded_bytes(&self) -> u64 {
+        self.slots.iter().filter(|slot| slot.runs.is_empty()).map(|slot| slot.whole_bytes).sum()
+    }
+
     /// Where the run with this index ends.
     pub fn end_of_run(&self, index: usize) -> Mark {
         let open_end = Mark { segment: u64::MAX, position: Position::MAX };
@@ -136,6 +178,7 @@ impl Manifest {
                 layers,
                 position: r.varint()?,
                 lost: list(r, |r| Ok(r.varint()?..r.varint()?))?,
+                ..Slot::default()
             })
         };
         let mut reader = Reader(bytes);

@@ -41,8 +41,22 @@ const LAST_FLOORS: u64 = 1;
 /// more, which is left for the checkpoint file being written, so that does not count.
 const FULL_FOLDER_FLOORS: u64 = 7;
 
+/// A restart reads no run but all of the log. So beside runs on disk, the log's bounds grow with the
+/// data only up to this many floors of it.
+const MAX_DATA_FLOORS_BESIDE_RUNS: u64 = 16;
+/// The pace is full too while some partition has more runs than this.
+const DEEP_STACK_RUNS: u64 = 16;
+
+/// How much of this data the log's bounds go by.
+pub(crate) fn bounding_bytes(stats: &Stats, data_bytes: u64, floor_bytes: u64) -> u64 {
+    match stats.runs {
+        0 => data_bytes,
+        _ => data_bytes.min(MAX_DATA_FLOORS_BESIDE_RUNS * floor_bytes),
+    }
+}
+
 /// The lengths of log at which it is first slowed, and at which it is slowest.
-fn braking_range(data_bytes: u64, floor_bytes: u64) -> (u64, u64) {
+pub(crate) fn braking_range(data_bytes: u64, floor_bytes: u64) -> (u64, u64) {
     let long = LONG_LOG_FLOORS * floor_bytes + data_bytes / 5;
     (long, long + BRAKING_FLOORS * floor_bytes + data_bytes / 8)
 }
@@ -61,7 +75,8 @@ pub(crate) fn folder_limit(data_bytes: u64, floor_bytes: u64) -> u64 {
 /// How long the log rests after it has written this much, so that it does not outrun the rounds
 /// (rule D1). To the node that is a slower disk, and so it is the heavy writers that wait.
 pub(crate) fn log_pause(stats: Stats, written_bytes: u64, floor_bytes: u64) -> Duration {
-    let (long, slowest) = braking_range(stats.data_bytes, floor_bytes);
+    let data_bytes = bounding_bytes(&stats, stats.data_bytes, floor_bytes);
+    let (long, slowest) = braking_range(data_bytes, floor_bytes);
     let span = slowest - long;
     let braking = stats.log_bytes.saturating_sub(long).min(span) as f64 / span as f64;
     let floors = written_bytes as f64 / floor_bytes as f64;
@@ -90,12 +105,16 @@ impl Pacer {
         let spent = (stats.checkpoint_written_bytes - self.seen.checkpoint_written_bytes) as f64;
         let seconds = (now - self.seen_at).as_secs_f64();
         let is_bloated = log_bytes + checkpoint_bytes > data_bytes + data_bytes / 4 + SLACK_BYTES;
-        let pace = if is_bloated || is_large { FULL } else { STEADY };
+        let pace = if is_bloated || is_large || stats.deepest_stack > DEEP_STACK_RUNS {
+            FULL
+        } else {
+            STEADY
+        };
         let earned = logged * pace.per_log_byte + seconds * pace.per_second;
         self.allowance = (self.allowance + earned - spent).min(MAX_BURST_BYTES);
         (self.seen, self.seen_at) = (stats, now);
-        // A full log waits for the round, and leaves it the disk.
-        if stats.is_log_full {
+        // Writes wait for the round, or soon will.
+        if stats.is_log_full || stats.is_memory_short {
             self.allowance = 0.0;
         }
         self.allowance < 0.0

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use braidstream_replication::PartitionId;
 
+use crate::layer::Layer;
 use crate::manifest::{Manifest, Slot};
 use crate::{Options, Wanted};
 
@@ -28,19 +29,28 @@ pub(crate) fn plan_round(
 ) -> Vec<Wanted> {
     let slots = &manifest.slots;
     let taken = space_by_partition(manifest, files);
-    let waste = |index: usize| taken[index].saturating_sub(slots[index].whole_bytes);
+    let waste = |index: usize| match slots[index].runs.is_empty() {
+        true => taken[index].saturating_sub(slots[index].whole_bytes),
+        false => 0,
+    };
     let is_stranded = |index: usize| {
         let own: u64 = slots[index].layers.iter().map(|layer| layer.raw_bytes).sum();
         !has_changed(index) && taken[index] > STRANDED_RATIO * own
     };
-    let tolerated = manifest.whole_bytes() / 2 + options.checkpoint_file_bytes;
+    let tolerated = manifest.loaded_bytes() / 2 + options.checkpoint_file_bytes;
     let mut excess = (0..slots.len()).map(waste).sum::<u64>().saturating_sub(tolerated);
     let mut order: Vec<_> = (0..slots.len()).collect();
     order.sort_by_cached_key(|&index| {
-        (is_stranded(index), slots[index].layers.first().map(|layer| layer.file))
+        let first = slots[index].layers.first().filter(|_| slots[index].runs.is_empty());
+        (first.is_some() && is_stranded(index), first.map(|layer| layer.file))
     });
     let wanted = order.into_iter().filter_map(|index| {
         let slot = &slots[index];
+        if !slot.runs.is_empty() {
+            let is_wanted = has_changed(index) || slot.is_damaged() || !slot.replayed().is_empty();
+            let is_whole = has_outgrown_first(slot.replayed());
+            return is_wanted.then_some(Wanted { partition: index as PartitionId, is_whole });
+        }
         let frees_space = excess > 0 && waste(index) > slot.whole_bytes / 4;
         let is_old_format = slot.layers.iter().any(|layer| layer.records.is_none());
         let is_merged = frees_space
@@ -55,6 +65,12 @@ pub(crate) fn plan_round(
             .then_some(Wanted { partition: index as PartitionId, is_whole })
     });
     wanted.collect()
+}
+
+/// Whether the entries that were carried above a stack of runs should become one layer.
+fn has_outgrown_first(carried: &[Layer]) -> bool {
+    let Some((first, rest)) = carried.split_first() else { return false };
+    rest.len() >= MAX_LAYERS || rest.iter().map(|it| it.raw_bytes).sum::<u64>() >= first.raw_bytes
 }
 
 /// What each partition takes on disk. A file's dead space is shared out among the layers that

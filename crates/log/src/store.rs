@@ -11,7 +11,10 @@ use braidstream_replication::journal::Image;
 use parking_lot::{Condvar, Mutex};
 
 use crate::Position;
+use crate::files::Files;
 use crate::manifest::Mark;
+use crate::run::Stack;
+use crate::space::Space;
 
 /// Each frozen image pins copy-on-write memory, so only this many wait to be written.
 const MAX_QUEUED_IMAGES: usize = 3;
@@ -54,6 +57,20 @@ pub struct Stats {
     /// The checkpoint files in use, superseded images in them included.
     pub checkpoint_bytes: u64,
     pub checkpoint_written_bytes: u64,
+    /// The part of that which merges wrote.
+    pub merge_written_bytes: u64,
+    pub merges_done: u64,
+    /// How many runs the tables read from disk, and the most that one has.
+    pub runs: u64,
+    pub deepest_stack: u64,
+    pub cache_bytes: u64,
+    /// How many blocks lookups have not found in the cache.
+    pub block_reads: u64,
+    pub scrubbed_bytes: u64,
+    /// How many runs have turned out to have a bad block.
+    pub damaged_runs: u64,
+    /// See [`Store::disk_room`].
+    pub disk_room: u64,
     /// About how large the copy is whose image is being written, if one is.
     pub frozen_bytes: u64,
     /// What [`Store::set_data_bytes`] was last told.
@@ -64,6 +81,8 @@ pub struct Stats {
     pub checkpoint_running: bool,
     /// See [`Store::is_log_full`].
     pub is_log_full: bool,
+    /// What [`Store::set_memory_short`] was last told.
+    pub is_memory_short: bool,
     pub syncs: u64,
     /// The time of all group commits. Only [`crate::Threads`] has a clock to fill it in.
     pub sync_micros: u64,
@@ -117,9 +136,16 @@ pub(crate) struct State {
     /// The most data, in memory or as whole images, that the log has been written beside. A
     /// deletion must not lower the limits under a log that is already there.
     pub peak_data_bytes: u64,
-    /// The size of the checkpoint files that are kept for reuse.
-    pub spare_file_bytes: u64,
-    /// How long the log has ever been full.
+    /// The size of the checkpoint files that are being written.
+    pub open_file_bytes: u64,
+    /// About what the running merges have yet to write.
+    pub owed_to_merges: u64,
+    /// As last measured.
+    pub space: Space,
+    pub stacks: VecDeque<(PartitionId, Stack)>,
+    /// Damaged runs, by partition and file, for the threads to report.
+    pub damage: Vec<(PartitionId, u64)>,
+    /// How long the log has ever been full, or memory short.
     pub full_time: Duration,
     pub stopping: bool,
     pub stats: Stats,
@@ -127,7 +153,9 @@ pub(crate) struct State {
 
 impl State {
     pub fn wanted_image(&self) -> Option<Wanted> {
-        self.wanted.front().map(|it| it.wanted).filter(|_| self.supplied.len() < MAX_QUEUED_IMAGES)
+        // A table's image lies on the last stack that it was given, so that must be the newest.
+        let may_ask = self.supplied.len() < MAX_QUEUED_IMAGES && self.stacks.is_empty();
+        self.wanted.front().map(|it| it.wanted).filter(|_| may_ask)
     }
 
     /// A round measures its waits in segments of log. A full log does not grow, so there a second
@@ -144,8 +172,8 @@ impl State {
     }
 }
 
-#[derive(Default)]
 pub(crate) struct Shared {
+    pub files: Arc<Files>,
     pub state: Mutex<State>,
     pub log_has_work: Condvar,
     pub checkpointer_has_work: Condvar,
@@ -154,12 +182,42 @@ pub(crate) struct Shared {
     pub last_entry: Vec<AtomicU64>,
     pub data_bytes: AtomicU64,
     pub is_log_full: AtomicBool,
+    pub is_memory_short: AtomicBool,
+    pub disk_room: AtomicU64,
     failed: AtomicBool,
 }
 
 impl Shared {
-    pub fn new(state: State, last_entry: Vec<AtomicU64>) -> Self {
-        Self { state: Mutex::new(state), last_entry, ..Self::default() }
+    pub fn new(files: Arc<Files>, state: State, last_entry: Vec<AtomicU64>) -> Self {
+        Self {
+            files,
+            state: Mutex::new(state),
+            log_has_work: Condvar::new(),
+            checkpointer_has_work: Condvar::new(),
+            queued_bytes: 0.into(),
+            last_entry,
+            data_bytes: 0.into(),
+            is_log_full: false.into(),
+            is_memory_short: false.into(),
+            disk_room: 0.into(),
+            failed: false.into(),
+        }
+    }
+
+    /// Whether writes may be waiting for the round.
+    pub fn is_hurried(&self) -> bool {
+        self.is_log_full.load(Relaxed) || self.is_memory_short.load(Relaxed)
+    }
+
+    pub fn measure_space(&self) -> std::io::Result<Space> {
+        let (free, spare_bytes) = (self.files.disk.free_bytes()?, self.files.spare_bytes());
+        let mut state = self.state.lock();
+        let log_bytes = state.closed_segments.values().chain(state.slack.values()).sum::<u64>()
+            + state.head_bytes
+            + state.free_segments.len() as u64 * self.files.options.segment_bytes;
+        let file_bytes = state.stats.checkpoint_bytes + state.open_file_bytes + spare_bytes;
+        state.space = Space { free, capacity: free + log_bytes + file_bytes };
+        Ok(state.space)
     }
 
     /// Runs a step that uses the disk, unless one has ever failed. After a failed sync the kernel
@@ -184,6 +242,8 @@ impl Shared {
             synced: state.synced,
             data_bytes: self.data_bytes.load(Relaxed),
             is_log_full: self.is_log_full.load(Relaxed),
+            is_memory_short: self.is_memory_short.load(Relaxed),
+            disk_room: self.disk_room.load(Relaxed),
             ..state.stats
         }
     }
@@ -219,8 +279,34 @@ impl Store {
         self.shared.data_bytes.store(bytes, Relaxed);
     }
 
-    /// Whether checkpoints are so far behind that the log has reached its bound. It then commits
-    /// only what their images need. The host must not let those syncs bring in more (rule D1).
+    /// While this is set, rounds follow each other at once and at full speed, so that the tables
+    /// can let go of what they have written.
+    pub fn set_memory_short(&self, is_short: bool) {
+        if !self.shared.is_memory_short.swap(is_short, Relaxed) && is_short {
+            self.shared.checkpointer_has_work.notify_one();
+        }
+    }
+
+    /// Bounds the block cache. Blocks that somebody holds stay, even past that.
+    pub fn set_cache_bytes(&self, bytes: u64) {
+        self.shared.files.cache.set_capacity(bytes);
+    }
+
+    /// What the data may still take of the disk. At 0 the host must refuse growth. The rest is kept
+    /// for the log, deletions and merges (rule D3).
+    pub fn disk_room(&self) -> u64 {
+        self.shared.disk_room.load(Relaxed)
+    }
+
+    /// A partition's runs, after a round or a merge has changed them or one has turned out damaged.
+    /// No image is wanted until all have been taken.
+    pub fn poll_stack(&mut self) -> Option<(PartitionId, Stack)> {
+        self.shared.state.lock().stacks.pop_front()
+    }
+
+    /// Whether the log has reached its bound, because checkpoints are far behind or another program
+    /// has filled the disk. It then commits only
+    /// what their images need. The host must not let those syncs bring in more (rule D1).
     pub fn is_log_full(&self) -> bool {
         self.shared.is_log_full.load(Relaxed)
     }
@@ -272,6 +358,8 @@ pub struct Monitor(pub(crate) Arc<Shared>);
 
 impl Monitor {
     pub fn stats(&self) -> Stats {
-        self.0.stats(&self.0.state.lock())
+        let files = &self.0.files;
+        let (cache_bytes, block_reads) = (files.cache.bytes(), files.block_reads.load(Relaxed));
+        Stats { cache_bytes, block_reads, ..self.0.stats(&self.0.state.lock()) }
     }
 }

@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 
 use parking_lot::MutexGuard;
 
-use crate::pacer::{Pacer, folder_limit, log_limit, log_pause};
+use crate::pacer::{Pacer, bounding_bytes, braking_range, folder_limit, log_limit, log_pause};
 use crate::store::{Shared, State};
-use crate::{Checkpointer, Error, Log, Stats, SyncMark};
+use crate::{Cause, Checkpointer, Damage, Error, FileName, Log, Stats, SyncMark};
 
 /// How long a checkpointer with nothing to do sleeps, unless an image arrives.
 const IDLE_WAIT: Duration = Duration::from_millis(200);
@@ -18,6 +18,8 @@ const PACING_WAIT: Duration = Duration::from_millis(2);
 const FIRST_IMAGE_WAIT: Duration = Duration::from_micros(50);
 /// How often a full log looks whether a round needs a commit, or has freed some of it.
 const FULL_WAIT: Duration = Duration::from_millis(5);
+/// The scrubber checks up to one transfer in this time, which comes to 200 GB in about a day.
+const SCRUB_INTERVAL: Duration = Duration::from_millis(190);
 
 /// What the threads tell the link thread.
 #[derive(Debug)]
@@ -26,8 +28,10 @@ pub enum Event {
     Synced(u64, SyncMark),
     /// Follows each group commit, with the time to compress, write and sync it.
     CommitTook(Duration),
-    /// [`crate::Store::wanted_image`] has a request.
+    /// [`crate::Store::wanted_image`] has a request, or [`crate::Store::poll_stack`] a stack.
     ImageWanted,
+    /// A run has a bad block. Its table is told by a stack.
+    Damaged(Damage),
     /// [`crate::Store::is_log_full`] has changed to this.
     LogFull(bool),
     /// Sent once. The store has stopped for good, and so must the node.
@@ -84,9 +88,17 @@ fn run_log(mut log: Log, notify: &Notify) -> Result<(), Error> {
     let shared = Arc::clone(&log.shared);
     let floor_bytes = log.options().log_floor_bytes;
     let (mut state, mut looked_at) = (shared.state.lock(), Instant::now());
+    let mut measured_at = 0;
     while !state.stopping && !shared.has_failed() {
+        let written = state.stats.log_written_bytes;
+        if written - measured_at >= log.options().transfer_bytes as u64
+            || shared.is_log_full.load(Relaxed)
+        {
+            measured_at = written;
+            MutexGuard::unlocked(&mut state, || shared.unless_failed(|| review_space(&shared)))?;
+        }
         state.peak_data_bytes = state.peak_data_bytes.max(shared.data_bytes.load(Relaxed));
-        let is_full = is_log_full(&state, floor_bytes);
+        let is_full = is_log_full(&state, &shared);
         let last_look = std::mem::replace(&mut looked_at, Instant::now());
         if is_full != shared.is_log_full.load(Relaxed) {
             shared.is_log_full.store(is_full, Relaxed);
@@ -100,7 +112,7 @@ fn run_log(mut log: Log, notify: &Notify) -> Result<(), Error> {
                 continue;
             }
         } else if state.batches.is_empty() {
-            shared.log_has_work.wait(&mut state);
+            shared.log_has_work.wait_while(&mut state, |it| it.batches.is_empty() && !it.stopping);
             continue;
         }
         let Stats { syncs, log_written_bytes, .. } = state.stats;
@@ -129,27 +141,48 @@ fn run_log(mut log: Log, notify: &Notify) -> Result<(), Error> {
     Ok(())
 }
 
+/// The log does this itself, since it must keep its bounds when the checkpointer hangs.
+fn review_space(shared: &Shared) -> std::io::Result<()> {
+    let (stats, floor_bytes) =
+        (shared.stats(&shared.state.lock()), shared.files.options.log_floor_bytes);
+    let data_bytes = bounding_bytes(&stats, stats.data_bytes, floor_bytes);
+    if stats.log_bytes > braking_range(data_bytes, floor_bytes).0 {
+        shared.files.remove_spares()?;
+    }
+    shared.measure_space().map(drop)
+}
+
 /// Whether the log must take no more until a round has freed some of it (rule D1). No round can free
 /// the head, so that is no part of its length. Free segments are used up before the folder grows.
-fn is_log_full(state: &State, floor_bytes: u64) -> bool {
+fn is_log_full(state: &State, shared: &Shared) -> bool {
+    let floor_bytes = shared.files.options.log_floor_bytes;
+    let data_bytes = bounding_bytes(&state.stats, state.peak_data_bytes, floor_bytes);
     let slack = state.slack.range(..state.head.segment);
     let closed: u64 = state.closed_segments.iter().chain(slack).map(|(_, bytes)| bytes).sum();
     let head = state.head_bytes + state.slack.get(&state.head.segment).unwrap_or(&0);
-    let checkpoints = state.stats.checkpoint_bytes + state.spare_file_bytes;
-    closed >= log_limit(state.peak_data_bytes, floor_bytes)
-        && closed + head + checkpoints >= folder_limit(state.peak_data_bytes, floor_bytes)
+    let folder_bytes = closed + head + state.stats.checkpoint_bytes;
+    !state.space.lets_log_grow(state.owed_to_merges, &shared.files.options)
+        || (closed >= log_limit(data_bytes, floor_bytes)
+            && folder_bytes >= folder_limit(data_bytes, floor_bytes))
 }
 
 fn run_checkpointer(mut checkpointer: Checkpointer, notify: &Notify) -> Result<(), Error> {
     let shared = Arc::clone(&checkpointer.shared);
     let mut pacer = Pacer::new(Instant::now());
     let mut image_wait = FIRST_IMAGE_WAIT;
+    let (mut scrubbed_at, mut looked_at) = (Instant::now(), Instant::now());
     while !shared.has_failed() {
-        let worked = checkpointer.step()?;
-        if shared.state.lock().wanted_image().is_some() {
-            notify(Event::ImageWanted);
+        if scrubbed_at.elapsed() >= SCRUB_INTERVAL {
+            scrubbed_at = Instant::now();
+            checkpointer.scrub();
         }
+        let worked = checkpointer.step()?;
+        report(&shared, notify);
         let mut state = shared.state.lock();
+        let last_look = std::mem::replace(&mut looked_at, Instant::now());
+        if shared.is_memory_short.load(Relaxed) && !shared.is_log_full.load(Relaxed) {
+            state.full_time += looked_at - last_look;
+        }
         if worked {
             image_wait = FIRST_IMAGE_WAIT;
         } else if !state.stopping {
@@ -166,4 +199,18 @@ fn run_checkpointer(mut checkpointer: Checkpointer, notify: &Notify) -> Result<(
         }
     }
     Ok(())
+}
+
+fn report(shared: &Shared, notify: &Notify) {
+    let mut state = shared.state.lock();
+    let has_news = state.wanted_image().is_some() || !state.stacks.is_empty();
+    let damage = std::mem::take(&mut state.damage);
+    drop(state);
+    for (partition, file) in damage {
+        let cause = Cause::File(FileName::Checkpoint(file));
+        notify(Event::Damaged(Damage { cause, partitions: vec![partition] }));
+    }
+    if has_news {
+        notify(Event::ImageWanted);
+    }
 }

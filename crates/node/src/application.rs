@@ -74,6 +74,12 @@ pub trait Table: Sized + Send + 'static {
         Ok(Box::new(self.snapshot(since)?))
     }
 
+    /// While the node loads, gives this empty table the runs of its images, if it made them
+    /// [stay on disk](braidstream_log::run::Footer::stays_on_disk).
+    fn open_stack(&mut self, _stack: braidstream_log::run::Stack) -> io::Result<()> {
+        Err(io::Error::other("this application cannot read runs from disk"))
+    }
+
     /// A table beside this one, to absorb a snapshot: empty, or if the snapshot is partial, a copy
     /// of what is applied. It is then either installed or dropped. If it is installed, this table
     /// has not changed meanwhile, so a durable one may leave the copying to `install`.

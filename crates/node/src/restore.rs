@@ -2,6 +2,8 @@
 
 use std::io::{self, ErrorKind};
 
+use braidstream_log::Restore;
+use braidstream_log::run::Stack;
 use braidstream_replication::journal::Replay;
 use braidstream_replication::{Malformed, PartitionId, Seqno, Snapshot, State, StoredCopy};
 
@@ -40,6 +42,13 @@ impl<T: Table> Restored<T> {
         let mut state = Restoring::default();
         let copy = self.0.map_state(|restoring| state = restoring);
         Ok((if state.has_panicked { copy.with_failed_state() } else { copy }, state.table?))
+    }
+}
+
+impl<T: Table> Restore for Restored<T> {
+    fn open_stack(&mut self, stack: Stack) -> Result<(), Malformed> {
+        self.0.state_mut().change(|table| table.open_stack(stack));
+        Ok(())
     }
 }
 

@@ -55,6 +55,11 @@ impl<S: State> StoredCopy<S> {
         &self.log.state
     }
 
+    /// The same, for what a host keeps of it outside the journal.
+    pub fn state_mut(&mut self) -> &mut S {
+        &mut self.log.state
+    }
+
     /// Its commit point.
     pub fn commit(&self) -> Seqno {
         self.log.commit()

@@ -180,6 +180,13 @@ impl<T: Table> Admin<T> {
         if let Some(stats) = self.storage.monitor.get().map(|monitor| monitor.stats()) {
             status.usage.log_bytes = stats.log_bytes;
             status.usage.checkpoint_bytes = stats.checkpoint_bytes;
+            status.usage.disk_room_bytes = stats.disk_room;
+            (status.usage.runs, status.usage.deepest_stack) = (stats.runs, stats.deepest_stack);
+            status.usage.block_cache_bytes = stats.cache_bytes;
+            status.counters.merge_written_bytes = stats.merge_written_bytes;
+            status.counters.block_reads = stats.block_reads;
+            status.counters.scrubbed_bytes = stats.scrubbed_bytes;
+            status.counters.damaged_runs = stats.damaged_runs;
             status.counters.log_syncs = stats.syncs;
             status.counters.log_sync_micros = stats.sync_micros;
             status.counters.log_written_bytes = stats.log_written_bytes;

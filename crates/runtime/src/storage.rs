@@ -102,6 +102,9 @@ impl Storage {
             Event::Synced(batch, _) => outbox.send(Message::Input(Input::Synced(batch))),
             Event::CommitTook(time) => self.sync_times.lock().record(time, 1),
             Event::ImageWanted => outbox.send(Message::Wake),
+            Event::Damaged(damage) => {
+                tracing::error!(%damage, "the data folder is damaged; repairing from the peers");
+            }
             Event::LogFull(true) => {
                 tracing::warn!("the log is full, and takes no more until a checkpoint has ended");
             }

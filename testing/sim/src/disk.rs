@@ -6,7 +6,8 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 
 use anyhow::Result;
 use braidstream_log::{
-    Checkpointer, Disk, Error, FakeDisk, File, FileName, LoadProgress, Log, Monitor, load_with,
+    Checkpointer, Disk, Error, FakeDisk, File, FileName, LoadProgress, Log, Monitor, Restore,
+    load_with,
 };
 use braidstream_node::{Input, Restored};
 use braidstream_replication::journal::Replay;
@@ -38,6 +39,12 @@ impl Storage {
 /// A copy as the node loads it, and as the checks read the same entries.
 #[derive(Default)]
 struct WatchedCopy<const DURABLE: bool>(Restored<WatchedTable<DURABLE>>, Outline);
+
+impl<const DURABLE: bool> Restore for WatchedCopy<DURABLE> {
+    fn open_stack(&mut self, stack: braidstream_log::run::Stack) -> Result<(), Malformed> {
+        self.0.open_stack(stack)
+    }
+}
 
 impl<const DURABLE: bool> Replay for WatchedCopy<DURABLE> {
     fn replay(&mut self, entry: &[u8]) -> Result<(), Malformed> {
@@ -245,6 +252,10 @@ impl Disk for TappedDisk {
 
     fn sync_folder(&self) -> io::Result<()> {
         self.disk.sync_folder()
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        self.disk.free_bytes()
     }
 }
 

@@ -19,7 +19,7 @@ use crate::{Disk, FileName, IsStart, Options};
 pub(crate) enum Scope {
     /// Those in the log.
     Log,
-    /// Those in its layers too.
+    /// Those in the layers above its stack too.
     All,
     /// Of all, those from the last start of a snapshot on.
     Arriving(IsStart),
@@ -100,8 +100,8 @@ impl Carry {
         unread_segments.sort_by_key(|&segment| std::cmp::Reverse(segment));
         let (layers, is_start, first_start) = match scope {
             Scope::Log => (&[][..], None, Some(0)),
-            Scope::All => (&slot.layers[..], None, Some(0)),
-            Scope::Arriving(is_start) => (&slot.layers[..], Some(is_start), None),
+            Scope::All => (slot.replayed(), None, Some(0)),
+            Scope::Arriving(is_start) => (slot.replayed(), Some(is_start), None),
         };
         let batch_bytes = options.transfer_bytes / 2;
         let recorder = Recorder { partition, batch_bytes, is_start, first_start, ..<_>::default() };

@@ -11,17 +11,30 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::{fmt, io};
 
-use braidstream_replication::PartitionId;
 use braidstream_replication::journal::Replay;
+use braidstream_replication::{Malformed, PartitionId, StoredCopy};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 pub(crate) use self::carry::{Carried, Carry, Scope};
 use self::segments::Extent;
+use crate::files::Files;
 use crate::log::add_segment;
 use crate::manifest::{Manifest, Mark, Run};
+use crate::run::Stack;
 use crate::store::{Shared, State};
 use crate::{Checkpointer, Disk, Error, FileName, Log, Options, Position, Store};
+
+/// A copy that [`load`] can rebuild.
+pub trait Restore: Replay {
+    /// Takes the runs that [stay on disk](crate::run::Footer::stays_on_disk), after the entries of
+    /// an empty snapshot that stands for them. Only a copy whose images have such runs is asked.
+    fn open_stack(&mut self, _stack: Stack) -> Result<(), Malformed> {
+        Err(Malformed)
+    }
+}
+
+impl<S: braidstream_replication::State> Restore for StoredCopy<S> {}
 
 /// Everything that [`load`] returns.
 pub struct Loaded<R> {
@@ -100,6 +113,7 @@ impl LoadProgress {
 /// The folder as loading found it.
 struct Source<'a> {
     disk: &'a dyn Disk,
+    files: Arc<Files>,
     options: &'a Options,
     progress: &'a LoadProgress,
     manifest: Manifest,
@@ -113,7 +127,7 @@ struct Source<'a> {
 ///
 /// Damage is not an error. It is on disk before this returns, so every later load calls
 /// [`Replay::mark_damaged`] at the same point, until the partition has a newer image.
-pub fn load<R: Replay, D: Disk>(
+pub fn load<R: Restore, D: Disk>(
     disk: D,
     options: Options,
     threads: usize,
@@ -126,7 +140,7 @@ pub fn load<R: Replay, D: Disk>(
 type Open<'a, R> = &'a (dyn Fn(PartitionId) -> R + Sync);
 
 /// [`load`], for copies that are opened for their partition. One that is reset is opened again.
-pub fn load_with<R: Replay, D: Disk>(
+pub fn load_with<R: Restore, D: Disk>(
     disk: D,
     options: Options,
     threads: usize,
@@ -134,10 +148,10 @@ pub fn load_with<R: Replay, D: Disk>(
     open: Open<R>,
 ) -> Result<Loaded<R>, Error> {
     let disk: Arc<dyn Disk> = Arc::new(disk);
-    let source = Source::survey(&*disk, &options, progress)?;
+    let source = Source::survey(&disk, &options, progress)?;
     let (rebuilt, Extent { end, used_bytes }) = workers::rebuild_all(&source, threads, open)?;
     progress.done.store(progress.bytes_total(), Relaxed);
-    let Source { mut manifest, segments, checkpoints, .. } = source;
+    let Source { mut manifest, files, segments, checkpoints, .. } = source;
 
     let (mut copies, mut last_entry) = (Vec::new(), Vec::new());
     let mut damage = BTreeMap::<Cause, Vec<PartitionId>>::new();
@@ -157,7 +171,8 @@ pub fn load_with<R: Replay, D: Disk>(
     let mut random = Xoshiro256PlusPlus::seed_from_u64(options.seed);
     let (run, state) = begin_run(&*disk, &mut manifest, &segments, end, random.random())?;
     manifest.publish(&*disk, &options)?;
-    let shared = Arc::new(Shared::new(State { closed_segments: used_bytes, ..state }, last_entry));
+    let shared =
+        Arc::new(Shared::new(files, State { closed_segments: used_bytes, ..state }, last_entry));
     Ok(Loaded {
         copies,
         damage: damage
@@ -169,7 +184,7 @@ pub fn load_with<R: Replay, D: Disk>(
             .collect(),
         store: Store { shared: Arc::clone(&shared), appended: end, origin: run.salt },
         log: Log::open(Arc::clone(&disk), options, Arc::clone(&shared), run)?,
-        checkpointer: Checkpointer::open(disk, options, shared, random, manifest, checkpoints)?,
+        checkpointer: Checkpointer::open(shared, random, manifest, checkpoints)?,
     })
 }
 
@@ -203,7 +218,7 @@ fn begin_run(
 
 impl<'a> Source<'a> {
     fn survey(
-        disk: &'a dyn Disk,
+        disk: &'a Arc<dyn Disk>,
         options: &'a Options,
         progress: &'a LoadProgress,
     ) -> io::Result<Self> {
@@ -214,7 +229,7 @@ impl<'a> Source<'a> {
         for (name, length) in disk.list()? {
             match name {
                 FileName::ManifestDraft => continue,
-                FileName::Manifest => manifest = Manifest::read(disk, options)?,
+                FileName::Manifest => manifest = Manifest::read(&**disk, options)?,
                 FileName::Segment(number) => segments.extend([(number, length)]),
                 FileName::Checkpoint(number) => checkpoints.extend([(number, length)]),
             }
@@ -229,6 +244,18 @@ impl<'a> Source<'a> {
         progress.done.store(0, Relaxed);
         let layer_bytes: u64 = manifest.layers().map(|layer| layer.length).sum();
         progress.total.store(layer_bytes + log_bytes, Relaxed);
-        Ok(Self { disk, options, progress, manifest, manifest_is_lost, segments, checkpoints })
+        let named = manifest.layers().map(|layer| layer.file);
+        let next_file = named.chain(checkpoints.keys().copied()).max().map_or(0, |last| last + 1);
+        let (files, disk) = (Files::new(Arc::clone(disk), *options, next_file), &**disk);
+        Ok(Self {
+            disk,
+            files,
+            options,
+            progress,
+            manifest,
+            manifest_is_lost,
+            segments,
+            checkpoints,
+        })
     }
 }

@@ -2,14 +2,18 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
-use braidstream_replication::PartitionId;
-use braidstream_replication::journal::Replay;
+use braidstream_replication::journal::{Entry, Replay};
+use braidstream_replication::wire::Data;
+use braidstream_replication::{Malformed, PartitionId};
 
-use super::{Cause, Open, Source};
+use super::{Cause, Open, Restore, Source};
+use crate::files::is_damage;
 use crate::frame::Scanner;
 use crate::layer::LayerReader;
 use crate::manifest::Slot;
+use crate::run::Run;
 use crate::{FileName, Position};
 
 pub(super) struct Rebuild<R> {
@@ -21,6 +25,8 @@ pub(super) struct Rebuild<R> {
     lost_ahead: Vec<Range<Position>>,
     /// Where the last entry that the copy took ends.
     pub last_entry: Position,
+    /// For [`Slot::runs`].
+    runs: Vec<Arc<Run>>,
 }
 
 #[derive(Clone, Copy)]
@@ -35,7 +41,14 @@ impl<R: Replay> Rebuild<R> {
     /// `copy` has had the slot's layers.
     pub fn new(copy: R, slot: &Slot) -> Self {
         let lost_ahead = slot.lost.iter().rev().cloned().collect();
-        Self { copy, health: Health::Intact, resume: slot.position, lost_ahead, last_entry: 0 }
+        Self {
+            copy,
+            health: Health::Intact,
+            resume: slot.position,
+            lost_ahead,
+            last_entry: 0,
+            runs: Vec::new(),
+        }
     }
 
     pub fn from_layers(
@@ -43,7 +56,10 @@ impl<R: Replay> Rebuild<R> {
         scanner: &mut Scanner,
         index: usize,
         open: Open<R>,
-    ) -> io::Result<Self> {
+    ) -> io::Result<Self>
+    where
+        R: Restore,
+    {
         let (partition, slot) = (index as PartitionId, &source.manifest.slots[index]);
         let reset = |name| {
             Ok(Self { health: Health::Reset(Cause::File(name)), ..Self::new(R::default(), slot) })
@@ -52,7 +68,26 @@ impl<R: Replay> Rebuild<R> {
             return reset(FileName::Manifest);
         }
         let mut copy = open(partition);
-        for layer in &slot.layers {
+        let runs = match open_runs(source, slot)? {
+            Ok(runs) => runs,
+            Err(name) => return reset(name),
+        };
+        let opened = Slot { runs, ..slot.clone() };
+        if let Some(stack) = opened.stack() {
+            let top = stack.runs()[0].layer;
+            let name = FileName::Checkpoint(top.file);
+            let (file, mut whole) = (source.disk.open_to_read(name)?, AsWhole(copy));
+            for mut reader in LayerReader::around_run(partition, top) {
+                if !reader.replay(&mut whole, (&*file, scanner), |_| true)? {
+                    return reset(name);
+                }
+            }
+            copy = whole.0;
+            if copy.open_stack(stack).is_err() {
+                return reset(name);
+            }
+        }
+        for layer in opened.replayed() {
             let name = FileName::Checkpoint(layer.file);
             if !source.checkpoints.contains_key(&layer.file) {
                 return reset(name);
@@ -67,7 +102,7 @@ impl<R: Replay> Rebuild<R> {
                 return reset(name);
             }
         }
-        Ok(Self::new(copy, slot))
+        Ok(Self { runs: opened.runs, ..Self::new(copy, slot) })
     }
 
     /// Offers an entry of the log that ends at `end`.
@@ -128,6 +163,7 @@ impl<R: Replay> Rebuild<R> {
     /// Returns the copy, and changes its slot so that later loads rebuild the same one before
     /// they go on with the new run's entries, which start at `end`.
     pub fn finish(mut self, slot: &mut Slot, end: Position, open: impl FnOnce() -> R) -> R {
+        slot.runs = std::mem::take(&mut self.runs);
         let lost_from = match self.health {
             Health::Intact => {
                 self.reach(end);
@@ -146,5 +182,41 @@ impl<R: Replay> Rebuild<R> {
         slot.lost.push(lost_from..end);
         self.copy.mark_damaged();
         self.copy
+    }
+}
+
+/// The slot's runs that stay on disk, or else the file that is damaged.
+fn open_runs(source: &Source, slot: &Slot) -> io::Result<Result<Vec<Arc<Run>>, FileName>> {
+    let mut runs = Vec::new();
+    for &layer in slot.layers.iter().take_while(|layer| layer.has_run()) {
+        let is_there = source.checkpoints.contains_key(&layer.file);
+        match is_there.then(|| Run::open(&source.files, layer)) {
+            Some(Ok(run)) if run.footer().stays_on_disk() => runs.push(run),
+            Some(Ok(_)) => break,
+            Some(Err(error)) if !is_damage(&error) => return Err(error),
+            _ => return Ok(Err(FileName::Checkpoint(layer.file))),
+        }
+        source.progress.advance(layer.length);
+    }
+    Ok(Ok(runs))
+}
+
+/// Takes the entries around a stack's newest run. The older runs' entries are not replayed, so a
+/// delta's must stand for a whole image.
+#[derive(Default)]
+struct AsWhole<R>(R);
+
+impl<R: Replay> Replay for AsWhole<R> {
+    fn replay(&mut self, entry: &[u8]) -> Result<(), Malformed> {
+        let Ok(Entry::Delta { to, history, .. }) = Entry::read(entry) else {
+            return self.0.replay(entry);
+        };
+        let mut start = Vec::new();
+        Entry::Data(Data::SnapshotStart { since: 0, to, history }).put(&mut start);
+        self.0.replay(&start)
+    }
+
+    fn mark_damaged(&mut self) {
+        self.0.mark_damaged();
     }
 }

@@ -15,7 +15,7 @@ use braidstream_replication::journal::Replay;
 
 use super::rebuild::Rebuild;
 use super::segments::{Extent, Step, Stretch, read_log};
-use super::{Cause, Open, Source};
+use super::{Cause, Open, Restore, Source};
 use crate::Position;
 use crate::frame::{Scanner, Stored};
 
@@ -28,7 +28,7 @@ const REPLAYERS_PER_UNPACKER: usize = 4;
 const MAX_QUEUED_PIECES: usize = 32;
 
 /// Returns every partition in order.
-pub(super) fn rebuild_all<R: Replay>(
+pub(super) fn rebuild_all<R: Restore>(
     source: &Source,
     threads: usize,
     open: Open<R>,

@@ -55,11 +55,17 @@ pub struct Footer {
     pub key_count: u64,
     /// Of the hashes in its filters. A cluster uses one, so that a key is hashed once for all runs.
     pub seed: u64,
-    /// Tells the table that wrote it from one that has replaced that. It is 0 in format 3.
+    /// Tells the table that wrote it from one that has replaced that.
+    /// With 0, as in format 3, the run does not [stay on disk](Self::stays_on_disk).
     pub table_id: u64,
 }
 
 impl Footer {
+    /// Whether its table is given a [`Stack`]. If not, a start replays all of the run's blocks.
+    pub fn stays_on_disk(&self) -> bool {
+        self.table_id != 0
+    }
+
     /// With the offset and length of each index block.
     fn read(block: &[u8]) -> Result<(Self, Vec<[u64; 2]>), Malformed> {
         let Some((FOOTER, _, mut body)) = split_header(block) else { return Err(Malformed) };
@@ -98,6 +104,10 @@ impl<'a> Block<'a> {
 /// Whether a chunk of an image is a block of a run.
 pub fn is_block(chunk: &[u8]) -> bool {
     chunk.starts_with(MAGIC)
+}
+
+fn is_data(block: &[u8]) -> bool {
+    matches!(split_header(block), Some((DATA | COMPRESSED_DATA, ..)))
 }
 
 /// If the chunk is a block of a run, what its entries would take with nothing shared or compressed.

@@ -26,8 +26,14 @@ pub struct Run {
     pub(crate) layer: Layer,
     /// Where it starts in its file.
     start: u64,
-    files: Arc<Files>,
+    home: Home,
     is_damaged: AtomicBool,
+}
+
+enum Home {
+    File(Arc<Files>),
+    /// The data blocks.
+    Memory(Vec<Vec<u8>>),
 }
 
 impl Run {
@@ -45,16 +51,29 @@ impl Run {
             index.push(block, data_at..offset).map_err(invalid)?;
             data_at = offset + length;
         }
-        Ok(Self::new(files, layer, footer, index))
+        Ok(Self::new(Home::File(Arc::clone(files)), layer, footer, index))
     }
 
-    fn new(files: &Arc<Files>, layer: Layer, footer: Footer, mut index: Index) -> Arc<Self> {
+    /// A run that no file has, so that a [`Merge`](super::Merge) can lay it over a stack.
+    pub fn in_memory(mut blocks: Vec<Vec<u8>>) -> Result<Arc<Self>, Malformed> {
+        let mut opener = RunOpener::default();
+        blocks.iter().for_each(|block| opener.push(block));
+        blocks.retain(|block| super::is_data(block));
+        let raw_bytes = blocks.iter().filter_map(|it| super::loaded_bytes(it)).map(u64::from).sum();
+        let layer = Layer { file: 0, offset: 0, length: 0, raw_bytes, records: None };
+        let (footer, index) = opener.parts().ok_or(Malformed)?;
+        Ok(Self::new(Home::Memory(blocks), layer, footer, index))
+    }
+
+    fn new(home: Home, layer: Layer, footer: Footer, mut index: Index) -> Arc<Self> {
         static NEXT_ID: AtomicU64 = AtomicU64::new(1);
-        files.pin(layer.file);
+        if let Home::File(files) = &home {
+            files.pin(layer.file);
+        }
         index.shrink_to_fit();
         let start = layer.offset + layer.records.unwrap_or_default().run_start;
-        let (id, files) = (NEXT_ID.fetch_add(1, Relaxed), Arc::clone(files));
-        Arc::new(Self { index, id, footer, layer, start, files, is_damaged: false.into() })
+        let id = NEXT_ID.fetch_add(1, Relaxed);
+        Arc::new(Self { index, id, footer, layer, start, home, is_damaged: false.into() })
     }
 
     /// No other run in this process has it.
@@ -114,16 +133,25 @@ impl Run {
 
     /// It never waits for the disk. It finds a block for as long as anybody holds it.
     pub fn cached(&self, block: usize) -> Option<Arc<DataBlock>> {
-        self.files.cache.get((self.layer.file, self.part(block).start))
+        match &self.home {
+            Home::File(files) => files.cache.get((self.layer.file, self.part(block).start)),
+            Home::Memory(_) => self.read(block).ok(),
+        }
     }
 
     /// Waits for the disk, unless the block is cached.
     pub fn read(&self, block: usize) -> Result<Arc<DataBlock>, BadBlock> {
         let (file, part) = (self.layer.file, self.part(block));
-        self.files.cache.get_or_read((file, part.start), || {
-            self.files.block_reads.fetch_add(1, Relaxed);
-            let (mut buffer, mut decoded) = (Vec::new(), DataBlock::default());
-            read_block(&self.files, file, part, &mut buffer)
+        let (mut buffer, mut decoded) = (Vec::new(), DataBlock::default());
+        let files = match &self.home {
+            Home::File(files) => files,
+            Home::Memory(blocks) => {
+                return decoded.decode(&blocks[block]).or(Err(BadBlock)).map(|()| decoded.into());
+            }
+        };
+        files.cache.get_or_read((file, part.start), || {
+            files.block_reads.fetch_add(1, Relaxed);
+            read_block(files, file, part, &mut buffer)
                 .and_then(|block| decoded.decode(block).map_err(invalid))
                 .map_err(|error| self.fail(error))?;
             decoded.shrink_to_fit();
@@ -133,7 +161,9 @@ impl Run {
 
     pub(crate) fn fail(&self, error: io::Error) -> BadBlock {
         self.is_damaged.store(true, SeqCst);
-        self.files.report(error);
+        if let Home::File(files) = &self.home {
+            files.report(error);
+        }
         BadBlock
     }
 
@@ -146,7 +176,9 @@ impl Run {
 
 impl Drop for Run {
     fn drop(&mut self) {
-        self.files.unpin(self.layer.file);
+        if let Home::File(files) = &self.home {
+            files.unpin(self.layer.file);
+        }
     }
 }
 
@@ -186,10 +218,15 @@ pub(crate) struct RunOpener {
     footer: Option<Footer>,
     /// The data blocks since the last index block.
     unindexed: Range<u64>,
+    is_malformed: bool,
 }
 
 impl RunOpener {
-    pub fn push(&mut self, block: &[u8]) -> Result<(), Malformed> {
+    pub fn push(&mut self, block: &[u8]) {
+        self.is_malformed |= self.try_push(block).is_err();
+    }
+
+    fn try_push(&mut self, block: &[u8]) -> Result<(), Malformed> {
         let end = self.unindexed.end + (RUN_BLOCK_OVERHEAD_BYTES + block.len()) as u64;
         match super::split_header(block).filter(|_| self.footer.is_none()).ok_or(Malformed)?.0 {
             super::INDEX => {
@@ -203,8 +240,13 @@ impl RunOpener {
 
     /// `None` unless the run is complete. It cannot be read until its layer is on disk.
     pub fn finish(self, files: &Arc<Files>, layer: Layer) -> Option<Arc<Run>> {
-        let footer = self.footer.filter(|_| self.unindexed.is_empty())?;
-        Some(Run::new(files, layer, footer, self.index))
+        let (footer, index) = self.parts()?;
+        Some(Run::new(Home::File(Arc::clone(files)), layer, footer, index))
+    }
+
+    fn parts(self) -> Option<(Footer, Index)> {
+        let is_complete = self.unindexed.is_empty() && !self.is_malformed;
+        Some((self.footer.filter(|_| is_complete)?, self.index))
     }
 }
 
@@ -237,12 +279,19 @@ impl Scan {
         self.entry += 1;
         if self.entry >= self.block.len() && self.next_block < self.run.block_count() {
             self.decode_next().map_err(|error| self.run.fail(error))?;
+            (self.next_block, self.entry) = (self.next_block + 1, 0);
         }
         Ok(())
     }
 
     fn decode_next(&mut self) -> io::Result<()> {
-        let (Run { files, layer, .. }, part) = (&*self.run, self.run.part(self.next_block));
+        let (layer, part) = (self.run.layer, self.run.part(self.next_block));
+        let files = match &self.run.home {
+            Home::File(files) => files,
+            Home::Memory(blocks) => {
+                return self.block.decode(&blocks[self.next_block]).map_err(invalid);
+            }
+        };
         if part.end > self.held.end {
             let ahead = part.start + files.options.transfer_bytes as u64 / 2;
             let wanted = part.start..ahead.min(layer.offset + layer.length).max(part.end);
@@ -250,8 +299,6 @@ impl Scan {
             self.held = wanted;
         }
         let bytes = &self.buffer[self.held_at + (part.start - self.held.start) as usize..];
-        self.block.decode(check_block(bytes, layer.file, part)?).map_err(invalid)?;
-        (self.next_block, self.entry) = (self.next_block + 1, 0);
-        Ok(())
+        self.block.decode(check_block(bytes, layer.file, part)?).map_err(invalid)
     }
 }

@@ -50,11 +50,10 @@ impl Stack {
 }
 
 fn on_fake_disk(blocks: Vec<Vec<u8>>) -> Arc<Run> {
-    let files = Files::new(Arc::new(FakeDisk::new()), Options::tiny(1, 0), true, 0);
+    let files = Files::new(Arc::new(FakeDisk::new()), Options::tiny(1, 0), 0);
     let mut writer = ImageWriter::new(&files);
     let mut layer = writer.end();
-    blocks.iter().for_each(|block| writer.put_run_block(&mut layer, block).expect("a good block"));
-    let run = writer.end_layer(&mut layer).expect("the run is complete");
-    writer.write().expect("the disk has no fault");
-    run
+    blocks.iter().for_each(|block| writer.put_run_block(&mut layer, block));
+    writer.end_layer(&mut layer);
+    writer.write().and_then(|_| Run::open(&files, layer)).expect("the blocks are a whole run")
 }

@@ -1,16 +1,9 @@
 //! Reads a run from a checkpoint file as a lookup would: by its footer, index and filter.
 
-use std::collections::VecDeque;
+use braidstream_replication::codec::Reader;
 
-use braidstream_replication::journal::{Entry as JournalEntry, Image};
-use braidstream_replication::wire::Data;
-use xorf::{BinaryFuse16, Descriptor, Filter};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
-
+use super::filter::Filter;
 use super::*;
-use crate::image_file::ImageWriter;
-use crate::layer::RUN_BLOCK_OVERHEAD_BYTES;
-use crate::{Disk, FakeDisk, FileName, Options};
 
 const SEED: u64 = 7;
 const ENTRIES: u64 = 80_000;
@@ -32,106 +25,79 @@ fn with_entry<T>(number: u64, visit: impl FnOnce(Entry) -> T) -> T {
     })
 }
 
-struct Prepared(VecDeque<Vec<u8>>);
-
-impl Image for Prepared {
-    fn next_entry(&mut self, out: &mut Vec<u8>) -> bool {
-        out.extend(self.0.pop_front().unwrap());
-        !self.0.is_empty()
-    }
-}
-
-/// The run's bytes in its file, and where in them its footer starts.
-fn store(footer: Footer) -> (Vec<u8>, usize) {
-    let (mut run, mut image) = (RunWriter::new(footer), Prepared([b"before".to_vec()].into()));
-    (0..ENTRIES).for_each(|number| with_entry(number, |entry| run.push(&entry)));
+fn blocks(footer: Footer, push: impl FnOnce(&mut RunWriter)) -> Vec<Vec<u8>> {
+    let mut run = RunWriter::new(footer);
+    push(&mut run);
     run.finish();
-    while let Some(block) = run.take_block() {
-        JournalEntry::Data(Data::SnapshotChunk(&block)).put(image.0.push_back_mut(Vec::new()));
-    }
-    image.0.push_back(b"after".to_vec());
-
-    let disk = FakeDisk::new();
-    let mut writer = ImageWriter::new(&crate::files::Files::new(
-        std::sync::Arc::new(disk.clone()),
-        Options::new(1, 0),
-        true,
-        0,
-    ));
-    let mut layer = writer.end();
-    while writer.put_some(&mut layer, 0, &mut image).unwrap() {
-        writer.write().unwrap();
-    }
-    writer.end_layer(&mut layer);
-    writer.write().unwrap();
-    let (mut bytes, records) = (vec![0; layer.length as usize], layer.records.unwrap());
-    disk.open_to_read(FileName::Checkpoint(0)).unwrap().read_at(&mut bytes, 0).unwrap();
-    let run = bytes[records.run_start as usize..records.run_end as usize].to_vec();
-    (run, (records.run_footer - records.run_start) as usize)
+    std::iter::from_fn(|| run.take_block()).collect()
 }
 
-fn read_filter(mut reader: Reader) -> BinaryFuse16 {
-    let (seed, segment_length) = (reader.varint().unwrap(), reader.narrow().unwrap());
-    let descriptor = Descriptor {
-        seed,
-        segment_length,
-        segment_length_mask: segment_length - 1,
-        segment_count_length: reader.narrow().unwrap(),
+/// Checks a block against its line, and against the entries from `number` on.
+fn check_block(run: &Run, index: usize, number: &mut u64, rows: &mut i64) {
+    let block = run.read(index).unwrap();
+    let entries = Vec::from_iter((0..block.len()).map(|at| block.entry(at)));
+    let line = Line {
+        key: entries[0].key,
+        subkey: entries[0].subkey,
+        newest: entries.iter().map(|entry| entry.seqno).max().unwrap(),
+        earliest_deadline: entries.iter().filter_map(|entry| entry.deadline).min(),
+        rows_before: *rows,
     };
-    let fingerprints = reader.0.as_chunks().0.iter().copied().map(u16::from_le_bytes).collect();
-    BinaryFuse16 { descriptor, fingerprints }
-}
-
-/// Checks the data block at the start of `rest` against the next line of its index, and against the
-/// entries from `number` on. Returns the block's length.
-fn check_block(rest: &[u8], index: &mut Reader, filter: &BinaryFuse16, number: &mut u64) -> usize {
-    let (key, subkey_len) = (index.bytes().unwrap(), index.narrow::<usize>().unwrap());
-    let first = (key, subkey_len.checked_sub(1).map(|length| index.take(length).unwrap()));
-    with_entry(*number, |expected| assert_eq!(first, (expected.key, expected.subkey)));
-    let [length, stated @ ..] = [(); 5].map(|()| index.varint().unwrap());
-
-    let (block, mut buffer) = (&rest[RUN_BLOCK_OVERHEAD_BYTES..length as usize], Vec::new());
-    let Ok(Block::Data(entries)) = Block::read(block, &mut buffer) else { panic!("no data block") };
-    let (mut newest, mut deadlines, mut created, mut removed) = (0, Vec::new(), 0, 0);
-    let visited = entries.try_for_each(|entry| {
+    assert_eq!(run.line(index), line);
+    for (at, entry @ Entry { key, subkey, .. }) in entries.into_iter().enumerate() {
         with_entry(*number, |expected| assert_eq!(entry, expected));
-        let hash = xxh3_64_with_seed(entry.key, SEED);
-        assert!(filter.contains(&entry.subkey.map_or(hash, |it| xxh3_64_with_seed(it, hash))));
-        (*number, newest) = (*number + 1, entry.seqno.max(newest));
-        deadlines.extend(entry.deadline);
-        created += u64::from(entry.subkey.is_some() && entry.kind == 1 && !entry.existed);
-        removed += u64::from(entry.kind == 0 && entry.existed);
-        Ok(())
-    });
-    visited.unwrap();
-    assert_eq!(stated, [newest, deadlines.iter().min().map_or(0, |it| it + 1), created, removed]);
-    length as usize
+        let hash = key_hash(key, SEED);
+        assert_eq!(
+            run.find(key, subkey, subkey.map_or(hash, |it| row_hash(it, hash))),
+            Some(index)
+        );
+        assert_eq!(block.search(key, subkey), Ok(at));
+        *rows += i64::from(subkey.is_some() && entry.kind == 1) - i64::from(entry.existed);
+        *number += 1;
+    }
 }
 
 #[test]
 fn the_footer_index_and_filter_lead_to_every_entry() {
     let footer =
-        Footer { since: 9, seqno: 50_000, purged: 3, key_count: 5, seed: SEED, table_id: 0 };
-    let (run, footer_at) = store(footer);
-    let last = &run[footer_at + RUN_BLOCK_OVERHEAD_BYTES..];
-    assert!(matches!(Block::read(last, &mut vec![]), Ok(Block::Footer(it)) if it == footer));
+        Footer { since: 9, seqno: 50_000, purged: 3, key_count: 5, seed: SEED, table_id: 4 };
+    let blocks =
+        blocks(footer, |run| (0..ENTRIES).for_each(|it| with_entry(it, |entry| run.push(&entry))));
+    let run = Stack::default().with_run(blocks).runs()[0].clone();
+    let (mut number, mut rows) = (0, 0);
+    (0..run.block_count()).for_each(|index| check_block(&run, index, &mut number, &mut rows));
+    assert_eq!((number, run.footer()), (ENTRIES, footer));
 
-    let mut places = split_header(last).unwrap().2;
-    let places = Vec::from_iter(std::iter::from_fn(|| places.narrow::<usize>().ok()).skip(5));
-    let (mut at, mut number, mut false_positives) = (0, 0, 0);
-    for &[offset, length] in places.as_chunks().0 {
-        let block = &run[offset + RUN_BLOCK_OVERHEAD_BYTES..offset + length];
-        let (INDEX, _, mut body) = split_header(block).unwrap() else { panic!("no index") };
-        let (mut index, filter) = (Reader(body.bytes().unwrap()), read_filter(body));
-        while !index.is_empty() {
-            at += check_block(&run[at..], &mut index, &filter, &mut number);
-        }
-        assert_eq!(std::mem::replace(&mut at, offset + length), offset);
-        false_positives += (0..100_000).filter(|hash| filter.contains(hash)).count();
-    }
-    assert_eq!((at, number, places.len() / 2), (footer_at, ENTRIES, 3));
+    let absent = (0..300_000).map(|number| format!("seat:{:08}:{number}", number % ENTRIES));
+    let is_admitted = |key: &[u8]| run.find(key, None, key_hash(key, SEED)).is_some();
+    let false_positives = absent.filter(|key| is_admitted(key.as_bytes())).count();
     assert!(false_positives < 20, "{false_positives}");
-    assert!(run.len() < ENTRIES as usize * 40, "{} bytes", run.len());
+    assert!(run.stored_bytes() < ENTRIES * 40, "{} bytes", run.stored_bytes());
+    assert!(run.memory_bytes() < ENTRIES as usize * 7 / 2, "{} bytes", run.memory_bytes());
+}
+
+/// If this fails, stored filters would hide keys that are there.
+#[test]
+fn a_stored_filter_keeps_its_meaning() {
+    const STORED: &[u8] = b"\xc1\xb9\x89\xc8\xc8\xbd\x8b\x85\x91\x01\x08\x08\
+        \0\0\0\0\xc2\x3b\0\0\0\0\0\0\0\0\0\0\0\0\xbe\xae\0\0\0\0\x5e\x55\0\0\0\0\0\0\
+        \0\0\xa1\xaa\xd6\x13\x10\x3a\x5b\xc3\x50\x53\0\0\0\0";
+    let hash = |number| row_hash(b"row", key_hash(format!("seat:{number}").as_bytes(), SEED));
+    let filter = Filter::read(Reader(STORED)).unwrap();
+    assert!((0..100).filter(|&number| filter.admits(hash(number))).eq(0..8));
+}
+
+#[test]
+fn a_block_that_is_held_stays_cached_whatever_its_size() {
+    let value = [7; 100_000];
+    let push = |run: &mut RunWriter| {
+        (1_001..1_005)
+            .for_each(|it| with_entry(it, |entry| run.push(&Entry { value: &value, ..entry })))
+    };
+    let run = Stack::default().with_run(blocks(Footer::default(), push)).runs()[0].clone();
+    assert!(run.cached(0).is_none());
+    let held = [0, 1, 2, 3].map(|block| run.read(block).unwrap());
+    assert!((0..held.len()).all(|block| run.cached(block).is_some()));
 }
 
 #[test]

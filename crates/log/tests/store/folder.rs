@@ -51,7 +51,10 @@ fn threads_log_checkpoint_and_reload_on_real_files() {
                 match events.recv_timeout(PATIENCE).unwrap() {
                     Event::Synced(..) => break,
                     Event::Failed(error) => panic!("{error}"),
-                    Event::ImageWanted | Event::CommitTook(_) | Event::LogFull(_) => {}
+                    Event::ImageWanted
+                    | Event::Damaged(_)
+                    | Event::CommitTook(_)
+                    | Event::LogFull(_) => {}
                 }
                 while let Some(wanted) = store.wanted_image().map(|it| it.partition) {
                     let image =
@@ -150,8 +153,8 @@ fn another_nodes_folder_is_refused() {
 fn a_newer_or_unidentified_folder_is_refused() {
     let root = tempfile::tempdir().unwrap();
     let identity = root.path().join("identity.json");
-    fs::write(&identity, r#"{"format": 4, "owner": []}"#).unwrap();
-    assert!(matches!(Folder::open(&root, IDENTITY), Err(Error::UnknownFormat { found: 4, .. })));
+    fs::write(&identity, r#"{"format": 5, "owner": []}"#).unwrap();
+    assert!(matches!(Folder::open(&root, IDENTITY), Err(Error::UnknownFormat { found: 5, .. })));
     fs::write(&identity, "{").unwrap();
     assert!(matches!(Folder::open(&root, IDENTITY), Err(Error::UnknownOwner { .. })));
     fs::remove_file(&identity).unwrap();
@@ -171,7 +174,7 @@ fn a_folder_of_format_1_is_marked_as_format_3_even_after_an_interrupted_attempt(
     assert_eq!(fs::read_to_string(&path).unwrap(), old);
 
     Folder::open(&root, IDENTITY).unwrap().watch().check().unwrap();
-    assert!(fs::read_to_string(&path).unwrap().contains(r#""format": 3"#));
+    assert!(fs::read_to_string(&path).unwrap().contains(r#""format": 4"#));
     assert_eq!(Folder::identity(&root).unwrap(), Some(IDENTITY));
 }
 

@@ -32,7 +32,7 @@ impl Host {
         let notify = move |event| match event {
             Event::Synced(..) => _ = sender.send(()),
             Event::Failed(error) => panic!("{error}"),
-            Event::ImageWanted | Event::CommitTook(_) | Event::LogFull(_) => {}
+            Event::ImageWanted | Event::Damaged(_) | Event::CommitTook(_) | Event::LogFull(_) => {}
         };
         let threads = Threads::spawn(log, checkpointer, notify).unwrap();
         let states = Default::default();
@@ -171,7 +171,6 @@ impl Image for Noise {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_round_that_stands_still_beside_checkpoint_files_keeps_the_bound() {
     let (mut host, began) = (Host { partitions: 1, ..Host::start() }, Instant::now());
     let mut sizes = Vec::new();
@@ -192,7 +191,7 @@ fn a_round_that_stands_still_beside_checkpoint_files_keeps_the_bound() {
     }
     assert!((0..200).any(|_| !host.write(1000)), "the log did not fill");
     let (size, allowed) = (host.disk.used_bytes(), allowed_bytes() + sizes[0] * 5 / 2);
-    assert!(size <= allowed, "known bug: the folder grew to {size} bytes, past {allowed}");
+    assert!(size <= allowed, "the folder grew to {size} bytes, past {allowed}");
 }
 
 #[test]

@@ -6,5 +6,6 @@ mod late_rounds;
 mod model;
 mod power_loss;
 mod rounds;
+mod stacks;
 mod sync_marks;
 mod writing;

@@ -46,6 +46,8 @@ impl PartialEq for Digest {
     }
 }
 
+impl braidstream_log::Restore for Digest {}
+
 impl Replay for Digest {
     fn replay(&mut self, entry: &[u8]) -> Result<(), Malformed> {
         let mut reader = Reader(entry);

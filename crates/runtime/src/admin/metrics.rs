@@ -147,6 +147,10 @@ fn gauges(status: &NodeStatus) -> Vec<Row<u64>> {
         ("keys", "Keys in the partitions that are active here", usage.keys),
         ("log_bytes", "Size of the log on disk", usage.log_bytes),
         ("checkpoint_bytes", "Size of the checkpoints on disk", usage.checkpoint_bytes),
+        ("disk_room_bytes", "What the data may still take of the disk", usage.disk_room_bytes),
+        ("runs", "Sorted runs that are read from disk", usage.runs),
+        ("deepest_stack_runs", "The most runs that one copy has", usage.deepest_stack),
+        ("block_cache_bytes", "Blocks of runs that are cached", usage.block_cache_bytes),
         (
             "reload_failures",
             "Password or certificate files that cannot be used",
@@ -177,5 +181,13 @@ fn counters(status: &NodeStatus) -> Vec<Row<u64>> {
         ("log_sync_microseconds", "Time spent in group commits", counters.log_sync_micros),
         ("log_written_bytes", "Bytes written to the log", counters.log_written_bytes),
         ("checkpoint_written_bytes", "Bytes of checkpoints", counters.checkpoint_written_bytes),
+        (
+            "merge_written_bytes",
+            "The part of those that merges wrote",
+            counters.merge_written_bytes,
+        ),
+        ("block_reads", "Blocks that lookups read from disk", counters.block_reads),
+        ("scrubbed_bytes", "Bytes that the scrubber has checked", counters.scrubbed_bytes),
+        ("damaged_runs", "Runs in which a bad block was found", counters.damaged_runs),
     ]
 }

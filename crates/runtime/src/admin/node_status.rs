@@ -156,6 +156,11 @@ pub struct Counters {
     pub log_sync_micros: u64,
     pub log_written_bytes: u64,
     pub checkpoint_written_bytes: u64,
+    /// The part of that which merges wrote.
+    pub merge_written_bytes: u64,
+    pub block_reads: u64,
+    pub scrubbed_bytes: u64,
+    pub damaged_runs: u64,
     /// By reason.
     pub stream_ends: BTreeMap<String, u64>,
 }
@@ -178,6 +183,12 @@ pub struct Usage {
     pub keys: u64,
     pub log_bytes: u64,
     pub checkpoint_bytes: u64,
+    /// What the data may still take of the disk.
+    pub disk_room_bytes: u64,
+    pub runs: u64,
+    /// The most runs that one copy has.
+    pub deepest_stack: u64,
+    pub block_cache_bytes: u64,
     pub client_connections: u64,
 }
 

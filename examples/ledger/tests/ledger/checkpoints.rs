@@ -17,6 +17,8 @@ struct Survey {
     content_bytes: usize,
 }
 
+impl braidstream_log::Restore for Survey {}
+
 impl Replay for Survey {
     fn replay(&mut self, entry: &[u8]) -> Result<(), Malformed> {
         match Entry::read(entry)? {

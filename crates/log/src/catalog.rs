@@ -1,0 +1,80 @@
+//! The manifest and its files, as rounds and merges change them.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use braidstream_replication::PartitionId;
+
+use crate::manifest::{Manifest, Slot};
+use crate::store::Shared;
+
+pub(crate) struct Catalog {
+    shared: Arc<Shared>,
+    pub manifest: Manifest,
+    /// The length of each checkpoint file that the manifest names.
+    pub files: BTreeMap<u64, u64>,
+    /// The same of those that it no longer names, but whose runs somebody still holds.
+    pub superseded: BTreeMap<u64, u64>,
+    /// It rises whenever a new merge may have become due.
+    pub version: u64,
+    pub largest_stack_bytes: u64,
+}
+
+impl Catalog {
+    pub fn open(
+        shared: &Arc<Shared>,
+        manifest: Manifest,
+        files: BTreeMap<u64, u64>,
+    ) -> io::Result<Self> {
+        let (shared, superseded) = (Arc::clone(shared), BTreeMap::new());
+        let mut catalog =
+            Self { shared, manifest, files, superseded, version: 0, largest_stack_bytes: 0 };
+        catalog.review().map(|()| catalog)
+    }
+
+    /// Puts the manifest on disk, and then gives the tables of these partitions their new stacks.
+    pub fn publish(&mut self, changed: &[PartitionId]) -> io::Result<()> {
+        self.manifest.publish(&*self.shared.files.disk, &self.shared.files.options)?;
+        changed.iter().for_each(|&partition| self.announce(partition));
+        self.review()
+    }
+
+    pub fn announce(&self, partition: PartitionId) {
+        if let Some(stack) = self.manifest.slots[usize::from(partition)].stack() {
+            self.shared.state.lock().stacks.push_back((partition, stack));
+        }
+    }
+
+    fn review(&mut self) -> io::Result<()> {
+        let mut unnamed = self.files.clone();
+        for layer in self.manifest.layers() {
+            unnamed.remove(&layer.file);
+        }
+        self.files.retain(|file, _| !unnamed.contains_key(file));
+        self.superseded.extend(unnamed);
+        self.version += 1;
+
+        let slots = &self.manifest.slots;
+        self.largest_stack_bytes = slots.iter().map(Slot::stack_bytes).max().unwrap_or(0);
+        let depths = slots.iter().map(|slot| slot.runs.len() as u64);
+        let (runs, deepest_stack) = (depths.clone().sum(), depths.max().unwrap_or(0));
+        let whole_bytes = self.manifest.whole_bytes();
+        let mut state = self.shared.state.lock();
+        (state.stats.runs, state.stats.deepest_stack) = (runs, deepest_stack);
+        state.peak_data_bytes = state.peak_data_bytes.max(whole_bytes);
+        drop(state);
+        self.retire_unpinned()
+    }
+
+    pub fn retire_unpinned(&mut self) -> io::Result<()> {
+        let files = &self.shared.files;
+        for (file, length) in self.superseded.extract_if(.., |&file, _| !files.is_pinned(file)) {
+            files.retire(file, length)?;
+            self.version += 1;
+        }
+        let bytes = self.files.values().chain(self.superseded.values()).sum();
+        self.shared.state.lock().stats.checkpoint_bytes = bytes;
+        Ok(())
+    }
+}

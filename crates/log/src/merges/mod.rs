@@ -1,0 +1,267 @@
+//! Merges runs on disk, a bounded step at a time, so that no round waits long for one.
+//!
+//! A merge changes nothing until its file is synced and a new manifest names it. A restart forgets
+//! the merges that were under way.
+
+mod plan;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::io;
+use std::sync::Arc;
+
+use braidstream_replication::journal::{Replay, put_entry};
+use braidstream_replication::{Malformed, PartitionId};
+
+use crate::catalog::Catalog;
+use crate::files::Files;
+use crate::frame::Scanner;
+use crate::image_file::ImageWriter;
+use crate::layer::{Layer, LayerReader};
+use crate::manifest::Slot;
+use crate::run::{BadBlock, MergedRun, Run};
+use crate::space::{Space, Supply};
+use crate::store::Shared;
+use crate::{FileName, Options};
+
+/// A step passes at most one entry for each this many bytes of a transfer, even if it writes none.
+const BYTES_PER_ENTRY: usize = 32;
+
+pub(crate) struct Merges {
+    /// One for small merges and one for large. A large one can take minutes, in which stacks would
+    /// grow deep. Its result also lives far longer, and so should not keep small ones' files alive.
+    lanes: [Lane; 2],
+    turn: usize,
+    /// The catalog's version at the last plan, and how full the disk was.
+    planned_for: (u64, Supply),
+}
+
+/// Writes a batch of merges to one file.
+struct Lane {
+    writer: ImageWriter,
+    waiting: VecDeque<Task>,
+    current: Option<(Task, Layer, MergedRun)>,
+    done: Vec<Replacement>,
+    /// The ids of all the batch's input runs.
+    inputs: BTreeSet<u64>,
+    /// About how large its file will be.
+    expected_bytes: u64,
+}
+
+struct Task {
+    partition: PartitionId,
+    /// Newest first.
+    runs: Vec<Arc<Run>>,
+}
+
+/// A finished merge.
+pub(crate) struct Replacement {
+    pub partition: PartitionId,
+    /// Oldest first.
+    replaced: Vec<u64>,
+    run: Arc<Run>,
+}
+
+impl Replacement {
+    /// It does nothing if a whole image has replaced the runs meanwhile.
+    pub fn apply(&self, slot: &mut Slot) {
+        let is_input = |runs: &[Arc<Run>]| runs.iter().map(|it| it.id()).eq(self.replaced.clone());
+        let Some(first) = slot.runs.windows(self.replaced.len()).position(is_input) else { return };
+        let inputs = first..first + self.replaced.len();
+        slot.layers.splice(inputs.clone(), [self.run.layer]);
+        slot.runs.splice(inputs, [Arc::clone(&self.run)]);
+        slot.garbage_bytes.take();
+    }
+}
+
+impl Merges {
+    pub fn new(files: &Arc<Files>) -> Self {
+        let lanes = [(); 2].map(|()| {
+            let (waiting, current, done, inputs) = Default::default();
+            Lane {
+                writer: ImageWriter::new(files),
+                waiting,
+                current,
+                done,
+                inputs,
+                expected_bytes: 0,
+            }
+        });
+        Self { lanes, turn: 0, planned_for: (0, Supply::Plentiful) }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.lanes.iter().any(|lane| !lane.inputs.is_empty())
+    }
+
+    pub fn written_bytes(&self) -> u64 {
+        self.lanes.iter().map(|lane| lane.writer.written_bytes()).sum()
+    }
+
+    pub fn unwritten_bytes(&self) -> u64 {
+        self.lanes.iter().map(|lane| lane.writer.unwritten_bytes() as u64).sum()
+    }
+
+    pub fn owed_bytes(&self) -> u64 {
+        self.lanes
+            .iter()
+            .map(|lane| lane.expected_bytes.saturating_sub(lane.writer.written_bytes()))
+            .sum()
+    }
+
+    /// Gives each idle lane about a file's worth of merges, if the disk has room for them.
+    pub fn plan(&mut self, catalog: &Catalog, options: &Options, space: Space, supply: Supply) {
+        let mut rooms = self.lanes.each_ref().map(|lane| match lane.inputs.is_empty() {
+            true => options.checkpoint_file_bytes,
+            false => 0,
+        });
+        let now = (catalog.version, supply);
+        if rooms == [0, 0] || std::mem::replace(&mut self.planned_for, now) == now {
+            return;
+        }
+        let slots = &catalog.manifest.slots;
+        let mut planned = plan::for_depth(slots, |run| self.is_busy(run));
+        // Those merges free files too, which would otherwise be emptied run by run.
+        if planned.len() <= slots.len() / 16 || supply != Supply::Plentiful {
+            planned.extend(plan::for_space(slots, &catalog.files, options, supply));
+        }
+        for (index, places) in planned {
+            let (slot, runs) = (&slots[index], &slots[index].runs[places]);
+            let mut bytes: u64 = runs.iter().map(|run| run.stored_bytes()).sum();
+            let lane = usize::from(bytes > options.checkpoint_file_bytes / 32);
+            if rooms[lane] == 0 || slot.is_damaged() || runs.iter().any(|run| self.is_busy(run)) {
+                continue;
+            }
+            if runs.len() == slot.runs.len() {
+                bytes -= plan::garbage_bytes(slot) / 2;
+            }
+            // The log may have to wait for one merge, but not for several.
+            let for_log = if self.is_running() { space.working_bytes(options) / 2 } else { 0 };
+            if self.owed_bytes() + bytes + for_log > space.spendable(options) {
+                continue;
+            }
+            rooms[lane] = rooms[lane].saturating_sub(bytes);
+            self.lanes[lane].expected_bytes += bytes;
+            self.lanes[lane].inputs.extend(runs.iter().map(|run| run.id()));
+            let runs = runs.iter().rev().cloned().collect();
+            self.lanes[lane].waiting.push_back(Task { partition: index as PartitionId, runs });
+        }
+    }
+
+    fn is_busy(&self, run: &Run) -> bool {
+        self.lanes.iter().any(|lane| lane.inputs.contains(&run.id()))
+    }
+
+    /// Does a bounded piece of work. Returns the merges that it has published.
+    pub fn step(&mut self, shared: &Shared, catalog: &mut Catalog) -> io::Result<Vec<Replacement>> {
+        self.turn ^= usize::from(!self.lanes[self.turn ^ 1].inputs.is_empty());
+        let lane = &mut self.lanes[self.turn];
+        if lane.writer.unwritten_bytes() >= shared.files.options.transfer_bytes {
+            lane.write(shared)?;
+        } else if lane.current.is_some() {
+            lane.merge_some(&shared.files)?;
+        } else if let Some(task) = lane.waiting.pop_front() {
+            lane.begin(task, &shared.files, catalog)?;
+        } else {
+            self.planned_for.0 = 0;
+            return lane.publish(shared, catalog);
+        }
+        Ok(Vec::new())
+    }
+
+    /// Gives back the space of all unpublished merges.
+    pub fn abandon(&mut self) -> io::Result<()> {
+        self.lanes.iter_mut().try_for_each(|lane| {
+            (lane.waiting, lane.current, lane.done, lane.inputs) = Default::default();
+            lane.expected_bytes = 0;
+            lane.writer.abandon()
+        })
+    }
+}
+
+impl Lane {
+    /// The new layer has the entries of the newest one, which say where the copy stood.
+    fn begin(&mut self, task: Task, files: &Files, catalog: &Catalog) -> io::Result<()> {
+        let stack = &catalog.manifest.slots[usize::from(task.partition)].runs;
+        let oldest = task.runs.last().expect("a merge has runs").id();
+        let Some(depth) = stack.iter().position(|run| run.id() == oldest) else { return Ok(()) };
+        let [before, _] = LayerReader::around_run(task.partition, task.runs[0].layer);
+        let Ok(batch) = task.read_entries(before, files) else { return Ok(()) };
+        let (mut layer, merged) = (self.writer.end(), MergedRun::new(&task.runs, &stack[..depth]));
+        self.writer.put_entries(&mut layer, &batch)?;
+        self.current = Some((task, layer, merged));
+        Ok(())
+    }
+
+    fn merge_some(&mut self, files: &Files) -> io::Result<()> {
+        let (_, layer, merged) = self.current.as_mut().expect("there is a merge");
+        let (transfer_bytes, mut has_more) = (files.options.transfer_bytes, Ok(true));
+        for _ in 0..transfer_bytes / BYTES_PER_ENTRY {
+            has_more = merged.step();
+            while let Some(block) = merged.writer.take_block() {
+                self.writer.put_run_block(layer, &block);
+            }
+            if has_more != Ok(true) || self.writer.unwritten_bytes() >= transfer_bytes {
+                break;
+            }
+        }
+        let Some((task, mut layer, _)) = self.current.take_if(|_| has_more != Ok(true)) else {
+            return Ok(());
+        };
+        let [_, after] = LayerReader::around_run(task.partition, task.runs[0].layer);
+        let batch = has_more.and_then(|_| task.read_entries(after, files));
+        self.writer.put_entries(&mut layer, batch.as_deref().unwrap_or_default())?;
+        if let (Some(run), Ok(_)) = (self.writer.end_layer(&mut layer), batch) {
+            let replaced = task.runs.iter().rev().map(|run| run.id()).collect();
+            self.done.push(Replacement { partition: task.partition, replaced, run });
+        }
+        Ok(())
+    }
+
+    fn write(&mut self, shared: &Shared) -> io::Result<()> {
+        let length = self.writer.write()?;
+        let stats = &mut shared.state.lock().stats;
+        stats.checkpoint_written_bytes += length;
+        stats.merge_written_bytes += length;
+        Ok(())
+    }
+
+    fn publish(&mut self, shared: &Shared, catalog: &mut Catalog) -> io::Result<Vec<Replacement>> {
+        self.write(shared)?;
+        catalog.files.extend(self.writer.close()?);
+        for merge in &self.done {
+            merge.apply(&mut catalog.manifest.slots[usize::from(merge.partition)]);
+        }
+        catalog.publish(&Vec::from_iter(self.done.iter().map(|merge| merge.partition)))?;
+        shared.state.lock().stats.merges_done += self.done.len() as u64;
+        (self.inputs, self.expected_bytes) = Default::default();
+        Ok(std::mem::take(&mut self.done))
+    }
+}
+
+impl Task {
+    /// The entries on one side of the newest run, as a batch.
+    fn read_entries(&self, mut reader: LayerReader, files: &Files) -> Result<Vec<u8>, BadBlock> {
+        let mut copy = Batch(self.partition, Vec::new());
+        let file = files.disk.open_to_read(FileName::Checkpoint(reader.layer.file));
+        let scanner = &mut Scanner::new(&files.options);
+        match file.and_then(|file| reader.replay(&mut copy, (&*file, scanner), |_| true)) {
+            Ok(true) => Ok(copy.1),
+            Ok(false) => Err(self.runs[0].fail(io::ErrorKind::InvalidData.into())),
+            Err(error) => Err(self.runs[0].fail(error)),
+        }
+    }
+}
+
+#[derive(Default)]
+struct Batch(PartitionId, Vec<u8>);
+
+impl Replay for Batch {
+    fn replay(&mut self, entry: &[u8]) -> Result<(), Malformed> {
+        put_entry(&mut self.1, self.0, entry);
+        Ok(())
+    }
+
+    fn mark_damaged(&mut self) {
+        unreachable!("only carried entries have marks of damage")
+    }
+}

@@ -1,0 +1,150 @@
+//! Which runs are merged next.
+//!
+//! Each run costs a lookup one probe of a filter, and each merge writes its data once more. Runs of
+//! about the same size are merged several at a time, so both costs grow with the logarithm of the
+//! data. Other merges free space.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use crate::Options;
+use crate::manifest::Slot;
+use crate::run::{Line, Run, key_hash, row_hash};
+use crate::space::Supply;
+
+/// How many runs of one size make a merge. See `journal/merges.md`.
+const FAN_IN: u64 = 6;
+/// Runs that each are a little smaller than the last are merged once there are this many.
+const MAX_RUNS: usize = 24;
+/// Space is freed once the waste is this fraction of the rest plus a file, or at once if the disk is tight.
+const LIVE_PER_WASTE: u64 = 2;
+/// Less waste than this fraction of a file or a stack is worth a merge only on a full disk.
+const FILE_PER_WASTE: u64 = 8;
+/// How many entries of a stack its garbage is estimated from.
+const SAMPLES: u64 = 32;
+
+/// Consecutive runs of a partition, by their places in its slot.
+pub(super) type Planned = (usize, Range<usize>);
+
+/// The merges that keep stacks shallow, the deepest first.
+pub(super) fn for_depth(slots: &[Slot], is_busy: impl Fn(&Run) -> bool) -> Vec<Planned> {
+    let due = slots.iter().enumerate().filter_map(|(index, slot)| {
+        let free = slot.runs.iter().rposition(|run| is_busy(run)).map_or(0, |busy| busy + 1);
+        let sizes = Vec::from_iter(slot.runs[free..].iter().map(|run| run.stored_bytes()));
+        Some((index, free + oldest_to_merge(&sizes)?..slot.runs.len()))
+    });
+    let mut due = Vec::from_iter(due);
+    due.sort_by_key(|(_, runs)| Reverse(runs.end));
+    due
+}
+
+/// Of runs with these sizes, oldest first, the one that is merged with all those above it.
+fn oldest_to_merge(sizes: &[u64]) -> Option<usize> {
+    let mut above: u64 = sizes.iter().sum();
+    let outweighed = sizes.iter().position(|size| {
+        above -= size;
+        size * (FAN_IN - 1) <= above
+    });
+    let has_enough = |first: &usize| sizes.len() - first >= FAN_IN as usize / 2;
+    outweighed.filter(has_enough).or((sizes.len() >= MAX_RUNS).then_some(MAX_RUNS / 2))
+}
+
+/// The merges that free the most wasteful files. A stack with much garbage is merged whole. Other
+/// runs are only moved out, as merges of one.
+pub(super) fn for_space(
+    slots: &[Slot],
+    files: &BTreeMap<u64, u64>,
+    options: &Options,
+    supply: Supply,
+) -> Vec<Planned> {
+    let negligible = |bytes: u64| if supply == Supply::Full { 0 } else { bytes / FILE_PER_WASTE };
+    let mut waste = files.clone();
+    let mut tenants = BTreeMap::<u64, Vec<Planned>>::new();
+    for (index, slot) in slots.iter().enumerate() {
+        let (stack_bytes, depth) = (slot.stack_bytes(), slot.runs.len());
+        let garbage = Some(garbage_bytes(slot)).filter(|&it| it > negligible(stack_bytes));
+        let garbage_share = garbage.map(|bytes| bytes as f64 / stack_bytes as f64);
+        for (place, layer) in slot.layers.iter().enumerate() {
+            let share = garbage_share.filter(|_| place < depth).unwrap_or(0.0);
+            let live = (layer.length as f64 * (1.0 - share)) as u64;
+            waste.entry(layer.file).and_modify(|waste| *waste = waste.saturating_sub(live));
+            let runs = if garbage.is_some() { 0..depth } else { place..place + 1 };
+            tenants.entry(layer.file).or_default().extend((place < depth).then_some((index, runs)));
+        }
+    }
+    let (total, wasted) = (files.values().sum::<u64>(), waste.values().sum::<u64>());
+    let tolerated = if supply != Supply::Plentiful {
+        0
+    } else {
+        (total - wasted) / LIVE_PER_WASTE + options.checkpoint_file_bytes
+    };
+    let mut worst = Vec::from_iter(waste);
+    worst.retain(|(file, waste)| *waste > negligible(files[file]));
+    worst.sort_by_key(|(file, waste)| Reverse(waste * 100 / files[file]));
+    let mut excess = wasted.saturating_sub(tolerated);
+    let chosen = worst.into_iter().take_while(|&(_, waste)| {
+        let left = excess.saturating_sub(waste);
+        std::mem::replace(&mut excess, left) > 0
+    });
+    chosen.filter_map(|(file, _)| tenants.remove(&file)).flatten().collect()
+}
+
+/// About how much a merge of all the slot's runs would drop. The samples are blocks' first entries,
+/// which the index has, so only a collection's rows need a read.
+pub(super) fn garbage_bytes(slot: &Slot) -> u64 {
+    *slot.garbage_bytes.get_or_init(|| {
+        let stride = slot.stack_bytes().div_ceil(SAMPLES);
+        let (mut offset, mut garbage) = (stride / 2, 0);
+        for (place, run) in slot.runs.iter().enumerate() {
+            while offset < run.stored_bytes() {
+                let newer = &slot.runs[place + 1..];
+                let is_dead = run.line_at(offset).is_some_and(|line| is_hidden(line, newer));
+                (offset, garbage) = (offset + stride, garbage + stride * u64::from(is_dead));
+            }
+            offset -= run.stored_bytes();
+        }
+        garbage.min(slot.stack_bytes())
+    })
+}
+
+fn is_hidden(Line { key, subkey, .. }: Line, newer: &[Arc<Run>]) -> bool {
+    newer.iter().any(|run| {
+        let hash = key_hash(key, run.footer().seed);
+        let Some(block) = run.find(key, None, hash) else { return false };
+        let Some(subkey) = subkey else { return true };
+        run.find(key, Some(subkey), row_hash(subkey, hash)).is_some()
+            || run.read(block).is_ok_and(|block| {
+                block.search(key, None).is_ok_and(|at| block.entry(at).generation().is_some())
+            })
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The deepest stack, and how often merges have written each byte.
+    fn grow(runs: impl Iterator<Item = u64>) -> (usize, f64) {
+        let (mut sizes, mut deepest, mut written) = (Vec::new(), 0, 0);
+        for size in runs {
+            sizes.push(size);
+            while let Some(first) = oldest_to_merge(&sizes) {
+                let merged = sizes.drain(first..).sum();
+                sizes.push(merged);
+                written += merged;
+            }
+            deepest = deepest.max(sizes.len());
+        }
+        (deepest, written as f64 / sizes.iter().sum::<u64>() as f64)
+    }
+
+    #[test]
+    fn depth_and_rewriting_grow_with_the_logarithm_of_the_data() {
+        let (deepest, rewrites) = grow(std::iter::repeat_n(100, 1_000));
+        assert!(deepest <= 20 && rewrites <= 3.0, "{deepest}, {rewrites}");
+        let (deepest, rewrites) = grow((0..200).map(|step| (1e12 * 0.8f64.powi(step)) as u64 + 1));
+        assert!(deepest < MAX_RUNS && rewrites <= 3.0, "{deepest}, {rewrites}");
+    }
+}

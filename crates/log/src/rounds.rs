@@ -1,0 +1,432 @@
+//! Checkpoint rounds: when one starts, how it writes its layers, and what it reclaims.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use braidstream_replication::PartitionId;
+use rand::RngExt;
+use rand::rngs::Xoshiro256PlusPlus;
+
+use crate::catalog::Catalog;
+use crate::files::Files;
+use crate::image_file::ImageWriter;
+use crate::layer::Layer;
+use crate::load::{Carried, Carry, Scope};
+use crate::manifest::{Mark, Slot};
+use crate::merges::Replacement;
+use crate::plan::plan_round;
+use crate::run::Run;
+use crate::space::Space;
+use crate::store::{Request, Shared, Supplied};
+use crate::{Disk, FileName, Options, Wanted};
+
+/// A round starts when the log has reached the floor, or the data's size divided by this...
+const DATA_PER_LOG: u64 = 16;
+/// ...and up to this much more at random, so that nodes under the same load drift apart.
+const MAX_JITTER_PERCENT: u64 = 33;
+/// Runs on disk make a round wait for at most this many floors, since a restart replays the log.
+const MAX_FLOORS_BESIDE_RUNS: u64 = 2;
+const MAX_TRANSFERS_PER_WRITE: usize = 8;
+/// Only a published run frees memory. While that is short, files are this many times smaller.
+const SHORT_FILES_PER_FILE: u64 = 16;
+/// While memory or the disk is full the log hardly grows, so waits are counted in steps: this many
+/// for a busy copy...
+const MAX_STALLS_WHEN_FULL: u32 = 3;
+/// ...and this many between rounds that may free some of the disk.
+const IDLE_STEPS_WHEN_FULL: u32 = 10;
+
+pub(crate) struct Rounds {
+    disk: Arc<dyn Disk>,
+    options: Options,
+    random: Xoshiro256PlusPlus,
+    pub catalog: Catalog,
+    /// A round is due however short the log is.
+    pub is_owed: bool,
+    /// How far the log was synced when the last round began.
+    began_at: Option<u64>,
+    /// How many steps have found no round due, or only busy copies left.
+    idle_steps: u32,
+    /// The next round starts at this many full segments.
+    segment_limit: u64,
+    /// The most data that there has been since the last round began.
+    peak_data_bytes: u64,
+    /// The same as the last round began, or the size of the whole images then if that is more.
+    earlier_peak_bytes: u64,
+    /// The log's age when the round first had only busy copies left to wait for.
+    stalled_at: Option<u64>,
+    /// Partitions whose last image no delta can follow.
+    owe_whole: BTreeSet<PartitionId>,
+    /// How many images this round has yet to write, or `None` between rounds.
+    outstanding: Option<usize>,
+    writer: ImageWriter,
+    /// How much the next write waits for.
+    write_bytes: usize,
+    /// The layer being written, and what from.
+    current: Option<(Layer, Origin)>,
+    unpublished: Vec<(PartitionId, Slot)>,
+}
+
+enum Origin {
+    Image(Supplied),
+    /// With the layers that stay below the new one.
+    Log(Request, Slot, Box<Carry>),
+}
+
+impl Rounds {
+    pub fn new(files: &Arc<Files>, random: Xoshiro256PlusPlus, catalog: Catalog) -> Self {
+        let options = files.options;
+        let mut rounds = Self {
+            disk: Arc::clone(&files.disk),
+            options,
+            random,
+            catalog,
+            is_owed: false,
+            began_at: None,
+            idle_steps: 0,
+            segment_limit: 0,
+            peak_data_bytes: 0,
+            earlier_peak_bytes: 0,
+            stalled_at: None,
+            owe_whole: BTreeSet::new(),
+            outstanding: None,
+            writer: ImageWriter::new(files),
+            write_bytes: options.transfer_bytes,
+            current: None,
+            unpublished: Vec::new(),
+        };
+        rounds.draw_segment_limit();
+        rounds
+    }
+
+    pub fn written_bytes(&self) -> u64 {
+        self.writer.written_bytes()
+    }
+
+    /// The layers that this round has yet to publish lie on the same runs as the manifest's.
+    pub fn note_merged(&mut self, merge: &Replacement) {
+        let unpublished = self.unpublished.iter_mut().map(|(partition, slot)| (*partition, slot));
+        let carried = match &mut self.current {
+            Some((_, Origin::Log(request, below, _))) => Some((request.wanted.partition, below)),
+            _ => None,
+        };
+        let own = unpublished.chain(carried).filter(|(partition, _)| *partition == merge.partition);
+        own.for_each(|(_, slot)| merge.apply(slot));
+    }
+
+    pub fn step(&mut self, shared: &Shared, space: Space) -> io::Result<bool> {
+        // On a small disk, the log must leave room for the round that frees it.
+        let affordable = space.working_bytes(&self.options) / 4 / self.options.segment_bytes;
+        self.segment_limit = self.segment_limit.min(affordable.max(1));
+        let Some(outstanding) = self.outstanding else {
+            return Ok(self.remove_excess_segment(shared, space)? || self.start_if_due(shared));
+        };
+        if !space.lets_round_write(self.writer.unwritten_bytes(), &self.options) {
+            return self.remove_excess_segment(shared, space);
+        }
+        if self.writer.unwritten_bytes() >= self.write_bytes {
+            return self.write(shared).map(|()| true);
+        }
+        let frees_memory = shared.is_memory_short.load(Relaxed) && !self.unpublished.is_empty();
+        let shortening = if frees_memory { SHORT_FILES_PER_FILE } else { 1 };
+        let file_is_full =
+            self.writer.end().offset >= self.options.checkpoint_file_bytes / shortening;
+        if self.current.is_none() {
+            if outstanding == 0 || file_is_full {
+                return self.publish(shared);
+            }
+            self.current = self.next_origin(shared)?.map(|origin| (self.writer.end(), origin));
+            shared.state.lock().stats.frozen_bytes = match &self.current {
+                Some((_, Origin::Image(Supplied { image: Some(image), .. }))) => {
+                    image.whole_bytes().unwrap_or(0)
+                }
+                _ => 0,
+            };
+            if self.current.is_none() && frees_memory && self.stalled_at.is_some() {
+                return self.publish(shared);
+            }
+        }
+        self.encode_some(shared)
+    }
+
+    /// Reading the log back is dear, and most copies are busy only for a moment. So one is waited
+    /// for until the log has aged by a quarter of a round.
+    fn next_origin(&mut self, shared: &Shared) -> io::Result<Option<Origin>> {
+        let mut state = shared.state.lock();
+        let (age, synced, patience) = (state.age(), state.synced, self.segment_limit / 4);
+        let is_ready = |it: &mut Supplied| {
+            it.image.as_mut().is_none_or(|image| image.is_ready())
+                && (it.is_start.is_none() || it.position <= synced)
+        };
+        if let Some(index) = state.supplied.iter_mut().position(is_ready) {
+            return Ok(state.supplied.remove(index).map(Origin::Image));
+        }
+        // The head may have been about to move when the image came.
+        if let Some(hung) = state.supplied.pop_front_if(|it| age - it.age > patience.max(1)) {
+            drop(state);
+            self.owe_whole.insert(hung.request.wanted.partition);
+            return self.carry_to_cut(hung.request).map(Some);
+        }
+        if !state.wanted.is_empty() || state.postponed.is_empty() {
+            return Ok(None);
+        }
+        self.idle_steps += 1;
+        let is_full = shared.is_memory_short.load(Relaxed) || shared.disk_room.load(Relaxed) == 0;
+        let is_overdue = age - *self.stalled_at.get_or_insert(age) > patience
+            || (is_full && self.idle_steps > MAX_STALLS_WHEN_FULL);
+        let carried =
+            state.postponed.iter().position(|it| it.is_overdue || (is_overdue && !it.merges));
+        let carried = carried.map(|index| state.postponed.remove(index));
+        let postponed = std::mem::take(&mut state.postponed);
+        state.wanted.extend(postponed.into_iter().map(|it| Request { is_overdue, ..it }));
+        drop(state);
+        carried.map(|request| self.carry_to_cut(request)).transpose()
+    }
+
+    fn carry_to_cut(&self, request: Request) -> io::Result<Origin> {
+        let (scope, below) = match request.merges {
+            true => (Scope::All, self.slot(request).only_runs()),
+            false => (Scope::Log, self.slot(request).clone()),
+        };
+        self.carry(
+            request,
+            scope,
+            below,
+            self.catalog.manifest.round_cut.expect("a round is running"),
+        )
+    }
+
+    fn carry(&self, request: Request, scope: Scope, below: Slot, end: Mark) -> io::Result<Origin> {
+        let what = (request.wanted.partition, scope);
+        let carry = Carry::new(&*self.disk, &self.options, &self.catalog.manifest, what, end)?;
+        Ok(Origin::Log(request, below, Box::new(carry)))
+    }
+
+    fn slot(&self, request: Request) -> &Slot {
+        &self.catalog.manifest.slots[usize::from(request.wanted.partition)]
+    }
+
+    fn draw_segment_limit(&mut self) {
+        let (floor, manifest) = (self.options.log_floor_bytes, &self.catalog.manifest);
+        let capped = (manifest.whole_bytes() / DATA_PER_LOG).min(MAX_FLOORS_BESIDE_RUNS * floor);
+        let bytes = floor.max(capped).max(manifest.loaded_bytes() / DATA_PER_LOG);
+        let percent = 100 + self.random.random_range(0..=MAX_JITTER_PERCENT);
+        self.segment_limit = (bytes * percent / 100).div_ceil(self.options.segment_bytes).max(1);
+    }
+
+    fn is_due(&mut self, shared: &Shared, head: Mark) -> bool {
+        let start = self.catalog.manifest.log_start;
+        // A log that compresses well is short, and yet long to replay.
+        let uncompressed = (head.position - start.position) / self.options.segment_bytes;
+        let is_log_long = (head.segment - start.segment).max(uncompressed) >= self.segment_limit;
+        // Deleting much data logs little.
+        let data_bytes = shared.data_bytes.load(Relaxed);
+        self.peak_data_bytes = self.peak_data_bytes.max(data_bytes);
+        let shrinkage = self.peak_data_bytes - data_bytes;
+        let has_shrunk = shrinkage > self.options.log_floor_bytes.max(self.peak_data_bytes / 8);
+        self.idle_steps = self.idle_steps.saturating_add(1);
+        let is_disk_full =
+            shared.disk_room.load(Relaxed) == 0 && self.idle_steps > IDLE_STEPS_WHEN_FULL;
+        let makes_room = (shared.is_memory_short.load(Relaxed) || is_disk_full)
+            && self.began_at < Some(shared.state.lock().synced);
+        is_log_long || has_shrunk || makes_room || self.is_owed
+    }
+
+    /// Starts a round, or resumes the one that a restart interrupted.
+    fn start_if_due(&mut self, shared: &Shared) -> bool {
+        let (head, resumed) = (shared.state.lock().head, self.catalog.manifest.round_cut);
+        let synced = shared.state.lock().synced;
+        let Some(cut) = resumed.or(self.is_due(shared, head).then_some(head)) else { return false };
+        // A resumed round does not repeat the images that it has published.
+        let horizon = resumed.map_or(u64::MAX, |cut| cut.position);
+        let wanted =
+            plan_round(&self.catalog.manifest, &self.catalog.files, &self.options, |index| {
+                self.catalog.manifest.slots[index].position
+                    < horizon.min(shared.last_entry[index].load(Relaxed))
+            });
+        (self.catalog.manifest.round_cut, self.outstanding) = (Some(cut), Some(wanted.len()));
+        self.earlier_peak_bytes = self.peak_data_bytes.max(self.catalog.manifest.whole_bytes());
+        (self.peak_data_bytes, self.stalled_at) = (shared.data_bytes.load(Relaxed), None);
+        let mut state = shared.state.lock();
+        (self.began_at, self.idle_steps) = (resumed.is_none().then_some(synced), 0);
+        self.is_owed = false;
+        let request = |Wanted { partition, is_whole: merges }| {
+            let is_whole = merges || self.owe_whole.contains(&partition);
+            Request { wanted: Wanted { partition, is_whole }, merges, is_overdue: false }
+        };
+        state.wanted = wanted.into_iter().map(request).collect();
+        state.stats.checkpoint_running = true;
+        true
+    }
+
+    /// Returns whether there was a layer to work on.
+    fn encode_some(&mut self, shared: &Shared) -> io::Result<bool> {
+        let Some((layer, origin)) = &mut self.current else { return Ok(false) };
+        let carried = match origin {
+            Origin::Image(Supplied { request, image: Some(image), .. }) => {
+                if self.writer.put_some(layer, request.wanted.partition, &mut **image)? {
+                    return Ok(true);
+                }
+                None
+            }
+            Origin::Image(_) => None,
+            Origin::Log(.., carry) => match carry.step(&*self.disk, &self.catalog.manifest)? {
+                Carried::Batch(batch) => {
+                    return self.writer.put_batch(layer, &batch, false).map(|()| true);
+                }
+                Carried::Pending => return Ok(true),
+                Carried::Done(slot) => Some(slot),
+                Carried::Failed => None,
+            },
+        };
+        let run = self.writer.end_layer(layer).filter(|run| run.footer().stays_on_disk());
+        match (self.current.take().expect("there is a layer"), carried) {
+            ((_, Origin::Image(Supplied { request, image: Some(image), .. })), _)
+                if image.has_failed()
+                    || run.as_ref().is_some_and(|it| self.below(request, it).is_none()) =>
+            {
+                self.owe_whole.insert(request.wanted.partition);
+                self.current = Some((self.writer.end(), self.carry_to_cut(request)?));
+            }
+            ((layer, Origin::Image(supplied)), _) => {
+                self.finish_image(shared, (layer, run), supplied)?
+            }
+            ((layer, Origin::Log(request, below, _)), Some(Slot { position, lost, .. })) => {
+                // A merge counts as an image, so the next waits until the stack has doubled.
+                let whole_bytes = match request.merges && below.runs.is_empty() {
+                    true => below.layers.iter().chain([&layer]).map(|it| it.raw_bytes).sum(),
+                    false => below.whole_bytes,
+                };
+                self.finish(
+                    request,
+                    Slot { position, lost, whole_bytes, ..below }.with(layer, None),
+                );
+            }
+            ((_, Origin::Log(Request { wanted, .. }, ..)), None) => {
+                // If the damage is in a layer, the log alone can still be carried.
+                let wanted = Wanted { is_whole: true, ..wanted };
+                let request = Request { wanted, merges: false, is_overdue: false };
+                shared.state.lock().wanted.push_back(request);
+                self.stalled_at = None;
+            }
+        }
+        Ok(true)
+    }
+
+    /// What a new run lies on. `None` if the store does not have that.
+    fn below(&self, request: Request, run: &Run) -> Option<Slot> {
+        let (footer, slot) = (run.footer(), self.slot(request));
+        let top = slot.runs.last().map(|top| (top.footer().table_id, top.footer().seqno));
+        match footer.since {
+            0 => Some(Slot::default()),
+            since => (top == Some((footer.table_id, since))).then(|| slot.only_runs()),
+        }
+    }
+
+    fn finish_image(
+        &mut self,
+        shared: &Shared,
+        (layer, run): (Layer, Option<Arc<Run>>),
+        supplied: Supplied,
+    ) -> io::Result<()> {
+        let Supplied { request, image, is_start, position, .. } = supplied;
+        let mut slot = Slot { whole_bytes: layer.raw_bytes, ..Slot::default() };
+        if let Some(run) = &run {
+            slot = self.below(request, run).expect("it was checked");
+            slot.whole_bytes = image.and_then(|it| it.whole_bytes()).unwrap_or(layer.raw_bytes);
+        } else if let Some(delta) = image.filter(|image| image.is_delta()) {
+            let below = self.slot(request);
+            (slot.layers, slot.runs) = (below.layers.clone(), below.runs.clone());
+            slot.whole_bytes = delta.whole_bytes().unwrap_or(below.whole_bytes);
+        }
+        let slot = Slot { position, ..slot }.with(layer, run);
+        if let Some(is_start) = is_start {
+            self.owe_whole.insert(request.wanted.partition);
+            let end = Mark { segment: shared.state.lock().head.segment + 1, position };
+            let origin = self.carry(request, Scope::Arriving(is_start), slot, end)?;
+            self.current = Some((self.writer.end(), origin));
+            return Ok(());
+        }
+        self.owe_whole.remove(&request.wanted.partition);
+        self.finish(request, slot);
+        Ok(())
+    }
+
+    fn finish(&mut self, request: Request, slot: Slot) {
+        self.unpublished.push((request.wanted.partition, slot));
+        self.outstanding = self.outstanding.map(|count| count - 1);
+    }
+
+    fn write(&mut self, shared: &Shared) -> io::Result<()> {
+        let logged_before = shared.state.lock().stats.log_written_bytes;
+        let length = self.writer.write()?;
+        let mut state = shared.state.lock();
+        let stats = &mut state.stats;
+        stats.checkpoint_written_bytes += length;
+        // A saturated disk serves writers in turn, so only writes as large as the log's keep up.
+        let logged = (stats.log_written_bytes - logged_before) as usize;
+        let transfer_bytes = self.options.transfer_bytes;
+        self.write_bytes = logged.clamp(transfer_bytes, MAX_TRANSFERS_PER_WRITE * transfer_bytes);
+        Ok(())
+    }
+
+    /// Publishes the open file, and ends the round if that was its last. An image ahead of the
+    /// synced log waits: after a crash it would show entries that other partitions had lost.
+    fn publish(&mut self, shared: &Shared) -> io::Result<bool> {
+        let synced = shared.state.lock().synced;
+        if self.unpublished.iter().any(|(_, slot)| slot.position > synced) {
+            return Ok(false);
+        }
+        self.write(shared)?;
+        self.catalog.files.extend(self.writer.close()?);
+        let changed = Vec::from_iter(self.unpublished.iter().map(|(partition, _)| *partition));
+        for (partition, slot) in self.unpublished.drain(..) {
+            self.catalog.manifest.slots[usize::from(partition)] = slot;
+        }
+        let cut = self.catalog.manifest.round_cut.take_if(|_| self.outstanding == Some(0));
+        if let Some(cut) = cut {
+            let begun =
+                self.catalog.manifest.runs.partition_point(|run| run.start.segment <= cut.segment);
+            self.catalog.manifest.runs.drain(..begun.saturating_sub(1));
+            self.catalog.manifest.log_start = cut;
+        }
+        self.catalog.publish(&changed)?;
+        if let Some(cut) = cut {
+            self.end_round(shared, cut)?;
+        }
+        Ok(true)
+    }
+
+    fn end_round(&mut self, shared: &Shared, cut: Mark) -> io::Result<()> {
+        self.outstanding = None;
+        self.draw_segment_limit();
+        let first = shared.state.lock().first_segment;
+        let freed = self.disk.segments_in(first..cut.segment)?;
+        let whole_bytes = self.catalog.manifest.whole_bytes();
+        let tolerated = 2 * (whole_bytes + self.options.checkpoint_file_bytes);
+        // Merges see to the waste beside runs on disk.
+        self.is_owed |= self.catalog.files.values().sum::<u64>() > tolerated
+            && self.catalog.manifest.slots.iter().all(|slot| slot.runs.is_empty());
+        let mut state = shared.state.lock();
+        state.free_segments.extend(freed);
+        state.first_segment = cut.segment;
+        state.closed_segments = state.closed_segments.split_off(&cut.segment);
+        state.slack = state.slack.split_off(&cut.segment);
+        state.peak_data_bytes = self.earlier_peak_bytes.max(whole_bytes);
+        state.stats.checkpoints_done += 1;
+        state.stats.checkpoint_running = false;
+        Ok(())
+    }
+
+    /// Keeps about as many free segments as the log uses from one round to the next.
+    fn remove_excess_segment(&mut self, shared: &Shared, space: Space) -> io::Result<bool> {
+        let kept = self.segment_limit + self.segment_limit / 2;
+        let mut state = shared.state.lock();
+        let has_excess =
+            state.free_segments.len() as u64 > kept || space.spendable(&self.options) == 0;
+        let Some(excess) = state.free_segments.pop_if(|_| has_excess) else { return Ok(false) };
+        drop(state);
+        self.disk.remove(FileName::Segment(excess)).map(|()| true)
+    }
+}

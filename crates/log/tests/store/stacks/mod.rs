@@ -1,0 +1,110 @@
+//! Runs that stay on disk: merges, the scrubber and a disk that fills.
+
+mod model;
+
+use braidstream_log::{Disk, FileName};
+use rand::RngExt;
+
+use self::model::{Change, Model, load_tiny, read};
+
+#[test]
+fn power_loss_before_any_disk_operation_of_a_merge_loses_nothing() {
+    for changes in 0.. {
+        let mut model = Model::new(1);
+        model.disk.fail_after(Some(changes));
+        if model.run(1_500).is_ok() {
+            return assert!(model.stats().merges_done >= 3);
+        }
+        model.lose_power();
+    }
+}
+
+#[test]
+fn merges_keep_keys_rows_and_their_counts_through_repeated_power_losses() {
+    for seed in 0..60 {
+        let mut model = Model::new(seed);
+        for _ in 0..8 {
+            model.disk.fail_after(Some(model.random.random_range(0..800)));
+            assert!(model.run(10_000).is_err());
+            model.lose_power();
+        }
+    }
+}
+
+#[test]
+fn stacks_stay_shallow_and_one_that_is_held_stays_readable() {
+    let mut model = Model::new(1);
+    (0..200).for_each(|key| model.change(key, false));
+    let held = model.open.copies[0].stack.clone();
+    let before = read(held.runs());
+    for key in 200..2_000 {
+        model.change(key, false);
+        assert!(model.stats().deepest_stack <= 12);
+    }
+    assert!(model.stats().checkpoints_done > 60 && !before.is_empty());
+    assert_eq!(read(held.runs()), before);
+    model.check();
+}
+
+#[test]
+fn deleting_a_collection_frees_its_rows() {
+    let mut model = Model::new(1);
+    for row in 0..500 {
+        model.append(0, Change { key: 0, row: Some(row), deletes: false });
+        model.settle();
+    }
+    let before = model.stats().checkpoint_bytes;
+    model.open.store.set_memory_short(true);
+    model.change(0, true);
+    assert!(model.stats().checkpoint_bytes < before / 50, "{:?}", model.stats());
+    model.check();
+}
+
+#[test]
+fn a_start_reads_no_data_block_and_the_scrubber_finds_the_bad_one() {
+    let mut model = Model::new(1);
+    (0..150).for_each(|key| model.change(key, false));
+    let files = model.disk.list().unwrap().into_iter();
+    let checkpoints = files.filter(|(name, _)| matches!(name, FileName::Checkpoint(_)));
+    model.disk.edit(checkpoints.max_by_key(|it| it.1).unwrap().0, |bytes| bytes[100] ^= 1);
+
+    let mut open = load_tiny(&model.disk, 2);
+    assert_eq!(open.damage, []);
+    assert!(open.store.poll_stack().is_none());
+    (0..100).for_each(|_| open.checkpointer.scrub());
+    open.checkpointer.step().unwrap();
+    let (partition, stack) = open.store.poll_stack().expect("its table is told");
+    let bad = stack.runs().iter().find(|run| run.is_damaged()).unwrap();
+    assert!(bad.read(0).is_err() && bad.cached(0).is_none());
+    for (other, table) in (0..).zip(&open.copies) {
+        assert_eq!(table.stack.is_damaged(), other == partition);
+    }
+}
+
+#[test]
+fn a_full_disk_has_room_for_overwrites_and_deletions_and_gets_their_space_back() {
+    let mut model = Model::new(1);
+    model.disk.set_capacity(Some(60_000));
+    let mut keys = 0;
+    while model.open.store.disk_room() > 0 {
+        model.change(keys, false);
+        keys += 1;
+    }
+    assert!(keys > 600, "only {keys} keys of 47 bytes fit");
+    (0..3 * keys).for_each(|key| model.change(key % keys, false));
+    (0..keys / 2).for_each(|key| model.change(key, true));
+    assert!(model.open.store.disk_room() > 15_000, "{:?}", model.stats());
+    model.check();
+}
+
+#[test]
+fn rounds_and_merges_wait_while_another_program_has_filled_the_disk() {
+    let mut model = Model::new(1);
+    for key in 0..300 {
+        model.append(0, Change { key, row: None, deletes: false });
+        model.run_out_of_space_after(usize::from(key) % 23);
+        model.settle();
+    }
+    assert!(model.stats().merges_done > 0);
+    model.check();
+}
