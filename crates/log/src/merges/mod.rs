@@ -132,7 +132,7 @@ impl Merges {
                 continue;
             }
             if runs.len() == slot.runs.len() {
-                bytes -= plan::garbage_bytes(slot) / 2;
+                bytes -= plan::garbage_bytes(slot);
             }
             // The log may have to wait for one merge, but not for several.
             let for_log = if self.is_running() { space.working_bytes(options) / 2 } else { 0 };

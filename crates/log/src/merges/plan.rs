@@ -64,7 +64,13 @@ pub(super) fn for_space(
     let mut tenants = BTreeMap::<u64, Vec<Planned>>::new();
     for (index, slot) in slots.iter().enumerate() {
         let (stack_bytes, depth) = (slot.stack_bytes(), slot.runs.len());
-        let garbage = Some(garbage_bytes(slot)).filter(|&it| it > negligible(stack_bytes));
+        // An estimate can miss garbage, and on a full disk there is soon no room left to merge it
+        // away. So there, newer runs as large as one sample are taken to hide one.
+        let newer_bytes = slot.runs.iter().skip(1).map(|run| run.stored_bytes()).sum::<u64>();
+        let is_presumed = supply == Supply::Full && newer_bytes > stack_bytes / SAMPLES;
+        let presumed = if is_presumed { stack_bytes / SAMPLES } else { 0 };
+        let garbage =
+            Some(garbage_bytes(slot).max(presumed)).filter(|&it| it > negligible(stack_bytes));
         let garbage_share = garbage.map(|bytes| bytes as f64 / stack_bytes as f64);
         for (place, layer) in slot.layers.iter().enumerate() {
             let share = garbage_share.filter(|_| place < depth).unwrap_or(0.0);
