@@ -90,10 +90,11 @@ fn a_full_disk_has_room_for_overwrites_and_deletions_and_gets_their_space_back()
         model.change(keys, false);
         keys += 1;
     }
-    assert!(keys > 600, "only {keys} keys of 47 bytes fit");
+    assert!(keys > 600, "only {keys} keys of 45 bytes fit");
     (0..3 * keys).for_each(|key| model.change(key % keys, false));
     (0..keys / 2).for_each(|key| model.change(key, true));
-    assert!(model.open.store.disk_room() > 15_000, "{:?}", model.stats());
+    let deleted_bytes = u64::from(keys / 2) * 45;
+    assert!(model.open.store.disk_room() > deleted_bytes * 3 / 4, "{:?}", model.stats());
     model.check();
 }
 
