@@ -38,6 +38,10 @@ pub struct Partition {
     /// branch has lost something.
     #[serde(with = "established")]
     pub established: Epoch,
+    /// Its election cannot be decided until a copy returns or an operator forces it, so nodes hold
+    /// no request for it (H3). A new epoch leaves this set, since a returning copy may not be enough.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_stopped: bool,
     /// The node for which the current election was called.
     pub(crate) successor: Option<NodeId>,
     pub(crate) witnesses: Witnesses,
@@ -74,6 +78,8 @@ pub enum Step {
     Raise,
     /// Ends an election.
     Publish { active: Appointment, excluded: NodeList },
+    /// Notes that the copies that can answer are not enough to end the election.
+    MarkStopped,
     /// Notes that the present epoch has committed its branch record.
     MarkEstablished,
     /// Lets an excluded copy count again, unless its node has restarted since.
@@ -119,6 +125,7 @@ impl Partition {
             last_active: None,
             movement: None,
             established: 0,
+            is_stopped: false,
             successor: None,
             forcing: None,
         }
@@ -218,6 +225,7 @@ impl Partition {
                         && excluded.iter().all(|node| all.contains(node))
                         && self.has_majority(|node| !excluded.contains(&node))
                 }
+                Step::MarkStopped => !self.is_stopped,
                 Step::UndoJoint => self.is_joint(),
                 Step::Force { copies } => !copies.is_empty(),
                 _ => false,
@@ -236,7 +244,7 @@ impl Partition {
             Step::EndJoint => !self.is_cancelled() && next_copies.contains(&active),
             Step::UndoJoint => self.is_joint() && copies.contains(&active),
             Step::FinishMove => !self.is_joint() && same_nodes(copies, &self.destination().copies),
-            Step::Publish { .. } | Step::Force { .. } => false,
+            Step::Publish { .. } | Step::MarkStopped | Step::Force { .. } => false,
         }
     }
 
@@ -245,6 +253,7 @@ impl Partition {
         match step {
             Step::Raise => self.raise(),
             Step::Publish { active, excluded } => self.publish(*active, excluded),
+            Step::MarkStopped => self.is_stopped = true,
             Step::MarkEstablished => self.established = self.assignment.epoch,
             Step::Readmit(copy) => {
                 self.assignment.excluded.retain(|node| *node != copy.node);
@@ -279,6 +288,7 @@ impl Partition {
         self.assignment.excluded = excluded.clone();
         self.last_active = Some(active.node);
         self.successor = None;
+        self.is_stopped = false;
         let forced = self.forcing.take().is_some();
         if forced {
             self.assignment.forced_epoch = self.assignment.epoch;

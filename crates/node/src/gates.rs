@@ -57,6 +57,7 @@ pub(crate) struct Review<'a, T: Table> {
     pub replicator: &'a Replicator<RemoteTable<T>>,
     pub outbox: &'a SharedOutbox<T>,
     pub waiters: &'a Waiters,
+    pub map: &'a Map,
     pub now: Millis,
 }
 
@@ -158,9 +159,10 @@ impl Gates {
     /// Call it whenever the partition may have stopped taking prepares, before any further result
     /// is taken, and soon after anything else about it has changed.
     pub fn review<T: Table>(&mut self, partition: PartitionId, review: Review<T>) {
-        let Review { replicator, outbox, waiters, now } = review;
+        let Review { replicator, outbox, waiters, map, now } = review;
         let assignment = replicator.assignment(partition);
         let is_stuck = self.lacks_members()
+            || map.partition(partition).is_some_and(|it| it.is_stopped)
             || self.is_left_behind
             || self.lacks_majority(&assignment.copies)
             || self.lacks_majority(&assignment.next_copies);

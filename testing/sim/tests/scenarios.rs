@@ -67,6 +67,22 @@ fn a_partition_without_a_majority_shows_as_a_gap_to_the_end() {
     }
 }
 
+/// Both replicas die, and one returns after a reboot. It is unproven, so it cannot end the election.
+#[test]
+fn no_request_waits_for_an_election_that_cannot_succeed() {
+    let scenario = Scenario::new(8, 16).load(Load { interval: 2, ..Load::writes([0]) });
+    let copies = scenario.copies_of(0);
+    let scenario = scenario
+        .fault(FAULT_AT, Fault::Kill, copies[1], DURATION)
+        .fault(FAULT_AT, Fault::Kill, copies[2], DURATION)
+        .fault(FAULT_AT + 2_000, Fault::PowerLoss, copies[1], 100);
+    for outcome in outcomes(scenario) {
+        let traffic = &outcome.loads[0];
+        assert!(traffic.longest_gap() >= DURATION - FAULT_AT, "the partition did not stop");
+        assert!(traffic.longest_wait() < 500, "{}", traffic.longest_wait());
+    }
+}
+
 #[test]
 fn a_node_with_a_hung_or_slow_disk_is_relieved_with_no_long_gap() {
     let hung = eight_busy_nodes().fault(FAULT_AT, Fault::HungSyncs, 0, DURATION);

@@ -17,7 +17,12 @@ impl Reconciler<'_> {
         }
         let mut votes = Votes::collect(view, self.id, partition);
         if !votes.is_decisive() {
-            return Decision::Idle;
+            let has_just_stopped = !partition.is_stopped && !self.may_become_decisive(&votes);
+            return if has_just_stopped {
+                Decision::Urgent(Step::MarkStopped)
+            } else {
+                Decision::Idle
+            };
         }
         let decisive_since = *self.timers.decisive_since.get_or_insert(view.now);
         if view.now - decisive_since < self.grace(&votes) {
@@ -34,6 +39,12 @@ impl Reconciler<'_> {
             votes.silent()
         };
         Decision::Urgent(Step::Publish { active: view.process(winner), excluded })
+    }
+
+    /// Whether answers are on their way that could make a majority. Loading may take minutes.
+    fn may_become_decisive(&self, votes: &Votes) -> bool {
+        let can_answer = |node| self.view.map.is_alive(node) && !self.view.is_loading(node);
+        self.partition.has_majority(can_answer) && votes.silent().into_iter().any(can_answer)
     }
 
     /// The answers of all but slow nodes and a cut-off active, if they are decisive. Such an active

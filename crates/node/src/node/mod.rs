@@ -243,6 +243,10 @@ impl<T: Table> Node<T> {
             self.review_fullness(partition);
             self.review_gate(partition);
             self.waiters.watch(partition);
+            // A reply that waits holds up all those behind it on its connection (rule H3).
+            if entry.is_stopped {
+                self.give_up(partition, usize::MAX);
+            }
         }
     }
 
@@ -266,7 +270,8 @@ impl<T: Table> Node<T> {
     fn review_gate(&mut self, partition: PartitionId) {
         self.replicator.apply(partition);
         let (replicator, outbox, now) = (&self.replicator, &self.outbox, self.now);
-        self.gates.review(partition, Review { replicator, outbox, waiters: &self.waiters, now });
+        let (waiters, map) = (&self.waiters, &self.map);
+        self.gates.review(partition, Review { replicator, outbox, waiters, map, now });
     }
 
     fn review_throttles(&mut self) {

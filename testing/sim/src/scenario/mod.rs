@@ -102,6 +102,15 @@ impl Scenario {
         map.partitions().filter(|(_, it)| it.home == node).map(|(id, _)| id).collect()
     }
 
+    /// The nodes that hold a partition at the start, with its active first.
+    pub fn copies_of(&self, partition: PartitionId) -> Vec<NodeId> {
+        let map = Control::new(&self.shape).map;
+        let entry = map.partition(partition).expect("it is in range");
+        let mut copies = entry.assignment.copies.to_vec();
+        copies.sort_by_key(|&node| node != entry.home);
+        copies
+    }
+
     /// Runs the script for `duration`, and then lifts every fault and lets the cluster come to
     /// rest. The seed picks the delays and the Raft leader. An error names a broken promise.
     pub fn run(&self, seed: u64, duration: Millis) -> Result<Outcome> {

@@ -119,6 +119,11 @@ impl Traffic {
         latencies.get(rank.saturating_sub(1)).copied().unwrap_or(Millis::MAX)
     }
 
+    /// The longest that a request waited for any reply. A pipeline waits as long behind it.
+    pub fn longest_wait(&self) -> Millis {
+        self.replies.iter().map(|it| it.latency).max().unwrap_or(Millis::MAX)
+    }
+
     fn successful(&self) -> impl Iterator<Item = &Reply> {
         self.replies.iter().filter(|it| it.refusal.is_none() && !it.is_out_of_memory)
     }
