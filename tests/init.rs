@@ -29,7 +29,7 @@ fn a_cluster_across_hosts_is_protected_and_its_secrets_are_private() {
     let second = config(folder, 1);
     assert_eq!(second.me().client.to_string(), "a.test:7001");
     assert_eq!(second.me().rack.as_deref(), Some("y"));
-    assert_eq!(second.link_listen().to_string(), "0.0.0.0:7201");
+    assert_eq!(second.link_listen().to_string(), "[::]:7201");
     assert!(second.client_tls.is_some());
     assert!(second.listen.http.unwrap().ip().is_loopback());
     assert_eq!(config(folder, 2).client_listen().to_string(), "[::]:7000");

@@ -247,8 +247,9 @@ fn config_of(member: &Member, shared: &Config, public_metrics: bool) -> Result<C
     let loopback = IpAddr::from(Ipv4Addr::LOCALHOST);
     let ip = match member.client.ip() {
         ip if member.client.is_loopback() => ip.unwrap_or(loopback),
-        Some(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
-        _ => Ipv4Addr::UNSPECIFIED.into(),
+        Some(IpAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
+        // A name may have addresses of either kind, and this takes both.
+        _ => Ipv6Addr::UNSPECIFIED.into(),
     };
     let bind = |address: &Address| Some(SocketAddr::new(ip, address.port));
     let http_ip = if public_metrics || ip.is_loopback() { ip } else { loopback };

@@ -23,7 +23,10 @@ mod tls;
 mod transport;
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+
+use rustix::io::Errno;
+use socket2::{Domain, Socket, Type};
 
 pub use crate::acceptor::{Acceptor, Incoming};
 pub use crate::access::{ClientAccess, ClientCredentials, Login, NotAdmin, PasswordAge};
@@ -32,7 +35,7 @@ pub use crate::complaints::Complaints;
 pub use crate::door::{Door, Place};
 pub use crate::holdback::{Holdback, LastSend};
 pub use crate::holder::{Holder, NODE_NAME, OBSERVER_NAME, name_of_node};
-pub use crate::lookup::connect;
+pub use crate::lookup::{connect, connect_blocking};
 pub use crate::poller::Poller;
 pub use crate::stream::Stream;
 pub use crate::tls::{
@@ -44,22 +47,28 @@ pub use crate::transport::{AsyncStream, HANDSHAKE_TIMEOUT, Transport};
 const BACKLOG: i32 = 4096;
 
 /// Binds a non-blocking listener, even while the last process's connections linger on the port.
+/// `[::]` means every address of the machine, IPv4 ones included, even if its kernel has no IPv6.
 ///
 /// Needs no runtime. Wrap the result with `from_std` of mio's or tokio's `TcpListener`.
 pub fn bind(address: SocketAddr) -> io::Result<std::net::TcpListener> {
-    let listen = || {
-        let socket = socket2::Socket::new(
-            socket2::Domain::for_address(address),
-            socket2::Type::STREAM,
-            None,
-        )?;
+    let listen = |address: SocketAddr| {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        if address.is_ipv6() {
+            socket.set_only_v6(false)?;
+        }
         socket.set_reuse_address(true)?;
         socket.set_nonblocking(true)?;
         socket.bind(&address.into())?;
         socket.listen(BACKLOG)?;
         Ok(socket.into())
     };
-    listen().map_err(|error: io::Error| {
+    let listener = listen(address).or_else(|error| match Errno::from_io_error(&error) {
+        Some(Errno::AFNOSUPPORT) if address.ip() == Ipv6Addr::UNSPECIFIED => {
+            listen((Ipv4Addr::UNSPECIFIED, address.port()).into())
+        }
+        _ => Err(error),
+    });
+    listener.map_err(|error: io::Error| {
         io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
     })
 }

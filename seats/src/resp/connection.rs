@@ -21,15 +21,7 @@ pub struct Connection<S = TcpStream> {
 impl Connection {
     /// Connects over TCP. `timeout` bounds connecting, and each later read and write.
     pub fn connect(address: impl ToSocketAddrs, timeout: Duration) -> io::Result<Self> {
-        let mut attempt = Err(io::Error::new(ErrorKind::NotFound, "the name has no address"));
-        for address in address.to_socket_addrs()? {
-            attempt = attempt.or_else(|_| TcpStream::connect_timeout(&address, timeout));
-        }
-        let stream = attempt?;
-        stream.set_nodelay(true)?;
-        stream.set_read_timeout(Some(timeout))?;
-        stream.set_write_timeout(Some(timeout))?;
-        Ok(Self::new(stream))
+        braidstream_net::connect_blocking(address, timeout).map(Self::new)
     }
 }
 

@@ -1,7 +1,6 @@
 //! The asking side: one short blocking connection for each request.
 
 use std::io::{self, BufReader, Read, Write};
-use std::net::{TcpStream, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -183,7 +182,7 @@ impl Admin {
     /// Connects to a client port, without logging in. `timeout` also bounds each read and write.
     pub fn open(&self, address: &str, timeout: Duration) -> Result<Stream> {
         let tls = self.ca.as_deref().map(braidstream_net::trusting).transpose()?;
-        let plain = connect(address, timeout)?;
+        let plain = braidstream_net::connect_blocking(address, timeout)?;
         let Some(tls) = tls.or_else(|| self.tls.clone()) else { return Ok(Box::new(plain)) };
         let host = address.parse::<Address>().map_err(anyhow::Error::msg)?.host;
         let session = ClientConnection::new(tls, ServerName::try_from(host)?)?;
@@ -204,18 +203,6 @@ fn rereadable(path: Option<&Path>) -> Option<PathBuf> {
 
 /// A response's JSON, or the node's error.
 type Reply = Result<Vec<u8>, String>;
-
-fn connect(address: &str, timeout: Duration) -> io::Result<TcpStream> {
-    let mut connected = Err(io::ErrorKind::AddrNotAvailable.into());
-    for address in address.to_socket_addrs()? {
-        connected = connected.or_else(|_| TcpStream::connect_timeout(&address, timeout));
-    }
-    let socket = connected?;
-    socket.set_nodelay(true)?;
-    socket.set_read_timeout(Some(timeout))?;
-    socket.set_write_timeout(Some(timeout))?;
-    Ok(socket)
-}
 
 fn converse(
     stream: impl Read + Write,

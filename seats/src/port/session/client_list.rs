@@ -141,8 +141,8 @@ impl Client {
     pub fn new(id: u64, socket: &Arc<TcpStream>, opened: Instant) -> io::Result<Self> {
         Ok(Self {
             id,
-            address: socket.peer_addr()?,
-            local_address: socket.local_addr()?,
+            address: canonical(socket.peer_addr()?),
+            local_address: canonical(socket.local_addr()?),
             opened,
             descriptor: socket.as_raw_fd(),
             socket: Arc::downgrade(socket),
@@ -276,4 +276,9 @@ fn answer_from_list(
         respond(reply);
     };
     writer.send(Box::new(job)).expect("its thread outlives the list");
+}
+
+/// A listener on `[::]` sees an IPv4 address as `::ffff:a.b.c.d`.
+fn canonical(address: SocketAddr) -> SocketAddr {
+    SocketAddr::new(address.ip().to_canonical(), address.port())
 }
