@@ -40,6 +40,10 @@ pub async fn register_and_publish(node: Arc<Node>) -> Result<Infallible, Error> 
             return Err(Error::Moved);
         }
         let incarnation = map.incarnation_of(node.id, node.run).ok_or(Error::Superseded)?;
+        // A late copy of its registration counts again if the node was removed and added meanwhile.
+        if ![0, incarnation].contains(&*process.incarnation.borrow()) {
+            return Err(Error::Superseded);
+        }
         following::keep_new_copies(&node, &kept, &applied).await?;
         publish(&node, map);
         if *process.incarnation.borrow() == 0 {

@@ -119,14 +119,14 @@ impl<const DURABLE: bool> World<DURABLE> {
         let ProcessId { node, token } = process.id;
         let incarnation = process.map.incarnation_of(node, token);
         let mut running = match (process.running.take(), incarnation) {
-            (Some(running), Some(_)) => running,
+            (Some(running), Some(it)) if it == running.node.identity().incarnation => running,
             (None, Some(incarnation)) => self.begin_running(process, incarnation),
             (None, None) => {
                 self.register(process);
                 self.wake(node, self.now + REGISTRATION_RETRY);
                 return Ok(());
             }
-            (running @ Some(_), None) => {
+            (running @ Some(_), _) => {
                 process.running = running;
                 self.schedule(0, Event::Process(process.id, ProcessEvent::Exit(Death::Exit)));
                 return Ok(());
