@@ -11,6 +11,7 @@ mod disk;
 mod faults;
 mod history;
 mod maps;
+mod names;
 mod network;
 mod process;
 mod recover;

@@ -51,6 +51,8 @@ struct State {
     /// The machines whose packets are later than that.
     delays_ms: BTreeMap<MachineId, u64>,
     ports: BTreeMap<MachineId, Port>,
+    /// From and to, and the earlier process that such a dial still reaches.
+    stale_names: BTreeMap<(MachineId, MachineId), Port>,
     /// From and to, and since when it loses packets, if it does.
     cuts: BTreeMap<(MachineId, MachineId), Option<Instant>>,
     pipes: Vec<Weak<Mutex<Pipe>>>,
@@ -115,6 +117,11 @@ impl State {
         self.ports.get(&machine).filter(|port| !port.callers.is_closed())
     }
 
+    fn resolve(&self, from: MachineId, to: MachineId) -> Option<Port> {
+        let port = self.stale_names.get(&(from, to)).or(self.ports.get(&to));
+        port.filter(|port| !port.callers.is_closed()).cloned()
+    }
+
     fn disturb(&mut self, from: MachineId, to: MachineId, change: impl Fn(&mut Pipe)) {
         self.pipes.retain(|pipe| pipe.strong_count() > 0);
         for pipe in self.pipes.iter().filter_map(Weak::upgrade) {
@@ -134,6 +141,7 @@ impl Network {
             usual_delay_ms: pick(&[1, 1, 3, 20]),
             delays_ms: BTreeMap::new(),
             ports: BTreeMap::new(),
+            stale_names: BTreeMap::new(),
             cuts: BTreeMap::new(),
             pipes: Vec::new(),
         })))
@@ -189,6 +197,17 @@ impl Network {
         state.open_port(to).filter(|_| from == to || state.joins(from, to))?.owner.upgrade()
     }
 
+    /// Dials from `from` go on reaching the process that now runs at `to`, until [`Self::expire_names`].
+    pub fn cache_name(&self, from: MachineId, to: MachineId) {
+        let mut state = self.0.lock();
+        let port = state.ports[&to].clone();
+        state.stale_names.insert((from, to), port);
+    }
+
+    pub fn expire_names(&self) {
+        self.0.lock().stale_names.clear();
+    }
+
     pub fn listen(&self, process: &Arc<Process>) -> Callers {
         let (callers, mut queue) = mpsc::unbounded_channel();
         let port = Port { owner: Arc::downgrade(process), callers };
@@ -206,7 +225,7 @@ impl Network {
             sleep(delay + Duration::from_millis(1)).await;
         };
         timeout(HANDSHAKE_TIMEOUT, round_trip).await?;
-        let port = self.0.lock().open_port(to).cloned().ok_or(ErrorKind::ConnectionRefused)?;
+        let port = self.0.lock().resolve(from, to).ok_or(ErrorKind::ConnectionRefused)?;
         let (there, back, wiretap) = (self.pipe(from, to), self.pipe(to, from), Wiretap::default());
         let end = |owner, is_dialer, outgoing, incoming| -> Opening {
             let (network, wiretap) = (self.clone(), wiretap.clone());

@@ -1,14 +1,14 @@
 //! One run: a founding, storms, and sometimes a disaster.
 
-use braidstream_control::{Error, RequestError};
-use tokio::time::{Instant, sleep};
+use braidstream_control::RequestError;
+use tokio::time::sleep;
 
 use crate::dice::{percent, pick};
-use crate::disasters;
 use crate::faults::{Fault, Storm, THEMES};
 use crate::history::Site::Main;
-use crate::tally::{self, Event, Tally};
-use crate::world::{CHECK_INTERVAL, TIME_LIMIT, World};
+use crate::tally::{self, Tally};
+use crate::world::{CHECK_INTERVAL, World};
+use crate::{disasters, names};
 
 pub async fn run() -> Tally {
     let mut world = found(pick(&[1, 2, 3, 3, 3, 3, 3, 4, 4, 5, 5, 6])).await;
@@ -22,7 +22,8 @@ pub async fn run() -> Tally {
         1 | 2 => disasters::drill(&mut world).await,
         3 => disasters::move_cluster(&mut world).await,
         4..=6 => disasters::lose_site(&mut world).await,
-        7 => repoint_name(&mut world).await,
+        7 => names::repoint(&mut world).await,
+        8..=11 => names::repoint_for_some(&mut world).await,
         _ => {}
     }
     world.in_use().into_iter().for_each(|it| world.kill(it));
@@ -48,27 +49,4 @@ async fn found(size: usize) -> World {
     }
     world.settle(Main).await;
     world
-}
-
-/// A node's name is pointed at a new machine, which has a copy of its disk. That needs no command.
-/// The old process still runs and keeps its connections, and must stop by itself.
-async fn repoint_name(world: &mut World) {
-    let members = world.members(Main);
-    let machine = pick(&members);
-    // Only a peer can tell the old process, and a sole voter would wait for the operator.
-    if members.len() == 1 || world.may_need_recovery {
-        return;
-    }
-    let Some(old) = world.machines[machine].process.take() else { return };
-    tracing::info!(machine, "is replaced behind its name");
-    world.machines[machine].disk = old.disk.copy();
-    world.settle(Main).await;
-    let deadline = Instant::now() + TIME_LIMIT;
-    while old.is_running() {
-        assert!(Instant::now() < deadline, "the old process of machine {machine} goes on");
-        sleep(CHECK_INTERVAL).await;
-    }
-    if old.failure.get() == Some(&Error::Superseded) {
-        tally::count(Event::StoppedAsSuperseded);
-    }
 }

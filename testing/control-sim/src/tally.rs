@@ -36,6 +36,7 @@ pub enum Event {
     MemberMoved,
     TwinTookName,
     TwinRefused,
+    NameSplit,
     StoppedAsMoved,
     StoppedAsSuperseded,
     StoppedAsRemoved,
