@@ -147,7 +147,7 @@ impl Admission {
         verdict::admission(&self.introduction(), peer)?;
         let (node, address) = (peer.id(), &peer.info.control_address);
         // A new process votes before it registers. If the old one still runs, and came back in on
-        // the map's word, the node would have two votes.
+        // the map's word, the two would keep taking the vote from each other.
         if self.directory.admitted(node) == Some(peer.run)
             || self.is_named_by_map(peer)? && !self.directory.was_displaced(node, peer.run)
             || dialed == Some(&self.route(node, address))

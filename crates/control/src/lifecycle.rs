@@ -1,4 +1,4 @@
-//! Starts a node's tasks, and starts them afresh each time that it is fenced or recovered.
+//! Starts a node's tasks, and starts them afresh each time that it is fenced, recovered or outbid.
 //!
 //! A [`Node`] belongs to one lineage. Its Raft instance, feed and connections end with it, so no
 //! message or term of an old lineage can reach the new one.
@@ -10,6 +10,7 @@ use braidstream_cluster::LineageId;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::error::{Error, RequestError};
+use crate::feed::Feed;
 use crate::host::{Callers, Disk};
 use crate::node::Node;
 use crate::process::Process;
@@ -49,7 +50,8 @@ impl Lifecycle {
         disk: Box<dyn Disk>,
     ) -> Result<Self, Error> {
         let config = process.config.clone();
-        let node = start_node(&process, move || Store::open(&config, disk)).await?;
+        let node =
+            start_node(&process, Feed::default(), move || Store::open(&config, disk)).await?;
         let ((sender, nodes), (orders, inbox)) =
             (watch::channel(node), mpsc::channel(MAX_QUEUED_STEPS));
         let (host, stopped) = (process.host.clone(), process.stopped.clone());
@@ -83,6 +85,7 @@ impl Supervisor {
                 consequence = node.admission.consequence.wait() => match consequence.clone() {
                     Consequence::Fence(by) => self.restart(|stored| stored.fence(by)).await?,
                     Consequence::Begin(lineage) => self.begin(lineage).await?,
+                    Consequence::Outbid => self.rejoin().await?,
                     Consequence::Removed => return Err(Error::Removed),
                     Consequence::Moved => return Err(Error::Moved),
                     Consequence::Superseded => return Err(Error::Superseded),
@@ -139,13 +142,24 @@ impl Supervisor {
                 edit(stored);
             })
         };
-        self.nodes.send_replace(start_node(&self.process, reopen).await?);
+        self.nodes.send_replace(start_node(&self.process, Feed::default(), reopen).await?);
+        Ok(())
+    }
+
+    /// Starts Raft afresh in the same lineage, while the data path goes on.
+    async fn rejoin(&self) -> Result<(), Error> {
+        let old = self.nodes.borrow().clone();
+        old.stopped.cancel();
+        let feed = old.feed.clone();
+        let reopen = move || old.store.reopen(|_| {});
+        self.nodes.send_replace(start_node(&self.process, feed, reopen).await?);
         Ok(())
     }
 }
 
 async fn start_node(
     process: &Arc<Process>,
+    feed: Feed,
     open: impl FnOnce() -> Result<(Store, Writer), Error> + Send + 'static,
 ) -> Result<Arc<Node>, Error> {
     let load = move || {
@@ -154,7 +168,7 @@ async fn start_node(
         Error::check_version(&newest.map).map(|()| (store, writer, newest))
     };
     let (store, writer, newest) = process.host.blocking(load).await??;
-    let node = Arc::new(Node::new(process.clone(), store, newest));
+    let node = Arc::new(Node::new(process.clone(), store, feed, newest));
     node.spawn_vital(writer.run(process.host.clone()));
     node.spawn(fencing::announce(node.clone()));
     node.spawn(waiting::log(node.clone()));

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use braidstream_net::Complaints;
@@ -48,6 +49,7 @@ pub struct Peers {
 
 struct Dialer {
     admission: Arc<Admission>,
+    calls: Arc<AtomicU64>,
     complaints: Complaints,
 }
 
@@ -59,8 +61,12 @@ struct Unanswered {
 }
 
 impl Peers {
-    pub fn new(admission: Arc<Admission>, stopped: CancellationToken) -> Self {
-        let dialer = Dialer { admission, complaints: Complaints::new("control") };
+    pub fn new(
+        admission: Arc<Admission>,
+        calls: Arc<AtomicU64>,
+        stopped: CancellationToken,
+    ) -> Self {
+        let dialer = Dialer { admission, calls, complaints: Complaints::new("control") };
         Self { dialer: Arc::new(dialer), queues: Mutex::default(), stopped }
     }
 
@@ -106,14 +112,13 @@ impl Peers {
 
 impl Dialer {
     async fn serve(self: Arc<Self>, node: NodeId, mut calls: mpsc::Receiver<Call>) {
-        let mut id = 0;
         while let Some(first) = calls.recv().await {
             let unanswered = Mutex::default();
             let (cause, undialed) = match self.admission.dial(node).await {
                 Ok((stream, peer)) => {
                     let (reader, writer) = tokio::io::split(stream);
                     let Err(cause) = tokio::select! {
-                        ended = self.send_calls(writer, &mut id, first, &mut calls, &unanswered) => ended,
+                        ended = self.send_calls(writer, first, &mut calls, &unanswered) => ended,
                         ended = self.receive_replies(reader, &peer, &unanswered) => ended,
                     };
                     (cause, None)
@@ -136,7 +141,6 @@ impl Dialer {
     async fn send_calls(
         &self,
         mut writer: WriteHalf<Connection>,
-        id: &mut u64,
         mut call: Call,
         calls: &mut mpsc::Receiver<Call>,
         unanswered: &Mutex<Unanswered>,
@@ -144,9 +148,9 @@ impl Dialer {
         loop {
             let (request, answer) = call;
             if !answer.is_closed() {
-                *id += 1;
-                unanswered.lock().add(*id, answer, request.is_answered_promptly())?;
-                let request = self.admission.seal(*id, request);
+                let id = self.calls.fetch_add(1, Ordering::Relaxed);
+                unanswered.lock().add(id, answer, request.is_answered_promptly())?;
+                let request = self.admission.seal(id, request);
                 timeout(MAX_SILENCE, framing::write(&mut writer, &request)).await??;
             }
             call = calls.recv().await.ok_or(ErrorKind::Interrupted)?;

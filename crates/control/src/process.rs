@@ -1,6 +1,7 @@
 //! The state that lasts as long as the process, through every change of its lineage.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 
 use braidstream_cluster::Map;
@@ -25,6 +26,8 @@ pub struct Process {
     pub application: &'static str,
     pub host: Arc<dyn Host>,
     pub outbox: Outbox,
+    /// Numbers its requests. Peers refuse a number that falls.
+    pub calls: Arc<AtomicU64>,
     /// Takes the other members' broadcasts.
     pub listener: OnceLock<Listener>,
     /// 0 until this process has registered.
@@ -47,6 +50,7 @@ impl Process {
             application,
             host,
             outbox: Outbox::default(),
+            calls: Arc::default(),
             listener: OnceLock::new(),
             incarnation: watch::Sender::new(0),
             map: watch::Sender::default(),

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use braidstream_net::Complaints;
+use braidstream_replication::NodeId;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::io::{BufReader, ReadHalf, WriteHalf};
@@ -66,7 +67,7 @@ async fn serve_connection(
     let (sender, requests) = mpsc::channel(MAX_QUEUED_REQUESTS);
     let Err(cause) = tokio::select! {
         ended = read_requests(node, &caller, reader, sender) => ended,
-        ended = write_replies(node, writer, requests) => ended,
+        ended = write_replies(node, caller.id(), writer, requests) => ended,
     };
     Err(cause)
 }
@@ -92,6 +93,7 @@ async fn read_requests(
 
 async fn write_replies(
     node: &Node,
+    caller: NodeId,
     mut writer: WriteHalf<Connection>,
     mut requests: mpsc::Receiver<(u64, io::Result<Request>)>,
 ) -> io::Result<Infallible> {
@@ -101,7 +103,7 @@ async fn write_replies(
             Some((id, request)) = requests.recv(), if calls.len() < MAX_CALLS_IN_PROGRESS => {
                 calls.push(async move {
                     let reply = match request {
-                        Ok(request) => handle(node, request).await,
+                        Ok(request) => handle(node, caller, request).await,
                         Err(_) => Reply::NotUnderstood,
                     };
                     node.admission.seal(id, reply)
@@ -115,10 +117,10 @@ async fn write_replies(
     }
 }
 
-async fn handle(node: &Node, request: Request) -> Reply {
+async fn handle(node: &Node, caller: NodeId, request: Request) -> Reply {
     match request {
-        Request::Recovery(run) => voter::answer_recovery(node, run),
-        Request::Raft(request) => voter::handle(node, request).await,
+        Request::Recovery(runs) => voter::answer_recovery(node, caller, &runs).await,
+        Request::Raft(request, runs) => voter::handle(node, request, &runs).await,
         Request::Announce(leader) => {
             if node.route.path().is_none_or(|path| path.leader < leader) {
                 node.route.confirm(Path { leader, via: leader.node_id });

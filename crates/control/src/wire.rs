@@ -24,7 +24,7 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize};
 
 use crate::error::RequestError;
-use crate::guard::{RunId, Stamp};
+use crate::guard::{RunId, Runs};
 use crate::roster::Roster;
 use crate::tickets::Ticket;
 use crate::types::{Applied, Ballot, DurableState, Entry, LogId, Types, Vote};
@@ -46,8 +46,8 @@ pub struct Envelope<T> {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Request {
     /// A starting voter asks what this node has promised and stored (F5).
-    Recovery(RunId),
-    Raft(RaftRequest),
+    Recovery(Runs),
+    Raft(RaftRequest, Runs),
     /// A leader makes itself known. The call is held, so that it fails when this process dies.
     Announce(Ballot),
     /// Held until this node has the committed entry with this index.
@@ -74,9 +74,9 @@ pub enum Reply {
         durable_state: DurableState,
         /// Has the addresses of the voters that `durable_state` names.
         roster: Arc<Roster>,
-        stamp: Stamp,
+        runs: Runs,
     },
-    Raft(RaftReply, Stamp),
+    Raft(RaftReply, Runs),
     Entries(Vec<Entry>),
     /// In place of entries that the node no longer has.
     Applied(Applied),

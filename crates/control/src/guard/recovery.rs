@@ -12,7 +12,8 @@ pub struct DurableState<B, L> {
     pub last_log: L,
     /// The voters as of `last_log`: two sets while they are being changed.
     pub voter_sets: Vec<BTreeSet<NodeId>>,
-    /// The log has never held an entry from a leader: the disk is new, or was emptied.
+    /// The disk is known to lack what its node may have promised: it has never held an entry from a
+    /// leader, or the node has since run on another.
     pub is_blank: bool,
 }
 

@@ -1,6 +1,7 @@
 //! The state that the control plane's tasks share. It lasts while the node stays in one lineage.
 
 mod leader;
+mod run_record;
 mod voter;
 
 use std::convert::Infallible;
@@ -14,6 +15,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 pub use self::leader::Leader;
+pub use self::run_record::RunRecord;
 pub use self::voter::{ReplyFilter, Voter};
 use crate::admission::Admission;
 use crate::broadcasts::Broadcasts;
@@ -38,6 +40,7 @@ pub struct Node {
     pub host: Arc<dyn Host>,
     pub settings: Settings,
     pub store: Store,
+    pub runs: Arc<RunRecord>,
     pub identity: Arc<Identity>,
     pub peers: Arc<Peers>,
     pub admission: Arc<Admission>,
@@ -54,8 +57,8 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn new(process: Arc<Process>, store: Store, at_start: Applied) -> Self {
-        let (config, feed) = (process.config.clone(), Feed::default());
+    pub fn new(process: Arc<Process>, store: Store, feed: Feed, at_start: Applied) -> Self {
+        let config = process.config.clone();
         let (id, stopped) = (config.node_id, process.stopped.child_token());
         let rebuild_delay = config.rebuild_delay.as_millis().try_into().unwrap_or(u64::MAX);
         // A sole survivor's config may list only itself.
@@ -63,7 +66,7 @@ impl Node {
         let identity = Identity::new(node_info(config.me()), store.clone(), feed.clone(), at_start);
         let identity = Arc::new(identity);
         let admission = Arc::new(Admission::new(&process, identity.clone(), feed.clone()));
-        let peers = Arc::new(Peers::new(admission.clone(), stopped.clone()));
+        let peers = Arc::new(Peers::new(admission.clone(), process.calls.clone(), stopped.clone()));
         Self {
             id,
             run: process.run,
@@ -71,7 +74,8 @@ impl Node {
             settings: Settings { rebuild_delay, ..Settings::default() },
             route: Route::default(),
             broadcasts: Arc::new(Broadcasts::new(id, peers.clone())),
-            voter: Voter::new(process.run, founders),
+            voter: Voter::new(founders),
+            runs: Arc::new(RunRecord::new(store.clone())),
             leader: Mutex::new(None),
             called_at: Mutex::new(Instant::now()),
             process,

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
-use crate::guard::{RunId, Stamp, Tally};
+use crate::guard::{Runs, Tally};
 use crate::storage::FOUNDING;
 use crate::types::{Ballot, LogId, Raft, Recovery};
 
@@ -15,7 +15,6 @@ pub struct Voter {
     pub raft: OnceLock<Raft>,
     pub filter: Arc<ReplyFilter>,
     pub recovery: watch::Sender<Option<Recovery>>,
-    pub stamp: Mutex<Stamp>,
     /// Another node has treated this one as a member of the group.
     pub offered: Notify,
     /// When this node last helped another candidate, which then gets time to finish.
@@ -32,12 +31,11 @@ pub struct Voter {
 }
 
 impl Voter {
-    pub fn new(run: RunId, founders: usize) -> Self {
+    pub fn new(founders: usize) -> Self {
         Self {
             raft: OnceLock::new(),
             filter: Arc::default(),
             recovery: watch::Sender::new(None),
-            stamp: Mutex::new(Stamp::new(run)),
             offered: Notify::new(),
             yielded_at: Mutex::new(None),
             is_retiring: AtomicBool::new(false),
@@ -114,8 +112,8 @@ impl Default for ReplyFilter {
 }
 
 impl ReplyFilter {
-    pub fn meet(&self, stamp: &Stamp) {
-        self.tally.lock().meet(stamp, self.committed.load(Ordering::Relaxed));
+    pub fn meet(&self, runs: &Runs) {
+        self.tally.lock().meet(runs, self.committed.load(Ordering::Relaxed));
     }
 
     /// Makes Raft step down at its next call to a follower.

@@ -8,6 +8,7 @@ use braidstream_replication::NodeId;
 use openraft::{BasicNode, EntryPayload, Membership};
 use serde::{Deserialize, Serialize};
 
+use crate::guard::{Run, Runs};
 use crate::types::{Applied, Ballot, DurableState, Entry, LogId, StoredMembership, Vote};
 
 /// The first entry of every log. All nodes derive it from their config, so that a first start is
@@ -34,6 +35,10 @@ pub struct Stored {
     /// Those that it had prepared before that one. Any of them may have begun on another node.
     #[serde(default)]
     pub prepared_earlier: Vec<LineageId>,
+    #[serde(default)]
+    pub runs: Runs,
+    /// The last run that voted, or was about to, with this disk.
+    pub own_run: Option<Run>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -54,6 +59,9 @@ pub enum Change {
     Membership(StoredMembership),
     Lineage(Lineage),
     Heard(Applied),
+    /// Keeps those that are newer.
+    Runs(Runs),
+    OwnRun(Run),
 }
 
 /// The founders that vote in a new cluster, by id.
@@ -82,6 +90,8 @@ impl Stored {
             prepared: None,
             prepared_earlier: Vec::new(),
             heard: Applied::default(),
+            runs: Runs::default(),
+            own_run: None,
         }
     }
 
@@ -99,7 +109,14 @@ impl Stored {
             Change::Lineage(lineage) => self.lineage = Some(lineage),
             Change::Heard(applied) if applied.log_id > self.heard.log_id => self.heard = applied,
             Change::Heard(_) => {}
+            Change::Runs(runs) => self.runs.merge(&runs),
+            Change::OwnRun(run) => self.own_run = Some(run),
         }
+    }
+
+    /// Whether this node has had a run that this disk has missed.
+    pub fn is_replaced(&self) -> bool {
+        self.runs.get(self.owner.1) > self.own_run
     }
 
     /// A lineage that has left nothing on this disk does not outlast a restart. It may be that of a
@@ -136,6 +153,8 @@ impl Stored {
             fence: None,
             prepared: None,
             prepared_earlier: Vec::new(),
+            runs: Runs::default(),
+            own_run: None,
             snapshot: start,
         };
     }
@@ -194,7 +213,7 @@ impl Stored {
             promised: self.vote.leader_id,
             last_log: own_log.max(*membership.log_id()),
             voter_sets: membership.get_joint_config().clone(),
-            is_blank: own_log <= Some(FOUNDING),
+            is_blank: own_log <= Some(FOUNDING) || self.is_replaced(),
         }
     }
 }

@@ -141,7 +141,12 @@ fn a_leader_steps_down_for_a_higher_ballot_in_its_own_name() {
                 (state.vote.leader_id.term, state.last_log())
             };
             let vote = Vote::new(term + 1, leader);
-            voter::handle(node, RaftRequest::Vote(VoteRequest::new(vote, last_log))).await;
+            voter::handle(
+                node,
+                RaftRequest::Vote(VoteRequest::new(vote, last_log)),
+                &node.runs.known(),
+            )
+            .await;
             (node.store.state().vote >= vote).then_some(vote.leader_id)
         })
     });

@@ -8,6 +8,7 @@ mod lineages;
 mod membership;
 mod moves;
 mod pinned;
+mod runs;
 mod upgrade;
 mod versions;
 

@@ -25,6 +25,8 @@ pub enum Consequence {
     Moved,
     /// A newer process has registered as its node. Only a peer's map can tell that.
     Superseded,
+    /// Another process has claimed its vote (F5).
+    Outbid,
 }
 
 /// Whether the two may exchange votes, entries and maps. Either both ends agree to that, or neither.

@@ -17,9 +17,11 @@ use tokio::time::{Instant, sleep, timeout};
 
 use self::network::Network;
 pub use self::recovery::{answer as answer_recovery, missing as missing_voters};
+use crate::guard::Runs;
 use crate::node::Node;
 use crate::storage::{Change, Machine};
 use crate::types::{Raft, Vote};
+use crate::verdict::Consequence;
 use crate::wire::{RaftReply, RaftRequest, Reply};
 use crate::{Error, leader};
 
@@ -50,7 +52,8 @@ pub async fn run(node: Arc<Node>) -> Result<Infallible, Error> {
     while !is_in_place(&node) {
         sleep(PLACE_CHECK_INTERVAL).await;
     }
-    let ballot = recovery::hold(&node).await;
+    let ballot = recovery::hold(&node).await.map_err(Error::raft)?;
+    node.spawn(give_way(node.clone()));
     if ballot > node.store.state().vote.leader_id {
         let promise = Change::Vote(Vote::new(ballot.term, ballot.node_id));
         node.store.change_and_sync(promise).await.map_err(Error::raft)?;
@@ -71,6 +74,13 @@ pub async fn run(node: Arc<Node>) -> Result<Infallible, Error> {
             return Err(stopped.map_or(Error::Stopped, Error::raft));
         }
     }
+}
+
+/// The newer run may be dead, so this process starts over, as one whose disk may be old.
+async fn give_way(node: Arc<Node>) {
+    node.runs.until_replaced().await;
+    tracing::warn!("another process has claimed this node's vote in the Raft group");
+    node.admission.consequence.set(Consequence::Outbid).ok();
 }
 
 /// A folder that was copied during the founding has no map yet, but its log has the voters' addresses.
@@ -100,7 +110,8 @@ async fn start_raft(node: &Node) -> Result<Raft, Error> {
     let config = Arc::new(config.validate().map_err(Error::raft)?);
     let filter = node.voter.filter.clone();
     let machine = Machine::new(node.store.clone(), node.feed.clone(), filter.committed.clone());
-    let network = Network { me: node.id, peers: node.peers.clone(), filter };
+    let network =
+        Network { me: node.id, peers: node.peers.clone(), filter, runs: node.runs.clone() };
     let raft = Raft::new(node.id, config, network, node.store.clone(), machine).await;
     let raft = raft.map_err(Error::raft)?;
     let (stopped, running) = (node.stopped.clone(), raft.clone());
@@ -111,14 +122,18 @@ async fn start_raft(node: &Node) -> Result<Raft, Error> {
     Ok(node.voter.raft.get_or_init(|| raft).clone())
 }
 
-pub async fn handle(node: &Node, request: RaftRequest) -> Reply {
+pub async fn handle(node: &Node, request: RaftRequest, runs: &Runs) -> Reply {
     let Some(raft) = node.voter.raft.get() else {
         node.voter.offered.notify_one();
         return Reply::Nothing;
     };
+    if node.runs.learn(runs).await.is_err() {
+        return Reply::Nothing;
+    }
     let reply = pass_to_raft(node, raft, request).await;
-    // Stamped last, so that it names every recovery that this request's effect may have missed.
-    reply.map_or(Reply::Nothing, |reply| Reply::Raft(reply, node.voter.stamp.lock().clone()))
+    // Read last, so that they include every recovery that this request's effect may have missed.
+    let runs = node.runs.unless_replaced();
+    reply.zip(runs).map_or(Reply::Nothing, |(reply, runs)| Reply::Raft(reply, runs))
 }
 
 async fn pass_to_raft(node: &Node, raft: &Raft, request: RaftRequest) -> Option<RaftReply> {

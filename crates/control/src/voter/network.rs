@@ -14,7 +14,7 @@ use openraft::raft::{
 use openraft::{BasicNode, LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
 
 use crate::guard::Verdict;
-use crate::node::ReplyFilter;
+use crate::node::{ReplyFilter, RunRecord};
 use crate::peers::{CallError, Peers};
 use crate::types::{Applied, Ballot, Types, Vote};
 use crate::wire::{RaftReply, RaftRequest, Reply, Request};
@@ -26,6 +26,7 @@ pub struct Network {
     pub me: NodeId,
     pub peers: Arc<Peers>,
     pub filter: Arc<ReplyFilter>,
+    pub runs: Arc<RunRecord>,
 }
 
 pub struct Client {
@@ -33,13 +34,15 @@ pub struct Client {
     target: NodeId,
     peers: Arc<Peers>,
     filter: Arc<ReplyFilter>,
+    runs: Arc<RunRecord>,
 }
 
 impl RaftNetworkFactory<Types> for Network {
     type Network = Client;
 
     async fn new_client(&mut self, target: NodeId, _: &BasicNode) -> Client {
-        Client { me: self.me, target, peers: self.peers.clone(), filter: self.filter.clone() }
+        let (peers, filter, runs) = (self.peers.clone(), self.filter.clone(), self.runs.clone());
+        Client { me: self.me, target, peers, filter, runs }
     }
 }
 
@@ -56,10 +59,13 @@ impl Client {
     }
 
     async fn call(&self, request: RaftRequest) -> Result<RaftReply, Unreachable<Types>> {
-        match self.peers.call(self.target, Request::Raft(request), PATIENCE).await {
-            Ok(Reply::Raft(reply, stamp)) => {
-                self.filter.meet(&stamp);
-                Ok(reply)
+        let sent = self.runs.unless_replaced().ok_or_else(no_answer)?;
+        match self.peers.call(self.target, Request::Raft(request, sent), PATIENCE).await {
+            Ok(Reply::Raft(reply, runs)) => {
+                // In this order, so that a request with a later ticket carries these runs.
+                self.runs.learn(&runs).await.map_err(|error| Unreachable::new(&error))?;
+                self.filter.meet(&runs);
+                self.runs.unless_replaced().and(Some(reply)).ok_or_else(no_answer)
             }
             Ok(_) => Err(no_answer()),
             Err(error) => Err(Unreachable::new(&error)),

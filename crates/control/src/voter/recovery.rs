@@ -1,5 +1,6 @@
 //! Asks and answers the questions of a starting voter (F5).
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::guard::RunId;
+use crate::guard::Runs;
 use crate::node::Node;
 use crate::types::{Ballot, Recovery};
 use crate::wire::{Reply, Request};
@@ -23,22 +24,41 @@ const MAX_LENGTH: Duration = Duration::from_secs(3);
 /// within this time, and are asked too.
 const SOLE_VOTER_WAIT: Duration = Duration::from_millis(500);
 
-pub fn answer(node: &Node, run: RunId) -> Reply {
-    let stamp = {
-        let mut stamp = node.voter.stamp.lock();
-        stamp.add(run, rand::random);
-        stamp.clone()
-    };
+pub async fn answer(node: &Node, asker: NodeId, runs: &Runs) -> Reply {
+    // Whatever this node does after the answer must carry the asker's run, even after a restart.
+    if node.runs.learn(runs).await.is_err() || node.runs.sync(asker).await.is_err() {
+        return Reply::Nothing;
+    }
     let durable_state = node.store.state().durable_state();
-    Reply::Recovery { durable_state, roster: node.admission.directory.roster(), stamp }
+    let roster = node.admission.directory.roster();
+    Reply::Recovery { durable_state, roster, runs: node.runs.known() }
 }
 
-/// Asks until enough voters have answered, and returns the ballot to promise.
-pub async fn hold(node: &Node) -> Ballot {
-    let mut answers = node.voter.recovery.subscribe();
+/// Has enough voters record this run, and returns the ballot to promise.
+///
+/// It claims the vote only once enough have answered. So a process that could not use it takes it
+/// from nobody, and two do not outbid each other for ever.
+pub async fn hold(node: &Node) -> io::Result<Ballot> {
     let is_sole_voter = node.store.state().membership().voter_ids().eq([node.id]);
     let earliest_end =
         Instant::now() + if is_sole_voter { SOLE_VOTER_WAIT } else { Duration::ZERO };
+    let mut has_claimed = false;
+    loop {
+        let sent = node.runs.known();
+        let ballot = gather(node, earliest_end).await;
+        if !has_claimed || node.store.state().is_replaced() {
+            node.runs.claim(node.id, node.run).await?;
+            has_claimed = true;
+        } else if sent == node.runs.known() {
+            // Otherwise a voter may have answered, and then lost its record of this run.
+            return Ok(ballot);
+        }
+    }
+}
+
+/// Asks until enough voters have answered, and returns the highest ballot that they promised.
+async fn gather(node: &Node, earliest_end: Instant) -> Ballot {
+    let mut answers = node.voter.recovery.subscribe();
     loop {
         node.voter
             .recovery
@@ -101,9 +121,12 @@ pub fn missing(node: &Node) -> Vec<NodeId> {
 
 /// Returns whether `peer` answered.
 async fn ask(node: &Node, peer: NodeId) -> bool {
-    let reply = node.peers.call(peer, Request::Recovery(node.run), PATIENCE).await;
-    let Ok(Reply::Recovery { durable_state, roster, stamp }) = reply else { return false };
-    node.voter.filter.meet(&stamp);
+    let reply = node.peers.call(peer, Request::Recovery(node.runs.known()), PATIENCE).await;
+    let Ok(Reply::Recovery { durable_state, roster, runs }) = reply else { return false };
+    if node.runs.learn(&runs).await.is_err() {
+        return false;
+    }
+    node.voter.filter.meet(&runs);
     node.admission.directory.learn(&roster);
     node.voter.recovery.send_modify(|recovery| {
         if let Some(recovery) = recovery {

@@ -12,6 +12,7 @@ const THREE: Bounds = Bounds {
     disks: &[Disk::Old, Disk::Empty],
     restarters: &[],
     holds_replies: true,
+    keeps_old_process: false,
 };
 const FIVE: Bounds = Bounds { voters: 5, candidates: &[1], campaigns: 1, ..THREE };
 const QUICK_FIVE: Bounds = Bounds { disks: &[Disk::Old], ..FIVE };
@@ -53,6 +54,18 @@ fn five_voters_are_safe_when_a_follower_forgets() {
 }
 
 #[test]
+fn voters_are_safe_when_an_earlier_process_goes_on() {
+    for forgetter in 0..3 {
+        holds(Bounds { forgetter, keeps_old_process: true, ..THREE });
+    }
+    let five = Bounds { keeps_old_process: true, holds_replies: false, ..QUICK_FIVE };
+    holds(five);
+    breaks(KEEPS_ENTRIES, five, Part::ReplacedRunGivesNoReply);
+    let three = Bounds { keeps_old_process: true, ..THREE };
+    breaks(KEEPS_ENTRIES, three, Part::ReplacedRunCountsNoReply);
+}
+
+#[test]
 fn without_the_guard_an_entry_is_lost_and_a_ballot_is_won_twice() {
     breaks(KEEPS_ENTRIES, THREE, Part::Everything);
     breaks(ONE_WINNER, THREE, Part::Everything);
@@ -63,13 +76,13 @@ fn each_part_of_the_guard_is_needed() {
     breaks(KEEPS_ENTRIES, THREE, Part::PromiseHighestBallot);
     breaks(KEEPS_ENTRIES, THREE, Part::VoteOnlyForNewLogs);
     breaks(KEEPS_ENTRIES, THREE, Part::CampaignOnlyWithNewLog);
-    breaks(KEEPS_ENTRIES, QUICK_FIVE, Part::StampAnsweredRuns);
+    breaks(KEEPS_ENTRIES, QUICK_FIVE, Part::RecordAnsweredRuns);
     breaks(KEEPS_ENTRIES, QUICK_FIVE, Part::AbandonFormingMajority);
     breaks(KEEPS_ENTRIES, QUICK_FIVE, Part::DropEarlierReplies);
     breaks(
         KEEPS_ENTRIES,
         Bounds { restarters: &[3], holds_replies: false, ..QUICK_FIVE },
-        Part::StampOwnRun,
+        Part::SyncRuns,
     );
 }
 
@@ -78,6 +91,7 @@ fn each_part_of_the_guard_is_needed() {
 fn larger_groups_of_faults_are_safe() {
     for forgetter in 0..3 {
         holds(Bounds { forgetter, ..FIVE });
+        holds(Bounds { forgetter, keeps_old_process: true, ..FIVE });
     }
     holds(Bounds { restarters: &[0, 1], ..THREE });
     holds(Bounds { voters: 4, candidates: &[0, 1, 2], campaigns: 2, ..FIVE });

@@ -13,7 +13,7 @@ use braidstream_replication::NodeId;
 use stateright::{Model, Property};
 
 use super::tally::Ticket;
-use super::{DurableState, Recovery, RunId, Stamp, Tally, Verdict};
+use super::{DurableState, Recovery, Run, Runs, Tally, Verdict};
 
 /// A term and a candidate.
 type Ballot = (u8, u8);
@@ -38,6 +38,8 @@ struct Bounds {
     /// The nodes that may restart once with their disk intact.
     restarters: &'static [u8],
     holds_replies: bool,
+    /// The forgetter's earlier process goes on, and any call may reach either.
+    keeps_old_process: bool,
 }
 
 /// A part of the rule, to leave out.
@@ -47,8 +49,10 @@ enum Part {
     PromiseHighestBallot,
     VoteOnlyForNewLogs,
     CampaignOnlyWithNewLog,
-    StampAnsweredRuns,
-    StampOwnRun,
+    RecordAnsweredRuns,
+    SyncRuns,
+    ReplacedRunGivesNoReply,
+    ReplacedRunCountsNoReply,
     AbandonFormingMajority,
     DropEarlierReplies,
 }
@@ -69,12 +73,22 @@ enum Role {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Voter {
+    /// Also its index among the voters, unless it is an earlier process that goes on.
+    node: u8,
     promised: Ballot,
     log: Log,
     role: Role,
     recovery: Option<Recovery<Ballot, LogId>>,
-    stamp: Stamp,
+    /// `None` for a node's first.
+    own_run: Option<Run>,
+    runs: Runs,
     tally: Tally<Ballot>,
+}
+
+impl Voter {
+    fn is_replaced(&self) -> bool {
+        self.runs.get(self.node.into()) > self.own_run
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -84,7 +98,7 @@ struct Reply {
     ballot: Ballot,
     is_vote: bool,
     ticket: Ticket,
-    stamp: Stamp,
+    runs: Runs,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -143,21 +157,24 @@ impl Group {
     fn campaign(&self, state: &mut State, id: u8) -> Option<()> {
         let voter = &mut state.voters[usize::from(id)];
         self.allows(voter, &voter.log, Part::CampaignOnlyWithNewLog).then_some(())?;
-        voter.promised = (voter.promised.0 + 1, id);
-        voter.role = Role::Candidate(1 << id);
+        voter.promised = (voter.promised.0 + 1, voter.node);
+        voter.role = Role::Candidate(1 << voter.node);
         state.campaigns += 1;
         Some(())
     }
 
     /// Delivers a request. A refusal changes nothing that matters, and is left out.
     fn call(&self, state: &mut State, from: u8, to: u8) -> Option<Reply> {
-        let Voter { promised: ballot, log, role, tally, .. } = &state.voters[usize::from(from)];
-        let (ballot, log, ticket) = (*ballot, log.clone(), tally.ticket());
+        let Voter { promised: ballot, log, role, tally, runs, .. } =
+            &state.voters[usize::from(from)];
+        let (ballot, log, ticket, runs) = (*ballot, log.clone(), tally.ticket(), runs.clone());
         let is_vote = matches!(role, Role::Candidate(_));
         let callee = &mut state.voters[usize::from(to)];
+        callee.runs.merge(&runs);
         let is_log_new_enough = last_id(&log) >= last_id(&callee.log)
             && self.allows(callee, &log, Part::VoteOnlyForNewLogs);
         if callee.role == Role::Recovery
+            || callee.is_replaced() && self.has(Part::ReplacedRunGivesNoReply)
             || ballot < callee.promised
             || is_vote && !is_log_new_enough
         {
@@ -167,7 +184,14 @@ impl Group {
         if !is_vote {
             callee.log = log;
         }
-        Some(Reply { from: to, to: from, ballot, is_vote, ticket, stamp: callee.stamp.clone() })
+        Some(Reply {
+            from: callee.node,
+            to: from,
+            ballot,
+            is_vote,
+            ticket,
+            runs: callee.runs.clone(),
+        })
     }
 
     fn count(&self, state: &mut State, reply: Reply) {
@@ -179,7 +203,11 @@ impl Group {
         }
         let forming = voter.log.len() as u64 + u64::from(is_candidate);
         let is_settled = self.is_majority(nodes) || !self.has(Part::AbandonFormingMajority);
-        voter.tally.meet(&reply.stamp, if is_settled { forming } else { forming - 1 });
+        voter.runs.merge(&reply.runs);
+        if voter.is_replaced() && self.has(Part::ReplacedRunCountsNoReply) {
+            return;
+        }
+        voter.tally.meet(&reply.runs, if is_settled { forming } else { forming - 1 });
         let ticket =
             if self.has(Part::DropEarlierReplies) { reply.ticket } else { voter.tally.ticket() };
         if voter.tally.judge(reply.ballot, ticket, forming) != Verdict::Count {
@@ -189,7 +217,7 @@ impl Group {
         voter.role = if is_candidate { Role::Candidate(nodes) } else { Role::Leader(nodes) };
         if self.is_majority(nodes) && is_candidate {
             voter.log.push(reply.ballot);
-            voter.role = Role::Leader(1 << reply.to);
+            voter.role = Role::Leader(1 << voter.node);
             state.won.push((reply.ballot, voter.log.clone()));
         } else if self.is_majority(nodes) {
             state.committed.insert(last_id(&voter.log));
@@ -201,6 +229,9 @@ impl Group {
     fn restart(&self, state: &mut State, id: u8, disk: Disk) {
         state.restarted |= 1 << id;
         state.held.take_if(|reply| reply.to == id);
+        if self.bounds.keeps_old_process && disk != Disk::Intact {
+            state.voters.push(state.voters[usize::from(id)].clone());
+        }
         let voter = &mut state.voters[usize::from(id)];
         match disk {
             Disk::Intact => {}
@@ -211,14 +242,21 @@ impl Group {
         let is_heard = self.has(Part::Everything) && disk != Disk::Intact;
         voter.role = if is_heard { Role::Recovery } else { Role::Follower };
         voter.recovery = is_heard.then(|| Recovery::new(id.into(), self.durable_state(voter)));
-        voter.stamp = Stamp::new(if self.has(Part::StampOwnRun) { second_run(id) } else { 0 });
-        voter.tally = fresh_tally();
+        if disk != Disk::Intact || !self.has(Part::SyncRuns) {
+            voter.runs = Runs::default();
+        }
+        if is_heard {
+            let run = Run::after(None, 0);
+            (voter.own_run, voter.runs) = (Some(run), Runs::of(id.into(), run));
+        }
+        voter.tally = Tally::new();
     }
 
     fn hear(&self, state: &mut State, asker: u8, asked: u8) -> Option<()> {
+        let runs = state.voters[usize::from(asker)].runs.clone();
         let witness = &mut state.voters[usize::from(asked)];
-        if self.has(Part::StampAnsweredRuns) {
-            witness.stamp.add(second_run(asker), || unreachable!("the stamp has room"));
+        if self.has(Part::RecordAnsweredRuns) {
+            witness.runs.merge(&runs);
         }
         let answer = self.durable_state(witness);
         let voter = &mut state.voters[usize::from(asker)];
@@ -237,7 +275,7 @@ impl Group {
     fn calls(&self, state: &State, from: u8, actions: &mut Vec<Action>) {
         let voter = &state.voters[usize::from(from)];
         let (Role::Candidate(nodes) | Role::Leader(nodes)) = voter.role else { return };
-        for to in (0..self.bounds.voters).filter(|to| nodes & 1 << to == 0) {
+        for (to, _) in (0..).zip(&state.voters).filter(|(_, it)| nodes & 1 << it.node == 0) {
             actions.push(Action::Call { from, to, hold_reply: false });
             // Only a reply from a process that may yet die is worth holding.
             let may_die = to == self.bounds.forgetter && state.restarted & 1 << to == 0;
@@ -248,31 +286,22 @@ impl Group {
     }
 }
 
-/// All first runs share the id 0, which everyone has met.
-fn second_run(id: u8) -> RunId {
-    1 + RunId::from(id)
-}
-
-fn fresh_tally() -> Tally<Ballot> {
-    let mut tally = Tally::new();
-    tally.meet(&Stamp::new(0), 0);
-    tally
-}
-
 impl Model for Group {
     type State = State;
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let follower = Voter {
+        let follower = |node| Voter {
+            node,
             promised: FIRST_BALLOT,
             log: vec![FIRST_BALLOT],
             role: Role::Follower,
             recovery: None,
-            stamp: Stamp::new(0),
-            tally: fresh_tally(),
+            own_run: None,
+            runs: Runs::default(),
+            tally: Tally::new(),
         };
-        let mut voters = vec![follower; self.bounds.voters.into()];
+        let mut voters = Vec::from_iter((0..self.bounds.voters).map(follower));
         voters[0].log.push(FIRST_BALLOT);
         voters[0].role = Role::Leader(1);
         vec![State {
@@ -291,7 +320,7 @@ impl Model for Group {
         actions.extend(state.held.as_ref().map(|_| Action::ReleaseReply));
         for (id, voter) in (0..).zip(&state.voters) {
             self.calls(state, id, actions);
-            let may_campaign = candidates.contains(&id) && state.campaigns < campaigns;
+            let may_campaign = candidates.contains(&voter.node) && state.campaigns < campaigns;
             if may_campaign && voter.role != Role::Recovery {
                 actions.push(Action::Campaign(id));
             }

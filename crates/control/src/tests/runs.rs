@@ -1,0 +1,43 @@
+//! Rule F5, when another process claims a voter's place.
+
+use std::time::Duration;
+
+use braidstream_replication::NodeId;
+
+use super::cluster::{Cluster, PATIENCE, eventually};
+use crate::guard::{Run, Runs};
+use crate::wire::{Reply, Request};
+
+/// Tells `witness` of a newer run of `node`, as a process would that died just afterwards.
+fn claim(cluster: &Cluster, node: NodeId, witness: NodeId, timeout: Duration) -> Option<Run> {
+    let run = Run::after(cluster.control(node).node().runs.known().get(node), 0);
+    let request = Request::Recovery(Runs::of(node, run));
+    let reply = cluster.on(node, async |it| it.node().peers.call(witness, request, timeout).await);
+    matches!(reply, Ok(Reply::Recovery { .. })).then_some(run)
+}
+
+#[test]
+fn a_process_that_a_dead_one_has_outbid_goes_on_serving_and_votes_again() {
+    let mut cluster = Cluster::running(3);
+    let outbid = cluster.leader();
+    let [witness, third] = cluster.all_but(&[outbid])[..] else { unreachable!() };
+    let service = cluster.control(outbid).service();
+    let dead = claim(&cluster, outbid, witness, PATIENCE);
+    assert!(dead.is_some());
+    eventually("it has claimed the vote again", || {
+        let node = cluster.control(outbid).node();
+        (node.store.state().own_run > dead && node.voter.raft.get().is_some()).then_some(())
+    });
+    cluster.commit_something(outbid);
+    cluster.await_voters(&[0, 1, 2]);
+    cluster.kill(third);
+    cluster.commit_something(outbid);
+    assert!(!service.has_changed().unwrap());
+}
+
+#[test]
+fn a_voter_answers_a_new_run_only_once_its_disk_has_it() {
+    let cluster = Cluster::running(3);
+    let store = cluster.control(1).node().store.clone();
+    assert_eq!(store.stall(|| claim(&cluster, 0, 1, Duration::from_millis(100))), None);
+}
