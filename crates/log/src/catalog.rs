@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use braidstream_replication::PartitionId;
 
+use crate::intake::Arrived;
 use crate::manifest::{Manifest, Slot};
 use crate::store::Shared;
 
@@ -14,8 +15,8 @@ pub(crate) struct Catalog {
     pub manifest: Manifest,
     /// The length of each checkpoint file that the manifest names.
     pub files: BTreeMap<u64, u64>,
-    /// The same of those that it no longer names, but whose runs somebody still holds.
-    pub superseded: BTreeMap<u64, u64>,
+    /// The same of those that it does not name, but whose runs somebody holds.
+    superseded: BTreeMap<u64, u64>,
     /// It rises whenever a new merge may have become due.
     pub version: u64,
     pub largest_stack_bytes: u64,
@@ -37,6 +38,11 @@ impl Catalog {
     pub fn publish(&mut self, changed: &[PartitionId]) -> io::Result<()> {
         self.manifest.publish(&*self.shared.files.disk, &self.shared.files.options)?;
         changed.iter().for_each(|&partition| self.announce(partition));
+        let slots = &self.manifest.slots;
+        let is_replayed = |it: &Arrived| {
+            it.position.is_none_or(|at| at > slots[usize::from(it.partition)].imaged_at)
+        };
+        self.shared.state.lock().arrived.retain(is_replayed);
         self.review()
     }
 
@@ -47,6 +53,8 @@ impl Catalog {
     }
 
     fn review(&mut self) -> io::Result<()> {
+        self.files.append(&mut self.superseded);
+        self.files.extend(self.shared.state.lock().received_files.drain(..));
         let mut unnamed = self.files.clone();
         for layer in self.manifest.layers() {
             unnamed.remove(&layer.file);
@@ -68,6 +76,7 @@ impl Catalog {
     }
 
     pub fn retire_unpinned(&mut self) -> io::Result<()> {
+        self.superseded.extend(self.shared.state.lock().received_files.drain(..));
         let files = &self.shared.files;
         for (file, length) in self.superseded.extract_if(.., |&file, _| !files.is_pinned(file)) {
             files.retire(file, length)?;

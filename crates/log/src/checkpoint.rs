@@ -9,7 +9,6 @@ use braidstream_replication::PartitionId;
 use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 
-use crate::Error;
 use crate::catalog::Catalog;
 use crate::manifest::Manifest;
 use crate::merges::Merges;
@@ -17,6 +16,7 @@ use crate::rounds::Rounds;
 use crate::scrubber::Scrubber;
 use crate::space::Supply;
 use crate::store::Shared;
+use crate::{Error, Intake};
 
 /// Merges get one step in two, or in this many while memory or the log waits for a round.
 const HURRIED_STEPS_PER_MERGE: u64 = 4;
@@ -58,13 +58,16 @@ impl Checkpointer {
         self.scrubber.step(&self.shared, &self.rounds.catalog.manifest);
     }
 
+    /// Call it once.
+    pub fn intake(&self) -> Intake {
+        Intake::new(&self.shared)
+    }
+
     fn try_step(&mut self, shared: &Shared) -> io::Result<bool> {
         if shared.files.take_damage()? {
             self.announce_damage();
         }
-        if !self.rounds.catalog.superseded.is_empty() {
-            self.rounds.catalog.retire_unpinned()?;
-        }
+        self.rounds.catalog.retire_unpinned()?;
         let (supply, options) = (self.measure_space()?, &shared.files.options);
         let space = shared.state.lock().space;
         if supply != Supply::Plentiful {

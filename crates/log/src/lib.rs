@@ -4,7 +4,8 @@
 //!
 //! - a [`Store`], which takes batches and images from the link thread and never waits for the disk;
 //! - a [`Log`], which writes and syncs the batches;
-//! - a [`Checkpointer`], which writes the images and reclaims what they supersede.
+//! - a [`Checkpointer`], which writes the images, merges runs and reclaims what they supersede. Its
+//!   [`Intake`] writes the runs that peers send.
 //!
 //! A node hands the last two to [`Threads`]. A simulator steps them itself, over the `FakeDisk` of the `testing` feature.
 
@@ -19,6 +20,7 @@ mod folder;
 mod frame;
 mod fuzzing;
 mod image_file;
+mod intake;
 mod inventory;
 mod layer;
 mod load;
@@ -42,6 +44,7 @@ pub use error::Error;
 pub use fake::FakeDisk;
 pub use folder::{Folder, Identity};
 pub use fuzzing::{encode_frame, parse_segment};
+pub use intake::{Incoming, Inlet, Intake};
 pub use inventory::{FileStamp, Watch};
 pub use load::{Cause, Damage, LoadProgress, Loaded, Restore, load, load_with};
 pub use log::Log;

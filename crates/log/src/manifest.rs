@@ -49,6 +49,8 @@ pub(crate) struct Slot {
     pub runs: Vec<Arc<run::Run>>,
     /// About how much of them newer ones hide, once that has been estimated.
     pub garbage_bytes: OnceLock<u64>,
+    /// The position of its last image, if that was taken since the store was loaded.
+    pub imaged_at: Position,
 }
 
 impl Slot {

@@ -17,7 +17,7 @@ use crate::load::{Carried, Carry, Scope};
 use crate::manifest::{Mark, Slot};
 use crate::merges::Replacement;
 use crate::plan::plan_round;
-use crate::run::Run;
+use crate::run::{Footer, Run};
 use crate::space::Space;
 use crate::store::{Request, Shared, Supplied};
 use crate::{Disk, FileName, Options, Wanted};
@@ -230,7 +230,10 @@ impl Rounds {
             shared.disk_room.load(Relaxed) == 0 && self.idle_steps > IDLE_STEPS_WHEN_FULL;
         let makes_room = (shared.is_memory_short.load(Relaxed) || is_disk_full)
             && self.began_at < Some(shared.state.lock().synced);
-        is_log_long || has_shrunk || makes_room || self.is_owed
+        // A run that has arrived logs little too, and the files that it replaces wait for a round.
+        let last_arrival = shared.state.lock().arrived.last().and_then(|it| it.position);
+        let has_arrivals = last_arrival > self.began_at && self.idle_steps > IDLE_STEPS_WHEN_FULL;
+        is_log_long || has_arrivals || has_shrunk || makes_room || self.is_owed
     }
 
     /// Starts a round, or resumes the one that a restart interrupted.
@@ -240,10 +243,14 @@ impl Rounds {
         let Some(cut) = resumed.or(self.is_due(shared, head).then_some(head)) else { return false };
         // A resumed round does not repeat the images that it has published.
         let horizon = resumed.map_or(u64::MAX, |cut| cut.position);
+        let arrived = BTreeSet::from_iter(
+            shared.state.lock().arrived.iter().map(|it| usize::from(it.partition)),
+        );
         let wanted =
             plan_round(&self.catalog.manifest, &self.catalog.files, &self.options, |index| {
-                self.catalog.manifest.slots[index].position
-                    < horizon.min(shared.last_entry[index].load(Relaxed))
+                arrived.contains(&index)
+                    || self.catalog.manifest.slots[index].position
+                        < horizon.min(shared.last_entry[index].load(Relaxed))
             });
         (self.catalog.manifest.round_cut, self.outstanding) = (Some(cut), Some(wanted.len()));
         self.earlier_peak_bytes = self.peak_data_bytes.max(self.catalog.manifest.whole_bytes());
@@ -284,7 +291,7 @@ impl Rounds {
         match (self.current.take().expect("there is a layer"), carried) {
             ((_, Origin::Image(Supplied { request, image: Some(image), .. })), _)
                 if image.has_failed()
-                    || run.as_ref().is_some_and(|it| self.below(request, it).is_none()) =>
+                    || run.as_ref().is_some_and(|it| self.below(shared, request, it).is_none()) =>
             {
                 self.owe_whole.insert(request.wanted.partition);
                 self.current = Some((self.writer.end(), self.carry_to_cut(request)?));
@@ -315,13 +322,17 @@ impl Rounds {
     }
 
     /// What a new run lies on. `None` if the store does not have that.
-    fn below(&self, request: Request, run: &Run) -> Option<Slot> {
-        let (footer, slot) = (run.footer(), self.slot(request));
-        let top = slot.runs.last().map(|top| (top.footer().table_id, top.footer().seqno));
-        match footer.since {
-            0 => Some(Slot::default()),
-            since => (top == Some((footer.table_id, since))).then(|| slot.only_runs()),
+    fn below(&self, shared: &Shared, request: Request, run: &Run) -> Option<Slot> {
+        let (Footer { since, table_id, .. }, slot) = (run.footer(), self.slot(request));
+        let is_top = |top: &Run| (top.footer().table_id, top.footer().seqno) == (table_id, since);
+        if since == 0 {
+            return Some(Slot::default());
+        } else if slot.runs.last().is_some_and(|top| is_top(top)) {
+            return Some(slot.only_runs());
         }
+        let state = shared.state.lock();
+        let arrived = state.arrived.iter().map(|it| &it.run).find(|run| is_top(run))?;
+        Some(Slot::default().with(arrived.layer, Some(Arc::clone(arrived))))
     }
 
     fn finish_image(
@@ -333,14 +344,14 @@ impl Rounds {
         let Supplied { request, image, is_start, position, .. } = supplied;
         let mut slot = Slot { whole_bytes: layer.raw_bytes, ..Slot::default() };
         if let Some(run) = &run {
-            slot = self.below(request, run).expect("it was checked");
+            slot = self.below(shared, request, run).expect("it was checked");
             slot.whole_bytes = image.and_then(|it| it.whole_bytes()).unwrap_or(layer.raw_bytes);
         } else if let Some(delta) = image.filter(|image| image.is_delta()) {
             let below = self.slot(request);
             (slot.layers, slot.runs) = (below.layers.clone(), below.runs.clone());
             slot.whole_bytes = delta.whole_bytes().unwrap_or(below.whole_bytes);
         }
-        let slot = Slot { position, ..slot }.with(layer, run);
+        let slot = Slot { position, imaged_at: position, ..slot }.with(layer, run);
         if let Some(is_start) = is_start {
             self.owe_whole.insert(request.wanted.partition);
             let end = Mark { segment: shared.state.lock().head.segment + 1, position };

@@ -1,9 +1,9 @@
 //! The link thread's side of the store, and the state that it shares with the other two.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use braidstream_replication::PartitionId;
@@ -12,6 +12,7 @@ use parking_lot::{Condvar, Mutex};
 
 use crate::Position;
 use crate::files::Files;
+use crate::intake::{Arrived, Inlet, Transfer};
 use crate::manifest::Mark;
 use crate::run::Stack;
 use crate::space::Space;
@@ -60,6 +61,8 @@ pub struct Stats {
     /// The part of that which merges wrote.
     pub merge_written_bytes: u64,
     pub merges_done: u64,
+    /// What has been written of the runs that peers sent.
+    pub received_run_bytes: u64,
     /// How many runs the tables read from disk, and the most that one has.
     pub runs: u64,
     pub deepest_stack: u64,
@@ -147,6 +150,17 @@ pub(crate) struct State {
     pub damage: Vec<(PartitionId, u64)>,
     /// How long the log has ever been full, or memory short.
     pub full_time: Duration,
+    /// For the intake to take up, and for the link thread to look at again.
+    pub begun_transfers: Vec<Weak<Transfer>>,
+    pub advanced_transfers: VecDeque<Weak<Transfer>>,
+    /// A chunk has come since the intake's last step began.
+    pub has_chunks: bool,
+    /// The size of the files that the intake is writing.
+    pub arriving_bytes: u64,
+    /// The number and length of each that it has finished, until the catalog takes them.
+    pub received_files: Vec<(u64, u64)>,
+    /// Oldest first.
+    pub arrived: Vec<Arrived>,
     pub stopping: bool,
     pub stats: Stats,
 }
@@ -177,6 +191,7 @@ pub(crate) struct Shared {
     pub state: Mutex<State>,
     pub log_has_work: Condvar,
     pub checkpointer_has_work: Condvar,
+    pub intake_has_work: Condvar,
     pub queued_bytes: AtomicUsize,
     /// For each partition, where the last written batch with an entry for it ends.
     pub last_entry: Vec<AtomicU64>,
@@ -194,6 +209,7 @@ impl Shared {
             state: Mutex::new(state),
             log_has_work: Condvar::new(),
             checkpointer_has_work: Condvar::new(),
+            intake_has_work: Condvar::new(),
             queued_bytes: 0.into(),
             last_entry,
             data_bytes: 0.into(),
@@ -202,6 +218,11 @@ impl Shared {
             disk_room: 0.into(),
             failed: false.into(),
         }
+    }
+
+    pub fn wake_intake(&self) {
+        self.state.lock().has_chunks = true;
+        self.intake_has_work.notify_one();
     }
 
     /// Whether writes may be waiting for the round.
@@ -215,7 +236,10 @@ impl Shared {
         let log_bytes = state.closed_segments.values().chain(state.slack.values()).sum::<u64>()
             + state.head_bytes
             + state.free_segments.len() as u64 * self.files.options.segment_bytes;
-        let file_bytes = state.stats.checkpoint_bytes + state.open_file_bytes + spare_bytes;
+        let file_bytes = state.stats.checkpoint_bytes
+            + state.open_file_bytes
+            + state.arriving_bytes
+            + spare_bytes;
         state.space = Space { free, capacity: free + log_bytes + file_bytes };
         Ok(state.space)
     }
@@ -268,6 +292,8 @@ impl Store {
         self.shared.queued_bytes.fetch_add(batch.len(), Relaxed);
         let mut state = self.shared.state.lock();
         state.batches.push_back(Batch { bytes: batch, token });
+        let installed = state.arrived.iter_mut().rev().take_while(|it| it.position.is_none());
+        installed.for_each(|it| it.position = Some(self.appended));
         let spare = state.spare_buffers.pop();
         drop(state);
         self.shared.log_has_work.notify_one();
@@ -345,6 +371,20 @@ impl Store {
     /// See [`crate::SyncMark::origin`].
     pub fn origin(&self) -> u64 {
         self.origin
+    }
+
+    pub fn inlet(&self) -> Inlet {
+        Inlet(Arc::clone(&self.shared))
+    }
+
+    /// A partition whose [`Incoming`](crate::Incoming) run has got further, and whether all its
+    /// chunks were good.
+    pub fn poll_incoming(&mut self) -> Option<(PartitionId, bool)> {
+        let mut advanced =
+            std::iter::from_fn(|| self.shared.state.lock().advanced_transfers.pop_front());
+        let transfer =
+            advanced.find_map(|it| it.upgrade().filter(|it| !it.progress.lock().is_dropped))?;
+        Some((transfer.partition, !transfer.progress.lock().is_refused))
     }
 
     pub fn monitor(&self) -> Monitor {

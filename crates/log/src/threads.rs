@@ -1,4 +1,4 @@
-//! The two threads that drive the log and the checkpointer in a real node.
+//! The threads that drive the log, the checkpointer and the intake in a real node.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -9,7 +9,7 @@ use parking_lot::MutexGuard;
 
 use crate::pacer::{Pacer, bounding_bytes, braking_range, folder_limit, log_limit, log_pause};
 use crate::store::{Shared, State};
-use crate::{Cause, Checkpointer, Damage, Error, FileName, Log, Stats, SyncMark};
+use crate::{Cause, Checkpointer, Damage, Error, FileName, Intake, Log, Stats, SyncMark};
 
 /// How long a checkpointer with nothing to do sleeps, unless an image arrives.
 const IDLE_WAIT: Duration = Duration::from_millis(200);
@@ -28,7 +28,7 @@ pub enum Event {
     Synced(u64, SyncMark),
     /// Follows each group commit, with the time to compress, write and sync it.
     CommitTook(Duration),
-    /// [`crate::Store::wanted_image`] has a request, or [`crate::Store::poll_stack`] a stack.
+    /// [`crate::Store::wanted_image`] has a request, or one of the store's polls has news.
     ImageWanted,
     /// A run has a bad block. Its table is told by a stack.
     Damaged(Damage),
@@ -38,14 +38,14 @@ pub enum Event {
     Failed(Error),
 }
 
-/// The log and checkpoint threads. Dropping this commits what is queued and joins them.
+/// The store's threads. Dropping this commits what is queued and joins them.
 pub struct Threads {
     shared: Arc<Shared>,
     handles: Vec<JoinHandle<()>>,
 }
 
 impl Threads {
-    /// `notify` runs on both threads, and must not block.
+    /// `notify` runs on all the threads, and must not block.
     pub fn spawn(
         log: Log,
         checkpointer: Checkpointer,
@@ -54,6 +54,8 @@ impl Threads {
         let mut threads = Self { shared: Arc::clone(&log.shared), handles: Vec::new() };
         let notify: Notify = Arc::new(notify);
         threads.start("log", Arc::clone(&notify), |notify| run_log(log, notify))?;
+        let intake = checkpointer.intake();
+        threads.start("intake", Arc::clone(&notify), |notify| run_intake(intake, notify))?;
         threads.start("checkpoint", notify, |notify| run_checkpointer(checkpointer, notify))?;
         Ok(threads)
     }
@@ -75,6 +77,7 @@ impl Drop for Threads {
         self.shared.state.lock().stopping = true;
         self.shared.log_has_work.notify_one();
         self.shared.checkpointer_has_work.notify_one();
+        self.shared.wake_intake();
         for handle in self.handles.drain(..) {
             // The panic hook has already reported a thread that panicked.
             let _ = handle.join();
@@ -213,4 +216,17 @@ fn report(shared: &Shared, notify: &Notify) {
     if has_news {
         notify(Event::ImageWanted);
     }
+}
+
+fn run_intake(mut intake: Intake, notify: &Notify) -> Result<(), Error> {
+    let shared = Arc::clone(&intake.shared);
+    while !shared.has_failed() && !shared.state.lock().stopping {
+        if intake.step()? {
+            notify(Event::ImageWanted);
+        } else {
+            let is_idle = |state: &mut State| !state.has_chunks;
+            shared.intake_has_work.wait_while_for(&mut shared.state.lock(), is_idle, IDLE_WAIT);
+        }
+    }
+    Ok(())
 }

@@ -13,6 +13,7 @@ const DELETE: u8 = 0x05;
 const DURABLE: u8 = 0x06;
 const DELTA: u8 = 0x07;
 const CHECKPOINTED: u8 = 0x08;
+const RECEIPT: u8 = 0x09;
 
 /// One step in a copy's life, as the journal keeps it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,6 +35,9 @@ pub enum Entry<'a> {
     },
     /// Follows an image's snapshot: a later delta can start from here.
     Checkpointed,
+    /// Follows the end of a snapshot whose chunks the host has [kept](crate::State::keeps_chunk), and
+    /// says where. The host replays it.
+    Receipt(&'a [u8]),
 }
 
 impl<'a> Entry<'a> {
@@ -50,6 +54,7 @@ impl<'a> Entry<'a> {
             Self::Delta { since, to, ref history } => {
                 put(DELTA, Body(&[since, to], &history.to_bytes()));
             }
+            Self::Receipt(receipt) => put(RECEIPT, Body(&[], receipt)),
             Self::Checkpointed => put(CHECKPOINTED, Body(&[], &[])),
         }
     }
@@ -76,6 +81,11 @@ impl<'a> Entry<'a> {
         matches!(Entry::read(entry), Ok(Entry::Data(Data::SnapshotStart { .. })))
     }
 
+    #[inline]
+    pub fn receipt_in(entry: &[u8]) -> Option<&[u8]> {
+        entry.strip_prefix(&[RECEIPT])
+    }
+
     pub fn read(entry: &'a [u8]) -> Result<Self, Malformed> {
         let mut reader = Reader(entry);
         let entry = match reader.byte()? {
@@ -89,6 +99,7 @@ impl<'a> Entry<'a> {
                 let (since, to) = (reader.varint()?, reader.varint()?);
                 Self::Delta { since, to, history: History::read(&mut reader)? }
             }
+            RECEIPT => Self::Receipt(reader.rest()),
             CHECKPOINTED => Self::Checkpointed,
             kind => Self::Data(Data::read(kind, reader.rest())?),
         };

@@ -27,6 +27,7 @@ pub mod journal;
 mod link;
 mod log;
 mod outbound;
+mod overflow;
 mod pacer;
 pub mod prefetch;
 #[allow(missing_docs, reason = "it is part of `wire`")]
@@ -46,6 +47,7 @@ pub use codec::Malformed;
 pub use event::{Event, LinkError, LinkId, Side};
 pub use history::{Branch, History, HistoryId};
 pub use ids::{Epoch, FIRST_OBSERVER_ID, Incarnation, Millis, NodeId, PartitionId, Seqno};
+pub use overflow::DiskQueue;
 pub use record::Changes;
 pub use replicator::{
     Admission, Checkpoint, CopyStatus, Counters, Fullness, LinkStatus, Outcome, ReadTicket,

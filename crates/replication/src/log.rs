@@ -87,6 +87,7 @@ impl<S: State> Log<S> {
     pub fn is_ready_for(&self, data: &Data) -> bool {
         match (&self.arriving, data) {
             (Some(_), Data::SnapshotEnd) => self.has_absorbed(),
+            (Some(arriving), _) => self.state.has_room() && arriving.state.has_room(),
             _ => self.state.has_room(),
         }
     }
@@ -94,6 +95,11 @@ impl<S: State> Log<S> {
     /// Whether every chunk of the snapshot that is arriving, if one is, is known to be good.
     pub fn has_absorbed(&self) -> bool {
         self.arriving.as_ref().is_none_or(|arriving| arriving.state.has_absorbed())
+    }
+
+    /// See [`State::receipt`].
+    pub fn receipt(&self) -> Result<Option<Vec<u8>>, Malformed> {
+        self.arriving.as_ref().map_or(Ok(None), |arriving| arriving.state.receipt(arriving.to))
     }
 
     pub fn last(&self) -> Seqno {

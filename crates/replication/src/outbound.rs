@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use crate::credit::SendWindow;
 use crate::link::Link;
 use crate::log::Log;
+use crate::overflow::Overflow;
 use crate::sending::SendingSnapshot;
 use crate::tail::Tail;
 use crate::throttle::{Throttle, Totals};
@@ -15,6 +16,9 @@ use crate::{
 
 /// Samples kept of a lagging stream. Past this they are thinned out.
 const MAX_LAG_SAMPLES: usize = 32;
+/// A stream that needs less than this fraction of the retained records gets another snapshot in
+/// place of a file, so there are few files.
+const RETAINED_PER_OVERFLOW: usize = 8;
 
 /// How far a consumer whose state has failed is from its whole snapshot.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -47,6 +51,8 @@ pub(crate) struct Outbound<T> {
     /// The last snapshot, from when its end is sent until that is known to have arrived.
     pub unacknowledged: Option<Box<SendingSnapshot<T>>>,
     snapshots_started: u64,
+    /// The records that it needs next, if memory had no room for them.
+    overflow: Option<Box<Overflow>>,
     rebuild: Option<Rebuild>,
     /// A snapshot has begun since it was last in step.
     has_had_snapshot: bool,
@@ -73,6 +79,7 @@ impl<T: Snapshot> Outbound<T> {
             sending: None,
             unacknowledged: None,
             snapshots_started: 0,
+            overflow: None,
             rebuild: None,
             has_had_snapshot: false,
             throttle: None,
@@ -115,16 +122,86 @@ impl<T: Snapshot> Outbound<T> {
     /// The seqno after which this stream wants the tail kept. Records that were sent are kept
     /// until they are acknowledged, so that a reopened stream can resume from memory.
     pub fn needs_after(&self, base: Seqno) -> Option<Seqno> {
+        if let Some(overflow) = self.overflow() {
+            return (overflow.last() >= base).then_some(overflow.last());
+        }
         match &self.sending {
             Some(sending) => (sending.to >= base).then_some(sending.to),
             None => (!self.has_lost_its_place(base)).then_some(self.acked),
         }
     }
 
+    /// The seqno after which it is next sent records.
+    fn position(&self) -> Seqno {
+        self.sending.as_ref().map_or(self.sent, |sending| sending.to)
+    }
+
+    /// `None` once it is of no use, as when the snapshot that it follows has been given up.
+    #[inline]
+    fn overflow(&self) -> Option<&Overflow> {
+        self.overflow.as_deref().filter(|overflow| {
+            overflow.after == self.position() && (self.sending.is_some() || self.rebuild.is_none())
+        })
+    }
+
+    /// Whether it is being sent records from the disk, and so needs no snapshot.
+    pub fn is_replaying(&self) -> bool {
+        self.sending.is_none() && self.overflow().is_some()
+    }
+
+    /// The log's committed records are about to leave memory. If this is a copy that has had its
+    /// snapshot, those that it needs go to the disk.
+    pub fn overflow_from<S: State>(&mut self, log: &Log<S>, settings: &Settings, now: Millis) {
+        let is_catching_up = self.has_had_snapshot && self.peer < FIRST_OBSERVER_ID;
+        if !is_catching_up || self.needs_after(log.tail.base()).is_none() {
+            return;
+        }
+        if self.overflow().is_none() {
+            let needed_bytes = log.retained_bytes_after(self.position());
+            let is_worth_a_file = needed_bytes > settings.retained_bytes / RETAINED_PER_OVERFLOW;
+            let queue = is_worth_a_file.then(|| log.state.disk_queue()).flatten();
+            self.overflow = queue.map(|queue| Box::new(Overflow::new(queue, self.position(), now)));
+        }
+        self.overflow.iter_mut().for_each(|overflow| overflow.extend(log, settings.batch_bytes));
+    }
+
+    /// Gives up records on disk that cannot be read, or that the consumer does not take.
+    pub fn review_overflow(&mut self, settings: &Settings, now: Millis) {
+        if let (Some(overflow), Some(_)) = (&mut self.overflow, &self.sending) {
+            overflow.advanced_at = now;
+        }
+        let is_stuck =
+            |it: &Overflow| it.has_failed() || now - it.advanced_at > settings.stall_limit;
+        if self.overflow().is_none_or(|overflow| !overflow.is_empty() && is_stuck(overflow)) {
+            self.overflow = None;
+        }
+    }
+
+    /// Appends the next batch from the disk, or ends the replay if none is left. Returns its cost in
+    /// credit, or `None` if it has yet to be read.
+    pub fn put_replayed(
+        &mut self,
+        out: &mut Vec<u8>,
+        partition: PartitionId,
+        log_end: Seqno,
+        now: Millis,
+    ) -> Option<u64> {
+        self.overflow.take_if(|overflow| overflow.is_empty());
+        let Some(overflow) = &mut self.overflow else { return Some(0) };
+        let (records, commit) = overflow.pop(now)?;
+        let after = std::mem::replace(&mut self.sent, overflow.after);
+        let bytes =
+            put_data(out, partition, self.id, &Data::Changes { after, commit, records: &records });
+        (self.told_commit, self.step_target) = (self.told_commit.max(commit), log_end);
+        self.window.sent += bytes;
+        Some(bytes)
+    }
+
     /// Starts, judges or ends the slowing of its partition. An observer slows nobody.
     pub fn review_throttle(&mut self, tail: &Tail, settings: &Settings, now: Millis) {
         let totals = self.totals(tail);
-        let is_outrun = self.has_had_snapshot && self.needs_after(tail.base()).is_none();
+        let is_outrun = (self.has_had_snapshot && self.needs_after(tail.base()).is_none())
+            || self.overflow().is_some_and(|it| it.lost_bytes() > 2 * settings.retained_bytes);
         if self.is_in_step || self.peer >= FIRST_OBSERVER_ID {
             (self.has_had_snapshot, self.throttle) = (false, None);
         } else if let Some(throttle) = &mut self.throttle {
@@ -194,7 +271,11 @@ impl<T: Snapshot> Outbound<T> {
             // A consumer from before the remembered branches cannot be compared with this log.
             let is_comparable = self.told_commit > log.history().forgotten_up_to();
             let since = if is_comparable { self.told_commit } else { 0 };
-            let snapshot = log.state.snapshot(if self.rebuild.is_some() { 0 } else { since });
+            let since = if self.rebuild.is_some() { 0 } else { since };
+            let snapshot = match self.peer < FIRST_OBSERVER_ID {
+                true => log.state.snapshot_for_copy(since),
+                false => log.state.snapshot(since),
+            };
             let to = log.commit();
             Box::new(SendingSnapshot::new(snapshot, to, log.history().up_to(to), now))
         });

@@ -125,7 +125,7 @@ impl<S: State> Replay for StoredCopy<S> {
                 self.log.restart_at(seqno, history);
                 self.log.state.resume(seqno);
             }
-            Entry::Durable(..) => return Err(Malformed),
+            Entry::Durable(..) | Entry::Receipt(_) => return Err(Malformed),
             Entry::Delta { since, to, history } => self.log.begin_delta(since, to, history)?,
             Entry::Checkpointed => self.log.checkpointed = self.log.commit(),
         }

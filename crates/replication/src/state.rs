@@ -1,6 +1,6 @@
 //! The state machine that an embedder supplies.
 
-use crate::{Changes, Malformed, Seqno};
+use crate::{Changes, DiskQueue, Malformed, Seqno};
 
 /// The largest change that can be proposed.
 pub const MAX_CHANGE_BYTES: usize = 16 << 20;
@@ -36,6 +36,17 @@ pub trait State: Default + Send + 'static {
     /// Freezes what has changed after `since`, or everything if that is no longer known.
     fn snapshot(&self, since: Seqno) -> Self::Snapshot;
 
+    /// The same for another copy, which unlike an observer can take chunks that it
+    /// [keeps](Self::keeps_chunk).
+    fn snapshot_for_copy(&self, since: Seqno) -> Self::Snapshot {
+        self.snapshot(since)
+    }
+
+    /// Where committed records can wait for a copy that is catching up, once memory is full.
+    fn disk_queue(&self) -> Option<Box<dyn DiskQueue>> {
+        None
+    }
+
     /// An independent copy of the committed state, on which an arriving snapshot is assembled.
     fn fork(&self) -> Self;
 
@@ -44,6 +55,17 @@ pub trait State: Default + Send + 'static {
     /// A full snapshot is absorbed by the default state. A partial one is absorbed by a fork of a
     /// state that stood anywhere from the snapshot's start to its end.
     fn absorb(&mut self, chunk: &[u8]) -> Result<(), Malformed>;
+
+    /// Whether absorbing this chunk puts it on disk, so that it need not be journaled.
+    fn keeps_chunk(_chunk: &[u8]) -> bool {
+        false
+    }
+
+    /// Asked when its snapshot ends at `seqno`: what to journal in place of the chunks that it has
+    /// kept, if any. They must be synced. An error says that they are no whole snapshot.
+    fn receipt(&self, _seqno: Seqno) -> Result<Option<Vec<u8>>, Malformed> {
+        Ok(None)
+    }
 
     /// The same partition's state before any change.
     fn empty(&self) -> Self {

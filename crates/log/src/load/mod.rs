@@ -2,6 +2,7 @@
 
 mod carry;
 mod rebuild;
+mod receipts;
 mod segments;
 mod workers;
 
@@ -17,8 +18,10 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 pub(crate) use self::carry::{Carried, Carry, Scope};
+use self::receipts::WithReceipts;
 use self::segments::Extent;
 use crate::files::Files;
+use crate::intake::Arrived;
 use crate::log::add_segment;
 use crate::manifest::{Manifest, Mark, Run};
 use crate::run::Stack;
@@ -76,7 +79,10 @@ impl fmt::Display for Damage {
                 write!(f, "the log is missing or corrupt in or just after {name}")
             }
             Cause::File(name) => write!(f, "{name} is missing or corrupt"),
-            Cause::Refused => write!(f, "the log holds entries that cannot be replayed"),
+            Cause::Refused => write!(
+                f,
+                "the log holds entries that cannot be replayed, or names a file that is missing or corrupt"
+            ),
             Cause::Inconsistent => {
                 write!(f, "the log and the application's own files are of different ages")
             }
@@ -149,11 +155,19 @@ pub fn load_with<R: Restore, D: Disk>(
 ) -> Result<Loaded<R>, Error> {
     let disk: Arc<dyn Disk> = Arc::new(disk);
     let source = Source::survey(&disk, &options, progress)?;
+    let files = Arc::clone(&source.files);
+    let open = &|partition| WithReceipts {
+        copy: open(partition),
+        files: Some(Arc::clone(&files)),
+        arrived: Vec::new(),
+    };
     let (rebuilt, Extent { end, used_bytes }) = workers::rebuild_all(&source, threads, open)?;
+    // An error that says nothing about the data must not be recorded as damage.
+    files.take_damage()?;
     progress.done.store(progress.bytes_total(), Relaxed);
-    let Source { mut manifest, files, segments, checkpoints, .. } = source;
+    let Source { mut manifest, segments, checkpoints, .. } = source;
 
-    let (mut copies, mut last_entry) = (Vec::new(), Vec::new());
+    let (mut copies, mut last_entry, mut arrived) = (Vec::new(), Vec::new(), Vec::new());
     let mut damage = BTreeMap::<Cause, Vec<PartitionId>>::new();
     for (index, (mut rebuild, slot)) in rebuilt.into_iter().zip(&mut manifest.slots).enumerate() {
         rebuild.check_consistency();
@@ -161,7 +175,14 @@ pub fn load_with<R: Restore, D: Disk>(
             damage.entry(cause).or_default().push(index as PartitionId);
         }
         last_entry.push(AtomicU64::new(rebuild.last_entry));
-        copies.push(rebuild.finish(slot, end, || open(index as PartitionId)));
+        let (partition, position) = (index as PartitionId, Some(end));
+        let finished = rebuild.finish(slot, end, || open(partition));
+        arrived.extend(finished.arrived.into_iter().map(|run| Arrived {
+            partition,
+            run,
+            position,
+        }));
+        copies.push(finished.copy);
     }
     if !damage.is_empty() {
         // First, because the new run's segments would hide that the last ones are missing.
@@ -171,8 +192,11 @@ pub fn load_with<R: Restore, D: Disk>(
     let mut random = Xoshiro256PlusPlus::seed_from_u64(options.seed);
     let (run, state) = begin_run(&*disk, &mut manifest, &segments, end, random.random())?;
     manifest.publish(&*disk, &options)?;
-    let shared =
-        Arc::new(Shared::new(files, State { closed_segments: used_bytes, ..state }, last_entry));
+    let shared = Arc::new(Shared::new(
+        Arc::clone(&files),
+        State { closed_segments: used_bytes, arrived, ..state },
+        last_entry,
+    ));
     Ok(Loaded {
         copies,
         damage: damage

@@ -17,6 +17,7 @@ mod reader;
 mod stack;
 #[cfg(test)]
 mod tests;
+mod transfer;
 mod writer;
 
 use braidstream_replication::codec::Reader;
@@ -31,6 +32,8 @@ pub(crate) use self::merge::MergedRun;
 pub(crate) use self::reader::RunOpener;
 pub use self::reader::{BadBlock, Run};
 pub use self::stack::Stack;
+pub(crate) use self::transfer::Assembler;
+pub use self::transfer::{IsValid, Outgoing, is_transfer};
 pub use self::writer::RunWriter;
 use crate::compression::unpack;
 

@@ -213,6 +213,7 @@ impl<S: State> Replicator<S> {
         let copy = &mut self.copies[usize::from(partition)];
         let log = &mut copy.stored.log;
         let is_catch_up = log.last() < log_end || !matches!(data, Data::Changes { .. });
+        let receipt = if matches!(data, Data::SnapshotEnd) { log.receipt()? } else { None };
         let replaced = log.receive(&data, copy.stored.promised)?;
         if self.expected_observers > 0 {
             self.kept_bytes_since_sweep += wire_bytes as usize;
@@ -247,8 +248,11 @@ impl<S: State> Replicator<S> {
             }
             Data::Changes { .. } => copy.arrived = None,
         }
-        if !is_notice {
+        if !is_notice && !matches!(data, Data::SnapshotChunk(chunk) if S::keeps_chunk(chunk)) {
             self.journal.append(partition, &Entry::Data(data));
+        }
+        if let Some(receipt) = receipt {
+            self.journal.append(partition, &Entry::Receipt(&receipt));
         }
         self.retire(replaced);
         self.note_received(partition, !is_notice);

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 
 use super::Replicator;
+use crate::copy::Role;
 use crate::outbound::Outbound;
 use crate::{FIRST_OBSERVER_ID, LinkId, Millis, PartitionId, Seqno, State};
 
@@ -84,8 +85,13 @@ impl<S: State> Replicator<S> {
             let for_copies = if total <= self.settings.retained_bytes { after } else { Seqno::MAX };
             let for_observers = self.needed_by_observers(partition, awaits).map(|(_, after)| after);
             let kept_after = for_observers.fold(for_copies, Seqno::min);
-            let log = &mut self.copies[usize::from(partition)].stored.log;
-            log.trim(kept_after);
+            let copy = &mut self.copies[usize::from(partition)];
+            if let (Role::Active(active), true) = (&mut copy.role, kept_after > after) {
+                for stream in &mut active.streams {
+                    stream.overflow_from(&copy.stored.log, &self.settings, self.now);
+                }
+            }
+            copy.stored.log.trim(kept_after);
         }
     }
 

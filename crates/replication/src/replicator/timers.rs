@@ -133,6 +133,7 @@ impl<S: State> Replicator<S> {
                 let stalled_since = sending.stalled_since(self.links[&stream.link].read_at);
                 self.now - stalled_since > self.settings.stall_limit
             }));
+            stream.review_overflow(&self.settings, self.now);
             if stream.has_lost_its_place(copy.stored.log.tail.base()) && stream.fall_out_of_step() {
                 self.unreported.insert(partition);
             }

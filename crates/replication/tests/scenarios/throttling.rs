@@ -76,3 +76,37 @@ fn a_copy_that_hangs_while_it_is_waited_for_is_soon_given_up() {
 fn a_sick_copy_slows_nobody() {
     assert_eq!(write_beside_a_slow_copy(&mut with_node_2_behind(), 1_000, 5_000), 0);
 }
+
+/// Returns how many snapshots the copy took, and for how long the partition was throttled.
+fn catch_up_from_the_disk(disk_bytes: Option<usize>, period: u64) -> (usize, u64) {
+    let mut cluster = with_node_2_behind();
+    cluster.node(0).replicator.state_mut(0).disk_bytes = disk_bytes;
+    for key in 0..500 {
+        cluster.commit(0, &format!("cold{key}={}", "v".repeat(100)));
+    }
+    let mut throttled_for = 0;
+    while !cluster.progress(0).in_step.contains(&2) {
+        throttled_for += write_beside_a_slow_copy(&mut cluster, period, 1);
+        assert!(cluster.now < 30_000, "it never gets in step");
+    }
+    cluster.node(2).is_disk_stalled = false;
+    cluster.settle();
+    assert_eq!(cluster.text(2, 0), cluster.text(0, 0));
+    (cluster.count(0, 2, Message::SnapshotEnd), throttled_for)
+}
+
+#[test]
+fn a_copy_that_is_faster_than_the_writes_takes_one_snapshot_and_slows_nobody() {
+    assert!(catch_up_from_the_disk(None, 1).1 > 0, "memory would have been enough");
+    assert_eq!(catch_up_from_the_disk(Some(usize::MAX), 1), (1, 0));
+}
+
+#[test]
+fn a_copy_that_falls_further_behind_the_records_on_disk_is_waited_for() {
+    assert!(matches!(catch_up_from_the_disk(Some(usize::MAX), 5), (1, 1..)));
+}
+
+#[test]
+fn a_copy_gets_in_step_by_snapshots_if_the_disk_has_no_room_for_its_records() {
+    assert!(catch_up_from_the_disk(Some(3_000), 1).0 > 1);
+}

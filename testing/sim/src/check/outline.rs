@@ -70,7 +70,7 @@ impl Outline {
             Entry::Delta { to, history, .. } => {
                 self.arriving = Some(Box::new(Self::of(&history, to)));
             }
-            Entry::Damaged | Entry::Repaired | Entry::Checkpointed => {}
+            Entry::Damaged | Entry::Repaired | Entry::Checkpointed | Entry::Receipt(_) => {}
         }
         Ok(())
     }

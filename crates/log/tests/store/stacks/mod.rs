@@ -1,19 +1,22 @@
-//! Runs that stay on disk: merges, the scrubber and a disk that fills.
+//! Runs that stay on disk: merges, transfers, the scrubber and a disk that fills.
 
 mod model;
 
+use braidstream_log::run::IsValid;
 use braidstream_log::{Disk, FileName};
 use rand::RngExt;
 
 use self::model::{Change, Model, load_tiny, read};
 
 #[test]
-fn power_loss_before_any_disk_operation_of_a_merge_loses_nothing() {
+fn power_loss_before_any_disk_operation_of_a_merge_or_an_install_loses_nothing() {
     for changes in 0.. {
         let mut model = Model::new(1);
         model.disk.fail_after(Some(changes));
         if model.run(1_500).is_ok() {
-            return assert!(model.stats().merges_done >= 3);
+            return assert!(
+                model.stats().merges_done >= 3 && model.stats().received_run_bytes > 1_000
+            );
         }
         model.lose_power();
     }
@@ -108,4 +111,28 @@ fn rounds_and_merges_wait_while_another_program_has_filled_the_disk() {
     }
     assert!(model.stats().merges_done > 0);
     model.check();
+}
+
+#[test]
+fn a_run_that_is_not_whole_and_in_order_gets_no_receipt_and_leaves_no_file() {
+    let mut model = Model::new(1);
+    (0..300).for_each(|key| model.change(3 * key, false));
+    let (chunks, files) = (model.open.copies[0].chunks(), model.disk.list().unwrap());
+    let mut send = |order: &[usize], is_valid: IsValid, seqno| {
+        let incoming = model.open.store.inlet().begin(1, 0, is_valid);
+        order.iter().for_each(|&index| incoming.push(&chunks[index]));
+        while model.intake.step().unwrap() {}
+        let has_receipt = incoming.receipt(seqno).is_some();
+        drop(incoming);
+        model.intake.step().unwrap();
+        (has_receipt, model.disk.list().unwrap() == files)
+    };
+    for order in [&[0, 1, 2][..], &[0, 2, 1, 3, 4], &[0, 1, 1, 2, 3, 4]] {
+        assert_eq!(send(order, |_| true, 300), (false, true), "{order:?}");
+    }
+    let all = [0, 1, 2, 3, 4];
+    assert_eq!(send(&all, |entry| entry.seqno != 200, 300), (false, true));
+    assert!(!send(&[0, 1, 2, 3, 4, 4], |_| true, 300).0, "a chunk follows the last");
+    assert!(!send(&all, |_| true, 299).0, "it is newer than its snapshot");
+    assert!(send(&all, |_| true, 300).0);
 }

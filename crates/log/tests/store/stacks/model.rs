@@ -1,10 +1,11 @@
 //! Tables that keep only their unwritten changes, beside a plain map of what each should hold.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
-use braidstream_log::run::{Entry, Footer, Merge, Run, RunWriter, Stack};
+use braidstream_log::run::{Entry, Footer, Merge, Outgoing, Run, RunWriter, Stack};
 use braidstream_log::{
-    Error, FakeDisk, LoadProgress, Loaded, Offer, Options, Restore, Stats, load,
+    Error, FakeDisk, Incoming, Intake, LoadProgress, Loaded, Offer, Options, Restore, Stats, load,
 };
 use braidstream_replication::codec::{Reader, put_varint};
 use braidstream_replication::journal::{self, Image, Replay, put_entry};
@@ -60,6 +61,7 @@ impl Restore for Table {
     fn open_stack(&mut self, stack: Stack) -> Result<(), Malformed> {
         let Footer { table_id, seqno, .. } = stack.runs()[0].footer();
         (self.id, self.seqno, self.stack) = (table_id, seqno, stack);
+        self.unwritten.clear();
         Ok(())
     }
 }
@@ -99,12 +101,22 @@ impl Table {
     }
 
     pub fn contents(&self) -> Contents {
-        read(&[&[Run::in_memory(self.delta()).unwrap()], self.stack.runs()].concat())
+        read(&self.runs())
+    }
+
+    fn runs(&self) -> Vec<Arc<Run>> {
+        [&[Run::in_memory(self.delta()).unwrap()], self.stack.runs()].concat()
+    }
+
+    pub fn chunks(&self) -> Vec<Vec<u8>> {
+        let (mut outgoing, mut chunks) = (Outgoing::new(&self.runs(), 0), Vec::new());
+        while outgoing.next_chunk(chunks.push_mut(Vec::new()), 1).unwrap() {}
+        chunks
     }
 }
 
 /// Also checks that the runs' counts of rows add up, from which ranks are computed.
-pub fn read(runs: &[std::sync::Arc<Run>]) -> Contents {
+pub fn read(runs: &[Arc<Run>]) -> Contents {
     let mut rows = BTreeMap::<Vec<u8>, i64>::new();
     for run in runs.chunks(1).rev() {
         visit(run, |entry| match entry.subkey {
@@ -126,7 +138,7 @@ pub fn read(runs: &[std::sync::Arc<Run>]) -> Contents {
     contents
 }
 
-fn visit(runs: &[std::sync::Arc<Run>], mut visit: impl FnMut(Entry)) {
+fn visit(runs: &[Arc<Run>], mut visit: impl FnMut(Entry)) {
     let mut merge = Merge::new(runs, 0);
     while merge.peek().unwrap().map(&mut visit).is_some() {
         merge.advance();
@@ -146,6 +158,9 @@ pub struct Model {
     pub disk: FakeDisk,
     pub random: Xoshiro256PlusPlus,
     pub open: Loaded<Table>,
+    pub intake: Intake,
+    /// A copy of the last partition, on its way to replace the first.
+    arriving: Option<(Incoming, Contents)>,
     pub busy: Option<u16>,
     /// The state after the last synced batch, and after each later one.
     states: VecDeque<[Contents; PARTITIONS]>,
@@ -160,7 +175,16 @@ impl Model {
     pub fn new(seed: u64) -> Self {
         let (disk, random) = (FakeDisk::new(), Xoshiro256PlusPlus::seed_from_u64(seed));
         let (open, states) = (load_tiny(&disk, seed), [Default::default()].into());
-        Self { disk, random, open, busy: None, states, token: 0 }
+        Self {
+            disk,
+            random,
+            intake: open.checkpointer.intake(),
+            arriving: None,
+            open,
+            busy: None,
+            states,
+            token: 0,
+        }
     }
 
     pub fn stats(&self) -> Stats {
@@ -186,6 +210,28 @@ impl Model {
             table.replay(&entry).unwrap();
             put_entry(&mut batch, partition as u16, &entry);
         }
+        self.append_batch(batch, state);
+    }
+
+    /// Begins a transfer, or installs one that is complete.
+    fn transfer(&mut self) {
+        let Some((incoming, _)) = &self.arriving else {
+            let (incoming, source) =
+                (self.open.store.inlet().begin(0, 0, |_| true), &self.open.copies[PARTITIONS - 1]);
+            source.chunks().iter().for_each(|chunk| incoming.push(chunk));
+            self.arriving = Some((incoming, source.contents()));
+            return;
+        };
+        let Some(receipt) = incoming.receipt(Seqno::MAX) else { return };
+        let (mut state, mut batch) = (self.states.back().unwrap().clone(), Vec::new());
+        let (incoming, contents) = self.arriving.take().unwrap();
+        self.open.copies[0].open_stack(incoming.install()).unwrap();
+        journal::Entry::Receipt(&receipt).put_in_batch(&mut batch, 0);
+        state[0] = contents;
+        self.append_batch(batch, state);
+    }
+
+    fn append_batch(&mut self, batch: Vec<u8>, state: [Contents; PARTITIONS]) {
         self.token += 1;
         self.open.store.append(batch, self.token);
         self.states.push_back(state);
@@ -202,8 +248,11 @@ impl Model {
     fn supply(&mut self) -> bool {
         while let Some((partition, stack)) = self.open.store.poll_stack() {
             let table = &mut self.open.copies[usize::from(partition)];
-            table.unwritten.retain(|it| it.1.seqno > stack.runs()[0].footer().seqno);
-            table.stack = stack;
+            let Footer { table_id, seqno, .. } = stack.runs()[0].footer();
+            if table_id == table.id.max(1) {
+                table.unwritten.retain(|it| it.1.seqno > seqno);
+                table.stack = stack;
+            }
         }
         let Some(partition) = self.open.store.wanted_image().map(|it| it.partition) else {
             return false;
@@ -257,6 +306,8 @@ impl Model {
                 12..18 => _ = self.supply(),
                 18 => self.busy = Some(random.random_range(0..12)),
                 19 => self.open.store.set_memory_short(random.random()),
+                20 => self.transfer(),
+                21..24 => _ = self.intake.step()?,
                 _ => _ = self.open.checkpointer.step()?,
             }
         }
@@ -272,6 +323,7 @@ impl Model {
     pub fn lose_power(&mut self) {
         self.disk.power_loss(self.random.random());
         self.open = load_tiny(&self.disk, self.random.random());
+        (self.intake, self.arriving) = (self.open.checkpointer.intake(), None);
         assert_eq!(self.open.damage, []);
         self.check();
     }

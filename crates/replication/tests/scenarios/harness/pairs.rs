@@ -1,10 +1,10 @@
 //! A small state machine. The change `k=v` sets a key, and `k=` deletes it.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use braidstream_replication::codec::{Reader, put_varint};
-use braidstream_replication::{Malformed, Millis, Seqno, Snapshot, State};
+use braidstream_replication::{DiskQueue, Malformed, Millis, Seqno, Snapshot, State};
 
 thread_local! {
     /// The time of this test's cluster.
@@ -28,6 +28,28 @@ pub struct Pairs {
     pub is_installing: bool,
     /// How long its snapshots take to become ready, as if it were on another thread.
     pub freeze_time: Millis,
+    /// How many bytes of records a stream may put on disk.
+    pub disk_bytes: Option<usize>,
+}
+
+struct Queue {
+    batches: VecDeque<Vec<u8>>,
+    room: Option<usize>,
+}
+
+impl DiskQueue for Queue {
+    fn push(&mut self, bytes: &[u8]) {
+        self.room = self.room.and_then(|room| room.checked_sub(bytes.len()));
+        self.batches.extend(self.room.map(|_| bytes.to_vec()));
+    }
+
+    fn pop(&mut self) -> Option<Vec<u8>> {
+        self.batches.pop_front()
+    }
+
+    fn has_failed(&self) -> bool {
+        self.room.is_none()
+    }
 }
 
 impl Pairs {
@@ -64,6 +86,10 @@ impl State for Pairs {
     fn apply(&mut self, seqno: Seqno, change: &[u8]) {
         assert!(seqno > self.applied, "{seqno} is applied after {}", self.applied);
         self.put(seqno, change).unwrap();
+    }
+
+    fn disk_queue(&self) -> Option<Box<dyn DiskQueue>> {
+        Some(Box::new(Queue { batches: VecDeque::new(), room: Some(self.disk_bytes?) }))
     }
 
     fn snapshot(&self, since: Seqno) -> Frozen {

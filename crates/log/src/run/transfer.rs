@@ -1,0 +1,137 @@
+//! A whole copy on its way to another node, as one run.
+//!
+//! A chunk is `BSP`, whether it is the last, the run's seqno, purge point, number of keys and size
+//! once loaded, and then data blocks, each after its length. The receiver builds its own index and
+//! filters, so it need trust neither.
+
+use std::sync::Arc;
+
+use braidstream_replication::Malformed;
+use braidstream_replication::codec::{Reader, put_bytes, put_varint};
+
+use super::{BadBlock, Block, Entry, Footer, MergedRun, Run, RunWriter, is_data};
+
+const MAGIC: &[u8] = b"BSP";
+/// Bounds a chunk's time when few of the entries are sent.
+const MAX_ENTRIES_PER_CHUNK: usize = 16 << 10;
+
+/// Whether a snapshot's chunk is part of a run.
+pub fn is_transfer(chunk: &[u8]) -> bool {
+    chunk.starts_with(MAGIC)
+}
+
+/// Gives the chunks. It waits for the disk.
+pub struct Outgoing {
+    merged: MergedRun,
+    footer: Footer,
+    whole_bytes: u64,
+    has_entries: bool,
+}
+
+impl Outgoing {
+    /// Of all a copy's runs, newest first.
+    pub fn new(runs: &[Arc<Run>], whole_bytes: u64) -> Self {
+        let (merged, footer) = (MergedRun::new(runs, &[]), runs[0].footer());
+        Self { merged, footer, whole_bytes, has_entries: true }
+    }
+
+    /// Appends a chunk of about this size. Returns whether more follow.
+    pub fn next_chunk(&mut self, out: &mut Vec<u8>, bytes: usize) -> Result<bool, BadBlock> {
+        let (start, Footer { seqno, purged, key_count, .. }) = (out.len(), self.footer);
+        out.extend_from_slice(MAGIC);
+        [0, seqno, purged, key_count, self.whole_bytes].iter().for_each(|&it| put_varint(out, it));
+        for _ in 0..MAX_ENTRIES_PER_CHUNK {
+            match self.merged.writer.take_block() {
+                Some(block) if is_data(&block) => {
+                    put_bytes(out, &block);
+                    if out.len() - start >= bytes {
+                        break;
+                    }
+                }
+                Some(_) => {}
+                None if self.has_entries => self.has_entries = self.merged.step()?,
+                None => {
+                    out[start + MAGIC.len()] = 1;
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
+    }
+}
+
+/// Whether the table can read this entry.
+pub type IsValid = fn(Entry) -> bool;
+
+/// Checks the chunks, and turns them into the blocks of a run of this node's.
+pub(crate) struct Assembler {
+    pub writer: RunWriter,
+    pub whole_bytes: u64,
+    footer: Footer,
+    is_valid: IsValid,
+    /// The last entry's key and subkey, and whether rows may follow.
+    key: Option<Vec<u8>>,
+    subkey: Option<Vec<u8>>,
+    is_collection: bool,
+}
+
+impl Assembler {
+    /// `own` has the seed and the table's id. The rest of the footer comes from the first chunk.
+    pub fn new(first: &[u8], own: Footer, is_valid: IsValid) -> Result<Self, Malformed> {
+        let ([_, seqno, purged, key_count, whole_bytes], _) = split(first)?;
+        // Sums of them must not overflow.
+        if purged > seqno || key_count.max(whole_bytes) >= 1 << 46 {
+            return Err(Malformed);
+        }
+        let footer = Footer { since: 0, seqno, purged, key_count, ..own };
+        let (writer, key, subkey) = (RunWriter::new(footer), None, None);
+        Ok(Self { writer, whole_bytes, footer, is_valid, key, subkey, is_collection: false })
+    }
+
+    /// Returns whether it was the last.
+    pub fn take(&mut self, chunk: &[u8]) -> Result<bool, Malformed> {
+        let (([is_last, ..], mut blocks), mut buffer) = (split(chunk)?, Vec::new());
+        while !blocks.is_empty() {
+            match Block::read(blocks.bytes()?, &mut buffer)? {
+                Block::Data(entries) => entries.try_for_each(|entry| self.push(entry))?,
+                _ => return Err(Malformed),
+            }
+        }
+        if is_last == 1 {
+            self.writer.finish();
+        }
+        Ok(is_last == 1)
+    }
+
+    #[inline]
+    fn push(&mut self, entry: Entry) -> Result<(), Malformed> {
+        let is_in_place = match entry.subkey {
+            None => self.key.as_deref() < Some(entry.key) && entry.generation().is_some(),
+            subkey => {
+                self.is_collection
+                    && self.key.as_deref() == Some(entry.key)
+                    && self.subkey.as_deref() < subkey
+            }
+        };
+        let is_in_range = (1..=self.footer.seqno).contains(&entry.seqno);
+        if !is_in_place || !is_in_range || entry.existed || !(self.is_valid)(entry) {
+            return Err(Malformed);
+        }
+        if let Some(subkey) = entry.subkey {
+            subkey.clone_into(self.subkey.get_or_insert_default());
+        } else {
+            entry.key.clone_into(self.key.get_or_insert_default());
+            (self.subkey, self.is_collection) = (None, entry.split_head().is_some());
+        }
+        self.writer.push(&entry);
+        Ok(())
+    }
+}
+
+fn split(chunk: &[u8]) -> Result<([u64; 5], Reader<'_>), Malformed> {
+    let (mut numbers, mut reader) = ([0; 5], Reader(chunk.strip_prefix(MAGIC).ok_or(Malformed)?));
+    for number in &mut numbers {
+        *number = reader.varint()?;
+    }
+    Ok((numbers, reader))
+}
