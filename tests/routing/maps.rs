@@ -34,7 +34,6 @@ fn a_node_that_has_lost_only_its_control_connections_sends_its_clients_away() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_node_whose_links_return_without_its_control_connections_gives_out_no_old_map() {
     let lab = Setup::nodes(3).shim_and_proxies().start();
     let [mut cut_off, mut other] = [0, 1]
@@ -53,8 +52,14 @@ fn a_node_whose_links_return_without_its_control_connections_gives_out_no_old_ma
         status().is_ok_and(|it| it.links.iter().all(|link| link.streams_out == 0))
     });
     lab.network.heal_where(|path| path.plane == Plane::Link);
-    until("it gives out a map", || !is_refusal(&cut_off.call("cluster slots")));
-    assert_eq!(cut_off.call("cluster slots"), other.call("cluster slots"), "known bug: it is old");
+    let mut linked_at = None;
+    until("its links have been back for a while", || {
+        assert!(is_refusal(&cut_off.call("cluster slots")), "its map is old");
+        let is_linked = status().is_ok_and(|it| it.links.len() == 2);
+        is_linked && linked_at.get_or_insert_with(Instant::now).elapsed() > Duration::from_secs(2)
+    });
+    lab.network.heal();
+    until("it gives out the map", || cut_off.call("cluster slots") == other.call("cluster slots"));
 }
 
 fn check_that_clients_are_sent_away(planes: &[Plane]) {

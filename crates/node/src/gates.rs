@@ -19,9 +19,6 @@ use crate::stalls::{Progress, Stalls};
 use crate::waiters::Waiters;
 use crate::{Settings, Table};
 
-/// Clients stay through a shorter lack of members, since leaving costs them their connections.
-const CUT_OFF_AFTER: Millis = 1_000;
-
 pub(crate) struct Gates {
     node: NodeId,
     settings: Settings,
@@ -31,13 +28,8 @@ pub(crate) struct Gates {
     stalls: Stalls,
     /// The nodes that no commit or election can count on now. This one may be among them.
     gone: BTreeSet<NodeId>,
-    /// Since when so many members are gone that no question about the time is on its way to an
-    /// answer (rule H3).
-    lacks_members_since: Option<Millis>,
-    /// The peers that have left this node's streams for a newer map, each with since when.
-    ahead: BTreeMap<NodeId, Millis>,
-    /// That map has had time to arrive.
-    is_left_behind: bool,
+    /// So many members are gone that no question about the time is on its way to an answer (rule H3).
+    lacks_members: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -58,6 +50,7 @@ pub(crate) struct Review<'a, T: Table> {
     pub outbox: &'a SharedOutbox<T>,
     pub waiters: &'a Waiters,
     pub map: &'a Map,
+    pub is_cut_off: bool,
     pub now: Millis,
 }
 
@@ -78,9 +71,7 @@ impl Gates {
             unreachable: BTreeMap::new(),
             stalls: Stalls::default(),
             gone: BTreeSet::new(),
-            lacks_members_since: None,
-            ahead: BTreeMap::new(),
-            is_left_behind: false,
+            lacks_members: false,
         }
     }
 
@@ -90,22 +81,12 @@ impl Gates {
     }
 
     pub fn lacks_members(&self) -> bool {
-        self.lacks_members_since.is_some()
+        self.lacks_members
     }
 
-    /// The members with no link, once they have had time to go on without this node. Or those that
-    /// have gone on, once their map has had time to arrive.
-    pub fn cut_off_from(&self, now: Millis) -> impl Iterator<Item = NodeId> {
-        let is_cut_off = self.lacks_members_since.is_some_and(|since| now >= since + CUT_OFF_AFTER);
-        let ahead = self.ahead.keys().filter(|_| self.is_left_behind);
-        self.unreachable.keys().filter(move |_| is_cut_off).chain(ahead).copied()
-    }
-
-    /// Returns whether every gate needs a review.
-    pub fn note_ahead(&mut self, peers: impl Iterator<Item = NodeId>, now: Millis) -> bool {
-        self.ahead = peers.map(|id| (id, self.ahead.get(&id).copied().unwrap_or(now))).collect();
-        let is_left_behind = self.ahead.values().any(|since| now >= since + CUT_OFF_AFTER);
-        std::mem::replace(&mut self.is_left_behind, is_left_behind) != is_left_behind
+    /// The members with no link, if they are enough to go on without this node.
+    pub fn missing_majority(&self) -> impl Iterator<Item = NodeId> {
+        self.unreachable.keys().copied().filter(|_| self.lacks_members)
     }
 
     pub fn end_tenure(&mut self, partition: PartitionId, tenure: Tenure) {
@@ -139,9 +120,8 @@ impl Gates {
         let lacks_members = !map.most_members(|id| !gone.contains(&id));
         // These still answer questions.
         gone.extend(self.stalls.review(reachable, self.settings.stuck_after, now));
-        let has_changed = (&gone, lacks_members) != (&self.gone, self.lacks_members());
-        self.gone = gone;
-        self.lacks_members_since = lacks_members.then(|| self.lacks_members_since.unwrap_or(now));
+        let has_changed = (&gone, lacks_members) != (&self.gone, self.lacks_members);
+        (self.gone, self.lacks_members) = (gone, lacks_members);
         has_changed
     }
 
@@ -159,11 +139,11 @@ impl Gates {
     /// Call it whenever the partition may have stopped taking prepares, before any further result
     /// is taken, and soon after anything else about it has changed.
     pub fn review<T: Table>(&mut self, partition: PartitionId, review: Review<T>) {
-        let Review { replicator, outbox, waiters, map, now } = review;
+        let Review { replicator, outbox, waiters, map, is_cut_off, now } = review;
         let assignment = replicator.assignment(partition);
         let is_stuck = self.lacks_members()
             || map.partition(partition).is_some_and(|it| it.is_stopped)
-            || self.is_left_behind
+            || (is_cut_off && !replicator.streams_to_majority(partition))
             || self.lacks_majority(&assignment.copies)
             || self.lacks_majority(&assignment.next_copies);
         let entry = &mut self.entries[usize::from(partition)];

@@ -15,6 +15,7 @@ mod application;
 mod arrival;
 mod frozen;
 mod gates;
+mod isolation;
 mod memory;
 mod messages;
 mod meter;

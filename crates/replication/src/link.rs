@@ -72,6 +72,9 @@ pub(crate) struct Link {
     /// What the peer was last told of this node's memory, and what it last said of its own.
     pub announced_fullness: Fullness,
     pub peer_fullness: Fullness,
+    /// The same for the versions of their maps.
+    pub announced_map_version: Option<u64>,
+    pub peer_map_version: Option<u64>,
     /// These have yet to leave.
     pub time_question: Option<TimeQuestion>,
     pub time_answer: Option<TimeAnswer>,
@@ -120,6 +123,8 @@ impl Link {
             read_at: 0,
             announced_fullness: Fullness::HasRoom,
             peer_fullness: Fullness::HasRoom,
+            announced_map_version: None,
+            peer_map_version: None,
             time_question: None,
             time_answer: None,
             heard_times: [None; 3],

@@ -84,6 +84,20 @@ fn no_request_waits_for_an_election_that_cannot_succeed() {
 }
 
 #[test]
+fn a_node_that_gets_no_maps_sends_its_clients_away_whether_or_not_its_links_return() {
+    for without_links in [0, 2_500, 3_500, DURATION] {
+        let scenario = Scenario::new(3, 6)
+            .fault(FAULT_AT, Fault::Isolation, 0, without_links)
+            .fault(FAULT_AT, Fault::ControlCut, 0, DURATION);
+        for outcome in outcomes(scenario) {
+            assert!(outcome.cut_off.keys().eq([&0]));
+            let time = &outcome.cut_off[&0];
+            assert!(time.start < FAULT_AT + 3_000 && time.end == DURATION, "{without_links}");
+        }
+    }
+}
+
+#[test]
 fn a_node_with_a_hung_or_slow_disk_is_relieved_with_no_long_gap() {
     let hung = eight_busy_nodes().fault(FAULT_AT, Fault::HungSyncs, 0, DURATION);
     let slow = eight_busy_nodes().rates(FAULT_AT, 0, Rates { disk: 8 << 10, ..Rates::UNLIMITED });

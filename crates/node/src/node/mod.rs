@@ -15,6 +15,7 @@ use braidstream_replication::{
 };
 
 use crate::gates::{Gates, Review};
+use crate::isolation::Isolation;
 use crate::memory::{Memory, Supply};
 use crate::messages::{Order, Pressure, Task};
 use crate::meter::Meter;
@@ -93,6 +94,7 @@ pub struct Node<T: Table> {
     outbox: SharedOutbox<T>,
     usage: Vec<Usage>,
     gates: Gates,
+    isolation: Isolation,
     /// The partitions whose shards were last told to hold writes.
     throttled: BTreeSet<PartitionId>,
     tombstones: Tombstones,
@@ -143,6 +145,7 @@ impl<T: Table> Node<T> {
             outbox: ShardOutbox::new(identity, settings),
             usage: vec![Usage::default(); settings.shards],
             gates: Gates::new(identity.node, identity.partitions, settings),
+            isolation: Isolation::default(),
             throttled: BTreeSet::new(),
             tombstones: Tombstones::new(identity.partitions, now),
             memory: Memory::new(settings.memory_limit_bytes),
@@ -270,8 +273,8 @@ impl<T: Table> Node<T> {
     fn review_gate(&mut self, partition: PartitionId) {
         self.replicator.apply(partition);
         let (replicator, outbox, now) = (&self.replicator, &self.outbox, self.now);
-        let (waiters, map) = (&self.waiters, &self.map);
-        self.gates.review(partition, Review { replicator, outbox, waiters, map, now });
+        let (waiters, map, is_cut_off) = (&self.waiters, &self.map, self.isolation.is_cut_off());
+        self.gates.review(partition, Review { replicator, outbox, waiters, map, is_cut_off, now });
     }
 
     fn review_throttles(&mut self) {
@@ -352,6 +355,15 @@ impl<T: Table> Node<T> {
         unreliable.map(|member| member.info.id).collect()
     }
 
+    /// Returns whether every gate needs a review.
+    fn review_isolation(&mut self) -> bool {
+        let version = self.map.version();
+        self.replicator.announce_map_version(version, |peer| !self.map.is_alive(peer));
+        let may_be_ahead =
+            self.gates.missing_majority().chain(self.replicator.peers_ahead_of(version));
+        self.isolation.review(version, may_be_ahead.collect(), self.now)
+    }
+
     /// Reports the vitals, which also proves to the control plane that this thread is running.
     fn do_upkeep(&mut self, host: &mut impl Host<T>) {
         let (now, settings) = (self.now, self.settings);
@@ -365,11 +377,8 @@ impl<T: Table> Node<T> {
         let peers = links.iter().map(|it| (it.peer, it.credit_spent, it.credit_returned));
         let reachable = peers.chain([(self.identity.node, self.last_issued, self.last_counted)]);
         let reachable = reachable.map(|(node, given, synced)| Progress { node, given, synced });
-        // While any stream is left, some clients are still served here.
-        let is_deserted = links.iter().all(|link| link.outbound_streams == 0);
-        let ahead = self.replicator.peers_ahead().filter(|_| is_deserted);
-        let has_changed = self.gates.note_ahead(ahead, now);
-        if self.gates.note_reachable(&Vec::from_iter(reachable), &self.map, now) || has_changed {
+        let has_changed = self.gates.note_reachable(&Vec::from_iter(reachable), &self.map, now);
+        if self.review_isolation() || has_changed {
             (0..self.identity.partitions).for_each(|index| self.review_gate(index as PartitionId));
         }
         self.replicator.set_unreliable(self.unreliable_nodes());
@@ -447,7 +456,7 @@ impl<T: Table> Node<T> {
 
     /// If this node's map may be stale, the members that may have a newer one. Else none.
     pub fn cut_off_from(&self) -> impl Iterator<Item = NodeId> {
-        self.gates.cut_off_from(self.now)
+        self.isolation.cut_off_from().iter().copied()
     }
 
     pub fn clock_status(&self, clocks: Clocks) -> ClockStatus {

@@ -63,6 +63,15 @@ impl<S: State> Replicator<S> {
         self.copy(partition).takes_prepares()
     }
 
+    /// Whether this is the active, and has streams to enough copies to commit.
+    pub fn streams_to_majority(&self, partition: PartitionId) -> bool {
+        let copy = self.copy(partition);
+        copy.active().is_some_and(|active| {
+            let follows = |node| node == self.identity.node || active.stream_to(node).is_some();
+            copy.assignment.majority_value(|node| follows(node).into()) > 0
+        })
+    }
+
     /// The partitions whose writes should wait for now, so that a copy can catch up (rule D1).
     pub fn throttled(&self) -> impl Iterator<Item = PartitionId> {
         self.outrun.iter().copied().filter(|&partition| {

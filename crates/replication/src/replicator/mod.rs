@@ -7,6 +7,7 @@ mod fullness;
 mod inspect;
 mod journaling;
 mod links;
+mod map_versions;
 mod offers;
 mod producer;
 mod rebuild;
@@ -65,8 +66,6 @@ pub struct Replicator<S: State> {
 
     links: BTreeMap<LinkId, Link>,
     peers: BTreeMap<NodeId, Peer>,
-    /// The members that have closed a stream for a newer epoch, since an assignment last changed.
-    peers_ahead: BTreeSet<NodeId>,
     /// The most observers that were linked at a time lately, and when that many last were.
     expected_observers: usize,
     observers_seen_at: Millis,
@@ -125,7 +124,6 @@ impl<S: State> Replicator<S> {
             journal: Journal::default(),
             links: BTreeMap::new(),
             peers: BTreeMap::new(),
-            peers_ahead: BTreeSet::new(),
             expected_observers: 0,
             observers_seen_at: now,
             aging: Default::default(),

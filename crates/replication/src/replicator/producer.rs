@@ -28,7 +28,6 @@ impl<S: State> Replicator<S> {
         if usize::from(partition) >= self.copies.len() {
             return;
         }
-        let is_for_epoch = matches!(message, Ok(ToProducer::Close(EndReason::EpochChanged)));
         let result = match message {
             Ok(ToProducer::Ack { synced, credit }) => {
                 self.handle_ack(link, partition, id, synced, credit)
@@ -40,13 +39,7 @@ impl<S: State> Replicator<S> {
         };
         // If the stream has ended already, this matches nothing, and the message is dropped.
         if let Err(reason) = result {
-            let mut peer = None;
-            self.end_outbound_where(partition, reason, |stream| {
-                let is_it = stream.link == link && stream.id == id;
-                peer = peer.or(is_it.then_some(stream.peer));
-                is_it
-            });
-            self.peers_ahead.extend(peer.filter(|&it| is_for_epoch && it < FIRST_OBSERVER_ID));
+            self.end_outbound_where(partition, reason, |it| it.link == link && it.id == id);
         }
     }
 

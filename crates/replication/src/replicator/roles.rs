@@ -7,8 +7,8 @@ use crate::entry::Entry;
 use crate::record::Record;
 use crate::wire::EndReason;
 use crate::{
-    Appointment, Assignment, Epoch, Event, FIRST_OBSERVER_ID, HistoryId, NodeId, PartitionId,
-    Report, State, StoredCopy,
+    Appointment, Assignment, Epoch, Event, FIRST_OBSERVER_ID, HistoryId, PartitionId, Report,
+    State, StoredCopy,
 };
 
 impl<S: State> Replicator<S> {
@@ -22,15 +22,9 @@ impl<S: State> Replicator<S> {
         let is_new_handover = copy.assignment.handover_to != assignment.handover_to;
         copy.assignment.clone_from(assignment);
         copy.failures = 0;
-        self.peers_ahead.clear();
         if self.is_loaded {
             self.follow_assignment(partition, is_new_handover);
         }
-    }
-
-    /// The members that have shown a newer map than the one that the assignments came from.
-    pub fn peers_ahead(&self) -> impl Iterator<Item = NodeId> {
-        self.peers_ahead.iter().copied()
     }
 
     /// Ends loading, with one copy for each partition, in order. All of them are unproven.

@@ -18,6 +18,7 @@ const TAKES_FRAGMENTS: u8 = 0x07;
 const READING: u8 = 0x08;
 const TIME_BOUND: u8 = 0x09;
 const OFFER: u8 = 0x0a;
+const MAP_VERSION: u8 = 0x0b;
 const OPEN: u8 = 0x10;
 const ACK: u8 = 0x11;
 const CLOSE: u8 = 0x12;
@@ -91,6 +92,8 @@ pub enum LinkMessage {
     /// Raises the link's credit limit.
     Credit(u64),
     Memory(Fullness),
+    /// The version of the sender's cluster map.
+    MapVersion(u64),
     Time(TimeMessage),
     /// The sender can put [fragments](super::Fragment) together.
     TakesFragments,
@@ -176,6 +179,7 @@ impl LinkMessage {
             Self::Offer(Offer { partition, stream, bytes, is_needed }) => {
                 put(OFFER, &[partition.into(), stream, bytes, is_needed.into()], &[]);
             }
+            Self::MapVersion(version) => put(MAP_VERSION, &[version], &[]),
             Self::Memory(fullness) => put(MEMORY, &[fullness as u64], &[]),
             Self::Time(TimeMessage::Question(TimeQuestion { round, asked_at })) => {
                 put(TIME_QUESTION, &[round, asked_at], &[]);
@@ -224,6 +228,7 @@ impl LinkMessage {
                 bytes: reader.varint()?,
                 is_needed: reader.varint()? > 0,
             }),
+            MAP_VERSION => Self::MapVersion(reader.varint()?),
             MEMORY => Self::Memory(match reader.varint()? {
                 0 => Fullness::HasRoom,
                 1 => Fullness::MakingRoom,

@@ -134,6 +134,10 @@ impl Scenario {
             connections.iter_mut().try_for_each(|it| it.send_if_due(world))?;
             world.run_for(1)?;
             outcome.note_map(&world.control.map, time);
+            let nodes = world.machines.iter().filter_map(|machine| machine.node());
+            for node in nodes.filter(|node| node.cut_off_from().next().is_some()) {
+                outcome.note_cut_off(node.identity().node, time);
+            }
         }
         outcome.elections = world.coverage.total(Reached::Elections) - first_elections;
         outcome.handovers = world.coverage.total(Reached::Handovers);

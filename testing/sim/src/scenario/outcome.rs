@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 
 use braidstream_cluster::{Map, SlowCause};
 use braidstream_node::Refusal;
@@ -22,6 +23,8 @@ pub struct Outcome {
     pub called_slow: BTreeMap<NodeId, (Millis, SlowCause)>,
     /// When each node first had no active left.
     pub relieved_at: BTreeMap<NodeId, Millis>,
+    /// For each node that sent its clients away, the last unbroken time in which it did.
+    pub cut_off: BTreeMap<NodeId, Range<Millis>>,
 }
 
 /// The requests of one load.
@@ -62,6 +65,11 @@ impl Outcome {
                 self.relieved_at.entry(node).or_insert(time);
             }
         }
+    }
+
+    pub(super) fn note_cut_off(&mut self, node: NodeId, time: Millis) {
+        let start = self.cut_off.get(&node).filter(|it| it.end == time).map_or(time, |it| it.start);
+        self.cut_off.insert(node, start..time + 1);
     }
 
     pub(super) fn note_traffic(

@@ -1,0 +1,25 @@
+//! Nodes tell each other how new their maps are, so that one which gets no maps finds that out.
+
+use super::Replicator;
+use crate::wire::LinkMessage;
+use crate::{NodeId, State};
+
+impl<S: State> Replicator<S> {
+    /// Tells each new link's peer the version, and again whenever it changes if the peer `is_down`.
+    pub fn announce_map_version(&mut self, version: u64, is_down: impl Fn(NodeId) -> bool) {
+        for link in self.links.values_mut().filter(|link| !link.is_observer()) {
+            let Some(peer) = link.peer_node() else { continue };
+            if link.announced_map_version.is_none_or(|told| told < version && is_down(peer)) {
+                link.announced_map_version = Some(version);
+                LinkMessage::MapVersion(version).put(&mut link.control);
+            }
+        }
+    }
+
+    /// The peers whose maps are newer than `version`, or may be, since their links have just begun.
+    pub fn peers_ahead_of(&self, version: u64) -> impl Iterator<Item = NodeId> {
+        let links = self.links.values().filter(|link| !link.is_observer());
+        let ahead = links.filter(move |link| link.peer_map_version.is_none_or(|it| it > version));
+        ahead.filter_map(|link| link.peer_node())
+    }
+}
