@@ -103,9 +103,6 @@ impl ClientPort for Port {
 
     fn set_cut_off_from(&self, members: &[u32]) {
         *self.shared.cut_off_from() = members.to_vec();
-        if !members.is_empty() && std::env::var("CUT_SUBSCRIBERS").is_ok_and(|it| it != "stay") {
-            crate::pubsub::courier::drop_subscribers();
-        }
     }
 
     fn note_removed(&self) {

@@ -67,26 +67,6 @@ fn kind_of(command: &[u8], verb: &str) -> Kind {
 
 pub(super) fn subscribe(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
     let kind = kind_of(&args[0], "subscribe");
-    let other = sink.dispatch.shared.cut_off_from().first().copied();
-    let trial = other.and_then(|_| std::env::var("CUT_SUBSCRIBERS").ok());
-    match trial.as_deref() {
-        Some("moved") if kind == Kind::Shard => {
-            let view = sink.dispatch.shared.view();
-            let to = other.and_then(|id| view.member(id)).ok_or("CLUSTERDOWN no member")?;
-            return Err(Failure(format!("MOVED {} {}:{}", key_slot(&args[1]), to.host, to.port)));
-        }
-        Some("refuse" | "moved") => return Err(crate::port::refusal::CUT_OFF.into()),
-        Some("hang-up") => {
-            let mailbox = Arc::new(Mailbox::new(session.protocol, sink.waker()));
-            mailbox.close();
-            mailbox.wake();
-            let names = <_>::default();
-            session.subscriptions =
-                Some(Box::new(Subscriptions { mailbox, names, bytes: 0, reshuffles: None }));
-            return Ok(());
-        }
-        _ => {}
-    }
     if kind == Kind::Shard {
         check_slot(args.skip(1), &sink.dispatch.shared)?;
     } else if sink.dispatch.shared.is_removed() {
