@@ -1,14 +1,12 @@
 //! A client believes the map that a node gives it.
 
+use std::io::{ErrorKind, Read};
 use std::time::{Duration, Instant};
 
 use braidstream_chaos::lab::Lab;
 use braidstream_chaos::lab::network::{Plane, Trouble};
 use braidstream_rig::{PATIENCE, Rig, Setup, Wire, until};
 use braidstream_seats::resp::Connection;
-
-/// Twice what docs/events.md allows.
-const SUNSUBSCRIBE_TIME: Duration = Duration::from_secs(2);
 
 #[test]
 fn a_node_that_starts_before_the_others_gives_out_no_empty_map() {
@@ -109,27 +107,41 @@ fn cut_beside_a_subscriber(lab: &Lab, nodes: &[u32]) -> (Wire, String) {
     (listener, channel)
 }
 
-/// Libraries try once to subscribe elsewhere, which fails while no node has a majority.
+fn assert_is_closed_without_a_reply(wire: &mut Wire, request: &[&str]) {
+    let error = wire.0.call(request).unwrap_err();
+    assert!(!matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::TimedOut), "{error}");
+}
+
+/// After a `sunsubscribe` or an error, libraries try only once, which fails while no node has a
+/// majority. After a lost connection they keep trying.
 #[test]
-fn a_sharded_subscription_outlasts_a_time_with_no_majority() {
+fn a_subscriber_is_given_no_reason_to_give_up_in_a_time_with_no_majority() {
     let lab = Setup::nodes(3).shim_and_proxies().start();
-    let (mut listener, _) = cut_beside_a_subscriber(&lab, &[0, 1, 2]);
-    std::thread::sleep(SUNSUBSCRIBE_TIME);
-    assert_eq!(listener.call("ping"), "pong ");
+    let connect = || Wire(Connection::connect(lab.cluster.client_address(0), PATIENCE).unwrap());
+    let (mut listener, channel) = cut_beside_a_subscriber(&lab, &[0, 1, 2]);
+    assert_is_closed_without_a_reply(&mut listener, &["SSUBSCRIBE", &channel]);
+    for command in ["SUBSCRIBE", "PSUBSCRIBE", "SSUBSCRIBE"] {
+        assert_is_closed_without_a_reply(&mut connect(), &[command, &channel]);
+    }
+    let mut glide = connect();
+    assert_eq!(glide.call("client setinfo lib-name GlidePy"), "OK");
+    assert!(glide.call(&format!("ssubscribe {channel}")).starts_with("-MOVED"));
+    assert!(glide.call(&format!("subscribe {channel}")).starts_with("-CLUSTERDOWN"));
+    lab.network.heal();
+    until("it takes subscribers again", || connect().0.call(&["SUBSCRIBE", &channel]).is_ok());
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
-fn a_sharded_subscriber_of_a_node_that_is_cut_off_hears_that_its_slot_has_left() {
+fn a_node_that_is_cut_off_closes_a_subscriber_that_only_listens() {
     let lab = Setup::nodes(3).shim_and_proxies().start();
-    let (mut listener, channel) = cut_beside_a_subscriber(&lab, &[0]);
+    let (listener, channel) = cut_beside_a_subscriber(&lab, &[0]);
+    let mut socket = listener.0.stream();
+    socket.set_read_timeout(Some(Duration::from_secs(2))).unwrap();
+    assert_eq!(socket.read(&mut [0]).unwrap(), 0);
     let mut others = [1, 2]
         .map(|node| Wire(Connection::connect(lab.cluster.client_address(node), PATIENCE).unwrap()));
-    let publish = format!("spublish {channel} A12");
-    until("the others take over", || others.iter_mut().any(|it| it.call(&publish) == "0"));
-    std::thread::sleep(SUNSUBSCRIBE_TIME);
-    let first = listener.call("ping");
-    assert!(first.starts_with("sunsubscribe"), "known bug: it was told only {first}");
+    let again = format!("ssubscribe {channel}");
+    until("another takes it", || others.iter_mut().any(|it| it.call(&again).starts_with("ssub")));
 }
 
 #[test]

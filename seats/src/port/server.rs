@@ -103,6 +103,9 @@ impl ClientPort for Port {
 
     fn set_cut_off_from(&self, members: &[u32]) {
         *self.shared.cut_off_from() = members.to_vec();
+        if !members.is_empty() {
+            crate::pubsub::courier::drop_subscribers();
+        }
     }
 
     fn note_removed(&self) {

@@ -225,6 +225,9 @@ impl Session {
             let name = own.info.name;
             return Err(Failure(format!("ERR Command '{name}' not allowed inside a transaction")));
         }
+        if own.subscribes() && !sink.dispatch.shared.cut_off_from().is_empty() {
+            return self.send_subscriber_away(args, &sink.dispatch.shared);
+        }
         let flow = self.run(own, args, sink);
         if own.changes_connection() {
             self.show();

@@ -26,6 +26,10 @@ pub(super) struct Own {
 }
 
 impl Own {
+    pub fn subscribes(&self) -> bool {
+        matches!(self.info.name, "subscribe" | "psubscribe" | "ssubscribe")
+    }
+
     pub fn has_flag(&self, flag: &str) -> bool {
         self.info.flags.contains(&flag)
     }

@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use super::{Failure, Session, quoted};
+use super::{Failure, Flow, Session, quoted};
 use crate::commands::Refusal;
 use crate::port::dispatch::Sink;
 use crate::port::limits::{SUBSCRIPTION_BYTES, SUBSCRIPTION_OVERHEAD_BYTES};
 use crate::port::output::Output;
+use crate::port::refusal::CUT_OFF;
 use crate::port::shared::Shared;
+use crate::port::topology::Member;
 use crate::pubsub::mailbox::Mailbox;
 use crate::pubsub::{Kind, board};
 use crate::resp::{Args, Protocol, key_slot, write};
@@ -94,9 +96,13 @@ fn check_slot(channels: Args, shared: &Shared) -> Result<(), Failure> {
     }
     match view.listed_for(slot) {
         Some(member) if member.id == view.topology.myself => Ok(()),
-        Some(member) => Err(Failure(format!("MOVED {slot} {}:{}", member.host, member.port))),
+        Some(member) => Err(moved(slot, member)),
         None => Err("CLUSTERDOWN Hash slot not served".into()),
     }
+}
+
+fn moved(slot: u16, to: &Member) -> Failure {
+    Failure(format!("MOVED {slot} {}:{}", to.host, to.port))
 }
 
 pub(super) fn unsubscribe(
@@ -123,6 +129,26 @@ impl Session {
 
     pub fn unsubscribe_all(&mut self) {
         self.subscriptions = None;
+    }
+
+    /// How a node that is cut off meets a subscription. Most libraries keep trying after a lost
+    /// connection, and give up at an error. valkey-glide does the opposite.
+    pub(super) fn send_subscriber_away(
+        &self,
+        args: Args,
+        shared: &Shared,
+    ) -> Result<Flow, Failure> {
+        if !self.identity.library.starts_with("Glide") {
+            return Ok(Flow::Close);
+        }
+        let view = shared.view();
+        let other = shared.cut_off_from().iter().copied().find(|&id| view.is_alive(id));
+        match other.and_then(|id| view.member(id)) {
+            Some(other) if kind_of(&args[0], "subscribe") == Kind::Shard => {
+                Err(moved(key_slot(&args[1]), other))
+            }
+            _ => Err(CUT_OFF.into()),
+        }
     }
 
     /// In RESP2 a message looks like a reply, so a subscriber may not ask for others.
