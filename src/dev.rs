@@ -67,6 +67,9 @@ pub fn run(args: Args) -> Result<()> {
         if is_ready {
             continue;
         }
+        // The folder holds the whole cluster, so naming it says which data is current. `status`
+        // gives the reason for a refusal.
+        admin.upgrade().ok();
         match admin.status() {
             Ok(status) if status.healthy => {
                 is_ready = true;

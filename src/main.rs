@@ -28,6 +28,7 @@ mod target;
 mod terminal;
 mod top;
 mod tuning;
+mod upgrade;
 mod verify;
 mod waiting;
 
@@ -55,6 +56,8 @@ enum Command {
     Certs(certs::Args),
     /// Found a new cluster, once all its founders are running
     Found(found::Args),
+    /// Confirm that data folders of 0.5.0 or earlier are the cluster's current ones, so that it serves
+    Upgrade(upgrade::Args),
     /// Show nodes, links, streams, lag and moves
     Status(status::Args),
     /// Watch the cluster live
@@ -102,6 +105,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Node(args) => node::run(args),
         Command::Init(args) => init::run(args),
         Command::Found(args) => found::run(args),
+        Command::Upgrade(args) => upgrade::run(args),
         Command::Certs(args) => certs::run(args),
         Command::Status(args) => status::run(args),
         Command::Top(args) => top::run(args),

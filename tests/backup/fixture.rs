@@ -45,6 +45,7 @@ fn start_in_place(mut cluster: Cluster) -> Cluster {
     };
     cluster.edit_config(0, as_recorded).unwrap();
     cluster.start_all().unwrap();
+    cluster.upgrade().unwrap();
     cluster.wait_healthy(PATIENCE).unwrap();
     cluster
 }

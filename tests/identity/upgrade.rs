@@ -6,16 +6,32 @@
 
 use std::fs;
 use std::process::Command;
+use std::sync::Mutex;
 
 use braidstream_config::{Address, ClusterId, Config, Member};
+use braidstream_rig::until;
 
 use crate::site::Site;
 
 const FIXTURE: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/drill-0.3.0/data.tar.gz");
 
-#[test]
-fn a_folder_from_a_drill_that_ran_before_the_upgrade_is_refused() {
+/// The fixture records its addresses, so only one test at a time can use it.
+static RECORDED_ADDRESSES: Mutex<()> = Mutex::new(());
+
+fn unpack_into(site: &Site) {
+    let mut tar = Command::new("tar");
+    assert!(tar.args(["-xzf", FIXTURE, "-C"]).arg(&site.folder().0).status().unwrap().success());
+}
+
+fn restore(site: &mut Site) {
+    site.kill_all().unwrap();
+    (0..3).for_each(|node| fs::remove_dir_all(site.data_dir(node)).unwrap());
+    unpack_into(site);
+    site.start_each(0..3);
+}
+
+fn upgraded_site() -> Site {
     let mut site = Site::new(3);
     let recorded = |id| Member::at(id, Address::new("127.0.5.1", 7000 + id as u16)).unwrap();
     let as_recorded = |config: &mut Config| {
@@ -23,12 +39,42 @@ fn a_folder_from_a_drill_that_ran_before_the_upgrade_is_refused() {
         config.members = (0..3).map(recorded).collect();
     };
     (0..3).for_each(|id| site.edit_config(id, as_recorded).unwrap());
-    let mut tar = Command::new("tar");
-    assert!(tar.args(["-xzf", FIXTURE, "-C"]).arg(&site.folder().0).status().unwrap().success());
+    unpack_into(&site);
     site.start_all().unwrap();
+    site.upgrade().unwrap();
     site.settle();
     site.assert_is_sold(2, "sold");
+    site
+}
 
+#[test]
+fn a_replaced_site_that_is_restored_from_before_the_upgrade_waits_and_is_fenced_if_upgraded() {
+    let _alone = RECORDED_ADDRESSES.lock();
+    let mut old = upgraded_site();
+    old.kill_all().unwrap();
+    let mut new = old.copy();
+    new.start_each(0..3);
+    new.recover_whole(0..3);
+    new.sell(0, "later");
+
+    new.kill_all().unwrap();
+    restore(&mut old);
+    old.assert_stay_out(0..3);
+    assert!(old.run(0, "upgrade").contains("upgraded the cluster"));
+    new.start_each(0..3);
+    old.await_fencing(0..3);
+
+    restore(&mut old);
+    until("it is fenced", || (0..3).all(|node| old.status_of(node).fenced));
+    assert!(old.admin().upgrade().is_err());
+    new.settle();
+    new.assert_is_sold(0, "later");
+}
+
+#[test]
+fn a_folder_from_a_drill_that_ran_before_the_upgrade_is_refused() {
+    let _alone = RECORDED_ADDRESSES.lock();
+    let mut site = upgraded_site();
     site.wipe(2);
     fs::rename(site.folder().0.join("drill"), site.data_dir(2)).unwrap();
     site.start(2).unwrap();

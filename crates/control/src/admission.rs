@@ -3,6 +3,7 @@
 //! One check needs the network. A clone with an unchanged config says all that its original does,
 //! so a process is admitted only if it is the one that answers at its address.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -11,6 +12,7 @@ use braidstream_config::Config;
 use braidstream_net::HANDSHAKE_TIMEOUT;
 use braidstream_replication::NodeId;
 use parking_lot::Mutex;
+use tokio::io::AsyncWriteExt;
 use tokio::sync::SetOnce;
 use tokio::time::timeout;
 
@@ -21,6 +23,7 @@ use crate::guard::RunId;
 use crate::handshake::{self, Denial, Introduction, OtherProtocol};
 use crate::host::{Connection, Host};
 use crate::identity::Identity;
+use crate::old_protocol::{self, OldIntroduction};
 use crate::process::Process;
 use crate::roster::node_info;
 use crate::verdict::{self, Consequence};
@@ -110,14 +113,53 @@ impl Admission {
         Ok(verdict?)
     }
 
-    /// Every connection begins here, so every meeting has its consequence.
-    pub async fn introduce(
+    /// Begins a connection that this node has dialed.
+    async fn introduce(&self, stream: &mut Connection, is_probe: bool) -> io::Result<Introduction> {
+        let own = Introduction { is_probe, ..self.introduction() };
+        handshake::write(stream, self.config.cluster_id, &own).await?;
+        handshake::read_header(stream, self.config.cluster_id).await?;
+        self.meet(stream).await
+    }
+
+    /// Begins one that it has accepted. The caller's header says which protocol to answer in.
+    pub async fn receive(&self, stream: &mut Connection) -> io::Result<Introduction> {
+        let header = handshake::read_header(stream, self.config.cluster_id).await;
+        if let Some(version) = old_version(&header)
+            && self.meet_old_release(stream, version, true).await?
+        {
+            return Err(invalid("it runs an earlier release, and was given up".into()));
+        }
+        handshake::write(stream, self.config.cluster_id, &self.introduction()).await?;
+        header?;
+        self.meet(stream).await
+    }
+
+    /// Returns whether the peer was told to stop.
+    async fn meet_old_release(
         &self,
         stream: &mut Connection,
-        is_probe: bool,
-    ) -> io::Result<Introduction> {
-        let own = Introduction { is_probe, ..self.introduction() };
-        let peer = handshake::exchange(stream, self.config.cluster_id, &own).await?;
+        version: u32,
+        is_caller: bool,
+    ) -> io::Result<bool> {
+        let peer = OldIntroduction::read(stream, self.config.cluster_id).await?;
+        let own = self.introduction();
+        if !peer.was_left_by(&own, is_caller) {
+            return Ok(false);
+        }
+        if peer.goes_on_without(own.id()) {
+            self.consequence.set(Consequence::Fence(None)).ok();
+        }
+        self.directory.note_left_behind(peer.addresses());
+        if is_caller {
+            handshake::write_magic(stream).await?;
+        }
+        stream.write_all(&handshake::version_and_cluster(version, self.config.cluster_id)).await?;
+        peer.dismiss(stream, &own, is_caller).await.map(|()| true)
+    }
+
+    /// Every handshake ends here, so every meeting has its consequence.
+    async fn meet(&self, stream: &mut Connection) -> io::Result<Introduction> {
+        let peer = handshake::read_introduction(stream).await?;
         if let Some(consequence) = verdict::consequence(&self.introduction(), &peer) {
             self.consequence.set(consequence).ok();
         }
@@ -132,9 +174,32 @@ impl Admission {
             incarnation: self.feed.latest().map.incarnation_of(self.info.id, self.run).unwrap_or(0),
             standing: self.identity.standing(),
             roster: self.directory.roster(),
+            abandoned: self.abandoned_addresses(),
             has_run_elsewhere: self.identity.has_run_elsewhere,
             is_probe: false,
         }
+    }
+
+    /// The control addresses of the nodes that this folder's cluster has gone on without.
+    pub fn former_addresses(&self) -> BTreeSet<(NodeId, String)> {
+        let (map, roster) = (self.identity.newest_map(), self.directory.roster());
+        let mut addresses = map.abandoned_addresses() | &self.directory.left_behind();
+        // A takeover of an earlier release may have recorded none. A copy has no origin, so the
+        // original's addresses in its config do not count.
+        if self.identity.standing().lineage().is_some_and(|it| it.origin.is_some()) {
+            let members = map.members().map(|it| it.info.clone());
+            let listed = members.chain(self.config.members.iter().map(node_info));
+            let given_up = listed.filter(|it| map.was_given_up(it.id));
+            addresses.extend(given_up.map(|it| (it.id, it.control_address)));
+        }
+        addresses.retain(|(id, at)| !at.is_empty() && !roster.has_control_address(*id, at));
+        addresses
+    }
+
+    /// Those that it fences. Until the upgrade it may be an old drill, which gave up the real nodes.
+    pub fn abandoned_addresses(&self) -> BTreeSet<(NodeId, String)> {
+        let has_lineage = self.identity.newest_map().lineage().is_some();
+        if has_lineage { self.former_addresses() } else { BTreeSet::new() }
     }
 
     /// Whether the newest roster that this node knows has it at its configured addresses.
@@ -194,6 +259,27 @@ impl Admission {
             .await?
     }
 
+    /// As [`Self::probe`], but also with an earlier release. Returns whether a node of this cluster
+    /// was running there, and not fenced.
+    pub async fn visit(&self, node: NodeId, address: &str) -> bool {
+        use io::ErrorKind::{BrokenPipe, ConnectionReset, InvalidData};
+        // An earlier release hangs up on this one's version, but answers the magic alone.
+        let listen = async {
+            let mut stream =
+                self.host.connect(&self.route(node, address)).await.ok()?.await.ok()?;
+            handshake::write_magic(&mut stream).await.ok()?;
+            let header = handshake::read_header(&mut stream, self.config.cluster_id).await;
+            self.meet_old_release(&mut stream, old_version(&header)?, false).await.ok()
+        };
+        match self.probe(node, address).await {
+            Ok(peer) => peer.id() == node && !peer.standing.is_suspended(),
+            Err(error) if matches!(error.kind(), InvalidData | BrokenPipe | ConnectionReset) => {
+                matches!(timeout(HANDSHAKE_TIMEOUT, listen).await, Ok(Some(_)))
+            }
+            Err(_) => false,
+        }
+    }
+
     fn route(&self, node: NodeId, address: &str) -> String {
         self.config.control_route(node, address)
     }
@@ -228,4 +314,9 @@ impl Admission {
     pub fn denial(&self) -> Option<(NodeId, Denial)> {
         self.denial.lock().clone()
     }
+}
+
+fn old_version(header: &io::Result<()>) -> Option<u32> {
+    let version = OtherProtocol::version_in(header.as_ref().err()?)?;
+    old_protocol::VERSIONS.contains(&version).then_some(version)
 }

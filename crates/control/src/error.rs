@@ -99,6 +99,15 @@ pub enum RequestError {
          connect them, and try again"
     )]
     FoundersApart { asker: NodeId, silent: Vec<NodeId> },
+    #[error("nothing was changed: the node {0}")]
+    CannotUpgrade(String),
+    #[error(
+        "nothing was changed: a takeover gave up node {node}, which runs at {address}. If these \
+         folders are the real cluster, switch that node off. If they are a drill, delete them"
+    )]
+    GivenUpNodeRuns { node: NodeId, address: String },
+    #[error("the upgrade is not finished, so start the other nodes and run it again: the node {0}")]
+    UpgradeUnfinished(String),
 }
 
 impl From<Late> for RequestError {

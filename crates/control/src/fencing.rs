@@ -19,19 +19,19 @@ const INTERVAL: Duration = Duration::from_secs(1);
 pub async fn announce(node: Arc<Node>) {
     loop {
         let addresses = addresses_to_call(&node);
-        join_all(addresses.iter().map(|(id, address)| node.admission.probe(*id, address))).await;
+        join_all(addresses.iter().map(|(id, address)| node.admission.visit(*id, address))).await;
         sleep(INTERVAL).await;
     }
 }
 
 /// A leader calls the addresses that its lineage has left, and so does every member while there is
-/// no leader. A fenced node also calls its peers.
+/// no leader, or if it has heard of some that the map lacks. A fenced node also calls its peers.
 fn addresses_to_call(node: &Node) -> Vec<(NodeId, String)> {
-    let map = node.identity.newest_map();
-    let abandoned = map.abandoned_addresses().iter().cloned();
+    let abandoned = node.admission.abandoned_addresses().into_iter();
     let follows_another = node.route.fresh_leader().is_some_and(|leader| leader != node.id);
+    let knows_more = !node.admission.directory.left_behind().is_empty();
     match node.identity.standing() {
-        Standing::Member(_) if !follows_another && node.admission.is_in_place() => {
+        Standing::Member(_) if (!follows_another || knows_more) && node.admission.is_in_place() => {
             abandoned.collect()
         }
         Standing::Fenced { by: Some(_), .. } => {

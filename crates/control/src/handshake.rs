@@ -6,6 +6,7 @@
 //! ```
 //! Numbers are little-endian, and the rest are [messages](super::framing).
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -25,7 +26,7 @@ const MAGIC: [u8; 8] = *b"BRAIDCTL";
 /// Nodes with different numbers here refuse each other.
 const PROTOCOL: u32 = 6;
 /// Room for the addresses of a thousand members.
-const MAX_INTRODUCTION_BYTES: usize = 1 << 20;
+pub const MAX_INTRODUCTION_BYTES: usize = 1 << 20;
 
 /// Who a process says it is.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,6 +40,9 @@ pub struct Introduction {
     pub incarnation: Incarnation,
     pub standing: Standing,
     pub roster: Arc<Roster>,
+    /// The control addresses at which its cluster has left nodes behind.
+    #[serde(default)]
+    pub abandoned: BTreeSet<(NodeId, String)>,
     /// An earlier release last ran its data folder at other addresses.
     pub has_run_elsewhere: bool,
     /// The dialer only wants to exchange introductions.
@@ -98,22 +102,40 @@ impl From<Denial> for io::Error {
 #[error("it speaks control protocol {0}, and this build speaks {PROTOCOL}")]
 pub struct OtherProtocol(u32);
 
-/// Sends `own`, and returns the other side's.
-pub async fn exchange(
+impl OtherProtocol {
+    /// The peer's version, if that is what `error` is about.
+    pub fn version_in(error: &io::Error) -> Option<u32> {
+        error.get_ref()?.downcast_ref().map(|&Self(version)| version)
+    }
+}
+
+pub async fn write_magic(stream: &mut Connection) -> io::Result<()> {
+    stream.write_all(&MAGIC).await?;
+    stream.flush().await
+}
+
+/// The header, without the magic.
+pub fn version_and_cluster(version: u32, cluster: ClusterId) -> Vec<u8> {
+    [&version.to_le_bytes()[..], &cluster.0.to_le_bytes()].concat()
+}
+
+pub async fn write(
     stream: &mut Connection,
     cluster: ClusterId,
     own: &Introduction,
-) -> io::Result<Introduction> {
-    let header = [&MAGIC[..], &PROTOCOL.to_le_bytes(), &cluster.0.to_le_bytes()].concat();
-    stream.write_all(&header).await?;
-    framing::write(stream, own).await?;
-    read_header(stream, cluster).await?;
+) -> io::Result<()> {
+    stream.write_all(&[&MAGIC[..], &version_and_cluster(PROTOCOL, cluster)].concat()).await?;
+    framing::write(stream, own).await
+}
+
+/// Reads what follows the header.
+pub async fn read_introduction(stream: &mut Connection) -> io::Result<Introduction> {
     let peer: Introduction = framing::read_within(stream, MAX_INTRODUCTION_BYTES).await?;
     stream.holder().check_claim(peer.id())?;
     Ok(peer)
 }
 
-async fn read_header(
+pub async fn read_header(
     stream: &mut (impl AsyncRead + Unpin),
     own_cluster: ClusterId,
 ) -> io::Result<()> {
@@ -124,6 +146,13 @@ async fn read_header(
     if version != PROTOCOL {
         return Err(io::Error::new(io::ErrorKind::InvalidData, OtherProtocol(version)));
     }
+    read_cluster(stream, own_cluster).await
+}
+
+pub async fn read_cluster(
+    stream: &mut (impl AsyncRead + Unpin),
+    own_cluster: ClusterId,
+) -> io::Result<()> {
     let cluster = ClusterId(stream.read_u128_le().await?);
     if cluster != own_cluster {
         return Err(invalid(format!(

@@ -23,6 +23,8 @@ pub struct Identity {
     feed: Feed,
     /// A node that has been part of the cluster has admitted this one.
     has_heard_of_cluster: AtomicBool,
+    /// Never on disk, or a snapshot of the folder would bring the permission back.
+    may_upgrade: AtomicBool,
     /// Held while a blank node takes a lineage.
     adopting: Mutex<()>,
 }
@@ -33,8 +35,17 @@ impl Identity {
         let has_run_elsewhere = is_provisional
             && at_start.map.lineage().is_none()
             && other_addresses(&at_start.map, &info).is_some();
-        let (has_heard_of_cluster, adopting) = Default::default();
-        Self { at_start, has_run_elsewhere, info, store, feed, has_heard_of_cluster, adopting }
+        let (has_heard_of_cluster, may_upgrade, adopting) = Default::default();
+        Self {
+            at_start,
+            has_run_elsewhere,
+            info,
+            store,
+            feed,
+            has_heard_of_cluster,
+            may_upgrade,
+            adopting,
+        }
     }
 
     pub fn standing(&self) -> Standing {
@@ -55,6 +66,19 @@ impl Identity {
     /// Whether this node has been part of the cluster, or has heard from a node that has.
     pub fn knows_cluster(&self) -> bool {
         self.has_heard_of_cluster.load(Ordering::Acquire) || self.store.state().has_history()
+    }
+
+    /// Whether its folder is of a release without lineages, and no operator has vouched for it.
+    pub fn awaits_upgrade(&self) -> bool {
+        let is_provisional =
+            self.store.state().lineage.as_ref().is_some_and(Lineage::is_provisional);
+        is_provisional
+            && self.newest_map().lineage().is_none()
+            && !self.may_upgrade.load(Ordering::Relaxed)
+    }
+
+    pub fn allow_upgrade(&self) {
+        self.may_upgrade.store(true, Ordering::Relaxed);
     }
 
     /// Names the Raft log that this node's messages are about.

@@ -27,6 +27,7 @@ mod identity;
 mod leader;
 mod lifecycle;
 mod node;
+mod old_protocol;
 mod outbox;
 mod packing;
 mod peers;
@@ -44,6 +45,7 @@ mod system;
 mod tests;
 mod tickets;
 mod types;
+mod upgrade;
 mod verdict;
 mod voter;
 mod waiting;
@@ -146,6 +148,12 @@ impl Control {
     /// if any founder knows that it exists. All the founders must answer.
     pub async fn found(&self, dry_run: bool) -> Result<bool, RequestError> {
         founding::found(&self.node(), dry_run).await
+    }
+
+    /// States that these folders of a release without lineages are the cluster's current ones (N3),
+    /// and waits until it has a lineage. Returns false, having changed nothing, if it had one.
+    pub async fn upgrade(&self) -> Result<bool, RequestError> {
+        upgrade::upgrade(&self.node()).await
     }
 
     /// The committed map. It is empty until [`Self::registered`] returns, and never goes

@@ -47,6 +47,10 @@ impl Roster {
         (self.log_id, self.is_committed)
     }
 
+    pub fn has_control_address(&self, node: NodeId, address: &str) -> bool {
+        self.members.get(&node).is_some_and(|member| member.control_address == address)
+    }
+
     /// Whether that node is a member, at just those addresses.
     pub fn has(&self, info: &NodeInfo) -> bool {
         self.members.get(&info.id).is_some_and(|member| member.has_addresses_of(info))

@@ -51,7 +51,7 @@ async fn serve_connection(
 ) -> io::Result<()> {
     let introduce = async {
         let mut stream = opening.await?;
-        let caller = node.admission.introduce(&mut stream, false).await?;
+        let caller = node.admission.receive(&mut stream).await?;
         io::Result::Ok((stream, caller))
     };
     let (mut stream, caller) = tokio::select! {
@@ -135,6 +135,10 @@ async fn handle(node: &Node, caller: NodeId, request: Request) -> Reply {
             if let Some(listener) = node.process.listener.get() {
                 notes.iter().for_each(|note| listener(note));
             }
+            Reply::Nothing
+        }
+        Request::Upgrade => {
+            node.identity.allow_upgrade();
             Reply::Nothing
         }
         Request::Ping => Reply::Nothing,

@@ -62,12 +62,16 @@ fn why_fenced(lineage: &Lineage, by: Option<&Lineage>) -> String {
              off, and run `braidstream recover --replace {own},{other}` on these",
             other = by.id
         ),
+        Some(by) if !by.conflicts_with(lineage) => format!(
+            "is fenced, since its cluster has gone on at other addresses, as lineage {}; {WAY_BACK}",
+            by.id
+        ),
         Some(Lineage { id, .. }) => format!(
             "is fenced, since its lineage {own} and lineage {id} have both replaced the same one; \
              its data is untouched. Choose the nodes of one of them, and run \
              `braidstream recover --replace {own},{id}` on those"
         ),
-        None => format!("is fenced, since a takeover gave it up as lost; {WAY_BACK}"),
+        None => format!("is fenced, since its cluster has gone on without it; {WAY_BACK}"),
     }
 }
 
@@ -122,6 +126,11 @@ fn why_without_leader(node: &Node, lineage: &Lineage) -> String {
             lineage.id,
             node.config.me().client
         )
+    } else if node.identity.awaits_upgrade() && node.route.fresh_leader().is_none() {
+        "has a data folder of version 0.5.0 or earlier. If these are the cluster's current folders, \
+         start all its nodes and run `braidstream upgrade`. If the cluster has gone on without \
+         them, switch this node off"
+            .into()
     } else if !voter::is_ready(node) && !missing.is_empty() {
         format!("waits to hear from the Raft voters {missing:?}")
     } else {

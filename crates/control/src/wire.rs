@@ -66,6 +66,8 @@ pub enum Request {
     Broadcast(Vec<bytes::Bytes>),
     /// Asks which founders do not answer this node.
     SilentFounders,
+    /// An operator has run `upgrade` on the caller (N3).
+    Upgrade,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -74,6 +74,7 @@ impl<T: Table> Admin<T> {
             }
             Request::Map => Response::Map(self.control.maps().borrow().clone()),
             Request::Found { dry_run } => Response::Founded(self.control.found(dry_run).await?),
+            Request::Upgrade => Response::Upgraded(self.control.upgrade().await?),
             Request::Members => Response::Members(self.control.known_members()),
             Request::Remains => Response::Remains(Box::new(self.control.remains())),
             Request::PrepareRecovery(preparation) => {

@@ -188,6 +188,17 @@ impl Cluster {
         Ok(())
     }
 
+    /// Lets the running nodes serve, if their folders are of version 0.5.0 or earlier.
+    pub fn upgrade(&mut self) -> Result<()> {
+        let (admin, deadline) = (self.admin(), Instant::now() + FOUNDING_PATIENCE);
+        while let Err(error) = admin.upgrade() {
+            self.check_running()?;
+            ensure!(Instant::now() < deadline, "cannot upgrade the cluster: {error:#}");
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        Ok(())
+    }
+
     pub fn is_running(&mut self, id: u32) -> bool {
         self.process(id).is_ok_and(|process| matches!(process.try_wait(), Ok(None)))
     }

@@ -236,7 +236,7 @@ enum StoredAdditions {
     Json(String),
 }
 
-/// The JSON also has records of takeovers and former addresses, which nothing needs any more.
+/// The JSON also has the members' former addresses, which nothing needs any more.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
 struct Additions {
@@ -246,6 +246,20 @@ struct Additions {
     clock_floor: i64,
     given_up: BTreeSet<u32>,
     absences: BTreeMap<u32, u64>,
+    #[serde(rename(deserialize = "splits"), deserialize_with = "given_up_addresses")]
+    abandoned_addresses: BTreeSet<(u32, String)>,
+}
+
+/// The record of a takeover.
+#[derive(Deserialize)]
+struct Split {
+    given_up: BTreeMap<u32, String>,
+}
+
+fn given_up_addresses<'de, D: serde::Deserializer<'de>>(
+    from: D,
+) -> Result<BTreeSet<(u32, String)>, D::Error> {
+    Ok(Vec::<Split>::deserialize(from)?.into_iter().flat_map(|it| it.given_up).collect())
 }
 
 impl TryFrom<(FirstMap, StoredAdditions)> for Map {
@@ -423,6 +437,13 @@ mod tests {
             };
             check(&unhex(hex), json);
         }
+    }
+
+    #[test]
+    fn the_addresses_that_a_takeover_gave_up_are_read() {
+        let json = r#"{"splits":[{"survivors":[0],"given_up":{"1":"h:1"}}]}"#;
+        let bytes = postcard::to_stdvec(&([0_u8; 6], 3_u8, json)).unwrap();
+        check::<Map, today::Map>(&bytes, r#"{"abandoned_addresses":[[1,"h:1"]]}"#);
     }
 
     #[test]

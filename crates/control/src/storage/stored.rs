@@ -43,7 +43,7 @@ pub struct Stored {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Fence {
-    /// `None` for a takeover of an earlier release.
+    /// `None` if either side was of a release without lineages.
     pub by: Option<Lineage>,
 }
 

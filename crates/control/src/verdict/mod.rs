@@ -16,7 +16,7 @@ use crate::types::era_of;
 /// What a meeting changes for this process, whether or not the two admit each other.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Consequence {
-    /// It is fenced by this lineage, or with `None` by a takeover of an earlier release.
+    /// It is fenced by this lineage, or with `None` because of a release without lineages.
     Fence(Option<Lineage>),
     /// The lineage that it has prepared has begun on the peer, so every survivor has synced it.
     Begin(LineageId),
@@ -96,7 +96,7 @@ pub fn consequence(own: &Introduction, peer: &Introduction) -> Option<Consequenc
         }
         (Member(lineage), _) => match fencer(own.id(), lineage, peer) {
             Some(by) => Some(Consequence::Fence(Some(by.clone()))),
-            None => dismissal(lineage, own, peer),
+            None => abandonment(lineage, own, peer).or_else(|| dismissal(lineage, own, peer)),
         },
         _ => None,
     }
@@ -121,6 +121,17 @@ fn fencer<'a>(node: NodeId, own: &Lineage, peer: &'a Introduction) -> Option<&'a
         }
         Fenced { by: None, .. } | Blank | Founding(_) | Prepared { .. } => None,
     }
+}
+
+/// Whether the peer comes from the same cluster of an earlier release, and has left this node's
+/// address. Each upgrade of that cluster's folders draws another id, so no command could name ours.
+fn abandonment(lineage: &Lineage, own: &Introduction, peer: &Introduction) -> Option<Consequence> {
+    let Member(theirs) = &peer.standing else { return None };
+    let is_sibling = theirs.origin == Some(lineage.origin?) && theirs.id != lineage.id;
+    let is_left = peer.abandoned.contains(&(own.id(), own.info.control_address.clone()));
+    // Folders that await their upgrade all have one id, so their fence must not spread.
+    let by = (!lineage.is_provisional()).then(|| theirs.clone());
+    (is_sibling && is_left && !lineage.has_replaced(theirs)).then_some(Consequence::Fence(by))
 }
 
 /// Whether a fellow member's newer map has no more use for this process.

@@ -95,6 +95,7 @@ impl Process {
             incarnation: self.is_registered.into(),
             standing,
             roster: Arc::new(roster(self.knows)),
+            abandoned: BTreeSet::new(),
             has_run_elsewhere: false,
             is_probe: false,
         }
@@ -241,4 +242,21 @@ fn a_takeover_of_an_earlier_release_fences_those_that_it_gave_up_unless_it_ran_e
     assert_eq!(consequence(&member(0, OLD), &drill), None);
     let brought_back = Introduction { info: info(2, false), ..drill };
     assert_eq!(consequence(&member(0, OLD), &brought_back), None);
+}
+
+#[test]
+fn an_abandoned_address_fences_only_another_upgrade_of_the_same_cluster() {
+    let others = [(UPGRADED, UPGRADED_DRILL), (UPGRADED, AFTER_DRILL)];
+    for (own, theirs) in
+        (FIRST..=AFTER_DRILL).flat_map(|a| (UPGRADED..=AFTER_DRILL).map(move |b| (a, b)))
+    {
+        let (says, plain) = (member(0, own), member(1, theirs));
+        let abandoned = [(0, says.info.control_address.clone())].into();
+        let expected = match is_pair(&others, own, theirs) {
+            true => Some(Consequence::Fence(Some(lineage(theirs)))),
+            false if own == OLD => Some(Consequence::Fence(None)),
+            false => consequence(&says, &plain),
+        };
+        assert_eq!(consequence(&says, &Introduction { abandoned, ..plain }), expected);
+    }
 }

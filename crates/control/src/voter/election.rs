@@ -1,7 +1,7 @@
 //! When a voter campaigns.
 //!
 //! openraft's own timer waits out a lease and then a random timeout. This one also acts on a closed
-//! connection, and lets the voters try in a fixed order. None of it bears on safety.
+//! connection, and lets the voters try in a fixed order. None of that timing bears on safety.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -67,7 +67,8 @@ async fn campaign_until_led(node: &Node, raft: &Raft) {
             continue;
         }
         let is_disk_stuck = node.store.busy_for().is_some_and(|busy| busy > FIRST_ELECTION_TIME);
-        if node.voter.may_lead(last_log) && !has_yielded && !is_disk_stuck {
+        let may_lead = node.voter.may_lead(last_log) && !node.identity.awaits_upgrade();
+        if may_lead && !has_yielded && !is_disk_stuck {
             release_lease(node, raft).await;
             raft.trigger().elect(true).await.ok();
         }

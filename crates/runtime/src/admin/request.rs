@@ -27,6 +27,8 @@ pub enum Request {
     Members,
     /// Gives [`Response::Founded`]: false if the cluster exists already.
     Found { dry_run: bool },
+    /// Gives [`Response::Upgraded`]: false if the cluster had a lineage already.
+    Upgrade,
     /// Gives [`Response::Remains`]: what this node would bring to a recovery.
     Remains,
     /// Gives [`Response::Done`], once this node has synced a new lineage and left its old one.
@@ -82,6 +84,7 @@ pub enum Response {
     Status(Box<NodeStatus>),
     Map(Map),
     Founded(bool),
+    Upgraded(bool),
     Remains(Box<Remains>),
     Plan(Plan),
     Health(Health),

@@ -128,6 +128,7 @@ impl World {
             Request::Status { .. } => Response::Status(Box::new(self.statuses[&id].clone())),
             Request::Map => Response::Map(self.map.clone()),
             Request::Found { .. }
+            | Request::Upgrade
             | Request::Remains
             | Request::PrepareRecovery(_)
             | Request::BeginLineage(_)
