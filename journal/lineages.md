@@ -113,5 +113,4 @@ The reader of the old format is 440 of those, and the checks of a recovery and t
 - Folders that run at the addresses that they record are the cluster, as far as they can tell. So a drill at identical addresses in another network is not noticed, and neither is a whole old snapshot at addresses that the cluster has left one node at a time.
 - The lineage is in the Raft file. A folder of another lineage that has lost just that file counts as blank, although it has data.
 - An old site that had finished removing a survivor fences the survivors when it returns. Sparing them if they have other members would let both sides sell while those members are down.
-- An old site that is restored from before the upgrade draws another id, so nothing fences it. Fencing by the id from before the upgrade would let an old drill fence the real cluster.
-- Machines that a takeover of an earlier release gave up are not fenced if they still run that release, or if none of the survivors that they know is left. Version 0.5.0 stopped them, so they must be wiped before the upgrade.
+- At first, stale folders and machines of earlier releases could serve again. [The upgrade now takes a command](upgrade-command.md).
