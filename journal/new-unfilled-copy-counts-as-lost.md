@@ -1,6 +1,6 @@
 # One emptied disk stops a partition whose other copy was never filled
 
-Rank 2. Open.
+Rank 2. Fixed: see [the fix](#the-fix). The rest describes the bug as it was.
 
 If a disk is emptied before a new cluster has first been healthy, a partition can wait for `force-election`, although one copy has every write. `status` names two nodes as empty or damaged, and the dry run says that writes may be lost. None is, if the third copy's disk is as it was. Let a new cluster become healthy before you use it.
 
@@ -37,4 +37,22 @@ So a rule that elects C in the first history elects it in the second. The second
 | Have B say that its disk is the one that it was founded with | An older state of that disk says so too (F3). |
 | Elect the third copy if it was the last active and has not restarted | It has every record of its epoch, so that seems safe. It adds a case to F4, and covers neither the table's history nor seed 73236. |
 
-**Tests.** `one_wiped_disk_beside_a_copy_that_was_never_filled_needs_no_operator` is expected to fail. `forcing_beside_a_wiped_copy_and_one_that_was_never_filled_loses_nothing` shows the way out. `a_copy_that_was_never_filled_looks_like_a_wiped_one_that_had_the_last_writes` runs the table's two histories, and finds the same entry in the map and the same answers. They are in `crates/cluster/tests/cluster/elections.rs`.
+## The fix
+
+All those options try to tell the two histories apart. It is simpler to rule the first one out: a new partition serves nothing until the map
+knows that all its copies exist (F8). A founding needs every founder anyway.
+
+The map already marks the last epoch that committed, and `Votes::lost` counts no empty copy before the first mark. So the controller now
+makes that first mark only when every copy is in step, and a node keeps the partition's gate closed until then. Both halves are needed.
+With only the later mark, two disks that forget before it would lose writes in silence.
+
+The first idea was a new flag that the founding sets. But a node that replays an old log would set it, and one that loads an old snapshot would not.
+The existing mark needs no new format, and an older cluster's partitions all have it.
+
+- The end of a move also makes the mark, so a new partition enters the joint phase only with all its future copies in step. That is how a lost founder is replaced.
+- A forced election or a recovery opens the partition, since the operator has chosen to go on without some copies.
+
+**Cost.** A new partition opens one map entry later. If a founder dies between a partition's first election and that entry, the partition waits for its return or removal, and `status` says so.
+
+**Tests.** Seed 63874 of the control plane's simulator failed at 37e1bfa, and passed with only this change. `one_wiped_disk_beside_a_copy_that_was_never_filled_needs_no_operator` was expected to fail, and passes.
+The data path's simulator and the controller's model used to force such elections. Both now fail if one is needed.

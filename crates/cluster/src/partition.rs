@@ -135,6 +135,12 @@ impl Partition {
         self.assignment.active.map(|appointment| appointment.node)
     }
 
+    /// A new partition serves nothing until the map knows that all its copies exist (F8). A forced
+    /// election or a recovery is the operator's word to go on without some.
+    pub fn is_new(&self) -> bool {
+        self.established == 0 && self.assignment.forced_epoch == 0
+    }
+
     pub fn is_joint(&self) -> bool {
         !self.assignment.next_copies.is_empty()
     }

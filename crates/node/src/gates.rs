@@ -147,7 +147,8 @@ impl Gates {
             || self.lacks_majority(&assignment.copies)
             || self.lacks_majority(&assignment.next_copies);
         let entry = &mut self.entries[usize::from(partition)];
-        let is_open = !is_stuck && replicator.takes_prepares(partition);
+        let is_new = map.partition(partition).is_some_and(|it| it.is_new());
+        let is_open = !is_new && !is_stuck && replicator.takes_prepares(partition);
         let (was_open, last) = (entry.gate.tenure().is_some(), replicator.last_seqno(partition));
         if !std::mem::take(&mut entry.must_close) && was_open && is_open {
             return;

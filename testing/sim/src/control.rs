@@ -215,7 +215,6 @@ impl<const DURABLE: bool> World<DURABLE> {
             (is_election && new.copies.len() == 5, Reached::ElectionsOfFiveCopies),
             (is_election && self.shape.members > 9, Reached::ElectionsAmongTenNodesOrMore),
             (is_unproven && new.epoch > 1, Reached::ElectionsWithoutAProvenMajority),
-            (new.forced_epoch > old.forced_epoch, Reached::ForcedElections),
             (is_readmission, Reached::Readmissions),
             (old.handover_to.is_none() && new.handover_to.is_some(), Reached::Handovers),
             (has_moved, Reached::Moves),

@@ -28,7 +28,6 @@ pub enum Reached {
     /// Most copies have answered an election, and none of them has the last commit.
     MajoritiesOfThreeThatLackACommit,
     MajoritiesOfFiveThatLackACommit,
-    ForcedElections,
     Readmissions,
     Handovers,
     Moves,

@@ -1,9 +1,9 @@
 //! The end of a run: every fault is lifted, and the cluster must come to rest by itself.
 
 use anyhow::{Context, Result, ensure};
-use braidstream_cluster::{MemberState, WaitReason};
+use braidstream_cluster::MemberState;
 use braidstream_node::{Table, shard_of};
-use braidstream_replication::{Millis, NodeId, PartitionId, State};
+use braidstream_replication::{Millis, PartitionId, State};
 
 use crate::check::Command;
 use crate::control::ControlEvent;
@@ -94,7 +94,6 @@ impl<const DURABLE: bool> World<DURABLE> {
             if self.now < flows_until {
                 give_up_at = latest.min(give_up_at + CHECK_INTERVAL);
             }
-            self.force_where_two_copies_are_empty()?;
             let has_room = self.make_room()?.then_some(()).context("large values are left");
             match self.check_at_rest().and(has_room) {
                 Err(_) if self.now < give_up_at => {}
@@ -110,29 +109,6 @@ impl<const DURABLE: bool> World<DURABLE> {
         let windows = &self.shape.node.replication;
         let window = windows.catch_up_window_bytes.min(windows.link_window_bytes);
         bytes as u64 / window * 2 * self.shape.network_delay
-    }
-
-    /// A copy that was never filled looks like one that was wiped, so with one of each F4 waits for
-    /// an operator. The third copy then has every commit, and the checks still allow no loss.
-    fn force_where_two_copies_are_empty(&mut self) -> Result<()> {
-        let Some((_, controller)) = &self.control.leader else { return Ok(()) };
-        let waiting = controller.health().waiting;
-        let is_only_cause = waiting.iter().all(|group| group.reason == WaitReason::CopiesLost);
-        if waiting.is_empty() || !is_only_cause {
-            return Ok(());
-        }
-        let plan = controller.plan_force();
-        for loss in &plan.losses {
-            let ledger = &self.ledgers[usize::from(loss.partition)];
-            let is_empty = |node: NodeId| {
-                self.machines[node as usize].disk_watch.synced(loss.partition).last == 0
-            };
-            let is_explained = |&node: &NodeId| ledger.forgetful == Some(node) || is_empty(node);
-            let is_needed = ledger.forgetful.is_some() && loss.missing.iter().all(is_explained);
-            ensure!(is_needed, "an operator is asked for without cause: {loss}");
-        }
-        self.propose(plan.command);
-        Ok(())
     }
 
     fn check_at_rest(&self) -> Result<()> {

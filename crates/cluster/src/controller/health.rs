@@ -67,7 +67,7 @@ pub(super) fn health(view: &View) -> Health {
         let is_well = |&copy: &NodeId| partition.assignment.counts(copy) && in_step.contains(&copy);
         let is_established = view.progress(id, partition).is_some_and(|p| p.established);
         let is_whole = is_established && partition.assignment.copies.iter().all(is_well);
-        health.degraded += usize::from(!is_whole);
+        health.degraded += usize::from(!is_whole || partition.is_new());
         health.away_from_home += usize::from(active != partition.home);
     }
     for ((reason, nodes), partitions) in waiting {

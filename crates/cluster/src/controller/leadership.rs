@@ -28,9 +28,12 @@ impl Reconciler<'_> {
             return self.rescue_from_cut(active, can_commit);
         }
         self.timers.cut_off_since = None;
+        // Once an epoch is marked, an election takes every empty copy for one that has lost its data.
+        let awaits_copies =
+            partition.is_new() && !assignment.copies.iter().all(|it| in_step.contains(it));
         if !view.progress(id, partition).is_some_and(|progress| progress.established) {
             Decision::Idle
-        } else if partition.established < assignment.epoch {
+        } else if partition.established < assignment.epoch && !awaits_copies {
             Decision::Batched(Step::MarkEstablished)
         } else if view.progress(id, partition).is_some_and(|progress| progress.state_failed) {
             self.hand_over_within(

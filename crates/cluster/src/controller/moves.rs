@@ -45,7 +45,9 @@ impl Reconciler<'_> {
             |&node: &NodeId| self.view.vitals(node).is_some_and(|it| !it.clock_is_unconfirmed);
         let to = self.partition.destination().copies;
         // Good copies are dropped for nothing in return only if all that stay are good too.
-        let needs_all = self.partition.assignment.copies.len() > self.view.map.policy().copies;
+        let drops_copies = self.partition.assignment.copies.len() > self.view.map.policy().copies;
+        // The end of the joint phase also opens a new partition to clients (F8).
+        let needs_all = drops_copies || self.partition.is_new();
         self.partition.allows(&Step::EnterJoint)
             && self.partition.assignment.learners.iter().all(has_time)
             && self.are_ready(&to, in_step)

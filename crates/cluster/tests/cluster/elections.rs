@@ -1,6 +1,6 @@
 //! When an election is decided, for whom, and when it waits.
 
-use braidstream_cluster::{Settings, WaitReason};
+use braidstream_cluster::{Rebalance, Settings, WaitReason};
 use braidstream_replication::NodeId;
 
 use crate::model::World;
@@ -217,63 +217,62 @@ fn an_empty_and_a_damaged_copy_wait_for_the_operator() {
     world.settle();
 }
 
-/// A new cluster serves, perhaps without filling node 1's copy. Then node 2's disk is wiped.
-fn wiped_after_founding(is_filled: bool) -> World {
-    let mut world = World::new(3, 1, Settings::default(), 0);
-    world.stalled.extend((!is_filled).then_some(1));
-    (0..3).for_each(|node| world.start(node));
+/// A new cluster has elected an active, and has not filled node 1's copy.
+fn with_an_unfilled_copy(nodes: NodeId) -> World {
+    let mut world = World::new(nodes, 1, Settings::default(), 0);
+    world.stalled.insert(1);
+    (0..nodes).for_each(|node| world.start(node));
     world.run(500);
-    assert!(world.all_serve());
-    assert_eq!(world.controller.health().healthy, is_filled);
-    wipe(&mut world, 2);
-    world.run(100);
-    world.stalled.clear();
-    world.run(3000);
+    assert!(world.partition(0).active().is_some());
     world
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
-fn one_wiped_disk_beside_a_copy_that_was_never_filled_needs_no_operator() {
-    assert!(wiped_after_founding(true).all_serve());
-    assert!(wiped_after_founding(false).all_serve(), "known bug: both copies count as lost");
+fn a_new_partition_serves_once_all_its_copies_exist() {
+    let mut world = with_an_unfilled_copy(3);
+    assert!(!world.serves(0) && !world.controller.health().healthy);
+    world.stalled.clear();
+    world.run_until(100, World::all_serve);
 }
 
 #[test]
-fn forcing_beside_a_wiped_copy_and_one_that_was_never_filled_loses_nothing() {
-    let mut world = wiped_after_founding(false);
-    assert_waits(&mut world, WaitReason::CopiesLost, &[1, 2]);
-    let plan = world.controller.plan_force();
-    assert!(plan.losses[0].to_string().contains("the last on node 0, may be lost"));
-    // Unlike `force`, this leaves the model to check that no commit is lost.
-    world.apply(plan.command);
+fn one_wiped_disk_beside_a_copy_that_was_never_filled_needs_no_operator() {
+    for wiped in [0, 2] {
+        let mut world = with_an_unfilled_copy(3);
+        wipe(&mut world, wiped);
+        world.run(100);
+        world.stalled.clear();
+        world.run(3000);
+        assert!(world.all_serve());
+    }
+}
+
+#[test]
+fn a_founder_that_dies_before_its_copy_is_filled_can_be_removed() {
+    let mut world = with_an_unfilled_copy(4);
+    world.kill(1);
+    world.run(500);
+    assert!(!world.serves(0));
+    world.rebalance(Rebalance::EvenOut { add: Vec::new(), remove: vec![1] });
     world.settle();
 }
 
 #[test]
-fn a_copy_that_was_never_filled_looks_like_a_wiped_one_that_had_the_last_writes() {
-    let after_wipes = |is_filled: bool| {
-        let mut world = World::new(3, 1, Settings::default(), 0);
-        world.write_rate = 0.0;
-        world.stalled.extend((!is_filled).then_some(1));
-        (0..3).for_each(|node| world.start(node));
-        world.run(500);
-        world.stalled.insert(2);
-        world.write_rate = 1.0;
-        world.run(50);
-        if is_filled {
-            world.node(1).disk.clear();
-        }
-        world.node(0).disk.clear();
-        (0..2).for_each(|node| world.start(node));
-        assert_waits(&mut world, WaitReason::CopiesLost, &[0, 1]);
-        let answers = [0, 1, 2].map(|node| world.node(node).disk[&0].position());
-        let is_whole = world.committed[0].0.len() as u64 <= answers[2].seqno;
-        ((world.partition(0).clone(), answers), is_whole)
-    };
-    let (one_wiped, two_wiped) = (after_wipes(false), after_wipes(true));
-    assert_eq!(one_wiped.0, two_wiped.0);
-    assert!(one_wiped.1 && !two_wiped.1);
+fn a_move_does_not_open_a_new_partition_that_keeps_an_unfilled_copy() {
+    let mut world = with_an_unfilled_copy(4);
+    world.rebalance(Rebalance::EvenOut { add: Vec::new(), remove: vec![2] });
+    world.run(2000);
+    assert!(!world.serves(0));
+    world.stalled.clear();
+    world.settle();
+}
+
+#[test]
+fn two_wiped_copies_that_had_the_last_writes_of_the_first_epoch_wait_for_the_operator() {
+    let mut world = with_node_2_behind(3);
+    assert_eq!(world.partition(0).assignment.epoch, 1);
+    (0..2).for_each(|node| wipe(&mut world, node));
+    assert_waits(&mut world, WaitReason::CopiesLost, &[0, 1]);
 }
 
 #[test]

@@ -107,22 +107,9 @@ impl Schedule {
         // Removing a node and adding it again takes a restart.
         start_the_superseded(world);
         world.run(500);
-        force_where_two_copies_are_empty(world);
         world.settle();
         self.world
     }
-}
-
-/// A copy that was never filled looks like one that was wiped, so with one of each F4 waits.
-/// The third copy then has every commit, and the model still checks that none is lost.
-fn force_where_two_copies_are_empty(world: &mut World) {
-    let plan = world.controller.plan_force();
-    for loss in &plan.losses {
-        let is_empty =
-            |&node: &NodeId| world.nodes[node as usize].disk[&loss.partition].log.is_empty();
-        assert!(loss.missing.len() >= 2 && loss.missing.iter().all(is_empty), "{loss}");
-    }
-    world.apply(plan.command);
 }
 
 fn has_caught_up(world: &World, node: NodeId) -> bool {

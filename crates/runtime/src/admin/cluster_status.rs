@@ -231,6 +231,11 @@ impl ClusterStatus {
             }
             problems.push(problem);
         }
+        if let new @ 1.. = count(&self.map, |entry| entry.is_new() && entry.active().is_some()) {
+            problems.push(format!(
+                "{new} new partitions serve nothing until all their copies exist; start or replace any founder that is down"
+            ));
+        }
         let wanted = self.copies;
         let lacking = count(&self.map, |entry| entry.assignment.copies.len() < wanted);
         if lacking > 0 {

@@ -66,11 +66,11 @@ fn running_map(addresses: &[String]) -> Map {
     for info in members {
         map.apply(&Command::Register { info, token: 1, replaces: 0 }).unwrap();
     }
-    let steps = map.partitions().map(|(partition, entry)| {
+    let steps = map.partitions().flat_map(|(partition, entry)| {
         let incarnation = map.member(entry.home).unwrap().incarnation;
         let active = Appointment { node: entry.home, incarnation };
-        let step = Step::Publish { active, excluded: Default::default() };
-        PartitionStep { partition, epoch: entry.assignment.epoch, step }
+        [Step::Publish { active, excluded: Default::default() }, Step::MarkEstablished]
+            .map(|step| PartitionStep { partition, epoch: entry.assignment.epoch, step })
     });
     map.apply(&Command::Steps(steps.collect())).unwrap();
     map

@@ -216,6 +216,7 @@ impl Ledger {
                 ensure!(replicator.is_active(id), "a replica was first to commit {commit}");
                 self.check_majority(assignment, &log, commit)?;
                 self.extend(&log, commit, stamp, coverage)?;
+                self.check_copies_exist(assignment)?;
                 coverage.count_if(!assignment.next_copies.is_empty(), Reached::JointCommits);
             }
         }
@@ -244,6 +245,16 @@ impl Ledger {
             && (assignment.next_copies.is_empty()
                 || is_majority(&assignment.next_copies, confirms));
         ensure!(is_durable, "{commit} was committed before a majority had synced it");
+        Ok(())
+    }
+
+    fn check_copies_exist(&self, assignment: &Assignment) -> Result<()> {
+        let was_filled = |&node: &NodeId| self.synced[node as usize].values().any(|&end| end > 0);
+        let has_no_keys = || self.latest_state().iter().flatten().next().is_none();
+        ensure!(
+            assignment.copies.iter().all(was_filled) || has_no_keys(),
+            "a write was committed before every copy existed (F8)"
+        );
         Ok(())
     }
 

@@ -262,6 +262,7 @@ impl World {
         assignment.active.is_some_and(|active| {
             self.process(active.node).is_some_and(|p| p.incarnation == active.incarnation)
                 && !self.frozen.contains(&active.node)
+                && !self.partition(id).is_new()
                 && self.committed[usize::from(id)].1 == assignment.epoch
         })
     }

@@ -114,8 +114,9 @@ impl World {
 
     fn lead(&mut self, node: NodeId, id: PartitionId, assignment: &Assignment) {
         let writes = assignment.handover_to.is_none() && self.rng.random_bool(self.write_rate);
+        let is_new = self.process(node).unwrap().map.partition(id).unwrap().is_new();
         let copy = self.node(node).disk.get_mut(&id).unwrap();
-        copy.log.extend(writes.then_some(assignment.epoch));
+        copy.log.extend((writes && !is_new).then_some(assignment.epoch));
         let log = copy.log.clone();
         let mut term = self.node(node).process.as_mut().unwrap().terms.remove(&id).unwrap();
 
