@@ -43,3 +43,41 @@ In three racks, the ring gives a node no peer in its own rack. Five copies need 
 The blocks shorten the slot map, and the new peers even out the copies: with 9 or 10 nodes the rule on peers is not in force.
 Blocks have a cost. Growing 9 nodes to five copies builds 8,839 copies, against 8,265 without blocks and a least possible 8,192.
 Three copies with no preference are placed exactly as before.
+
+## What five copies cost
+
+One build, 37e1bfa, on a fresh 32-core AMD EPYC virtual machine with all 8 nodes and the on-sale load. Three and five copies ran in turn, three times each.
+Its host was busy, so the waits vary. Every answer was checked, and 1% of the keys were read back. Sizes are medians, summed over the nodes.
+
+```sh
+scripts/costs --copies 5 --rate 300000 --duration 8
+scripts/costs --copies 5 --rate 500000 --duration 8 --dir /dev/shm
+scripts/costs --copies 5 --duration 6 --dir /dev/shm
+```
+
+| Load | Figure | 3 copies | 5 copies |
+|---|---|---|---|
+| 300,000 writes/s, on disk | p99 (ms) | 8.8, 15.6, 10.8 | 13.8, 12.3, 9.9 |
+| | Data in memory (MiB) | 1,542 | 2,572 |
+| | Peak resident size (MiB) | 5,823 | 6,787 |
+| | Log and checkpoints (MiB) | 1,280 | 1,989 |
+| | Link bytes a write | 397 | 781 |
+| 500,000 writes/s, files in memory | p99 (ms) | 9.5, 14.1, 6.4 | 18.0, 15.7, 8.9 |
+| | Data in memory (MiB) | 2,571 | 4,271 |
+| | Log and checkpoints (MiB) | 2,518 | 3,072 |
+| Flat out, files in memory | Thousand writes/s | 1,196, 1,295, 1,321 | 815, 844, 1,032 |
+| | Nodes' CPU a write (µs) | 18.2, 17.3, 16.7 | 24.8, 24.8, 22.7 |
+| | `TRYAGAIN` replies | 4, 0, 0 | 844, 152, 0 |
+
+Five copies cost about a third of the peak rate. Memory and traffic rise as the arithmetic says, by two thirds and by all.
+The files grew by less, 55% and 22%, but runs this short catch them at some point between two checkpoints. The runs at a fixed rate had no errors.
+
+## Every pair
+
+`braidstream chaos trials --pairs --partitions 256 --rate 6000 --seed 1` kills and then freezes each of the 28 pairs of 8 nodes, and checks the history.
+It ran once, in a debug build on 4 cores of a busy machine, so the times are only hints. Its 2.4 million requests broke no promise.
+
+| Fault | With the Raft leader | Longest gap in a partition's writes: median | Worst | Limit |
+|---|---|---|---|---|
+| Two kills | 9 of 28 | 242 ms | 344 ms | 1,000 ms |
+| Two freezes | 10 of 28 | 1,094 ms | 1,164 ms | 2,000 ms |
