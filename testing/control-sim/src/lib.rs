@@ -9,6 +9,7 @@ mod dice;
 mod disasters;
 mod disk;
 mod faults;
+mod five_copies;
 mod history;
 mod maps;
 mod names;
@@ -22,5 +23,6 @@ mod wiretap;
 mod workload;
 mod world;
 
+pub use five_copies::FIRST_FIVE_COPY_SEED;
 pub use story::run;
 pub use tally::{Event, Tally};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use braidstream_cluster::WaitReason::CopiesLost;
-use braidstream_cluster::{COPIES, Map, MemberState, Partition, Waiting, voters};
+use braidstream_cluster::{Map, MemberState, Partition, Waiting, voters};
 use braidstream_control::{Intent, Standing, node_info};
 use braidstream_replication::NodeId;
 use futures_util::future::OptionFuture;
@@ -178,7 +178,7 @@ impl World {
             return Some("a node has two processes".into());
         }
         // `status` is not healthy then, so no disk may forget yet.
-        let wanted = COPIES.min(map.members().filter(|it| it.is_staying()).count());
+        let wanted = map.policy().copies.min(map.members().filter(|it| it.is_staying()).count());
         let is_short =
             |it: &Partition| it.active().is_some() && it.assignment.copies.len() < wanted;
         if map.partitions().any(|(_, it)| is_short(it)) {

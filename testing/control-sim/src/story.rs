@@ -5,17 +5,26 @@ use tokio::time::sleep;
 
 use crate::dice::{percent, pick};
 use crate::faults::{Fault, Storm, THEMES};
+use crate::five_copies::{FIRST_FIVE_COPY_SEED, change_copy_count, outlast_failures};
 use crate::history::Site::Main;
 use crate::tally::{self, Tally};
 use crate::world::{CHECK_INTERVAL, World};
 use crate::{disasters, names};
 
-pub async fn run() -> Tally {
-    let mut world = found(pick(&[1, 2, 3, 3, 3, 3, 3, 4, 4, 5, 5, 6])).await;
+pub async fn run(seed: u64) -> Tally {
+    let draws_copies = seed >= FIRST_FIVE_COPY_SEED;
+    let mut world = match draws_copies {
+        true => found(pick(&[5, 5, 6, 7]), pick(&[3, 5, 5])).await,
+        false => found(pick(&[1, 2, 3, 3, 3, 3, 3, 4, 4, 5, 5, 6]), 3).await,
+    };
     let ending = rand::random_range(0..20);
     for _ in 0..if ending < 7 { pick(&[0, 1]) } else { pick(&[1, 1, 2]) } {
+        if draws_copies && percent(40) {
+            change_copy_count(&world).await;
+        }
         Storm::new(&mut world, Main).rage(pick(THEMES)).await;
         world.settle(Main).await;
+        outlast_failures(&mut world).await;
     }
     match ending {
         0 => disasters::found_again(&mut world).await,
@@ -30,8 +39,8 @@ pub async fn run() -> Tally {
     tally::take()
 }
 
-async fn found(size: usize) -> World {
-    let mut world = World::new(size);
+async fn found(size: usize, copies: usize) -> World {
+    let mut world = World::new(size, copies);
     if size > 1 && percent(5) {
         let (mut present, absent) = (world.in_use(), rand::random_range(..size));
         present.remove(absent);

@@ -57,11 +57,12 @@ pub fn member(id: NodeId, machine: MachineId, rack: Option<String>) -> Member {
 
 impl World {
     /// Blank founders, none of them running.
-    pub fn new(size: usize) -> Self {
+    pub fn new(size: usize, copies: usize) -> Self {
         let racks = pick(&[0, 0, 0, 2, 3]);
         let founders: Vec<_> = (0..size).map(|it| racked(it, racks)).collect();
         let blank_config = Config {
             partitions: pick(&[1, 2]),
+            copies,
             rebuild_delay: Duration::from_secs(pick(&[4, 600, 600])),
             ..Config::new(ClusterId(1), 0, founders.clone())
         };

@@ -55,7 +55,7 @@ pub fn run() {
         NEXT_SEED.set(seed);
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         let runtime = runtime.enable_time().start_paused(true).build().unwrap();
-        let tally = runtime.block_on(braidstream_control_sim::run());
+        let tally = runtime.block_on(braidstream_control_sim::run(seed));
         runtime.shutdown_background();
         tally
     });

@@ -3,6 +3,7 @@
 mod child;
 mod search;
 
+use braidstream_control_sim::FIRST_FIVE_COPY_SEED;
 use search::{run_seed, search};
 
 #[test]
@@ -12,6 +13,13 @@ fn the_seeds_keep_every_promise_and_reach_every_kind_of_event() {
     let summary = search(start.parse().unwrap()..end.parse().unwrap());
     println!("{summary}");
     assert!(summary.has_passed());
+}
+
+#[test]
+fn five_copies_keep_every_promise_and_outlast_two_failures() {
+    let summary = search(FIRST_FIVE_COPY_SEED..FIRST_FIVE_COPY_SEED + 80);
+    let kinds = ["CopyCountChanged", "TwoKilled", "TwoPaused", "AllButOneRebooted"];
+    assert!(summary.has_passed_through(&kinds), "{summary}");
 }
 
 #[test]

@@ -31,6 +31,11 @@ impl Summary {
         self.failures.is_empty() && self.counts.values().all(|&count| count > 0)
     }
 
+    /// For a search that is too short to reach every kind of event.
+    pub fn has_passed_through(&self, kinds: &[&str]) -> bool {
+        self.failures.is_empty() && kinds.iter().all(|&kind| self.counts.get(kind) > Some(&0))
+    }
+
     fn add(&mut self, seed: u64, outcome: Result<String, String>) {
         match outcome {
             Ok(line) => {
