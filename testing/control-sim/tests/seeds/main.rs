@@ -8,7 +8,8 @@ use search::{run_seed, search};
 
 #[test]
 fn the_seeds_keep_every_promise_and_reach_every_kind_of_event() {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..300".into());
+    // The rarest kinds of event come in one seed of a hundred, and any change redraws every run.
+    let seeds = std::env::var("SEEDS").unwrap_or("0..1000".into());
     let (start, end) = seeds.split_once("..").expect("SEEDS is a range, such as 0..1000");
     let summary = search(start.parse().unwrap()..end.parse().unwrap());
     println!("{summary}");
