@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::placement::first_layout;
 use crate::{
-    Lineage, MAX_PARTITIONS, MemberState, NodeInfo, Placement, Plan, Slowness, Step, TimeBase,
+    ClockLeads, Lineage, MAX_PARTITIONS, MemberState, NodeInfo, Placement, Plan, Slowness, Step,
+    TimeBase,
 };
 
 /// A change to the map. Each names the state it was made for, so a late or repeated one is
@@ -54,6 +55,8 @@ pub enum Command {
     RegisterAt { info: NodeInfo, token: u64, replaces: Incarnation, other: Option<NodeId> },
     /// Replaces [`Map::time_base`](crate::Map::time_base), if that is still `from`.
     SetTimeBase { from: TimeBase, to: TimeBase },
+    /// Replaces [`Map::clock_leads`](crate::Map::clock_leads), if this is their next revision.
+    SetClockLeads(ClockLeads),
     /// Gives a member that is not running new addresses (N2). Its rack comes from its config.
     Move(NodeInfo),
     /// Gives the map its lineage, unless it has one.

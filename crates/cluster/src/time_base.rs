@@ -1,11 +1,16 @@
 //! What the map records about cluster time, and what the nodes report of it (rule T3).
 
+use std::collections::BTreeMap;
+
+use braidstream_replication::NodeId;
 use serde::{Deserialize, Serialize};
 
 /// Wall clocks that are at most this many milliseconds apart agree.
 pub const MAX_CLOCK_SPREAD: i64 = 60;
 /// A wall clock that is further than this from most is wrong. A nearer one may be the right one.
 pub const MAX_CLOCK_SKEW: i64 = 500;
+/// A lead that is no larger may come from rounding and from the links' delays alone.
+pub const LEAD_NOISE: i64 = 10;
 /// Cluster time follows a step this far behind the floor. It is the widest gap between time zones.
 pub const MAX_STEP_BACK: i64 = 26 * 3_600_000;
 
@@ -28,21 +33,43 @@ pub struct ClockReport {
     pub may_be_behind: bool,
 }
 
-/// The step forward that most wall clocks have made, if any. `leads` says how far each of those that
-/// are heard is ahead of the lag, in rising order.
-///
-/// A wrong clock can move the median from one right clock to another. So most clocks must be ahead
-/// and within `max_spread` of each other, unless none that may be right has stayed behind.
-pub fn step_forward(leads: &[i64], members: usize, max_spread: i64) -> Option<i64> {
-    let (majority, mut limit) = (members / 2 + 1, MAX_CLOCK_SPREAD);
-    // Half of the members are no minority. The other half cannot outvote them, and would refuse `TIME`.
-    if 2 * leads.iter().filter(|&&lead| lead > limit).count() == members {
-        limit /= 2;
+/// Where the wall clocks were when a leader last heard them, in milliseconds. It stands in for what a
+/// machine forgets in a reboot, and for what a silent one cannot say.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockLeads {
+    /// Rises with each change, and with each new lag.
+    pub revision: u64,
+    /// Each member's wall clock, less the lag, minus its steady clock. Skewed clocks are left out.
+    pub leads: BTreeMap<NodeId, i64>,
+    /// How far apart the clocks that may be right were, when all members were last heard.
+    pub spread: i64,
+}
+
+impl ClockLeads {
+    pub fn of(&self, node: NodeId) -> i64 {
+        self.leads.get(&node).copied().unwrap_or(0)
     }
-    let (stayed, ahead) = leads.split_at(leads.partition_point(|&lead| lead <= limit));
-    let step = *ahead.iter().nth_back(majority - 1)?;
-    let are_near = |most: &[i64]| most[majority - 1] - most[0] <= max_spread;
-    let is_step = ahead.windows(majority).any(are_near)
-        || stayed.last().is_none_or(|&lead| lead < step - MAX_CLOCK_SKEW);
-    is_step.then_some(step)
+
+    /// How far from the other right clocks that of a silent member may be.
+    pub fn silent_spread(&self) -> i64 {
+        (self.spread + LEAD_NOISE).clamp(MAX_CLOCK_SPREAD, MAX_CLOCK_SKEW)
+    }
+}
+
+/// The step forward that most wall clocks have made, if any. `leads` says how far each of those that
+/// are heard is ahead of the lag, in rising order. For the others, see [`ClockLeads::silent_spread`].
+///
+/// A wrong clock can move the median from one right clock to another. So every clock that may be
+/// right must be ahead.
+pub fn step_forward(leads: &[i64], members: usize, silent_spread: i64) -> Option<i64> {
+    let step = *leads.iter().nth_back(members / 2)?;
+    let earliest = *leads.iter().find(|&&lead| lead >= step.saturating_sub(MAX_CLOCK_SKEW))?;
+    if leads.len() < members {
+        return (earliest > silent_spread).then_some(step);
+    }
+    // Even a small step can take the later ones of clocks that agree too far ahead to serve `TIME`.
+    let far = MAX_CLOCK_SPREAD + LEAD_NOISE;
+    let is_needed =
+        earliest > LEAD_NOISE && (far + 1..=far + earliest).contains(&leads[members / 2]);
+    (earliest > MAX_CLOCK_SPREAD || is_needed).then_some(step)
 }

@@ -52,6 +52,23 @@ fn a_slew_back_of_all_clocks_lengthens_holds_by_no_more_than_a_step_would() {
     assert_ends(&rig, &(*ends.start()..=ends.end() + 1_000));
 }
 
+#[test]
+fn steps_that_are_too_small_for_the_lag_do_not_add_up_over_reboots() {
+    const STEP_MS: i64 = 50;
+    let mut rig = running(3);
+    let ends = hold(&rig);
+    for steps in 1..=3 {
+        (0..3).for_each(|node| rig.turn(node, Knob::WallMicros, steps * STEP_MS * 1_000).unwrap());
+        rig.wait_until(|status| {
+            let recorded = |node| status.map.clock_lag() + status.map.clock_leads().of(node);
+            (0..3).all(|node| recorded(node) > steps * STEP_MS - STEP_MS / 2)
+        });
+        rig.cluster.power_off_all().unwrap();
+        start_and_wait(&mut rig);
+    }
+    assert_ends(&rig, &ends);
+}
+
 /// Node 0's clock is behind the others' by `spread_ms`, and node 2's keeps going wrong.
 fn upset_the_median(spread_ms: i64, upset: impl Fn(&mut Rig)) {
     let mut rig = small(3).open();

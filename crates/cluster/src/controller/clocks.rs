@@ -5,37 +5,49 @@
 //! - The nodes follow a step back by themselves, so that no absolute expiry comes before the wall
 //!   clocks show it. They stop at the map's floor, so that may have to be lowered.
 //! - A huge step back lowers the lag instead, or holds would last for years.
+//! - What is too small for the lag is recorded for each member, so that no reboot takes it up.
 
 use std::collections::BTreeMap;
 
 use braidstream_replication::{Millis, NodeId};
 
 use super::view::{NodeTracker, View};
-use crate::{ClockReport, Command, MAX_CLOCK_SKEW, MAX_CLOCK_SPREAD, MAX_STEP_BACK, TimeBase};
+use crate::{
+    ClockLeads, ClockReport, Command, LEAD_NOISE, MAX_CLOCK_SKEW, MAX_CLOCK_SPREAD, MAX_STEP_BACK,
+    Map, TimeBase,
+};
 
 /// A step is believed once it has lasted for some heartbeats, so that no single reading can raise
 /// the lag. If it is taken back after that, every hold lasts longer by its size.
 const DISBELIEF: Millis = 300;
 /// How often the floor is raised. Machines that all boot with absurd clocks lose this much time.
 const FLOOR_INTERVAL: i64 = 600_000;
+/// The leads are recorded at most this often. The fastest slew moves a clock by 25 ms meanwhile.
+const LEADS_INTERVAL: Millis = 300;
 
 #[derive(Default)]
 pub(super) struct WallClocks {
     off_since: Option<Millis>,
     floor_raised_at: Option<Millis>,
-    /// Each member's first lead that this leader has seen under `lag`.
-    first_leads: BTreeMap<NodeId, i64>,
-    lag: i64,
+    leads_proposed_at: Option<Millis>,
 }
 
 impl WallClocks {
     pub fn poll(&mut self, view: &View) -> Option<Command> {
+        let reports = Reports::of(view);
+        self.set_time_base(view, &reports).or_else(|| self.record_leads(view, &reports))
+    }
+
+    fn record_leads(&mut self, view: &View, reports: &Reports) -> Option<Command> {
+        self.leads_proposed_at.is_none_or(|at| view.now - at >= LEADS_INTERVAL).then_some(())?;
+        let leads = reports.changed_leads(&view.map)?;
+        self.leads_proposed_at = Some(view.now);
+        Some(Command::SetClockLeads(leads))
+    }
+
+    fn set_time_base(&mut self, view: &View, reports: &Reports) -> Option<Command> {
         let from = view.map.time_base();
-        if std::mem::replace(&mut self.lag, from.lag) != from.lag {
-            self.first_leads.clear();
-        }
-        let reports = Reports::of(view, &mut self.first_leads);
-        let Some(to) = reports.step_forward(from).or_else(|| reports.step_back(from)) else {
+        let Some(to) = reports.step_forward(&view.map).or_else(|| reports.step_back(from)) else {
             self.off_since = None;
             let floor = reports.passed(from.lag).filter(|&it| it >= from.floor + FLOOR_INTERVAL)?;
             self.floor_raised_at.is_none_or(|at| view.now - at >= DISBELIEF).then_some(())?;
@@ -63,36 +75,52 @@ impl WallClocks {
 
 /// From the members that count, and that were heard lately.
 struct Reports {
-    clocks: Vec<ClockReport>,
+    clocks: BTreeMap<NodeId, ClockReport>,
     members: usize,
     majority: usize,
-    /// How many of the wall clocks this leader has seen go forward.
-    moved_forward: usize,
 }
 
 impl Reports {
-    fn of(view: &View, first_leads: &mut BTreeMap<NodeId, i64>) -> Self {
+    fn of(view: &View) -> Self {
         let is_heard = |id: &NodeId| view.nodes.get(id).is_some_and(|it| view.is_responsive(it));
         let heard = view.map.counted().map(|member| member.info.id).filter(is_heard);
-        let (mut clocks, mut moved_forward) = (Vec::new(), 0);
-        for (id, report) in heard.filter_map(|id| Some((id, view.vitals(id)?.clocks?))) {
-            clocks.push(report);
-            if !report.may_be_behind {
-                let first = *first_leads.entry(id).or_insert(report.lead);
-                moved_forward +=
-                    usize::from(report.lead.saturating_sub(first) > MAX_CLOCK_SPREAD / 2);
-            }
-        }
+        let clocks = heard.filter_map(|id| Some((id, view.vitals(id)?.clocks?))).collect();
         let members = view.map.counted().count();
-        Self { clocks, members, majority: members / 2 + 1, moved_forward }
+        Self { clocks, members, majority: members / 2 + 1 }
     }
 
-    fn step_forward(&self, base: TimeBase) -> Option<TimeBase> {
+    /// `None` if the map's are near enough.
+    fn changed_leads(&self, map: &Map) -> Option<ClockLeads> {
+        let (from, mut to) = (map.clock_leads(), map.clock_leads().clone());
+        let differ = |old: i64, new: i64| (old - new).abs() > LEAD_NOISE / 2;
+        for (&id, report) in self.clocks.iter().filter(|(_, it)| !it.may_be_behind) {
+            // A clock that is further off is wrong, and a reboot is likely to set it right.
+            const LIMIT: i64 = MAX_CLOCK_SKEW + MAX_CLOCK_SPREAD;
+            let lead = report.lead.saturating_sub(map.clock_lag());
+            if !(-LIMIT..=LIMIT).contains(&lead) {
+                to.leads.remove(&id);
+            } else if differ(from.of(id), lead) {
+                to.leads.insert(id, lead);
+            }
+        }
+        to.leads.retain(|&id, _| map.counts(id));
+        to.spread = self.spread().filter(|&it| differ(from.spread, it)).unwrap_or(from.spread);
+        (to != *from).then_some(ClockLeads { revision: from.revision + 1, ..to })
+    }
+
+    /// See [`ClockLeads::spread`].
+    fn spread(&self) -> Option<i64> {
+        let mut leads = self.sorted(|it| (!it.may_be_behind).then_some(it.lead));
+        let median = *leads.get(self.members / 2).filter(|_| leads.len() == self.members)?;
+        leads.retain(|lead| lead.abs_diff(median) <= MAX_CLOCK_SKEW as u64);
+        Some(leads.last()? - leads.first()?)
+    }
+
+    fn step_forward(&self, map: &Map) -> Option<TimeBase> {
+        let base = map.time_base();
         let leads = self.sorted(|it| Some(it.lead.saturating_sub(base.lag)));
-        // Clocks need not agree closely if most have been seen to move.
-        let spread =
-            if self.moved_forward >= self.majority { MAX_CLOCK_SKEW } else { MAX_CLOCK_SPREAD };
-        Some(self.with_lag(base, base.lag + crate::step_forward(&leads, self.members, spread)?))
+        let step = crate::step_forward(&leads, self.members, map.clock_leads().silent_spread())?;
+        Some(self.with_lag(base, base.lag + step))
     }
 
     /// Only a step to before the floor needs a decision.
@@ -124,7 +152,7 @@ impl Reports {
     }
 
     fn sorted(&self, value: impl Fn(&ClockReport) -> Option<i64>) -> Vec<i64> {
-        let mut values = Vec::from_iter(self.clocks.iter().filter_map(value));
+        let mut values = Vec::from_iter(self.clocks.values().filter_map(value));
         values.sort_unstable();
         values
     }

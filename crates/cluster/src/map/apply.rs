@@ -64,8 +64,18 @@ impl Map {
                 return Err(CommandError::Stale);
             }
             Command::SetTimeBase { to, .. } => {
+                // The leads count from the lag, and a new one has taken them up.
+                if to.lag != self.clock_lag {
+                    let recorded = Arc::make_mut(&mut self.clock_leads);
+                    recorded.leads.clear();
+                    recorded.revision += 1;
+                }
                 (self.clock_lag, self.clock_floor) = (to.lag, to.floor)
             }
+            Command::SetClockLeads(to) if to.revision != self.clock_leads.revision + 1 => {
+                return Err(CommandError::Stale);
+            }
+            Command::SetClockLeads(to) => self.clock_leads = Arc::new(to.clone()),
         }
         self.version += 1;
         Ok(())

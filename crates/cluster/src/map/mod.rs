@@ -10,7 +10,7 @@ use std::sync::Arc;
 use braidstream_replication::{Assignment, Incarnation, Millis, NodeId, PartitionId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Lineage, Member, MemberState, Partition, Policy, Slowness};
+use crate::{ClockLeads, Lineage, Member, MemberState, Partition, Policy, Slowness};
 
 /// The latest [`Map::cluster_version`] that this build can take part in.
 ///
@@ -55,6 +55,7 @@ pub struct Map {
     policy: Arc<Policy>,
     /// What the policy was when there were last no moves. Cancelling them brings it back.
     policy_before_moves: Arc<Policy>,
+    clock_leads: Arc<ClockLeads>,
 }
 
 /// The progress of the current rebalance, or of the last one.
@@ -164,6 +165,10 @@ impl Map {
 
     pub fn time_base(&self) -> crate::TimeBase {
         crate::TimeBase { lag: self.clock_lag, floor: self.clock_floor }
+    }
+
+    pub fn clock_leads(&self) -> &ClockLeads {
+        &self.clock_leads
     }
 
     /// At least how long `node` has been dead or not caught up. A new Raft leader counts on from it.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use braidstream_cluster::{Command, Map, Rebalance, plan_rebalance, voters};
+use braidstream_cluster::{Command, Map, Rebalance, TimeBase, plan_rebalance, voters};
 use braidstream_replication::NodeId;
 
 use crate::model::{World, info};
@@ -62,7 +62,7 @@ fn the_lag_follows_most_wall_clocks_within_half_a_second_and_a_minority_never() 
 }
 
 #[test]
-fn a_small_lead_raises_the_lag_only_if_most_clocks_are_near_or_none_has_stayed() {
+fn a_small_lead_raises_the_lag_only_if_no_clock_has_stayed() {
     let lag = |leads: [i64; 3]| {
         let mut world = World::running(3, 3);
         world.wall_leads_ms.extend((0..).zip(leads));
@@ -70,10 +70,9 @@ fn a_small_lead_raises_the_lag_only_if_most_clocks_are_near_or_none_has_stayed()
         world.map.clock_lag()
     };
     assert_eq!([[0, 60, 60], [0, 400, 5_000], [-60, 0, 5_000]].map(lag), [0; 3]);
-    assert_eq!(
-        [[0, 400, 430], [0, 400, 800], [200, 400, 600], [-5_000, 400, 600]].map(lag),
-        [400; 4]
-    );
+    assert_eq!([[0, 400, 430], [0, 400, 800], [0, 66, 66], [20, 200, 5_000]].map(lag), [0; 4]);
+    assert_eq!([[200, 400, 600], [-5_000, 400, 600]].map(lag), [400; 2]);
+    assert_eq!([[50, 100, 100], [50, 100, 60_000]].map(lag), [100; 2]);
 }
 
 #[test]
@@ -87,12 +86,46 @@ fn one_clock_that_passes_another_that_was_always_ahead_raises_no_lag() {
     assert_eq!(world.map.clock_lag(), 9_000);
 }
 
-/// A known issue: see "The long run" in journal/simulator-faults-and-hardware.md.
 #[test]
-#[should_panic(expected = "known bug:")]
 fn one_wrong_clock_of_four_beside_a_dead_node_raises_no_lag() {
-    let step = braidstream_cluster::step_forward(&[45, 62, 287_711], 4, 60);
-    assert_eq!(step, None, "known bug: the wrong clock makes up half of the members");
+    assert_eq!(braidstream_cluster::step_forward(&[45, 62, 287_711], 4, 60), None);
+}
+
+#[test]
+fn no_wrong_clock_raises_the_lag_however_the_right_ones_are_spread() {
+    for (spread, is_earliest_dead) in
+        [50, 66, 200, 500].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut world = World::running(3, 1);
+        world.wall_leads_ms.insert(1, spread);
+        world.run(500);
+        if is_earliest_dead {
+            world.kill(0);
+        }
+        for wrong in [-5_000, -200, 61, spread, spread + 30, 900, 5_000] {
+            world.wall_leads_ms.insert(2, wrong);
+            world.run(700);
+            assert_eq!(world.map.clock_lag(), 0, "{spread} {is_earliest_dead} {wrong}");
+        }
+    }
+}
+
+#[test]
+fn the_map_has_each_small_lead_until_the_lag_takes_it_up() {
+    let mut world = World::running(3, 1);
+    let mut recorded = |leads: [i64; 3]| {
+        world.wall_leads_ms.extend((0..).zip(leads));
+        world.run(1000);
+        [0, 1, 2].map(|node| world.map.clock_leads().of(node))
+    };
+    assert_eq!(recorded([3, 40, -400]), [0, 40, -400]);
+    assert_eq!(recorded([3, 44, 5_000]), [0, 40, 0]);
+    let mut late = world.map.clock_leads().clone();
+    late.revision += 1;
+    let (mut map, from) = (world.map.clone(), world.map.time_base());
+    map.apply(&Command::SetTimeBase { from, to: TimeBase { lag: 40, ..from } }).unwrap();
+    assert!(map.apply(&Command::SetClockLeads(late)).is_err());
+    assert_eq!(map.clock_leads().of(1), 0);
 }
 
 #[test]

@@ -5,7 +5,7 @@ mod status;
 mod steering;
 
 use braidstream_cluster::{
-    ClockReport, MAX_CLOCK_SKEW, MAX_CLOCK_SPREAD, MAX_STEP_BACK, Map, TimeBase, step_forward,
+    ClockReport, LEAD_NOISE, MAX_CLOCK_SPREAD, MAX_STEP_BACK, Map, TimeBase,
 };
 use braidstream_replication::wire::{TimeAnswer, TimeBound, TimeMessage, TimeQuestion};
 use braidstream_replication::{NodeId, Replicator, State};
@@ -17,7 +17,7 @@ use super::clock::Estimate;
 use super::readings::{MAX_TIME, Reading, Readings};
 use super::referee::Referee;
 use super::turns::Turns;
-use super::{Bounds, Clocks, ClusterClock, LEEWAY, Round, SavedClock, TOLERANCE, Time};
+use super::{Bounds, Clocks, ClusterClock, LEEWAY, Round, SLACK, SavedClock, TOLERANCE, Time};
 use crate::Settings;
 
 /// A wall clock further ahead of the lag than this may be one of most that have stepped.
@@ -37,9 +37,10 @@ pub(crate) struct Timekeeper {
     clock: ClusterClock,
     estimate: Estimate,
     clocks: Clocks,
-    started_at: Time,
     /// The map's: see [`TimeBase::floor`].
     floor: Time,
+    /// The map's: how far from the other right clocks that of a silent member may be.
+    silent_spread: Time,
     /// The steady clock may move by a millisecond this often, to make up for its oscillator.
     correction_interval: Time,
     corrected_at: Time,
@@ -85,8 +86,8 @@ impl Timekeeper {
             estimate: clock.estimate(),
             clock,
             clocks,
-            started_at: clocks.monotonic,
             floor: 0,
+            silent_spread: MAX_CLOCK_SPREAD,
             correction_interval: (1_000_000 / Time::from(settings.clock_correction_ppm.max(1)))
                 .max(1),
             corrected_at: clocks.monotonic,
@@ -114,11 +115,13 @@ impl Timekeeper {
         let TimeBase { lag, floor } = map.time_base();
         let (before, is_lag_new) = (self.own_unix_time(), self.estimate.lag != lag);
         (self.estimate.lag, self.floor) = (lag, floor);
+        self.silent_spread = map.clock_leads().silent_spread();
         if let Some(saved) = self.estimate.saved.take() {
             (self.estimate.own_offset, self.corrected_at) = (saved.offset, saved.corrected_at);
             self.was_agreed = true;
         } else if self.estimate.version == 0 {
-            let by_wall = self.clocks.monotonic + self.estimate.own_offset - lag;
+            let lead = map.clock_leads().of(self.node);
+            let by_wall = self.clocks.monotonic + self.estimate.own_offset - lag - lead;
             // A huge step back that was undone in a reboot would pass for an outage of years.
             let is_set_right = lag < -MAX_STEP_BACK && by_wall - floor > -lag / 2;
             let start = if by_wall < YEAR_2100 && !is_set_right {
@@ -168,6 +171,10 @@ impl Timekeeper {
     ) {
         self.clocks = read_clocks();
         let (Clocks { monotonic: now, wall }, mut has_news) = (self.clocks, false);
+        // After a long pause the drift is made up for first, or a hold that starts now would lose it.
+        if now - self.corrected_at >= SLACK * self.correction_interval {
+            self.review();
+        }
         while let Some((peer, message)) = replicator.poll_time_message() {
             match message {
                 TimeMessage::Question(question) => {
@@ -326,21 +333,13 @@ impl Timekeeper {
         let offset = chosen.floor(majority, own.greatest_offset(), Reading::greatest_offset)?;
         let lead = |it: &Reading| it.wall - lag - it.steady.min(it.answered_at + offset);
         let least = chosen.floor(majority, lead(own), lead)?;
-        if least > TOLERANCE as Time {
-            let (mut leads, members) =
-                (Vec::from_iter(chosen.values(lead(own), lead)), self.members());
-            leads.sort_unstable();
-            // Those that are ahead are most only together with a wrong one.
-            let most_agree =
-                leads.windows(majority).any(|it| it[majority - 1] - it[0] <= MAX_CLOCK_SPREAD);
-            if leads.len() == members
-                && most_agree
-                && step_forward(&leads, members, MAX_CLOCK_SKEW).is_none()
-            {
-                return Some([0; 2]);
-            }
+        let greatest = chosen.ceiling(majority, lead(own), lead)?;
+        // The lag waits for the earliest right clock, and the others may be this far ahead of that.
+        let have_all_answered = chosen.values((), |_| ()).count() == self.members();
+        if have_all_answered && greatest <= MAX_CLOCK_SPREAD + LEAD_NOISE + SLACK {
+            return Some([0; 2]);
         }
-        Some([least, chosen.ceiling(majority, lead(own), lead)?])
+        Some([least, greatest])
     }
 
     /// How far the least start that most members would allow is surely ahead of the greatest `time`
@@ -366,9 +365,8 @@ impl Timekeeper {
     }
 
     pub fn report(&self) -> ClockReport {
-        // A new process may have started at the floor, and a member that knows better may yet answer.
-        let is_new = self.clocks.monotonic < self.started_at + self.answer_timeout;
-        let may_be_behind = is_new && !self.is_agreed() && !self.hears_all();
+        // The process may have started at the floor, and a member that knows better may yet answer.
+        let may_be_behind = !self.is_agreed() && !self.hears_all();
         ClockReport { wall: self.clocks.wall, lead: self.wall_lead(), may_be_behind }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Everything here is an offset: a cluster time minus this node's monotonic clock.
 
-use braidstream_cluster::{MAX_CLOCK_SKEW, MAX_CLOCK_SPREAD};
+use braidstream_cluster::{MAX_CLOCK_SKEW, MAX_CLOCK_SPREAD, MAX_STEP_BACK};
 
 use super::Timekeeper;
 use crate::time::readings::{Reading, Selection};
@@ -71,13 +71,16 @@ impl Timekeeper {
         let (recent, majority, wall) = (self.recent(), self.majority(), self.own_wall());
         // Most must have been read past the floor, or their next answers could bring this clock forward again.
         let read = recent.floor(majority, self.clocks.wall, |it| it.wall)? - self.estimate.lag;
-        let most = recent.ceiling(majority, wall, |it| self.greatest_wall(it))?;
+        // Cluster time follows no huge step, so a clock that has made one votes for staying.
+        let huge = self.floor - MAX_STEP_BACK - self.clocks.monotonic;
+        let vote = |wall: Time| if wall < huge { own } else { wall };
+        let most = recent.ceiling(majority, vote(wall), |it| vote(self.greatest_wall(it)))?;
         let may_be_right = |it: &Time| *it <= most + MAX_CLOCK_SKEW;
         let least = recent.values(wall, |it| self.least_wall(it)).filter(may_be_right).max()?;
         let greatest =
             recent.values(wall, |it| self.greatest_wall(it)).filter(may_be_right).max()?;
         // A member that does not answer may have the latest of the right clocks.
-        let unheard = most + if self.hears_all() { 0 } else { MAX_CLOCK_SPREAD };
+        let unheard = most + if self.hears_all() { 0 } else { self.silent_spread };
         let is_ahead = own > greatest.max(unheard) + SLACK && own > least + MIN_STEP_BACK;
         (is_ahead && read > self.floor).then_some(most.max(least))
     }

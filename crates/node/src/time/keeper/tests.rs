@@ -1,4 +1,4 @@
-use braidstream_cluster::{Command, NodeInfo};
+use braidstream_cluster::{ClockLeads, Command, NodeInfo};
 
 use super::*;
 use crate::Moment;
@@ -223,9 +223,7 @@ fn a_process_that_starts_before_the_lag_catches_up_before_it_has_that_lowered() 
     assert_eq!((asker.0.report().may_be_behind, asker.0.wall_lead()), (false, 0));
 }
 
-/// A known issue: see "The long run" in journal/simulator-faults-and-hardware.md.
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_clock_that_is_behind_sets_no_lag_however_long_the_missing_members_stay_away() {
     let mut asker = Asker::one_of(6);
     (asker.0.estimate.lag, asker.0.estimate.own_offset) = (2 * NOW, NOW - MINUTE);
@@ -235,13 +233,11 @@ fn a_clock_that_is_behind_sets_no_lag_however_long_the_missing_members_stay_away
     let report = asker.0.report();
     assert!(
         report.may_be_behind || report.lead == 0,
-        "known bug: the leader would take the lag from this clock: {report:?}"
+        "the leader would take the lag from this clock: {report:?}"
     );
 }
 
-/// A known issue: see "The long run" in journal/simulator-faults-and-hardware.md.
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_huge_step_back_beside_a_slow_clock_moves_no_steady_clock() {
     let mut asker = Asker::one_of(3);
     asker.hear(1, 0, 0);
@@ -249,7 +245,7 @@ fn a_huge_step_back_beside_a_slow_clock_moves_no_steady_clock() {
     assert_eq!(asker.0.estimate.own_offset, NOW);
     asker.0.clocks.wall -= 3 * MAX_STEP_BACK;
     asker.hear(2, 0, -1_336);
-    assert_eq!(asker.0.estimate.own_offset, NOW, "known bug: it follows the slow clock");
+    assert_eq!(asker.0.estimate.own_offset, NOW, "it follows the slow clock");
 }
 
 #[test]
@@ -543,9 +539,42 @@ fn no_real_date_is_converted_while_the_wall_clocks_show_1970() {
 #[test]
 fn a_wrong_clock_beside_right_ones_that_differ_puts_no_time_in_doubt() {
     let mut asker = Asker::one_of(3);
-    asker.0.clocks.wall += 50;
-    asker.hear(1, 0, 100);
+    asker.0.clocks.wall += LEAD_NOISE;
+    asker.hear(1, 0, LEAD_NOISE + MAX_CLOCK_SPREAD);
     assert_eq!(asker.tell(1, Moment::lag), None);
     asker.hear(2, 0, MINUTE);
     assert_eq!(asker.tell(1, Moment::lag), Some(0));
+    // From here on, `TIME` would be too far from most clocks.
+    asker.hear(1, 0, 80);
+    assert_eq!(asker.tell(1, Moment::lag), None);
+}
+
+/// Of three nodes, where node 0's wall clock is `lead` ahead.
+fn map_with_leads(lead: Time, spread: Time) -> Map {
+    let (mut map, leads) = (map_of(3, 0), [(0, lead)].into());
+    map.apply(&Command::SetClockLeads(ClockLeads { revision: 1, leads, spread })).unwrap();
+    map
+}
+
+#[test]
+fn a_reboot_takes_up_no_lead_that_the_map_has() {
+    for lead in [-400, 40, 400] {
+        let clocks = Clocks { monotonic: 5, wall: NOW + lead };
+        let mut keeper =
+            Timekeeper::new(0, ClusterClock::new(clocks), &Settings::default(), clocks);
+        keeper.handle_map(&map_with_leads(lead, 0));
+        assert_eq!(keeper.own_reading().steady, NOW);
+    }
+}
+
+#[test]
+fn cluster_time_goes_back_past_no_silent_clock_that_may_be_right() {
+    let steady = |spread| {
+        let mut asker = Asker::one_of(3);
+        asker.0.handle_map(&map_with_leads(0, spread));
+        asker.0.clocks.wall -= 400;
+        asker.hear(1, 0, -400);
+        asker.steady()
+    };
+    assert_eq!([0, 400].map(steady), [-400, 0]);
 }
