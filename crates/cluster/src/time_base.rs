@@ -11,6 +11,8 @@ pub const MAX_CLOCK_SPREAD: i64 = 60;
 pub const MAX_CLOCK_SKEW: i64 = 500;
 /// A lead that is no larger may come from rounding and from the links' delays alone.
 pub const LEAD_NOISE: i64 = 10;
+/// A right clock may lead by this much though no clock has moved.
+pub const MAX_RIGHT_LEAD: i64 = MAX_CLOCK_SPREAD + LEAD_NOISE;
 /// Cluster time follows a step this far behind the floor. It is the widest gap between time zones.
 pub const MAX_STEP_BACK: i64 = 26 * 3_600_000;
 
@@ -41,6 +43,8 @@ pub struct ClockLeads {
     pub revision: u64,
     /// Each member's wall clock, less the lag, minus its steady clock. Skewed clocks are left out.
     pub leads: BTreeMap<NodeId, i64>,
+    /// The first that each had under this lag. A clock that was always ahead has made no step.
+    pub first_leads: BTreeMap<NodeId, i64>,
     /// How far apart the clocks that may be right were, when all members were last heard.
     pub spread: i64,
 }
@@ -56,7 +60,7 @@ impl ClockLeads {
     }
 }
 
-/// The step forward that most wall clocks have made, if any. `leads` says how far each of those that
+/// The step forward that all right wall clocks have made, if any. `leads` says how far each of those that
 /// are heard is ahead of the lag, in rising order. For the others, see [`ClockLeads::silent_spread`].
 ///
 /// A wrong clock can move the median from one right clock to another. So every clock that may be
@@ -68,8 +72,7 @@ pub fn step_forward(leads: &[i64], members: usize, silent_spread: i64) -> Option
         return (earliest > silent_spread).then_some(step);
     }
     // Even a small step can take the later ones of clocks that agree too far ahead to serve `TIME`.
-    let far = MAX_CLOCK_SPREAD + LEAD_NOISE;
-    let is_needed =
-        earliest > LEAD_NOISE && (far + 1..=far + earliest).contains(&leads[members / 2]);
+    let too_far = MAX_RIGHT_LEAD + 1..=MAX_RIGHT_LEAD.saturating_add(earliest);
+    let is_needed = earliest > LEAD_NOISE && too_far.contains(&leads[members / 2]);
     (earliest > MAX_CLOCK_SPREAD || is_needed).then_some(step)
 }

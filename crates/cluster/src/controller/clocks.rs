@@ -12,9 +12,10 @@ use std::collections::BTreeMap;
 use braidstream_replication::{Millis, NodeId};
 
 use super::view::{NodeTracker, View};
+use crate::time_base::LEAD_NOISE;
 use crate::{
-    ClockLeads, ClockReport, Command, LEAD_NOISE, MAX_CLOCK_SKEW, MAX_CLOCK_SPREAD, MAX_STEP_BACK,
-    Map, TimeBase,
+    ClockLeads, ClockReport, Command, MAX_CLOCK_SKEW, MAX_CLOCK_SPREAD, MAX_RIGHT_LEAD,
+    MAX_STEP_BACK, Map, TimeBase,
 };
 
 /// A step is believed once it has lasted for some heartbeats, so that no single reading can raise
@@ -29,7 +30,8 @@ const LEADS_INTERVAL: Millis = 300;
 pub(super) struct WallClocks {
     off_since: Option<Millis>,
     floor_raised_at: Option<Millis>,
-    leads_proposed_at: Option<Millis>,
+    /// The revision of the leads that was last proposed, and when.
+    proposed_leads: Option<(u64, Millis)>,
 }
 
 impl WallClocks {
@@ -39,9 +41,14 @@ impl WallClocks {
     }
 
     fn record_leads(&mut self, view: &View, reports: &Reports) -> Option<Command> {
-        self.leads_proposed_at.is_none_or(|at| view.now - at >= LEADS_INTERVAL).then_some(())?;
         let leads = reports.changed_leads(&view.map)?;
-        self.leads_proposed_at = Some(view.now);
+        // A first lead must be taken before its clock can move, so it waits only for the last proposal.
+        let has_first = leads.first_leads != view.map.clock_leads().first_leads;
+        let is_due = |(revision, at)| {
+            view.now - at >= LEADS_INTERVAL || (has_first && leads.revision > revision)
+        };
+        self.proposed_leads.is_none_or(is_due).then_some(())?;
+        self.proposed_leads = Some((leads.revision, view.now));
         Some(Command::SetClockLeads(leads))
     }
 
@@ -99,11 +106,19 @@ impl Reports {
             let lead = report.lead.saturating_sub(map.clock_lag());
             if !(-LIMIT..=LIMIT).contains(&lead) {
                 to.leads.remove(&id);
-            } else if differ(from.of(id), lead) {
+                continue;
+            }
+            to.first_leads.entry(id).or_insert(lead);
+            if differ(from.of(id), lead) {
                 to.leads.insert(id, lead);
             }
         }
+        // A member that died before it had a first lead may have stepped since, with most others.
+        for dead in map.counted().filter(|it| it.incarnation > 0 && !it.state.is_alive()) {
+            to.first_leads.entry(dead.info.id).or_insert(0);
+        }
         to.leads.retain(|&id, _| map.counts(id));
+        to.first_leads.retain(|&id, _| map.counts(id));
         to.spread = self.spread().filter(|&it| differ(from.spread, it)).unwrap_or(from.spread);
         (to != *from).then_some(ClockLeads { revision: from.revision + 1, ..to })
     }
@@ -119,8 +134,21 @@ impl Reports {
     fn step_forward(&self, map: &Map) -> Option<TimeBase> {
         let base = map.time_base();
         let leads = self.sorted(|it| Some(it.lead.saturating_sub(base.lag)));
-        let step = crate::step_forward(&leads, self.members, map.clock_leads().silent_spread())?;
+        let step = crate::step_forward(&leads, self.members, map.clock_leads().silent_spread())
+            .or_else(|| self.step_of_most(map, &leads))?;
         Some(self.with_lag(base, base.lag + step))
+    }
+
+    /// Some clock has stayed behind, so most must have been seen to move, and by about as much.
+    fn step_of_most(&self, map: &Map, leads: &[i64]) -> Option<i64> {
+        let step = *leads.iter().nth_back(self.majority - 1)?;
+        let moved = self.clocks.iter().filter(|(id, report)| {
+            let lead = report.lead.saturating_sub(map.clock_lag());
+            let first = map.clock_leads().first_leads.get(id);
+            lead.abs_diff(step) <= MAX_CLOCK_SKEW as u64
+                && first.is_some_and(|&first| lead > first.max(0) + MAX_RIGHT_LEAD)
+        });
+        (moved.count() >= self.majority).then_some(step)
     }
 
     /// Only a step to before the floor needs a decision.

@@ -68,6 +68,7 @@ impl Map {
                 if to.lag != self.clock_lag {
                     let recorded = Arc::make_mut(&mut self.clock_leads);
                     recorded.leads.clear();
+                    recorded.first_leads.clear();
                     recorded.revision += 1;
                 }
                 (self.clock_lag, self.clock_floor) = (to.lag, to.floor)

@@ -62,7 +62,7 @@ fn the_lag_follows_most_wall_clocks_within_half_a_second_and_a_minority_never() 
 }
 
 #[test]
-fn a_small_lead_raises_the_lag_only_if_no_clock_has_stayed() {
+fn a_small_lead_raises_the_lag_only_if_most_clocks_are_near_or_none_has_stayed() {
     let lag = |leads: [i64; 3]| {
         let mut world = World::running(3, 3);
         world.wall_leads_ms.extend((0..).zip(leads));
@@ -70,8 +70,11 @@ fn a_small_lead_raises_the_lag_only_if_no_clock_has_stayed() {
         world.map.clock_lag()
     };
     assert_eq!([[0, 60, 60], [0, 400, 5_000], [-60, 0, 5_000]].map(lag), [0; 3]);
-    assert_eq!([[0, 400, 430], [0, 400, 800], [0, 66, 66], [20, 200, 5_000]].map(lag), [0; 4]);
-    assert_eq!([[200, 400, 600], [-5_000, 400, 600]].map(lag), [400; 2]);
+    assert_eq!(
+        [[0, 400, 430], [0, 400, 800], [200, 400, 600], [-5_000, 400, 600]].map(lag),
+        [400; 4]
+    );
+    assert_eq!([[0, 66, 66], [20, 200, 5_000]].map(lag), [0; 2]);
     assert_eq!([[50, 100, 100], [50, 100, 60_000]].map(lag), [100; 2]);
 }
 
@@ -93,19 +96,21 @@ fn one_wrong_clock_of_four_beside_a_dead_node_raises_no_lag() {
 
 #[test]
 fn no_wrong_clock_raises_the_lag_however_the_right_ones_are_spread() {
+    // Under this lag, node 1 is ahead from the start.
+    const LAG: i64 = 9_000;
     for (spread, is_earliest_dead) in
         [50, 66, 200, 500].into_iter().flat_map(|it| [(it, false), (it, true)])
     {
         let mut world = World::running(3, 1);
-        world.wall_leads_ms.insert(1, spread);
-        world.run(500);
+        world.wall_leads_ms.extend([(0, LAG), (1, LAG + spread), (2, LAG)]);
+        world.run(1000);
         if is_earliest_dead {
             world.kill(0);
         }
         for wrong in [-5_000, -200, 61, spread, spread + 30, 900, 5_000] {
-            world.wall_leads_ms.insert(2, wrong);
+            world.wall_leads_ms.insert(2, LAG + wrong);
             world.run(700);
-            assert_eq!(world.map.clock_lag(), 0, "{spread} {is_earliest_dead} {wrong}");
+            assert_eq!(world.map.clock_lag(), LAG, "{spread} {is_earliest_dead} {wrong}");
         }
     }
 }

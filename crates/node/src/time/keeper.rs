@@ -5,7 +5,7 @@ mod status;
 mod steering;
 
 use braidstream_cluster::{
-    ClockReport, LEAD_NOISE, MAX_CLOCK_SPREAD, MAX_STEP_BACK, Map, TimeBase,
+    ClockReport, MAX_CLOCK_SPREAD, MAX_RIGHT_LEAD, MAX_STEP_BACK, Map, TimeBase,
 };
 use braidstream_replication::wire::{TimeAnswer, TimeBound, TimeMessage, TimeQuestion};
 use braidstream_replication::{NodeId, Replicator, State};
@@ -336,7 +336,7 @@ impl Timekeeper {
         let greatest = chosen.ceiling(majority, lead(own), lead)?;
         // The lag waits for the earliest right clock, and the others may be this far ahead of that.
         let have_all_answered = chosen.values((), |_| ()).count() == self.members();
-        if have_all_answered && greatest <= MAX_CLOCK_SPREAD + LEAD_NOISE + SLACK {
+        if have_all_answered && greatest <= MAX_RIGHT_LEAD + SLACK {
             return Some([0; 2]);
         }
         Some([least, greatest])

@@ -539,10 +539,10 @@ fn no_real_date_is_converted_while_the_wall_clocks_show_1970() {
 #[test]
 fn a_wrong_clock_beside_right_ones_that_differ_puts_no_time_in_doubt() {
     let mut asker = Asker::one_of(3);
-    asker.0.clocks.wall += LEAD_NOISE;
-    asker.hear(1, 0, LEAD_NOISE + MAX_CLOCK_SPREAD);
-    assert_eq!(asker.tell(1, Moment::lag), None);
+    asker.0.clocks.wall += 10;
     asker.hear(2, 0, MINUTE);
+    assert_eq!(asker.tell(1, Moment::lag), None);
+    asker.hear(1, 0, 70);
     assert_eq!(asker.tell(1, Moment::lag), Some(0));
     // From here on, `TIME` would be too far from most clocks.
     asker.hear(1, 0, 80);
@@ -552,7 +552,13 @@ fn a_wrong_clock_beside_right_ones_that_differ_puts_no_time_in_doubt() {
 /// Of three nodes, where node 0's wall clock is `lead` ahead.
 fn map_with_leads(lead: Time, spread: Time) -> Map {
     let (mut map, leads) = (map_of(3, 0), [(0, lead)].into());
-    map.apply(&Command::SetClockLeads(ClockLeads { revision: 1, leads, spread })).unwrap();
+    map.apply(&Command::SetClockLeads(ClockLeads {
+        revision: 1,
+        leads,
+        spread,
+        ..Default::default()
+    }))
+    .unwrap();
     map
 }
 
