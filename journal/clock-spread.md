@@ -49,7 +49,7 @@ Suppose the clocks show 0, 400 and 0 ms, and the third then goes to 400. Most wa
 No hold changes its length by that, and while the second clock answers, cluster time does not go back again.
 
 Reboots can take it back, since a new boot has only its wall clock. The tester repeated such a step, and then reboots of the other two machines, with right clocks that a freeze had left 66 ms apart.
-Each round lengthened holds by those 66 ms.
+Each round lengthened holds by those 66 ms. We were wrong that this cannot be fixed: [the map now records the leads](clock-leads.md), which also replaced the second rule above.
 
 If that second clock does not answer, the other two are all that anybody can see, and they are followed. That takes two faults in three machines, and clocks that are over 60 ms apart.
 

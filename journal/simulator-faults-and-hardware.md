@@ -162,7 +162,7 @@ So we traced each at `10c9659`, and tested its cause by making one change to tha
 | Seed | Failure | Whose fault | State |
 |---|---|---|---|
 | 18,465 | No committed state explained a hold | The product's | Fixed by `9f8f429` |
-| 53,646 | A hold was found 443 ms after its time | The product's | **Open** |
+| 53,646 | A hold was found 443 ms after its time | The product's | [Fixed since](clock-leads.md) |
 | 45,595 | The cluster did not come to rest | The simulator's | Corrected |
 
 #### Reboots took cluster time three days ahead
@@ -187,9 +187,9 @@ So holds last longer by the age of the floor, which can be 10 minutes plus the o
 |---|---|
 | Report `may_be_behind` until most agree or all answer | The seed passes: the lag becomes 0 once the two nodes return. But by the code, nodes that boot in 1970 at different moments beside a dead one would refuse new holds for as long as it counts, or until their clocks are set right. Not taken, since we have not tested that cost. |
 | Let half of the members outvote a clock that is behind | Not built. It would help only clusters of an even size. |
-| Leave it, and list it | Chosen for now. A late hold sells no seat twice. |
+| Leave it, and list it | Chosen at first. A late hold sells no seat twice. |
 
-`a_clock_that_is_behind_sets_no_lag_however_long_the_missing_members_stay_away` shows the second step, and is expected to fail.
+`a_clock_that_is_behind_sets_no_lag_however_long_the_missing_members_stay_away` showed the second step. [The first option was taken later](clock-leads.md).
 
 #### A queue outlasted the time to heal
 
@@ -205,9 +205,9 @@ Seeds 0 to 99,999 were run at `cbb57f9`, and three others failed.
 
 | Seed | Failure | Whose fault | State |
 |---|---|---|---|
-| 18,388 | Holds from before the storm ended 119 ms early | The product's, near a documented limit | **Open**, and the seed still fails |
-| 89,231 | A hold was found 733 ms after its time | The product's | **Open**, and the seed still fails |
-| 93,126 | A minority of the clocks moved the lag to 45 ms | The product's | **Open**, and the seed still fails |
+| 18,388 | Holds from before the storm ended 119 ms early | The product's, near a documented limit | [Fixed since](clock-leads.md) |
+| 89,231 | A hold was found 733 ms after its time | The product's | [Fixed since](clock-leads.md) |
+| 93,126 | A minority of the clocks moved the lag to 45 ms | The product's | [Fixed since](clock-leads.md) |
 
 #### Reboots took up a slew in parts
 
@@ -225,7 +225,7 @@ sees clocks that are off by 0, by -1,336 ms and by three days. Two of three are 
 
 A huge step should leave holds their length, but here they last longer by the slow clock's error. None ends early.
 A wall clock that is before the floor could be left out of that count. But every ordinary step back past the floor has such clocks too, so that is no small change, and we have not tried it.
-`a_huge_step_back_beside_a_slow_clock_moves_no_steady_clock` shows the fault, and is expected to fail.
+`a_huge_step_back_beside_a_slow_clock_moves_no_steady_clock` showed the fault, and passes since [the fix](clock-leads.md).
 
 #### One wrong clock of four raises the lag
 
@@ -234,4 +234,4 @@ So the leader saw leads of 45 ms, 62 ms and 288 s. When exactly half of the memb
 
 The lag of 45 ms made `TIME` agree with the two right clocks that ran, and a higher lag ends no existing hold early. But a minority should never move the lag, and after reboots holds could last that much longer.
 Using the lower limit only when all members are heard would stop it, at the price of more [refusals beside a dead node](new-equal-clocks-refuse-time.md). We have not tried that.
-`one_wrong_clock_of_four_beside_a_dead_node_raises_no_lag` shows the fault, and is expected to fail.
+`one_wrong_clock_of_four_beside_a_dead_node_raises_no_lag` showed the fault, and passes since [the fix](clock-leads.md).
