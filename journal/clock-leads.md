@@ -37,7 +37,7 @@ A lead of over 560 ms is not recorded. That clock is wrong, and a reboot is the 
 | Record only the median lead | With clocks at 0, 50 ms and an hour, and the third set right in a power cut, each round would lose 50 ms. |
 | Keep the lead in the data folder | It needs no leader, so it would miss less. But it tells nothing of a silent member, and [a write there can hang](boot-record.md#the-design). |
 | A booted node yields to any peer that has not rebooted | If that peer had been frozen, one clock would lengthen every hold. |
-| Follow a small step only if no clock has stayed | Built, as FIRSTHASH, and it passed 40,000 seeds. But after two clocks of three step by 400 ms, `TIME` is refused for an hour. That breaks T3, and `a_small_step_that_too_few_nodes_show_makes_no_absolute_hold_late` failed. |
+| Follow a small step only if no clock has stayed | Built, as `99d9781`, and it passed 40,000 seeds. But after two clocks of three step by 400 ms, `TIME` is refused for an hour. That breaks T3, and `a_small_step_that_too_few_nodes_show_makes_no_absolute_hold_late` failed. |
 
 The others were rejected on paper.
 
@@ -79,4 +79,5 @@ At first it was taken at its return, and the test of a small step failed again.
 - In the node crate, `a_reboot_takes_up_no_lead_that_the_map_has` and `cluster_time_goes_back_past_no_silent_clock_that_may_be_right`.
 - The three that were expected to fail.
 
-The simulator's faults and checks are unchanged, and the three seeds pass. That alone shows little, since the new command changes their runs.
+The simulator's faults and checks are unchanged, and the three seeds passed with the first version. That alone shows little, since the new command changes their runs.
+The final version passed seeds 0 to 29,999.
