@@ -20,6 +20,8 @@ tests:
       - {series: 'braidstream_links_opened_total{node="0"}', values: 1x20 2+1x20}
       - {series: 'braidstream_raft_has_leader{job="braidstream",node="0"}', values: 1x20 0x20}
       - {series: 'braidstream_replication_buffer_bytes{node="0"}', values: 1e6x20 3e8x20}
+      - {series: 'braidstream_data_bytes{node="0"}', values: 10x20 90x20}
+      - {series: 'braidstream_data_capacity_bytes{node="0"}', values: 100x41}
       - {series: 'braidstream_memory_bytes{node="0"}', values: 10x20 90x20}
       - {series: 'braidstream_memory_limit_bytes{node="0"}', values: 100x41}
       - {series: 'braidstream_clock_skew_milliseconds{node="0"}', values: 3x20 -2000x20}
@@ -53,6 +55,7 @@ tests:
           - {labels: '{alertname="BraidstreamCopiesNotInStep"}', value: 1}
           - {labels: '{alertname="BraidstreamLagOverTwoSeconds"}', value: 1}
           - {labels: '{alertname="BraidstreamLinksFlapping"}', value: 1}
+          - {labels: '{alertname="BraidstreamDataNearCapacity"}', value: 1}
           - {labels: '{alertname="BraidstreamMemoryNearLimit"}', value: 1}
           - {labels: '{alertname="BraidstreamNoRaftLeader"}', value: 1}
           - {labels: '{alertname="BraidstreamNodeDown"}', value: 1}

@@ -99,6 +99,13 @@ groups:
         annotations:
           summary: "Node {{ $labels.node }} will soon refuse writes for lack of memory"
 
+      - alert: BraidstreamDataNearCapacity
+        expr: braidstream_data_bytes > 0.85 * braidstream_data_capacity_bytes
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Node {{ $labels.node }} will soon refuse writes for lack of room"
+
       - alert: BraidstreamClockSkewed
         expr: abs(braidstream_clock_skew_milliseconds) > 500
         for: 1m

@@ -73,7 +73,7 @@ pub fn carry_out(admin: &Admin, forcing: Forcing) -> Result<()> {
     ensure!(
         without_room == 0,
         "{without_room} partitions still wait for the memory for a second copy. Delete keys, add \
-         nodes, or restart the nodes in turn with a higher `memory_limit`"
+         nodes, or restart the nodes in turn with larger disks or a higher `data_limit`"
     );
     Ok(())
 }

@@ -217,8 +217,8 @@ fn check_room(status: &ClusterStatus, stalled_for: Duration) -> Result<()> {
         status.lacking_room.is_empty()
             || status.moves.running > 0
             || stalled_for < TIME_TO_FIND_ROOM,
-        "{} moves are left, and there is no memory for them on {}. They stay queued, and go on \
-         once there is: delete keys, or raise `memory_limit`. Then `rebalance` follows them again. \
+        "{} moves are left, and there is no room for them on {}. They stay queued, and go on \
+         once there is: delete keys, free disk space or raise `data_limit`. Then `rebalance` follows them again. \
          `rebalance --cancel` drops all but rebuilds",
         status.moves.remaining(),
         name_nodes(&status.lacking_room)

@@ -200,8 +200,8 @@ fn describe_partitions(plan: &RecoveryPlan) -> Vec<String> {
 fn lacks_room(status: &ClusterStatus, plan: &RecoveryPlan) -> bool {
     let (mut used, mut limit, mut copies) = (0, 0, 0);
     for node in plan.survivors.iter().filter_map(|&id| status.node(id)) {
-        used += node.usage.memory_bytes;
-        limit += node.usage.memory_limit_bytes;
+        used += node.usage.data_bytes;
+        limit += node.usage.data_capacity_bytes;
         copies += status.map.partitions_using(node.id).count() as u64;
     }
     let needed = used.checked_div(copies).unwrap_or(0) * plan.with_minority as u64;

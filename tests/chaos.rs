@@ -8,13 +8,13 @@ use braidstream_rig::{Setup, command, outcome};
 
 /// Returns what it printed.
 fn pass(faults: usize, kinds: &str) -> String {
-    pass_with_cuts(faults, kinds, "hold")
+    pass_with(faults, kinds, "--cuts hold")
 }
 
-fn pass_with_cuts(faults: usize, kinds: &str, cuts: &str) -> String {
+fn pass_with(faults: usize, kinds: &str, flags: &str) -> String {
     let (_turn, folder) = (Turn::shared(), tempfile::tempdir().unwrap());
     let mut chaos = command("chaos --nodes 4 --partitions 64 --rate 4000 --seed 1");
-    chaos.args(["--faults", &faults.to_string(), "--kinds", kinds, "--cuts", cuts]);
+    chaos.args(["--faults", &faults.to_string(), "--kinds", kinds]).args(flags.split(' '));
     chaos.arg("--dir").arg(folder.path());
     let text = outcome(chaos).unwrap_or_else(|text| panic!("{text}"));
     assert!(text.contains("64 partitions with equal copies"), "{text}");
@@ -28,8 +28,13 @@ fn a_few_faults_under_load_break_no_promise() {
 }
 
 #[test]
+fn faults_with_data_of_five_times_the_memory_break_no_promise() {
+    pass_with(4, "power-loss-all,empty-disk", "--cuts hold --memory-limit 8MiB --sold 56MiB");
+}
+
+#[test]
 fn cuts_that_drop_packets_one_way_or_both_break_no_promise() {
-    let text = pass_with_cuts(6, "cut-one-way,cut-leader", "drop");
+    let text = pass_with(6, "cut-one-way,cut-leader", "--cuts drop");
     assert!(text.contains("cut-one-way") && text.contains("cut-leader"), "{text}");
 }
 

@@ -33,5 +33,5 @@ libfuzzer_sys::fuzz_target!(|input: (&[u8], &[u8])| {
         has_more = snapshot.next_chunk(&mut chunk);
         other.absorb(&chunk).expect("a loaded table's snapshot is valid");
     }
-    assert_eq!(other.snapshot(0).digest(), node.state(0).snapshot(0).digest());
+    assert_eq!(other.snapshot(0).digest().unwrap(), node.state(0).snapshot(0).digest().unwrap());
 });

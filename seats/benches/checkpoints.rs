@@ -34,8 +34,7 @@ fn main() {
     println!("{:<20}{:>10}{:>10}{:>10}", "for each key", "write, ns", "load, ns", "bytes");
     for _ in 0..3 {
         measure("unsorted chunks", &mut tables, |table| table.snapshot(1));
-        measure("whole run", &mut tables, |table| table.sorted_run(0, 7));
-        measure("run of changes", &mut tables, |table| table.sorted_run(1, 7));
+        measure("sorted run", &mut tables, |table| table.sorted_run(7));
     }
 }
 

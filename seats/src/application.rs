@@ -1,8 +1,10 @@
 //! The seat store as an application of the replication layer.
 
 use std::io::{self, ErrorKind};
+use std::ops::ControlFlow;
 
-use braidstream_node::{Application, Call, Digest, Expired, UnixMillis, Upcoming};
+use braidstream_log::run::Stack;
+use braidstream_node::{Application, Call, Digest, Eviction, Expired, Reads, UnixMillis, Upcoming};
 use braidstream_replication::{PartitionId, Seqno, State};
 
 use crate::commands::{Executor, for_each_key};
@@ -55,6 +57,7 @@ impl Application for Seats {
 impl braidstream_node::Table for Table {
     type Snapshot = TableSnapshot;
     type Workspace = (Executor, Scratch);
+    const READS_RUNS: bool = true;
 
     #[inline]
     fn is_valid_change(change: &[u8]) -> bool {
@@ -83,6 +86,13 @@ impl braidstream_node::Table for Table {
         let events = txn.events.take();
         let change = txn.finish().expect("the executor undoes a change that is too large");
         self.events.note_evaluated(change, events);
+        // A script may stop at the first key that it lacks. Its others can be read at the same time.
+        if self.items.residency.cold().is_some_and(|disk| disk.reads.is_incomplete()) {
+            for_each_key(call.body, |key| {
+                self.read_for_key(key);
+                ControlFlow::Continue(())
+            });
+        }
         Ok(change)
     }
 
@@ -120,14 +130,40 @@ impl braidstream_node::Table for Table {
 
     fn image(
         &mut self,
-        since: Seqno,
+        _since: Seqno,
         seed: u64,
     ) -> io::Result<Box<dyn braidstream_node::TableSnapshot>> {
-        Ok(Box::new(self.sorted_run(since, seed)))
+        Ok(Box::new(self.sorted_run(seed)))
+    }
+
+    fn open_stack(&mut self, stack: Stack) -> io::Result<()> {
+        *self = Table::open(stack);
+        Ok(())
+    }
+
+    fn take_stack(&mut self, stack: Stack) {
+        Table::take_stack(self, stack);
+    }
+
+    #[inline]
+    fn reads(&mut self) -> Option<&mut Reads> {
+        Table::reads(self)
+    }
+
+    fn read_for_change(&self, change: &[u8]) {
+        Table::read_for_change(self, change);
+    }
+
+    fn read_for_chunk(&self, chunk: &[u8]) {
+        Table::read_for_chunk(self, chunk);
+    }
+
+    fn evict(&mut self, eviction: Eviction) -> bool {
+        Table::evict(self, eviction)
     }
 
     fn successor(&self, is_partial: bool) -> io::Result<Self> {
-        Ok(if is_partial { self.fork() } else { Self::default() })
+        Ok(if is_partial { self.fork() } else { self.replacement() })
     }
 
     fn absorb(&mut self, chunk: &[u8]) -> io::Result<()> {
@@ -189,6 +225,11 @@ impl braidstream_node::Table for Table {
     #[inline]
     fn memory_bytes(&self) -> u64 {
         (Table::memory_bytes(self) - Table::tombstone_bytes(self)) as u64
+    }
+
+    #[inline]
+    fn data_bytes(&self) -> u64 {
+        Table::data_bytes(self) as u64
     }
 
     #[inline]

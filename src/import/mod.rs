@@ -165,10 +165,10 @@ fn ensure_room(admin: &Admin, tally: &Tally) -> Result<()> {
         let slots =
             held.flat_map(|(id, _)| tally.bytes_by_slot.range(slots_of(id, status.partitions)));
         let needed = ByteSize::b(slots.map(|(_, bytes)| bytes).sum());
-        let limit = ByteSize::b(node.usage.memory_limit_bytes);
+        let limit = ByteSize::b(node.usage.data_capacity_bytes);
         ensure!(
             needed <= limit,
-            "node {} would hold at least {needed} of these keys, and its memory_limit is {limit}",
+            "node {} would hold at least {needed} of these keys, and it has room for {limit}",
             node.id
         );
     }

@@ -23,8 +23,8 @@ fn insist(cluster: &Cluster, lines: impl IntoIterator<Item = String>) {
 /// What the keys take, once all of them count.
 fn memory_bytes(cluster: &mut Cluster, at_least: u64) -> u64 {
     let status =
-        cluster.wait_until(PATIENCE, |it| it.nodes[0].usage.memory_bytes >= at_least).unwrap();
-    status.nodes[0].usage.memory_bytes
+        cluster.wait_until(PATIENCE, |it| it.nodes[0].usage.data_bytes >= at_least).unwrap();
+    status.nodes[0].usage.data_bytes
 }
 
 #[test]

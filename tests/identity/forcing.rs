@@ -169,8 +169,7 @@ fn the_survivors_of_a_site_are_not_filled_past_their_memory_limit() {
 /// Three copies of everything do not fit, so the moves go on until they have to wait.
 fn await_lack_of_room(site: &mut Site) {
     let is_stuck = |it: &ClusterStatus| {
-        it.moves.running == 0
-            && it.problems.iter().any(|problem| problem.contains("wait for memory"))
+        it.moves.running == 0 && it.problems.iter().any(|problem| problem.contains("wait for room"))
     };
     site.wait_until(PATIENCE, |it| is_stuck(it) || it.nodes.iter().any(|it| it.usage.is_full))
         .unwrap();
@@ -227,7 +226,7 @@ fn survivors_with_no_room_for_second_copies_are_not_filled_either() {
     until("the other partitions take writes", || (0..16).any(is_set));
 
     for node in 3..6 {
-        site.edit_config(node, |it| it.memory_limit = Some(ByteSize::b(3 * LIMIT))).unwrap();
+        site.edit_config(node, |it| it.data_limit = Some(ByteSize::b(3 * LIMIT))).unwrap();
         site.kill(node).unwrap();
         site.start(node).unwrap();
         let is_back = |it: &NodeStatus| it.state == NodeState::Up && it.incarnation != 0;
@@ -243,7 +242,7 @@ const LIMIT: u64 = 30 << 20;
 /// As a percentage of the limit.
 fn fullest(site: &Site) -> u64 {
     let nodes = site.admin().status().unwrap().nodes;
-    nodes.iter().map(|node| node.usage.memory_bytes * 100 / LIMIT).max().unwrap()
+    nodes.iter().map(|node| node.usage.data_bytes * 100 / LIMIT).max().unwrap()
 }
 
 fn lose_a_site_when_filled_to(percent: u64) -> Site {
@@ -256,7 +255,7 @@ fn two_sites_filled_to(percent: u64, configure: fn(&mut Config)) -> Site {
     let mut site = Site::in_racks("eeewww");
     site.kill_all().unwrap();
     for id in site.ids() {
-        site.edit_config(id, |config| config.memory_limit = Some(ByteSize::b(LIMIT))).unwrap();
+        site.edit_config(id, |config| config.data_limit = Some(ByteSize::b(LIMIT))).unwrap();
         site.edit_config(id, configure).unwrap();
     }
     site.start_all().unwrap();

@@ -88,12 +88,12 @@ fn a_valkey_hash_that_is_left_out_stays_as_it_is_in_the_cluster() {
 #[ignore = "needs valkey-server"]
 fn a_valkey_that_does_not_fit_is_refused_in_the_rehearsal() {
     let limit = Some(ByteSize::mib(32));
-    let rig = prepared(1, |lab| lab.cluster.edit_config(0, |it| it.memory_limit = limit).unwrap());
+    let rig = prepared(1, |lab| lab.cluster.edit_config(0, |it| it.data_limit = limit).unwrap());
     let mut valkey = Valkey::single(&[]);
     (0..20).for_each(|poster| drop(valkey.say(&format!("SETRANGE poster:{poster} 1000000 x"))));
     (0..20).for_each(|map| drop(valkey.say(&format!("HSET map:{map} a {}", "x".repeat(1 << 20)))));
     for flags in [format!("{} --dry-run", valkey.flags()), valkey.flags()] {
-        assert_says(&run_import(&rig, &flags).unwrap_err(), "its memory_limit is 32.0 MiB");
+        assert_says(&run_import(&rig, &flags).unwrap_err(), "it has room for 32.0 MiB");
         assert_eq!(key_count(&rig), 0);
     }
     (0..20).for_each(|map| drop(valkey.say(&format!("DEL map:{map}"))));

@@ -43,14 +43,14 @@ pub fn a_full_replica_stops_only_its_own_partitions(size: Size) {
     // Long enough for an overfilled replica to show it.
     std::thread::sleep(Duration::from_millis(500));
     let status = rig.status();
-    let held = status.nodes.iter().map(|node| node.usage.memory_bytes).max().unwrap();
+    let held = status.nodes.iter().map(|node| node.usage.data_bytes).max().unwrap();
     println!("{refused} refused; a copy holds {}% of the limit", held * 100 / size.limit);
     // What was on its way still arrives.
     assert!(held < size.limit + 32 * MIB);
     assert!(refused > 0 && !status.healthy);
     check_peak_resident(&rig);
 
-    let full = status.nodes.iter().filter(|node| node.usage.memory_bytes >= size.limit);
+    let full = status.nodes.iter().filter(|node| node.usage.data_bytes >= size.limit);
     let full: Vec<_> = full.map(|node| node.id).collect();
     let elsewhere = tag_where(&|_, copies| !copies.iter().any(|node| full.contains(node))).unwrap();
     assert_eq!(
@@ -204,7 +204,7 @@ pub fn a_restart_makes_no_room_for_a_rebuild(size: Size) {
             assert!(percent < 95, "a rebuild filled a node to {percent}%");
             (0..3).all(|id| status.node(id).is_some_and(|it| it.actives > 0))
                 && (status.without_active, status.moves.running) == (0, 0)
-                && status.problems.iter().any(|it| it.contains("wait for memory"))
+                && status.problems.iter().any(|it| it.contains("wait for room"))
         });
     };
     await_rest(&rig);
@@ -234,9 +234,7 @@ pub fn a_rebuild_waits_for_room(size: Size) {
         assert!(percent < 95, "a rebuild filled a node to {percent}%");
     }
     let problems = || rig.status().problems;
-    within(TIMEOUT, "status says why", || {
-        problems().iter().any(|it| it.contains("wait for memory"))
-    });
+    within(TIMEOUT, "status says why", || problems().iter().any(|it| it.contains("wait for room")));
     println!("the rebuild stopped at {}% of the limit", fullest_percent(&rig));
 
     let id = rig.cluster.add_node().unwrap();

@@ -4,11 +4,10 @@ use std::time::{Duration, Instant};
 
 use braidstream_bench::client::hash_tags;
 use braidstream_chaos::lab::Sickness;
-use braidstream_config::ByteSize;
 use braidstream_rig::Rig;
 use braidstream_runtime::admin::{ClusterStatus, NodeState};
 
-use crate::limits::{Size, TIMEOUT, limited};
+use crate::limits::{Size, TIMEOUT, limited, set_limits};
 use crate::writer::{Request, Writer};
 
 const LIMIT: u64 = Size::SHORT.limit;
@@ -28,7 +27,7 @@ fn key(partition: u16, number: u64) -> String {
 
 fn declined(status: &ClusterStatus) -> Option<u16> {
     let is_excluded = |&it: &u16| status.map.assignment(it).unwrap().excluded[..] == [AWAY];
-    let says_so = status.problems.concat().contains("no memory to catch up 1 copies");
+    let says_so = status.problems.concat().contains("no room to catch up 1 copies");
     let excluded = Vec::from_iter(LARGE.into_iter().filter(is_excluded));
     (says_so && excluded.len() == 1).then(|| excluded[0])
 }
@@ -93,7 +92,7 @@ fn a_stall_of_another_copy_that_passes_does_not_fill_the_node() {
     outgrown.rig.wait_until(|it| !is_slow(it));
     outgrown.write(partition);
     let status = outgrown.rig.status();
-    let percent = status.node(AWAY).unwrap().usage.memory_bytes * 100 / LIMIT;
+    let percent = status.node(AWAY).unwrap().usage.data_bytes * 100 / LIMIT;
     assert!(percent < 100, "the node holds {percent}% of its limit");
 }
 
@@ -106,7 +105,7 @@ fn a_pause_of_another_copy_that_passes_does_not_fill_the_node() {
     std::thread::sleep(Duration::from_secs(2));
     outgrown.rig.cluster.resume(replica).unwrap();
     outgrown.write(partition);
-    let is_over = |it: &ClusterStatus| it.node(AWAY).unwrap().usage.memory_bytes > LIMIT;
+    let is_over = |it: &ClusterStatus| it.node(AWAY).unwrap().usage.data_bytes > LIMIT;
     let filled = outgrown.rig.cluster.wait_until(Duration::from_secs(20), is_over);
     assert!(filled.is_err(), "known bug: the node has passed its limit");
 }
@@ -154,7 +153,7 @@ fn a_rebalance_onto_a_new_node_makes_room_for_a_declined_copy() {
     let (mut outgrown, _) = Outgrown::start();
     let id = outgrown.rig.add_node().unwrap();
     let cluster = &mut outgrown.rig.cluster;
-    cluster.edit_config(id, |it| it.memory_limit = Some(ByteSize::b(32 * LIMIT))).unwrap();
+    cluster.edit_config(id, |it| set_limits(it, 32 * LIMIT)).unwrap();
     cluster.start(id).unwrap();
     // The second would even out the counts by any copy, if it did not know their sizes.
     for line in [format!("rebalance --add {}", cluster.client_address(id)), "rebalance".into()] {

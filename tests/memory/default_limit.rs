@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use braidstream_local::Turn;
-use braidstream_rig::{Setup, program};
+use braidstream_rig::{Setup, program, within};
 
 use crate::limits::{MIB, TIMEOUT};
 use crate::writer::{Request, Writer};
@@ -25,10 +25,16 @@ fn a_node_under_a_resource_limit_refuses_writes_before_an_allocation_fails() {
         assert!(limit * 13 / 10 + 512 * MIB <= 1024 * MIB, "{flag}: {} MiB", limit / MIB);
 
         let (mut writer, value) = (Writer::new(rig.address(0)), "v".repeat(100_000));
-        let batch = |round| {
-            (0..50).map(|it| Request::set(&format!("{round}:{it}"), &value)).collect::<Vec<_>>()
+        let batch = |prefix: String| {
+            (0..50).map(|it| Request::set(&format!("{prefix}:{it}"), &value)).collect::<Vec<_>>()
         };
-        assert!((0..200).any(|round| writer.send(&batch(round)) > 0));
+        // One partition stops at the limit. Together they go on past what the process may have.
+        assert!((0..200).any(|round| writer.send(&batch(rig.key(0, round))) > 0));
+        for round in 0..200 {
+            within(TIMEOUT, "there is room", || {
+                writer.send(&batch(rig.key(1 + round % 63, round))) == 0
+            });
+        }
         rig.cluster.check_running().unwrap();
     }
 }

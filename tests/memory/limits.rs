@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use braidstream_config::ByteSize;
+use braidstream_config::{ByteSize, Config};
 use braidstream_local::Turn;
 use braidstream_rig::{Rig, Setup};
 use braidstream_runtime::admin::Usage;
@@ -43,7 +43,13 @@ pub fn limited(nodes: u32, partitions: u32, limit: u64) -> Setup<'static> {
 
 pub fn limited_in_turn(turn: Turn, nodes: u32, partitions: u32, limit: u64) -> Setup<'static> {
     let setup = Setup::nodes(nodes).partitions(partitions).timeout(TIMEOUT).turn(turn);
-    setup.edit(move |config| config.memory_limit = Some(ByteSize::b(limit)))
+    setup.edit(move |config| set_limits(config, limit))
+}
+
+/// With both, a node is full at this much data, and its process has the bound of this much memory.
+pub fn set_limits(config: &mut Config, limit: u64) {
+    config.memory_limit = Some(ByteSize::b(limit));
+    config.data_limit = config.memory_limit;
 }
 
 pub fn limit_of(rig: &Rig) -> u64 {
@@ -57,7 +63,7 @@ pub fn usage(rig: &Rig) -> Vec<Usage> {
 
 /// What the fullest node counts, as a percentage of the limit.
 pub fn fullest_percent(rig: &Rig) -> u64 {
-    usage(rig).iter().map(|usage| usage.memory_bytes).max().unwrap() * 100 / limit_of(rig)
+    usage(rig).iter().map(|usage| usage.data_bytes).max().unwrap() * 100 / limit_of(rig)
 }
 
 /// The largest of a field in the running nodes' `/proc/PID/status`.

@@ -9,6 +9,7 @@ mod hot_tag;
 mod huge_pages;
 mod limits;
 mod moves;
+mod on_disk;
 mod uncounted;
 mod writer;
 

@@ -1,15 +1,14 @@
-//! Moves that wait for memory.
+//! Moves that wait for room.
 
 use std::process::Command;
 use std::time::Duration;
 
 use braidstream_cluster::Rebalance;
-use braidstream_config::ByteSize;
 use braidstream_rig::program;
 use braidstream_runtime::admin::ClusterStatus;
 
 use crate::cases::fill_to;
-use crate::limits::{Size, TIMEOUT, limited, usage};
+use crate::limits::{Size, TIMEOUT, limited, set_limits, usage};
 use crate::writer::{Request, send_each, spread_key};
 
 const SIZE: Size = Size::SHORT;
@@ -19,7 +18,7 @@ const REPORTING_TIME: Duration = Duration::from_secs(2);
 fn is_waiting(status: &ClusterStatus) -> bool {
     status.healthy
         && status.moves.running == 0
-        && status.problems.iter().any(|it| it.contains("wait for memory"))
+        && status.problems.iter().any(|it| it.contains("wait for room"))
 }
 
 #[test]
@@ -34,9 +33,9 @@ fn a_node_that_returns_with_an_empty_disk_stays_within_its_limit() {
     std::fs::remove_dir_all(rig.cluster.data_dir(0)).unwrap();
     rig.cluster.start(0).unwrap();
     let has_refilled = |it: &ClusterStatus| {
-        it.node(0).is_some_and(|it| it.actives > 0 && it.usage.memory_bytes > SIZE.limit / 2)
+        it.node(0).is_some_and(|it| it.actives > 0 && it.usage.data_bytes > SIZE.limit / 2)
     };
-    let is_over = |it: &ClusterStatus| it.nodes[0].usage.memory_bytes > SIZE.limit / 100 * 95;
+    let is_over = |it: &ClusterStatus| it.nodes[0].usage.data_bytes > SIZE.limit / 100 * 95;
     let has_ended = |it: &ClusterStatus| is_over(it) || (has_refilled(it) && is_waiting(it));
     let status = rig.wait_until(has_ended);
     assert!(!is_over(&status), "moves took the room of its own copies");
@@ -51,7 +50,7 @@ fn a_rebalance_ends_and_says_why_when_the_added_node_has_filled() {
     std::thread::sleep(REPORTING_TIME);
     let cluster = &mut rig.cluster;
     let id = cluster.add_node().unwrap();
-    cluster.edit_config(id, |it| it.memory_limit = Some(ByteSize::b(SIZE.limit / 4))).unwrap();
+    cluster.edit_config(id, |it| set_limits(it, SIZE.limit / 4)).unwrap();
     cluster.start(id).unwrap();
     let (seed, new) = (cluster.client_address(0), cluster.client_address(id));
     let rebalance = |words: &[&str]| {
@@ -62,7 +61,7 @@ fn a_rebalance_ends_and_says_why_when_the_added_node_has_filled() {
     let output = rebalance(&["--add", &new]);
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(
-        output.status.code() == Some(1) && said.contains("no memory for them on node 3"),
+        output.status.code() == Some(1) && said.contains("no room for them on node 3"),
         "{said}"
     );
 

@@ -66,7 +66,7 @@ fn small_requests_for_large_values_stop_near_the_limit() {
     for _ in 0..30 {
         let taken = PARTITIONS - for_each_key(&["SETBIT", &last_bit, "1"]);
         // One whose answer was late may have applied, and got `OOM` when it was repeated.
-        let bytes = usage(&rig)[0].memory_bytes.max(taken * MAX_VALUE_BYTES as u64);
+        let bytes = usage(&rig)[0].data_bytes.max(taken * MAX_VALUE_BYTES as u64);
         println!("{taken} succeeded, and the data is {} MiB", bytes / MIB);
         assert!(bytes < LIMIT + 32 * MIB, "{} MiB were taken", bytes / MIB);
         assert_eq!(for_each_key(&["DEL"]), 0);
@@ -133,7 +133,7 @@ fn outgrow_a_node() -> (Rig, [u16; 2]) {
 /// The 512 MiB that any process may add would hide too much at this size, so it looks at the data.
 fn return_within_the_limit(rig: &mut Rig, watched_for: Duration) {
     rig.cluster.start(AWAY).unwrap();
-    let percent = || usage(rig)[AWAY as usize].memory_bytes * 100 / LIMIT;
+    let percent = || usage(rig)[AWAY as usize].data_bytes * 100 / LIMIT;
     within(TIMEOUT, "it has taken one partition", || percent() >= 75);
     let deadline = Instant::now() + watched_for;
     while Instant::now() < deadline {
@@ -141,7 +141,7 @@ fn return_within_the_limit(rig: &mut Rig, watched_for: Duration) {
         std::thread::sleep(Duration::from_millis(100));
     }
     let problems = || rig.status().problems.concat();
-    within(TIMEOUT, "`status` says why", || problems().contains("no memory to catch up 1 copies"));
+    within(TIMEOUT, "`status` says why", || problems().contains("no room to catch up 1 copies"));
 }
 
 fn empty_partition(rig: &Rig, partition: u16) {

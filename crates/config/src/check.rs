@@ -85,12 +85,15 @@ impl Config {
             "is out of range",
             format!("use 1 to {MAX_CONNECTIONS}"),
         )?;
-        require(
-            self.memory_limit.is_none_or(|limit| limit >= MIN_MEMORY_LIMIT),
-            "memory_limit",
-            format!("is under {MIN_MEMORY_LIMIT}"),
-            "give a unit, as in \"16 GiB\", or remove the key",
-        )
+        let limits = [("memory_limit", self.memory_limit), ("data_limit", self.data_limit)];
+        limits.into_iter().try_for_each(|(key, limit)| {
+            require(
+                limit.is_none_or(|limit| limit >= MIN_MEMORY_LIMIT),
+                key,
+                format!("is under {MIN_MEMORY_LIMIT}"),
+                "give a unit, as in \"16 GiB\", or remove the key",
+            )
+        })
     }
 
     fn check_passwords(&self) -> Result<(), Problem> {

@@ -80,6 +80,8 @@ pub struct Config {
     #[serde(default)]
     pub watch: DefaultWatchMode,
     pub memory_limit: Option<ByteSize>,
+    /// The data, in memory or on disk, above which writes are refused. Without it only the disk bounds that.
+    pub data_limit: Option<ByteSize>,
     /// How long a node stays dead before its copies are rebuilt elsewhere.
     #[serde(default = "default_rebuild_delay", with = "duration")]
     pub rebuild_delay: Duration,
@@ -215,6 +217,7 @@ impl Config {
             plaintext_clients: false,
             watch: DefaultWatchMode::default(),
             memory_limit: None,
+            data_limit: None,
             rebuild_delay: default_rebuild_delay(),
             client_threads: None,
             table_threads: None,
@@ -259,7 +262,7 @@ impl Config {
         route.map_or_else(|| advertised.to_owned(), Address::to_string)
     }
 
-    /// The bytes of data above which writes are refused.
+    /// The most data that is kept in memory.
     pub fn memory_limit(&self) -> u64 {
         self.memory_limit.map_or_else(default_memory_limit, |limit| limit.as_u64())
     }

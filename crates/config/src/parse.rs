@@ -100,7 +100,7 @@ fn describe(error: &Error, place: &Place) -> Slip {
 /// For the values whose parsers give no example.
 fn form_of(key: &str) -> Option<&'static str> {
     match key {
-        "memory_limit" => Some("a size in quotes, such as \"16 GiB\""),
+        "memory_limit" | "data_limit" => Some("a size in quotes, such as \"16 GiB\""),
         "rebuild_delay" => Some("a duration in quotes, such as \"10m\" or \"90s\", and no `M`"),
         _ if key.starts_with("listen.") => {
             Some("an IP address and a port in quotes, such as \"0.0.0.0:7000\", and no host name")

@@ -3,9 +3,10 @@
 
 use std::io;
 
+use braidstream_log::run::Stack;
 use braidstream_replication::{PartitionId, Seqno, Snapshot};
 
-use crate::{Moment, Request, UnixMillis};
+use crate::{Moment, Reads, Request, UnixMillis};
 
 pub trait Application: Send + Sync + 'static {
     type Table: Table;
@@ -32,6 +33,10 @@ pub trait Table: Sized + Send + 'static {
     /// Whether the table keeps itself on disk. The log is then trimmed where [`sync`](Self::sync)
     /// was last called, and no image of the table is written.
     const IS_DURABLE: bool = false;
+
+    /// Whether the table reads its [images](Self::image) back as sorted runs, and so can
+    /// [evict](Self::evict) what they hold. The disk then bounds the data, in place of memory.
+    const READS_RUNS: bool = false;
 
     /// Whether `apply` can take this change. A peer that sends another loses its stream. This alone
     /// runs on the link thread, so it must be no more than one pass over the bytes.
@@ -76,8 +81,30 @@ pub trait Table: Sized + Send + 'static {
 
     /// While the node loads, gives this empty table the runs of its images, if it made them
     /// [stay on disk](braidstream_log::run::Footer::stays_on_disk).
-    fn open_stack(&mut self, _stack: braidstream_log::run::Stack) -> io::Result<()> {
+    fn open_stack(&mut self, _stack: Stack) -> io::Result<()> {
         Err(io::Error::other("this application cannot read runs from disk"))
+    }
+
+    /// Takes the partition's runs, after an image has been added, some have been merged, or one has
+    /// turned out to be damaged. They may be those of a table that this one has replaced.
+    fn take_stack(&mut self, _stack: Stack) {}
+
+    /// Through this it gets the blocks of its runs, so that its thread need not wait for them. If it
+    /// lacks any, the result of `evaluate` or `expire` is dropped, and the call repeated (rule D4).
+    fn reads(&mut self) -> Option<&mut Reads> {
+        None
+    }
+
+    /// Asks [`reads`](Self::reads) for the blocks that `apply` will need for this change.
+    fn read_for_change(&self, _change: &[u8]) {}
+
+    /// The same for `absorb`.
+    fn read_for_chunk(&self, _chunk: &[u8]) {}
+
+    /// Drops from memory a little of what its runs have too. Returns whether more may be left. If not,
+    /// it is asked again only after its next stack, or to evict more.
+    fn evict(&mut self, _eviction: Eviction) -> bool {
+        false
     }
 
     /// A table beside this one, to absorb a snapshot: empty, or if the snapshot is partial, a copy
@@ -141,7 +168,12 @@ pub trait Table: Sized + Send + 'static {
         0
     }
 
-    /// What [`forget_before`](Self::forget_before) could free, beside that. It must be as quick.
+    /// About what it would take if none of it were evicted. That counts against the data limit.
+    fn data_bytes(&self) -> u64 {
+        self.memory_bytes()
+    }
+
+    /// What [`forget_before`](Self::forget_before) could free, beside `memory_bytes`. It must be as quick.
     fn tombstone_bytes(&self) -> u64 {
         0
     }
@@ -182,7 +214,13 @@ pub trait TableSnapshot: Send + 'static {
         None
     }
 
-    /// Appends the next chunk, and returns whether more follow. Only a durable table's may fail.
+    /// See [`Snapshot::reads_disk`].
+    fn reads_disk(&self) -> bool {
+        false
+    }
+
+    /// Appends the next chunk, and returns whether more follow. It may fail only if its table is
+    /// durable, or it reads the disk. The latter costs only the snapshot.
     fn read_chunk(&mut self, out: &mut Vec<u8>) -> io::Result<bool>;
 }
 
@@ -196,7 +234,12 @@ impl<S: Snapshot> TableSnapshot for S {
     }
 
     fn read_chunk(&mut self, out: &mut Vec<u8>) -> io::Result<bool> {
-        Ok(self.next_chunk(out))
+        let has_more = self.next_chunk(out);
+        if self.has_failed() { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(has_more) }
+    }
+
+    fn reads_disk(&self) -> bool {
+        Snapshot::reads_disk(self)
     }
 }
 
@@ -220,6 +263,14 @@ pub enum Upcoming<'a> {
     Change(&'a [u8]),
 }
 
+/// Which keys to evict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Eviction {
+    /// A key with a deadline will soon be wanted again, if only to delete it.
+    WithoutDeadlines,
+    All,
+}
+
 #[derive(Clone, Copy, Default)]
 pub struct Expired<'a> {
     pub change: &'a [u8],
@@ -232,6 +283,6 @@ pub struct Expired<'a> {
 pub struct Digest {
     pub token: u64,
     pub seqno: Seqno,
-    /// May take long, and runs on a thread of its own.
-    pub compute: Box<dyn FnOnce() -> u64 + Send>,
+    /// May take long, and runs on a thread of its own. It gives none if the disk cannot be read.
+    pub compute: Box<dyn FnOnce() -> Option<u64> + Send>,
 }

@@ -44,6 +44,9 @@ struct State {
     asked: usize,
     /// No further chunk will be read.
     has_ended: bool,
+    reads_disk: bool,
+    /// A thread is in [`Frozen::read_asked`], or about to be.
+    has_reader: bool,
 }
 
 /// The spool's chunks come first.
@@ -64,9 +67,10 @@ impl Frozen {
     pub fn fill(&self, snapshot: Option<Box<dyn TableSnapshot>>) {
         let since = snapshot.as_ref().map_or(0, |it| it.since());
         let whole_bytes = snapshot.as_ref().and_then(|it| it.whole_bytes());
+        let reads_disk = snapshot.as_ref().is_some_and(|it| it.reads_disk());
         self.0.unread.lock().snapshot = snapshot;
         let mut state = self.0.state.lock();
-        (state.since, state.whole_bytes) = (Some(since), whole_bytes);
+        (state.since, state.whole_bytes, state.reads_disk) = (Some(since), whole_bytes, reads_disk);
     }
 
     /// `None` until it is frozen.
@@ -113,6 +117,31 @@ impl Frozen {
         Ok(!state.has_ended || has_more.is_some())
     }
 
+    /// If so, no table thread may read or release it.
+    pub fn reads_disk(&self) -> bool {
+        self.0.state.lock().reads_disk
+    }
+
+    /// Whether to have [`read_asked`](Self::read_asked) called. One thread at a time keeps the chunks
+    /// in order.
+    pub fn wants_reader(&self) -> bool {
+        let mut state = self.0.state.lock();
+        state.asked > 0 && !std::mem::replace(&mut state.has_reader, true)
+    }
+
+    /// Does all the reads that are asked for. Returns whether its stream should look again.
+    pub fn read_asked(&self) -> io::Result<bool> {
+        let mut has_news = false;
+        loop {
+            has_news |= self.read_chunk()?;
+            let mut state = self.0.state.lock();
+            state.has_reader = state.asked > 0;
+            if !state.has_reader {
+                return Ok(has_news);
+            }
+        }
+    }
+
     pub fn has_chunk(&self) -> bool {
         !self.0.state.lock().chunks.is_empty()
     }
@@ -148,8 +177,11 @@ impl FrozenList {
 
     /// Moves a little of a stream's snapshot to a file. Returns whether there was any to move.
     pub fn spool_step(&self, spools: &Spools) -> io::Result<bool> {
-        let mut all = self.0.iter().filter_map(Weak::upgrade);
-        let next = all.find(|it| it.is_for_stream && it.unread.lock().snapshot.is_some());
+        let next = self
+            .0
+            .iter()
+            .filter_map(Weak::upgrade)
+            .find(|it| it.is_for_stream && it.unread.lock().snapshot.is_some());
         next.map(|it| it.spool(spools, SPOOL_STEP_BYTES)).transpose().map(|it| it.is_some())
     }
 

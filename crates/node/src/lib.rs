@@ -21,6 +21,7 @@ mod messages;
 mod meter;
 mod node;
 pub mod panics;
+mod reads;
 mod remote;
 mod reply_memory;
 mod request;
@@ -35,10 +36,13 @@ mod tombstones;
 mod waiters;
 mod write_budget;
 
-pub use application::{Application, Call, Digest, Expired, Table, TableSnapshot, Upcoming};
+pub use application::{
+    Application, Call, Digest, Eviction, Expired, Table, TableSnapshot, Upcoming,
+};
 pub use memory::resident_ceiling;
 pub use messages::{Results, Tasks, Usage};
 pub use node::{Counters, Host, Input, Node};
+pub use reads::{Lack, PinBudget, Pins, Progress, Read, ReadDone, Reads};
 pub use remote::RemoteTable;
 pub use reply_memory::{ReplyMemory, Reservation};
 pub use request::{Answer, Refusal, Replies, Reply, Request, RequestBatch, Ticket};

@@ -1,11 +1,12 @@
-//! Keeps what the process holds within its memory limit (rule D2).
+//! Keeps what the process holds within its memory limit, and its data within its capacity (rule D2).
 //!
-//! The limit is on the tables' live data. Whatever else takes memory is given up in time, so that
-//! the process stays under a ceiling a little above the limit. Growth is refused at either.
+//! The limit is on what the tables hold in memory. Those that read runs evict keys to stay well under
+//! it. Whatever else takes memory is given up in time, so that the process stays under a ceiling a
+//! little above the limit. Growth is refused at the limit, the ceiling or the capacity.
 
 use braidstream_replication::{Fullness, Millis};
 
-use crate::Usage;
+use crate::{Eviction, Usage};
 
 const MIB: u64 = 1 << 20;
 /// What a busy node holds whatever its data: buffers, retained records and the program. The
@@ -18,6 +19,17 @@ const TIME_TO_MAKE_ROOM: Millis = 750;
 /// Buffers that were in use during a compaction are likely to be free this much later.
 const LATE_RELEASE_AFTER: Millis = 3_000;
 
+/// In sixteenths of the limit: from where tables evict keys without a deadline, and all keys. What is
+/// left then is unwritten, so next a checkpoint is hurried, and last, snapshots wait to begin.
+const EVICT_AT: u64 = 8;
+const EVICT_ALL_AT: u64 = 10;
+const CHECKPOINT_AT: u64 = 11;
+const HOLD_SNAPSHOTS_AT: u64 = 13;
+/// The block cache gets what the tables leave of this many sixteenths, and at least one.
+const TABLES_AND_CACHE: u64 = 12;
+/// Snapshots stop waiting for a checkpoint that has freed nothing for this long.
+const SNAPSHOT_PATIENCE: Millis = 5_000;
+
 /// What a process holds when it refuses growth, whatever its data. An allocator rounds a size up by
 /// as much as a quarter.
 pub fn resident_ceiling(limit: u64) -> u64 {
@@ -29,6 +41,13 @@ pub(crate) struct Memory {
     /// When it reached the limit or the ceiling, unless it has made room since.
     filled_at: Option<Millis>,
     limit: u64,
+    /// The most data that the node takes: its data limit, or less if memory or the disk bounds it.
+    pub capacity: u64,
+    /// See [`Table::READS_RUNS`](crate::Table::READS_RUNS).
+    can_evict: bool,
+    cache_bytes: u64,
+    /// While snapshots should wait: since when nothing was freed, and what the tables last held.
+    crowded: Option<(Millis, u64)>,
     resident: u64,
     /// The least that the process has held beyond its data, since it last did what it could.
     unavoidable: u64,
@@ -60,11 +79,15 @@ enum Stage {
 }
 
 impl Memory {
-    pub fn new(limit: u64) -> Self {
+    pub fn new(limit: u64, data_limit: u64, can_evict: bool) -> Self {
         Self {
             fullness: Fullness::HasRoom,
             filled_at: None,
             limit,
+            capacity: if can_evict { data_limit } else { limit.min(data_limit) },
+            can_evict,
+            cache_bytes: 0,
+            crowded: None,
             resident: 0,
             unavoidable: 0,
             compaction: 0,
@@ -77,10 +100,14 @@ impl Memory {
 
     /// A node that stays close to its limit makes writes wait only the first time (rule H3).
     pub fn review(&mut self, usage: Usage, now: Millis) {
-        let is_full = usage.memory_bytes >= self.limit || self.is_at_ceiling();
+        let held = self.held(usage);
+        let is_full =
+            held >= self.limit || usage.data_bytes >= self.capacity || self.is_at_ceiling();
+        let since = self.crowded.filter(|&(_, before)| held >= before).map_or(now, |it| it.0);
+        self.crowded = self.has_reached(HOLD_SNAPSHOTS_AT, usage).then_some((since, held));
         if is_full {
             self.filled_at.get_or_insert(now);
-        } else if usage.memory_bytes < self.nearly_full() {
+        } else if held < nearly(self.limit) && usage.data_bytes < nearly(self.capacity) {
             self.filled_at = None;
         }
         self.fullness = match self.filled_at {
@@ -90,21 +117,57 @@ impl Memory {
         };
     }
 
-    fn nearly_full(&self) -> u64 {
-        self.limit / 16 * 15
+    /// A table that reads runs needs its tombstones until they are written.
+    fn held(&self, usage: Usage) -> u64 {
+        usage.memory_bytes + if self.can_evict { usage.tombstone_bytes } else { 0 }
+    }
+
+    fn has_reached(&self, sixteenths: u64, usage: Usage) -> bool {
+        self.can_evict && self.held(usage) >= self.limit / 16 * sixteenths
+    }
+
+    pub fn eviction(&self, usage: Usage) -> Option<Eviction> {
+        if self.has_reached(if self.is_at_ceiling() { 0 } else { EVICT_ALL_AT }, usage) {
+            return Some(Eviction::All);
+        }
+        self.has_reached(EVICT_AT, usage).then_some(Eviction::WithoutDeadlines)
+    }
+
+    pub fn wants_checkpoint(&self, usage: Usage) -> bool {
+        self.has_reached(CHECKPOINT_AT, usage)
+    }
+
+    /// A snapshot is absorbed in memory, so the next waits until earlier ones have been written.
+    pub fn holds_snapshots(&self, now: Millis) -> bool {
+        self.crowded.is_some_and(|(since, _)| now < since + SNAPSHOT_PATIENCE)
+    }
+
+    /// The block cache's size, if that must change. It moves in steps, since a change takes all its locks.
+    pub fn new_cache_bytes(&mut self, usage: Usage, arriving_bytes: u64) -> Option<u64> {
+        let sixteenth = (self.limit / 16).max(1);
+        let left = TABLES_AND_CACHE
+            .saturating_sub((self.held(usage) + arriving_bytes).div_ceil(sixteenth));
+        let bytes = sixteenth
+            * if self.resident >= self.limit.saturating_add(BUFFER_BYTES) {
+                1
+            } else {
+                left.max(1)
+            };
+        (std::mem::replace(&mut self.cache_bytes, bytes) != bytes).then_some(bytes)
     }
 
     pub fn supply(&self, usage: Usage) -> Supply {
         match usage.memory_bytes + usage.tombstone_bytes {
-            held if held >= self.nearly_full() || self.is_at_ceiling() => Supply::Short,
+            _ if usage.data_bytes >= nearly(self.capacity) => Supply::Short,
+            held if held >= nearly(self.limit) || self.is_at_ceiling() => Supply::Short,
             held if held >= self.limit / 2 => Supply::Enough,
             _ => Supply::Plentiful,
         }
     }
 
-    /// What new copies may take. They leave a tenth of the limit for writes.
+    /// What new copies may take. They leave a tenth of the capacity for writes.
     pub fn room_for_copies(&self, usage: Usage) -> u64 {
-        let room = (self.limit / 10 * 9).saturating_sub(usage.memory_bytes);
+        let room = (self.capacity / 10 * 9).saturating_sub(usage.data_bytes);
         if self.is_at_ceiling() { 0 } else { room }
     }
 
@@ -113,6 +176,7 @@ impl Memory {
     }
 
     /// Takes what the process holds now. Returns whether free memory should go back to the system.
+    /// Here `usage` must count the block cache too.
     pub fn note_resident(&mut self, resident: u64, usage: Usage, now: Millis) -> bool {
         self.resident = resident;
         if self.is_at_ceiling() {
@@ -148,6 +212,10 @@ impl Memory {
     }
 }
 
+fn nearly(limit: u64) -> u64 {
+    limit / 16 * 15
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -155,12 +223,12 @@ mod tests {
     const GIB: u64 = 1024 * MIB;
 
     fn data(memory_bytes: u64) -> Usage {
-        Usage { memory_bytes, compacted: u32::MAX, ..Usage::default() }
+        Usage { memory_bytes, data_bytes: memory_bytes, compacted: u32::MAX, ..Usage::default() }
     }
 
     #[test]
     fn waste_that_a_compaction_cannot_remove_starts_no_other() {
-        let mut memory = Memory::new(10 * GIB);
+        let mut memory = Memory::new(10 * GIB, u64::MAX, false);
         for _ in 0..100 {
             memory.note_resident(11 * GIB, data(9 * GIB), 0);
         }
@@ -173,7 +241,7 @@ mod tests {
 
     #[test]
     fn a_process_that_stays_at_its_ceiling_compacts_ever_more_rarely() {
-        let mut memory = Memory::new(10 * GIB);
+        let mut memory = Memory::new(10 * GIB, u64::MAX, false);
         let mut compactions = |resident, data_bytes, from: Millis, to| {
             let before = memory.compaction;
             for now in (from..to).step_by(20) {
@@ -190,7 +258,7 @@ mod tests {
 
     #[test]
     fn a_process_at_its_ceiling_is_full_whatever_its_data() {
-        let mut memory = Memory::new(10 * GIB);
+        let mut memory = Memory::new(10 * GIB, u64::MAX, false);
         memory.note_resident(13 * GIB, data(GIB), 0);
         assert_eq!(fullness_at(&mut memory, GIB, 0), Fullness::MakingRoom);
         assert_eq!(fullness_at(&mut memory, GIB, 1_000), Fullness::Full);
@@ -202,7 +270,7 @@ mod tests {
     #[test]
     fn writes_wait_again_only_after_the_node_has_had_room() {
         use Fullness::{Full, HasRoom, MakingRoom};
-        let mut memory = Memory::new(160);
+        let mut memory = Memory::new(160, u64::MAX, false);
         let steps = [(160, 0), (159, 700), (159, 800), (160, 900), (149, 1_000), (160, 1_100)];
         let seen = steps.map(|(bytes, now)| fullness_at(&mut memory, bytes, now));
         assert_eq!(seen, [MakingRoom, MakingRoom, HasRoom, Full, HasRoom, MakingRoom]);

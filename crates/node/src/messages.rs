@@ -5,11 +5,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use braidstream_cluster::Space;
+use braidstream_log::run::Stack;
 use braidstream_replication::{Fullness, Millis, NodeId, PartitionId, Seqno};
 
 use crate::frozen::Frozen;
 use crate::time::Round;
-use crate::{Reply, Request, RequestBatch, Table};
+use crate::{Eviction, Reply, Request, RequestBatch, Table};
 
 /// What applying a change is taken to cost beside its bytes, so that a backlog of small ones counts.
 const TASK_WEIGHT: u64 = 256;
@@ -108,6 +109,7 @@ pub(crate) enum Task<T: Table> {
         token: u64,
         tenure: Tenure,
     },
+    TakeStack(Stack),
     Visit(Box<dyn FnOnce(&mut T) + Send>),
 
     Freeze {
@@ -161,6 +163,7 @@ pub(crate) struct Pressure {
     pub fullness: Fullness,
     /// Here or on a peer.
     pub is_memory_short: bool,
+    pub eviction: Option<Eviction>,
     /// When this changes, every table is compacted.
     pub compaction: u32,
     /// The disk is falling behind, so only small changes are made.
@@ -225,7 +228,7 @@ pub(crate) enum Report {
         is_good: bool,
     },
     Installed,
-    /// What the table takes now.
+    /// How much data the table has now.
     Size(u64),
     /// A snapshot has a chunk ready.
     ChunkRead,
@@ -233,7 +236,7 @@ pub(crate) enum Report {
     Failed(io::Error),
 }
 
-/// What a panic has done to a table, or that this is over (rule I7).
+/// What a panic or a bad block has done to a table, or that this is over (rule I7).
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum TableCondition {
     /// It had to discard its staged changes, so it can evaluate no more in this tenure.
@@ -255,6 +258,8 @@ pub(crate) struct Evaluation {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
     pub memory_bytes: u64,
+    /// See [`Table::data_bytes`].
+    pub data_bytes: u64,
     pub tombstone_bytes: u64,
     /// The last compaction that is finished.
     pub compacted: u32,

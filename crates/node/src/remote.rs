@@ -25,6 +25,8 @@ pub(crate) struct ShardOutbox<T: Table> {
     shards: Vec<ShardQueue<T>>,
     tables: Vec<Backlog>,
     pub sizes: Sizes,
+    /// No snapshot may begin to arrive.
+    pub holds_snapshots: bool,
     pressure: Pressure,
     /// A durable table's work waits here for the journal. A table that a crash left ahead of the
     /// journal could not be told from a wrong one.
@@ -87,6 +89,7 @@ impl<T: Table> ShardOutbox<T> {
             shards,
             tables,
             sizes,
+            holds_snapshots: false,
             pressure,
             unsynced,
             image_seed,
@@ -360,7 +363,11 @@ impl<T: Table> State for RemoteTable<T> {
     fn has_room(&self) -> bool {
         let outbox = self.outbox().lock();
         let table = &outbox.tables[usize::from(self.partition)];
+        let is_held = outbox.holds_snapshots
+            && !table.has_successor
+            && outbox.sizes.awaits_snapshot(self.partition);
         table.installs == 0
+            && !is_held
             && table.weight_queued - table.weight_done < outbox.settings.table_backlog_bytes
     }
 

@@ -101,7 +101,7 @@ impl<T: Table> Restoring<T> {
     fn change(&mut self, change: impl FnOnce(&mut T) -> io::Result<()>) {
         let (Ok(table), false) = (&mut self.table, self.has_panicked) else { return };
         match contain(|| change(table)) {
-            Ok(Ok(())) => {}
+            Ok(Ok(())) => self.has_panicked = table.reads().is_some_and(|it| it.has_failed()),
             Ok(Err(error)) => self.table = Err(error),
             Err(Panicked) => self.has_panicked = true,
         }

@@ -31,8 +31,11 @@ pub struct Settings {
     pub expiry_interval: Millis,
     /// Tombstones are kept for one to two times this, and for as long as a copy is away.
     pub tombstone_age: Millis,
-    /// Once the tables take this much, commands that would grow them are refused.
+    /// Once the tables take this much memory, commands that would grow them are refused. Tables that
+    /// [read runs](crate::Table::READS_RUNS) evict keys to stay under it.
     pub memory_limit_bytes: u64,
+    /// The same for their data, in memory or not.
+    pub data_limit_bytes: u64,
     /// The changes that one table may have uncommitted, or may be behind by. Past that its
     /// requests, or its stream, wait.
     pub table_backlog_bytes: u64,
@@ -66,6 +69,7 @@ impl Default for Settings {
             expiry_interval: 1_000,
             tombstone_age: 30_000,
             memory_limit_bytes: u64::MAX,
+            data_limit_bytes: u64::MAX,
             table_backlog_bytes: 4 << 20,
             backlog_bytes: 128 << 20,
             write_budget_bytes: 32 << 20,

@@ -10,9 +10,13 @@ const LIMIT_PER_EXCESS: u64 = 16;
 const SIZE_PER_DIFFERENCE: u64 = 32;
 
 pub(crate) struct Sizes {
-    limit: u64,
+    /// The most data that the node takes.
+    pub capacity: u64,
+    backlog_bytes: u64,
     tables: Vec<Size>,
     total: u64,
+    /// The sum of the snapshots that are awaited.
+    pub reserved: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -29,14 +33,17 @@ impl Size {
 
 impl Sizes {
     pub fn new(partitions: usize, settings: &Settings) -> Self {
-        let limit = settings.memory_limit_bytes;
-        let excess = limit / LIMIT_PER_EXCESS + settings.table_backlog_bytes;
+        let (capacity, backlog_bytes) = (settings.data_limit_bytes, settings.table_backlog_bytes);
         let tables = vec![Size::default(); partitions];
-        Self { limit: limit.saturating_add(excess), tables, total: 0 }
+        Self { capacity, backlog_bytes, tables, total: 0, reserved: 0 }
     }
 
     pub fn present(&self, partition: PartitionId) -> u64 {
         self.tables[usize::from(partition)].present
+    }
+
+    pub fn awaits_snapshot(&self, partition: PartitionId) -> bool {
+        self.tables[usize::from(partition)].reserved > 0
     }
 
     pub fn set_present(&mut self, partition: PartitionId, bytes: u64) {
@@ -49,7 +56,9 @@ impl Sizes {
         let bytes = bytes.min(u64::MAX >> PartitionId::BITS >> 1);
         let held = self.tables[usize::from(partition)].bytes();
         let growth = bytes.saturating_sub(held);
-        let fits = growth <= held / SIZE_PER_DIFFERENCE || self.total + growth <= self.limit;
+        let limit =
+            self.capacity.saturating_add(self.capacity / LIMIT_PER_EXCESS + self.backlog_bytes);
+        let fits = growth <= held / SIZE_PER_DIFFERENCE || self.total + growth <= limit;
         if fits || is_forced {
             self.change(partition, |size| size.reserved = bytes);
         }
@@ -64,7 +73,9 @@ impl Sizes {
     fn change(&mut self, partition: PartitionId, change: impl FnOnce(&mut Size)) {
         let size = &mut self.tables[usize::from(partition)];
         self.total -= size.bytes();
+        self.reserved -= size.reserved;
         change(size);
+        self.reserved += size.reserved;
         self.total += size.bytes();
     }
 }
@@ -76,7 +87,7 @@ mod tests {
     #[test]
     fn snapshots_share_the_room_and_one_that_adds_nothing_needs_none() {
         let settings =
-            Settings { memory_limit_bytes: 1600, table_backlog_bytes: 0, ..Settings::default() };
+            Settings { data_limit_bytes: 1600, table_backlog_bytes: 0, ..Settings::default() };
         let mut sizes = Sizes::new(3, &settings);
         sizes.set_present(0, 400);
         assert!(sizes.reserve(0, 1000, false));

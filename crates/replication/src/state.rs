@@ -128,10 +128,16 @@ pub trait Snapshot: Send + 'static {
         None
     }
 
+    /// Whether [`next_chunk`](Self::next_chunk) may wait for a disk, and so belongs on another thread.
+    fn reads_disk(&self) -> bool {
+        false
+    }
+
     /// Appends the next chunk, which may be empty, in a short time. Returns whether more follow.
     fn next_chunk(&mut self, out: &mut Vec<u8>) -> bool;
 
-    /// Whether it ended before its last chunk. Only an [image](State::image) may.
+    /// Whether it ended before its last chunk. Of those that a replicator reads, only an
+    /// [image](State::image) may.
     fn has_failed(&self) -> bool {
         false
     }

@@ -199,7 +199,7 @@ impl<T: Table> Admin<T> {
     /// One at a time, so as to leave the other cores to clients.
     fn compute_digest(&self, partition: PartitionId, mark: braidstream_node::Digest) {
         let _turn = self.digesting.lock().expect("a panic aborts");
-        let Ok(digest) = contain(mark.compute) else { return };
+        let Ok(Some(digest)) = contain(mark.compute) else { return };
         let digest = Digest { partition, seqno: mark.seqno, digest };
         self.digests.lock().expect("a panic aborts").insert(partition, (mark.token, digest));
     }

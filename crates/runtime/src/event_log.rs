@@ -68,7 +68,7 @@ impl EventLog {
             Event::StateFailed { partition } => {
                 error!(
                     partition,
-                    "a panic has failed this copy; it keeps its log, and awaits a rebuild"
+                    "a panic or a bad block has failed this copy; it keeps its log, and awaits a rebuild"
                 );
             }
             Event::StateRebuilt { partition } => info!(partition, "a failed copy has been rebuilt"),

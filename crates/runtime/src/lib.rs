@@ -22,6 +22,7 @@ pub mod memory;
 mod owner;
 mod port;
 mod process;
+mod read_threads;
 mod simple_port;
 mod status;
 mod stopping;
@@ -114,6 +115,7 @@ async fn serve<A: Application, P: ClientPort>(
     let hearer = port.clone();
     control.on_broadcast(move |note| hearer.hear(note));
     let budgets = Budgets::new(&settings);
+    let readers = read_threads::ReadThreads::new();
     let mut table_threads = Vec::new();
     for (index, queue) in shards.iter().cloned().enumerate() {
         let shard =
@@ -123,6 +125,7 @@ async fn serve<A: Application, P: ClientPort>(
             node: outbox.clone(),
             port: port.clone(),
             spools: storage::spools(&config),
+            readers: Arc::clone(&readers),
         };
         table_threads.push(TableThreads::start(shard, surroundings, budgets.clone(), settings)?);
     }
@@ -196,7 +199,8 @@ fn settings<T: Table>(config: &Config) -> Settings {
     let defaults = Settings::default();
     let backlog_bytes = if T::IS_DURABLE { DURABLE_BACKLOG_BYTES } else { defaults.backlog_bytes };
     let (shards, memory_limit_bytes) = (config.table_threads().max(1), config.memory_limit());
-    Settings { shards, memory_limit_bytes, backlog_bytes, ..defaults }
+    let data_limit_bytes = config.data_limit.map_or(u64::MAX, |limit| limit.as_u64());
+    Settings { shards, memory_limit_bytes, data_limit_bytes, backlog_bytes, ..defaults }
 }
 
 async fn serve_status<T: Table>(

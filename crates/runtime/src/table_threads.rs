@@ -16,8 +16,8 @@ use std::time::Duration;
 use braidstream_net::mailbox::Outbox;
 use braidstream_node::panics::contain;
 use braidstream_node::{
-    Budgets, Clocks, Input, Load, Nanos, Replies, Results, Settings, Shard, ShardHost, ShardInput,
-    Spools, Table, Workspace,
+    Budgets, Clocks, Input, Load, Nanos, Read, Replies, Results, Settings, Shard, ShardHost,
+    ShardInput, Spools, Table, Workspace,
 };
 use braidstream_replication::PartitionId;
 use parking_lot::{Condvar, Mutex};
@@ -25,6 +25,7 @@ use parking_lot::{Condvar, Mutex};
 use crate::cpu_clock::CpuClock;
 use crate::link_thread::Message;
 use crate::port::{ClientPort, SLOW_REQUEST, deliver};
+use crate::read_threads::ReadThreads;
 use crate::timing::{Timing, read_clocks};
 
 const TAKEOVER_AFTER: Nanos = 5_000_000;
@@ -103,6 +104,7 @@ pub struct Surroundings<T: Table> {
     pub node: Outbox<Message<T>>,
     pub port: Arc<dyn ClientPort>,
     pub spools: Spools,
+    pub readers: Arc<ReadThreads<T>>,
 }
 
 impl<T: Table> ShardHost<T> for &Surroundings<T> {
@@ -120,6 +122,10 @@ impl<T: Table> ShardHost<T> for &Surroundings<T> {
 
     fn send_replies(&mut self, replies: &mut Replies) {
         deliver(&*self.port, replies);
+    }
+
+    fn start_read(&mut self, read: Read) {
+        self.readers.start(read, Arc::clone(&self.queue));
     }
 }
 

@@ -86,7 +86,7 @@ impl Surveyor {
                 std::thread::sleep(RETRY_DELAY);
                 continue;
             }
-            let memory_bytes: u64 = nodes.iter().map(|node| node.usage.memory_bytes).sum();
+            let memory_bytes: u64 = nodes.iter().map(|node| node.usage.data_bytes).sum();
             let copies: usize = nodes.iter().map(|node| node.partitions.len()).sum();
             let time = time.map(|Sighting { time, .. }| match last {
                 Some(last) => last.followed_by(time, &self.status),

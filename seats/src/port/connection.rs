@@ -60,7 +60,7 @@ pub(crate) struct Connection {
     consumed: usize,
     /// The rest of `input` holds no whole request.
     needs_input: bool,
-    /// When the long request that it is reading first had to wait for memory.
+    /// When the long request that it is reading first had to wait for room.
     pub long_since: Option<Instant>,
     parser: RequestParser,
     pub session: Session,

@@ -12,7 +12,10 @@ use std::fmt;
 
 use braidstream_replication::codec::{Reader, put_varint};
 use braidstream_replication::{Malformed, Seqno};
+use either::Either;
 
+use crate::table::disk::StoredRows;
+use crate::table::large::Rows;
 use crate::table::sink::Sink;
 use crate::table::tree::{Direction, Summary, Tree};
 use crate::table::{MAX_ROW_BYTES, Row};
@@ -52,43 +55,43 @@ impl Head {
 /// A subkey and its value.
 pub type Element<'a> = (&'a [u8], &'a [u8]);
 
-/// A collection as one transaction sees it.
+/// A collection as one transaction sees it. Its rows lie in layers, which are listed from the top
+/// down. A row hides those with its subkey in the layers below.
 #[derive(Clone, Copy)]
 pub struct Collection<'a> {
     pub head: Head,
-    /// By [`Layer`]. A row hides those with its subkey in the layers below.
-    layers: [Option<&'a Tree>; 3],
-}
-
-/// From the bottom up.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Layer {
-    Committed,
-    Staged,
-    Transaction,
-}
-
-impl Layer {
-    /// How many live rows these rows hide. Nothing lies below the committed ones.
-    fn hidden(self, rows: &Summary) -> usize {
-        if self == Self::Committed { 0 } else { rows.existed }
-    }
+    transaction: Option<&'a Tree>,
+    staged: Option<&'a Tree>,
+    committed: Option<&'a Rows>,
+    on_disk: Option<StoredRows<'a>>,
 }
 
 impl<'a> Collection<'a> {
     #[inline]
     pub(crate) fn without_rows(head: Head) -> Self {
-        Self { head, layers: [None; 3] }
+        Self { head, transaction: None, staged: None, committed: None, on_disk: None }
+    }
+
+    pub(crate) fn over(self, rows: StoredRows<'a>) -> Self {
+        Self { on_disk: Some(rows), ..self }
+    }
+
+    pub(crate) fn with_committed(self, rows: &'a Rows) -> Self {
+        Self { committed: Some(rows), ..self }
     }
 
     /// With a new head, and the rows that changed with it.
-    pub(crate) fn under(mut self, head: Head, layer: Layer, rows: &'a Tree) -> Self {
-        self.layers[layer as usize] = Some(rows);
-        Self { head, ..self }
+    pub(crate) fn with_staged(self, head: Head, rows: &'a Tree) -> Self {
+        Self { head, staged: Some(rows), ..self }
+    }
+
+    pub(crate) fn with_transaction(self, head: Head, rows: &'a Tree) -> Self {
+        Self { head, transaction: Some(rows), ..self }
     }
 
     pub fn get(self, subkey: &[u8]) -> Option<&'a [u8]> {
-        self.layers().find_map(|(_, rows)| rows.get(subkey))?.value
+        let in_memory = self.trees().find_map(|(rows, _)| rows.get(subkey));
+        in_memory.or_else(|| self.on_disk?.get(subkey))?.value
     }
 
     /// The rows from this subkey on, in order.
@@ -103,10 +106,10 @@ impl<'a> Collection<'a> {
 
     /// How many rows are before this subkey, which need not exist. It takes logarithmic time.
     pub fn rank(self, subkey: &[u8]) -> usize {
-        let (mut live, mut hidden) = (0, 0);
-        for (layer, rows) in self.layers() {
+        let (mut live, mut hidden) = (self.on_disk.map_or(0, |it| it.count_before(subkey)), 0);
+        for (rows, hides) in self.trees() {
             let before = rows.summary_before(subkey);
-            (live, hidden) = (live + before.live, hidden + layer.hidden(&before));
+            (live, hidden) = (live + before.live, hidden + if hides { before.existed } else { 0 });
         }
         live.saturating_sub(hidden)
     }
@@ -114,17 +117,20 @@ impl<'a> Collection<'a> {
     /// The row that has this many before it.
     pub fn at_rank(self, rank: usize) -> Option<Element<'a>> {
         // Every subkey after the wanted one has a higher rank, so it is the last that does not.
-        let candidates = self.layers().filter_map(|(_, rows)| {
-            rows.walk(Direction::Backward, |subkey| self.rank(subkey) <= rank, |_| true).next()
+        let is_before = |subkey: &[u8]| self.rank(subkey) <= rank;
+        let in_memory = self.trees().filter_map(|(rows, _)| {
+            Some(rows.walk(Direction::Backward, is_before, |_| true).next()?.subkey)
         });
-        let subkey = candidates.map(|row| row.subkey).max().filter(|it| self.rank(it) == rank)?;
+        let on_disk = self.on_disk.into_iter().flat_map(|rows| rows.last_subkeys(is_before));
+        let subkey = in_memory.chain(on_disk).max().filter(|it| self.rank(it) == rank)?;
         Some((subkey, self.get(subkey)?))
     }
 
-    /// From the top down.
-    fn layers(self) -> impl Iterator<Item = (Layer, &'a Tree)> {
-        let layers = [Layer::Transaction, Layer::Staged, Layer::Committed].into_iter();
-        layers.filter_map(move |layer| Some((layer, self.layers[layer as usize]?)))
+    /// The layers in memory, from the top down, each with whether any rows lie below it.
+    fn trees(self) -> impl Iterator<Item = (&'a Tree, bool)> {
+        let written = self.on_disk.map_or(0, StoredRows::seqno);
+        let uncommitted = self.transaction.into_iter().chain(self.staged).map(|rows| (rows, true));
+        uncommitted.chain(self.committed.into_iter().flat_map(move |rows| rows.layers(written)))
     }
 
     fn walk(
@@ -132,22 +138,33 @@ impl<'a> Collection<'a> {
         direction: Direction,
         from: &[u8],
     ) -> impl Iterator<Item = Element<'a>> + use<'a> {
-        let mut walks = Vec::from_iter(self.layers().map(|(layer, rows)| {
-            let matters = move |rows: &Summary| rows.live > 0 || layer.hidden(rows) > 0;
-            rows.walk(direction, |subkey| subkey < from, matters).peekable()
-        }));
-        let order = move |a: &Row, b: &Row| -> Ordering {
-            let order = a.subkey.cmp(b.subkey);
-            if direction == Direction::Forward { order } else { order.reverse() }
-        };
-        let merged = std::iter::from_fn(move || {
-            // Of equal rows this takes the first, which is the top layer's.
-            let row = walks.iter_mut().filter_map(|walk| walk.peek().copied()).min_by(order)?;
-            walks.iter_mut().for_each(|walk| _ = walk.next_if(|it| it.subkey == row.subkey));
-            Some(row)
+        let in_memory = self.trees().map(|(rows, hides)| {
+            let matters = move |rows: &Summary| rows.live > 0 || (hides && rows.existed > 0);
+            Either::Left(rows.walk(direction, |subkey| subkey < from, matters))
         });
-        merged.filter_map(|row| Some((row.subkey, row.value?)))
+        let on_disk = self.on_disk.into_iter().flat_map(|rows| rows.walks(direction, from));
+        merge_layers(in_memory.chain(on_disk.map(Either::Right)).collect(), direction)
+            .filter_map(|row| Some((row.subkey, row.value?)))
     }
+}
+
+/// Makes one layer of several, which are given from the top down.
+pub(super) fn merge_layers<'a>(
+    layers: Vec<impl Iterator<Item = Row<'a>>>,
+    direction: Direction,
+) -> impl Iterator<Item = Row<'a>> {
+    let mut walks = Vec::from_iter(layers.into_iter().map(Iterator::peekable));
+    let order = move |a: &Row, b: &Row| -> Ordering {
+        let order = a.subkey.cmp(b.subkey);
+        if direction == Direction::Forward { order } else { order.reverse() }
+    };
+    std::iter::from_fn(move || {
+        // Of equal rows this takes the first, which is the top layer's.
+        let row = walks.iter_mut().filter_map(|walk| walk.peek().copied()).min_by(order)?;
+        let versions =
+            walks.iter_mut().filter_map(|walk| walk.next_if(|it| it.subkey == row.subkey));
+        Some(versions.fold(row, |row, lower| Row { existed: lower.existed, ..row }))
+    })
 }
 
 impl PartialEq for Collection<'_> {

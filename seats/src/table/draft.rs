@@ -2,7 +2,6 @@
 //!
 //! Methods take `before`, which is the value that the key had when the draft was begun.
 
-use crate::table::collection::Layer;
 use crate::table::fields::{Edit, edit_packed, put_edit};
 use crate::table::hash::MAX_PACKED_BYTES;
 use crate::table::tree::{Direction, Tree};
@@ -57,7 +56,7 @@ impl Draft {
             Content::String => Some(Value::String(&self.bytes)),
             Content::NewHash | Content::EditedHash => Some(Value::Hash(Fields(&self.bytes))),
             Content::NewRows | Content::EditedRows => {
-                let rows = self.below(before()).under(self.head, Layer::Transaction, &self.rows);
+                let rows = self.below(before()).with_transaction(self.head, &self.rows);
                 Some(Value::Collection(rows))
             }
         }

@@ -5,13 +5,14 @@ use std::ops::Range;
 use braidstream_log::run::{Block, Entries, Entry, Footer, RunWriter};
 use braidstream_replication::{Malformed, Seqno, Snapshot};
 
+use crate::table::Row;
 use crate::table::hasher::KeyHasher;
 use crate::table::item::{Item, RawRecord};
 use crate::table::items::Items;
 use crate::table::large::Rows;
 use crate::table::outcome::Outcome;
+use crate::table::snapshot::FrozenPages;
 use crate::table::writer::Writer;
-use crate::table::{Row, TableSnapshot};
 
 /// How far ahead of the item being read its successors are prefetched.
 const PREFETCH_ITEMS: usize = 8;
@@ -22,9 +23,11 @@ const DIGIT_BYTES: usize = 7;
 pub struct TableImage {
     footer: Footer,
     whole_bytes: u64,
+    /// See [`Self::new`].
+    restarts_collections: bool,
     /// `None` once it has been sorted.
-    unsorted: Option<TableSnapshot>,
-    /// What is left to write, last first. The numbers are the sort's own.
+    unsorted: Option<FrozenPages>,
+    /// What is left to write, last first.
     items: Vec<(u64, Item)>,
     /// The next item's first unwritten row, if it is a collection that has been begun.
     next_row: Option<Vec<u8>>,
@@ -33,22 +36,20 @@ pub struct TableImage {
 }
 
 impl TableImage {
-    pub(crate) fn new(items: &mut Items, since: Seqno, seed: u64) -> Self {
-        // Rows know only whether they existed in the last run, so a delta must lie on that.
-        let since = if items.imaged.replace(items.seqno).is_some() { since } else { 0 };
-        let snapshot = TableSnapshot::new(items, since);
-        let Items { seqno, purged, live, .. } = *items;
-        let footer = Footer {
-            since: snapshot.since(),
-            seqno,
-            purged,
-            key_count: live.count as u64,
-            seed,
-            table_id: 0,
-        };
+    /// It lies on the table's runs.
+    ///
+    /// The rows of a collection that is all in memory know only whether they existed in the last image.
+    /// If that has not reached the runs, such a collection is written whole.
+    pub(crate) fn new(items: &Items, seed: u64) -> Self {
+        let (&Items { seqno, purged, ref residency, .. }, key_count) =
+            (items, items.total().count as u64);
+        let (since, table_id) = (residency.written(), residency.table_id);
+        let snapshot = FrozenPages::new(items, since, if since == 0 { purged } else { 0 });
+        let footer = Footer { since, seqno, purged, key_count, seed, table_id };
         Self {
             footer,
             whole_bytes: items.live_encoded_bytes(),
+            restarts_collections: residency.imaged > Some(since),
             unsorted: Some(snapshot),
             items: Vec::new(),
             next_row: None,
@@ -71,7 +72,10 @@ impl TableImage {
             None => self.writer.push(&entry_of(item.raw())),
             Some(rows) => {
                 let from = self.next_row.take();
-                self.next_row = write_rows(&mut self.writer, self.footer, (item, rows), from);
+                let restarts = self.restarts_collections && rows.generation > 0;
+                let footer =
+                    if restarts { Footer { since: 0, ..self.footer } } else { self.footer };
+                self.next_row = write_rows(&mut self.writer, footer, (item, rows), from);
             }
         }
         if self.next_row.is_none() {
@@ -91,9 +95,7 @@ impl Snapshot for TableImage {
 
     fn next_chunk(&mut self, out: &mut Vec<u8>) -> bool {
         if let Some(snapshot) = self.unsorted.take() {
-            snapshot.for_each_item(|item| self.items.push((0, item.clone())));
-            sort_by_key(&mut self.items);
-            self.items.reverse();
+            self.items = sorted_backwards(snapshot);
         }
         while !self.writer.has_block() && !self.is_finished {
             self.write_some();
@@ -117,6 +119,8 @@ fn write_rows(
     from: Option<Vec<u8>>,
 ) -> Option<Vec<u8>> {
     let (head, is_new) = (item.raw(), rows.generation > since);
+    // A tombstone that is purged may still have to hide a row in the runs below.
+    let purged = if is_new { purged } else { 0 };
     if from.is_none() {
         writer.push(&entry_of(RawRecord { value: &rows.start_edits(head, is_new), ..head }));
     }
@@ -137,6 +141,15 @@ fn write_rows(
         });
     }
     None
+}
+
+/// The numbers are the sort's own.
+pub(super) fn sorted_backwards(pages: FrozenPages) -> Vec<(u64, Item)> {
+    let mut items = Vec::new();
+    pages.for_each_item(|item| items.push((0, item.clone())));
+    sort_by_key(&mut items);
+    items.reverse();
+    items
 }
 
 /// Orders the items by a few bytes of their keys at a time, which are kept beside them. So a pass
@@ -171,7 +184,7 @@ fn digit(bytes: &[u8]) -> u64 {
     u64::from_be_bytes(digit)
 }
 
-/// Takes a run's next block.
+/// Takes the next block of a run that was written before tables read theirs in place.
 pub(crate) fn absorb_block(
     items: &mut Items,
     hasher: &KeyHasher,
@@ -182,7 +195,6 @@ pub(crate) fn absorb_block(
         Block::Index => {}
         Block::Footer(Footer { seqno, purged, .. }) => {
             items.seqno = items.seqno.max(seqno);
-            items.imaged = Some(items.seqno);
             items.purge(purged);
         }
     }

@@ -8,10 +8,12 @@
 //! its head in memory, and its [`RowEdits`] in a snapshot.
 
 use arrayvec::ArrayVec;
+use braidstream_log::run;
 use braidstream_replication::codec::{Reader, put_bytes, put_varint, varint_len};
 use braidstream_replication::{Malformed, Seqno};
 use triomphe::Arc;
 
+use crate::table::disk::Disk;
 use crate::table::large::{Large, Rows};
 use crate::table::raw::{BytesOr, SharedBytes};
 use crate::table::sink::Sink;
@@ -96,14 +98,7 @@ pub(crate) struct RawRecord<'a> {
 impl<'a> Record<'a> {
     #[inline(always)]
     pub(crate) fn of(bytes: &'a SharedBytes) -> Self {
-        let RawRecord { kind, key, seqno, expires_at, value } = RawRecord::of(bytes);
-        let value = match kind {
-            STRING => Some(Value::String(value)),
-            HASH => Some(Value::Hash(Fields(value))),
-            TOMBSTONE => None,
-            _ => Some(Value::Collection(Collection::without_rows(stored_head(value)))),
-        };
-        Self { key, seqno, entry: value.map(|value| Entry { value, expires_at }) }
+        RawRecord::of(bytes).record()
     }
 
     #[inline]
@@ -135,7 +130,41 @@ fn stored_head(bytes: &[u8]) -> Head {
     Head::read(&mut Reader(bytes)).expect("written by Record::encode")
 }
 
+impl<'a> From<run::Entry<'a>> for RawRecord<'a> {
+    #[inline]
+    fn from(run::Entry { key, seqno, deadline, kind, value, .. }: run::Entry<'a>) -> Self {
+        Self { kind, key, seqno, expires_at: deadline, value }
+    }
+}
+
 impl<'a> RawRecord<'a> {
+    pub fn collection(
+        key: &'a [u8],
+        seqno: Seqno,
+        expires_at: Option<UnixMillis>,
+        edits: &'a [u8],
+    ) -> Self {
+        Self { kind: COLLECTION, key, seqno, expires_at, value: edits }
+    }
+
+    /// For one that this node has written. A collection's rows are left out.
+    #[inline(always)]
+    pub fn record(self) -> Record<'a> {
+        let Self { kind, key, seqno, expires_at, value } = self;
+        let value = match kind {
+            STRING => Some(Value::String(value)),
+            HASH => Some(Value::Hash(Fields(value))),
+            TOMBSTONE => None,
+            _ => Some(Value::Collection(Collection::without_rows(stored_head(value)))),
+        };
+        Record { key, seqno, entry: value.map(|value| Entry { value, expires_at }) }
+    }
+
+    /// For one from a run of this node, if it is a collection's head.
+    pub fn row_edits(self) -> Option<RowEdits<'a>> {
+        (self.kind == COLLECTION).then_some(RowEdits(self.value))
+    }
+
     #[inline(always)]
     pub fn parse(bytes: &'a [u8]) -> Result<Self, Malformed> {
         let mut reader = Reader(bytes);
@@ -244,6 +273,7 @@ impl Item {
         read_tag_and_key(&mut Reader(self.head().bytes())).expect("written by Record::encode").1
     }
 
+    /// A collection's rows on disk are left out.
     #[inline]
     pub fn record(&self) -> Record<'_> {
         self.0.get().map_or_else(Large::record, Record::of)
@@ -251,10 +281,14 @@ impl Item {
 
     /// For an item that may be staged, and so may have only the rows that changed.
     #[inline(always)]
-    pub fn record_over<'a>(&'a self, committed: impl FnOnce() -> Option<&'a Self>) -> Record<'a> {
+    pub fn record_over<'a>(
+        &'a self,
+        committed: impl FnOnce() -> Option<&'a Self>,
+        disk: Option<&'a Disk>,
+    ) -> Record<'a> {
         match self.0.get() {
             Ok(bytes) => Record::of(bytes),
-            Err(large) => large.record_over(committed()),
+            Err(large) => large.record_over(committed(), disk),
         }
     }
 

@@ -9,13 +9,14 @@ use crate::table::hasher::{Key, OwnedKey};
 use crate::table::item::Item;
 use crate::table::large::{Body, Large, Rows};
 use crate::table::page::{Page, Place};
+use crate::table::residency::Residency;
 use crate::table::slot::{NEVER, Slot, Tick, tick};
 use crate::table::{Row, UnixMillis};
 
 /// The average of items per page above which a page is split. Below a quarter, two are merged.
 const ITEMS_PER_PAGE: usize = 128;
 /// Bits in a page's number.
-pub const PAGE_BITS: u32 = 24;
+pub const PAGE_BITS: u32 = 22;
 /// What an item costs beside its own bytes: its slot, its header and the allocator's rounding.
 pub const ITEM_OVERHEAD_BYTES: usize = 42;
 /// Tombstones may always take this much, and otherwise as much as the live items.
@@ -52,8 +53,9 @@ pub struct Items {
     pub seqno: Seqno,
     /// Tombstones up to here count as gone, whether or not they have been swept.
     pub purged: Seqno,
-    /// The seqno of the last sorted run that was made of the table, or loaded into it.
-    pub imaged: Option<Seqno>,
+    pub residency: Residency,
+    /// About what the rows on disk of the collections in memory would take.
+    cold_row_bytes: usize,
     pub spares_tombstones: bool,
     /// The next page to sweep, while some may hold purged tombstones.
     sweep_at: Option<usize>,
@@ -78,7 +80,8 @@ impl Default for Items {
             tombstones: Tally::default(),
             seqno: 0,
             purged: 0,
-            imaged: None,
+            residency: Residency::default(),
+            cold_row_bytes: 0,
             spares_tombstones: false,
             sweep_at: None,
             swept: 0,
@@ -121,7 +124,10 @@ impl Items {
         let (tally, item) = (self.tally_of(&slot), slot.item().expect("a full slot"));
         tally.count += 1;
         tally.bytes += weight(item);
-        self.tombstones.bytes += item.as_large().map_or(0, Large::tombstone_bytes);
+        if let Some(large) = item.as_large() {
+            self.tombstones.bytes += large.tombstone_bytes();
+            self.cold_row_bytes += large.cold_bytes();
+        }
         self.unpaid_tombstones += usize::from(slot.is_tombstone());
         self.first_due = self.first_due.min(slot.due());
         let index = self.page_index(slot.hash());
@@ -156,7 +162,7 @@ impl Items {
 
     /// Adds rows from a run to the collection whose head came before them. `None` if there is none.
     pub fn add_rows<'a>(&mut self, key: Key, added: impl Iterator<Item = Row<'a>>) -> Option<()> {
-        let (seqno, imaged) = (self.get(key)?.record().seqno, self.imaged);
+        let (seqno, imaged) = (self.get(key)?.record().seqno, self.residency.imaged);
         self.edit_rows(key, |rows| rows.commit(seqno, added, imaged))
     }
 
@@ -182,7 +188,10 @@ impl Items {
             let tally = self.tally_of(slot);
             tally.count -= 1;
             tally.bytes -= weight(item);
-            self.tombstones.bytes -= item.as_large().map_or(0, Large::tombstone_bytes);
+            if let Some(large) = item.as_large() {
+                self.tombstones.bytes -= large.tombstone_bytes();
+                self.cold_row_bytes -= large.cold_bytes();
+            }
         }
     }
 
@@ -219,9 +228,25 @@ impl Items {
         self.first_due = self.first_due.min(low.first_due);
     }
 
-    /// About what the live items take in a snapshot.
+    /// The live keys, in memory and on disk, with about what they would all take in memory.
+    #[inline]
+    pub fn total(&self) -> Tally {
+        let Tally { count, bytes } = self.residency.evicted;
+        Tally {
+            count: self.live.count + count,
+            bytes: self.live.bytes + self.cold_row_bytes + bytes,
+        }
+    }
+
+    /// About what the live keys take in a snapshot.
     pub fn live_encoded_bytes(&self) -> u64 {
-        (self.live.bytes - self.live.count * ITEM_OVERHEAD_BYTES + self.live.count) as u64
+        let Tally { count, bytes } = self.total();
+        bytes.saturating_sub(count * (ITEM_OVERHEAD_BYTES - 1)) as u64
+    }
+
+    /// Tombstones up to here can be freed.
+    pub fn sweepable(&self) -> Seqno {
+        self.purged.min(self.residency.tombstones_kept_after)
     }
 
     /// Raises the purge point, but never past the last change.
@@ -246,19 +271,21 @@ impl Items {
     fn start_sweep(&mut self) -> Option<usize> {
         let factor = if self.spares_tombstones { SPARED_TOMBSTONE_FACTOR } else { 1 };
         let too_heavy =
-            self.tombstones.bytes > (factor * self.live.bytes).max(TOMBSTONE_ALLOWANCE_BYTES);
+            self.tombstones.bytes > (factor * self.total().bytes).max(TOMBSTONE_ALLOWANCE_BYTES);
         if too_heavy && self.swept == self.purged {
-            self.purge(self.purged.midpoint(self.seqno).saturating_add(1));
+            let half = self.purged.midpoint(self.seqno).saturating_add(1);
+            self.purge(half.min(self.residency.tombstones_kept_after));
         }
-        let has_moved = std::mem::replace(&mut self.swept, self.purged) < self.purged;
+        let sweepable = self.sweepable();
+        let has_moved = std::mem::replace(&mut self.swept, sweepable) < sweepable;
         (has_moved && self.tombstones.bytes > 0).then_some(0)
     }
 
     /// Returns whether the page is done. Each of its collections takes steps of its own.
     fn sweep_page(&mut self, index: usize) -> bool {
-        let purged = self.purged;
+        let purged = self.sweepable();
         let has_purged_rows = |slot: &Slot| {
-            let rows = slot.item().and_then(Item::rows);
+            let rows = slot.item().and_then(Item::rows).filter(|rows| rows.is_one_tree());
             rows.is_some_and(|rows| rows.tree.may_have_tombstones_up_to(purged))
         };
         let collection = self.pages[index].select(has_purged_rows).next().and_then(Slot::key);
@@ -268,17 +295,46 @@ impl Items {
             });
             return false;
         }
-        if self.pages[index].select(|slot| slot.is_purged(self.purged)).next().is_some() {
-            self.rebuild_page(index, |_, slot| slot);
+        if self.pages[index].select(|slot| slot.is_purged(purged)).next().is_some() {
+            self.rebuild_page(index, |_, slot| Some(slot));
         }
         true
     }
 
+    /// Has each of the page's collections drop the rows that are on disk, if it can.
+    pub fn shed_rows_in(&mut self, page: usize) {
+        let collections =
+            self.pages[page].select(|slot| slot.item().and_then(Item::rows).is_some());
+        for key in Vec::from_iter(collections.filter_map(Slot::key).map(OwnedKey::from)) {
+            let (imaged, written) = (self.residency.imaged, self.residency.written());
+            self.edit_rows(key.as_key(), |rows| rows.shed(imaged, written));
+        }
+    }
+
+    pub fn evict_from(&mut self, page: usize, mut is_evicted: impl FnMut(&Slot) -> bool) {
+        self.pages[page].prefetch_items();
+        self.rebuild_page(page, |items, slot| {
+            if !is_evicted(&slot) {
+                return Some(slot);
+            }
+            let before = items.total();
+            items.forget(&slot);
+            let after = items.total();
+            items.residency.evicted.count += before.count - after.count;
+            items.residency.evicted.bytes += before.bytes - after.bytes;
+            None
+        });
+    }
+
     /// Leaves out the page's purged tombstones.
-    fn rebuild_page(&mut self, index: usize, mut keep: impl FnMut(&mut Self, Slot) -> Slot) {
+    fn rebuild_page(
+        &mut self,
+        index: usize,
+        mut keep: impl FnMut(&mut Self, Slot) -> Option<Slot>,
+    ) {
         let slots = Vec::from_iter(self.pages[index].drain()).into_iter().filter_map(|slot| {
-            if !slot.is_purged(self.purged) {
-                return Some(keep(self, slot));
+            if !slot.is_purged(self.sweepable()) {
+                return keep(self, slot);
             }
             self.forget(&slot);
             None
@@ -289,12 +345,12 @@ impl Items {
     /// Returns whether pages are left. What a snapshot shares stays, since a copy would free nothing.
     pub fn compact_step(&mut self) -> bool {
         if let Some((key, from)) = self.uncompacted.pop() {
-            let purged = self.purged;
-            let rest = self.edit_rows(key.as_key(), |Rows { tree, .. }| {
-                if !tree.may_have_tombstones_up_to(purged) {
-                    return tree.relocate(from, LEAVES_PER_COMPACTION_STEP);
+            let purged = self.sweepable();
+            let rest = self.edit_rows(key.as_key(), |rows| {
+                if !(rows.is_one_tree() && rows.tree.may_have_tombstones_up_to(purged)) {
+                    return rows.tree.relocate(from, LEAVES_PER_COMPACTION_STEP);
                 }
-                tree.purge(purged, LEAVES_PER_COMPACTION_STEP);
+                rows.tree.purge(purged, LEAVES_PER_COMPACTION_STEP);
                 Some(from)
             });
             self.uncompacted.extend(rest.flatten().map(|from| (key, from)));
@@ -314,8 +370,8 @@ impl Items {
                     if let Some(key) = old.rows().and_then(|_| slot.key()) {
                         items.uncompacted.push((key.into(), Vec::new()));
                     }
-                    let Some(new) = old.relocated() else { return slot };
-                    Slot::new(slot.hash(), new)
+                    let Some(new) = old.relocated() else { return Some(slot) };
+                    Some(Slot::new(slot.hash(), new))
                 });
             }
             self.compaction_at += 1;
@@ -373,6 +429,6 @@ impl Items {
 }
 
 #[inline]
-fn weight(item: &Item) -> usize {
+pub fn weight(item: &Item) -> usize {
     item.allocated_bytes() + ITEM_OVERHEAD_BYTES
 }

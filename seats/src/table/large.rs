@@ -3,7 +3,8 @@
 
 use braidstream_replication::Seqno;
 
-use crate::table::collection::Layer;
+use crate::table::collection::merge_layers;
+use crate::table::disk::Disk;
 use crate::table::item::{Item, RawRecord};
 use crate::table::raw::SharedBytes;
 use crate::table::tree::{Direction, Summary, Tree};
@@ -20,7 +21,7 @@ pub struct Large {
 pub enum Body {
     /// An earlier record of the key, which has the same value.
     String(SharedBytes),
-    /// All of a committed collection's rows, with its deleted ones until they are purged.
+    /// A committed collection's rows in memory, with its deleted ones until they are purged.
     Committed(Rows),
     /// The rows that uncommitted changes have written.
     Staged(Rows),
@@ -29,12 +30,18 @@ pub enum Body {
 #[derive(Clone, Default)]
 pub struct Rows {
     /// The seqno that created the collection. The key's rows from before it are gone, and have left
-    /// no tombstones. It is 0 in staged rows that continue the committed collection.
+    /// no tombstones. It is 0 in rows that continue others: staged rows over committed ones, or
+    /// committed rows over those on disk.
     ///
     /// Copies can differ in this, since each converts an earlier release's large hash at the seqno
     /// where it first meets it.
     pub generation: Seqno,
     pub tree: Tree,
+    /// Older layers, oldest first. A collection that is on disk, or on its way there, starts a new tree
+    /// after each image. So a run has all of a tree or none of it, and the tree can be dropped whole.
+    earlier: Vec<Tree>,
+    /// About what its live rows on disk would take in memory.
+    pub cold_bytes: usize,
 }
 
 impl Large {
@@ -43,26 +50,33 @@ impl Large {
         &self.head
     }
 
-    /// For an item that is not staged.
+    /// For an item that is not staged. Rows on disk are left out.
     pub fn record(&self) -> Record<'_> {
-        self.record_over(None)
+        self.record_over(None, None)
     }
 
-    pub fn record_over<'a>(&'a self, committed: Option<&'a Item>) -> Record<'a> {
+    pub fn record_over<'a>(
+        &'a self,
+        committed: Option<&'a Item>,
+        disk: Option<&'a Disk>,
+    ) -> Record<'a> {
         let mut record = Record::of(&self.head);
         let value = &mut record.entry.as_mut().expect("not a tombstone").value;
         *value = match (&self.body, *value) {
             (Body::String(earlier), _) => Record::of(earlier).value().expect("not a tombstone"),
             (Body::Committed(rows), Value::Collection(bare)) => {
-                Value::Collection(bare.under(bare.head, Layer::Committed, &rows.tree))
+                let (in_memory, disk) =
+                    (bare.with_committed(rows), disk.filter(|_| rows.generation == 0));
+                Value::Collection(disk.map_or(in_memory, |it| in_memory.over(it.rows(record.key))))
             }
             (Body::Staged(rows), Value::Collection(bare)) => {
-                let same = committed.map(Item::record).filter(|it| it.seqno >= rows.generation);
+                let committed = committed.map(|item| item.record_over(|| None, disk));
+                let same = committed.filter(|it| it.seqno >= rows.generation);
                 let below = match same.and_then(Record::value) {
                     Some(Value::Collection(committed)) => committed,
                     _ => bare,
                 };
-                Value::Collection(below.under(bare.head, Layer::Staged, &rows.tree))
+                Value::Collection(below.with_staged(bare.head, &rows.tree))
             }
             _ => unreachable!("rows are stored with a collection's head"),
         };
@@ -89,20 +103,61 @@ impl Large {
     pub fn allocated_bytes(&self) -> usize {
         let body = match &self.body {
             Body::String(earlier) => earlier.bytes().len(),
-            Body::Committed(rows) | Body::Staged(rows) => rows.tree.allocated_bytes(),
+            Body::Committed(rows) | Body::Staged(rows) => {
+                rows.trees().map(Tree::allocated_bytes).sum()
+            }
         };
         size_of::<Self>() + self.head.bytes().len() + body - self.tombstone_bytes()
     }
 
     /// What a committed collection's deleted rows take.
     pub fn tombstone_bytes(&self) -> usize {
-        self.committed_rows().map_or(0, |rows| rows.tree.summary().tombstone_bytes)
+        let trees = self.committed_rows().into_iter().flat_map(Rows::trees);
+        trees.map(|tree| tree.summary().tombstone_bytes).sum()
+    }
+
+    pub fn cold_bytes(&self) -> usize {
+        self.committed_rows().map_or(0, |rows| rows.cold_bytes)
     }
 }
 
 impl Rows {
+    /// Of a collection whose rows are all on disk.
+    pub fn on_disk(cold_bytes: usize) -> Self {
+        Self { cold_bytes, ..Self::default() }
+    }
+
     pub fn created_at(generation: Seqno) -> Self {
-        Self { generation, tree: Tree::default() }
+        Self { generation, ..Self::default() }
+    }
+
+    /// Newest first.
+    fn trees(&self) -> impl Iterator<Item = &Tree> {
+        std::iter::once(&self.tree).chain(self.earlier.iter().rev())
+    }
+
+    /// Whether `tree` has all the committed rows. Otherwise its tombstones hide others, and must stay.
+    pub fn is_one_tree(&self) -> bool {
+        self.generation > 0 && self.earlier.is_empty()
+    }
+
+    /// The committed trees that are newer than `written`, newest first. Each comes with whether any
+    /// rows lie below it.
+    pub fn layers(&self, written: Seqno) -> impl Iterator<Item = (&Tree, bool)> {
+        let layers = self.trees().enumerate().filter(move |(_, it)| it.summary().newest > written);
+        layers.map(|(depth, tree)| (tree, self.generation == 0 || depth < self.earlier.len()))
+    }
+
+    /// Starts a new tree if an image has ended this one, and drops those that are on disk.
+    pub fn shed(&mut self, imaged: Option<Seqno>, written: Seqno) {
+        if !self.tree.is_empty() && Some(self.tree.summary().newest) <= imaged {
+            self.earlier.push(std::mem::take(&mut self.tree));
+        }
+        let is_written = |tree: &mut Tree| tree.summary().newest <= written;
+        for tree in self.earlier.extract_if(.., is_written) {
+            self.generation = 0;
+            self.cold_bytes += tree.allocated_bytes() - tree.summary().tombstone_bytes;
+        }
     }
 
     /// The committed rows that a copy at `since` lacks, from a subkey on. That is all of them if the
@@ -114,9 +169,12 @@ impl Rows {
         from: &[u8],
     ) -> impl Iterator<Item = Row<'a>> + use<'a> {
         let since = if self.generation > since { 0 } else { since };
+        let unseen = if self.is_one_tree() { purged } else { 0 };
         let is_wanted =
-            move |rows: &Summary| rows.newest > since && (rows.live > 0 || rows.newest > purged);
-        self.tree.walk(Direction::Forward, |subkey| subkey < from, is_wanted)
+            move |rows: &Summary| rows.newest > since && (rows.live > 0 || rows.newest > unseen);
+        let walks = self.trees().map(|it| it.walk(Direction::Forward, |at| at < from, is_wanted));
+        merge_layers(walks.collect(), Direction::Forward)
+            .filter(move |row| row.value.is_some() || row.seqno > purged)
     }
 
     /// Adds a change's rows to the staged ones.
@@ -144,22 +202,29 @@ impl Rows {
         }
     }
 
-    /// Adds the rows of a change or a snapshot to the committed ones. `seqno` is their head's.
+    /// Adds the rows of a change or a snapshot to the committed ones. `seqno` is their head's. Unless
+    /// this [is one tree](Self::is_one_tree), each must say whether it replaces a live row.
     ///
-    /// A row that is newer than the last run, which was made at `imaged`, keeps whether it existed there.
+    /// A row that is newer than the last image, which was made at `imaged`, keeps whether it existed there.
     pub fn commit<'a>(
         &mut self,
         seqno: Seqno,
         rows: impl Iterator<Item = Row<'a>>,
         imaged: Option<Seqno>,
     ) {
-        let is_in_runs =
+        let was_imaged =
             |old: Row| if Some(old.seqno) <= imaged { old.value.is_some() } else { old.existed };
+        let has_layers = !self.is_one_tree();
         for row in rows {
-            let seqno = if row.seqno == 0 { seqno } else { row.seqno.min(seqno) };
-            self.tree.update(row.subkey, |old| {
-                Some(Row { seqno, existed: old.is_some_and(is_in_runs), ..row })
-            });
+            let seqno =
+                if row.seqno == 0 { seqno } else { row.seqno.max(self.generation).min(seqno) };
+            // A partial snapshot may start before this copy's position.
+            if Some(seqno) > imaged {
+                self.tree.update(row.subkey, |old| {
+                    let existed = old.map_or(has_layers && row.existed, was_imaged);
+                    Some(Row { seqno, existed, ..row })
+                });
+            }
         }
     }
 

@@ -1,4 +1,4 @@
-//! One partition's keys in memory.
+//! One partition's keys: those in memory, over those on disk.
 //!
 //! A write takes three steps on the active, and only the last on a replica:
 //!
@@ -22,6 +22,8 @@
 
 mod change;
 mod collection;
+mod digest;
+mod disk;
 mod draft;
 mod fields;
 mod hash;
@@ -36,7 +38,9 @@ mod pending;
 mod prefetch;
 #[allow(unsafe_code)]
 mod raw;
+mod residency;
 mod row;
+mod scan;
 mod scratch;
 mod sink;
 mod slot;
@@ -60,10 +64,11 @@ pub use item::{Entry, Value};
 pub use items::ITEM_OVERHEAD_BYTES;
 pub use prefetch::Prefetcher;
 pub use row::Row;
+pub use scan::{SCAN_CURSOR_BITS, SCAN_POSITION_BITS, scan_cursor_at};
 pub use scratch::Scratch;
 pub use snapshot::{ChunkHeader, ChunkItem, TableSnapshot, decode_chunk};
 pub use state::{Expired, Mark, Table};
-pub use txn::{Part, SCAN_CURSOR_BITS, SCAN_POSITION_BITS, Txn, WriteError, scan_cursor_at};
+pub use txn::{Part, Txn, WriteError};
 
 /// The longest key.
 pub const MAX_KEY_BYTES: usize = 64 << 10;

@@ -14,7 +14,7 @@ use crate::table::large::{Body, Large, Rows};
 use crate::table::pending::Pending;
 use crate::table::slot::Slot;
 use crate::table::writer::Writer;
-use crate::table::{Collection, Effect, Entry, Kind, Record, RowEdits, UnixMillis, Value};
+use crate::table::{Collection, Effect, Entry, Kind, Record, Row, RowEdits, UnixMillis, Value};
 
 /// A longer string is not copied when its expiry changes.
 pub(super) const MAX_COPIED_STRING_BYTES: usize = 1 << 10;
@@ -47,6 +47,16 @@ fn replacement(effect: Effect<'_>) -> Option<Option<Entry<'_>>> {
     }
 }
 
+/// Whether applying it takes what its key held before. For a collection that is only the head.
+#[inline]
+pub fn builds_on_old_value(effect: Effect) -> bool {
+    match effect {
+        Effect::SetExpiry { .. } | Effect::EditFields { .. } => true,
+        Effect::EditRows { edits, .. } => !edits.is_new(),
+        Effect::Put { .. } | Effect::Delete { .. } | Effect::DigestMark { .. } => false,
+    }
+}
+
 impl Outcome<'_> {
     /// The pending slot. `superseded` is the key's last one.
     #[inline(always)]
@@ -73,6 +83,7 @@ impl Outcome<'_> {
         // A partial snapshot may start before this copy's position. Only rows come in several items.
         let is_current = |it: &Item| it.as_large().is_none() && it.record().seqno == self.seqno;
         let slot = match replacement(effect) {
+            _ if Some(self.seqno) <= writer.items().residency.imaged => return,
             Some(entry) => self.replaced(entry),
             None if writer.flush().get(self.key).is_some_and(is_current) => return,
             None => self.commit(effect, &mut Pending::default(), writer.flush()),
@@ -89,7 +100,8 @@ impl Outcome<'_> {
     fn stage(self, effect: Effect, superseded: Option<Item>, items: &Items) -> Slot {
         let (committed, mut draft) = (items.get(self.key), Draft::default());
         let previous = superseded.as_ref().or(committed);
-        let before = previous.and_then(|item| item.record_over(|| committed).value());
+        let before = previous
+            .and_then(|item| item.record_over(|| committed, items.residency.cold()).value());
         let (edits, expires_at) = match self.resolve(effect, previous, before, &mut draft) {
             Resolved::Slot(slot) => return slot,
             Resolved::Rows(edits, expires_at) => (edits, expires_at),
@@ -107,24 +119,56 @@ impl Outcome<'_> {
     #[inline(never)]
     fn commit(self, effect: Effect, pending: &mut Pending, items: &mut Items) -> Slot {
         let (previous, mut draft) = (items.get(self.key), Draft::default());
-        let (before, written_at) =
-            previous.map(Item::record).map_or((None, 0), |it| (it.value(), it.seqno));
+        let record = previous.map(|item| item.record_over(|| None, items.residency.cold()));
+        let (before, written_at) = record.map_or((None, 0), |it| (it.value(), it.seqno));
         let (edits, expires_at) = match self.resolve(effect, previous, before, &mut draft) {
             Resolved::Slot(slot) => return slot,
             Resolved::Rows(edits, expires_at) => (edits, expires_at),
         };
         // A snapshot may bring the start of a collection that this copy already has.
         let generation = edits.generation(self.seqno);
-        let mut rows = match before {
-            Some(Value::Collection(_)) if generation.is_none_or(|it| it <= written_at) => {
-                rows_of(items.take_large(self.key).expect("a collection is a large item"))
+        let rows = match before {
+            Some(Value::Collection(old)) if generation.is_none_or(|it| it <= written_at) => {
+                // A change says what each of its rows replaces. A snapshot's rows, which have seqnos, do not.
+                let is_cold = items.residency.cold().is_some();
+                let unknown = edits.rows().take_while(|row| is_cold && row.seqno > 0);
+                let found = Vec::from_iter(unknown.map(|row| old.get(row.subkey).is_some()));
+                let (old_len, mut found) = (old.head.len, found.into_iter());
+                let added = edits
+                    .rows()
+                    .map(|row| Row { existed: found.next().unwrap_or(row.existed), ..row });
+                self.add_rows(items, added, old_len)
             }
-            _ => Rows::created_at(generation.unwrap_or(self.seqno)),
+            _ => {
+                // The next image must start it, whenever another copy did.
+                let first_unimaged = items.residency.imaged.map_or(0, |it| it + 1);
+                let generation = generation.map_or(self.seqno, |it| it.max(first_unimaged));
+                let mut rows = Rows::created_at(generation);
+                rows.commit(self.seqno, edits.rows(), items.residency.imaged);
+                rows
+            }
         };
-        rows.commit(self.seqno, edits.rows(), items.imaged);
         items.note_tombstones(edits.rows().filter(|row| row.value.is_none()).count());
         self.retire_rows(edits, pending);
         self.collection(Body::Committed(rows), edits, expires_at)
+    }
+
+    /// Takes the key's committed rows, which were of so many elements, and adds to them.
+    fn add_rows<'r>(
+        self,
+        items: &mut Items,
+        added: impl Iterator<Item = Row<'r>>,
+        len: u64,
+    ) -> Rows {
+        let mut rows = rows_of(items.take_large(self.key).expect("a collection is a large item"));
+        if !rows.is_one_tree() || items.residency.sheds_rows {
+            rows.shed(items.residency.imaged, items.residency.written());
+        }
+        let hidden = rows.tree.summary().existed;
+        rows.commit(self.seqno, added, items.residency.imaged);
+        let replaced = rows.tree.summary().existed.saturating_sub(hidden);
+        rows.cold_bytes -= rows.cold_bytes / replaced.max(len as usize).max(1) * replaced;
+        rows
     }
 
     /// If later changes to the collection are staged, their slot has this change's rows too.

@@ -5,6 +5,7 @@
 //! The subkey follows its length, and the numbers are varints. The flags have "existed" in bit 0,
 //! "is live" in bit 1, and the value's length in the rest.
 
+use braidstream_log::run::Entry;
 use braidstream_replication::codec::{Reader, varint_len};
 use braidstream_replication::{Malformed, Seqno};
 
@@ -38,6 +39,12 @@ impl<'a> Row<'a> {
             existed: flags & EXISTED != 0,
             seqno: reader.varint()?,
         })
+    }
+
+    /// `None` if the entry is a key's own.
+    #[inline]
+    pub(crate) fn of(Entry { subkey, seqno, kind, value, existed, .. }: Entry<'a>) -> Option<Self> {
+        Some(Self { subkey: subkey?, value: (kind != 0).then_some(value), existed, seqno })
     }
 
     /// For a row from outside the process.

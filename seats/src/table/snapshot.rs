@@ -6,14 +6,15 @@
 
 use braidstream_replication::codec::{Reader, put_varint};
 use braidstream_replication::{Malformed, SNAPSHOT_CHUNK_BYTES, Seqno, Snapshot};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::table::Effect;
+use crate::table::digest::Digest;
+use crate::table::disk::{MergedSnapshot, Piece};
 use crate::table::item::{Item, RawRecord};
 use crate::table::items::Items;
 use crate::table::large::Rows;
 use crate::table::page::Page;
 use crate::table::slot::Slot;
-use crate::table::{Effect, Value};
 
 const VERSION: u8 = 2;
 /// Bounds a step's time when few of the items are new enough to be sent.
@@ -39,11 +40,26 @@ pub struct ChunkItem<'a> {
     pub effect: Effect<'a>,
 }
 
-/// A table's committed state at one seqno. It lets go of each page once that has been read out.
+/// A table's committed state at one seqno.
 pub struct TableSnapshot {
     header: ChunkHeader,
     since: Seqno,
     whole_bytes: u64,
+    source: Source,
+}
+
+enum Source {
+    Memory(FrozenPages),
+    Runs(Box<MergedSnapshot>),
+    /// A block could not be read.
+    Failed,
+}
+
+/// The items in memory that changed after `since`. It lets go of each page once that has been read out.
+pub(crate) struct FrozenPages {
+    since: Seqno,
+    /// Tombstones up to here are left out.
+    purged: Seqno,
     pages: std::vec::IntoIter<Page>,
     /// The first unread slot of the first page.
     next_slot: usize,
@@ -54,97 +70,38 @@ pub struct TableSnapshot {
 impl TableSnapshot {
     pub(crate) fn new(items: &Items, since: Seqno) -> Self {
         let since = if since < items.purged { 0 } else { since };
-        let mut pages = Vec::new();
-        for (index, page) in items.pages.iter().enumerate().filter(|(_, page)| page.newest > since)
-        {
-            if let Some(later) = items.pages.get(index + PREFETCH_PAGES) {
-                later.prefetch_owners();
+        let header @ ChunkHeader { purged, .. } =
+            ChunkHeader { seqno: items.seqno, purged: items.purged };
+        let source = match items.residency.cold().filter(|disk| since < disk.seqno()) {
+            Some(disk) => {
+                let unwritten = FrozenPages::new(items, disk.seqno(), 0);
+                Source::Runs(Box::new(MergedSnapshot::new(disk, unwritten, since, purged)))
             }
-            pages.push(page.clone());
-        }
-        let header = ChunkHeader { seqno: items.seqno, purged: items.purged };
-        Self {
-            header,
-            since,
-            whole_bytes: items.live_encoded_bytes(),
-            pages: pages.into_iter(),
-            next_slot: 0,
-            next_row: None,
-        }
+            None => Source::Memory(FrozenPages::new(items, since, purged)),
+        };
+        Self { header, since, whole_bytes: items.live_encoded_bytes(), source }
     }
 
-    /// Visits the items and tombstones that its chunks would have, in no order.
-    pub(crate) fn for_each_item(self, mut visit: impl FnMut(&Item)) {
-        for page in self.pages {
-            page.prefetch_items();
-            let wanted =
-                page.slots().filter(|slot| is_wanted(slot, self.since, self.header.purged));
-            wanted.filter_map(Slot::item).for_each(&mut visit);
-        }
-    }
-
-    /// A digest of the live items of a full snapshot, with their expiries and seqnos. It depends
-    /// on neither the hash seed nor the tombstones. It reads everything: use another thread.
-    pub fn digest(self) -> u64 {
-        let mut digest = 0u64;
-        for page in self.pages {
-            page.prefetch_items();
-            for item in page.slots().filter_map(Slot::item).filter(|item| !item.is_tombstone()) {
-                digest = digest.wrapping_add(item_digest(item));
+    /// A digest of a full snapshot, unless a block cannot be read. Equal tables have the same, wherever
+    /// they keep their keys. It reads everything: use another thread.
+    pub fn digest(self) -> Option<u64> {
+        let mut digest = Digest::default();
+        match self.source {
+            Source::Memory(pages) => pages.for_each_item(|item| digest.add_key(item.record())),
+            Source::Runs(mut runs) => {
+                let read = runs.read(|piece| {
+                    match piece {
+                        Piece::Key(record) => digest.add_key(record.record()),
+                        Piece::Row(row) => _ = row.value.map(|it| digest.add_row(row.subkey, it)),
+                    }
+                    true
+                });
+                read.ok()?;
             }
+            Source::Failed => return None,
         }
-        digest
+        Some(digest.finish())
     }
-}
-
-#[inline]
-fn is_wanted(slot: &Slot, since: Seqno, purged: Seqno) -> bool {
-    let is_newer = |item: &Item| RawRecord::of(item.head()).seqno > since;
-    !slot.is_purged(purged) && (since == 0 || slot.item().is_some_and(is_newer))
-}
-
-/// A hash has the same digest in both of its forms, since copies may differ in that.
-fn item_digest(item: &Item) -> u64 {
-    let RawRecord { key, seqno, expires_at, value, .. } = item.raw();
-    let of = |seed: u64, parts: &[&[u8]]| {
-        parts.iter().fold(seed, |seed, part| xxh3_64_with_seed(part, seed))
-    };
-    let expiry = expires_at.map(u64::to_le_bytes);
-    let seed = of(xxh3_64(key), &[&seqno.to_le_bytes(), expiry.as_ref().map_or(&[], |it| it)]);
-    let mut sum = 0u64;
-    let mut add_row =
-        |subkey: &[u8], value: &[u8]| sum = sum.wrapping_add(of(seed, &[subkey, value]));
-    let head = match item.record().value() {
-        Some(Value::Hash(fields)) => fields.as_rows(add_row),
-        Some(Value::Collection(rows)) => {
-            rows.starting_at(&[]).for_each(|(subkey, value)| add_row(subkey, value));
-            rows.head
-        }
-        Some(Value::String(_)) | None => return of(seed, &[value]),
-    };
-    of(seed ^ sum, &[&[head.kind as u8], &head.len.to_le_bytes()])
-}
-
-/// Appends an item with about `room` bytes of a collection's rows, from a subkey on or else from the
-/// start. Returns the first subkey that is left.
-fn append_rows(
-    out: &mut Vec<u8>,
-    room: usize,
-    (item, rows): (&Item, &Rows),
-    (since, purged): (Seqno, Seqno),
-    from: Option<Vec<u8>>,
-) -> Option<Vec<u8>> {
-    let (record, is_new) = (item.raw(), from.is_none() && rows.generation > since);
-    let mut value = rows.start_edits(record, is_new);
-    let mut unread = rows.changed_since(since, purged, &from.unwrap_or_default());
-    for row in &mut unread {
-        row.write(&mut value);
-        if value.len() >= room {
-            break;
-        }
-    }
-    RawRecord { value: &value, ..record }.append_to(out);
-    unread.next().map(|row| row.subkey.to_vec())
 }
 
 impl Snapshot for TableSnapshot {
@@ -156,15 +113,58 @@ impl Snapshot for TableSnapshot {
         Some(self.whole_bytes)
     }
 
+    fn reads_disk(&self) -> bool {
+        matches!(self.source, Source::Runs(_))
+    }
+
     fn next_chunk(&mut self, out: &mut Vec<u8>) -> bool {
         let full_at = out.len() + SNAPSHOT_CHUNK_BYTES;
         out.push(VERSION);
         put_varint(out, self.header.seqno);
         put_varint(out, self.header.purged);
+        match &mut self.source {
+            Source::Memory(pages) => pages.append_items(out, full_at),
+            Source::Runs(runs) => runs.append_items(out, full_at).unwrap_or_else(|_| {
+                self.source = Source::Failed;
+                false
+            }),
+            Source::Failed => false,
+        }
+    }
+
+    fn has_failed(&self) -> bool {
+        matches!(self.source, Source::Failed)
+    }
+}
+
+impl FrozenPages {
+    pub fn new(items: &Items, since: Seqno, purged: Seqno) -> Self {
+        let mut pages = Vec::new();
+        for (index, page) in items.pages.iter().enumerate().filter(|(_, page)| page.newest > since)
+        {
+            if let Some(later) = items.pages.get(index + PREFETCH_PAGES) {
+                later.prefetch_owners();
+            }
+            pages.push(page.clone());
+        }
+        Self { since, purged, pages: pages.into_iter(), next_slot: 0, next_row: None }
+    }
+
+    /// Visits the items and tombstones that its chunks would have, in no order.
+    pub fn for_each_item(self, mut visit: impl FnMut(&Item)) {
+        for page in self.pages {
+            page.prefetch_items();
+            let wanted = page.slots().filter(|slot| is_wanted(slot, self.since, self.purged));
+            wanted.filter_map(Slot::item).for_each(&mut visit);
+        }
+    }
+
+    /// Appends a chunk's items, until `out` has about this length. Returns whether more follow.
+    fn append_items(&mut self, out: &mut Vec<u8>, full_at: usize) -> bool {
         for _ in 0..MAX_PAGES_PER_CHUNK {
             let Some(page) = self.pages.as_slice().first() else { break };
             page.prefetch_items();
-            let (since, purged) = (self.since, self.header.purged);
+            let (since, purged) = (self.since, self.purged);
             let wanted = page
                 .slots()
                 .enumerate()
@@ -190,6 +190,34 @@ impl Snapshot for TableSnapshot {
         }
         self.pages.len() > 0
     }
+}
+
+#[inline]
+fn is_wanted(slot: &Slot, since: Seqno, purged: Seqno) -> bool {
+    let is_newer = |item: &Item| RawRecord::of(item.head()).seqno > since;
+    !slot.is_purged(purged) && (since == 0 || slot.item().is_some_and(is_newer))
+}
+
+/// Appends an item with about `room` bytes of a collection's rows, from a subkey on or else from the
+/// start. Returns the first subkey that is left.
+fn append_rows(
+    out: &mut Vec<u8>,
+    room: usize,
+    (item, rows): (&Item, &Rows),
+    (since, purged): (Seqno, Seqno),
+    from: Option<Vec<u8>>,
+) -> Option<Vec<u8>> {
+    let (record, is_new) = (item.raw(), from.is_none() && rows.generation > since);
+    let mut value = rows.start_edits(record, is_new);
+    let mut unread = rows.changed_since(since, purged, &from.unwrap_or_default());
+    for row in &mut unread {
+        row.write(&mut value);
+        if value.len() >= room {
+            break;
+        }
+    }
+    RawRecord { value: &value, ..record }.append_to(out);
+    unread.next().map(|row| row.subkey.to_vec())
 }
 
 /// Calls `visit` with each item and tombstone. On an error, the earlier ones have been visited.

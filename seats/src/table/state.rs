@@ -6,11 +6,13 @@ use braidstream_replication::{Malformed, Seqno, State};
 
 use crate::pubsub::key_events::StagedEvents;
 use crate::table::change::{Encoder, is_valid};
-use crate::table::hasher::KeyHasher;
+use crate::table::disk::Deadlines;
+use crate::table::hasher::{Key, KeyHasher};
 use crate::table::image::{TableImage, absorb_block};
 use crate::table::items::Items;
-use crate::table::outcome::Outcome;
+use crate::table::outcome::{Outcome, builds_on_old_value};
 use crate::table::pending::Pending;
+use crate::table::residency::EvictionHand;
 use crate::table::writer::Writer;
 use crate::table::{
     ChunkItem, Effect, Scratch, TableSnapshot, Txn, UnixMillis, decode_change, decode_chunk,
@@ -31,6 +33,8 @@ pub struct Table {
     pub(crate) pending: Pending,
     mark: Option<Box<Mark>>,
     pub(crate) events: StagedEvents,
+    pub(super) deadlines: Box<Deadlines>,
+    pub(super) hand: EvictionHand,
 }
 
 /// The state at which a [`digest_mark`](crate::table::digest_mark) was applied.
@@ -68,6 +72,9 @@ impl Table {
         self.pending.newest = seqno;
         for_each_effect(change, |effect| {
             let Some(key) = effect.key() else { return };
+            if builds_on_old_value(effect) && self.pending.get(self.hasher.key(key)).is_none() {
+                self.load(key);
+            }
             let key = self.hasher.key(key);
             let outcome = Outcome { key, seqno };
             let slot = outcome.staged(effect, self.pending.supersede(key), &self.items);
@@ -77,7 +84,15 @@ impl Table {
 
     /// Applies committed changes, whose cache misses then overlap. Any that were staged must come
     /// in that order.
-    pub fn apply_all<'a>(&mut self, changes: impl Iterator<Item = (Seqno, &'a [u8])>) {
+    pub fn apply_all<'a>(&mut self, changes: impl Iterator<Item = (Seqno, &'a [u8])> + Clone) {
+        match self.items.residency.cold() {
+            Some(_) => self.apply_over_runs(changes),
+            None => self.apply_in_memory(changes),
+        }
+    }
+
+    /// Memory must have each value that a change builds on.
+    pub(super) fn apply_in_memory<'a>(&mut self, changes: impl Iterator<Item = (Seqno, &'a [u8])>) {
         let Self { hasher, items, pending, mark, .. } = self;
         let mut writer = Writer::new(items);
         for (seqno, change) in changes {
@@ -119,12 +134,28 @@ impl Table {
     ) -> Expired<'a> {
         scratch.clear();
         let mut encoder = Encoder::new(now);
-        let more = self.items.search_overdue(now, budget.min(MAX_EXPIRY_BUDGET), |key, work| {
-            if self.pending.get(key).is_none() {
-                encoder.push(&mut scratch.change, Effect::Delete { key: key.bytes }, true, true);
-                *work = work.saturating_sub(1 + key.bytes.len() / KEY_BYTES_PER_WORK_UNIT);
+        let Self { hasher, items, pending, deadlines, .. } = self;
+        let (change, mut work) = (&mut scratch.change, budget.min(MAX_EXPIRY_BUDGET));
+        let mut delete = |key, work: &mut usize| {
+            if pending.get(key).is_none() {
+                let Key { bytes: key, .. } = key;
+                encoder.push(change, Effect::Delete { key }, true, true);
+                *work = work.saturating_sub(1 + key.len() / KEY_BYTES_PER_WORK_UNIT);
             }
-        });
+        };
+        // The runs are searched first, if any block is due, and then memory.
+        let more =
+            if items.residency.cold().is_some_and(|it| deadlines.is_searching(it.stack(), now)) {
+                let disk = items.residency.cold().expect("it is being searched");
+                let in_memory = |key: &[u8]| Some(items.get(hasher.key(key))?.raw().seqno);
+                let offer = |key| (work > 0).then(|| delete(hasher.key(key), &mut work)).is_some();
+                deadlines.search((disk, now), in_memory, offer);
+                true
+            } else {
+                let more = items.search_overdue(now, work, delete);
+                deadlines.set_waiting(more);
+                more
+            };
         Expired { change: &scratch.change, more }
     }
 
@@ -143,10 +174,11 @@ impl Table {
         self.items.spares_tombstones = is_spared;
     }
 
-    /// Freezes the table as a sorted run, which [`State::absorb`] loads. Unless it turns out to be
-    /// whole, it lies on the last run that the table made or loaded, which must end at `since`.
-    pub fn sorted_run(&mut self, since: Seqno, seed: u64) -> TableImage {
-        TableImage::new(&mut self.items, since, seed)
+    /// Freezes what its runs lack as one more, or everything if it has none.
+    pub fn sorted_run(&mut self, seed: u64) -> TableImage {
+        let image = TableImage::new(&self.items, seed);
+        self.items.residency.note_image(self.items.seqno);
+        image
     }
 
     /// The last digest mark applied. Take it soon: it keeps replaced items in memory.
@@ -156,21 +188,38 @@ impl Table {
 
     /// Committed keys, including overdue ones that are not deleted yet.
     pub fn len(&self) -> usize {
-        self.items.live.count
+        self.items.total().count
     }
 
     pub fn is_empty(&self) -> bool {
         self.len() == 0
     }
 
-    /// An estimate of the memory that committed items and tombstones take.
+    /// An estimate of the memory that committed items and tombstones take, with the runs' indexes.
     pub fn memory_bytes(&self) -> usize {
-        self.items.live.bytes + self.items.tombstones.bytes
+        self.items.live.bytes + self.items.tombstones.bytes + self.index_bytes()
     }
 
     /// The tombstones' part of that.
     pub fn tombstone_bytes(&self) -> usize {
         self.items.tombstones.bytes
+    }
+
+    /// The part that the runs' indexes and filters take.
+    pub fn index_bytes(&self) -> usize {
+        self.items.residency.index_bytes
+    }
+
+    /// About what the live keys would take if they were all in memory.
+    pub fn data_bytes(&self) -> usize {
+        self.items.total().bytes
+    }
+
+    /// An empty table to take this one's place.
+    pub fn replacement(&self) -> Self {
+        let mut table = Self::default();
+        table.items.residency = self.items.residency.of_replacement();
+        table
     }
 
     /// Moves some items to new allocations, and returns whether others are left. The allocator fills
@@ -196,8 +245,9 @@ impl State for Table {
     }
 
     fn fork(&self) -> Self {
-        let (hasher, items) = (self.hasher.clone(), self.items.clone());
-        Self { hasher, items, pending: Pending::default(), mark: None, events: Default::default() }
+        let (hasher, mut items) = (self.hasher.clone(), self.items.clone());
+        items.residency = self.items.residency.of_fork(items.seqno);
+        Self { hasher, items, deadlines: self.deadlines.clone(), ..Self::default() }
     }
 
     fn absorb(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
@@ -206,6 +256,7 @@ impl State for Table {
         }
         let mut items = Vec::new();
         let header = decode_chunk(chunk, |item| items.push(item))?;
+        self.load_replaced(&items);
         self.items.seqno = self.items.seqno.max(header.seqno);
         self.items.purge(header.purged);
         let mut writer = Writer::new(&mut self.items);

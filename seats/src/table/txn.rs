@@ -9,30 +9,14 @@ use crate::table::change::{EFFECT_OVERHEAD_BYTES, UNVOUCHED};
 use crate::table::draft::Content;
 use crate::table::fields::{Edit, packed_size};
 use crate::table::hash::FIELD_OVERHEAD_BYTES;
-use crate::table::hasher::{Key, KeyHasher};
+use crate::table::hasher::Key;
 use crate::table::item::Item;
-use crate::table::items::PAGE_BITS;
 use crate::table::pending::Pending;
-use crate::table::slot::Slot;
 use crate::table::{
     CollectionMut, Entry, Fields, Kind, MAX_KEY_BYTES, MAX_VALUE_BYTES, Record, Scratch, Table,
     UnixMillis, Value,
 };
 use crate::{Event, KeyEvents};
-
-/// A cursor of [`Txn::scan`] fits in this many bits.
-pub const SCAN_CURSOR_BITS: u32 = PAGE_BITS + u16::BITS;
-
-/// The low bits of a cursor, which are a position among the keys. The rest names the process.
-pub const SCAN_POSITION_BITS: u32 = PAGE_BITS;
-
-/// The most bytes of keys that one step of a scan visits.
-const SCAN_STEP_BYTES: usize = 1 << 20;
-
-/// This process's cursor for a position.
-pub fn scan_cursor_at(position: u64) -> u64 {
-    u64::from(KeyHasher::default().fingerprint()) << PAGE_BITS | position
-}
 
 /// Why a write was refused. It has had no effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -57,18 +41,18 @@ pub enum Part {
 
 /// A view of a table with the transaction's own writes on top. Dropping it has no effect.
 pub struct Txn<'table, 'scratch> {
-    base: Base<'table>,
-    scratch: &'scratch mut Scratch,
+    pub(super) base: Base<'table>,
+    pub(super) scratch: &'scratch mut Scratch,
     time: Moment,
-    depends_on: Seqno,
+    pub(super) depends_on: Seqno,
     /// Set it to have the keyspace events recorded.
     pub events: Option<KeyEvents>,
 }
 
 /// The state that a transaction starts from.
 #[derive(Clone, Copy)]
-struct Base<'a> {
-    table: &'a Table,
+pub(super) struct Base<'a> {
+    pub table: &'a Table,
     /// `None` for a stale read.
     pending: Option<&'a Pending>,
 }
@@ -85,12 +69,21 @@ impl<'a> Base<'a> {
     /// Whether the key is there, even if it is overdue or hidden.
     #[inline]
     fn holds(self, key: Key) -> bool {
-        self.item(key).is_some_and(|item| !item.is_tombstone())
+        self.item(key).map_or_else(|| self.is_on_disk(key), |item| !item.is_tombstone())
+    }
+
+    #[inline]
+    fn is_on_disk(self, key: Key) -> bool {
+        self.table.items.residency.cold().and_then(|disk| disk.record(key.bytes)?.entry).is_some()
     }
 
     #[inline(always)]
     fn record(self, key: Key) -> Option<Record<'a>> {
-        Some(self.item(key)?.record_over(|| self.table.items.get(key)))
+        let items = &self.table.items;
+        match self.item(key) {
+            Some(item) => Some(item.record_over(|| items.get(key), items.residency.cold())),
+            None => items.residency.cold()?.record(key.bytes),
+        }
     }
 
     fn value(self, key: Key) -> Option<Value<'a>> {
@@ -98,15 +91,15 @@ impl<'a> Base<'a> {
     }
 
     #[inline]
-    fn entry(self, key: Key) -> Option<Entry<'a>> {
+    pub fn entry(self, key: Key) -> Option<Entry<'a>> {
         self.record(key)?.entry
     }
 
-    fn pending_keys(self) -> impl Iterator<Item = Key<'a>> {
+    pub fn pending_keys(self) -> impl Iterator<Item = Key<'a>> {
         self.pending.into_iter().flat_map(Pending::keys)
     }
 
-    fn newest(self) -> Seqno {
+    pub fn newest(self) -> Seqno {
         self.pending.map_or(0, |pending| pending.newest).max(self.table.items.seqno)
     }
 }
@@ -316,62 +309,18 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
     pub fn key_count(&mut self) -> usize {
         let (base, items) = (self.base, &self.base.table.items);
         self.depends_on = base.newest();
-        let mut count = items.live.count;
+        let mut count = items.total().count;
         for key in base.pending_keys() {
             count += usize::from(base.entry(key).is_some());
-            count -= usize::from(items.get(key).is_some_and(|item| !item.is_tombstone()));
+            count -= usize::from(
+                items.get(key).map_or_else(|| base.is_on_disk(key), |item| !item.is_tombstone()),
+            );
         }
         for write in self.scratch.writes() {
             count += usize::from(write.draft.content() != Content::Deleted);
             count -= usize::from(base.entry(write.key()).is_some());
         }
         count
-    }
-
-    /// Visits up to a few hundred keys, and returns the next cursor. A scan starts and ends at 0.
-    ///
-    /// A key that exists all along is visited at least once, however the table grows or shrinks.
-    /// A cursor from another process starts the scan again, because its order is different.
-    pub fn scan(&mut self, cursor: u64, mut visit: impl FnMut(&[u8], Entry)) -> u64 {
-        let (base, table) = (self.base, self.base.table);
-        self.depends_on = base.newest();
-        let origin = u64::from(table.hasher.fingerprint());
-        let is_ours = cursor >> PAGE_BITS == origin;
-        let position = if is_ours { cursor as u32 & ((1 << PAGE_BITS) - 1) } else { 0 };
-        let keys_under = |mask: u32| {
-            let committed = table.items.page(position).slots().filter_map(Slot::key);
-            let is_here = move |key: &Key| (key.hash ^ position) & mask == 0;
-            let uncommitted =
-                base.pending_keys().filter(is_here).filter(|key| table.items.get(*key).is_none());
-            committed.filter(is_here).chain(uncommitted)
-        };
-        // A page of long keys takes several steps, so a position can be inside a page.
-        let mut mask = table.items.page_mask(position) | ((position + 1).next_power_of_two() - 1);
-        while mask.count_ones() < PAGE_BITS
-            && keys_under(mask).map(|key| key.bytes.len()).sum::<usize>() > SCAN_STEP_BYTES
-        {
-            mask = mask << 1 | 1;
-        }
-        let is_here = |key: &Key| (key.hash ^ position) & mask == 0;
-
-        for write in self.scratch.writes().iter().filter(|write| is_here(&write.key())) {
-            let entry = write.entry(|| base.entry(write.key()));
-            if let Some(entry) = entry.filter(|entry| !entry.value.is_hidden()) {
-                visit(write.key().bytes, entry);
-            }
-        }
-        for key in keys_under(mask) {
-            if self.scratch.position(key).is_none()
-                && let Some(entry) = self.touch(key)
-            {
-                visit(key.bytes, entry);
-            }
-        }
-        // Counting with the bits reversed keeps the halves of a split page next to each other.
-        match (position | !mask).reverse_bits().wrapping_add(1).reverse_bits() {
-            0 => 0,
-            next => origin << PAGE_BITS | u64::from(next),
-        }
     }
 
     /// The newest change that the reads so far have seen. The answer waits for its commit (W5).
@@ -424,7 +373,7 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
 
     /// Reads a key, and on the active deletes it if it is overdue.
     #[inline(always)]
-    fn touch(&mut self, key: Key) -> Option<Entry<'_>> {
+    pub(super) fn touch(&mut self, key: Key) -> Option<Entry<'_>> {
         self.touch_even_if_hidden(key).filter(|entry| !entry.value.is_hidden())
     }
 

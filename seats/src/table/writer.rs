@@ -42,6 +42,12 @@ impl<'a> Writer<'a> {
         self.items.seqno = self.items.seqno.max(seqno);
     }
 
+    /// Without the slots that wait here.
+    #[inline]
+    pub fn items(&self) -> &Items {
+        self.items
+    }
+
     /// The items, with every slot stored.
     pub fn flush(&mut self) -> &mut Items {
         let places = self.locate();

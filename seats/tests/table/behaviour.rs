@@ -67,7 +67,7 @@ fn writes_past_a_limit_are_refused_and_writes_at_it_survive_a_snapshot() {
     });
     let mut loaded = Table::default();
     absorb_all(&mut loaded, active.table.snapshot(0));
-    assert_eq!((loaded.len(), loaded.snapshot(0).digest()), (1, active.digest()));
+    assert_eq!((loaded.len(), loaded.snapshot(0).digest().unwrap()), (1, active.digest()));
 }
 
 #[test]
@@ -137,7 +137,7 @@ fn a_delta_carries_only_what_was_missed_until_its_tombstones_are_purged() {
     active.delete(0..10);
     active.fill(10..20, None);
     assert!(absorb_all(&mut lagging, active.table.snapshot(since)) < 700);
-    assert_eq!(lagging.snapshot(0).digest(), active.digest());
+    assert_eq!(lagging.snapshot(0).digest().unwrap(), active.digest());
 
     active.table.purge_tombstones(since + 1);
     let mut loaded = Table::default();
@@ -226,9 +226,9 @@ fn a_mark_freezes_a_digest_that_another_seed_reproduces() {
     other.apply(1_002, &active.commit(|txn| _ = txn.set_expiry(&[0; 4], Some(NOW))));
 
     let mark = other.take_mark().unwrap();
-    let marked = std::thread::spawn(|| mark.snapshot.digest()).join().unwrap();
+    let marked = std::thread::spawn(|| mark.snapshot.digest().unwrap()).join().unwrap();
     assert_eq!((mark.token, mark.seqno, marked), (42, 1_001, digest));
-    assert_eq!(other.snapshot(0).digest(), active.digest());
+    assert_eq!(other.snapshot(0).digest().unwrap(), active.digest());
     assert_ne!(active.digest(), digest);
 }
 
@@ -266,7 +266,7 @@ proptest! {
 
         let mut loaded = Table::default();
         absorb_all(&mut loaded, active.table.snapshot(0));
-        assert_eq!(loaded.snapshot(0).digest(), active.digest());
+        assert_eq!(loaded.snapshot(0).digest().unwrap(), active.digest());
     }
 }
 
@@ -277,7 +277,7 @@ fn one_group_may_grow_pages_and_rewrite_its_own_keys_under_a_snapshot() {
     for round in 0..6u64 {
         let held =
             [active.snapshot(0), replica.snapshot(0)].map(|it| (round % 2 == 1).then_some(it));
-        let before = single.snapshot(0).digest();
+        let before = single.snapshot(0).digest().unwrap();
         let group = Vec::from_iter((0..3_000).map(|step: u64| {
             let mut txn = active.begin(NOW, &mut scratch);
             txn.set(&(round * 2_000 + step).to_be_bytes(), &[1; 40], Some(NOW + step)).unwrap();
@@ -297,9 +297,11 @@ fn one_group_may_grow_pages_and_rewrite_its_own_keys_under_a_snapshot() {
         for table in [&mut active, &mut replica] {
             table.apply_all(group.iter().map(|(seqno, change)| (*seqno, &change[..])));
             assert_eq!(table.len(), single.len());
-            assert_eq!(table.snapshot(0).digest(), single.snapshot(0).digest());
+            assert_eq!(table.snapshot(0).digest().unwrap(), single.snapshot(0).digest().unwrap());
         }
-        held.into_iter().flatten().for_each(|snapshot| assert_eq!(snapshot.digest(), before));
+        held.into_iter()
+            .flatten()
+            .for_each(|snapshot| assert_eq!(snapshot.digest().unwrap(), before));
     }
 }
 

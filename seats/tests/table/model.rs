@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use crate::runs::Runs;
 use crate::support::absorb_all;
+use braidstream_node::Eviction;
 use braidstream_replication::{Seqno, Snapshot, State};
 use braidstream_seats::table::{
     Effect, Entry, Hash, Scratch, Table, TableSnapshot, Txn, Value, WriteError, decode_change,
@@ -44,11 +45,13 @@ fn own(entry: Entry) -> Stored {
     (held, entry.expires_at)
 }
 
-fn scan_all(txn: &mut Txn) -> Model {
+/// Only a table with keys on disk may give one twice.
+fn scan_all(txn: &mut Txn, is_cold: bool) -> Model {
     let (mut found, mut cursor) = (Model::new(), 0);
     loop {
-        cursor =
-            txn.scan(cursor, |key, entry| assert!(found.insert(key.into(), own(entry)).is_none()));
+        cursor = txn.scan(cursor, |key, entry| {
+            assert!(found.insert(key.into(), own(entry)).is_none() || is_cold)
+        });
         if cursor == 0 {
             return found;
         }
@@ -57,7 +60,7 @@ fn scan_all(txn: &mut Txn) -> Model {
 
 /// Committed items, overdue ones included.
 fn contents(table: &Table) -> Model {
-    scan_all(&mut table.begin_stale(0, &mut Scratch::default()))
+    scan_all(&mut table.begin_stale(0, &mut Scratch::default()), table.is_cold())
 }
 
 fn key(number: u16) -> Vec<u8> {
@@ -97,12 +100,35 @@ enum Step {
     Freeze(u64),
     Absorb,
     Promote,
-    /// Adds a sorted run to the replica's stack.
-    Checkpoint {
-        is_whole: bool,
+    /// The replica takes over as it is.
+    Swap,
+    Store {
+        is_active: bool,
+        step: StoreStep,
     },
-    /// The replica is loaded from its runs, and catches up by a snapshot from this far before them.
+    /// The replica is loaded from its runs and half of its log, and catches up by a snapshot from this far before them.
     Restart(u64),
+}
+
+#[derive(Clone, Copy, Debug)]
+enum StoreStep {
+    Freeze,
+    Publish,
+    /// Both of those.
+    Checkpoint,
+    Merge(usize, usize),
+    Evict(Eviction),
+}
+
+fn store_step() -> impl Strategy<Value = StoreStep> {
+    prop_oneof![
+        3 => Just(StoreStep::Freeze),
+        3 => Just(StoreStep::Publish),
+        4 => Just(StoreStep::Checkpoint),
+        2 => (0..3usize, 0..4usize).prop_map(|(first, more)| StoreStep::Merge(first, more)),
+        1 => Just(StoreStep::Evict(Eviction::WithoutDeadlines)),
+        3 => Just(StoreStep::Evict(Eviction::All)),
+    ]
 }
 
 fn op() -> impl Strategy<Value = Op> {
@@ -145,7 +171,7 @@ fn field_value(number: u8) -> Vec<u8> {
     vec![number; [16, 16, 16, 0, 127][usize::from(number)]]
 }
 
-fn step() -> impl Strategy<Value = Step> {
+fn step(store_weight: u32) -> impl Strategy<Value = Step> {
     prop_oneof![
         12 => (vec(op(), 1..6), proptest::bool::weighted(0.1))
             .prop_map(|(ops, is_dropped)| Step::Txn { ops, is_dropped }),
@@ -159,7 +185,8 @@ fn step() -> impl Strategy<Value = Step> {
         2 => (0..4u64).prop_map(Step::Freeze),
         1 => Just(Step::Absorb),
         1 => Just(Step::Promote),
-        3 => proptest::bool::weighted(0.1).prop_map(|is_whole| Step::Checkpoint { is_whole }),
+        1 => Just(Step::Swap),
+        store_weight => (any::<bool>(), store_step()).prop_map(|(is_active, step)| Step::Store { is_active, step }),
         1 => (0..4u64).prop_map(Step::Restart),
     ]
 }
@@ -169,6 +196,7 @@ struct View {
     model: Model,
     /// What a rollback returns to.
     saved: Model,
+    is_cold: bool,
     now: u64,
 }
 
@@ -255,7 +283,7 @@ impl View {
                 assert_eq!(txn.key_count(), self.model.len());
                 let keys: Vec<_> = self.model.keys().cloned().collect();
                 keys.iter().for_each(|key| _ = self.get(key));
-                assert_eq!(scan_all(txn), self.model);
+                assert_eq!(scan_all(txn, self.is_cold), self.model);
             }
             Op::Rollback => {
                 txn.rollback();
@@ -289,6 +317,8 @@ struct World {
     watches: BTreeMap<Vec<u8>, (u64, bool)>,
     forks: VecDeque<(Seqno, Table, Model)>,
     frozen: Vec<(Table, TableSnapshot, Model, u64)>,
+    log: Vec<(Seqno, Vec<u8>)>,
+    active_runs: Runs,
     runs: Runs,
 }
 
@@ -318,7 +348,12 @@ impl World {
     }
 
     fn transact(&mut self, ops: &[Op], is_dropped: bool) {
-        let mut view = View { model: self.latest(), saved: self.latest(), now: self.now };
+        let mut view = View {
+            model: self.latest(),
+            saved: self.latest(),
+            is_cold: self.active.is_cold(),
+            now: self.now,
+        };
         let mut txn = self.active.begin(self.now, &mut self.scratch);
         ops.iter().for_each(|op| view.run(&mut txn, op));
         if is_dropped {
@@ -339,12 +374,16 @@ impl World {
         for table in [&mut self.active, &mut self.replica] {
             table.apply_all(group.iter().map(|(seqno, change, _)| (*seqno, &change[..])));
         }
+        self.log.extend(group.iter().map(|(seqno, change, _)| (*seqno, change.clone())));
         if let Some((seqno, _, model)) = group.into_iter().next_back() {
             (self.applied, self.committed) = (seqno, model);
         }
         assert_eq!(contents(&self.active), self.committed);
         assert_eq!(self.replica.len(), self.committed.len());
-        assert_eq!(scan_all(&mut self.active.begin(0, &mut self.scratch)), self.latest());
+        assert_eq!(
+            scan_all(&mut self.active.begin(0, &mut self.scratch), self.active.is_cold()),
+            self.latest()
+        );
     }
 
     fn expire(&mut self, budget: usize) {
@@ -375,7 +414,7 @@ impl World {
             base,
             snapshot,
             self.committed.clone(),
-            self.active.snapshot(0).digest(),
+            self.active.snapshot(0).digest().unwrap(),
         ));
     }
 
@@ -383,20 +422,51 @@ impl World {
         for (mut base, snapshot, model, digest) in self.frozen.drain(..) {
             absorb_all(&mut base, snapshot);
             assert_eq!(contents(&base), model);
-            assert_eq!((base.len(), base.snapshot(0).digest()), (model.len(), digest));
+            assert_eq!((base.len(), base.snapshot(0).digest().unwrap()), (model.len(), digest));
         }
     }
 
     fn restart(&mut self, back: u64) {
-        let missed = self.active.snapshot(self.runs.seqno.saturating_sub(back));
-        self.replica = if missed.since() == 0 { Table::default() } else { self.runs.load() };
+        let (mut loaded, mut reached) = (self.runs.restart(), self.runs.seqno());
+        let unwritten = &self.log[self.log.partition_point(|(seqno, _)| *seqno <= reached)..];
+        for (seqno, change) in &unwritten[..unwritten.len() / 2] {
+            loaded.apply(*seqno, change);
+            reached = *seqno;
+        }
+        let missed = self.active.snapshot(reached.saturating_sub(back));
+        self.replica = if missed.since() == 0 { loaded.replacement() } else { loaded.fork() };
+        // A checkpoint may take an image of the old table while the snapshot arrives.
+        self.runs.freeze(&mut loaded);
         absorb_all(&mut self.replica, missed);
         assert_eq!(contents(&self.replica), self.committed);
+        assert_eq!(self.replica.len(), self.committed.len());
+    }
+
+    fn swap(&mut self) {
+        self.active.discard_pending();
+        std::mem::swap(&mut self.active, &mut self.replica);
+        std::mem::swap(&mut self.active_runs, &mut self.runs);
+        self.pending.iter().for_each(|(seqno, change, _)| self.active.stage(*seqno, change));
+    }
+
+    fn store(&mut self, is_active: bool, step: StoreStep) {
+        let (table, runs) = match is_active {
+            true => (&mut self.active, &mut self.active_runs),
+            false => (&mut self.replica, &mut self.runs),
+        };
+        match step {
+            StoreStep::Freeze => runs.freeze(table),
+            StoreStep::Publish => runs.publish(table),
+            StoreStep::Checkpoint => runs.add(table),
+            StoreStep::Merge(first, more) => runs.merge(table, (first, more)),
+            StoreStep::Evict(eviction) => while table.evict(eviction) {},
+        }
+        assert_eq!(table.len(), self.committed.len());
     }
 
     /// The new active is loaded from the replica's image, and inherits the prepares.
     fn promote(&mut self) {
-        self.active = Table::default();
+        self.active = self.active.replacement();
         absorb_all(&mut self.active, self.replica.snapshot(0));
         self.pending.iter().for_each(|(seqno, change, _)| self.active.stage(*seqno, change));
     }
@@ -423,9 +493,8 @@ impl World {
             Step::Freeze(back) => self.freeze(back),
             Step::Absorb => self.absorb(),
             Step::Promote => self.promote(),
-            Step::Checkpoint { is_whole } => {
-                self.runs.add(&mut self.replica, self.applied, is_whole)
-            }
+            Step::Swap => self.swap(),
+            Step::Store { is_active, step } => self.store(is_active, step),
             Step::Restart(back) => self.restart(back),
         }
         let mut txn = self.active.begin(0, &mut self.scratch);
@@ -440,11 +509,23 @@ proptest! {
     #![proptest_config(ProptestConfig { failure_persistence: None, ..ProptestConfig::default() })]
 
     #[test]
-    fn active_replica_and_snapshots_agree_with_a_map(steps in vec(step(), 1..120)) {
-        let mut world = World::default();
-        for step in steps.iter().chain(&[Step::Commit(usize::MAX), Step::Freeze(0), Step::Absorb]) {
-            world.run(step);
-        }
-        assert_eq!(world.active.snapshot(0).digest(), world.replica.snapshot(0).digest());
+    fn active_replica_and_snapshots_agree_with_a_map(steps in vec(step(3), 1..120)) {
+        run_history(&steps);
     }
+
+    #[test]
+    fn they_agree_while_their_keys_move_to_disk(steps in vec(step(20), 1..160)) {
+        run_history(&steps);
+    }
+}
+
+fn run_history(steps: &[Step]) {
+    let mut world = World::default();
+    for step in steps.iter().chain(&[Step::Commit(usize::MAX), Step::Freeze(0), Step::Absorb]) {
+        world.run(step);
+    }
+    assert_eq!(
+        world.active.snapshot(0).digest().unwrap(),
+        world.replica.snapshot(0).digest().unwrap()
+    );
 }

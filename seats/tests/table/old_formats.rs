@@ -102,7 +102,7 @@ fn copies_that_converted_a_hash_at_different_seqnos_stay_equal() {
         let mut replica = load(&history, up_to(position), position);
         absorb_all(&mut replica, active.table.snapshot(up_to(position) as Seqno));
         assert_eq!(contents(&replica), history[CHANGES].1);
-        assert_eq!(replica.snapshot(0).digest(), active.digest());
+        assert_eq!(replica.snapshot(0).digest().unwrap(), active.digest());
 
         let [first, second] = [&active.table, &replica].map(|table| {
             matches!(hash(&mut table.begin(0, &mut Scratch::default())), Hash::Rows(_))
@@ -115,7 +115,7 @@ fn copies_that_converted_a_hash_at_different_seqnos_stay_equal() {
             });
             replica.apply(active.seqno, &change);
             assert_eq!(contents(&replica), contents(&active.table));
-            assert_eq!(replica.snapshot(0).digest(), active.digest());
+            assert_eq!(replica.snapshot(0).digest().unwrap(), active.digest());
         }
     }
     assert!(forms.as_flattened().iter().all(|&count| count > 0), "{forms:?}");

@@ -9,6 +9,7 @@ use braidstream_seats::table::{Collection, Kind, MAX_VALUE_BYTES, Table, Txn, Va
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::runs::{Runs, evict_all};
 use crate::support::{Active, NOW, absorb_all};
 
 type Model = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -40,6 +41,22 @@ fn compare(txn: &mut Txn, model: &Model, random: &mut ChaCha8Rng) {
 
 #[test]
 fn ranges_and_ranks_agree_with_a_map_in_every_layer() {
+    compare_through_growth_and_shrinkage(|_, _| {});
+}
+
+#[test]
+fn ranges_and_ranks_agree_with_a_map_over_runs() {
+    let mut runs = Runs::default();
+    compare_through_growth_and_shrinkage(|table, step| match (step / 100, step % 100) {
+        (_, 40) => runs.freeze(table),
+        (round, 60) if round % 7 != 3 => runs.publish(table),
+        (round, 70) if round % 3 == 2 => runs.merge(table, (round % 2, round % 5)),
+        (round, 50 | 80) if round % 4 == 1 => evict_all(table),
+        _ => {}
+    });
+}
+
+fn compare_through_growth_and_shrinkage(mut after_step: impl FnMut(&mut Table, usize)) {
     let (mut active, mut random) = (Active::default(), ChaCha8Rng::seed_from_u64(1));
     let (mut latest, mut committed, mut pending) = (Model::new(), Model::new(), VecDeque::new());
     let put = |model: &mut Model, (subkey, value): (Vec<u8>, Option<Vec<u8>>)| match value {
@@ -78,6 +95,7 @@ fn ranges_and_ranks_agree_with_a_map_in_every_layer() {
         let Active { table, scratch, seqno } = &mut active;
         table.purge_tombstones(seqno.saturating_sub(200) / 100 * 100);
         table.compact();
+        after_step(table, step);
         compare(&mut table.begin_stale(NOW, scratch), &committed, &mut random);
         compare(&mut table.begin(NOW, scratch), &latest, &mut random);
         (largest, emptied) = (largest.max(latest.len()), emptied + usize::from(latest.is_empty()));
@@ -122,9 +140,9 @@ fn a_hash_may_outgrow_any_value_and_a_delta_carries_only_its_changed_fields() {
         bytes += chunk.len();
     }
     assert!(bytes > MAX_VALUE_BYTES);
-    assert_eq!(copy.snapshot(0).digest(), digest);
+    assert_eq!(copy.snapshot(0).digest().unwrap(), digest);
     assert!(absorb_all(&mut copy, active.table.snapshot(since)) < 1_000);
-    assert_eq!(copy.snapshot(0).digest(), active.digest());
+    assert_eq!(copy.snapshot(0).digest().unwrap(), active.digest());
     assert_ne!(active.digest(), digest);
 
     assert!(active.commit(|txn| assert!(txn.delete(b"fans"))).len() < 20);

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use braidstream_log::run::{Block, Entry};
+use braidstream_log::run::{Block, Entry, Stack};
+use braidstream_node::Eviction;
 use braidstream_replication::{Seqno, Snapshot, State};
-use braidstream_seats::table::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Table};
+use braidstream_seats::table::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Table, TableImage};
 use proptest::prelude::*;
 
 use crate::support::{Active, NOW, absorb_all};
@@ -14,21 +15,33 @@ const COLLECTION: u8 = 3;
 /// One copy's stack of runs.
 #[derive(Default)]
 pub struct Runs {
-    pub seqno: Seqno,
-    blocks: Vec<Vec<u8>>,
+    stack: Stack,
+    /// An image that has yet to be written, with its table's digest and whether that had purged anything.
+    frozen: Option<(TableImage, u64, Seqno)>,
     /// Each key's live subkeys, by the runs alone.
     live: BTreeMap<Vec<u8>, BTreeSet<Vec<u8>>>,
 }
 
 impl Runs {
+    pub fn add(&mut self, table: &mut Table) {
+        self.freeze(table);
+        self.publish(table);
+    }
+
+    /// It drops any image that has not been published.
+    pub fn freeze(&mut self, table: &mut Table) {
+        let (digest, since) = (table.snapshot(0).digest().unwrap(), table.snapshot(1).since());
+        self.frozen = Some((table.sorted_run(7), digest, since));
+    }
+
     /// Checks the run's order, what it says about the runs below it, and that the stack then loads.
-    pub fn add(&mut self, table: &mut Table, seqno: Seqno, is_whole: bool) {
-        let mut run = table.sorted_run(if is_whole { 0 } else { self.seqno }, 7);
+    pub fn publish(&mut self, table: &mut Table) {
+        let Some((mut run, digest, since)) = self.frozen.take() else { return };
         if run.since() == 0 {
             *self = Self::default();
         }
-        self.seqno = seqno;
-        let (mut last, mut has_more) = (None, true);
+        assert_eq!(run.since(), self.seqno());
+        let (mut blocks, mut last, mut has_more) = (Vec::new(), None, true);
         while has_more {
             let mut block = Vec::new();
             has_more = run.next_chunk(&mut block);
@@ -47,11 +60,28 @@ impl Runs {
                     assert_eq!((footer.key_count as usize, has_more), (self.live.len(), false));
                 }
             }
-            self.blocks.push(block);
+            blocks.push(block);
         }
+        self.stack = self.stack.with_run(blocks);
+        table.take_stack(self.stack.clone());
         let loaded = self.load();
-        assert_eq!(loaded.snapshot(0).digest(), table.snapshot(0).digest());
-        assert_eq!(loaded.snapshot(1).since(), table.snapshot(1).since());
+        assert_eq!(
+            (loaded.snapshot(0).digest().unwrap(), loaded.snapshot(1).since()),
+            (digest, since)
+        );
+    }
+
+    /// Merges some neighbouring runs, which the two numbers choose.
+    pub fn merge(&mut self, table: &mut Table, (first, more): (usize, usize)) {
+        let count = self.stack.runs().len();
+        if let Some(first) = first.checked_rem(count) {
+            self.stack = self.stack.merged(first..count.min(first + 1 + more));
+            table.take_stack(self.stack.clone());
+        }
+    }
+
+    pub fn seqno(&self) -> Seqno {
+        self.stack.runs().first().map_or(0, |run| run.footer().seqno)
     }
 
     fn follow(&mut self, Entry { key, subkey, kind, value, existed, .. }: Entry) {
@@ -67,15 +97,22 @@ impl Runs {
         }
     }
 
-    pub fn load(&self) -> Table {
-        let mut table = Table::default();
-        self.blocks.iter().for_each(|block| table.absorb(block).unwrap());
-        table
+    pub fn restart(&mut self) -> Table {
+        self.frozen = None;
+        self.load()
     }
 
-    fn bytes(&self) -> usize {
-        self.blocks.iter().map(Vec::len).sum()
+    fn load(&self) -> Table {
+        Table::open(self.stack.clone())
     }
+
+    fn bytes(&self) -> u64 {
+        self.stack.runs().iter().map(|run| run.stored_bytes()).sum()
+    }
+}
+
+pub fn evict_all(table: &mut Table) {
+    while table.evict(Eviction::All) {}
 }
 
 #[test]
@@ -84,12 +121,12 @@ fn a_run_has_only_the_changed_fields_of_a_large_hash() {
     let names = Vec::from_iter((0..50_000u32).map(u32::to_be_bytes));
     let pairs = |count: usize, value| names[..count].iter().map(move |name| (&name[..], value));
     active.commit(|txn| _ = txn.hash_set(b"map", pairs(50_000, &b"free"[..])));
-    runs.add(&mut active.table, active.seqno, false);
+    runs.add(&mut active.table);
     assert!(runs.load().memory_bytes() <= active.table.memory_bytes());
     let whole_bytes = runs.bytes();
     active.commit(|txn| _ = txn.hash_set(b"map", pairs(10, b"held")));
     active.commit(|txn| _ = txn.hash_delete(b"map", pairs(5, b"").map(|(name, _)| name)));
-    runs.add(&mut active.table, active.seqno, false);
+    runs.add(&mut active.table);
     assert!(runs.bytes() - whole_bytes < 500);
 }
 
@@ -103,7 +140,74 @@ fn keys_that_differ_only_in_length_or_at_their_far_end_are_sorted() {
     active.commit(|txn| txn.set(&zeros[..MAX_KEY_BYTES], &zeros, None).unwrap());
     active.commit(|txn| assert!(txn.set_expiry(&zeros[..MAX_KEY_BYTES], Some(u64::MAX))));
     active.table.purge_tombstones(5);
-    Runs::default().add(&mut active.table, active.seqno, true);
+    Runs::default().add(&mut active.table);
+}
+
+#[test]
+fn a_hash_that_is_always_being_written_still_leaves_memory() {
+    let (mut active, mut runs) = (Active::default(), Runs::default());
+    let write = |active: &mut Active, count: u32| {
+        let names = Vec::from_iter((0..count).map(|it| format!("{}:{it}", active.seqno)));
+        let pairs = names.iter().map(|name| (name.as_bytes(), &[7; 100][..]));
+        active.commit(|txn| _ = txn.hash_set(b"fans", pairs));
+    };
+    write(&mut active, 10_000);
+    let full = active.table.memory_bytes();
+    for _ in 0..2 {
+        runs.freeze(&mut active.table);
+        write(&mut active, 1);
+        runs.publish(&mut active.table);
+        evict_all(&mut active.table);
+    }
+    assert!(active.table.memory_bytes() < full / 10);
+    assert!(active.table.data_bytes().abs_diff(full) < full / 10);
+}
+
+#[test]
+fn a_table_ignores_the_runs_of_the_one_that_it_replaced() {
+    let (mut active, mut runs) = (Active::default(), Runs::default());
+    active.commit(|txn| txn.set(b"old", b"", None).unwrap());
+    runs.freeze(&mut active.table);
+    active = Active { table: active.table.replacement(), ..Active::default() };
+    active.commit(|txn| txn.set(b"new", b"", None).unwrap());
+    let digest = active.digest();
+    drop(active.table.sorted_run(7));
+    runs.publish(&mut active.table);
+    evict_all(&mut active.table);
+    assert_eq!(active.digest(), digest);
+}
+
+#[test]
+fn a_scan_misses_no_key_that_moves_between_memory_and_disk() {
+    let (mut active, mut runs) = (Active::default(), Runs::default());
+    let keys = BTreeSet::from_iter((0..5_000).map(|it| format!("seat:{it}").into_bytes()));
+    let rewrite = |active: &mut Active, first: usize, step: usize| {
+        let some = keys.iter().skip(first).step_by(step);
+        active.commit(|txn| some.for_each(|key| txn.set(key, b"sold", None).unwrap()));
+    };
+    rewrite(&mut active, 0, 1);
+    for replaced_at in [usize::MAX, 5, 50] {
+        let (mut found, mut cursor) = (BTreeSet::new(), 0);
+        for step in 0.. {
+            let mut txn = active.table.begin(NOW, &mut active.scratch);
+            cursor = txn.scan(cursor, |key, _| _ = found.insert(key.to_vec()));
+            match step % 5 {
+                _ if cursor == 0 => break,
+                _ if step == replaced_at => {
+                    let snapshot = active.table.snapshot(0);
+                    active.table = active.table.replacement();
+                    absorb_all(&mut active.table, snapshot);
+                }
+                _ if step > replaced_at => {}
+                0 => runs.freeze(&mut active.table),
+                1 => rewrite(&mut active, step % 7, 7),
+                2 => runs.publish(&mut active.table),
+                3 => evict_all(&mut active.table),
+                _ => runs.merge(&mut active.table, (0, step % 3)),
+            }
+        }
+        assert!(found == keys, "{} keys were found", found.len());
+    }
 }
 
 proptest! {
@@ -121,12 +225,12 @@ proptest! {
             txn.set(b"seat1", b"v", Some(NOW)).unwrap();
             txn.set(b"seat2", b"v", Some(NOW)).unwrap();
         });
-        active.table.sorted_run(0, 7).next_chunk(&mut block);
+        active.table.sorted_run(7).next_chunk(&mut block);
         damage.iter().for_each(|(at, byte)| *at.get_mut(&mut block) = *byte);
         _ = active.table.absorb(&block);
 
         let mut copy = Table::default();
         absorb_all(&mut copy, active.table.snapshot(0));
-        assert_eq!(copy.snapshot(0).digest(), active.digest());
+        assert_eq!(copy.snapshot(0).digest().unwrap(), active.digest());
     }
 }

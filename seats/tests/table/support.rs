@@ -28,7 +28,7 @@ impl Active {
     }
 
     pub fn digest(&self) -> u64 {
-        self.table.snapshot(0).digest()
+        self.table.snapshot(0).digest().unwrap()
     }
 }
 

@@ -8,11 +8,13 @@ use std::time::{Duration, Instant};
 use anstream::{eprintln, print, println};
 use anyhow::{Result, ensure};
 use braidstream_cluster::COPIES;
+use braidstream_config::ByteSize;
 use braidstream_local::{Plan, Scratch};
 use braidstream_runtime::admin::Admin;
 use clap::{ValueEnum, value_parser};
 
 use crate::history::Writer;
+use crate::lab::Lab;
 use crate::nemesis::{Cuts, Kind, Nemesis};
 use crate::record::{DeathLog, Load};
 
@@ -45,6 +47,13 @@ struct LabArgs {
     /// The copies of each partition: 3 or 5 [default: 3; a run of faults with no --seed draws it]
     #[arg(long, value_name = "N")]
     copies: Option<usize>,
+    /// Each node's memory_limit [default: its share of the machine]
+    #[arg(long, value_name = "SIZE")]
+    memory_limit: Option<ByteSize>,
+
+    /// Sell this much of other seats first, and keep reading them back
+    #[arg(long, value_name = "SIZE", default_value = "0")]
+    sold: ByteSize,
 
     #[command(flatten)]
     scratch: Scratch,
@@ -109,7 +118,7 @@ impl LoadArgs {
         let fitting = FULL_RATE.min(RATE_PER_CORE * braidstream_config::cores() as u64);
         let (rate, seed) = (self.rate.unwrap_or(fitting), self.seed.unwrap_or_else(rand::random));
         eprintln!("seed {seed}, {rate} requests/s");
-        Load { password, rate, seed, has_all_faults }
+        Load { password, rate, seed, has_all_faults, sold_bytes: 0 }
     }
 }
 
@@ -175,8 +184,13 @@ fn in_lab(
     let plan = Plan { copies: Some(copies), ..plan };
     let (path, load) = (folder.path().join("history"), args.load.load(None, true));
     let history = Arc::new(Writer::create(&path)?);
+    let (mut lab, load) = (Lab::open(plan)?, Load { sold_bytes: args.sold.as_u64(), ..load });
+    for node in lab.cluster.ids() {
+        lab.cluster
+            .edit_config(node, |it| it.memory_limit = args.memory_limit.or(it.memory_limit))?;
+    }
     let mut nemesis =
-        Nemesis::start(plan, load.seed, Arc::clone(&history), Arc::clone(&interrupted))?;
+        Nemesis::start(lab, load.seed, Arc::clone(&history), Arc::clone(&interrupted))?;
     eprintln!(
         "{} nodes with {copies} copies are running in {}",
         args.nodes,

@@ -81,7 +81,9 @@ impl<const DURABLE: bool> World<DURABLE> {
         };
         let (copies, outlines): (Vec<_>, Vec<_>) =
             loaded.copies.into_iter().map(|copy| (copy.0, copy.1)).unzip();
-        let copies = copies.into_iter().map(Restored::finish).collect::<io::Result<Vec<_>>>()?;
+        let mut copies =
+            copies.into_iter().map(Restored::finish).collect::<io::Result<Vec<_>>>()?;
+        copies[0].1.ballast_bytes = self.shape.ballast_bytes.filter(|_| !DURABLE).unwrap_or(0);
         for (partition, (_, table)) in self.partition_ids().zip(&copies) {
             self.note_table_size(id.node, partition, table.held_bytes())?;
             self.ledgers[usize::from(partition)].check_keys(&table.seats, table.applied)?;

@@ -323,7 +323,7 @@ impl<const DURABLE: bool> World<DURABLE> {
                     machine.tables = TableDisk::new(self.shape.partitions);
                 }
             }
-            _ => drop(machine.disk.corrupt(seed)?),
+            _ => machine.was_corrupted = machine.disk.corrupt(seed).map(|_| true)?,
         }
         Some(())
     }
@@ -335,8 +335,10 @@ impl<const DURABLE: bool> World<DURABLE> {
     /// The holder whose disk last forgot, unless its copy is proven again.
     pub fn forgetful_copy(&mut self, partition: PartitionId) -> Option<NodeId> {
         let node = self.ledgers[usize::from(partition)].forgetful?;
-        let is_proven = (self.machines[node as usize].node())
-            .is_some_and(|it| it.replicator().copy_status(partition).position.proven);
+        let is_proven = (self.machines[node as usize].node()).is_some_and(|it| {
+            let status = it.replicator().copy_status(partition);
+            status.position.proven && !status.state_failed
+        });
         let forgetful = (!is_proven && self.holds(node, partition)).then_some(node);
         self.ledgers[usize::from(partition)].forgetful = forgetful;
         forgetful

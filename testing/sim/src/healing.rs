@@ -161,7 +161,7 @@ impl<const DURABLE: bool> World<DURABLE> {
             let seats = &table.context("a job is under way")?.seats;
             self.ledgers[usize::from(partition)].check_keys(seats, expected)?;
             if is_held {
-                digests.push(Table::snapshot(seats, 0)?.digest());
+                digests.push(Table::snapshot(seats, 0)?.digest().context("a block is bad")?);
             }
         }
         digests.dedup();

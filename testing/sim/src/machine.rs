@@ -32,6 +32,8 @@ pub struct Machine<const DURABLE: bool> {
     pub disk: FakeDisk,
     pub tables: TableDisk<DURABLE>,
     pub disk_watch: DiskWatch,
+    /// A start does not read the runs, so it may go unnoticed for any time.
+    pub was_corrupted: bool,
     /// The disk as it was at some earlier time.
     pub backup: (FakeDisk, TableDisk<DURABLE>),
     pub sickness: Sickness,
@@ -51,6 +53,7 @@ impl<const DURABLE: bool> Machine<DURABLE> {
             disk: FakeDisk::new(),
             tables: TableDisk::new(partitions),
             disk_watch: DiskWatch::new(partitions),
+            was_corrupted: false,
             backup: (FakeDisk::new(), TableDisk::new(partitions)),
             sickness: Sickness::default(),
             next_load_is_slow: false,

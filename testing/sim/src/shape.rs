@@ -33,6 +33,8 @@ pub struct Shape {
     /// These two are indexed by node id. The rates hold only while the faults run.
     pub rates: Vec<Rates>,
     pub memory_limits: Vec<u64>,
+    /// If memory is small: what each node has in it beside its keys, as if for the indexes of large runs.
+    pub ballast_bytes: Option<u64>,
     pub node: braidstream_node::Settings,
     pub controller: braidstream_cluster::Settings,
     /// Takes the number of partitions and a seed.
@@ -90,10 +92,13 @@ impl Shape {
     }
 
     pub fn settings_of(&self, node: NodeId) -> braidstream_node::Settings {
-        braidstream_node::Settings {
-            memory_limit_bytes: self.memory_limits[node as usize],
-            ..self.node
-        }
+        let data_limit_bytes = self.memory_limits[node as usize];
+        let memory_limit_bytes = match self.ballast_bytes {
+            _ if self.has_durable_tables => data_limit_bytes,
+            Some(_) => small_memory_bytes(self.partitions),
+            None => MEMORY_LIMIT_BYTES,
+        };
+        braidstream_node::Settings { memory_limit_bytes, data_limit_bytes, ..self.node }
     }
 
     pub fn has_memory_limits(&self) -> bool {
@@ -113,6 +118,7 @@ impl Shape {
             copies: braidstream_cluster::COPIES,
             rates: vec![Rates::UNLIMITED; members + 1],
             memory_limits: vec![MEMORY_LIMIT_BYTES; members + 1],
+            ballast_bytes: None,
             node: braidstream_node::Settings::default(),
             controller: braidstream_cluster::Settings::default(),
             store_options: Options::new,
@@ -233,6 +239,11 @@ impl Shape {
             has_large_values,
             visit_percent: dice.pick(&[100, 2]),
             duration: if is_long { 50_000 } else { 8_000 } / pace,
+            ballast_bytes: (!is_mild
+                && !has_memory_limits
+                && !has_large_values
+                && dice.percent(50))
+            .then(|| draw_ballast(dice, partitions)),
         }
     }
 }
@@ -244,6 +255,16 @@ fn draw_members(dice: &mut Dice) -> usize {
         1..6 => dice.pick(&[7, 7, 8, 9]),
         _ => dice.pick(&[3, 3, 4, 4, 5, 5, 6]),
     }
+}
+
+/// Its block cache has room for a block or two, and three sixteenths of it for all the keys.
+fn small_memory_bytes(partitions: usize) -> u64 {
+    4_096 * partitions as u64
+}
+
+/// A few keys then take a node to where it evicts some, evicts all, hurries checkpoints or holds snapshots.
+fn draw_ballast(dice: &mut Dice, partitions: usize) -> u64 {
+    small_memory_bytes(partitions) / 16 * dice.pick(&[8, 10, 11, 11, 13]) - dice.pick(&[1, 150])
 }
 
 /// The small keys always fit. The large values, about one for each copy, may not.

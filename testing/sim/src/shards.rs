@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use braidstream_node::{
-    Answer, Budgets, Clocks, ClusterClock, Job, Nanos, Replies, Results, Settings, Shard,
+    Answer, Budgets, Clocks, ClusterClock, Job, Nanos, Read, Replies, Results, Settings, Shard,
     ShardHost, ShardInput, Workspace,
 };
 use braidstream_replication::{Millis, NodeId, PartitionId};
@@ -42,6 +42,8 @@ struct Queues<const DURABLE: bool> {
     /// From the client port, and from the node.
     inputs: [VecDeque<(Millis, ShardInput<WatchedTable<DURABLE>>)>; 2],
     results: VecDeque<(Millis, Results)>,
+    /// Several threads do these, so they end in any order.
+    reads: Vec<(Millis, Read)>,
 }
 
 impl<const DURABLE: bool> ShardThreads<DURABLE> {
@@ -73,7 +75,7 @@ impl<const DURABLE: bool> ShardThreads<DURABLE> {
 
     /// No request or task waits in its backlog.
     pub fn has_no_backlog(&self) -> bool {
-        self.shard.next_deadline() == NEVER
+        self.shard.next_deadline() == NEVER && self.queues.reads.is_empty()
     }
 }
 
@@ -87,6 +89,9 @@ struct Surroundings<'a, const DURABLE: bool> {
 impl<const DURABLE: bool> ShardHost<WatchedTable<DURABLE>> for Surroundings<'_, DURABLE> {
     fn poll_input(&mut self) -> Option<ShardInput<WatchedTable<DURABLE>>> {
         let (now, first) = (self.world.now, self.world.dice.index(2));
+        if let Some(index) = self.queues.reads.iter().position(|(at, _)| *at <= now) {
+            return Some(ShardInput::ReadDone(self.queues.reads.remove(index).1.run()));
+        }
         let arrived = [first, 1 - first]
             .into_iter()
             .find_map(|sender| self.queues.inputs[sender].pop_front_if(|(at, _)| *at <= now));
@@ -103,6 +108,12 @@ impl<const DURABLE: bool> ShardHost<WatchedTable<DURABLE>> for Surroundings<'_, 
 
     fn send_replies(&mut self, replies: &mut Replies) {
         self.answers.extend(replies.drain().flat_map(|(_, answers)| answers));
+    }
+
+    fn start_read(&mut self, read: Read) {
+        self.world.coverage.count(Reached::ReadsFromDisk);
+        let delay = self.world.dice.spread(&[0, 1, self.world.shape.sync_delay]);
+        self.queues.reads.push((self.world.now + delay, read));
     }
 }
 
@@ -187,6 +198,7 @@ impl<const DURABLE: bool> World<DURABLE> {
             self.finish_job(node, threads, job)?;
         }
         let inputs = threads.queues.inputs.iter().filter_map(|queue| Some(queue.front()?.0));
+        let inputs = inputs.chain(threads.queues.reads.iter().map(|&(at, _)| at));
         let ends = threads.slow_jobs.iter().map(|it| it.ends_at);
         let next = match threads.busy_until > now {
             true => threads.busy_until,
@@ -217,7 +229,11 @@ impl<const DURABLE: bool> World<DURABLE> {
     ) -> Result<()> {
         let partition = job.partition();
         threads.shard.finish(job.run(&mut threads.workspace), threads.clock, None);
-        let table = threads.shard.table(partition).context("a job kept its table")?;
+        let Some(table) = threads.shard.table(partition) else {
+            ensure!(self.machine(node).was_corrupted, "a table has failed, or a job kept it");
+            return Ok(());
+        };
+        self.coverage.count_if(table.seats.is_cold(), Reached::JobsOnAColdTable);
         self.note_table_size(node, partition, table.held_bytes())?;
         let ledger = &self.ledgers[usize::from(partition)];
         (table.visited_at.take().into_iter().chain([table.applied]))

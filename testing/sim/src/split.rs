@@ -40,6 +40,14 @@ impl Snapshot for SplitSnapshot {
         self.inner.whole_bytes()
     }
 
+    fn reads_disk(&self) -> bool {
+        self.inner.reads_disk()
+    }
+
+    fn has_failed(&self) -> bool {
+        self.inner.has_failed()
+    }
+
     fn next_chunk(&mut self, out: &mut Vec<u8>) -> bool {
         if self.pieces.is_empty() {
             let mut chunk = Vec::new();

@@ -4,7 +4,8 @@ use std::cell::{Cell, RefCell};
 use std::io;
 use std::sync::{Arc, Weak};
 
-use braidstream_node::{Application, Call, Expired, Table, UnixMillis, Upcoming};
+use braidstream_log::run::Stack;
+use braidstream_node::{Application, Call, Eviction, Expired, Reads, Table, UnixMillis, Upcoming};
 use braidstream_replication::{PartitionId, Seqno};
 use braidstream_seats::table::Table as SeatTable;
 use parking_lot::Mutex;
@@ -18,6 +19,8 @@ pub struct WatchedTable<const DURABLE: bool> {
     pub applied: Seqno,
     /// The commit point at which the latest job, if it was a visit, was asked for.
     pub visited_at: Cell<Option<Seqno>>,
+    /// See [`Shape::ballast_bytes`](crate::shape::Shape::ballast_bytes).
+    pub ballast_bytes: u64,
     file: TableFile,
     /// Its size after the last chunk that it absorbed, and the same of its successor, while that lives.
     absorbed_bytes: Arc<Mutex<u64>>,
@@ -67,13 +70,21 @@ impl<const DURABLE: bool> Application for TableDisk<DURABLE> {
 impl<const DURABLE: bool> WatchedTable<DURABLE> {
     fn new(seats: SeatTable, applied: Seqno, file: &TableFile) -> Self {
         let (visited_at, absorbed_bytes, successor_bytes) = Default::default();
-        Self { seats, applied, visited_at, file: Arc::clone(file), absorbed_bytes, successor_bytes }
+        Self {
+            seats,
+            applied,
+            visited_at,
+            ballast_bytes: 0,
+            file: Arc::clone(file),
+            absorbed_bytes,
+            successor_bytes,
+        }
     }
 
-    /// What counts against the memory limit: its size, or that of a larger snapshot that is arriving.
+    /// What counts against the data limit: its size, or that of a larger snapshot that is arriving.
     pub fn held_bytes(&self) -> u64 {
         let arriving = self.successor_bytes.borrow().upgrade().map_or(0, |bytes| *bytes.lock());
-        self.memory_bytes().max(arriving)
+        self.data_bytes().max(arriving)
     }
 
     fn apply_run<'a>(
@@ -106,6 +117,7 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
     type Snapshot = SplitSnapshot;
     type Workspace = <SeatTable as Table>::Workspace;
     const IS_DURABLE: bool = DURABLE;
+    const READS_RUNS: bool = !DURABLE;
 
     fn is_valid_change(change: &[u8]) -> bool {
         SeatTable::is_valid_change(change)
@@ -155,15 +167,39 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
         Table::image(&mut self.seats, since, seed)
     }
 
+    fn open_stack(&mut self, stack: Stack) -> io::Result<()> {
+        self.seats.open_stack(stack)
+    }
+
+    fn take_stack(&mut self, stack: Stack) {
+        self.seats.take_stack(stack);
+    }
+
+    fn reads(&mut self) -> Option<&mut Reads> {
+        self.seats.reads()
+    }
+
+    fn read_for_change(&self, change: &[u8]) {
+        self.seats.read_for_change(change);
+    }
+
+    fn read_for_chunk(&self, chunk: &[u8]) {
+        self.seats.read_for_chunk(chunk);
+    }
+
+    fn evict(&mut self, eviction: Eviction) -> bool {
+        self.seats.evict(eviction)
+    }
+
     fn successor(&self, is_partial: bool) -> io::Result<Self> {
         let successor = Self::new(self.seats.successor(is_partial)?, 0, &self.file);
         self.successor_bytes.replace(Arc::downgrade(&successor.absorbed_bytes));
-        Ok(successor)
+        Ok(Self { ballast_bytes: self.ballast_bytes, ..successor })
     }
 
     fn absorb(&mut self, chunk: &[u8]) -> io::Result<()> {
         self.seats.absorb(chunk)?;
-        *self.absorbed_bytes.lock() = self.memory_bytes();
+        *self.absorbed_bytes.lock() = self.data_bytes();
         Ok(())
     }
 
@@ -197,8 +233,13 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
         self.seats.forget_before(seqno, is_awaited);
     }
 
+    /// The indexes of runs of four keys would outweigh those, so the ballast stands in for them.
     fn memory_bytes(&self) -> u64 {
-        Table::memory_bytes(&self.seats)
+        Table::memory_bytes(&self.seats) - self.seats.index_bytes() as u64 + self.ballast_bytes
+    }
+
+    fn data_bytes(&self) -> u64 {
+        Table::data_bytes(&self.seats)
     }
 
     fn staged_bytes(&self) -> u64 {

@@ -261,8 +261,12 @@ impl<const DURABLE: bool> World<DURABLE> {
     ) -> Result<()> {
         let node = process.id.node;
         match happening {
-            Happening::StateFailed { .. } | Happening::StateRebuilt { .. } => {
-                unreachable!("a panic ends the run")
+            Happening::StateFailed { partition } => {
+                trace!(self, "node {node} p{partition} has failed");
+                ensure!(self.machine(node).was_corrupted, "a copy has failed on an intact disk");
+            }
+            Happening::StateRebuilt { .. } => {
+                self.coverage.count(Reached::CopiesRebuiltAfterABadBlock)
             }
             Happening::Report(partition, report) => {
                 trace!(self, "node {node} p{partition} reports {report:?}");

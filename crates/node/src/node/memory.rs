@@ -4,14 +4,38 @@ use braidstream_cluster::Space;
 use braidstream_replication::{Fullness, PartitionId};
 
 use super::Node;
-use crate::Table;
-use crate::messages::Order;
+use crate::messages::{Order, Task};
+use crate::{Table, Usage};
 
 impl<T: Table> Node<T> {
     /// Takes the memory that the process holds. Call it many times a second. Returns whether the
     /// allocator should now give its free memory back to the system.
     pub fn note_resident(&mut self, bytes: u64) -> bool {
-        self.replicator.is_loaded() && self.memory.note_resident(bytes, self.usage(), self.now)
+        let Some(store) = &self.store else { return false };
+        let (usage, cached) = (self.usage(), store.monitor().stats().cache_bytes);
+        let usage = Usage { memory_bytes: usage.memory_bytes + cached, ..usage };
+        self.memory.note_resident(bytes, usage, self.now)
+    }
+
+    /// The most data that it takes, by its limits and the room on its disk.
+    pub fn capacity(&self) -> u64 {
+        self.memory.capacity
+    }
+
+    /// Gives the tables their new runs, and tells the store how much memory there is.
+    fn exchange_with_store(&mut self) {
+        let usage = self.usage();
+        let Some(store) = self.store.as_mut().filter(|_| T::READS_RUNS) else { return };
+        while let Some((partition, stack)) = store.poll_stack() {
+            self.outbox.lock().queue_task(partition, Task::TakeStack(stack));
+        }
+        store.set_memory_short(self.memory.wants_checkpoint(usage));
+        let arriving_bytes = self.outbox.lock().sizes.reserved;
+        self.memory
+            .new_cache_bytes(usage, arriving_bytes)
+            .inspect(|&bytes| store.set_cache_bytes(bytes));
+        let fits_on_disk = usage.data_bytes.saturating_add(store.disk_room());
+        self.memory.capacity = fits_on_disk.min(self.settings.data_limit_bytes);
     }
 
     /// Whether the partitions that have a copy here refuse to grow.
@@ -20,11 +44,24 @@ impl<T: Table> Node<T> {
     }
 
     pub(super) fn share_fullness(&mut self) {
+        self.exchange_with_store();
         self.memory.review(self.usage(), self.now);
+        self.review_snapshots();
         self.replicator.set_fullness(self.memory.fullness);
         if !self.replicator.full_peers().eq(self.full_peers.iter().copied()) {
             self.full_peers = self.replicator.full_peers().collect();
             (0..self.identity.partitions).for_each(|it| self.review_fullness(it as PartitionId));
+        }
+    }
+
+    fn review_snapshots(&mut self) {
+        let (holds, mut outbox) = (self.memory.holds_snapshots(self.now), self.outbox.lock());
+        outbox.sizes.capacity = self.memory.capacity;
+        if std::mem::replace(&mut outbox.holds_snapshots, holds) && !holds {
+            let partitions = (0..self.identity.partitions).map(|it| it as PartitionId);
+            let held = Vec::from_iter(partitions.filter(|&it| outbox.sizes.awaits_snapshot(it)));
+            drop(outbox);
+            held.into_iter().for_each(|partition| self.replicator.handle_state_ready(partition));
         }
     }
 
@@ -40,8 +77,8 @@ impl<T: Table> Node<T> {
 
     pub(super) fn space(&self) -> Space {
         let mut space = Space { room: self.memory.room_for_copies(self.usage()), ..<_>::default() };
-        space.used = self.usage().memory_bytes;
-        space.headroom = self.settings.memory_limit_bytes.saturating_sub(space.used);
+        space.used = self.usage().data_bytes;
+        space.headroom = self.memory.capacity.saturating_sub(space.used);
         for sizes in &self.sizes {
             space.large.extend(&sizes.large);
             space.largest_other = space.largest_other.max(sizes.largest_other);

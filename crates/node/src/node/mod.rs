@@ -148,7 +148,11 @@ impl<T: Table> Node<T> {
             isolation: Isolation::default(),
             throttled: BTreeSet::new(),
             tombstones: Tombstones::new(identity.partitions, now),
-            memory: Memory::new(settings.memory_limit_bytes),
+            memory: Memory::new(
+                settings.memory_limit_bytes,
+                settings.data_limit_bytes,
+                T::READS_RUNS,
+            ),
             sizes: vec![Space::default(); settings.shards],
             full_peers: Vec::new(),
             fullest_peers: vec![Fullness::HasRoom; identity.partitions],
@@ -258,9 +262,12 @@ impl<T: Table> Node<T> {
             // The next vitals say that the node has loaded, before any shard can say how much.
             let (shard, has_failed) =
                 (shard_of(partition, self.settings.shards), copy.has_failed_state());
-            let bytes = if has_failed { 0 } else { contain(|| table.memory_bytes()).unwrap_or(0) };
-            self.usage[shard].memory_bytes += bytes;
-            self.sizes[shard].note_size(partition, bytes, self.settings.memory_limit_bytes);
+            let sizes = || contain(|| (table.memory_bytes(), table.data_bytes())).ok();
+            let (memory_bytes, bytes) = (!has_failed).then(sizes).flatten().unwrap_or_default();
+            self.usage[shard].memory_bytes += memory_bytes;
+            self.usage[shard].data_bytes += bytes;
+            let limit = self.settings.memory_limit_bytes.min(self.settings.data_limit_bytes);
+            self.sizes[shard].note_size(partition, bytes, limit);
             self.outbox.lock().sizes.set_present(partition, bytes);
             self.outbox.lock().queue(partition, Order::Load { table, has_failed }, &[]);
             copy.map_state(|()| RemoteTable::new(&self.outbox, partition))
@@ -295,7 +302,7 @@ impl<T: Table> Node<T> {
 
     /// Hands the step's journal entries to the store, and the images that it wants.
     fn write_journal(&mut self) {
-        let data_bytes = self.usage().memory_bytes;
+        let data_bytes = self.usage().data_bytes;
         let Some(store) = &mut self.store else { return };
         store.set_data_bytes(data_bytes);
         let spare = || std::mem::take(&mut self.spare_batch);
@@ -408,6 +415,7 @@ impl<T: Table> Node<T> {
             fullness: self.memory.fullness,
             is_memory_short: self.memory.supply(self.usage()) == Supply::Short
                 || !self.full_peers.is_empty(),
+            eviction: self.memory.eviction(self.usage()),
             compaction: self.memory.compaction,
             is_congested: self.replicator.is_journal_half_full(),
             bytes_at_disks: round_bytes_at_disks(
@@ -497,6 +505,7 @@ impl<T: Table> Node<T> {
     pub fn usage(&self) -> Usage {
         self.usage[1..].iter().fold(self.usage[0], |sum, shard| Usage {
             memory_bytes: sum.memory_bytes + shard.memory_bytes,
+            data_bytes: sum.data_bytes + shard.data_bytes,
             tombstone_bytes: sum.tombstone_bytes + shard.tombstone_bytes,
             compacted: sum.compacted.min(shard.compacted),
             keys: sum.keys + shard.keys,

@@ -8,7 +8,7 @@ use super::tables::{Effect, Tables};
 use super::{Nanos, Running, Shard};
 use crate::messages::{Evaluation, Gate, Report, TableCondition, Tenure, weight};
 use crate::write_budget::{Holdings, Permit};
-use crate::{Refusal, Table};
+use crate::{Read, Refusal, Table};
 
 impl<T: Table> Shard<T> {
     /// Takes the table back. Ask for the next job afterwards, which also sends the result.
@@ -72,6 +72,8 @@ impl<T: Table> Shard<T> {
             Ok(Outcome::NoRoomForChange { queued, bytes }) => {
                 self.set_aside(queued).awaits = Some(Blocker::WriteBudget(bytes));
             }
+            Ok(Outcome::LacksBlocks(job)) => self.await_blocks(partition, *job),
+            Ok(Outcome::BadBlock(queued)) => drop(self.set_aside(queued)),
             Ok(Outcome::Refused(request, refusal)) => self.replies.push(request, Err(refusal)),
             Ok(Outcome::Expired { keys, more }) => {
                 self.expiry.note_expired(index, keys, more);
@@ -80,7 +82,8 @@ impl<T: Table> Shard<T> {
                     self.propose(partition, position, change, None);
                 }
             }
-            Ok(Outcome::Compacted { more: true }) => {}
+            Ok(Outcome::Compacted { more: true } | Outcome::Evicted { more: true, .. }) => {}
+            Ok(Outcome::Evicted { eviction, .. }) => self.slots[index].evicted = Some(eviction),
             Ok(Outcome::Compacted { more: false }) => self.compaction.note_done(index),
             Ok(Outcome::TaskDone { weight, effect }) => {
                 self.finish_task(partition, weight, effect);
@@ -196,8 +199,13 @@ impl<T: Table> Shard<T> {
             }
             Effect::Installed => {
                 self.slots[index].reported_bytes = None;
+                (self.slots[index].evicted, self.eviction.exhausted) = (None, None);
                 self.report(partition, Report::Installed);
             }
+            Effect::TookStack => {
+                (self.slots[index].evicted, self.eviction.exhausted) = (None, None)
+            }
+            Effect::HandedOff(what) => self.reads.push(Read { partition, what }),
             Effect::ChunkRead => self.report(partition, Report::ChunkRead),
             Effect::Applied { .. } | Effect::None => {}
         }
@@ -217,20 +225,24 @@ impl<T: Table> Shard<T> {
         let is_open = slot.gate.tenure().is_some();
         let sizes = tables.unless_failed(|Tables { current, successor, .. }| {
             // A successor shares its data with the table, or is about to replace it.
-            let arriving = successor.as_ref().map_or(0, |(table, _)| table.memory_bytes());
+            let larger = |size: fn(&T) -> u64| {
+                size(current).max(successor.as_ref().map_or(0, |it| size(&it.0)))
+            };
             let keys = if is_open { current.key_count() } else { 0 };
-            let memory_bytes = current.memory_bytes().max(arriving);
-            (memory_bytes, current.tombstone_bytes(), current.staged_bytes(), keys)
+            let (memory_bytes, data_bytes) = (larger(T::memory_bytes), larger(T::data_bytes));
+            (memory_bytes, data_bytes, current.tombstone_bytes(), current.staged_bytes(), keys)
         });
         // A table that has failed keeps its memory until it is replaced.
-        let (memory_bytes, tombstone_bytes, staged_bytes, keys) =
-            sizes.unwrap_or((slot.memory_bytes + slot.tombstone_bytes, 0, 0, 0));
+        let (memory_bytes, data_bytes, tombstone_bytes, staged_bytes, keys) =
+            sizes.unwrap_or((slot.memory_bytes + slot.tombstone_bytes, slot.data_bytes, 0, 0, 0));
         slot.staged_bytes = staged_bytes;
         self.usage.tombstone_bytes += tombstone_bytes;
         self.usage.tombstone_bytes -= std::mem::replace(&mut slot.tombstone_bytes, tombstone_bytes);
         self.usage.memory_bytes = self.usage.memory_bytes + memory_bytes - slot.memory_bytes;
         self.usage.keys = self.usage.keys + keys - slot.keys;
-        (slot.memory_bytes, slot.keys) = (memory_bytes, keys);
+        self.usage.data_bytes = self.usage.data_bytes + data_bytes - slot.data_bytes;
+        (slot.memory_bytes, slot.data_bytes, slot.keys) = (memory_bytes, data_bytes, keys);
+        slot.is_too_large = T::READS_RUNS && data_bytes >= self.settings.memory_limit_bytes;
         if let Some(condition) = tables.unreported.take() {
             self.report_condition(index, condition);
         }

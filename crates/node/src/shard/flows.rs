@@ -19,7 +19,7 @@ use super::slot_of;
 use crate::messages::Queued;
 use crate::request::ClientId;
 use crate::time::Round;
-use crate::{Request, RequestBatch};
+use crate::{Pins, Request, RequestBatch};
 
 /// A request is copied out of a batch that is larger than this, so as not to keep it alive.
 const MAX_PINNED_BYTES: usize = 1 << 20;
@@ -41,7 +41,6 @@ pub(super) struct Flow {
 }
 
 /// What kept the first request's last result from being used.
-#[derive(Clone, Copy)]
 pub(super) enum Blocker {
     /// Room for a reply of this size.
     ReplyMemory(usize),
@@ -49,6 +48,8 @@ pub(super) enum Blocker {
     WriteBudget(u64),
     /// A later version of cluster time than this.
     Time(u64),
+    /// Blocks that are being read from disk.
+    Blocks(Pins),
 }
 
 pub(super) struct Flows {

@@ -42,6 +42,7 @@ impl<T: Table> Shard<T> {
                     items += 1 + tasks.orders.len();
                     self.take_tasks(tasks);
                 }
+                ShardInput::ReadDone(done) => self.finish_read(done),
             }
         }
         if items > 0 || self.millis() > self.time.read_at {
@@ -248,7 +249,7 @@ impl<T: Table> Shard<T> {
                 Verdict::Refuse(refusal) => {
                     let is_unanswered =
                         first.batch.round > self.time.answered() && !first.request().allows_stale;
-                    let refusal = match (refusal, self.flows[id].awaits) {
+                    let refusal = match (refusal, &self.flows[id].awaits) {
                         (Refusal::Overloaded, Some(Blocker::Time(_))) => Refusal::TimeInDoubt,
                         (Refusal::Overloaded, _) if is_unanswered => Refusal::Unavailable,
                         _ => refusal,

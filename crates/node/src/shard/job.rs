@@ -10,8 +10,11 @@ use smallvec::SmallVec;
 use super::tables::{Effect, Tables};
 use crate::messages::{Queued, Task, Tenure, weight};
 use crate::panics::{Panicked, contain};
+use crate::reads::{Lack, Pins, Progress};
 use crate::write_budget::{Conditions, Permit};
-use crate::{Budgets, Call, Moment, Refusal, Reply, Request, Settings, Spools, Table, UnixMillis};
+use crate::{
+    Budgets, Call, Eviction, Moment, Refusal, Reply, Request, Settings, Spools, Table, UnixMillis,
+};
 
 /// A reply buffer that a large reply grew past this is given back.
 const KEPT_BYTES: usize = 64 << 10;
@@ -63,12 +66,15 @@ pub struct Job<T: Table> {
     pub(super) position: Option<(Tenure, Seqno)>,
     pub(super) time: Moment,
     pub(super) conditions: Conditions,
+    /// The blocks that its earlier attempts needed.
+    pub(super) pins: Option<Pins>,
 }
 
 pub(super) enum Work<T: Table> {
     Request { queued: Queued, is_stale_read: bool, is_latest: bool },
     Expire,
     Compact,
+    Evict(Eviction),
     Task(TaskWithBytes<T>),
 }
 
@@ -87,10 +93,10 @@ pub struct Finished<'w, T: Table> {
     /// Staged at `position`, unless it is empty.
     pub(super) change: &'w [u8],
     pub(super) latest_time: UnixMillis,
-    pub(super) outcome: io::Result<Outcome>,
+    pub(super) outcome: io::Result<Outcome<T>>,
 }
 
-pub(super) enum Outcome {
+pub(super) enum Outcome<T: Table> {
     Evaluated {
         queued: Queued,
         reply: Reply,
@@ -112,6 +118,10 @@ pub(super) enum Outcome {
         queued: Queued,
         bytes: u64,
     },
+    /// Nor here.
+    LacksBlocks(Box<(Work<T>, Option<Pins>, Lack)>),
+    /// Nor here. The copy has failed, so the request is judged again.
+    BadBlock(Queued),
     /// Nor here, and it is not tried again.
     Refused(Request, Refusal),
     Expired {
@@ -119,6 +129,10 @@ pub(super) enum Outcome {
         more: bool,
     },
     Compacted {
+        more: bool,
+    },
+    Evicted {
+        eviction: Eviction,
         more: bool,
     },
     TaskDone {
@@ -142,24 +156,51 @@ impl<T: Table> Job<T> {
 
     #[inline(always)]
     pub fn run(self, workspace: &mut Workspace<T>) -> Finished<'_, T> {
-        let Self { partition, mut tables, work, position, time, conditions } = self;
+        let Self { partition, mut tables, work, position, time, conditions, pins } = self;
         workspace.recover();
+        let can_pin = pins.as_ref().is_none_or(|pins| pins.progress() != Progress::NoRoom);
+        let mut pins = pins;
+        let mut postpone = |work, lack: Box<Lack>| {
+            Ok((Outcome::LacksBlocks(Box::new((work, pins.take(), *lack))), &[][..]))
+        };
         let done = match work {
+            Work::Request { queued, .. } if !can_pin => {
+                Ok((Outcome::Refused(queued.request(), Refusal::Overloaded), &[][..]))
+            }
             Work::Request { queued, is_stale_read, is_latest } => {
                 let circumstances = (&time, is_stale_read, is_latest, conditions);
-                evaluate(&tables.current, queued, circumstances, workspace)
+                evaluate(&mut tables, queued, circumstances, workspace, postpone)
             }
+            Work::Expire if !can_pin => Ok((Outcome::Expired { keys: 0, more: false }, &[][..])),
             Work::Expire => {
                 let (now, application) = (time.passed(), &mut workspace.application);
-                let expired = tables.unless_failed(move |it| it.current.expire(now, application));
+                let (expired, lack) = tables.attempt(move |it| {
+                    it.unless_failed(move |it| it.current.expire(now, application))
+                });
                 workspace.has_panicked = expired.is_none();
                 let expired = expired.unwrap_or_default();
-                Ok((Outcome::Expired { keys: expired.keys, more: expired.more }, expired.change))
+                let outcome = Outcome::Expired { keys: expired.keys, more: expired.more };
+                match lack {
+                    Some(lack) => postpone(Work::Expire, lack),
+                    None if tables.end_reads() => Ok((outcome.without_its_change(), &[][..])),
+                    None => Ok((outcome, expired.change)),
+                }
+            }
+            Work::Evict(eviction) => {
+                let more = tables.unless_failed(|it| it.current.evict(eviction)).unwrap_or(false);
+                Ok((Outcome::Evicted { eviction, more }, &[][..]))
             }
             Work::Compact => {
                 let more =
                     tables.unless_failed(|it| it.compact(&workspace.spools)).unwrap_or(Ok(false));
                 more.map(|more| (Outcome::Compacted { more }, &[][..]))
+            }
+            // A task cannot be refused. If it has no room to pin its blocks, it waits for each in turn.
+            Work::Task(ref it)
+                if can_pin
+                    && let Some(lack) = tables.lack_for(&it.task, &it.buffer[it.bytes.clone()]) =>
+            {
+                postpone(work, lack)
             }
             Work::Task(TaskWithBytes { task, buffer, bytes }) => {
                 let (weight, mark) = (weight(bytes.len()), &mut workspace.mark);
@@ -181,13 +222,20 @@ impl<T: Table> Job<T> {
             }
             (done, _) => (done.map(|(outcome, _)| outcome), &[][..]),
         };
+        // A change that could not be staged must not be proposed.
+        let (outcome, change) = match (tables.end_reads(), outcome) {
+            (true, Ok(Outcome::Evaluated { queued, .. })) => {
+                (Ok(Outcome::BadBlock(queued)), &[][..])
+            }
+            (_, outcome) => (outcome, change),
+        };
         Finished { partition, tables, position, change, latest_time: time.latest(), outcome }
     }
 }
 
-impl Outcome {
+impl<T: Table> Outcome<T> {
     #[cold]
-    fn after_half_staging<T: Table>(self, tables: &mut Tables<T>, tenure: Tenure) -> Self {
+    fn after_half_staging(self, tables: &mut Tables<T>, tenure: Tenure) -> Self {
         if let Self::Evaluated { queued, .. } = self {
             tables.discard_half_staged(tenure);
             return Self::Refused(queued.request(), Refusal::Panicked);
@@ -207,13 +255,17 @@ impl Outcome {
     }
 }
 
+/// With the change that is to be staged.
+type Done<'w, T> = io::Result<(Outcome<T>, &'w [u8])>;
+
 #[inline(always)]
 fn evaluate<'w, T: Table>(
-    table: &T,
+    tables: &mut Tables<T>,
     queued: Queued,
     (time, is_stale_read, is_latest, conditions): (&Moment, bool, bool, Conditions),
     workspace: &'w mut Workspace<T>,
-) -> io::Result<(Outcome, &'w [u8])> {
+    postpone: impl FnOnce(Work<T>, Box<Lack>) -> Done<'w, T>,
+) -> Done<'w, T> {
     let Workspace { application, has_panicked, reply, budgets, large_reply_bytes, .. } = workspace;
     let (request, body) = queued.batch.get(queued.index);
     let admit = |bytes| budgets.writes.admit(request.ticket.client(), bytes, conditions);
@@ -227,13 +279,20 @@ fn evaluate<'w, T: Table>(
     reply.shrink_to(KEPT_BYTES);
     let is_memory_full = conditions.is_memory_full;
     let call = Call { request, body, now: time.passed(), time, is_stale_read, is_memory_full };
-    let evaluated = contain(|| {
-        let change = table.evaluate(call, application, reply)?;
-        assert!(change.is_empty() || !is_stale_read, "a stale read made a change");
-        io::Result::Ok(change)
+    let (evaluated, lack) = tables.attempt(|tables| {
+        contain(|| {
+            let change = tables.current.evaluate(call, application, reply)?;
+            assert!(change.is_empty() || !is_stale_read, "a stale read made a change");
+            io::Result::Ok(change)
+        })
     });
+    *has_panicked = evaluated.is_err();
+    if let Some(lack) = lack {
+        return postpone(Work::Request { queued, is_stale_read, is_latest }, lack);
+    } else if tables.current.reads().is_some_and(|reads| reads.has_failed()) {
+        return Ok((Outcome::BadBlock(queued), &[]));
+    }
     let Ok(change) = evaluated else {
-        *has_panicked = true;
         return Ok((Outcome::Refused(request, Refusal::Panicked), &[]));
     };
     let change = change?;

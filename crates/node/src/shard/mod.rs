@@ -7,6 +7,7 @@
 
 mod commit_time;
 mod compaction;
+mod disk;
 mod expiry;
 mod finish;
 mod flows;
@@ -29,14 +30,14 @@ pub use self::job::{Finished, Job, Workspace};
 use self::lanes::{Lane, Lanes};
 pub use self::load::Load;
 use self::{
-    commit_time::CommitTime, compaction::Compaction, expiry::Expiry, flows::Flows, schedule::Turn,
-    slot::Slot, time::ShardTime,
+    commit_time::CommitTime, compaction::Compaction, disk::EvictionHand, expiry::Expiry,
+    flows::Flows, schedule::Turn, slot::Slot, time::ShardTime,
 };
 use crate::messages::{Pressure, Report};
 use crate::write_budget::Holdings;
 use crate::{
-    Clocks, ClusterClock, Replies, ReplyMemory, Request, RequestBatch, Results, Settings, Table,
-    Tasks, Ticket, Usage, WriteBudget,
+    Clocks, ClusterClock, PinBudget, Read, ReadDone, Replies, ReplyMemory, Request, RequestBatch,
+    Results, Settings, Table, Tasks, Ticket, Usage, WriteBudget,
 };
 
 /// A reading of the node's monotonic clock, which [`Millis`] are read from too.
@@ -73,12 +74,15 @@ pub trait ShardHost<T: Table> {
     fn send_results(&mut self, results: Results);
     /// Takes the answers out of `replies`. These are stale reads and refusals, which need no commit.
     fn send_replies(&mut self, replies: &mut Replies);
+    /// Has another thread run it, and hands its result back as an input.
+    fn start_read(&mut self, read: Read);
 }
 
 pub enum ShardInput<T: Table> {
     /// From a client port. Each gets exactly one answer, from the shard or from the node.
     Requests(RequestBatch),
     Tasks(Tasks<T>),
+    ReadDone(ReadDone),
 }
 
 /// What a node's shards share. Clones are the same budgets.
@@ -86,13 +90,19 @@ pub enum ShardInput<T: Table> {
 pub struct Budgets {
     pub replies: ReplyMemory,
     pub writes: WriteBudget,
+    pins: PinBudget,
     commits_forgotten_at: commit_time::ForgottenAt,
 }
 
 impl Budgets {
     pub fn new(settings: &Settings) -> Self {
         let (replies, writes) = (ReplyMemory::new(settings), WriteBudget::new(settings));
-        Self { replies, writes, commits_forgotten_at: Default::default() }
+        Self {
+            replies,
+            writes,
+            pins: PinBudget::new(settings),
+            commits_forgotten_at: Default::default(),
+        }
     }
 }
 
@@ -122,12 +132,15 @@ pub struct Shard<T: Table> {
     prefers_tasks: bool,
     expiry: Expiry,
     compaction: Compaction,
+    eviction: EvictionHand,
     running: Vec<Running>,
 
     results: Results,
     flushed_at: Nanos,
     replies: Replies,
+    reads: Vec<Read>,
     usage: Usage,
+    reported_memory_bytes: u64,
     weight_done: u64,
     weight_reported: u64,
 }
@@ -162,6 +175,7 @@ impl<T: Table> Shard<T> {
             settings,
             expiry: Expiry::new(slots.len(), &settings),
             compaction: Compaction::default(),
+            eviction: EvictionHand::default(),
             flows: Flows::new(slots.len(), settings.shards),
             slots,
             pressure: Pressure::default(),
@@ -183,7 +197,9 @@ impl<T: Table> Shard<T> {
             results: Results::default(),
             flushed_at: 0,
             replies: Replies::default(),
+            reads: Vec::new(),
             usage: Usage::default(),
+            reported_memory_bytes: 0,
             weight_done: 0,
             weight_reported: 0,
         }
@@ -225,9 +241,14 @@ impl<T: Table> Shard<T> {
     fn flush(&mut self, host: &mut impl ShardHost<T>) {
         self.flushed_at = self.now;
         host.send_replies(&mut self.replies);
+        self.reads.drain(..).for_each(|read| host.start_read(read));
+        // The node must stop an eviction in time, and may have writes waiting for it.
+        let freed = self.reported_memory_bytes.saturating_sub(self.usage.memory_bytes);
         let unreported = self.weight_done - self.weight_reported;
-        let is_worth_reporting =
-            unreported > self.settings.backlog_bytes / 16 / self.settings.shards as u64;
+        let is_worth_reporting = unreported
+            > self.settings.backlog_bytes / 16 / self.settings.shards as u64
+            || (self.pressure.eviction.is_some()
+                && freed > self.settings.memory_limit_bytes / SIZE_STEPS);
         self.results.wanted_round = self.time.take_wanted();
         let is_awaited = self.results.answers_ping || self.results.wanted_round.is_some();
         if self.results.reports.is_empty() && !is_awaited && !is_worth_reporting {
@@ -239,7 +260,8 @@ impl<T: Table> Shard<T> {
         }
         let next = self.results.of_like_size();
         let results = std::mem::replace(&mut self.results, next);
-        self.weight_reported = self.weight_done;
+        (self.weight_reported, self.reported_memory_bytes) =
+            (self.weight_done, self.usage.memory_bytes);
         let usage = Usage { compacted: self.compaction.finished(), ..self.usage };
         let sizes = if results.answers_ping { self.sizes() } else { Space::default() };
         let (shard, weight_done) = (self.index, self.weight_done);
@@ -250,7 +272,7 @@ impl<T: Table> Shard<T> {
     fn report_sizes(&mut self) {
         for index in 0..self.slots.len() {
             let (partition, slot) = (self.partition_in(index), &mut self.slots[index]);
-            let bytes = slot.memory_bytes;
+            let bytes = slot.data_bytes;
             if slot.is_loaded
                 && slot.reported_bytes.is_none_or(|it| it.abs_diff(bytes) > bytes / SIZE_STEPS)
             {
@@ -274,9 +296,11 @@ impl<T: Table> Shard<T> {
 
     fn sizes(&self) -> Space {
         let mut sizes = Space::default();
+        let Settings { memory_limit_bytes, data_limit_bytes, shards, .. } = self.settings;
+        let scale = memory_limit_bytes.max(self.usage.data_bytes * shards as u64);
+        let limit = if T::READS_RUNS { scale } else { memory_limit_bytes }.min(data_limit_bytes);
         for (index, slot) in self.slots.iter().enumerate() {
-            let limit = self.settings.memory_limit_bytes;
-            sizes.note_size(self.partition_in(index), slot.memory_bytes, limit);
+            sizes.note_size(self.partition_in(index), slot.data_bytes, limit);
         }
         sizes
     }

@@ -7,11 +7,11 @@ use braidstream_replication::prefetch::prefetch_all;
 use super::flows::{Blocker, FlowId};
 use super::job::{Job, TaskWithBytes, Work};
 use super::lanes::Lane;
-use super::slot::Verdict;
+use super::slot::{Verdict, is_reading};
 use super::{NANOS_PER_MILLI, Nanos, Running, Shard, ShardHost};
 use crate::messages::Task;
 use crate::panics::contain;
-use crate::{Request, Table, Upcoming};
+use crate::{Pins, Progress, Request, Table, Upcoming};
 
 /// Quick requests are chosen this many at a time, so that their cache misses can overlap...
 const QUICK_REQUESTS: usize = 32;
@@ -161,7 +161,10 @@ impl<T: Table> Shard<T> {
                 && self.has_what_it_awaits(id)
             {
                 let flow = &mut self.flows[id];
-                flow.awaits = None;
+                let pins = match flow.awaits.take() {
+                    Some(Blocker::Blocks(pins)) => Some(pins),
+                    _ => None,
+                };
                 let queued = flow.requests.pop_front()?;
                 let is_latest = self.lanes.is_latest(queued.request().ticket);
                 let work = Work::Request { queued, is_stale_read, is_latest };
@@ -169,7 +172,7 @@ impl<T: Table> Shard<T> {
                 if self.turns.pop_front_if(|turn| turn.requests == 0).is_some() {
                     self.flows.requeue(id, lane_now);
                 }
-                return Some(self.begin(partition, lane, work));
+                return Some(self.begin(partition, lane, work, pins));
             }
             if self.flows[id].aside.is_some() {
                 self.flows.block(id, self.slot_of(partition));
@@ -187,6 +190,7 @@ impl<T: Table> Shard<T> {
         let flow = &self.flows[id];
         match flow.awaits {
             None => true,
+            Some(Blocker::Blocks(ref pins)) => pins.progress() != Progress::Reading,
             Some(Blocker::ReplyMemory(bytes)) => {
                 let ticket = flow.requests[0].request().ticket;
                 self.budgets.replies.has_room(ticket, bytes, self.lanes.is_latest(ticket))
@@ -213,7 +217,12 @@ impl<T: Table> Shard<T> {
             true => self.next_task().or_else(|| self.next_chore()),
             false => self.next_chore().or_else(|| self.next_task()),
         }?;
-        Some(self.begin(self.partition_in(index), Lane::Upkeep, work))
+        let pins = match work {
+            Work::Task(_) => self.slots[index].task_pins.take(),
+            Work::Expire => self.slots[index].expiry_pins.take(),
+            _ => None,
+        };
+        Some(self.begin(self.partition_in(index), Lane::Upkeep, work, pins))
     }
 
     fn next_chore(&mut self) -> Option<(usize, Work<T>)> {
@@ -222,7 +231,7 @@ impl<T: Table> Shard<T> {
             self.slots[index].readiness_for_expiry(answered, pressure, &self.settings)
         };
         let expiring = self.expiry.next(self.millis(), self.pressure.is_memory_short, readiness);
-        expiring.map(|index| (index, Work::Expire)).or_else(|| {
+        expiring.map(|index| (index, Work::Expire)).or_else(|| self.next_eviction()).or_else(|| {
             let index = self.compaction.next(|index| self.slots[index].tables.is_some())?;
             Some((index, Work::Compact))
         })
@@ -233,7 +242,7 @@ impl<T: Table> Shard<T> {
             let index = self.with_tasks.pop_front()?;
             let slot = &mut self.slots[index];
             slot.has_offered_tasks = false;
-            if slot.tables.is_some() {
+            if slot.tables.is_some() && !is_reading(&slot.task_pins) {
                 slot.tasks_before_gate = slot.tasks_before_gate.saturating_sub(1);
                 return Some((index, Work::Task(slot.tasks.pop_front()?)));
             }
@@ -254,7 +263,13 @@ impl<T: Table> Shard<T> {
     }
 
     #[inline(always)]
-    fn begin(&mut self, partition: PartitionId, lane: Lane, work: Work<T>) -> Job<T> {
+    fn begin(
+        &mut self,
+        partition: PartitionId,
+        lane: Lane,
+        work: Work<T>,
+        pins: Option<Pins>,
+    ) -> Job<T> {
         let (index, taken_at) = (self.slot_of(partition), self.millis());
         let slot = &mut self.slots[index];
         let tables = slot.tables.take().expect("the table is at hand");
@@ -286,6 +301,6 @@ impl<T: Table> Shard<T> {
                 .expect("the round has been answered"),
             None => self.time.unvouched(),
         };
-        Job { partition, tables, work, position, time, conditions }
+        Job { partition, tables, work, position, time, conditions, pins }
     }
 }

@@ -11,7 +11,9 @@ use super::tables::Tables;
 use crate::messages::{Admission, Gate, Pressure, StaleReads, Tenure};
 use crate::time::Round;
 use crate::write_budget::{Conditions, Permit};
-use crate::{Refusal, Request, RequestBatch, Settings, Table, UnixMillis};
+use crate::{
+    Eviction, Pins, Progress, Refusal, Request, RequestBatch, Settings, Table, UnixMillis,
+};
 
 /// Once its tenure has ended, a change has this many times fewer copies in memory.
 const COPIES_WHILE_OPEN: u64 = 4;
@@ -50,16 +52,29 @@ pub(super) struct Slot<T: Table> {
     /// How many of those came before the gate. Requests wait for them, and may pass the others.
     pub tasks_before_gate: usize,
     pub has_offered_tasks: bool,
+    /// The blocks that the first task waits for, and those that the search for overdue keys does.
+    pub task_pins: Option<Pins>,
+    pub expiry_pins: Option<Pins>,
+    /// It has nothing more to evict at this level.
+    pub evicted: Option<Eviction>,
     /// The weight of the tasks that are done, and how much of that the node knows of.
     pub weight_done: u64,
     pub weight_reported: u64,
     pub load: Load,
     /// Its part of the shard's usage.
     pub memory_bytes: u64,
+    /// It must not grow, since a node that is sent a whole snapshot absorbs that in memory.
+    pub is_too_large: bool,
+    pub data_bytes: u64,
     /// What the node was last told of that. `None` once it has had to guess.
     pub reported_bytes: Option<u64>,
     pub tombstone_bytes: u64,
     pub keys: u64,
+}
+
+#[inline]
+pub(super) fn is_reading(pins: &Option<Pins>) -> bool {
+    pins.as_ref().is_some_and(|pins| pins.progress() == Progress::Reading)
 }
 
 /// What becomes of a request now.
@@ -92,10 +107,15 @@ impl<T: Table> Slot<T> {
             tasks: VecDeque::new(),
             tasks_before_gate: 0,
             has_offered_tasks: false,
+            task_pins: None,
+            expiry_pins: None,
+            evicted: None,
             weight_done: 0,
             weight_reported: 0,
             load: Load::default(),
             memory_bytes: 0,
+            is_too_large: false,
+            data_bytes: 0,
             reported_bytes: None,
             tombstone_bytes: 0,
             keys: 0,
@@ -126,7 +146,7 @@ impl<T: Table> Slot<T> {
 
     #[inline]
     pub fn conditions(&self, pressure: Pressure, now: Millis) -> Conditions {
-        let is_memory_full = self.fullness(pressure) == Fullness::Full;
+        let is_memory_full = self.fullness(pressure) == Fullness::Full || self.is_too_large;
         let Pressure { is_congested, bytes_at_disks, .. } = pressure;
         Conditions { is_memory_full, is_congested, bytes_at_disks, now }
     }
@@ -163,7 +183,11 @@ impl<T: Table> Slot<T> {
         if self.gate.tenure().is_none() || pressure.hold_until.is_some() || self.failed_at.is_some()
         {
             Readiness::NotActive
-        } else if self.is_current() && has_room && self.opened_before <= answered {
+        } else if self.is_current()
+            && has_room
+            && !is_reading(&self.expiry_pins)
+            && self.opened_before <= answered
+        {
             Readiness::Ready
         } else {
             Readiness::Busy

@@ -9,14 +9,15 @@ use crate::arrival::Arrival;
 use crate::frozen::FrozenList;
 use crate::messages::{Generation, TableCondition, Task, Tenure, weight};
 use crate::panics::{Panicked, contain};
-use crate::{Spools, Table};
+use crate::reads::{Lack, What};
+use crate::{Reads, Spools, Table};
 
 pub(super) struct Tables<T> {
     pub current: T,
     /// Absorbing a snapshot.
     pub successor: Option<(T, Arrival)>,
     frozen: FrozenList,
-    /// A panic may have left `current` half changed (rule I7).
+    /// A panic or a bad block may have left `current` half changed (rule I7).
     pub has_failed: bool,
     /// What the shard has yet to tell the node.
     pub unreported: Option<TableCondition>,
@@ -35,7 +36,10 @@ pub(super) enum Effect {
         is_good: bool,
     },
     Installed,
+    TookStack,
     ChunkRead,
+    /// The task is left to a thread that may wait for the disk.
+    HandedOff(What),
 }
 
 /// What a task does with the applied contents of the table. It decides what a panic in it costs.
@@ -52,9 +56,11 @@ impl<T: Table> Task<T> {
         match self {
             Self::ReadChunk(_) | Self::Release(_) | Self::DropSuccessor => Access::None,
             Self::Mark { .. } | Self::Visit(_) | Self::Freeze { .. } => Access::Reads,
-            Self::Apply(_) | Self::DiscardStaged | Self::Forget { .. } | Self::Sync { .. } => {
-                Access::Changes
-            }
+            Self::Apply(_)
+            | Self::DiscardStaged
+            | Self::Forget { .. }
+            | Self::TakeStack(_)
+            | Self::Sync { .. } => Access::Changes,
             Self::BeginSuccessor { .. } | Self::Absorb(_) | Self::Install(_) => Access::Replaces,
         }
     }
@@ -95,6 +101,53 @@ impl<T: Table> Tables<T> {
         contain(|| work(self)).inspect_err(|Panicked| self.fail()).ok()
     }
 
+    /// Runs work that must not wait for the disk. Returns the blocks that it lacked, if any.
+    #[inline(always)]
+    pub fn attempt<R>(&mut self, work: impl FnOnce(&mut Self) -> R) -> (R, Option<Box<Lack>>) {
+        self.reads().map(Reads::defer);
+        (work(self), self.reads().and_then(Reads::resume))
+    }
+
+    #[inline(always)]
+    fn reads(&mut self) -> Option<&mut Reads> {
+        if self.has_failed { None } else { self.current.reads() }
+    }
+
+    /// The blocks that this task would have to wait for, if any.
+    #[inline]
+    pub fn lack_for(&mut self, task: &Task<T>, bytes: &[u8]) -> Option<Box<Lack>> {
+        let table = match task {
+            Task::Apply(_) if !self.has_failed => &mut self.current,
+            Task::Absorb(_) => &mut self.successor.as_mut()?.0,
+            _ => return None,
+        };
+        table.reads()?.defer();
+        _ = contain(|| match *task {
+            Task::Apply(after) => {
+                Changes { after, records: bytes }.for_each(|(_, it)| table.read_for_change(it));
+            }
+            _ => table.read_for_chunk(bytes),
+        });
+        table.reads()?.resume()
+    }
+
+    /// Ends a job's use of blocks, and fails the copy if one of them was bad. Returns whether it has.
+    #[inline(always)]
+    pub fn end_reads(&mut self) -> bool {
+        let has_bad_block = |reads: Option<&mut Reads>| {
+            reads.is_some_and(|reads| {
+                reads.release();
+                reads.has_failed()
+            })
+        };
+        let has_failed = has_bad_block(self.reads())
+            || has_bad_block(self.successor.as_mut().and_then(|it| it.0.reads()));
+        if has_failed {
+            self.fail();
+        }
+        has_failed
+    }
+
     /// Snapshots go first, since they keep old values and what they share cannot move. A durable
     /// table's keep no memory. Returns whether more is left.
     pub fn compact(&mut self, spools: &Spools) -> io::Result<bool> {
@@ -120,6 +173,7 @@ impl<T: Table> Tables<T> {
             }
             Task::Absorb(generation) => Effect::Absorbed { generation, is_good: false },
             Task::Install(_) => Effect::Installed,
+            Task::TakeStack(_) => Effect::TookStack,
             _ => Effect::None,
         };
         let access = task.access();
@@ -148,6 +202,10 @@ impl<T: Table> Tables<T> {
             Task::DiscardStaged => table.discard_staged(),
             Task::Forget { before, is_awaited } => table.forget_before(before, is_awaited),
             Task::Mark { token, .. } => *mark = T::digest_mark(token).unwrap_or_default(),
+            Task::TakeStack(stack) => {
+                self.successor.iter_mut().for_each(|it| it.0.take_stack(stack.clone()));
+                table.take_stack(stack);
+            }
             Task::Visit(visit) => visit(table),
 
             Task::Freeze { since, image_seed, into } => {
@@ -160,6 +218,14 @@ impl<T: Table> Tables<T> {
             Task::Sync { seqno, then } => {
                 table.sync(seqno)?;
                 then.fill(None);
+            }
+            Task::ReadChunk(frozen) if frozen.reads_disk() => {
+                if frozen.wants_reader() {
+                    *effect = Effect::HandedOff(What::Chunk(frozen));
+                }
+            }
+            Task::Release(frozen) if frozen.reads_disk() => {
+                *effect = Effect::HandedOff(What::Release(frozen));
             }
             Task::ReadChunk(frozen) if frozen.read_chunk()? => *effect = Effect::ChunkRead,
             Task::ReadChunk(_) => {}

@@ -45,14 +45,17 @@ impl ConditionKind {
 
 impl NodeStatus {
     pub fn conditions(&self) -> Vec<Condition> {
-        let (limit, lag) = (self.usage.memory_limit_bytes, self.caused_lag_ms);
+        let (usage, lag) = (&self.usage, self.caused_lag_ms);
         let slow = self.slow.map(|slowness| format!("is slow: {slowness}"));
         let overload = self.overload.filter(|_| slow.is_none());
-        let full = self.usage.is_full.then(|| {
-            format!(
-                "is full: its partitions refuse writes at its memory_limit of {}",
-                ByteSize::b(limit)
-            )
+        let full = usage.is_full.then(|| {
+            let is_data = usage.data_bytes >= usage.data_capacity_bytes
+                && usage.memory_bytes < usage.memory_limit_bytes;
+            let (limit, bytes) = match is_data {
+                true => ("what its disk and data_limit allow, which is", usage.data_capacity_bytes),
+                false => ("its memory_limit of", usage.memory_limit_bytes),
+            };
+            format!("is full: its partitions refuse writes at {limit} {}", ByteSize::b(bytes))
         });
         let lagging =
             (lag >= LAGGING_MS).then(|| format!("is lagging: it holds copies back by {lag} ms"));

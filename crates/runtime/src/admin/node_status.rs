@@ -76,7 +76,7 @@ pub struct NodeStatus {
     pub unproven: u32,
     /// Replicas here that are catching up, or that missed an election and do not count yet.
     pub behind: u32,
-    /// Copies here that stay behind, because the node has no memory for what they lack.
+    /// Copies here that stay behind, because the node has no room for what they lack.
     pub without_room: u32,
     /// The partitions whose copies here a panic has left unfit for use, until they are rebuilt.
     pub failed_copies: Vec<PartitionId>,
@@ -173,6 +173,10 @@ pub struct Usage {
     /// What counts against `memory_limit_bytes`.
     pub memory_bytes: u64,
     pub memory_limit_bytes: u64,
+    /// About what all its keys would take in memory, including those that are only on disk.
+    pub data_bytes: u64,
+    /// What that may come to, by the node's limits and the room on its disk.
+    pub data_capacity_bytes: u64,
     /// The partitions that have a copy here refuse to grow.
     pub is_full: bool,
     /// All that the process holds.
@@ -301,7 +305,7 @@ impl NodeStatus {
                 Some("has not registered with the Raft group".into())
             }
             NodeState::Up if self.without_room > 0 => Some(format!(
-                "has no memory to catch up {} copies; delete keys, raise its memory_limit, or add a node",
+                "has no room to catch up {} copies; delete keys, give it more room, or add a node",
                 self.without_room
             )),
             NodeState::Up if self.unproven > 0 => Some(not_caught_up(self.unproven)),

@@ -103,7 +103,7 @@ impl Admin {
                 let nodes = braidstream_cluster::name_nodes(&health.lacking_room);
                 status
                     .problems
-                    .push(format!("moves wait for memory on {nodes}; add a node, or delete keys"));
+                    .push(format!("moves wait for room on {nodes}; add a node, or delete keys"));
             }
             status.lacking_room = health.lacking_room;
         }

@@ -17,7 +17,6 @@ use std::time::{Duration, Instant};
 
 use anstream::eprintln;
 use anyhow::{Result, bail, ensure};
-use braidstream_local::Plan;
 use braidstream_runtime::admin::ClusterStatus;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -46,13 +45,13 @@ pub struct Nemesis {
 impl Nemesis {
     /// Returns once the cluster is healthy.
     pub fn start(
-        plan: Plan,
+        lab: Lab,
         seed: u64,
         history: Arc<Writer>,
         interrupted: Arc<AtomicBool>,
     ) -> Result<Self> {
         let mut nemesis = Self {
-            lab: Lab::open(plan)?,
+            lab,
             cuts: Cuts::Both,
             cuts_made: 0,
             history,

@@ -1,5 +1,6 @@
 //! Sends contended load to a cluster, and writes down every request and reply.
 
+mod archive;
 mod charts;
 mod death_log;
 mod final_reads;
@@ -47,6 +48,8 @@ pub struct Load {
     pub seed: u64,
     /// Whether every fault will be noted in the history.
     pub has_all_faults: bool,
+    /// Of seats to sell before it begins, and to read back throughout.
+    pub sold_bytes: u64,
 }
 
 struct Run {
@@ -72,13 +75,19 @@ pub fn record(
     meanwhile: impl FnOnce() -> Result<()>,
 ) -> Result<()> {
     let run = &Run::new(admin, load.password.clone(), history)?;
+    run.fill_archive(load.sold_bytes)?;
     let end = std::thread::scope(|scope| {
         let probes = scope.spawn(|| run.keep_probing(admin, scope));
         let follower = death_log.map(|log| scope.spawn(|| run.follow(log)));
         let scanner = scope.spawn(|| run.keep_scanning());
+        let archive = scope.spawn(|| run.keep_reading_archive(load.sold_bytes));
         let end = run.load_and_read_back(admin, &load, meanwhile);
         run.is_over.store(true, Ordering::Relaxed);
-        join(probes).and(join(scanner)).and(follower.map_or(Ok(()), join)).and(end)
+        join(probes)
+            .and(join(scanner))
+            .and(join(archive))
+            .and(follower.map_or(Ok(()), join))
+            .and(end)
     })?;
     run.history.note(&end)
 }

@@ -250,7 +250,8 @@ impl History {
         ensure!(now <= operation.deadline, "the reply came too late to {operation:?}");
         let ledger = &mut ledgers[usize::from(operation.partition)];
         match reply {
-            Err(Refusal::Panicked | Refusal::CopyFailed) => unreachable!("a panic ends the run"),
+            Err(Refusal::CopyFailed) => {}
+            Err(Refusal::Panicked) => unreachable!("a panic ends the run"),
             Err(Refusal::Moved(_)) => coverage.count(Reached::Redirections),
             Err(Refusal::Unavailable) => coverage.count(Reached::UnavailableReplies),
             Err(Refusal::TimeInDoubt) => coverage.count(Reached::TimeInDoubtReplies),

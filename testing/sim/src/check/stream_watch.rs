@@ -88,7 +88,7 @@ impl StreamWatch {
         ensure!(!self.is_closed, "{message:?} follows the close (W1)");
         match *message {
             ToProducer::Open(_) => bail!("a stream id was reused (S4)"),
-            ToProducer::Rebuild => panic!("no simulated state fails, so none needs a rebuild"),
+            ToProducer::Rebuild => {}
             ToProducer::Close(_) => self.is_closed = true,
             ToProducer::Ack { synced, credit } => {
                 ensure!(synced <= self.log.last, "{synced} was acknowledged, but never sent");

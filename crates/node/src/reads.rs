@@ -1,0 +1,244 @@
+//! Reading [sorted runs](braidstream_log::run) without keeping a table thread waiting (rule D4).
+//!
+//! A job asks its table's [`Reads`] for blocks. One that is not in memory is noted, and the job's
+//! result is dropped. The host runs a [`Read`] for it on another thread, and the job is then repeated.
+//! Its [`Pins`] keep every block that it has used so far in memory, so each attempt gets further.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::mem::take;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+
+use braidstream_log::run::{DataBlock, Run};
+use braidstream_replication::PartitionId;
+use elsa::FrozenMap;
+use foldhash::HashMap;
+use parking_lot::Mutex;
+
+use crate::Settings;
+use crate::frozen::Frozen;
+use crate::panics::contain;
+
+/// A job that lacks many blocks spreads them over several threads.
+const BLOCKS_PER_READ: usize = 4;
+/// A job may pin this much whatever the others have pinned.
+const FREE_PINNED_BYTES: u64 = 64 << 10;
+/// All jobs together may pin this much, plus a fraction of the memory limit.
+const PINNED_BYTES: u64 = 128 << 20;
+const LIMIT_PER_PINNED_BYTE: u64 = 16;
+
+/// A run's id, and a block's index in it.
+type BlockId = (u64, usize);
+
+/// How a table gets the blocks of its runs.
+#[derive(Default)]
+pub struct Reads {
+    /// Those that have been lent out.
+    blocks: FrozenMap<BlockId, Arc<DataBlock>, foldhash::fast::RandomState>,
+    missing: RefCell<BTreeMap<BlockId, Arc<Run>>>,
+    /// If not, as while a node loads, a block that is not in memory is read at once.
+    defers: bool,
+    has_failed: Cell<bool>,
+}
+
+impl Reads {
+    /// If it gives `None`, go on as if the block were empty: the work's result will be dropped.
+    pub fn block(&self, run: &Arc<Run>, index: usize) -> Option<&DataBlock> {
+        let id = (run.id(), index);
+        if let Some(block) = self.blocks.get(&id) {
+            return Some(block);
+        }
+        let block = if self.defers { run.cached(index) } else { run.read(index).ok() };
+        match block {
+            None if self.defers && !run.is_damaged() => {
+                drop(self.missing.borrow_mut().insert(id, Arc::clone(run)))
+            }
+            None => self.fail(),
+            Some(_) => {}
+        }
+        Some(self.blocks.insert(id, block?))
+    }
+
+    /// Whether any block has not been given.
+    pub fn is_incomplete(&self) -> bool {
+        self.has_failed() || !self.missing.borrow().is_empty()
+    }
+
+    /// Says that the runs cannot be read, which fails the copy (rule I7).
+    pub fn fail(&self) {
+        self.has_failed.set(true);
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.has_failed.get()
+    }
+
+    /// Lets go of the blocks that were lent out.
+    #[inline]
+    pub fn release(&mut self) {
+        let blocks = self.blocks.as_mut();
+        if !blocks.is_empty() {
+            blocks.clear();
+            blocks.shrink_to(BLOCKS_PER_READ);
+        }
+    }
+
+    /// Until [`Self::resume`], a block that is not in memory is only noted.
+    #[inline]
+    pub fn defer(&mut self) {
+        self.defers = true;
+    }
+
+    /// Returns what the work since [`Self::defer`] has lacked, if anything.
+    #[inline]
+    pub fn resume(&mut self) -> Option<Box<Lack>> {
+        self.defers = false;
+        let missing = Some(self.missing.get_mut()).filter(|it| !it.is_empty())?;
+        Some(Box::new(Lack { missing: take(missing), used: take(self.blocks.as_mut()) }))
+    }
+}
+
+/// The blocks that an attempt lacked, and those that it had.
+pub struct Lack {
+    missing: BTreeMap<BlockId, Arc<Run>>,
+    used: HashMap<BlockId, Arc<DataBlock>>,
+}
+
+/// The memory that all of a node's [`Pins`] share.
+#[derive(Clone)]
+pub struct PinBudget {
+    limit: u64,
+    pinned: Arc<AtomicU64>,
+}
+
+impl PinBudget {
+    pub fn new(settings: &Settings) -> Self {
+        let limit = PINNED_BYTES + settings.memory_limit_bytes / LIMIT_PER_PINNED_BYTE;
+        Self { limit, pinned: Arc::default() }
+    }
+}
+
+/// Keeps one job's blocks in the cache between its attempts. Dropping it cancels the job's reads.
+pub struct Pins(Arc<Mutex<Pinned>>);
+
+pub(crate) struct Pinned {
+    blocks: HashMap<BlockId, Arc<DataBlock>>,
+    bytes: u64,
+    unfinished_reads: usize,
+    progress: Progress,
+    budget: PinBudget,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Progress {
+    Reading,
+    Ready,
+    /// The budget had no room for all of the blocks.
+    NoRoom,
+}
+
+impl Pins {
+    pub fn new(budget: &PinBudget) -> Self {
+        let (blocks, bytes, unfinished_reads) = Default::default();
+        let (progress, budget) = (Progress::Ready, budget.clone());
+        Self(Arc::new(Mutex::new(Pinned { blocks, bytes, unfinished_reads, progress, budget })))
+    }
+
+    /// Pins what an attempt used, and returns the reads that will pin what it lacked.
+    pub fn extend(&self, partition: PartitionId, lack: Lack) -> Vec<Read> {
+        let missing = Vec::from_iter(lack.missing.into_iter().map(|(id, run)| (run, id.1)));
+        let reads = Vec::from_iter(missing.chunks(BLOCKS_PER_READ).map(|blocks| Read {
+            partition,
+            what: What::Blocks(blocks.to_vec(), Arc::downgrade(&self.0)),
+        }));
+        let mut pinned = self.0.lock();
+        (pinned.progress, pinned.unfinished_reads) = (Progress::Reading, reads.len());
+        lack.used.into_iter().for_each(|(id, block)| pinned.add(id, block));
+        reads
+    }
+
+    pub fn progress(&self) -> Progress {
+        self.0.lock().progress
+    }
+}
+
+impl Pinned {
+    fn add(&mut self, id: BlockId, block: Arc<DataBlock>) {
+        let bytes = block.memory_bytes() as u64;
+        if self.blocks.insert(id, block).is_none() {
+            self.bytes += bytes;
+            let total = self.budget.pinned.fetch_add(bytes, Relaxed);
+            if total > self.budget.limit && self.bytes > FREE_PINNED_BYTES {
+                self.end(Progress::NoRoom);
+            }
+        }
+    }
+
+    fn end(&mut self, progress: Progress) {
+        if self.progress == Progress::Reading {
+            self.progress = progress;
+        }
+    }
+}
+
+impl Drop for Pinned {
+    fn drop(&mut self) {
+        self.budget.pinned.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+/// Work that waits for the disk, from [`ShardHost::start_read`](crate::ShardHost::start_read).
+#[must_use]
+pub struct Read {
+    pub(crate) partition: PartitionId,
+    pub(crate) what: What,
+}
+
+pub(crate) enum What {
+    Blocks(Vec<(Arc<Run>, usize)>, Weak<Mutex<Pinned>>),
+    Chunk(Frozen),
+    /// It would wait for a chunk that is being read.
+    Release(Frozen),
+}
+
+/// For [`ShardInput::ReadDone`](crate::ShardInput::ReadDone).
+pub struct ReadDone {
+    pub(crate) partition: PartitionId,
+    pub(crate) has_chunk: bool,
+}
+
+impl Read {
+    /// Whether anything still waits for it. If not, the host may drop it.
+    pub fn is_wanted(&self) -> bool {
+        !matches!(&self.what, What::Blocks(_, pins) if pins.strong_count() == 0)
+    }
+
+    pub fn run(self) -> ReadDone {
+        let mut has_chunk = false;
+        match self.what {
+            What::Blocks(blocks, pins) => _ = read_blocks(&blocks, &pins),
+            // Without its last chunk the stream stalls, and starts another.
+            What::Chunk(frozen) => match contain(|| frozen.read_asked()) {
+                Ok(Ok(has_news)) => has_chunk = has_news,
+                _ => frozen.release(),
+            },
+            What::Release(frozen) => frozen.release(),
+        }
+        ReadDone { partition: self.partition, has_chunk }
+    }
+}
+
+fn read_blocks(blocks: &[(Arc<Run>, usize)], pins: &Weak<Mutex<Pinned>>) -> Option<()> {
+    for (run, index) in blocks {
+        pins.upgrade().filter(|it| it.lock().progress == Progress::Reading)?;
+        // A failure marks the run, where the next attempt finds it.
+        if let Ok(block) = run.read(*index) {
+            pins.upgrade()?.lock().add((run.id(), *index), block);
+        }
+    }
+    let pins = pins.upgrade()?;
+    let mut pinned = pins.lock();
+    pinned.unfinished_reads -= 1;
+    (pinned.unfinished_reads == 0).then(|| pinned.end(Progress::Ready))
+}

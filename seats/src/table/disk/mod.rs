@@ -1,0 +1,94 @@
+//! The part of a table that is on disk: a stack of [sorted runs](braidstream_log::run).
+//!
+//! Memory has every key that has changed since the newest run, so a lookup comes here only for a key
+//! that memory lacks. A block that is not at hand reads as empty, and [`Reads`] then has the work redone.
+
+mod cursor;
+mod expiry;
+mod rows;
+mod scan;
+mod snapshot;
+
+use std::sync::Arc;
+
+use braidstream_log::run::{Entry, Footer, Run, Stack, key_hash, row_hash};
+use braidstream_node::Reads;
+use braidstream_replication::Seqno;
+
+pub use self::expiry::Deadlines;
+pub use self::rows::StoredRows;
+pub use self::scan::BOOKMARK_BITS;
+use self::scan::Bookmarks;
+pub use self::snapshot::{MergedSnapshot, Piece};
+use crate::table::item::RawRecord;
+use crate::table::{Record, Value};
+
+pub struct Disk {
+    /// Never empty.
+    stack: Stack,
+    /// The newest run's.
+    footer: Footer,
+    pub reads: Reads,
+    bookmarks: Bookmarks,
+}
+
+impl Clone for Disk {
+    fn clone(&self) -> Self {
+        Self::new(self.stack.clone())
+    }
+}
+
+impl Disk {
+    pub fn new(stack: Stack) -> Self {
+        let (footer, (reads, bookmarks)) = (stack.runs()[0].footer(), Default::default());
+        Self { stack, footer, reads, bookmarks }
+    }
+
+    pub fn replace_stack(&mut self, stack: Stack) {
+        *self = Self { bookmarks: std::mem::take(&mut self.bookmarks), ..Self::new(stack) };
+    }
+
+    pub fn stack(&self) -> &Stack {
+        &self.stack
+    }
+
+    /// The runs have every change up to here.
+    #[inline]
+    pub fn seqno(&self) -> Seqno {
+        self.footer.seqno
+    }
+
+    /// The key as the runs have it, which may be a tombstone.
+    #[inline(never)]
+    pub fn record(&self, key: &[u8]) -> Option<Record<'_>> {
+        let (_, entry) = self.versions(key, None).next()?;
+        let mut record = RawRecord::from(entry).record();
+        if let Some(Value::Collection(rows)) = record.entry.as_mut().map(|it| &mut it.value) {
+            *rows = rows.over(self.rows(entry.key));
+        }
+        Some(record)
+    }
+
+    pub fn rows<'a>(&'a self, key: &'a [u8]) -> StoredRows<'a> {
+        StoredRows { disk: self, key }
+    }
+
+    /// A key's or a row's entries, newest first, each with its run's place in the stack.
+    #[inline]
+    fn versions<'a>(
+        &'a self,
+        key: &[u8],
+        subkey: Option<&[u8]>,
+    ) -> impl Iterator<Item = (usize, Entry<'a>)> {
+        let hash = key_hash(key, self.footer.seed);
+        let hash = subkey.map_or(hash, |subkey| row_hash(subkey, hash));
+        let locate =
+            move |(depth, run): (_, &'a Arc<Run>)| Some((depth, run, run.find(key, subkey, hash)?));
+        // A filter is seldom wrong, so the runs below a block that is missing are not worth reading.
+        let blocks = self.stack.runs().iter().enumerate().filter_map(locate);
+        let blocks = blocks.map_while(|(depth, run, at)| Some((depth, self.reads.block(run, at)?)));
+        blocks.filter_map(move |(depth, block)| {
+            Some((depth, block.entry(block.search(key, subkey).ok()?)))
+        })
+    }
+}

@@ -1,0 +1,114 @@
+//! A scan of the runs, in the order of their keys.
+//!
+//! A cursor is too short to hold a key, and a block's number would not outlast a merge. So the table
+//! remembers where each scan is, and the cursor names that bookmark.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use braidstream_log::run::{Entry, Run};
+
+use super::Disk;
+use super::cursor::{Cursor, key_after};
+use crate::table::scan::SCAN_STEP_BYTES;
+use crate::table::tree::Direction;
+
+/// A bookmark's number fits in this many bits.
+pub const BOOKMARK_BITS: u32 = 23;
+/// How many keys and tombstones one step passes.
+const STEP_ENTRIES: usize = 256;
+/// Past either of these a table forgets its oldest bookmarks.
+const MAX_BOOKMARKS: usize = 128;
+const MAX_BOOKMARK_BYTES: usize = 256 << 10;
+
+/// One count for all tables, so that a table never mistakes the cursor of one that it has replaced.
+static NEXT_BOOKMARK: AtomicU32 = AtomicU32::new(0);
+
+/// Oldest first.
+#[derive(Default)]
+pub(super) struct Bookmarks(RefCell<VecDeque<Bookmark>>);
+
+struct Bookmark {
+    number: u32,
+    /// The one that its step began at, which is kept in case that step's reply is lost.
+    previous: Option<u32>,
+    next_key: Vec<u8>,
+}
+
+impl Bookmarks {
+    fn resume(&self, number: u32) -> Option<Vec<u8>> {
+        let mut all = self.0.borrow_mut();
+        let found = all.iter().rfind(|it| it.number == number)?;
+        let (previous, next_key) = (found.previous, found.next_key.clone());
+        all.retain(|it| Some(it.number) != previous);
+        Some(next_key)
+    }
+
+    fn add(&self, previous: Option<u32>, next_key: &[u8]) -> u32 {
+        let number = NEXT_BOOKMARK.fetch_add(1, Relaxed) % (1 << BOOKMARK_BITS);
+        let mut all = self.0.borrow_mut();
+        all.push_back(Bookmark { number, previous, next_key: next_key.to_vec() });
+        while all.len() > MAX_BOOKMARKS
+            || all.iter().map(|it| it.next_key.len()).sum::<usize>() > MAX_BOOKMARK_BYTES
+        {
+            all.pop_front();
+        }
+        number
+    }
+
+    fn forget(&self, number: Option<u32>) {
+        self.0.borrow_mut().retain(|it| Some(it.number) != number);
+    }
+}
+
+impl Disk {
+    /// The next few keys that are live in the runs, and where to go on if any are left. It starts from
+    /// the first key if there is no bookmark, or that has been forgotten.
+    pub fn scan(&self, bookmark: Option<u32>) -> (Vec<&[u8]>, Option<u32>) {
+        let from = bookmark.and_then(|it| self.bookmarks.resume(it)).unwrap_or_default();
+        let runs = self.stack.runs().iter().filter(|run| run.block_count() > 0);
+        let mut walks = Vec::from_iter(runs.map(|run| self.keys_in(run, &from).peekable()));
+        let (mut keys, mut passed, mut bytes) = (Vec::new(), 0, 0);
+        let next = loop {
+            // Of equal keys this takes the first, which is the newest run's.
+            let firsts = walks.iter_mut().filter_map(|walk| walk.peek().copied());
+            let Some(entry) = firsts.min_by_key(|entry| entry.key) else { break None };
+            if passed == STEP_ENTRIES || bytes + entry.key.len() > SCAN_STEP_BYTES {
+                break Some(entry.key);
+            }
+            walks.iter_mut().for_each(|walk| _ = walk.next_if(|it| it.key == entry.key));
+            keys.extend((entry.kind != 0).then_some(entry.key));
+            (passed, bytes) = (passed + 1, bytes + entry.key.len() + entry.value.len());
+        };
+        match next {
+            _ if self.reads.is_incomplete() => (Vec::new(), None),
+            Some(key) => (keys, Some(self.bookmarks.add(bookmark, key))),
+            None => {
+                self.bookmarks.forget(bookmark);
+                (keys, None)
+            }
+        }
+    }
+
+    /// The keys' own entries, from this key on. Their rows are skipped unread.
+    fn keys_in<'a>(
+        &'a self,
+        run: &'a Arc<Run>,
+        from: &[u8],
+    ) -> impl Iterator<Item = Entry<'a>> + use<'a> {
+        let start = move |key: &[u8]| {
+            let blocks = 0..=run.block_count() - 1;
+            Cursor::new((&self.reads, run), Direction::Forward, (key, None), blocks)
+        };
+        let mut cursor = start(from);
+        std::iter::from_fn(move || match cursor.next()? {
+            Entry { key, subkey: Some(_), .. } => {
+                cursor = start(&key_after(key));
+                cursor.next()
+            }
+            entry => Some(entry),
+        })
+    }
+}

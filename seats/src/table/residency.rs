@@ -1,0 +1,311 @@
+//! Which of a table's keys are in memory, and how they leave it and come back.
+//!
+//! Memory has the newest version of every key that it has at all, and it has every key that has changed
+//! since the newest run, even as a tombstone. Any other item may be evicted. A table is **cold** once
+//! memory may lack a key. Until then no lookup goes to the runs.
+
+use std::mem::take;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use braidstream_log::run::Stack;
+use braidstream_node::{Eviction, Reads};
+use braidstream_replication::Seqno;
+use triomphe::Arc;
+
+use crate::table::disk::Disk;
+use crate::table::item::Item;
+use crate::table::items::{Tally, weight};
+use crate::table::large::{Body, Large, Rows};
+use crate::table::outcome::builds_on_old_value;
+use crate::table::slot::{NEVER, Slot};
+use crate::table::state::for_each_effect;
+use crate::table::{
+    ChunkItem, Effect, ITEM_OVERHEAD_BYTES, Table, Value, decode_change_with_priors, decode_chunk,
+};
+
+/// How many pages one step of an eviction goes through.
+const PAGES_PER_EVICTION_STEP: usize = 8;
+
+#[derive(Clone)]
+pub struct Residency {
+    is_cold: bool,
+    disk: Option<Box<Disk>>,
+    /// What the runs' indexes and filters take.
+    pub index_bytes: usize,
+    /// The live keys that are only on disk. Their number is exact, and their size an estimate.
+    pub evicted: Tally,
+    /// Tells this table's runs from those of the tables that it has replaced.
+    pub table_id: u64,
+    /// The highest that any of the partition's tables has had.
+    last_table_id: Arc<AtomicU64>,
+    /// The seqno of the last image, which may never reach the disk.
+    pub imaged: Option<Seqno>,
+    /// The next image may have to follow this seqno, and then needs every later tombstone.
+    pub tombstones_kept_after: Seqno,
+    /// Memory has been short since the last image.
+    has_evicted: bool,
+    /// It was so before that image. A collection that is always being written then starts a new tree,
+    /// or none of it could ever be evicted.
+    pub sheds_rows: bool,
+}
+
+/// Goes round a table's pages, and stops once it has seen them all since anything became evictable.
+#[derive(Clone, Copy, Default)]
+pub struct EvictionHand {
+    page: usize,
+    pages_seen: usize,
+    eviction: Option<Eviction>,
+}
+
+impl Default for Residency {
+    fn default() -> Self {
+        Self {
+            is_cold: false,
+            disk: None,
+            index_bytes: 0,
+            evicted: Tally::default(),
+            table_id: 1,
+            last_table_id: Arc::new(1.into()),
+            imaged: None,
+            tombstones_kept_after: Seqno::MAX,
+            has_evicted: false,
+            sheds_rows: false,
+        }
+    }
+}
+
+impl Residency {
+    /// For a table that takes this one's place, and shares no run with it.
+    pub fn of_replacement(&self) -> Self {
+        let last_table_id = self.last_table_id.clone();
+        Self { table_id: last_table_id.fetch_add(1, Relaxed) + 1, last_table_id, ..Self::default() }
+    }
+
+    /// For a copy of a table that stands at `seqno`. The table may yet give an image there.
+    pub fn of_fork(&self, seqno: Seqno) -> Self {
+        match self.imaged {
+            Some(_) => Self { imaged: Some(seqno), ..self.clone() },
+            None => self.of_replacement(),
+        }
+    }
+
+    /// The runs, if a lookup must try them.
+    #[inline]
+    pub fn cold(&self) -> Option<&Disk> {
+        self.disk.as_deref().filter(|_| self.is_cold)
+    }
+
+    /// The runs have every change up to here.
+    pub fn written(&self) -> Seqno {
+        self.disk.as_ref().map_or(0, |disk| disk.seqno())
+    }
+
+    pub fn note_image(&mut self, seqno: Seqno) {
+        (self.imaged, self.sheds_rows) = (Some(seqno), take(&mut self.has_evicted));
+        if self.written() == 0 {
+            self.tombstones_kept_after = seqno;
+        }
+    }
+
+    /// Some evicted keys were replaced unread, so they are taken to have had the mean size.
+    fn set_evicted_count(&mut self, count: usize) {
+        let Tally { count: before, bytes } = self.evicted;
+        let gone = bytes / before.max(1) * before.saturating_sub(count);
+        self.evicted = Tally { count, bytes: bytes - gone };
+    }
+}
+
+impl Table {
+    /// A table that has all its keys in these runs.
+    pub fn open(stack: Stack) -> Self {
+        let mut table = Self::default();
+        let Some(footer) = stack.runs().first().map(|run| run.footer()) else { return table };
+        let count = footer.key_count as usize;
+        let bytes = stack.whole_bytes() as usize + count * (ITEM_OVERHEAD_BYTES - 1);
+        (table.items.seqno, table.items.purged) = (footer.seqno, footer.purged);
+        table.items.residency = Residency {
+            is_cold: footer.seqno > 0,
+            evicted: Tally { count, bytes: if count > 0 { bytes } else { 0 } },
+            table_id: footer.table_id,
+            last_table_id: Arc::new(footer.table_id.into()),
+            imaged: Some(footer.seqno),
+            ..Residency::default()
+        };
+        table.deadlines.note_evicted(footer.seqno);
+        table.take_stack(stack);
+        table
+    }
+
+    /// Takes its runs after an image has been added to them, or some have been merged or found damaged.
+    /// It ignores those of a table that it has replaced.
+    pub fn take_stack(&mut self, stack: Stack) {
+        let (residency, runs) = (&mut self.items.residency, stack.runs());
+        let footer = runs.first().map(|run| run.footer());
+        let Some(footer) = footer.filter(|it| it.table_id == residency.table_id) else { return };
+        let is_damaged = stack.is_damaged();
+        if is_damaged && !residency.is_cold {
+            // Its next image is whole, and replaces them.
+            *residency = residency.of_replacement();
+            return;
+        }
+        let loaded_bytes: u64 = runs.iter().map(|run| run.loaded_bytes()).sum();
+        let Tally { count, bytes } = &mut residency.evicted;
+        *bytes = (*bytes).min(loaded_bytes as usize + *count * ITEM_OVERHEAD_BYTES);
+        residency.tombstones_kept_after = footer.seqno;
+        residency.index_bytes = runs.iter().map(|run| run.memory_bytes()).sum();
+        let disk = residency.disk.get_or_insert_with(|| Box::new(Disk::new(stack.clone())));
+        disk.replace_stack(stack);
+        if is_damaged {
+            disk.reads.fail();
+        }
+        self.hand.pages_seen = 0;
+    }
+
+    /// Whether some of its keys may be only on disk.
+    pub fn is_cold(&self) -> bool {
+        self.items.residency.is_cold
+    }
+
+    /// How it gets blocks, if it is cold.
+    #[inline]
+    pub fn reads(&mut self) -> Option<&mut Reads> {
+        let Residency { is_cold, disk, .. } = &mut self.items.residency;
+        disk.as_mut().filter(|_| *is_cold).map(|disk| &mut disk.reads)
+    }
+
+    /// Drops a few of the items that the runs have too. Returns whether others may be left.
+    pub fn evict(&mut self, eviction: Eviction) -> bool {
+        let residency = &mut self.items.residency;
+        if residency.written() == 0 {
+            return false;
+        }
+        (residency.is_cold, residency.has_evicted) = (true, true);
+        if self.hand.eviction.replace(eviction) < Some(eviction) {
+            self.hand.pages_seen = 0;
+        }
+        let pages = self.items.pages.len();
+        for _ in 0..pages.saturating_sub(self.hand.pages_seen).min(PAGES_PER_EVICTION_STEP) {
+            self.hand.page = (self.hand.page + 1) % pages;
+            self.hand.pages_seen += 1;
+            self.evict_from(self.hand.page, eviction);
+        }
+        self.hand.pages_seen < pages
+    }
+
+    fn evict_from(&mut self, page: usize, eviction: Eviction) {
+        let Self { items, pending, deadlines, .. } = self;
+        let written = items.residency.written();
+        items.shed_rows_in(page);
+        items.evict_from(page, |slot| {
+            let (item, has_deadline) = (slot.item().expect("a full slot"), slot.due() != NEVER);
+            if has_deadline && eviction == Eviction::WithoutDeadlines {
+                return false;
+            }
+            // Staged rows lie on the committed item.
+            let seqno = item.raw().seqno;
+            let is_needed = seqno > written || slot.key().and_then(|it| pending.get(it)).is_some();
+            if has_deadline && !is_needed {
+                deadlines.note_evicted(seqno);
+            }
+            !is_needed
+        });
+    }
+
+    /// Brings a key into memory, if it is live and only on disk. A collection's rows stay there.
+    pub(super) fn load(&mut self, key: &[u8]) {
+        let (key, items) = (self.hasher.key(key), &mut self.items);
+        let Some(disk) = items.residency.cold().filter(|_| items.get(key).is_none()) else {
+            return;
+        };
+        let Some(record) = disk.record(key.bytes) else { return };
+        let item = match record.value() {
+            None => return,
+            Some(Value::Collection(_)) => {
+                let bytes =
+                    disk.rows(key.bytes).estimated_bytes().min(items.residency.evicted.bytes);
+                let body = Body::Committed(Rows::on_disk(bytes));
+                Item::large(Arc::new(Large { head: record.encode(), body }))
+            }
+            Some(_) => Item::small(record.encode()),
+        };
+        let Tally { count, bytes } = &mut items.residency.evicted;
+        *count = count.saturating_sub(1);
+        *bytes = bytes.saturating_sub(weight(&item) + item.as_large().map_or(0, Large::cold_bytes));
+        items.put(0, Slot::new(key.hash, item), Default::default());
+    }
+
+    /// Applies changes to a cold table. Most need no read, since they say whether their keys existed.
+    pub(super) fn apply_over_runs<'a>(
+        &mut self,
+        changes: impl Iterator<Item = (Seqno, &'a [u8])> + Clone,
+    ) {
+        let mut growth = Some(0);
+        for (_, change) in changes.clone() {
+            _ = decode_change_with_priors(change, |effect, prior| {
+                let Some(key) = effect.key() else { return };
+                let exists = isize::from(!matches!(effect, Effect::Delete { .. }));
+                growth = growth.zip(prior.existed).map(|(sum, it)| sum + exists - isize::from(it));
+                if builds_on_old_value(effect) {
+                    self.load(key);
+                }
+            });
+        }
+        // Changes before version 2 do not say.
+        for (_, change) in changes.clone().take_while(|_| growth.is_none()) {
+            for_each_effect(change, |effect| effect.key().into_iter().for_each(|it| self.load(it)));
+        }
+        self.release_blocks();
+        let len = growth.map(|growth| self.len().saturating_add_signed(growth));
+        self.apply_in_memory(changes);
+        if let Some(len) = len {
+            self.items.residency.set_evicted_count(len.saturating_sub(self.items.live.count));
+        }
+    }
+
+    /// A snapshot's items do not say what they replace, so the keys can only be counted by reading them.
+    pub(super) fn load_replaced(&mut self, items: &[ChunkItem]) {
+        for item in items {
+            self.replaced_by(item).inspect(|key| self.load(key));
+        }
+        self.release_blocks();
+    }
+
+    fn replaced_by<'a>(&self, item: &ChunkItem<'a>) -> Option<&'a [u8]> {
+        let Residency { is_cold, imaged, .. } = self.items.residency;
+        item.effect.key().filter(|_| is_cold && Some(item.seqno) > imaged)
+    }
+
+    fn release_blocks(&mut self) {
+        self.reads().map(Reads::release);
+    }
+
+    /// Asks for the blocks that a lookup of this key takes.
+    pub fn read_for_key(&self, key: &[u8]) -> Option<Value<'_>> {
+        let (key, disk) = (self.hasher.key(key), self.items.residency.cold()?);
+        match self.items.get(key) {
+            Some(item) => item.record_over(|| None, Some(disk)).value(),
+            None => disk.record(key.bytes)?.value(),
+        }
+    }
+
+    /// The same for applying a change.
+    pub fn read_for_change(&self, change: &[u8]) {
+        _ = decode_change_with_priors(change, |effect, prior| {
+            if builds_on_old_value(effect) || prior.existed.is_none() {
+                effect.key().and_then(|key| self.read_for_key(key));
+            }
+        });
+    }
+
+    /// The same for absorbing a chunk.
+    pub fn read_for_chunk(&self, chunk: &[u8]) {
+        _ = decode_chunk(chunk, |item| {
+            let old = self.replaced_by(&item).and_then(|key| self.read_for_key(key));
+            if let (Some(Value::Collection(old)), Effect::EditRows { edits, .. }) =
+                (old, item.effect)
+            {
+                edits.rows().for_each(|row| _ = old.get(row.subkey));
+            }
+        });
+    }
+}

@@ -1,0 +1,120 @@
+//! `SCAN` of one table: its pages in memory, and then its runs if it is cold.
+//!
+//! A key that leaves memory during a scan is in the runs from then on. So the pages need give only
+//! the keys that the runs lack.
+
+use crate::table::disk::{BOOKMARK_BITS, Disk};
+use crate::table::hasher::{Key, KeyHasher};
+use crate::table::items::PAGE_BITS;
+use crate::table::slot::Slot;
+use crate::table::{Entry, Txn};
+
+/// A cursor of [`Txn::scan`] fits in this many bits.
+pub const SCAN_CURSOR_BITS: u32 = SCAN_POSITION_BITS + u16::BITS;
+/// The low bits of a cursor, which are a position among the keys. The rest names the process.
+pub const SCAN_POSITION_BITS: u32 = BOOKMARK_BITS + 1;
+/// The most bytes of keys that one step of a scan visits in memory, and on disk.
+pub(super) const SCAN_STEP_BYTES: usize = 1 << 20;
+
+/// In a position: the rest is a bookmark in the runs.
+const IN_RUNS: u32 = 1 << BOOKMARK_BITS;
+/// In a position among the pages: earlier steps have left keys to the runs.
+const RELIES_ON_RUNS: u32 = 1 << PAGE_BITS;
+const _: () = assert!(RELIES_ON_RUNS < IN_RUNS);
+
+/// This process's cursor for a position.
+pub fn scan_cursor_at(position: u64) -> u64 {
+    u64::from(KeyHasher::default().fingerprint()) << SCAN_POSITION_BITS | position
+}
+
+impl Txn<'_, '_> {
+    /// Visits up to a few hundred keys, and returns the next cursor. A scan starts and ends at 0.
+    ///
+    /// A key that exists all along is visited at least once, however the table grows or shrinks.
+    /// A cursor from another process starts the scan again, because its order is different.
+    pub fn scan(&mut self, cursor: u64, mut visit: impl FnMut(&[u8], Entry)) -> u64 {
+        let table = self.base.table;
+        self.depends_on = self.base.newest();
+        let origin = u64::from(table.hasher.fingerprint());
+        let is_ours = cursor >> SCAN_POSITION_BITS == origin;
+        let position = if is_ours { cursor as u32 % (1 << SCAN_POSITION_BITS) } else { 0 };
+        let next = match table.items.residency.cold() {
+            // A snapshot has replaced the table that had the runs.
+            None if position >= RELIES_ON_RUNS => self.scan_page(0, &mut visit),
+            None => self.scan_page(position, &mut visit),
+            Some(disk) if position >= IN_RUNS => {
+                self.scan_runs(disk, Some(position - IN_RUNS), visit)
+            }
+            Some(disk) => match self.scan_page(position % RELIES_ON_RUNS, &mut visit) {
+                Some(next) => Some(RELIES_ON_RUNS | next),
+                None => self.scan_runs(disk, None, visit),
+            },
+        };
+        next.map_or(0, |next| origin << SCAN_POSITION_BITS | u64::from(next))
+    }
+
+    fn scan_page(&mut self, position: u32, mut visit: impl FnMut(&[u8], Entry)) -> Option<u32> {
+        let (base, table) = (self.base, self.base.table);
+        let keys_under = |mask: u32| {
+            let committed = table.items.page(position).slots().filter_map(Slot::key);
+            let is_here = move |key: &Key| (key.hash ^ position) & mask == 0;
+            let uncommitted =
+                base.pending_keys().filter(is_here).filter(|key| table.items.get(*key).is_none());
+            committed.filter(is_here).chain(uncommitted)
+        };
+        // A page of long keys takes several steps, so a position can be inside a page.
+        let mut mask = table.items.page_mask(position) | ((position + 1).next_power_of_two() - 1);
+        while mask.count_ones() < PAGE_BITS
+            && keys_under(mask).map(|key| key.bytes.len()).sum::<usize>() > SCAN_STEP_BYTES
+        {
+            mask = mask << 1 | 1;
+        }
+        let is_here = |key: &Key| (key.hash ^ position) & mask == 0;
+
+        for write in self
+            .scratch
+            .writes()
+            .iter()
+            .filter(|write| is_here(&write.key()) && !self.is_left_to_runs(write.key()))
+        {
+            let entry = write.entry(|| base.entry(write.key()));
+            if let Some(entry) = entry.filter(|entry| !entry.value.is_hidden()) {
+                visit(write.key().bytes, entry);
+            }
+        }
+        for key in keys_under(mask) {
+            if self.scratch.position(key).is_none()
+                && !self.is_left_to_runs(key)
+                && let Some(entry) = self.touch(key)
+            {
+                visit(key.bytes, entry);
+            }
+        }
+        // Counting with the bits reversed keeps the halves of a split page next to each other.
+        Some((position | !mask).reverse_bits().wrapping_add(1).reverse_bits()).filter(|&it| it > 0)
+    }
+
+    /// Whether the key is live in the runs, and stays so for as long as it exists.
+    fn is_left_to_runs(&self, key: Key) -> bool {
+        let items = &self.base.table.items;
+        let Some(disk) = items.residency.cold() else { return false };
+        let imaged = items.residency.imaged.filter(|&it| it > disk.seqno());
+        match items.get(key).map(|item| item.record()) {
+            Some(record) if record.seqno <= disk.seqno() => record.entry.is_some(),
+            // An image that is on its way may have it as deleted.
+            Some(record) if imaged.is_some_and(|it| record.seqno > it) => false,
+            _ => disk.record(key.bytes).is_some_and(|record| record.entry.is_some()),
+        }
+    }
+
+    fn scan_runs(
+        &mut self,
+        disk: &Disk,
+        bookmark: Option<u32>,
+        mut visit: impl FnMut(&[u8], Entry),
+    ) -> Option<u32> {
+        let (keys, next) = disk.scan(bookmark);
+        keys.into_iter().for_each(|key| _ = self.get(key).map(|entry| visit(key, entry)));
+        Some(IN_RUNS | next?)
+    }
+}

@@ -1,0 +1,189 @@
+//! Data of several times the memory limit (rules D2 and D4).
+
+use std::collections::BTreeSet;
+
+use braidstream_config::ByteSize;
+use braidstream_rig::{Rig, show, within};
+use braidstream_seats::resp::Value;
+
+use crate::limits::{MIB, TIMEOUT, limited, usage};
+use crate::writer::{Request, send_each, spread_key};
+
+const LIMIT: u64 = 8 * MIB;
+const PARTITIONS: u32 = 16;
+const VALUE_BYTES: usize = 1_000;
+const SEATS: u64 = 5 * LIMIT / VALUE_BYTES as u64;
+
+fn start(nodes: u32) -> Rig {
+    let mut rig = limited(nodes, PARTITIONS, LIMIT).open();
+    rig.edit_configs(|config| config.data_limit = None);
+    rig.start_all();
+    rig
+}
+
+fn buyer(seat: u64) -> String {
+    format!("{seat:09} ").repeat(VALUE_BYTES / 10)
+}
+
+/// Memory may be full for a moment, if the disk is busy.
+fn write_each(rig: &Rig, count: u64, request: impl Fn(u64) -> Request + Sync) {
+    for first in (0..count).step_by(2_000) {
+        let batch = || send_each(rig, 2_000.min(count - first), |it| Some(request(first + it)));
+        within(TIMEOUT, "the writes are taken", || batch() == 0);
+    }
+}
+
+fn sell(rig: &Rig, kind: &str) {
+    write_each(rig, SEATS, |seat| Request::set(&spread_key(rig, kind, seat), &buyer(seat)));
+}
+
+fn check_sold(rig: &Rig) {
+    for partition in 0..PARTITIONS.into() {
+        let seats = (partition..SEATS).step_by(PARTITIONS as usize);
+        let keys = seats.clone().map(|seat| spread_key(rig, "sold", seat));
+        let reply = rig.call(&Vec::from_iter(["MGET".into()].into_iter().chain(keys)));
+        assert!(reply == Value::Array(seats.map(|it| Value::Bulk(buyer(it).into())).collect()));
+    }
+}
+
+fn key_count(rig: &Rig) -> u64 {
+    let of = |node| show(&rig.connect(node).call(&["DBSIZE"]).unwrap()).parse::<u64>().unwrap();
+    rig.cluster.ids().into_iter().map(of).sum()
+}
+
+fn scan(rig: &Rig) -> BTreeSet<String> {
+    let (mut keys, mut cursor) = (BTreeSet::new(), "0".to_owned());
+    loop {
+        let page = rig.call(&["CLUSTERSCAN", &cursor]);
+        let Some([next, Value::Array(found)]) = page.as_array() else { panic!("{}", show(&page)) };
+        keys.extend(found.iter().map(show));
+        cursor = show(next);
+        if cursor == "0" {
+            return keys;
+        }
+    }
+}
+
+fn restart_all(rig: &mut Rig) {
+    rig.cluster.ids().into_iter().for_each(|node| rig.cluster.kill(node).unwrap());
+    rig.disconnect();
+    rig.start_all();
+}
+
+#[test]
+fn sold_seats_leave_memory_and_outlast_restarts_and_a_lost_disk() {
+    let mut rig = start(3);
+    sell(&rig, "sold");
+    check_sold(&rig);
+    restart_all(&mut rig);
+    rig.cluster.kill(1).unwrap();
+    std::fs::remove_dir_all(rig.cluster.data_dir(1)).unwrap();
+    rig.start_all();
+    within(TIMEOUT, "memory has only some of the data", || {
+        usage(&rig).iter().all(|it| it.memory_bytes < LIMIT && it.data_bytes > 5 * LIMIT)
+    });
+    check_sold(&rig);
+    assert_eq!((key_count(&rig), scan(&rig).len() as u64), (SEATS, SEATS));
+
+    // Each of these builds on a value that no copy has in memory, and node 2 gets them by a snapshot.
+    rig.cluster.kill(2).unwrap();
+    let on = |seat, name: &str, rest: &[&str]| {
+        let key = spread_key(&rig, "sold", seat);
+        Request::new(&key, &[&[name, &key], rest].concat())
+    };
+    write_each(&rig, 1_000, |seat| on(seat, "EXPIRE", &["9999"]));
+    write_each(&rig, 1_000, |seat| on(1_000 + seat, "APPEND", &["!"]));
+    write_each(&rig, 1_000, |seat| on(2_000 + seat, "DEL", &[]));
+    rig.cluster.start(2).unwrap();
+    restart_all(&mut rig);
+    assert_eq!(key_count(&rig), SEATS - 1_000);
+    assert_eq!(show(&rig.call(&["GET", &spread_key(&rig, "sold", 1_007)])), buyer(1_007) + "!");
+    rig.verify();
+}
+
+#[test]
+fn holds_and_a_large_hash_on_disk_still_expire_and_change() {
+    const FIELDS: u64 = 3_000;
+    let mut rig = start(1);
+    let hold = |seat| {
+        let key = spread_key(&rig, "hold", seat);
+        Request::new(&key, &["SET", &key, &buyer(seat), "PX", "3000"])
+    };
+    write_each(&rig, FIELDS, |it| {
+        Request::new("fans", &["HSET", "fans", &it.to_string(), &buyer(it)])
+    });
+    write_each(&rig, SEATS, hold);
+    restart_all(&mut rig);
+    assert_eq!(rig.say("HSET fans 7 ada new bob"), "1");
+    assert_eq!(rig.say("HDEL fans 8 absent"), "1");
+    // Each field names the next to be read, so the script finds one block missing at a time.
+    let chain = "local at = 10 for _ = 1, 50 do at = tonumber(redis.call('HGET', KEYS[1], at):sub(1, 9)) + 1 end return at";
+    assert_eq!(show(&rig.call(&["EVAL", chain, "1", "fans"])), "60");
+    assert_eq!(rig.call(&["HVALS", "fans"]).as_array().unwrap().len() as u64, FIELDS);
+    within(TIMEOUT, "the holds are deleted untouched", || key_count(&rig) == 1);
+}
+
+#[test]
+fn holds_on_new_seats_do_not_read_the_disk() {
+    let mut rig = start(1);
+    sell(&rig, "sold");
+    restart_all(&mut rig);
+    let reads = || rig.metric(0, "block_reads_total", "");
+    let before = reads();
+    write_each(&rig, 10_000, |seat| {
+        let key = spread_key(&rig, "sold", SEATS + seat);
+        Request::new(&key, &["SET", &key, "ada", "NX", "PX", "600000"])
+    });
+    assert!(reads() - before < 30.0, "{} blocks were read", reads() - before);
+    check_sold(&rig);
+    assert!(reads() - before > 1_000.0);
+}
+
+#[test]
+fn a_copy_with_a_bad_block_serves_none_of_it_and_is_rebuilt() {
+    let mut rig = start(3);
+    sell(&rig, "sold");
+    rig.cluster.kill(0).unwrap();
+    let is_here = |&seat: &u64| rig.map.partition(seat as u16).unwrap().active() == Some(0);
+    let (seat, mut spoilt) = ((0..).find(is_here).unwrap(), 0);
+    for file in std::fs::read_dir(rig.cluster.data_dir(0)).unwrap().map(Result::unwrap) {
+        if file.file_name().to_string_lossy().starts_with("checkpoint") {
+            let mut bytes = std::fs::read(file.path()).unwrap();
+            for at in Vec::from_iter(memchr::memmem::find_iter(&bytes, &buyer(seat))) {
+                (bytes[at], spoilt) = (b'!', spoilt + 1);
+            }
+            std::fs::write(file.path(), bytes).unwrap();
+        }
+    }
+    assert!(spoilt > 0);
+    rig.start_all();
+    let key = spread_key(&rig, "sold", seat);
+    within(TIMEOUT, "the seat is served", || match rig.call(&["GET", &key]) {
+        Value::Error(_) => false,
+        reply => {
+            assert_eq!(show(&reply), buyer(seat));
+            true
+        }
+    });
+    rig.wait_for_log(0, "rebuilt");
+    rig.settle();
+    check_sold(&rig);
+    rig.verify();
+}
+
+#[test]
+fn one_partition_stops_at_the_memory_limit_and_the_node_at_its_data_limit() {
+    let mut rig = start(1);
+    let fill = |rig: &Rig, partitions| {
+        for first in (0..SEATS).step_by(500) {
+            let key = |seat| rig.key((seat % partitions) as u16, seat);
+            send_each(rig, 500, |it| Some(Request::set(&key(first + it), &buyer(it))));
+        }
+        key_count(rig) * VALUE_BYTES as u64 * 100 / LIMIT
+    };
+    assert!((90..110).contains(&fill(&rig, 1)));
+    rig.edit_configs(|config| config.data_limit = Some(ByteSize::b(3 * LIMIT)));
+    restart_all(&mut rig);
+    assert!((270..320).contains(&fill(&rig, PARTITIONS.into())));
+    within(TIMEOUT, "`status` says why", || rig.status().problems.concat().contains("data_limit"));
+}
