@@ -81,3 +81,16 @@ It ran once, in a debug build on 4 cores of a busy machine, so the times are onl
 |---|---|---|---|---|
 | Two kills | 9 of 28 | 242 ms | 344 ms | 1,000 ms |
 | Two freezes | 10 of 28 | 1,094 ms | 1,164 ms | 2,000 ms |
+
+## Other checks
+
+Each ran once, the first two in that same setting.
+
+| Check | Outcome |
+|---|---|
+| `rebalance --copies 3` and then `5`, on 8 nodes with 1,024 partitions, at 8,000 on-sale writes/s | 0.4 s and 3.0 s. No error and no wrong answer. The slowest answer took 217 ms. |
+| `chaos --copies 5 --nodes 7 --partitions 128 --rate 4000 --faults 30 --seed 11` | No violation |
+| 2,000 seeds of the control plane's simulator, from 1,000,000,000 | All passed. |
+| 2,000 seeds of the data path's simulator, patched for the occasion to change the number amid its faults | All passed, with 1,112 changes proposed. |
+
+Going down fills no copy, so the limit on moves does not pace it: all partitions hold their elections at once. That was not measured at full load.
