@@ -90,7 +90,7 @@ driver for idle replicas, and would have missed snapshots and whole tables.
 
 - A hash never becomes packed again.
 - While `restore` or `import` sends a hash in parts, `DBSIZE` counts it and `tail` shows the parts, though other commands find no key.
-- The simulator sends no hashes. The table's model test and `tests/large_hashes.rs` cover them.
+- The simulator sends no hashes. The table's model test and `tests/collections` cover them.
 
 ## Adding a type
 

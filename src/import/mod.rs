@@ -1,5 +1,6 @@
 //! `braidstream import`: copies a Valkey or Redis server, or a cluster of them, into this cluster.
 
+mod collection;
 mod headroom;
 mod info;
 mod listing;
@@ -46,7 +47,7 @@ const UNCHECKED: &str = "the keys were copied, but not checked; run it again wit
 pub struct Args {
     // It also skips the first pass, which took 2.9 s of a 10 s import. Off, since keys are left
     // behind; turn it on once a dry run has listed only keys that may go. See journal/import.md.
-    /// Leave out the keys that Braidstream cannot take, such as lists, and import the rest
+    /// Leave out the keys that Braidstream cannot take, such as a module's, and import the rest
     #[arg(long)]
     skip_unsupported: bool,
 

@@ -4,22 +4,20 @@ use std::sync::Mutex;
 
 use anyhow::Result;
 use braidstream_config::ByteSize;
-use braidstream_replication::codec::varint_len;
-use braidstream_seats::bulk::{BulkWriter, OpenHash};
+use braidstream_seats::bulk::{BulkWriter, OpenCollection};
 use braidstream_seats::resp::{Value, key_slot};
-use braidstream_seats::table::{MAX_KEY_BYTES, MAX_VALUE_BYTES, UnixMillis, packed_size};
+use braidstream_seats::table::{Kind, MAX_KEY_BYTES, MAX_VALUE_BYTES, UnixMillis, packed_size};
 
+use super::collection::{Collection, MAX_HELD_BYTES, length_command};
 use super::headroom::{Headroom, PIPELINE_BYTES};
 use super::listing::Listing;
 use super::server::Server;
 use super::source::Primary;
 use super::tally::Tally;
 
-/// Fields in a step of `HSCAN`.
+/// Elements in a step of `HSCAN` and its kin.
 const PAGE_FIELDS: usize = 256;
-/// A hash is read until this much of it is held, which is then passed on.
-const MAX_HELD_BYTES: usize = 8 << 20;
-/// Weighing every field of a larger hash would stall the server, so only these many are weighed.
+/// Weighing every element of a larger key would stall the server, so only these many are weighed.
 const MAX_WEIGHED_FIELDS: &[u8] = b"100000";
 const FIELDS_PER_QUESTION: usize = 1024;
 /// What reading a key takes beside its name and value, and what a field takes beside its memory.
@@ -36,7 +34,7 @@ pub struct Reader<'a> {
 /// The keys of a page that may be taken.
 struct Sorted<'k> {
     strings: Vec<Weighed<'k>>,
-    hashes: Vec<Weighed<'k>>,
+    collections: Vec<Weighed<'k>>,
 }
 
 #[derive(Clone, Copy)]
@@ -45,20 +43,8 @@ struct Weighed<'k> {
     value_bytes: usize,
     /// 0 for a string.
     fields: usize,
-}
-
-struct Hash<'k> {
-    key: &'k [u8],
-    /// The `COUNT` for `HSCAN`.
-    step: String,
-    /// Names and values in turn, which have been read and not yet passed on.
-    words: Vec<Vec<u8>>,
-    /// Their packed size.
-    bytes: usize,
-    /// The most that the server buffers while one part of it is read.
-    weight: usize,
-    /// `None` once there is no more to read.
-    cursor: Option<String>,
+    /// Means nothing for a string.
+    kind: Kind,
 }
 
 enum Expiry {
@@ -80,20 +66,20 @@ impl<'a> Reader<'a> {
 
     /// Counts the keys as [`Self::copy`] would.
     pub fn check(&mut self, keys: &[Vec<u8>]) -> Result<()> {
-        let Sorted { strings, hashes } = self.sort(keys)?;
+        let Sorted { strings, collections } = self.sort(keys)?;
         self.tally.strings += strings.len() as u64;
         strings.iter().for_each(|it| self.tally.weigh(it.key, it.value_bytes));
         let largest = strings.iter().map(Weighed::bytes).max().unwrap_or(0);
         drop(self.headroom.reserve(&mut self.server, largest)?);
-        for keys in pipelines(&hashes) {
-            for hash in self.read_hashes(keys)? {
-                let (key, mut bytes) = (hash.key, 0);
-                let add = |part: &Hash| {
+        for keys in pipelines(&collections) {
+            for collection in self.read_collections(keys)? {
+                let (key, kind, mut bytes) = (collection.key, collection.kind, 0);
+                let add = |part: &Collection| {
                     bytes += part.bytes;
                     Ok(())
                 };
-                if self.pass_on(hash, add)? {
-                    self.tally.hashes += 1;
+                if self.pass_on(collection, add)? {
+                    self.tally.count(kind);
                     self.tally.weigh(key, bytes);
                 }
             }
@@ -102,14 +88,14 @@ impl<'a> Reader<'a> {
     }
 
     pub fn copy(&mut self, keys: &[Vec<u8>], writer: &mut BulkWriter) -> Result<()> {
-        let Sorted { strings, hashes } = self.sort(keys)?;
+        let Sorted { strings, collections } = self.sort(keys)?;
         pipelines(&strings).try_for_each(|keys| self.copy_strings(keys, writer))?;
-        pipelines(&hashes).try_for_each(|keys| self.copy_hashes(keys, writer))
+        pipelines(&collections).try_for_each(|keys| self.copy_collections(keys, writer))
     }
 
     /// Most keys are strings, so one question gives both their type and their length.
     fn sort<'k>(&mut self, keys: &'k [Vec<u8>]) -> Result<Sorted<'k>> {
-        let (mut strings, mut hashes, mut others) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut strings, mut collections, mut others) = (Vec::new(), Vec::new(), Vec::new());
         keys.iter().for_each(|key| self.server.queue(&[b"STRLEN", key]));
         for key in keys {
             let length = self.server.reply_unless("WRONGTYPE")?;
@@ -117,7 +103,7 @@ impl<'a> Reader<'a> {
                 _ if key.len() > MAX_KEY_BYTES => self.refuse_size(key, "name", MAX_KEY_BYTES),
                 None => others.push(key),
                 Some(length) => match length? as usize {
-                    length @ ..=MAX_VALUE_BYTES => strings.push(Weighed::new(key, length, 0)),
+                    length @ ..=MAX_VALUE_BYTES => strings.push(Weighed::new(key, length)),
                     _ => self.refuse_size(key, "value", MAX_VALUE_BYTES),
                 },
             }
@@ -126,29 +112,31 @@ impl<'a> Reader<'a> {
         for key in others {
             match self.server.reply()?.as_bytes().ok_or_else(|| self.server.malformed())? {
                 b"none" => {}
-                b"string" => strings.push(Weighed::new(key, MAX_VALUE_BYTES, 0)),
-                b"hash" => hashes.push(&key[..]),
-                other => self.tally.refuse(key, format!("of type {}", other.escape_ascii())),
+                b"string" => strings.push(Weighed::new(key, MAX_VALUE_BYTES)),
+                name => match Kind::from_name(name) {
+                    Some(kind) => collections.push(Weighed { kind, ..Weighed::new(key, 0) }),
+                    None => self.tally.refuse(key, format!("of type {}", name.escape_ascii())),
+                },
             }
         }
-        Ok(Sorted { strings, hashes: self.weigh_hashes(&hashes)? })
+        self.weigh(&mut collections)?;
+        Ok(Sorted { strings, collections })
     }
 
-    fn weigh_hashes<'k>(&mut self, keys: &[&'k [u8]]) -> Result<Vec<Weighed<'k>>> {
-        keys.iter().for_each(|key| self.server.queue(&[b"HLEN", key]));
-        let mut counted = Vec::new();
-        for &key in keys {
-            counted.push((key, self.server.integer()? as usize));
-        }
-        for (key, _) in &counted {
+    fn weigh(&mut self, collections: &mut [Weighed]) -> Result<()> {
+        for &Weighed { key, kind, .. } in &*collections {
+            self.server.queue(&[length_command(kind), key]);
             self.server.queue(&[b"MEMORY", b"USAGE", key, b"SAMPLES", MAX_WEIGHED_FIELDS]);
         }
-        let weigh = |(key, fields)| match self.server.reply()? {
-            Value::Integer(bytes) => Ok(Weighed::new(key, bytes as usize, fields)),
-            Value::Null => Ok(Weighed::new(key, 0, 0)),
-            _ => Err(self.server.malformed()),
-        };
-        counted.into_iter().map(weigh).collect()
+        for collection in collections {
+            collection.fields = self.server.integer()? as usize;
+            collection.value_bytes = match self.server.reply()? {
+                Value::Integer(bytes) => bytes as usize,
+                Value::Null => 0,
+                _ => return Err(self.server.malformed()),
+            };
+        }
+        Ok(())
     }
 
     fn copy_strings(&mut self, keys: &[Weighed], writer: &mut BulkWriter) -> Result<()> {
@@ -177,15 +165,16 @@ impl<'a> Reader<'a> {
         Ok(())
     }
 
-    fn copy_hashes(&mut self, keys: &[Weighed], writer: &mut BulkWriter) -> Result<()> {
-        let hashes = self.read_hashes(keys)?;
-        self.ask_expiries(&Vec::from_iter(hashes.iter().map(|hash| hash.key)));
-        for (expiry, hash) in self.expiries(hashes.len())?.into_iter().zip(hashes) {
+    fn copy_collections(&mut self, keys: &[Weighed], writer: &mut BulkWriter) -> Result<()> {
+        let all = self.read_collections(keys)?;
+        self.ask_expiries(&Vec::from_iter(all.iter().map(|it| it.key)));
+        for (expiry, collection) in self.expiries(all.len())?.into_iter().zip(all) {
             let Expiry::At(time) = expiry else { continue };
-            let mut copy = OpenHash::new(hash.key, time);
-            if self.pass_on(hash, |part| writer.add_fields(&mut copy, part.fields()))? {
-                writer.end_hash(copy)?;
-                self.tally.hashes += 1;
+            let kind = collection.kind;
+            let mut copy = OpenCollection::new(collection.key, kind, time);
+            if self.pass_on(collection, |part| writer.add_elements(&mut copy, part.elements()))? {
+                writer.end(copy)?;
+                self.tally.count(kind);
                 self.tally.lasting += u64::from(time.is_none());
             }
         }
@@ -193,58 +182,53 @@ impl<'a> Reader<'a> {
     }
 
     /// Reads the start of each, which for most is all. `HGETALL` of a huge one would stall the server.
-    fn read_hashes<'k>(&mut self, keys: &[Weighed<'k>]) -> Result<Vec<Hash<'k>>> {
-        let mut hashes = Vec::from_iter(keys.iter().copied().map(Hash::unread));
-        self.read_more(&mut hashes).map(|()| hashes)
+    fn read_collections<'k>(&mut self, keys: &[Weighed<'k>]) -> Result<Vec<Collection<'k>>> {
+        let mut all = Vec::from_iter(keys.iter().map(Weighed::unread));
+        self.read_more(&mut all).map(|()| all)
     }
 
-    fn read_more(&mut self, hashes: &mut [Hash]) -> Result<()> {
-        let weight = hashes.iter().map(|hash| hash.weight).sum();
+    fn read_more(&mut self, all: &mut [Collection]) -> Result<()> {
+        let weight = all.iter().map(|it| it.weight).sum();
         let _turn = self.headroom.reserve(&mut self.server, weight)?;
-        while hashes.iter().any(|hash| hash.next_cursor().is_some()) {
-            for hash @ Hash { key, step, .. } in &*hashes {
-                if let Some(cursor) = hash.next_cursor().map(str::as_bytes) {
-                    self.server.queue(&[b"HSCAN", key, cursor, b"COUNT", step.as_bytes()]);
-                }
-            }
-            for hash in hashes.iter_mut().filter(|hash| hash.next_cursor().is_some()) {
-                let (cursor, words) = self.server.page()?;
-                hash.bytes +=
-                    words.iter().map(|it| varint_len(it.len() as u64) + it.len()).sum::<usize>();
-                hash.words.extend(words);
-                hash.cursor = cursor;
+        while all.iter().any(Collection::wants_more) {
+            all.iter().filter(|it| it.wants_more()).for_each(|it| it.ask(&mut self.server));
+            for collection in all.iter_mut().filter(|it| it.wants_more()) {
+                collection.take(self.server.reply()?).ok_or_else(|| self.server.malformed())?;
             }
         }
         Ok(())
     }
 
-    /// Gives `take` what has been read of a hash, and then the rest, a part at a time. Returns
-    /// false if the hash is gone, or turns out to be one that cannot be taken.
+    /// Gives `take` what has been read of a collection, and then the rest, a part at a time. Returns
+    /// false if it is gone, or turns out to be one that cannot be taken.
     fn pass_on(
         &mut self,
-        mut hash: Hash,
-        mut take: impl FnMut(&Hash) -> Result<()>,
+        mut collection: Collection,
+        mut take: impl FnMut(&Collection) -> Result<()>,
     ) -> Result<bool> {
-        let exists = !hash.words.is_empty();
+        let (key, exists) = (collection.key, collection.bytes > 0);
+        let may_expire = collection.kind == Kind::Hash && self.primary.has_expiring_fields();
         loop {
-            if hash.fields().any(|field| packed_size(field) > MAX_VALUE_BYTES) {
-                self.refuse_size(hash.key, "field", MAX_VALUE_BYTES);
+            if collection.elements().any(|it| packed_size(it) > collection.kind.max_element_bytes())
+            {
+                let part = if collection.kind == Kind::Hash { "field" } else { "member or entry" };
+                self.refuse_size(key, part, collection.kind.max_element_bytes());
                 return Ok(false);
-            } else if self.primary.has_expiring_fields() && self.has_expiring_field(&hash)? {
-                self.tally.refuse(hash.key, "with hash fields that expire".into());
+            } else if may_expire && self.has_expiring_field(&collection)? {
+                self.tally.refuse(key, "with hash fields that expire".into());
                 return Ok(false);
             }
-            take(&hash)?;
-            if hash.cursor.is_none() {
+            take(&collection)?;
+            if collection.is_read() {
                 return Ok(exists);
             }
-            (hash.words, hash.bytes) = (Vec::new(), 0);
-            self.read_more(std::slice::from_mut(&mut hash))?;
+            collection.clear();
+            self.read_more(std::slice::from_mut(&mut collection))?;
         }
     }
 
-    fn has_expiring_field(&mut self, hash: &Hash) -> Result<bool> {
-        let names = Vec::from_iter(hash.fields().map(|(name, _)| name));
+    fn has_expiring_field(&mut self, hash: &Collection) -> Result<bool> {
+        let names = Vec::from_iter(hash.elements().map(|(name, _)| name));
         for names in names.chunks(FIELDS_PER_QUESTION) {
             let count = names.len().to_string();
             let words = [&[b"HPTTL", hash.key, b"FIELDS", count.as_bytes()], names].concat();
@@ -281,8 +265,13 @@ impl<'a> Reader<'a> {
 }
 
 impl<'k> Weighed<'k> {
-    fn new(key: &'k [u8], value_bytes: usize, fields: usize) -> Self {
-        Self { key, value_bytes, fields }
+    fn new(key: &'k [u8], value_bytes: usize) -> Self {
+        Self { key, value_bytes, fields: 0, kind: Kind::default() }
+    }
+
+    fn unread(&self) -> Collection<'k> {
+        let step = (PIPELINE_BYTES * self.fields / self.bytes()).clamp(1, PAGE_FIELDS);
+        Collection::unread(self.key, self.kind, step, self.bytes().min(2 * MAX_HELD_BYTES))
     }
 
     /// The most that the server buffers for it.
@@ -305,27 +294,4 @@ fn pipelines<'a, 'k>(mut keys: &'a [Weighed<'k>]) -> impl Iterator<Item = &'a [W
         });
         keys.split_off(..fitting.count().max(1))
     })
-}
-
-impl<'k> Hash<'k> {
-    fn unread(hash: Weighed<'k>) -> Self {
-        let step = (PIPELINE_BYTES * hash.fields / hash.bytes()).clamp(1, PAGE_FIELDS).to_string();
-        Self {
-            key: hash.key,
-            step,
-            words: Vec::new(),
-            bytes: 0,
-            weight: hash.bytes().min(2 * MAX_HELD_BYTES),
-            cursor: Some("0".into()),
-        }
-    }
-
-    /// The cursor, if there is more to read and room to hold it.
-    fn next_cursor(&self) -> Option<&str> {
-        self.cursor.as_deref().filter(|_| self.bytes < MAX_HELD_BYTES)
-    }
-
-    fn fields(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
-        self.words.as_chunks().0.iter().map(|[name, value]| (&name[..], &value[..]))
-    }
 }

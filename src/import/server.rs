@@ -103,7 +103,7 @@ pub fn time_in(reply: &OwnedReply) -> Option<UnixMillis> {
     seconds?.checked_mul(1000)?.checked_add(micros?.div_ceil(1000))
 }
 
-fn page_in(reply: OwnedReply) -> Option<(Option<String>, Vec<Vec<u8>>)> {
+pub fn page_in(reply: OwnedReply) -> Option<(Option<String>, Vec<Vec<u8>>)> {
     let Value::Array(parts) = reply else { return None };
     let Ok([cursor, Value::Array(items)]) = <[_; 2]>::try_from(parts) else { return None };
     let cursor = Some(cursor.as_str()?.to_owned()).filter(|cursor| cursor != "0");

@@ -5,14 +5,15 @@ use std::fmt;
 
 use braidstream_runtime::admin::HotKey;
 use braidstream_seats::resp::key_slot;
-use braidstream_seats::table::ITEM_OVERHEAD_BYTES;
+use braidstream_seats::table::{ITEM_OVERHEAD_BYTES, Kind};
 
 use super::source::{Primary, Source};
 
 #[derive(Default)]
 pub struct Tally {
     pub strings: u64,
-    pub hashes: u64,
+    /// By their type's name.
+    collections: BTreeMap<&'static str, u64>,
     /// Of the keys that were copied, those that never expire.
     pub lasting: u64,
     /// The least memory that the keys which were checked would take.
@@ -43,6 +44,10 @@ impl Tally {
         group.example.get_or_insert_with(|| HotKey::text_of(key));
     }
 
+    pub fn count(&mut self, kind: Kind) {
+        *self.collections.entry(kind.name()).or_default() += 1;
+    }
+
     pub fn weigh(&mut self, key: &[u8], value_bytes: usize) {
         let bytes = key.len() + value_bytes + ITEM_OVERHEAD_BYTES;
         *self.bytes_by_slot.entry(key_slot(key)).or_default() += bytes as u64;
@@ -50,7 +55,9 @@ impl Tally {
 
     pub fn add(&mut self, other: Self) {
         self.strings += other.strings;
-        self.hashes += other.hashes;
+        for (name, keys) in other.collections {
+            *self.collections.entry(name).or_default() += keys;
+        }
         self.lasting += other.lasting;
         for (slot, bytes) in other.bytes_by_slot {
             *self.bytes_by_slot.entry(slot).or_default() += bytes;
@@ -63,7 +70,7 @@ impl Tally {
     }
 
     pub fn keys(&self) -> u64 {
-        self.strings + self.hashes
+        self.strings + self.collections.values().sum::<u64>()
     }
 
     /// A line for each reason, if there is any.
@@ -78,6 +85,10 @@ impl Tally {
 
 impl fmt::Display for Tally {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} keys ({} strings, {} hashes)", self.keys(), self.strings, self.hashes)
+        let mut others = self.collections.clone();
+        let hashes = others.remove(Kind::Hash.name()).unwrap_or(0);
+        write!(f, "{} keys ({} strings, {hashes} hashes", self.keys(), self.strings)?;
+        others.iter().try_for_each(|(name, keys)| write!(f, ", {keys} {name}s"))?;
+        write!(f, ")")
     }
 }

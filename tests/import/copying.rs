@@ -8,6 +8,7 @@ use braidstream_runtime::admin::ClusterStatus;
 use braidstream_seats::resp::OwnedReply;
 
 use crate::line::Line;
+use crate::samples;
 use crate::target::{
     assert_copied, import_command, key_count, prepared, run_import, spawn_import, start,
 };
@@ -40,6 +41,17 @@ fn add_odd_keys(valkey: &mut Valkey) -> Vec<Vec<u8>> {
     valkey.call(&words);
     valkey.say("EXPIRE wide 3600");
     [binary, b"", b"largest", b"odd", b"wide"].map(Vec::from).into()
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn every_type_of_collection_arrives_as_valkey_has_it() {
+    let (mut valkey, rig) = (Valkey::single(&[]), start(1));
+    [samples::creations(), samples::edits()].concat().iter().for_each(|it| drop(valkey.say(it)));
+    assert_says(&run_import(&rig, &valkey.flags()).unwrap(), "2 zsets");
+    for line in samples::reads() {
+        assert!(rig.call(&Vec::from_iter(line.split(' '))) == valkey.say(&line), "{line}");
+    }
 }
 
 /// The steps of docs/operations.md.

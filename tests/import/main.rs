@@ -6,5 +6,7 @@ mod doubts;
 #[path = "../support/line.rs"]
 mod line;
 mod refusals;
+#[path = "../support/samples.rs"]
+mod samples;
 mod target;
 mod valkey;

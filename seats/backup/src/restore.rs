@@ -4,7 +4,9 @@ use std::sync::Mutex;
 
 use anyhow::{Context, Result, bail, ensure};
 use braidstream_admin::Admin;
-use braidstream_seats::bulk::{BulkWriter, OpenHash, Run, count_keys, is_own_key, read_marker};
+use braidstream_seats::bulk::{
+    BulkWriter, OpenCollection, Run, count_keys, is_own_key, read_marker,
+};
 use braidstream_seats::resp::key_slot;
 use braidstream_seats::table::{Effect, Entry, Kind, Table, Value, decode_chunk, packed_size};
 use braidstream_tail::ensure_seat_store;
@@ -144,12 +146,12 @@ fn write(
 ) -> Result<()> {
     let (mut writer, now) = (run.writer(), Time::ago(Default::default()));
     for table in tables.filter(|table| !table.is_empty()) {
-        let mut open_hash = None;
+        let mut open = None;
         drain(table, |chunk| {
             let (mut effects, mut keys, mut expired_keys, mut bytes) = (Vec::new(), 0, 0, 0);
             decode_chunk(chunk, |item| effects.push(item.effect))?;
             effects.retain(is_restored);
-            // Rows come first and keep their order, since one hash's may span several chunks.
+            // Rows come first and keep their order, since one collection's may span several chunks.
             effects.sort_by_cached_key(|effect| match effect {
                 Effect::Put { key, .. } => Some(key_slot(key)),
                 _ => None,
@@ -162,7 +164,7 @@ fn write(
                     expired_keys += u64::from(expires_at.is_some_and(|time| time <= now.0));
                     bytes += effect.key().map_or(0, <[u8]>::len);
                 }
-                bytes += write_item(&mut writer, &mut open_hash, effect, expires_at)?;
+                bytes += write_item(&mut writer, &mut open, effect, expires_at)?;
             }
             let mut total = total.lock().expect("no holder panics");
             total.keys += keys;
@@ -170,7 +172,7 @@ fn write(
             total.bytes += bytes as u64;
             Ok(())
         })?;
-        open_hash.map(|hash| writer.end_hash(hash)).transpose()?;
+        open.map(|it| writer.end(it)).transpose()?;
     }
     writer.flush()
 }
@@ -179,15 +181,15 @@ fn write(
 fn is_restored(effect: &Effect) -> bool {
     match effect {
         Effect::Put { key, .. } => !is_own_key(key),
-        Effect::EditRows { edits, .. } => edits.head().kind == Kind::Hash,
+        Effect::EditRows { edits, .. } => edits.head().kind.is_finished(),
         _ => false,
     }
 }
 
-/// Returns the size of the item's value. `open_hash` is the last one that came as rows.
+/// Returns the size of the item's value. `open` is the last one that came as rows.
 fn write_item(
     writer: &mut BulkWriter,
-    open_hash: &mut Option<OpenHash>,
+    open: &mut Option<OpenCollection>,
     effect: Effect,
     expires_at: Option<u64>,
 ) -> Result<usize> {
@@ -196,18 +198,18 @@ fn write_item(
             writer.set(key, string, expires_at).map(|()| string.len())
         }
         Effect::Put { key, entry: Entry { value: Value::Hash(fields), .. } } => {
-            let mut hash = OpenHash::new(key, expires_at);
-            writer.add_fields(&mut hash, fields.iter())?;
-            writer.end_hash(hash).map(|()| fields.byte_len())
+            let mut hash = OpenCollection::new(key, Kind::Hash, expires_at);
+            writer.add_elements(&mut hash, fields.iter())?;
+            writer.end(hash).map(|()| fields.byte_len())
         }
         Effect::EditRows { key, edits, .. } => {
             if edits.is_new() {
-                let earlier = open_hash.replace(OpenHash::new(key, expires_at));
-                earlier.map(|hash| writer.end_hash(hash)).transpose()?;
+                let earlier = open.replace(OpenCollection::new(key, edits.head().kind, expires_at));
+                earlier.map(|it| writer.end(it)).transpose()?;
             }
-            let hash = open_hash.as_mut().context("a hash's rows came before its start")?;
-            let fields = edits.fields().filter_map(|(name, value)| Some((name, value?)));
-            writer.add_fields(hash, fields.clone()).map(|()| fields.map(packed_size).sum())
+            let open = open.as_mut().context("a collection's rows came before its start")?;
+            let elements = edits.elements().filter_map(|(name, value)| Some((name, value?)));
+            writer.add_elements(open, elements.clone()).map(|()| elements.map(packed_size).sum())
         }
         _ => bail!("a snapshot has an item that is no value"),
     }

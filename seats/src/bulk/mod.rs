@@ -11,7 +11,7 @@ use braidstream_runtime::admin::{Admin, Stream};
 
 pub(crate) use self::run::MARKER_KEY;
 pub use self::run::{Run, is_own_key, read_marker};
-pub use self::writer::{BulkWriter, OpenHash};
+pub use self::writer::{BulkWriter, OpenCollection};
 use crate::resp::Connection;
 
 /// The bulk commands may change in any release, so both sides must be of one.

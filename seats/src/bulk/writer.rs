@@ -7,15 +7,15 @@ use anyhow::Result;
 use super::Run;
 use super::pipeline::Pipeline;
 use crate::resp::{key_slot, write};
-use crate::table::{UnixMillis, packed_size, put_field};
+use crate::table::{Kind, UnixMillis, packed_size, put_field};
 
 /// What is sent before the replies are read.
 const BATCH_BYTES: usize = 1 << 20;
 const BATCH_COMMANDS: usize = 4096;
 /// With one more key of the largest size, a command is still within a request's limits.
 const COMMAND_BYTES: usize = 64 << 10;
-/// A larger hash is sent in parts, each of which keeps its partition busy for a few milliseconds.
-const HASH_PART_BYTES: usize = 256 << 10;
+/// A larger collection is sent in parts, each of which keeps its partition busy for a few milliseconds.
+const PART_BYTES: usize = 256 << 10;
 /// Fixed, so that a command's version can be replaced where it stands.
 const VERSION_DIGITS: usize = 19;
 
@@ -34,18 +34,19 @@ pub struct BulkWriter<'a> {
     versions: BTreeMap<&'a str, u64>,
 }
 
-/// A hash of any size that is being written. It appears only after [`BulkWriter::end_hash`].
-pub struct OpenHash {
+/// A collection of any size that is being written. It appears only after [`BulkWriter::end`].
+pub struct OpenCollection {
     key: Vec<u8>,
+    kind: Kind,
     expires_at: Option<UnixMillis>,
     /// Packed, and not yet sent.
-    fields: Vec<u8>,
+    elements: Vec<u8>,
     has_parts: bool,
 }
 
-impl OpenHash {
-    pub fn new(key: &[u8], expires_at: Option<UnixMillis>) -> Self {
-        Self { key: key.into(), expires_at, fields: Vec::new(), has_parts: false }
+impl OpenCollection {
+    pub fn new(key: &[u8], kind: Kind, expires_at: Option<UnixMillis>) -> Self {
+        Self { key: key.into(), kind, expires_at, elements: Vec::new(), has_parts: false }
     }
 }
 
@@ -59,30 +60,37 @@ impl<'a> BulkWriter<'a> {
         self.add(key, "string", value, expires_at)
     }
 
-    /// Sends a part of the hash whenever enough fields have gathered.
-    pub fn add_fields<'f>(
+    /// Sends a part of the collection whenever enough elements have gathered.
+    pub fn add_elements<'e>(
         &mut self,
-        hash: &mut OpenHash,
-        fields: impl IntoIterator<Item = (&'f [u8], &'f [u8])>,
+        open: &mut OpenCollection,
+        elements: impl IntoIterator<Item = (&'e [u8], &'e [u8])>,
     ) -> Result<()> {
-        for field in fields {
-            if hash.fields.len() + packed_size(field) > HASH_PART_BYTES && !hash.fields.is_empty() {
-                let kind = if hash.has_parts { "hash-middle" } else { "hash-first" };
-                self.add(&hash.key, kind, &hash.fields, hash.expires_at)?;
+        for element in elements {
+            if open.elements.len() + packed_size(element) > PART_BYTES && !open.elements.is_empty()
+            {
+                self.add_part(open, if open.has_parts { "-middle" } else { "-first" })?;
                 // Commands that are sent together may take effect in any order.
                 self.flush()?;
-                hash.fields.clear();
-                hash.has_parts = true;
+                open.elements.clear();
+                open.has_parts = true;
             }
-            put_field(&mut hash.fields, field);
+            put_field(&mut open.elements, element);
         }
         Ok(())
     }
 
-    /// The hash must have been given a field.
-    pub fn end_hash(&mut self, hash: OpenHash) -> Result<()> {
-        let kind = if hash.has_parts { "hash-last" } else { "hash" };
-        self.add(&hash.key, kind, &hash.fields, hash.expires_at)
+    /// The collection must have been given an element.
+    pub fn end(&mut self, open: OpenCollection) -> Result<()> {
+        self.add_part(&open, if open.has_parts { "-last" } else { "" })
+    }
+
+    fn add_part(&mut self, open: &OpenCollection, part: &str) -> Result<()> {
+        // An index can double an element's size, and a change then has room for nothing else.
+        if open.elements.len() > PART_BYTES {
+            self.end_command();
+        }
+        self.add(&open.key, &[open.kind.name(), part].concat(), &open.elements, open.expires_at)
     }
 
     /// Returns once everything so far is acknowledged.

@@ -13,7 +13,7 @@ use crate::commands::{Refusal, Spec};
 
 /// The longest reply to one command, transaction or script.
 pub const MAX_REPLY_BYTES: usize = 16 << 20;
-/// How many bytes of strings, hashes and `MATCH` patterns one program may go through.
+/// How many bytes of strings, collections and `MATCH` patterns one program may go through.
 const MAX_WORK_BYTES: usize = 64 << 20;
 
 /// Takes the words after the command's name, whose number has been checked against its arity.
@@ -73,17 +73,25 @@ pub(crate) struct Limits {
     pub script_budget: Option<Rc<Budget>>,
     /// What they have published.
     pub messages: Vec<u8>,
+    /// Each command brings its seed.
+    pub random: fastrand::Rng,
 }
 
 impl Limits {
     pub fn new(memory_full: bool) -> Self {
-        Self { work_left: MAX_WORK_BYTES, memory_full, script_budget: None, messages: Vec::new() }
+        Self {
+            work_left: MAX_WORK_BYTES,
+            memory_full,
+            script_budget: None,
+            messages: Vec::new(),
+            random: fastrand::Rng::with_seed(0),
+        }
     }
 
     #[inline]
     pub fn charge(&mut self, bytes: usize) -> Outcome {
         self.work_left = self.work_left.checked_sub(bytes).ok_or_else(|| {
-            let what = "bytes of hashes and patterns";
+            let what = "bytes of collections and patterns; ask for fewer elements at a time";
             Failure::Program(format!("ERR a request may search {MAX_WORK_BYTES} {what}").into())
         })?;
         let in_time = self.script_budget.as_deref().map_or(Ok(()), Budget::check);
@@ -125,6 +133,11 @@ impl Call<'_, '_, '_> {
     #[inline]
     pub fn reply_count(&mut self, count: usize) -> Outcome {
         self.reply_integer(count as i64)
+    }
+
+    pub fn reply_null_array(&mut self) -> Outcome {
+        write::null_array(self.out, self.protocol);
+        Ok(())
     }
 
     #[inline]

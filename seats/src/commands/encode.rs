@@ -111,6 +111,9 @@ pub(crate) fn common_slot<'a>(
 fn put_head(out: &mut Vec<u8>, spec: &Spec, key_count: usize) {
     out.push(spec.id());
     put_varint(out, key_count as u64);
+    if spec.is_random {
+        put_varint(out, rand::random::<u32>().into());
+    }
 }
 
 #[inline]

@@ -100,7 +100,8 @@ impl Executor {
 
     #[inline]
     fn command(&mut self, call: &mut Call, command: Command) -> Outcome {
-        let Command { spec, key_count, script, words } = command;
+        let Command { spec, key_count, seed, script, words } = command;
+        call.limits.random.seed(seed);
         let words = words.index(&mut self.spans)?;
         let Some(script) = script else { return call.run(spec, words) };
 

@@ -31,17 +31,59 @@ pub enum Keys {
         at: u8,
         step: u8,
     },
+    /// Words `first` to `last`. A negative `last` counts from the end.
+    Range {
+        first: u8,
+        last: i8,
+    },
+    /// Word `at` says how many keys follow it. If that is wrong, the handler words the error.
+    Listed {
+        at: u8,
+    },
+    /// Word 1, and those that word 2 lists.
+    OneAndListed,
 }
 
 impl Keys {
-    /// The first key's position, and the distance between keys.
+    /// Which word the key with this index is.
     #[inline]
-    pub(crate) fn start_and_step(self) -> (usize, usize) {
+    pub(crate) fn position(self, index: usize) -> usize {
         match self {
-            Self::None | Self::One => (1, 1),
-            Self::All { step } => (1, step.into()),
-            Self::Counted { at, step } => (usize::from(at) + 1, step.into()),
+            Self::None | Self::One => 1,
+            Self::All { step } => 1 + index * usize::from(step),
+            Self::Counted { at, step } => usize::from(at) + 1 + index * usize::from(step),
+            Self::Range { first, .. } => usize::from(first) + index,
+            Self::Listed { at } => usize::from(at) + 1 + index,
+            Self::OneAndListed => index + if index == 0 { 1 } else { 2 },
         }
+    }
+
+    /// Whether a client has to read the request to find them.
+    pub(crate) const fn are_movable(self) -> bool {
+        !matches!(self, Self::None | Self::One | Self::All { .. } | Self::Range { .. })
+    }
+
+    #[inline]
+    fn count(self, args: Args) -> Result<usize, Refusal> {
+        let listed = |at: usize| {
+            let count = parse_integer(&args[at]).and_then(|count| count.try_into().ok());
+            count.filter(|&count| count < args.len() - at).unwrap_or(0)
+        };
+        Ok(match self {
+            Self::None => 0,
+            Self::One => 1,
+            Self::All { step } => (args.len() - 1).div_ceil(step.into()),
+            Self::Counted { at, step } => {
+                key_count(&args[at.into()], args.len() - 1 - usize::from(at), step.into())?
+            }
+            Self::Range { first, last } => {
+                let from_end = args.len().saturating_add_signed(last.into());
+                let last = usize::try_from(last).unwrap_or(from_end);
+                args.take(last + 1).skip(first.into()).len()
+            }
+            Self::Listed { at } => listed(at.into()),
+            Self::OneAndListed => 1 + listed(2),
+        })
     }
 }
 
@@ -60,14 +102,8 @@ impl CommandInfo {
         args: Args<'a>,
     ) -> Result<impl ExactSizeIterator<Item = &'a [u8]> + use<'a>, Refusal> {
         self.check_arity(args.len())?;
-        let (start, step) = self.keys.start_and_step();
-        let count = match self.keys {
-            Keys::None => 0,
-            Keys::One => 1,
-            Keys::All { .. } => args.len(),
-            Keys::Counted { .. } => key_count(&args[start - 1], args.len() - start, step)?,
-        };
-        Ok(args.skip(start).iter().step_by(step).take(count))
+        let (keys, count) = (self.keys, self.keys.count(args)?);
+        Ok((0..count).map(move |index| args.get(keys.position(index)).unwrap_or_default()))
     }
 
     /// Appends this command's entry in the reply to `COMMAND`.
@@ -78,9 +114,10 @@ impl CommandInfo {
         write::set(out, protocol, self.flags.len());
         self.flags.iter().for_each(|flag| write::simple(out, flag));
         let first_last_step = match self.keys {
-            Keys::None | Keys::Counted { .. } => [0, 0, 0],
             Keys::One => [1, 1, 1],
             Keys::All { step } => [1, -1, step.into()],
+            Keys::Range { first, last } => [first.into(), last.into(), 1],
+            _ => [0, 0, 0],
         };
         first_last_step.into_iter().for_each(|number| write::integer(out, number));
         // ACL categories, tips, key specifications and subcommands.

@@ -7,9 +7,11 @@
 mod call;
 pub mod encode;
 mod executor;
+mod float;
 pub(crate) mod glob;
 mod handlers;
 mod info;
+mod listing;
 mod lua;
 mod program;
 mod refusal;

@@ -3,7 +3,9 @@
 use std::sync::LazyLock;
 
 use crate::commands::call::Handler;
-use crate::commands::handlers::{bits, bulk, expiry, hashes, keys, publish, ranges, strings};
+use crate::commands::handlers::{
+    bits, bulk, collections, expiry, hashes, keys, publish, ranges, sorted_sets, strings,
+};
 use crate::commands::{CommandInfo, Keys};
 use crate::resp::Args;
 
@@ -24,6 +26,8 @@ pub struct Spec {
     pub script: Option<ScriptSource>,
     /// Whether it may take more memory.
     pub(crate) grows: bool,
+    /// Whether it may pick elements at random.
+    pub(crate) is_random: bool,
     /// Set for all but the scripts.
     pub(crate) handler: Option<Handler>,
 }
@@ -35,6 +39,10 @@ impl Spec {
         self.info.keys(args).ok().filter(|_| writes_keys).into_iter().flatten()
     }
 
+    const fn random(self) -> Self {
+        Self { is_random: true, ..self }
+    }
+
     /// Its position in [`COMMANDS`].
     #[inline]
     pub(crate) fn id(&self) -> u8 {
@@ -43,28 +51,53 @@ impl Spec {
 }
 
 const fn read(name: &'static str, arity: i8, keys: Keys, handler: Handler) -> Spec {
-    let info = CommandInfo { name, arity, flags: &["readonly"], keys };
-    Spec { info, writes: false, script: None, grows: false, handler: Some(handler) }
+    let flags: &[&str] =
+        if keys.are_movable() { &["readonly", "movablekeys"] } else { &["readonly"] };
+    let info = CommandInfo { name, arity, flags, keys };
+    Spec {
+        info,
+        writes: false,
+        script: None,
+        grows: false,
+        is_random: false,
+        handler: Some(handler),
+    }
 }
 
 const fn change(name: &'static str, arity: i8, keys: Keys, handler: Handler) -> Spec {
-    let info = CommandInfo { name, arity, flags: &["write"], keys };
-    Spec { info, writes: true, script: None, grows: false, handler: Some(handler) }
+    let flags: &[&str] = if keys.are_movable() { &["write", "movablekeys"] } else { &["write"] };
+    let info = CommandInfo { name, arity, flags, keys };
+    Spec {
+        info,
+        writes: true,
+        script: None,
+        grows: false,
+        is_random: false,
+        handler: Some(handler),
+    }
 }
 
 const fn grow(name: &'static str, arity: i8, keys: Keys, handler: Handler) -> Spec {
-    let flags: &[&str] = match keys {
-        Keys::Counted { .. } => &["write", "denyoom", "movablekeys"],
-        _ => &["write", "denyoom"],
+    let flags: &[&str] = if keys.are_movable() {
+        &["write", "denyoom", "movablekeys"]
+    } else {
+        &["write", "denyoom"]
     };
     let info = CommandInfo { name, arity, flags, keys };
-    Spec { info, writes: true, script: None, grows: true, handler: Some(handler) }
+    Spec { info, writes: true, script: None, grows: true, is_random: false, handler: Some(handler) }
 }
 
 /// It counts as a write, so that no read-only script or stale replica sends it.
 const fn message(name: &'static str, keys: Keys, handler: Handler) -> Spec {
     let info = CommandInfo { name, arity: 3, flags: &["pubsub"], keys };
-    Spec { info, writes: true, script: None, grows: false, handler: Some(handler) }
+    Spec {
+        info,
+        writes: true,
+        script: None,
+        grows: false,
+        is_random: false,
+        handler: Some(handler),
+    }
 }
 
 const fn script(name: &'static str, source: ScriptSource, writes: bool) -> Spec {
@@ -74,11 +107,14 @@ const fn script(name: &'static str, source: ScriptSource, writes: bool) -> Spec 
         &["readonly", "noscript", "movablekeys"]
     };
     let info = CommandInfo { name, arity: -3, flags, keys: Keys::Counted { at: 2, step: 1 } };
-    Spec { info, writes, script: Some(source), grows: false, handler: None }
+    Spec { info, writes, script: Some(source), grows: false, is_random: true, handler: None }
 }
 
 const KEY: Keys = Keys::One;
 const KEYS: Keys = Keys::All { step: 1 };
+const TWO_KEYS: Keys = Keys::Range { first: 1, last: 2 };
+const ALL_BUT_LAST: Keys = Keys::Range { first: 1, last: -2 };
+const LISTED: Keys = Keys::Listed { at: 1 };
 const PAIRS: Keys = Keys::All { step: 2 };
 
 /// Every command that this crate evaluates.
@@ -135,6 +171,41 @@ pub static COMMANDS: &[Spec] = &[
     read("hvals", 2, KEY, hashes::hvals),
     read("hgetall", 2, KEY, hashes::hgetall),
     read("hscan", -3, KEY, hashes::hscan),
+    grow("zadd", -4, KEY, sorted_sets::zadd),
+    grow("zincrby", 4, KEY, sorted_sets::zincrby),
+    change("zrem", -3, KEY, sorted_sets::zrem),
+    read("zcard", 2, KEY, sorted_sets::zcard),
+    read("zscore", 3, KEY, sorted_sets::zscore),
+    read("zmscore", -3, KEY, sorted_sets::zmscore),
+    read("zrank", -3, KEY, sorted_sets::zrank),
+    read("zrevrank", -3, KEY, sorted_sets::zrevrank),
+    change("zpopmin", -2, KEY, sorted_sets::zpopmin),
+    change("zpopmax", -2, KEY, sorted_sets::zpopmax),
+    change("zmpop", -4, LISTED, sorted_sets::zmpop),
+    read("zrandmember", -2, KEY, sorted_sets::zrandmember).random(),
+    read("zscan", -3, KEY, sorted_sets::zscan),
+    read("zrange", -4, KEY, sorted_sets::ranges::zrange),
+    read("zrevrange", -4, KEY, sorted_sets::ranges::zrevrange),
+    read("zrangebyscore", -4, KEY, sorted_sets::ranges::zrangebyscore),
+    read("zrevrangebyscore", -4, KEY, sorted_sets::ranges::zrevrangebyscore),
+    read("zrangebylex", -4, KEY, sorted_sets::ranges::zrangebylex),
+    read("zrevrangebylex", -4, KEY, sorted_sets::ranges::zrevrangebylex),
+    grow("zrangestore", -5, TWO_KEYS, sorted_sets::ranges::zrangestore),
+    read("zcount", 4, KEY, sorted_sets::ranges::zcount),
+    read("zlexcount", 4, KEY, sorted_sets::ranges::zlexcount),
+    change("zremrangebyrank", 4, KEY, sorted_sets::ranges::zremrangebyrank),
+    change("zremrangebyscore", 4, KEY, sorted_sets::ranges::zremrangebyscore),
+    change("zremrangebylex", 4, KEY, sorted_sets::ranges::zremrangebylex),
+    read("zunion", -3, LISTED, sorted_sets::algebra::zunion),
+    read("zinter", -3, LISTED, sorted_sets::algebra::zinter),
+    read("zdiff", -3, LISTED, sorted_sets::algebra::zdiff),
+    read("zintercard", -3, LISTED, sorted_sets::algebra::zintercard),
+    grow("zunionstore", -4, Keys::OneAndListed, sorted_sets::algebra::zunionstore),
+    grow("zinterstore", -4, Keys::OneAndListed, sorted_sets::algebra::zinterstore),
+    grow("zdiffstore", -4, Keys::OneAndListed, sorted_sets::algebra::zdiffstore),
+    change("bzpopmin", -3, ALL_BUT_LAST, collections::blocking),
+    change("bzpopmax", -3, ALL_BUT_LAST, collections::blocking),
+    change("bzmpop", -5, Keys::Listed { at: 2 }, collections::blocking),
     grow("bulkfence", -2, KEY, bulk::fence),
     grow("bulkset", -9, Keys::Counted { at: 3, step: 4 }, bulk::set),
     message("publish", Keys::None, publish::publish),
@@ -145,7 +216,7 @@ pub static COMMANDS: &[Spec] = &[
     script("evalsha_ro", ScriptSource::Sha, false),
 ];
 
-const LOOKUP_BUCKETS: usize = 256;
+const LOOKUP_BUCKETS: usize = 1024;
 
 /// Finds a command by its name, in any letter case.
 #[inline]

@@ -45,7 +45,7 @@ impl Summary {
         }
     }
 
-    fn command(&mut self, Command { spec, key_count, script, words }: Command) {
+    fn command(&mut self, Command { spec, key_count, script, words, .. }: Command) {
         let name = spec.info.name.to_ascii_uppercase();
         let Some(script) = script else { return self.push_all(&[name.as_bytes()], words) };
         let source = match spec.script {

@@ -33,6 +33,18 @@ pub enum Event {
     Set,
     SetBit,
     SetRange,
+    ZAdd,
+    ZDiffStore,
+    ZIncr,
+    ZInterStore,
+    ZPopMax,
+    ZPopMin,
+    ZRangeStore,
+    ZRem,
+    ZRemRangeByLex,
+    ZRemRangeByRank,
+    ZRemRangeByScore,
+    ZUnionStore,
 }
 
 /// Events with their keys, in order.

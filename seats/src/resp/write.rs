@@ -95,7 +95,11 @@ pub fn boolean(out: &mut Vec<u8>, protocol: Protocol, value: bool) {
 
 /// A floating-point number, or its text in RESP2.
 pub fn double(out: &mut Vec<u8>, protocol: Protocol, value: f64) {
-    let text = value.to_string().to_ascii_lowercase();
+    double_text(out, protocol, &value.to_string().to_ascii_lowercase());
+}
+
+/// The same for a number that has been formatted.
+pub fn double_text(out: &mut Vec<u8>, protocol: Protocol, text: &str) {
     match protocol {
         Protocol::Resp2 => bulk(out, text),
         Protocol::Resp3 => line(out, b',', text.as_bytes()),

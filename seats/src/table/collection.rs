@@ -20,12 +20,18 @@ use crate::table::sink::Sink;
 use crate::table::tree::{Direction, Summary, Tree};
 use crate::table::{MAX_ROW_BYTES, Row};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// Kinds come in pairs. The second is a collection that `restore` or `import` is still filling.
+/// Other commands find no such key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, strum::FromRepr, strum::IntoStaticStr)]
+#[strum(serialize_all = "lowercase")]
+#[repr(u8)]
 pub enum Kind {
     #[default]
     Hash = 1,
-    /// A hash that `restore` or `import` is still filling. Other commands find no such key.
     UnfinishedHash = 2,
+    #[strum(serialize = "zset")]
+    SortedSet = 3,
+    UnfinishedSortedSet = 4,
 }
 
 /// Its bytes are the kind and then the length, as a varint. Another kind may have more after that.
@@ -38,11 +44,7 @@ pub struct Head {
 
 impl Head {
     pub(crate) fn read(reader: &mut Reader) -> Result<Self, Malformed> {
-        let kind = match reader.byte()? {
-            1 => Kind::Hash,
-            2 => Kind::UnfinishedHash,
-            _ => return Err(Malformed),
-        };
+        let kind = Kind::from_repr(reader.byte()?).ok_or(Malformed)?;
         Ok(Self { kind, len: reader.varint()? })
     }
 
@@ -191,6 +193,11 @@ pub struct CollectionMut<'a> {
 }
 
 impl CollectionMut<'_> {
+    /// With what has been written so far.
+    pub fn rows(&self) -> Collection<'_> {
+        self.below.with_transaction(self.head, self.written)
+    }
+
     /// Sets a row, or deletes it if there is no value. Returns whether it existed.
     ///
     /// The caller checks that the subkey and value together are at most [`MAX_ROW_BYTES`].

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::table::fields::{Edit, Field};
-use crate::table::{Collection, CollectionMut, Fields, Head, Kind, RowEdits, Value};
+use crate::table::{Collection, CollectionMut, Fields, Head, Kind, Value};
 
 /// A hash becomes a collection when it grows past this size, and stays one.
 pub const MAX_PACKED_BYTES: usize = 2 << 10;
@@ -36,7 +36,7 @@ impl<'a> Value<'a> {
         match self {
             Self::String(_) => None,
             Self::Hash(fields) => Some(Hash::Packed(fields)),
-            Self::Collection(collection) => Some(Hash::Rows(collection)),
+            Self::Collection(rows) => (rows.head.kind == Kind::Hash).then_some(Hash::Rows(rows)),
         }
     }
 }
@@ -58,7 +58,10 @@ impl<'a> Hash<'a> {
     }
 
     pub fn is_empty(self) -> bool {
-        matches!(self, Self::Packed(fields) if fields.is_empty())
+        match self {
+            Self::Packed(fields) => fields.is_empty(),
+            Self::Rows(rows) => rows.is_empty(),
+        }
     }
 
     /// A packed hash's fields come in the order of their creation.
@@ -114,13 +117,6 @@ impl CollectionMut<'_> {
     }
 }
 
-impl<'a> RowEdits<'a> {
-    /// Each of a hash's fields with its new value, or `None` if it is deleted.
-    pub fn fields(self) -> impl Iterator<Item = Edit<'a>> + Clone {
-        self.rows().filter_map(|row| Some((name_in(row.subkey)?, row.value)))
-    }
-}
-
 fn position(name: &[u8]) -> u32 {
     (xxh3_64(name) >> 32) as u32
 }
@@ -134,6 +130,6 @@ fn subkey(position: u32, name: &[u8]) -> SmallVec<[u8; 64]> {
     subkey
 }
 
-fn name_in(subkey: &[u8]) -> Option<&[u8]> {
+pub(super) fn name_in(subkey: &[u8]) -> Option<&[u8]> {
     subkey.get(PREFIX_BYTES..).filter(|_| subkey[0] == FIELD_SPACE)
 }

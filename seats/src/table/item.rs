@@ -55,7 +55,7 @@ impl<'a> Value<'a> {
     /// Whether commands must take its key for absent.
     #[inline]
     pub fn is_hidden(self) -> bool {
-        self.kind() == Some(Kind::UnfinishedHash)
+        self.kind().is_some_and(|kind| !kind.is_finished())
     }
 
     /// Its bytes, unless it is kept as rows.

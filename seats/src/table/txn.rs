@@ -31,12 +31,14 @@ pub enum WriteError {
     WrongType,
 }
 
-/// Which of a hash's parts [`Txn::set_hash_part`] is given.
+/// Which of a collection's parts [`Txn::set_part`] is given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Part {
     First,
     Middle,
     Last,
+    /// Both the first and the last.
+    Only,
 }
 
 /// A view of a table with the transaction's own writes on top. Dropping it has no effect.
@@ -134,6 +136,19 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         self.touch(self.key(key))
     }
 
+    /// Reads several keys, to be used side by side.
+    pub fn get_all<'k>(&mut self, keys: impl Iterator<Item = &'k [u8]>) -> Vec<Option<Entry<'_>>> {
+        let found = Vec::from_iter(keys.map(|key| self.get(key).map(|_| key)));
+        let entry = |key: Option<&[u8]>| {
+            let key = self.key(key?);
+            match self.scratch.position(key) {
+                Some(at) => self.scratch.writes()[at].entry(|| self.base.entry(key)),
+                None => self.base.entry(key),
+            }
+        };
+        found.into_iter().map(entry).collect()
+    }
+
     /// Replaces whatever the key held with a string. An expiry in the past deletes it.
     #[inline]
     pub fn set(
@@ -170,28 +185,30 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         Ok(())
     }
 
-    /// Writes some fields of a hash that is too large for one change. The first part replaces
-    /// whatever the key held, and the hash is [unfinished](Kind::UnfinishedHash) until the last.
+    /// Writes some elements of a collection that may be too large for one change. The first part
+    /// replaces whatever the key held, and it is [unfinished](Kind::unfinished) until the last.
     ///
-    /// A later part fails with [`WriteError::WrongType`] unless the key holds an unfinished hash.
-    pub fn set_hash_part(
+    /// A later part fails with [`WriteError::WrongType`] unless the key holds an unfinished one.
+    pub fn set_part(
         &mut self,
         key: &[u8],
-        (part, fields): (Part, Fields),
+        (kind, part, fields): (Kind, Part, Fields),
         expires_at: Option<UnixMillis>,
     ) -> Result<(), WriteError> {
         let (key, edits) = (self.key(key), fields.iter().map(|(name, value)| (name, Some(value))));
         self.check_room_for_fields(key, edits.clone())?;
-        if part == Part::First {
+        if matches!(part, Part::First | Part::Only) {
             self.bury(key);
-        } else if !self.touch_even_if_hidden(key).is_some_and(|entry| entry.value.is_hidden()) {
+        } else if self.touch_even_if_hidden(key).and_then(|it| it.value.kind())
+            != Some(kind.unfinished())
+        {
             return Err(WriteError::WrongType);
         }
-        let kind = if part == Part::Last { Kind::Hash } else { Kind::UnfinishedHash };
+        let kind = if matches!(part, Part::Last | Part::Only) { kind } else { kind.unfinished() };
         let before = self.base.value(key);
         self.scratch.edit(key, expires_at, |draft| {
             draft.edit_rows(before, kind, |rows| {
-                edits.for_each(|edit| _ = rows.edit_field(edit));
+                edits.for_each(|edit| _ = rows.edit_element(edit));
                 rows.head.kind = kind;
             });
         });

@@ -2,7 +2,7 @@
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use braidstream_seats::table::{Effect, Entry, UnixMillis, Value};
+use braidstream_seats::table::{Effect, Entry, Kind, RowEdits, UnixMillis, Value, sorted_set};
 use serde::ser::{SerializeMap, SerializeSeq};
 use serde::{Serialize, Serializer};
 
@@ -22,13 +22,28 @@ impl Serialize for Bytes<'_> {
     }
 }
 
+/// A number, or `"inf"` or `"-inf"`, which JSON has no number for.
+struct Score(f64);
+
+impl Serialize for Score {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if self.0.is_finite() {
+            self.0.serialize(serializer)
+        } else {
+            serializer.collect_str(&self.0)
+        }
+    }
+}
+
 /// Fields are pairs, because an object's names cannot be binary.
 #[derive(Serialize)]
 #[serde(tag = "op", rename_all = "snake_case")]
 enum Op<'a> {
     Set { key: Bytes<'a>, value: Bytes<'a>, expires_at: Expiry },
-    SetHash { key: Bytes<'a>, fields: Vec<(Bytes<'a>, Bytes<'a>)>, expires_at: Expiry },
+    SetHash { key: Bytes<'a>, fields: Vec<(Bytes<'a>, Option<Bytes<'a>>)>, expires_at: Expiry },
     EditHash { key: Bytes<'a>, fields: Vec<(Bytes<'a>, Option<Bytes<'a>>)>, expires_at: Expiry },
+    SetZset { key: Bytes<'a>, members: Vec<(Bytes<'a>, Option<Score>)>, expires_at: Expiry },
+    EditZset { key: Bytes<'a>, members: Vec<(Bytes<'a>, Option<Score>)>, expires_at: Expiry },
     SetExpiry { key: Bytes<'a>, expires_at: Expiry },
     Delete { key: Bytes<'a> },
 }
@@ -42,26 +57,42 @@ fn op(effect: Effect<'_>) -> Option<Op<'_>> {
             Op::Set { key, value: Bytes(value), expires_at }
         }
         Effect::Put { entry: Entry { value: Value::Hash(fields), expires_at }, .. } => {
-            let fields = fields.iter().map(|(name, value)| (Bytes(name), Bytes(value))).collect();
+            let fields =
+                fields.iter().map(|(name, value)| (Bytes(name), Some(Bytes(value)))).collect();
             Op::SetHash { key, fields, expires_at }
         }
         Effect::EditFields { edits, expires_at, .. } => {
             let fields = edits.iter().map(|(name, new)| (Bytes(name), new.map(Bytes))).collect();
             Op::EditHash { key, fields, expires_at }
         }
-        Effect::EditRows { edits, expires_at, .. } if edits.is_new() => {
-            let fields = edits.fields().filter_map(|(name, new)| Some((Bytes(name), Bytes(new?))));
-            Op::SetHash { key, fields: fields.collect(), expires_at }
-        }
-        Effect::EditRows { edits, expires_at, .. } => {
-            let fields = edits.fields().map(|(name, new)| (Bytes(name), new.map(Bytes))).collect();
-            Op::EditHash { key, fields, expires_at }
-        }
+        Effect::EditRows { edits, expires_at, .. } => collection_op(key, edits, expires_at),
         Effect::SetExpiry { expires_at, .. } => Op::SetExpiry { key, expires_at },
         Effect::Delete { .. } => Op::Delete { key },
         Effect::Put { .. } => unreachable!("a collection comes as rows"),
         Effect::DigestMark { .. } => return None,
     })
+}
+
+fn collection_op<'a>(key: Bytes<'a>, edits: RowEdits<'a>, expires_at: Expiry) -> Op<'a> {
+    let is_new = edits.is_new();
+    let elements = edits.elements().filter(|(_, value)| value.is_some() || !is_new);
+    match edits.head().kind.finished() {
+        Kind::SortedSet => {
+            let score = |bytes| Score(sorted_set::score_in(bytes));
+            let members = elements.map(|(name, new)| (Bytes(name), new.map(score))).collect();
+            match is_new {
+                true => Op::SetZset { key, members, expires_at },
+                false => Op::EditZset { key, members, expires_at },
+            }
+        }
+        _ => {
+            let fields = elements.map(|(name, new)| (Bytes(name), new.map(Bytes))).collect();
+            match is_new {
+                true => Op::SetHash { key, fields, expires_at },
+                false => Op::EditHash { key, fields, expires_at },
+            }
+        }
+    }
 }
 
 pub fn serialize_effect<S: Serializer>(effect: &Effect, serializer: S) -> Result<S::Ok, S::Error> {

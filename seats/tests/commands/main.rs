@@ -1,6 +1,7 @@
 //! What the comparison with Valkey cannot check: time, limits, the sandbox and atomicity.
 
 mod bulk;
+mod collections;
 mod commands;
 mod limits;
 mod programs;

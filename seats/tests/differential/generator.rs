@@ -59,14 +59,32 @@ const PATTERN_PIECES: &[&str] = &[
 const RETURN_REPLY: &str =
     "return type(reply) == 'number' and reply >= 2^63 and tostring(reply) or reply";
 
+pub struct Family {
+    pub templates: &'static [&'static str],
+    /// Their replies are compared loosely, so no script or transaction has them.
+    pub loose: &'static [&'static str],
+    /// What each placeholder may become, with `|` between the choices.
+    pub placeholders: &'static [(&'static str, &'static str)],
+}
+
+/// Mixed into every family, less often than its own.
+#[rustfmt::skip]
+const OTHER_TYPES: &[&str] = &[
+    "DEL key", "DEL key", "DEL key key", "DEL key key", "SET key value", "HSET key field value",
+    "TYPE key", "TYPE key", "EXISTS key key", "EXPIRE key seconds", "PERSIST key", "PERSIST key",
+    "GET key", "HLEN key",
+];
+
 pub struct Generator {
     rng: ChaCha8Rng,
     times_given: u64,
+    /// Without one, it makes requests for strings and small hashes.
+    pub family: Option<&'static Family>,
 }
 
 impl Generator {
     pub fn new(seed: u64) -> Self {
-        Self { rng: ChaCha8Rng::seed_from_u64(seed), times_given: 0 }
+        Self { rng: ChaCha8Rng::seed_from_u64(seed), times_given: 0, family: None }
     }
 
     /// A command, a script or a whole transaction.
@@ -75,6 +93,10 @@ impl Generator {
             0 => self.transaction(),
             1 => vec![self.script("call")],
             2 => vec![self.script("pcall")],
+            4..=6 if let Some(family) = self.family => {
+                let template = family.loose.choose(&mut self.rng);
+                Vec::from_iter(template.map(|template| self.fill(template)))
+            }
             3..=6 => {
                 let command = self.pick(&CLOCK_COMMANDS);
                 vec![self.fill(&format!("{command} key"))]
@@ -95,7 +117,11 @@ impl Generator {
     }
 
     fn command(&mut self) -> Request {
-        let template = self.pick(TEMPLATES);
+        let template = match self.family {
+            None => self.pick(TEMPLATES),
+            Some(_) if self.rng.random_ratio(1, 15) => self.pick(OTHER_TYPES),
+            Some(family) => self.pick(family.templates),
+        };
         let mut request = self.fill(template);
         match self.rng.random_range(0..40) {
             0 => request.truncate(request.len() - 1),
@@ -131,8 +157,29 @@ impl Generator {
         template.split(' ').flat_map(|word| self.expand(word)).collect()
     }
 
+    fn fill_one_of(&mut self, choices: &'static str) -> Request {
+        let template = self.pick(&Vec::from_iter(choices.split('|')));
+        self.fill(template)
+    }
+
+    fn repeat(&mut self, template: &str) -> Request {
+        let count = *[4, 4, 20, 700].choose(&mut self.rng).unwrap();
+        (0..count).flat_map(|_| self.fill(template)).collect()
+    }
+
     fn expand(&mut self, word: &str) -> Request {
+        let own = self.family.and_then(|it| it.placeholders.iter().find(|it| it.0 == word));
+        if let Some((_, choices)) = own {
+            return self.fill_one_of(choices);
+        }
         vec![match word {
+            "keys" => return self.fill_one_of("1 key|2 key key|2 key key|3 key key key|count key"),
+            "small" => self.rng.random_range(-20..20).to_string(),
+            "numbered" => format!("m{}", self.rng.random_range(0..900)),
+            "place" if self.rng.random() => self.rng.random_range(-500..500).to_string(),
+            "place" => return self.fill_one_of("index|index|0|-1"),
+            // Enough for Valkey's large encodings, and for a tree of several levels.
+            "many-scored" => return self.repeat("small numbered"),
             "key" => self.pick(&KEYS).into(),
             "value" => self.pick(VALUES).into(),
             "field" => self.pick(&["a", "b", "ab", "ba-", "]"]).into(),

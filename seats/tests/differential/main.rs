@@ -8,7 +8,9 @@
 //! reply, so those are compared in `tests/events` instead.
 
 mod events;
+mod families;
 mod generator;
+mod loosely;
 mod servers;
 #[path = "../support/mod.rs"]
 mod support;
@@ -16,7 +18,7 @@ mod support;
 use braidstream_seats::resp::{Protocol, parse_reply};
 
 use crate::events::assert_same_events;
-use crate::generator::{CLOCK_COMMANDS, Generator, KEYS, Request};
+use crate::generator::{CLOCK_COMMANDS, Family, Generator, KEYS, Request};
 use crate::servers::{Server, Valkey, braidstream};
 
 const PROTOCOLS: [Protocol; 2] = [Protocol::Resp2, Protocol::Resp3];
@@ -33,6 +35,27 @@ fn random_commands_get_the_same_replies_and_events_as_from_valkey() {
         let requests: Vec<_> = (0..4_000).flat_map(|_| generator.requests()).collect();
         compare(&valkey, PROTOCOLS[seed as usize % 2], &requests);
     }
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn sorted_sets_behave_as_in_valkey() {
+    compare_family(&families::SORTED_SETS);
+    compare_family(&families::EQUAL_SCORES);
+}
+
+fn compare_family(family: &'static Family) {
+    let seeds = std::env::var("SEEDS").map_or(4, |it| it.parse().unwrap());
+    let compare_seed = |seed| {
+        let mut generator = Generator::new(seed);
+        generator.family = Some(family);
+        let requests: Vec<_> = (0..4_000).flat_map(|_| generator.requests()).collect();
+        compare(&Valkey::start(), PROTOCOLS[seed as usize % 2], &requests);
+    };
+    // One run shows each seed's first difference.
+    let failed =
+        (0..seeds).filter(|&seed| std::panic::catch_unwind(|| compare_seed(seed)).is_err());
+    assert_eq!(Vec::from_iter(failed), [0; 0]);
 }
 
 #[test]
@@ -81,16 +104,21 @@ fn compare(valkey: &Valkey, protocol: Protocol, requests: &[Request]) {
     let (mut reference, mut subject) = (valkey.connect(protocol), braidstream(protocol));
     for (index, request) in requests.iter().enumerate() {
         let (expected, actual) = (reference.call(request), subject.call(request));
+        let shown = |request| format!("{:.300}", format!("{request:?}"));
+        let latest = || {
+            Vec::from_iter(requests[index.saturating_sub(5)..=index].iter().map(shown)).join("\n")
+        };
         assert!(
             agree(&request[0], &expected, &actual),
-            "{protocol:?}, request {index}, the last of {:?}\nValkey:      {}\nBraidstream: {}",
-            &requests[index.saturating_sub(5)..=index],
+            "{protocol:?}, request {index}, the last of\n{}\nValkey:      {}\nBraidstream: {}",
+            latest(),
             expected.escape_ascii(),
             actual.escape_ascii(),
         );
-        if let (Some(expected), Some(actual)) = (reference.take_events(), subject.take_events()) {
-            let latest = &requests[index.saturating_sub(5)..=index];
-            assert_same_events(&actual, &expected, &format!("the last of {latest:?}"));
+        if let (Some(expected), Some(actual)) = (reference.take_events(), subject.take_events())
+            && expected != actual
+        {
+            assert_same_events(&actual, &expected, &format!("the last of\n{}", latest()));
         }
     }
 }
@@ -99,7 +127,10 @@ fn agree(command: &str, expected: &[u8], actual: &[u8]) -> bool {
     let time = |reply| parse_reply(reply).ok()??.0.as_integer().filter(|time| *time > 0);
     let minute = if command.starts_with('P') { 60_000 } else { 60 };
     let is_close = || Some(time(expected)?.abs_diff(time(actual)?) < minute);
+    let essence = |reply| loosely::essence(command, reply);
     with_command_named(expected) == actual
+        || without_negative_zero(expected).as_bytes() == actual
+        || essence(expected).is_some_and(|it| Some(it) == essence(actual))
         || command == "EVAL"
             && with_shortest_digits(expected).is_some_and(|it| it.as_bytes() == actual)
         || CLOCK_COMMANDS.contains(&command) && is_close() == Some(true)
@@ -112,6 +143,11 @@ fn with_command_named(reply: &[u8]) -> Vec<u8> {
         Some(rest) => [error, &b": 'nope'"[..], rest].concat(),
         None => reply.to_vec(),
     }
+}
+
+/// Valkey keeps the sign of a score of -0 in a large sorted set, and drops it in a small one.
+fn without_negative_zero(reply: &[u8]) -> String {
+    String::from_utf8_lossy(reply).replace(&bulk("-0"), &bulk("0")).replace(",-0\r", ",0\r")
 }
 
 fn with_shortest_digits(reply: &[u8]) -> Option<String> {

@@ -296,7 +296,7 @@ impl View {
 /// Each row of a change says whether its field existed.
 fn check_rows(effect: Effect, before: Option<&Stored>) {
     let Effect::EditRows { edits, .. } = effect else { return };
-    for (row, (name, _)) in edits.rows().zip(edits.fields()) {
+    for (row, (name, _)) in edits.rows().zip(edits.elements()) {
         let had_field = matches!(before, Some((Held::Rows(old), _)) if old.contains_key(name));
         assert_eq!(row.existed, had_field && !edits.is_new());
     }

@@ -5,14 +5,14 @@
 use crate::Event;
 use crate::bulk::RELEASE;
 use crate::resp::{Args, write};
-use crate::table::{Fields, Part, Value, WriteError};
+use crate::table::{Fields, Kind, Part, Value, WriteError};
 
 use super::SYNTAX;
 use super::expiry::{Unit, notify_replaced};
 use super::strings::string;
 use crate::commands::call::{Call, Failure, Outcome, integer, quoted};
 
-/// An unfinished hash that a run has abandoned is deleted this long after its last part.
+/// An unfinished collection that a run has abandoned is deleted this long after its last part.
 const UNFINISHED_LIFETIME_MS: u64 = 24 * 60 * 60 * 1000;
 
 /// `BULKFENCE key release` gives the key's string and version. `BULKFENCE key version value` sets it,
@@ -48,8 +48,9 @@ pub(super) fn other_release() -> Failure {
 }
 
 /// `BULKSET fence run numkeys (key kind unix-ms|0 value)... version` replaces whole keys, while
-/// `fence` is in their partition and holds `run`. The kind is `string` or `hash`, whose value is its
-/// packed fields. A large hash comes as `hash-first`, any number of `hash-middle`, and `hash-last`.
+/// `fence` is in their partition and holds `run`. The kind is a name that `TYPE` gives. A collection's
+/// value is its elements, packed like a hash's fields. A large one comes in parts, such as
+/// `hash-first`, any number of `hash-middle`, and `hash-last`.
 ///
 /// If a key may have been deleted since both the fence and `version`, it only gives the present
 /// version. A run that is alive sends that back, and one that was killed cannot.
@@ -76,25 +77,19 @@ fn set_all(call: &mut Call, args: Args) -> Outcome {
     }
     for at in starts {
         let [key, kind, expiry, bytes] = [0, 1, 2, 3].map(|offset| &words[at + offset]);
-        let fields = || Fields::checked(bytes).map(Value::Hash).map_err(|_| SYNTAX);
-        let (value, part) = match kind {
-            b"string" => (Value::String(bytes), None),
-            b"hash" => (fields()?, None),
-            b"hash-first" => (fields()?, Some(Part::First)),
-            b"hash-middle" => (fields()?, Some(Part::Middle)),
-            b"hash-last" => (fields()?, Some(Part::Last)),
-            _ => return Err(SYNTAX),
-        };
+        let mut content = Content::parse(kind, bytes).ok_or(SYNTAX)?;
         match call.txn.stored(key).filter(|&(_, seqno)| seqno > opened_at) {
             Some((newer, _)) if newer.is_hidden() => {
                 // A first part that is sent again must keep the parts that followed it.
-                let part = part.map(|part| if part == Part::First { Part::Middle } else { part });
-                write_key(call, key, (value, part), expiry)?;
+                if let Content::Elements(_, part @ Part::First, _) = &mut content {
+                    *part = Part::Middle;
+                }
+                write_key(call, key, content, expiry)?;
             }
             // An earlier attempt has written it.
-            Some((newer, _)) if contains(newer, value) => {}
+            Some((newer, _)) if content.is_in(newer) => {}
             Some(_) => return Err(conflict(key)),
-            None => write_key(call, key, (value, part), expiry)?,
+            None => write_key(call, key, content, expiry)?,
         }
     }
     call.reply_ok()
@@ -104,49 +99,82 @@ fn conflict(key: &[u8]) -> Failure {
     Failure::Command(format!("CONFLICT a client has written the key '{}'", quoted(key)).into())
 }
 
-fn write_key(
-    call: &mut Call,
-    key: &[u8],
-    (value, part): (Value, Option<Part>),
-    expiry: &[u8],
-) -> Outcome {
+fn write_key(call: &mut Call, key: &[u8], mut content: Content, expiry: &[u8]) -> Outcome {
     let deadline = match expiry {
         b"0" => None,
         _ => Some(Unit::UNIX_MILLIS.positive_deadline(expiry, call.txn.time(), "bulkset")?),
     };
     let mut expires_at = deadline.map(|deadline| deadline.expires_at(call.txn));
-    // Any part of a hash whose time is up deletes the key, as the whole hash would.
-    let part = part.filter(|_| expires_at != Some(0));
-    let is_unfinished = matches!(part, Some(Part::First | Part::Middle));
+    // Any part of a collection whose time is up deletes the key, as the whole would.
+    if let (Content::Elements(_, part, _), Some(0)) = (&mut content, expires_at) {
+        *part = Part::Only;
+    }
+    let is_unfinished = matches!(content, Content::Elements(_, Part::First | Part::Middle, _));
     if is_unfinished {
         expires_at = Some(call.txn.time().start() + UNFINISHED_LIFETIME_MS);
     }
     call.txn.expire_before_overwrite(key);
-    let written = match (value, part) {
-        (Value::Hash(fields), Some(part)) => {
-            call.txn.set_hash_part(key, (part, fields), expires_at)
+    let written = match content {
+        Content::String(bytes) => call.txn.set(key, bytes, expires_at),
+        Content::Elements(..) if expires_at == Some(0) => call.txn.set(key, &[], expires_at),
+        Content::Elements(Kind::Hash, Part::Only, all) => call.txn.set_hash(key, all, expires_at),
+        Content::Elements(kind, part, some) => {
+            call.txn.set_part(key, (kind, part, some), expires_at)
         }
-        (Value::Hash(fields), None) => call.txn.set_hash(key, fields, expires_at),
-        _ => call.txn.set(key, value.bytes(), expires_at),
     };
     if written == Err(WriteError::WrongType) {
         return Err(conflict(key));
     }
     written?;
     if !is_unfinished {
-        let event = if value.as_hash().is_some() { Event::HSet } else { Event::Set };
-        notify_replaced(call.txn, event, key, expires_at);
+        notify_replaced(call.txn, content.event(), key, expires_at);
     }
     Ok(())
 }
 
-/// The order of a hash's fields does not count, since a source may give them in another.
-fn contains(whole: Value, part: Value) -> bool {
-    match (whole.as_hash(), part) {
-        (Some(whole), Value::Hash(part)) => {
-            part.iter().all(|(name, value)| whole.get(name) == Some(value))
+#[derive(Clone, Copy)]
+enum Content<'a> {
+    String(&'a [u8]),
+    Elements(Kind, Part, Fields<'a>),
+}
+
+impl<'a> Content<'a> {
+    fn parse(kind: &[u8], bytes: &'a [u8]) -> Option<Self> {
+        if kind == b"string" {
+            return Some(Self::String(bytes));
         }
-        _ => whole == part,
+        let mut words = kind.splitn(2, |&byte| byte == b'-');
+        let (kind, elements) = (Kind::from_name(words.next()?)?, Fields::checked(bytes).ok()?);
+        let part = match words.next() {
+            None => Part::Only,
+            Some(b"first") => Part::First,
+            Some(b"middle") => Part::Middle,
+            Some(b"last") => Part::Last,
+            Some(_) => return None,
+        };
+        elements.iter().all(|it| kind.accepts(it)).then_some(Self::Elements(kind, part, elements))
+    }
+
+    /// The order of the elements does not count, since a source may give them in another.
+    fn is_in(self, whole: Value) -> bool {
+        let element = |name| match whole {
+            Value::Collection(rows) => rows.element(name),
+            _ => whole.as_hash()?.get(name),
+        };
+        match self {
+            Self::String(bytes) => whole == Value::String(bytes),
+            Self::Elements(kind, _, some) => {
+                whole.kind() == Some(kind) && some.iter().all(|it| element(it.0) == Some(it.1))
+            }
+        }
+    }
+
+    fn event(self) -> Event {
+        match self {
+            Self::String(_) => Event::Set,
+            Self::Elements(Kind::SortedSet, ..) => Event::ZAdd,
+            Self::Elements(..) => Event::HSet,
+        }
     }
 }
 

@@ -2,25 +2,17 @@
 
 use crate::Event;
 use crate::resp::{Args, parse_integer, write};
-use crate::table::{Hash, Txn, packed_size};
+use crate::table::{Hash, Kind, Txn};
 
-use super::scan_options::{ScanOptions, Scanned, write_page};
+use super::collections::LOOKUP_WORK;
+use super::scan_options::scan_elements;
 use super::{OVERFLOW, pairs};
 use crate::commands::call::{
-    Call, Failure, Limits, Outcome, ReplyTooLarge, WRONG_TYPE, check_reply_size, integer,
+    Call, Failure, Limits, Outcome, WRONG_TYPE, check_reply_size, integer,
 };
 
-/// What looking up one field is charged at most. Only small hashes are searched field by field.
-const LOOKUP_BYTES: usize = 256;
-/// The least that a string takes in a reply.
-const EMPTY_BULK_BYTES: usize = "$0\r\n\r\n".len();
-/// A step of `HSCAN` visits this many fields unless `COUNT` says otherwise, and ends early once
-/// they come to this size.
-const DEFAULT_SCAN_COUNT: usize = 10;
-const SCAN_STEP_BYTES: usize = 1 << 20;
-
 /// The key's fields. A missing key has none.
-fn fields<'a>(txn: &'a mut Txn, key: &[u8]) -> Outcome<Hash<'a>> {
+pub(super) fn fields<'a>(txn: &'a mut Txn, key: &[u8]) -> Outcome<Hash<'a>> {
     txn.get(key).map_or(Ok(Hash::default()), |entry| entry.value.as_hash().ok_or(WRONG_TYPE))
 }
 
@@ -28,8 +20,8 @@ fn fields<'a>(txn: &'a mut Txn, key: &[u8]) -> Outcome<Hash<'a>> {
 fn searched_fields<'a>(txn: &'a mut Txn, limits: &mut Limits, args: Args) -> Outcome<Hash<'a>> {
     let hash = fields(txn, &args[0])?;
     let lookup_bytes = match hash {
-        Hash::Packed(fields) => fields.byte_len().min(LOOKUP_BYTES),
-        Hash::Rows(_) => LOOKUP_BYTES,
+        Hash::Packed(fields) => fields.byte_len().min(LOOKUP_WORK),
+        Hash::Rows(_) => LOOKUP_WORK,
     };
     limits.charge((args.len() - 1) * lookup_bytes).map(|()| hash)
 }
@@ -143,39 +135,13 @@ fn list_fields<const N: usize>(
     header: impl FnOnce(&mut Vec<u8>, usize),
     words: impl for<'a> Fn(&'a [u8], &'a [u8]) -> [&'a [u8]; N],
 ) -> Outcome {
-    let hash = fields(call.txn, key)?;
-    // A hash of millions of fields is refused before any is read.
-    ReplyTooLarge::check(hash.len().saturating_mul(N * EMPTY_BULK_BYTES))?;
-    header(call.out, hash.len());
-    for (name, value) in hash.iter() {
-        call.limits.charge(packed_size((name, value)))?;
-        words(name, value).into_iter().for_each(|word| write::bulk(call.out, word));
-        check_reply_size(call.out, call.reply_start)?;
-    }
-    Ok(())
+    let (txn, mut reply) = call.split();
+    let hash = fields(txn, key)?;
+    reply.expect(N * hash.len())?;
+    header(reply.out, hash.len());
+    hash.iter().flat_map(|(name, value)| words(name, value)).try_for_each(|word| reply.bulk(word))
 }
 
-/// A packed hash comes whole in one step, as on Valkey.
 pub fn hscan(call: &mut Call, args: Args) -> Outcome {
-    let cursor = str::from_utf8(&args[1]).ok().and_then(|text| text.parse::<u64>().ok());
-    let cursor = cursor.ok_or(Failure::text("ERR invalid cursor"))?;
-    let hash = fields(call.txn, &args[0])?;
-    let (mut items, mut next) = (Vec::new(), 0);
-    if !hash.is_empty() {
-        let options = ScanOptions::parse(args.skip(2), Scanned::Fields)?;
-        let (mut count, mut bytes) = (0, 0);
-        next = hash.scan(cursor.try_into().unwrap_or(u32::MAX), |field @ (name, value)| {
-            call.limits.charge(packed_size(field))?;
-            if options.matches(name, call.limits)? {
-                items.push(name);
-                items.extend((!options.no_values).then_some(value));
-            }
-            (count, bytes) = (count + 1, bytes + packed_size(field));
-            Outcome::Ok(
-                count < options.count.unwrap_or(DEFAULT_SCAN_COUNT) && bytes < SCAN_STEP_BYTES,
-            )
-        })?;
-    }
-    write_page(call.out, next.into(), &items);
-    Ok(())
+    scan_elements(call, args, Kind::Hash)
 }

@@ -2,9 +2,9 @@
 
 use crate::Event;
 use crate::resp::{Args, ArgsBuf, write};
-use crate::table::{Txn, Value};
+use crate::table::{Kind, Txn, Value};
 
-use super::scan_options::{ScanOptions, Scanned, write_page};
+use super::scan_options::{ScanOptions, write_page};
 use crate::commands::call::{Call, Outcome};
 
 pub fn del(call: &mut Call, args: Args) -> Outcome {
@@ -33,15 +33,12 @@ pub fn kind(call: &mut Call, args: Args) -> Outcome {
 }
 
 fn type_name(value: Value) -> &'static str {
-    match value {
-        Value::String(_) => "string",
-        Value::Hash(_) | Value::Collection(_) => "hash",
-    }
+    value.kind().map_or("string", Kind::name)
 }
 
 /// One step of `SCAN`, whose size is the table's choice. `COUNT` is only checked.
 pub fn scan(call: &mut Call, cursor: u64, options: Args) -> Outcome {
-    let options = ScanOptions::parse(options, Scanned::Keys)?;
+    let options = ScanOptions::parse(options, None)?;
     let mut visited = ArgsBuf::default();
     let next = call.txn.scan(cursor, |key, entry| {
         if options.type_name.is_none_or(|name| name == type_name(entry.value)) {

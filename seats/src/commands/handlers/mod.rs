@@ -1,14 +1,18 @@
 //! One function per command. Each checks everything that can fail before it writes.
 
+mod algebra;
 pub(crate) mod bits;
 pub(crate) mod bulk;
+pub(crate) mod collections;
 pub(crate) mod expiry;
 pub(crate) mod hashes;
 pub(crate) mod keys;
 pub(crate) mod publish;
 pub(crate) mod ranges;
+mod sampling;
 mod scan_options;
 mod set_options;
+pub(crate) mod sorted_sets;
 pub(crate) mod strings;
 
 use crate::resp::Args;

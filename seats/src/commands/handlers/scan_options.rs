@@ -1,19 +1,20 @@
-//! The options and the reply that `SCAN` and `HSCAN` share.
+//! `HSCAN` and its kin, and the options and the reply that they share with `SCAN`.
 
 use crate::resp::{Args, write};
+use crate::table::{Hash, Kind, packed_size, sorted_set};
 
-use super::SYNTAX;
-use crate::commands::call::{Failure, Limits, Outcome, integer, is_option, quoted};
-use crate::commands::glob;
+use super::collections::{VISIT_WORK, read};
+use super::{SYNTAX, hashes};
+use crate::commands::call::{Call, Failure, Limits, Outcome, integer, is_option, quoted};
+use crate::commands::{float, glob};
 
-/// Naming one that this store lacks is no error: no key has it.
-const VALKEY_TYPES: [&str; 6] = ["string", "hash", "list", "set", "zset", "stream"];
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Scanned {
-    Keys,
-    Fields,
-}
+const TYPES: [&str; 6] = ["string", "hash", "list", "set", "zset", "stream"];
+/// A step visits this many elements unless `COUNT` says otherwise, and ends early once they come to
+/// this size.
+const DEFAULT_COUNT: usize = 10;
+const STEP_BYTES: usize = 1 << 20;
+/// Valkey gives a set or a sorted set of up to this many members in one step.
+const MAX_WHOLE_MEMBERS: usize = 128;
 
 #[derive(Default)]
 pub(super) struct ScanOptions<'a> {
@@ -24,23 +25,25 @@ pub(super) struct ScanOptions<'a> {
 }
 
 impl<'a> ScanOptions<'a> {
-    pub fn parse(words: Args<'a>, scanned: Scanned) -> Outcome<Self> {
+    /// `scanned` is `None` for a scan of keys.
+    pub fn parse(words: Args<'a>, scanned: Option<Kind>) -> Outcome<Self> {
         let mut options = Self::default();
         let mut words = words.iter();
         while let Some(word) = words.next() {
-            if is_option(word, "novalues") {
-                if scanned == Scanned::Keys {
-                    return Err(Failure::text("ERR NOVALUES option can only be used in HSCAN"));
-                }
+            if is_option(word, "novalues") && scanned != Some(Kind::Hash) {
+                return Err(Failure::text("ERR NOVALUES option can only be used in HSCAN"));
+            } else if is_option(word, "noscores") && scanned != Some(Kind::SortedSet) {
+                return Err(Failure::text("ERR NOSCORES option can only be used in ZSCAN"));
+            } else if is_option(word, "novalues") || is_option(word, "noscores") {
                 options.no_values = true;
                 continue;
             }
             let value = words.next().ok_or(SYNTAX)?;
             if is_option(word, "match") {
                 options.pattern = Some(value);
-            } else if is_option(word, "type") && scanned == Scanned::Keys {
+            } else if is_option(word, "type") && scanned.is_none() {
                 let unknown = || format!("ERR unknown type name '{}'", quoted(value)).into();
-                let name = VALKEY_TYPES.into_iter().find(|name| is_option(value, name));
+                let name = TYPES.into_iter().find(|name| is_option(value, name));
                 options.type_name = Some(name.ok_or_else(|| Failure::Command(unknown()))?);
             } else if is_option(word, "count")
                 && let count @ 1.. = integer(value)?
@@ -54,13 +57,57 @@ impl<'a> ScanOptions<'a> {
     }
 
     pub fn matches(&self, name: &[u8], limits: &mut Limits) -> Outcome<bool> {
-        self.pattern.map_or(Ok(true), |pattern| glob::matches(pattern, name, limits))
+        match self.pattern {
+            None | Some(b"*") => Ok(true),
+            // On Valkey, no other pattern of stars matches the empty name.
+            Some(pattern) if name.is_empty() => Ok(pattern.is_empty()),
+            Some(pattern) => glob::matches(pattern, name, limits),
+        }
     }
 }
 
+/// A packed hash comes whole in one step, as on Valkey.
+pub(super) fn scan_elements(call: &mut Call, args: Args, kind: Kind) -> Outcome {
+    let cursor = str::from_utf8(&args[1]).ok().and_then(|text| text.parse::<u64>().ok());
+    let cursor = cursor.ok_or(Failure::text("ERR invalid cursor"))?;
+    let elements = match kind {
+        Kind::Hash => hashes::fields(call.txn, &args[0])?,
+        _ => Hash::Rows(read(call.txn, &args[0], kind)?),
+    };
+    let words = if elements.is_empty() { args.take(0) } else { args.skip(2) };
+    let options = ScanOptions::parse(words, Some(kind))?;
+    let is_small = kind != Kind::Hash && elements.len() <= MAX_WHOLE_MEMBERS;
+    let most = if is_small { usize::MAX } else { options.count.unwrap_or(DEFAULT_COUNT) };
+    let (mut found, mut count, mut bytes) = (Vec::new(), 0, 0);
+    let next = elements.scan(cursor.try_into().unwrap_or(u32::MAX), |element| {
+        call.limits.charge(VISIT_WORK + packed_size(element))?;
+        found.extend(options.matches(element.0, call.limits)?.then_some(element));
+        (count, bytes) = (count + 1, bytes + packed_size(element));
+        Outcome::Ok(count < most && bytes < STEP_BYTES)
+    })?;
+    if kind == Kind::SortedSet {
+        found.sort_unstable_by_key(|&(member, score)| (score, member));
+    }
+    let has_values = !options.no_values;
+    start_page(call.out, next.into(), found.len() * (1 + usize::from(has_values)));
+    for (name, value) in found {
+        write::bulk(call.out, name);
+        if has_values && kind == Kind::SortedSet {
+            float::with_text(sorted_set::score_in(value), |text| write::bulk(call.out, text));
+        } else if has_values {
+            write::bulk(call.out, value);
+        }
+    }
+    Ok(())
+}
+
 pub(super) fn write_page(out: &mut Vec<u8>, cursor: u64, items: &[&[u8]]) {
+    start_page(out, cursor, items.len());
+    items.iter().for_each(|item| write::bulk(out, item));
+}
+
+fn start_page(out: &mut Vec<u8>, cursor: u64, items: usize) {
     write::array(out, 2);
     write::bulk(out, itoa::Buffer::new().format(cursor));
-    write::array(out, items.len());
-    items.iter().for_each(|item| write::bulk(out, item));
+    write::array(out, items);
 }

@@ -14,7 +14,8 @@ use crate::resp::{Args, ArgsBuf, Reply, parse_integer, parse_reply, write};
 use mlua::ffi::{self, lua_State};
 use mlua::{Function, Lua, RegistryKey, Result, Table, Value};
 
-use super::{Host, Invocation, MAX_HEAP_BYTES, Shared, number};
+use super::{Host, Invocation, MAX_HEAP_BYTES, Shared};
+use crate::commands::float;
 
 /// Buffers that a command has grown beyond this are not kept for the next script.
 const MAX_KEPT_BYTES: usize = 64 << 10;
@@ -229,7 +230,11 @@ unsafe fn read_arguments(
                     }
                     args.push(std::slice::from_raw_parts(bytes.cast(), length));
                 }
-                ffi::LUA_TNUMBER => number::push(args, ffi::lua_tonumber(state, index)),
+                ffi::LUA_TNUMBER => {
+                    float::with_text(ffi::lua_tonumber(state, index), |it| {
+                        args.push(it.as_bytes())
+                    });
+                }
                 _ => return Err("ERR Command arguments must be strings or integers"),
             }
         }
@@ -239,13 +244,16 @@ unsafe fn read_arguments(
 
 /// Pushes the first value of a command's reply, and moves past it.
 unsafe fn push_reply(state: *mut lua_State, reply: &mut &[u8]) {
-    // SAFETY: replies nest two deep at most, so the room of a C function is enough.
+    // SAFETY: replies nest eight deep at most, so the room of a C function is enough.
     unsafe {
         // Arrays are walked here, because the parser would allocate for them.
         if let [b'*', rest @ ..] = *reply {
             let (digits, items) = rest.split_at(memchr::memchr(b'\r', rest).unwrap_or(0));
-            let count = parse_integer(digits).unwrap_or(0).max(0) as c_int;
+            let count = parse_integer(digits).unwrap_or(0) as c_int;
             *reply = items.get(2..).unwrap_or_default();
+            if count < 0 {
+                return ffi::lua_pushboolean(state, 0);
+            }
             ffi::lua_createtable(state, count, 0);
             for index in 1..=count {
                 check_time(state);

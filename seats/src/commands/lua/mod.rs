@@ -3,7 +3,6 @@
 mod bridge;
 mod budget;
 mod json;
-mod number;
 mod patches;
 mod pattern;
 mod result;

@@ -6,7 +6,7 @@
 //! ```text
 //! program := step
 //! step    := EXEC bytes(watches) count (length step)* | WATCH words | SCAN cursor words | COUNT
-//!          | REPLY reply | TIME | command-id key-count [slot sha bytes(body)] words
+//!          | REPLY reply | TIME | command-id key-count [seed] [slot sha bytes(body)] words
 //! words   := bytes(word)*
 //! ```
 //!
@@ -61,6 +61,9 @@ pub(super) enum Step<'a> {
 pub(super) struct Command<'a> {
     pub spec: &'static Spec,
     pub key_count: usize,
+    /// Decides which elements it picks at random. A request that is evaluated again must pick the
+    /// same, or it would need other blocks from the disk each time.
+    pub seed: u64,
     pub script: Option<ScriptHead<'a>>,
     pub words: Words<'a>,
 }
@@ -96,6 +99,7 @@ impl<'a> Command<'a> {
     fn decode(id: u8, mut reader: Reader<'a>) -> Result<Self, Malformed> {
         let spec = COMMANDS.get(usize::from(id)).ok_or(Malformed)?;
         let key_count = reader.narrow()?;
+        let seed = if spec.is_random { reader.varint()? } else { 0 };
         let script = match spec.script {
             None => None,
             Some(_) => Some(ScriptHead {
@@ -104,14 +108,18 @@ impl<'a> Command<'a> {
                 body: reader.bytes()?,
             }),
         };
-        Ok(Self { spec, key_count, script, words: Words(reader.0) })
+        Ok(Self { spec, key_count, seed, script, words: Words(reader.0) })
     }
 
     #[inline]
     fn keys(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
-        let (start, step) = self.spec.info.keys.start_and_step();
-        let first = if self.script.is_some() { 0 } else { start - 1 };
-        self.words.iter().skip(first).step_by(step).take(self.key_count)
+        let (keys, mut words) = (self.spec.info.keys, self.words.iter());
+        // The position in the request of the word that comes next.
+        let mut next = if self.script.is_some() { keys.position(0) } else { 1 };
+        (0..self.key_count).map_while(move |index| {
+            let position = keys.position(index);
+            words.nth(position - std::mem::replace(&mut next, position + 1))
+        })
     }
 }
 

@@ -66,7 +66,13 @@ fn word() -> impl Strategy<Value = String> {
 fn command(spec: &'static Spec) -> impl Strategy<Value = Request> {
     (vec(word(), 16), 1..3usize, 0..3usize).prop_map(move |(mut words, key_count, extra)| {
         let mut length = usize::from(spec.info.arity.unsigned_abs());
-        if let Keys::Counted { at, step } = spec.info.keys {
+        let counted = match spec.info.keys {
+            Keys::Counted { at, step } => Some((at, step)),
+            Keys::Listed { at } => Some((at, 1)),
+            Keys::OneAndListed => Some((2, 1)),
+            _ => None,
+        };
+        if let Some((at, step)) = counted {
             words[usize::from(at)] = key_count.to_string();
             length = length.max(usize::from(at) + 1 + key_count * usize::from(step));
         }

@@ -1,0 +1,73 @@
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::assert_error;
+use crate::support::Session;
+
+impl Session {
+    /// Sends `start` with the words for each number below `count`.
+    fn fill(&mut self, start: &str, count: usize, words: impl Fn(usize) -> String) {
+        for words in Vec::from_iter((0..count).map(words)).chunks(10_000) {
+            assert!(!self.say(&format!("{start} {}", words.join(" "))).starts_with('-'));
+        }
+    }
+
+    fn words(&mut self, line: &str) -> Vec<String> {
+        self.say(line).replace(['[', ']'], "").split_whitespace().map(String::from).collect()
+    }
+}
+
+#[test]
+fn work_past_the_limit_is_refused_and_has_no_effect() {
+    let mut session = Session::default();
+    session.fill("ZADD {s}line", 120_000, |fan| format!("{fan} {fan}"));
+    let seqno = session.seqno;
+    for line in [
+        "ZREMRANGEBYRANK {s}line 1 -1",
+        "ZPOPMIN {s}line 119000",
+        "ZRANGESTORE {s}line {s}line 1 -1",
+        "ZRANDMEMBER {s}line -9000000000000",
+        "ZINTERCARD 4 {s}line {s}line {s}line {s}line",
+    ] {
+        assert_error(&session.say(line), "ask for fewer elements");
+    }
+    assert_error(&session.say(&format!("ZADD {{s}}line 1 a 2 {}", "x".repeat(5 << 20))), "larger");
+    assert_error(&session.say("BZPOPMIN {s}line 0"), "blocking reads are not supported");
+    assert_eq!(session.seqno, seqno);
+    session.expect(
+        "ZINTERCARD 4 {s}line {s}line {s}line {s}line LIMIT 5 => 5
+         ZRANGE {s}line 60000 60001 => [60000 60001]
+         ZREMRANGEBYSCORE {s}line -inf +inf => 120000",
+    );
+}
+
+#[test]
+fn random_members_are_all_about_as_likely() {
+    let (mut session, mut counts) = (Session::default(), BTreeMap::<_, u32>::new());
+    session.fill("ZADD draw", 1_000, |fan| format!("{fan} {fan}"));
+    for _ in 0..2_000 {
+        let words = session.words("ZRANDMEMBER draw 5 WITHSCORES");
+        assert!(words.chunks(2).all(|pair| pair[0] == pair[1]));
+        let distinct = BTreeSet::from_iter(words.iter().map(|it| it.parse::<u32>().unwrap()));
+        assert_eq!(distinct.len(), 5);
+        distinct.into_iter().for_each(|fan| *counts.entry(fan).or_default() += 1);
+    }
+    // Each comes 10 times on average. A fair draw fails here less than once in a billion runs.
+    assert!(counts.len() > 990 && counts.values().all(|&count| count < 45));
+    assert_eq!(BTreeSet::from_iter(session.words("ZRANDMEMBER draw 5000")).len(), 1_000);
+    assert_eq!(session.words("ZRANDMEMBER draw -5000").len(), 5_000);
+}
+
+#[test]
+fn a_scan_gives_each_lasting_member_once_while_scores_change() {
+    let (mut session, mut seen, mut cursor) = (Session::default(), BTreeSet::new(), "0".to_owned());
+    session.fill("ZADD line", 1_000, |fan| format!("{fan} {fan}"));
+    while seen.is_empty() || cursor != "0" {
+        let mut words = session.words(&format!("ZSCAN line {cursor} COUNT 50 NOSCORES"));
+        cursor = words.remove(0);
+        assert_eq!(words.len(), 50);
+        session.say(&format!("ZADD line 5000 {}", words[0]));
+        session.say(&format!("ZREM line {}", words[1]));
+        assert!(words.into_iter().all(|fan| seen.insert(fan)));
+    }
+    assert_eq!(seen.len(), 1_000);
+}

@@ -1,0 +1,56 @@
+//! The requests for each type of collection. Lower-case words are placeholders.
+
+use crate::generator::Family;
+
+#[rustfmt::skip]
+pub const SORTED_SETS: Family = Family {
+    templates: &[
+        "ZADD key score member", "ZADD key score member score member score member",
+        "ZADD key flag score member", "ZADD key flag flag score member",
+        "ZADD key flag flag score member score member", "ZINCRBY key score member",
+        "ZREM key member member", "ZCARD key", "ZSCORE key member", "ZMSCORE key member member",
+        "ZRANK key member", "ZRANK key member WITHSCORE", "ZREVRANK key member",
+        "ZREVRANK key member WITHSCORE", "ZPOPMIN key", "ZPOPMAX key", "ZPOPMIN key count",
+        "ZPOPMAX key count", "ZMPOP keys end", "ZMPOP keys end COUNT count", "ZCOUNT key bound bound",
+        "ZRANGE key 0 -1 WITHSCORES", "ZRANGE key place place", "ZRANGE key place place how",
+        "ZRANGE key bound bound BYSCORE how", "ZRANGE key bound bound BYSCORE how how",
+        "ZREVRANGE key place place how", "ZREVRANGE key place place", "ZRANGEBYSCORE key bound bound",
+        "ZRANGEBYSCORE key bound bound how", "ZREVRANGEBYSCORE key bound bound how",
+        "ZRANGESTORE key key place place", "ZRANGESTORE key key bound bound BYSCORE how",
+        "ZREMRANGEBYRANK key place place", "ZREMRANGEBYSCORE key bound bound",
+        "ZUNION keys WITHSCORES", "ZUNION keys merge merge", "ZINTER keys WITHSCORES",
+        "ZINTER keys merge merge", "ZDIFF keys", "ZDIFF keys merge", "ZINTERCARD keys",
+        "ZINTERCARD keys LIMIT count", "ZUNIONSTORE key keys", "ZUNIONSTORE key keys merge",
+        "ZINTERSTORE key keys merge", "ZDIFFSTORE key keys", "ZADD key many-scored",
+    ],
+    loose: &["ZRANDMEMBER key", "ZRANDMEMBER key count", "ZRANDMEMBER key count WITHSCORES"],
+    placeholders: &[
+        ("member", "a|b|c|ab||a\r\nb|7|numbered|numbered"),
+        ("score", "0|1|1|2|-1|2.5|-0.125|1e3|1e30|+inf|-inf|-0|small|small|small|small|odd-score"),
+        ("odd-score", "nan|x|| 1|1 |1e999|1e-999|.5|5.|+3|Infinity|0.1|1e-7"),
+        ("bound", "score|score|-inf|+inf|(1|(2.5|(0|(-inf|(inf|("),
+        ("flag", "NX|XX|GT|LT|CH|ch|INCR"),
+        ("end", "MIN|MAX|max|LEFT"),
+        ("how", "REV|WITHSCORES|WITHSCORES|LIMIT 0 count|LIMIT 150 count|LIMIT 1 count|BYSCORE|LIMIT 1"),
+        ("merge", "WEIGHTS score score|AGGREGATE MIN|AGGREGATE MAX|AGGREGATE sum|AGGREGATE|WITHSCORES"),
+    ],
+};
+
+/// Ranges of members are defined only if all scores are equal. The sets also stay small enough for
+/// Valkey to scan them in one step.
+#[rustfmt::skip]
+pub const EQUAL_SCORES: Family = Family {
+    templates: &[
+        "ZADD key 5 member 5 member 5 member", "ZADD key 5 member", "ZLEXCOUNT key bound bound",
+        "ZRANGEBYLEX key bound bound", "ZRANGEBYLEX key bound bound how",
+        "ZREVRANGEBYLEX key bound bound how", "ZRANGE key bound bound BYLEX how",
+        "ZRANGESTORE key key bound bound BYLEX how", "ZREMRANGEBYLEX key bound bound", "ZSCAN key 0",
+        "ZSCAN key 0 MATCH glob NOSCORES", "ZSCAN key 0 scan-option scan-option", "HSCAN key 0 NOSCORES",
+    ],
+    loose: &[],
+    placeholders: &[
+        ("member", "|a|a\0|aa|ab|b|ba|c|é"),
+        ("bound", "-|+|-|+|[|(|[a|(a|[aa|(b|[b|(c|[z|a||+a"),
+        ("how", "REV|LIMIT index count|LIMIT 1 2|WITHSCORES"),
+    ],
+};

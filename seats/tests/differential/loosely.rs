@@ -1,0 +1,29 @@
+//! Takes out of a reply what two correct servers may differ in.
+
+/// `None` if the command's reply must be exact.
+pub fn essence(command: &str, reply: &[u8]) -> Option<Vec<String>> {
+    let mut values = values_in(str::from_utf8(reply).ok()?);
+    match command {
+        // The choice is random, so only the shape counts.
+        "ZRANDMEMBER" => {
+            values
+                .iter_mut()
+                .filter(|it| it.starts_with(['$', ',']) && *it != "$-1")
+                .for_each(|it| it.truncate(1));
+        }
+        _ => return None,
+    }
+    Some(values)
+}
+
+/// Each header and scalar, as it was sent.
+fn values_in(mut reply: &str) -> Vec<String> {
+    let mut values = Vec::new();
+    while let Some((line, _)) = reply.split_once("\r\n") {
+        let string_bytes = line.strip_prefix('$').and_then(|it| it.parse::<usize>().ok());
+        let end = line.len() + string_bytes.map_or(0, |bytes| bytes + 2);
+        values.push(reply[..end].to_owned());
+        reply = &reply[end + 2..];
+    }
+    values
+}

@@ -1,0 +1,30 @@
+//! A small and a large key of each type of collection, as requests that Valkey takes too.
+
+/// Enough for several parts of a restore or an import.
+const LARGE: usize = 4_000;
+
+fn many(words: impl Fn(usize) -> String) -> String {
+    Vec::from_iter((0..LARGE).map(words)).join(" ")
+}
+
+pub fn creations() -> Vec<String> {
+    let mut lines =
+        vec![format!("ZADD line {}", many(|fan| format!("{}.5 fan:{fan:0200}", fan * 7 % 1_000)))];
+    let small = "ZADD prices -inf free 0 a 12.25 b inf box;ZADD line -1 early;\
+                 PEXPIREAT line 99999999999999";
+    lines.extend(small.split(';').map(String::from));
+    lines
+}
+
+/// Each is one small change.
+pub fn edits() -> Vec<String> {
+    let lines = "ZPOPMIN line;ZADD line 3 late;ZINCRBY prices inf b";
+    lines.split(';').map(String::from).collect()
+}
+
+/// Together they show everything that the keys hold.
+pub fn reads() -> Vec<String> {
+    let lines = "ZRANGE line 0 -1 WITHSCORES;ZRANK line late;ZRANGE line 2000 2001;PEXPIRETIME line;\
+                 ZRANGE prices 0 -1 WITHSCORES";
+    lines.split(';').map(String::from).collect()
+}
