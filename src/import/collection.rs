@@ -31,6 +31,7 @@ enum Page {
 pub fn length_command(kind: Kind) -> &'static [u8] {
     match kind {
         Kind::SortedSet => b"ZCARD",
+        Kind::Set => b"SCARD",
         _ => b"HLEN",
     }
 }
@@ -39,6 +40,7 @@ impl<'k> Collection<'k> {
     pub fn unread(key: &'k [u8], kind: Kind, step: usize, weight: usize) -> Self {
         let first = match kind {
             Kind::SortedSet => Page::Scan(b"ZSCAN", "0".into()),
+            Kind::Set => Page::Scan(b"SSCAN", "0".into()),
             _ => Page::Scan(b"HSCAN", "0".into()),
         };
         Self { key, kind, weight, step, words: ArgsBuf::default(), bytes: 0, pages: vec![first] }
@@ -83,6 +85,7 @@ impl<'k> Collection<'k> {
                     let score = str::from_utf8(words.next()?).ok()?.parse().ok()?;
                     self.hold(name, &sorted_set::score_bytes(score));
                 }
+                Kind::Set => self.hold(name, &[]),
                 _ => self.hold(name, words.next()?),
             }
         }

@@ -8,23 +8,28 @@ fn many(words: impl Fn(usize) -> String) -> String {
 }
 
 pub fn creations() -> Vec<String> {
-    let mut lines =
-        vec![format!("ZADD line {}", many(|fan| format!("{}.5 fan:{fan:0200}", fan * 7 % 1_000)))];
+    let mut lines = vec![
+        format!("ZADD line {}", many(|fan| format!("{}.5 fan:{fan:0200}", fan * 7 % 1_000))),
+        format!("SADD fans {}", many(|fan| format!("{fan:0200}"))),
+    ];
     let small = "ZADD prices -inf free 0 a 12.25 b inf box;ZADD line -1 early;\
-                 PEXPIREAT line 99999999999999";
+                 PEXPIREAT line 99999999999999;\
+                 SADD fans ada bo;SADD gates 1";
     lines.extend(small.split(';').map(String::from));
     lines
 }
 
 /// Each is one small change.
 pub fn edits() -> Vec<String> {
-    let lines = "ZPOPMIN line;ZADD line 3 late;ZINCRBY prices inf b";
+    let lines = "ZPOPMIN line;ZADD line 3 late;ZINCRBY prices inf b;\
+                 SREM fans ada;SADD gates 2";
     lines.split(';').map(String::from).collect()
 }
 
 /// Together they show everything that the keys hold.
 pub fn reads() -> Vec<String> {
     let lines = "ZRANGE line 0 -1 WITHSCORES;ZRANK line late;ZRANGE line 2000 2001;PEXPIRETIME line;\
-                 ZRANGE prices 0 -1 WITHSCORES";
+                 ZRANGE prices 0 -1 WITHSCORES;\
+                 SCARD fans;SINTERCARD 1 fans;SMISMEMBER fans ada bo;ZUNION 1 fans;ZUNION 1 gates";
     lines.split(';').map(String::from).collect()
 }

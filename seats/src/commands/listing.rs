@@ -48,6 +48,12 @@ impl Listing<'_> {
         Ok(())
     }
 
+    pub fn set<'m>(&mut self, len: usize, mut members: impl Iterator<Item = &'m [u8]>) -> Outcome {
+        self.expect(len)?;
+        write::set(self.out, self.protocol, len);
+        members.try_for_each(|member| self.bulk(member))
+    }
+
     pub fn score(&mut self, score: Option<f64>) {
         match score {
             Some(score) => {

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use crate::commands::call::Handler;
 use crate::commands::handlers::{
-    bits, bulk, collections, expiry, hashes, keys, publish, ranges, sorted_sets, strings,
+    bits, bulk, collections, expiry, hashes, keys, publish, ranges, sets, sorted_sets, strings,
 };
 use crate::commands::{CommandInfo, Keys};
 use crate::resp::Args;
@@ -206,6 +206,23 @@ pub static COMMANDS: &[Spec] = &[
     change("bzpopmin", -3, ALL_BUT_LAST, collections::blocking),
     change("bzpopmax", -3, ALL_BUT_LAST, collections::blocking),
     change("bzmpop", -5, Keys::Listed { at: 2 }, collections::blocking),
+    grow("sadd", -3, KEY, sets::sadd),
+    change("srem", -3, KEY, sets::srem),
+    change("smove", 4, TWO_KEYS, sets::smove),
+    read("scard", 2, KEY, sets::scard),
+    read("sismember", 3, KEY, sets::sismember),
+    read("smismember", -3, KEY, sets::smismember),
+    read("smembers", 2, KEY, sets::smembers),
+    change("spop", -2, KEY, sets::spop).random(),
+    read("srandmember", -2, KEY, sets::srandmember).random(),
+    read("sscan", -3, KEY, sets::sscan),
+    read("sunion", -2, KEYS, sets::sunion),
+    read("sinter", -2, KEYS, sets::sinter),
+    read("sdiff", -2, KEYS, sets::sdiff),
+    read("sintercard", -3, LISTED, sets::sintercard),
+    grow("sunionstore", -3, KEYS, sets::sunionstore),
+    grow("sinterstore", -3, KEYS, sets::sinterstore),
+    grow("sdiffstore", -3, KEYS, sets::sdiffstore),
     grow("bulkfence", -2, KEY, bulk::fence),
     grow("bulkset", -9, Keys::Counted { at: 3, step: 4 }, bulk::set),
     message("publish", Keys::None, publish::publish),

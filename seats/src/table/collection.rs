@@ -32,6 +32,8 @@ pub enum Kind {
     #[strum(serialize = "zset")]
     SortedSet = 3,
     UnfinishedSortedSet = 4,
+    Set = 5,
+    UnfinishedSet = 6,
 }
 
 /// Its bytes are the kind and then the length, as a varint. Another kind may have more after that.

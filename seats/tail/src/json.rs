@@ -44,6 +44,8 @@ enum Op<'a> {
     EditHash { key: Bytes<'a>, fields: Vec<(Bytes<'a>, Option<Bytes<'a>>)>, expires_at: Expiry },
     SetZset { key: Bytes<'a>, members: Vec<(Bytes<'a>, Option<Score>)>, expires_at: Expiry },
     EditZset { key: Bytes<'a>, members: Vec<(Bytes<'a>, Option<Score>)>, expires_at: Expiry },
+    SetSet { key: Bytes<'a>, members: Vec<Bytes<'a>>, expires_at: Expiry },
+    EditSet { key: Bytes<'a>, added: Vec<Bytes<'a>>, removed: Vec<Bytes<'a>>, expires_at: Expiry },
     SetExpiry { key: Bytes<'a>, expires_at: Expiry },
     Delete { key: Bytes<'a> },
 }
@@ -83,6 +85,16 @@ fn collection_op<'a>(key: Bytes<'a>, edits: RowEdits<'a>, expires_at: Expiry) ->
             match is_new {
                 true => Op::SetZset { key, members, expires_at },
                 false => Op::EditZset { key, members, expires_at },
+            }
+        }
+        Kind::Set => {
+            let [added, removed] = [true, false].map(|is_live| {
+                let members = elements.clone().filter(|(_, value)| value.is_some() == is_live);
+                members.map(|(name, _)| Bytes(name)).collect()
+            });
+            match is_new {
+                true => Op::SetSet { key, members: added, expires_at },
+                false => Op::EditSet { key, added, removed, expires_at },
             }
         }
         _ => {

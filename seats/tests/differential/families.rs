@@ -22,6 +22,7 @@ pub const SORTED_SETS: Family = Family {
         "ZINTER keys merge merge", "ZDIFF keys", "ZDIFF keys merge", "ZINTERCARD keys",
         "ZINTERCARD keys LIMIT count", "ZUNIONSTORE key keys", "ZUNIONSTORE key keys merge",
         "ZINTERSTORE key keys merge", "ZDIFFSTORE key keys", "ZADD key many-scored",
+        "SADD key member member",
     ],
     loose: &["ZRANDMEMBER key", "ZRANDMEMBER key count", "ZRANDMEMBER key count WITHSCORES"],
     placeholders: &[
@@ -53,4 +54,21 @@ pub const EQUAL_SCORES: Family = Family {
         ("bound", "-|+|-|+|[|(|[a|(a|[aa|(b|[b|(c|[z|a||+a"),
         ("how", "REV|LIMIT index count|LIMIT 1 2|WITHSCORES"),
     ],
+};
+
+#[rustfmt::skip]
+pub const SETS: Family = Family {
+    templates: &[
+        "SADD key member", "SADD key member member member", "SADD key many", "SREM key member member",
+        "SREM key many", "SMOVE key key member", "SCARD key", "SISMEMBER key member",
+        "SMISMEMBER key member member", "SUNIONSTORE key key key", "SINTERSTORE key key key",
+        "SDIFFSTORE key key key", "SDIFFSTORE key key", "SINTERCARD keys",
+        "SINTERCARD keys LIMIT count", "ZUNION keys", "SPOP key 1 2 3",
+    ],
+    loose: &[
+        "SMEMBERS key", "SUNION key key", "SINTER key key", "SINTER key", "SDIFF key key key",
+        "SPOP key all", "SRANDMEMBER key", "SRANDMEMBER key count", "SRANDMEMBER key count WITHSCORES",
+        "SSCAN key 0 COUNT 9999", "SSCAN key 0 scan-option COUNT 9999",
+    ],
+    placeholders: &[("member", "a|b||1|2|-7|07|numbered|numbered"), ("all", "9999|9999|0|-1|x")],
 };

@@ -72,7 +72,7 @@ pub struct Family {
 const OTHER_TYPES: &[&str] = &[
     "DEL key", "DEL key", "DEL key key", "DEL key key", "SET key value", "HSET key field value",
     "TYPE key", "TYPE key", "EXISTS key key", "EXPIRE key seconds", "PERSIST key", "PERSIST key",
-    "GET key", "HLEN key",
+    "GET key", "HLEN key", "SCARD key", "ZCARD key",
 ];
 
 pub struct Generator {
@@ -179,6 +179,7 @@ impl Generator {
             "place" if self.rng.random() => self.rng.random_range(-500..500).to_string(),
             "place" => return self.fill_one_of("index|index|0|-1"),
             // Enough for Valkey's large encodings, and for a tree of several levels.
+            "many" => return self.repeat("numbered"),
             "many-scored" => return self.repeat("small numbered"),
             "key" => self.pick(&KEYS).into(),
             "value" => self.pick(VALUES).into(),

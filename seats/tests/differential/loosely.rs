@@ -5,12 +5,13 @@ pub fn essence(command: &str, reply: &[u8]) -> Option<Vec<String>> {
     let mut values = values_in(str::from_utf8(reply).ok()?);
     match command {
         // The choice is random, so only the shape counts.
-        "ZRANDMEMBER" => {
+        "ZRANDMEMBER" | "SRANDMEMBER" => {
             values
                 .iter_mut()
                 .filter(|it| it.starts_with(['$', ',']) && *it != "$-1")
                 .for_each(|it| it.truncate(1));
         }
+        "SMEMBERS" | "SUNION" | "SINTER" | "SDIFF" | "SPOP" | "SSCAN" => values.sort(),
         _ => return None,
     }
     Some(values)

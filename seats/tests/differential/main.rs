@@ -44,6 +44,12 @@ fn sorted_sets_behave_as_in_valkey() {
     compare_family(&families::EQUAL_SCORES);
 }
 
+#[test]
+#[ignore = "needs valkey-server"]
+fn sets_behave_as_in_valkey() {
+    compare_family(&families::SETS);
+}
+
 fn compare_family(family: &'static Family) {
     let seeds = std::env::var("SEEDS").map_or(4, |it| it.parse().unwrap());
     let compare_seed = |seed| {

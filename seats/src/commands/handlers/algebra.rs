@@ -2,7 +2,7 @@
 
 use hashbrown::HashMap;
 
-use super::collections::{COPY_WORK, LOOKUP_WORK, VISIT_WORK, collection_in};
+use super::collections::{COPY_WORK, LOOKUP_WORK, VISIT_WORK, at_least, collection_in};
 use crate::commands::call::{Limits, Outcome};
 use crate::resp::Args;
 use crate::table::{Collection, Kind, Txn, sorted_set};
@@ -122,6 +122,10 @@ impl Aggregate {
             Self::Max => total.max(score),
         }
     }
+}
+
+pub fn limit(word: &[u8]) -> Outcome<usize> {
+    at_least(0, word, "ERR LIMIT can't be negative")
 }
 
 fn zero_if_nan(score: f64) -> f64 {

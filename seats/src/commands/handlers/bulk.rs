@@ -173,6 +173,7 @@ impl<'a> Content<'a> {
         match self {
             Self::String(_) => Event::Set,
             Self::Elements(Kind::SortedSet, ..) => Event::ZAdd,
+            Self::Elements(Kind::Set, ..) => Event::SAdd,
             Self::Elements(..) => Event::HSet,
         }
     }

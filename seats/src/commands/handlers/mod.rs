@@ -12,6 +12,7 @@ pub(crate) mod ranges;
 mod sampling;
 mod scan_options;
 mod set_options;
+pub(crate) mod sets;
 pub(crate) mod sorted_sets;
 pub(crate) mod strings;
 

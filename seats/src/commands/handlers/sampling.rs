@@ -3,10 +3,23 @@
 use std::collections::BTreeSet;
 
 use super::SYNTAX;
-use super::collections::{COPY_WORK, RANK_SEARCH_WORK, VISIT_WORK, negatable};
-use crate::commands::call::{Failure, Limits, Outcome, is_option};
+use super::collections::{COPY_WORK, RANK_SEARCH_WORK, VISIT_WORK, negatable, read};
+use crate::commands::call::{Call, Failure, Limits, Outcome, is_option};
 use crate::resp::Args;
-use crate::table::Collection;
+use crate::table::sorted_set::score_in;
+use crate::table::{Collection, Kind};
+
+/// `SRANDMEMBER` and `ZRANDMEMBER`
+pub fn random_members(call: &mut Call, args: Args, kind: Kind) -> Outcome {
+    let (txn, mut reply) = call.split();
+    if args.len() == 1 {
+        let picked = Sample::distinct(1).of(read(txn, &args[0], kind)?, reply.limits)?;
+        return reply.bulk_or_null(picked.first().map(|it| it.0));
+    }
+    let (sample, with_scores) = Sample::parse(args.skip(1), "withscores")?;
+    let picked = sample.of(read(txn, &args[0], kind)?, reply.limits)?;
+    reply.members(picked.len(), picked.iter().map(|it| (it.0, score_in(it.1))), with_scores)
+}
 
 #[derive(Clone, Copy)]
 pub struct Sample {

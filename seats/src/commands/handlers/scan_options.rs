@@ -88,7 +88,7 @@ pub(super) fn scan_elements(call: &mut Call, args: Args, kind: Kind) -> Outcome 
     if kind == Kind::SortedSet {
         found.sort_unstable_by_key(|&(member, score)| (score, member));
     }
-    let has_values = !options.no_values;
+    let has_values = !options.no_values && kind != Kind::Set;
     start_page(call.out, next.into(), found.len() * (1 + usize::from(has_values)));
     for (name, value) in found {
         write::bulk(call.out, name);

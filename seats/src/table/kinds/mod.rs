@@ -7,6 +7,7 @@
 //! |---|---|---|
 //! | Hash | The field | Its value |
 //! | Sorted set | The member | Its [score](sorted_set::score_bytes) |
+//! | Set | The member | Empty |
 
 pub mod sorted_set;
 mod stretch;
@@ -54,6 +55,7 @@ impl Kind {
     pub fn accepts(self, (_name, value): Field) -> bool {
         match self.finished() {
             Self::SortedSet => sorted_set::is_score(value),
+            Self::Set => value.is_empty(),
             _ => true,
         }
     }

@@ -5,8 +5,8 @@ use crate::commands::call::{Call, Failure, Outcome, integer, is_option};
 use crate::commands::float;
 use crate::commands::handlers::SYNTAX;
 use crate::commands::handlers::algebra::Operation::{self, Difference, Intersection, Union};
-use crate::commands::handlers::algebra::{Aggregate, Formula};
-use crate::commands::handlers::collections::{self, at_least, copied};
+use crate::commands::handlers::algebra::{Aggregate, Formula, limit};
+use crate::commands::handlers::collections::{self, copied};
 use crate::resp::Args;
 use crate::table::sorted_set::score_bytes;
 use crate::table::{Kind, Txn};
@@ -79,7 +79,8 @@ fn parse<'a>(
     } else if count > words.len() {
         return Err(SYNTAX);
     }
-    let mut formula = Formula::read(txn, operation, words.take(count), &[Kind::SortedSet])?;
+    let mut formula =
+        Formula::read(txn, operation, words.take(count), &[Kind::SortedSet, Kind::Set])?;
     let combines_scores = operation != Difference && output != Output::Count;
     let (mut options, mut with_scores) = (words.skip(count).iter(), false);
     while let Some(word) = options.next() {
@@ -99,10 +100,6 @@ fn parse<'a>(
         }
     }
     Ok((formula, with_scores))
-}
-
-pub fn limit(word: &[u8]) -> Outcome<usize> {
-    at_least(0, word, "ERR LIMIT can't be negative")
 }
 
 fn aggregate(word: &[u8]) -> Option<Aggregate> {

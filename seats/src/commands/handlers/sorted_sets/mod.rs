@@ -5,14 +5,14 @@ pub mod ranges;
 
 use super::SYNTAX;
 use super::collections::{self, LOOKUP_WORK, MultiPop, copied, notify_removal, pop_count, read};
-use super::sampling::Sample;
+use super::sampling::random_members;
 use super::scan_options::scan_elements;
 use crate::Event;
 use crate::commands::call::{Call, Failure, Outcome, is_option};
 use crate::commands::{Refusal, float};
 use crate::resp::{Args, Protocol, write};
 use crate::table::Kind::SortedSet;
-use crate::table::sorted_set::{self, in_order, score_bytes, score_in, scored};
+use crate::table::sorted_set::{self, in_order, score_bytes, scored};
 
 #[derive(Default)]
 struct AddOptions {
@@ -194,14 +194,7 @@ fn pop(call: &mut Call, key: &[u8], (count, is_max): (usize, bool), is_nested: b
 }
 
 pub fn zrandmember(call: &mut Call, args: Args) -> Outcome {
-    let (txn, mut reply) = call.split();
-    if args.len() == 1 {
-        let picked = Sample::distinct(1).of(read(txn, &args[0], SortedSet)?, reply.limits)?;
-        return reply.bulk_or_null(picked.first().map(|it| it.0));
-    }
-    let (sample, with_scores) = Sample::parse(args.skip(1), "withscores")?;
-    let picked = sample.of(read(txn, &args[0], SortedSet)?, reply.limits)?;
-    reply.members(picked.len(), picked.iter().map(|it| (it.0, score_in(it.1))), with_scores)
+    random_members(call, args, SortedSet)
 }
 
 pub fn zscan(call: &mut Call, args: Args) -> Outcome {
