@@ -141,6 +141,15 @@ impl braidstream_node::Table for Table {
         Ok(())
     }
 
+    fn as_runs(&self) -> Option<(Stack, Box<dyn braidstream_node::TableSnapshot>)> {
+        let (stack, unwritten) = Table::as_runs(self)?;
+        Some((stack, Box::new(unwritten)))
+    }
+
+    fn is_valid_entry(entry: braidstream_log::run::Entry) -> bool {
+        crate::table::is_valid_entry(entry)
+    }
+
     fn take_stack(&mut self, stack: Stack) {
         Table::take_stack(self, stack);
     }

@@ -3,7 +3,7 @@
 
 use std::io;
 
-use braidstream_log::run::Stack;
+use braidstream_log::run::{Entry, Stack};
 use braidstream_replication::{PartitionId, Seqno, Snapshot};
 
 use crate::{Moment, Reads, Request, UnixMillis};
@@ -79,8 +79,8 @@ pub trait Table: Sized + Send + 'static {
         Ok(Box::new(self.snapshot(since)?))
     }
 
-    /// While the node loads, gives this empty table the runs of its images, if it made them
-    /// [stay on disk](braidstream_log::run::Footer::stays_on_disk).
+    /// Gives this empty table its runs: while the node loads, those of its images that
+    /// [stay on disk](braidstream_log::run::Footer::stays_on_disk), and later one that a peer has sent.
     fn open_stack(&mut self, _stack: Stack) -> io::Result<()> {
         Err(io::Error::other("this application cannot read runs from disk"))
     }
@@ -88,6 +88,17 @@ pub trait Table: Sized + Send + 'static {
     /// Takes the partition's runs, after an image has been added, some have been merged, or one has
     /// turned out to be damaged. They may be those of a table that this one has replaced.
     fn take_stack(&mut self, _stack: Stack) {}
+
+    /// Its runs, and what an [image](Self::image) would now add to them. A large whole snapshot for
+    /// another copy is made of these, and goes straight to that copy's disk.
+    fn as_runs(&self) -> Option<(Stack, Box<dyn TableSnapshot>)> {
+        None
+    }
+
+    /// Whether it can read this entry of such a snapshot. A peer that sends another loses its stream.
+    fn is_valid_entry(_entry: Entry) -> bool {
+        false
+    }
 
     /// Through this it gets the blocks of its runs, so that its thread need not wait for them. If it
     /// lacks any, the result of `evaluate` or `expire` is dropped, and the call repeated (rule D4).

@@ -13,6 +13,7 @@
 
 mod application;
 mod arrival;
+mod disk_queue;
 mod frozen;
 mod gates;
 mod isolation;
@@ -26,6 +27,7 @@ mod remote;
 mod reply_memory;
 mod request;
 mod restore;
+mod run_snapshot;
 mod settings;
 mod shard;
 mod sizes;

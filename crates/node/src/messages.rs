@@ -8,7 +8,9 @@ use braidstream_cluster::Space;
 use braidstream_log::run::Stack;
 use braidstream_replication::{Fullness, Millis, NodeId, PartitionId, Seqno};
 
+use crate::disk_queue::SpooledQueue;
 use crate::frozen::Frozen;
+use crate::run_snapshot::RunPolicy;
 use crate::time::Round;
 use crate::{Eviction, Reply, Request, RequestBatch, Table};
 
@@ -114,8 +116,7 @@ pub(crate) enum Task<T: Table> {
 
     Freeze {
         since: Seqno,
-        /// `None` for a stream's snapshot. Otherwise it is a checkpoint's [image](crate::Table::image).
-        image_seed: Option<u64>,
+        purpose: Purpose,
         into: Frozen,
     },
     Sync {
@@ -125,13 +126,24 @@ pub(crate) enum Task<T: Table> {
     ReadChunk(Frozen),
     /// Dropping a snapshot can take long.
     Release(Frozen),
+    Spool(Arc<SpooledQueue>),
 
     BeginSuccessor {
         is_partial: bool,
     },
     Absorb(Generation),
+    /// In place of chunks, which went to a file.
+    AbsorbStack(Stack),
     Install(Seqno),
     DropSuccessor,
+}
+
+/// Whom a table is frozen for.
+pub(crate) enum Purpose {
+    Observer,
+    Copy(Box<RunPolicy>),
+    /// With the seed for its [image](crate::Table::image).
+    Checkpoint(u64),
 }
 
 /// What a task with this many bytes adds to a backlog.

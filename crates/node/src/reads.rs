@@ -16,9 +16,10 @@ use elsa::FrozenMap;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 
-use crate::Settings;
+use crate::disk_queue::SpooledQueue;
 use crate::frozen::Frozen;
 use crate::panics::contain;
+use crate::{Settings, Spools};
 
 /// A job that lacks many blocks spreads them over several threads.
 const BLOCKS_PER_READ: usize = 4;
@@ -200,6 +201,7 @@ pub(crate) enum What {
     Chunk(Frozen),
     /// It would wait for a chunk that is being read.
     Release(Frozen),
+    Spool(Arc<SpooledQueue>, Box<Spools>),
 }
 
 /// For [`ShardInput::ReadDone`](crate::ShardInput::ReadDone).
@@ -224,6 +226,10 @@ impl Read {
                 _ => frozen.release(),
             },
             What::Release(frozen) => frozen.release(),
+            What::Spool(queue, spools) => {
+                queue.work(&spools);
+                has_chunk = true;
+            }
         }
         ReadDone { partition: self.partition, has_chunk }
     }

@@ -3,15 +3,21 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use braidstream_log::run::{Entry, is_transfer};
+use braidstream_log::{Incoming, Inlet};
 use braidstream_replication::wire::Record;
 use braidstream_replication::{
-    Changes, Identity, Malformed, Millis, PartitionId, Seqno, Snapshot, State,
+    Changes, DiskQueue, Identity, Malformed, Millis, PartitionId, Seqno, Snapshot, State,
 };
 use parking_lot::Mutex;
 
+use crate::disk_queue::RemoteQueue;
 use crate::frozen::Frozen;
-use crate::messages::{Gate, Generation, Order, Pressure, StaleReads, Task, Tasks, weight};
+use crate::messages::{
+    Gate, Generation, Order, Pressure, Purpose, StaleReads, Task, Tasks, weight,
+};
 use crate::panics::contain;
+use crate::run_snapshot::RunPolicy;
 use crate::sizes::Sizes;
 use crate::{Settings, Table, shard_of};
 
@@ -27,6 +33,11 @@ pub(crate) struct ShardOutbox<T: Table> {
     pub sizes: Sizes,
     /// No snapshot may begin to arrive.
     pub holds_snapshots: bool,
+    /// `None` while the node is loading.
+    pub inlet: Option<Inlet>,
+    /// What the store last said, and what records in spools may take of that.
+    pub disk_room: u64,
+    pub spooled_bytes: u64,
     pressure: Pressure,
     /// A durable table's work waits here for the journal. A table that a crash left ahead of the
     /// journal could not be told from a wrong one.
@@ -90,6 +101,9 @@ impl<T: Table> ShardOutbox<T> {
             tables,
             sizes,
             holds_snapshots: false,
+            inlet: None,
+            disk_room: 0,
+            spooled_bytes: 0,
             pressure,
             unsynced,
             image_seed,
@@ -243,17 +257,32 @@ pub struct RemoteTable<T: Table> {
     partition: PartitionId,
     /// `Some` if this stands for the table's successor.
     generation: Option<Generation>,
+    absorbed: Absorbed,
+}
+
+/// What a successor has been given.
+#[derive(Default)]
+enum Absorbed {
+    #[default]
+    Nothing,
+    Items,
+    Run(Box<Incoming>),
 }
 
 impl<T: Table> Default for RemoteTable<T> {
     fn default() -> Self {
-        Self { outbox: None, partition: 0, generation: None }
+        Self { outbox: None, partition: 0, generation: None, absorbed: Absorbed::Nothing }
     }
 }
 
 impl<T: Table> RemoteTable<T> {
     pub(crate) fn new(outbox: &SharedOutbox<T>, partition: PartitionId) -> Self {
-        Self { outbox: Some(Arc::clone(outbox)), partition, generation: None }
+        Self {
+            outbox: Some(Arc::clone(outbox)),
+            partition,
+            generation: None,
+            absorbed: Absorbed::Nothing,
+        }
     }
 
     #[inline]
@@ -275,6 +304,7 @@ impl<T: Table> RemoteTable<T> {
             outbox: self.outbox.clone(),
             partition: self.partition,
             generation: Some(table.generation),
+            absorbed: Absorbed::Nothing,
         }
     }
 
@@ -287,6 +317,22 @@ impl<T: Table> RemoteTable<T> {
             table.has_successor = false;
             table.installs += u32::from(matches!(task, Task::Install(_)));
             outbox.queue_task(self.partition, task);
+        }
+    }
+
+    fn freeze_for_stream(&self, since: Seqno, purpose: Purpose) -> RemoteSnapshot<T> {
+        let frozen = self.freeze(true, |into| Task::Freeze { since, purpose, into });
+        let reader = ChunkReader { outbox: self.outbox().clone(), partition: self.partition };
+        RemoteSnapshot { frozen, reader: Some(reader), has_failed: false }
+    }
+
+    /// Of the chunks of a run, which the store has yet to check and write.
+    #[inline]
+    fn incoming_bytes(&self) -> u64 {
+        if let Absorbed::Run(incoming) = &self.absorbed {
+            incoming.queued_bytes() as u64
+        } else {
+            0
         }
     }
 
@@ -324,16 +370,24 @@ impl<T: Table> State for RemoteTable<T> {
     }
 
     fn snapshot(&self, since: Seqno) -> RemoteSnapshot<T> {
-        let frozen = self.freeze(true, |into| Task::Freeze { since, image_seed: None, into });
-        let reader = ChunkReader { outbox: self.outbox().clone(), partition: self.partition };
-        RemoteSnapshot { frozen, reader: Some(reader), has_failed: false }
+        self.freeze_for_stream(since, Purpose::Observer)
+    }
+
+    fn snapshot_for_copy(&self, since: Seqno) -> RemoteSnapshot<T> {
+        let policy = RunPolicy::new(&self.outbox().lock().settings);
+        self.freeze_for_stream(since, Purpose::Copy(Box::new(policy)))
+    }
+
+    fn disk_queue(&self) -> Option<Box<dyn DiskQueue>> {
+        let retained_bytes = self.outbox().lock().settings.replication.retained_bytes;
+        Some(Box::new(RemoteQueue::new(self.outbox(), self.partition, retained_bytes)))
     }
 
     fn image(&self, since: Seqno, seqno: Seqno) -> RemoteSnapshot<T> {
-        let image_seed = Some(self.outbox().lock().image_seed);
+        let purpose = Purpose::Checkpoint(self.outbox().lock().image_seed);
         let frozen = self.freeze(false, |into| match T::IS_DURABLE {
             true => Task::Sync { seqno, then: into },
-            false => Task::Freeze { since, image_seed, into },
+            false => Task::Freeze { since, purpose, into },
         });
         RemoteSnapshot { frozen, reader: None, has_failed: false }
     }
@@ -348,13 +402,40 @@ impl<T: Table> State for RemoteTable<T> {
 
     fn absorb(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
         let generation = self.generation.expect("snapshots arrive in successors");
-        let mut outbox = self.outbox().lock();
-        outbox.tables[usize::from(self.partition)].unconfirmed_chunks += 1;
-        outbox.queue(self.partition, Order::Work(Task::Absorb(generation)), chunk);
+        let outbox = Arc::clone(self.outbox());
+        let mut outbox = outbox.lock();
+        match (&self.absorbed, Self::keeps_chunk(chunk)) {
+            (Absorbed::Nothing | Absorbed::Items, false) => {
+                self.absorbed = Absorbed::Items;
+                outbox.tables[usize::from(self.partition)].unconfirmed_chunks += 1;
+                outbox.queue(self.partition, Order::Work(Task::Absorb(generation)), chunk);
+            }
+            (Absorbed::Nothing, true) => {
+                let is_valid = |entry: Entry| contain(|| T::is_valid_entry(entry)).unwrap_or(false);
+                let inlet = outbox.inlet.as_ref().expect("the node has loaded");
+                let incoming = inlet.begin(self.partition, outbox.image_seed, is_valid);
+                incoming.push(chunk);
+                self.absorbed = Absorbed::Run(Box::new(incoming));
+            }
+            (Absorbed::Run(incoming), true) => incoming.push(chunk),
+            _ => return Err(Malformed),
+        }
         Ok(())
     }
 
+    fn keeps_chunk(chunk: &[u8]) -> bool {
+        is_transfer(chunk) && T::READS_RUNS
+    }
+
+    fn receipt(&self, seqno: Seqno) -> Result<Option<Vec<u8>>, Malformed> {
+        let Absorbed::Run(incoming) = &self.absorbed else { return Ok(None) };
+        incoming.receipt(seqno).map(Some).ok_or(Malformed)
+    }
+
     fn replace(&mut self, mut new: Self, seqno: Seqno) -> Self {
+        if let Absorbed::Run(incoming) = std::mem::take(&mut new.absorbed) {
+            self.outbox().lock().queue_task(self.partition, Task::AbsorbStack(incoming.install()));
+        }
         new.end_successor(Task::Install(seqno));
         new
     }
@@ -368,7 +449,8 @@ impl<T: Table> State for RemoteTable<T> {
             && outbox.sizes.awaits_snapshot(self.partition);
         table.installs == 0
             && !is_held
-            && table.weight_queued - table.weight_done < outbox.settings.table_backlog_bytes
+            && table.weight_queued - table.weight_done + self.incoming_bytes()
+                < outbox.settings.table_backlog_bytes
     }
 
     fn memory_bytes(&self) -> u64 {
@@ -380,7 +462,7 @@ impl<T: Table> State for RemoteTable<T> {
     }
 
     fn has_absorbed(&self) -> bool {
-        self.backlog().unconfirmed_chunks == 0
+        self.backlog().unconfirmed_chunks == 0 && self.incoming_bytes() == 0
     }
 }
 

@@ -36,6 +36,8 @@ pub struct Settings {
     pub memory_limit_bytes: u64,
     /// The same for their data, in memory or not.
     pub data_limit_bytes: u64,
+    /// A whole snapshot of a table whose runs take this much is sent as a file.
+    pub run_snapshot_bytes: u64,
     /// The changes that one table may have uncommitted, or may be behind by. Past that its
     /// requests, or its stream, wait.
     pub table_backlog_bytes: u64,
@@ -70,6 +72,7 @@ impl Default for Settings {
             tombstone_age: 30_000,
             memory_limit_bytes: u64::MAX,
             data_limit_bytes: u64::MAX,
+            run_snapshot_bytes: 512 << 10,
             table_backlog_bytes: 4 << 20,
             backlog_bytes: 128 << 20,
             write_budget_bytes: 32 << 20,

@@ -5,7 +5,6 @@ use std::ops::Range;
 use braidstream_log::run::{Block, Entries, Entry, Footer, RunWriter};
 use braidstream_replication::{Malformed, Seqno, Snapshot};
 
-use crate::table::Row;
 use crate::table::hasher::KeyHasher;
 use crate::table::item::{Item, RawRecord};
 use crate::table::items::Items;
@@ -13,6 +12,7 @@ use crate::table::large::Rows;
 use crate::table::outcome::Outcome;
 use crate::table::snapshot::FrozenPages;
 use crate::table::writer::Writer;
+use crate::table::{Effect, Row};
 
 /// How far ahead of the item being read its successors are prefetched.
 const PREFETCH_ITEMS: usize = 8;
@@ -182,6 +182,16 @@ fn digit(bytes: &[u8]) -> u64 {
         .unwrap_or_else(|| std::array::from_fn(|index| bytes.get(index).copied().unwrap_or(0)));
     digit[DIGIT_BYTES] = bytes.len().min(DIGIT_BYTES + 1) as u8;
     u64::from_be_bytes(digit)
+}
+
+/// Whether a table could have written this entry of a run.
+pub fn is_valid_entry(entry: Entry) -> bool {
+    let is_bare =
+        |effect| !matches!(effect, Effect::EditRows { edits, .. } if edits.rows().next().is_some());
+    match Row::of(entry) {
+        Some(row) => row.checked().is_ok() && entry.kind <= 1 && entry.deadline.is_none(),
+        None => RawRecord::from(entry).effect().is_ok_and(is_bare),
+    }
 }
 
 /// Takes the next block of a run that was written before tables read theirs in place.

@@ -59,7 +59,7 @@ pub(crate) use fields::put_field;
 pub use fields::{FieldEdits, Fields, packed_size};
 pub use hash::Hash;
 pub use hasher::set_hash_seed;
-pub use image::TableImage;
+pub use image::{TableImage, is_valid_entry};
 use item::Record;
 pub use item::{Entry, Value};
 pub use items::ITEM_OVERHEAD_BYTES;

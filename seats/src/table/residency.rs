@@ -20,7 +20,8 @@ use crate::table::outcome::builds_on_old_value;
 use crate::table::slot::{NEVER, Slot};
 use crate::table::state::for_each_effect;
 use crate::table::{
-    ChunkItem, Effect, ITEM_OVERHEAD_BYTES, Table, Value, decode_change_with_priors, decode_chunk,
+    ChunkItem, Effect, ITEM_OVERHEAD_BYTES, Table, TableImage, Value, decode_change_with_priors,
+    decode_chunk,
 };
 
 /// How many pages one step of an eviction goes through.
@@ -159,6 +160,12 @@ impl Table {
             disk.reads.fail();
         }
         self.hand.pages_seen = 0;
+    }
+
+    /// Its runs, if it has any, and what they lack.
+    pub fn as_runs(&self) -> Option<(Stack, TableImage)> {
+        let stack = self.items.residency.disk.as_ref()?.stack().clone();
+        Some((stack, TableImage::new(&self.items, 0)))
     }
 
     /// Whether some of its keys may be only on disk.

@@ -6,8 +6,8 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 
 use anyhow::Result;
 use braidstream_log::{
-    Checkpointer, Disk, Error, FakeDisk, File, FileName, LoadProgress, Log, Monitor, Restore,
-    load_with,
+    Checkpointer, Disk, Error, FakeDisk, File, FileName, Intake, LoadProgress, Log, Monitor,
+    Restore, load_with,
 };
 use braidstream_node::{Input, Restored};
 use braidstream_replication::journal::Replay;
@@ -22,12 +22,14 @@ use crate::world::{Event, World};
 pub struct Storage {
     log: Log,
     checkpointer: Checkpointer,
+    intake: Intake,
     monitor: Monitor,
     taps: Receiver<Tap>,
     /// What the log and checkpoints had written when the disk's queue was last told.
     queued_bytes: u64,
     is_log_busy: bool,
     is_checkpointer_busy: bool,
+    is_intake_busy: bool,
 }
 
 impl Storage {
@@ -91,6 +93,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         }
         trace!(self, "node {} loaded {outlines:?} with damage {:?}", id.node, loaded.damage);
         let node = &mut self.machines[id.node as usize];
+        self.coverage.count_if(outlines.iter().any(|it| it.has_receipt), Reached::ReceiptsReplayed);
         let is_damaged = !loaded.damage.is_empty();
         self.coverage.count_if(is_damaged, Reached::DamagedLoads);
         node.disk_watch.check_load(outlines, is_damaged, &mut self.coverage)?;
@@ -98,6 +101,8 @@ impl<const DURABLE: bool> World<DURABLE> {
         let process = node.process.as_mut().expect("its events end with it");
         process.storage = Some(Storage {
             log: loaded.log,
+            intake: loaded.checkpointer.intake(),
+            is_intake_busy: false,
             checkpointer: loaded.checkpointer,
             monitor: loaded.store.monitor(),
             taps,
@@ -113,6 +118,9 @@ impl<const DURABLE: bool> World<DURABLE> {
     /// Gives the log thread what a turn has appended.
     pub fn wake_storage(&mut self, process: &mut Process<DURABLE>) {
         let Some(storage) = &mut process.storage else { return };
+        if storage.intake.is_busy() && !std::mem::replace(&mut storage.is_intake_busy, true) {
+            self.schedule(0, Event::Process(process.id, ProcessEvent::StepIntake));
+        }
         let stats = storage.monitor.stats();
         if stats.queued_bytes > 0 && !std::mem::replace(&mut storage.is_log_busy, true) {
             let delay = self.dice.up_to(1);
@@ -187,9 +195,30 @@ impl<const DURABLE: bool> World<DURABLE> {
         Ok(())
     }
 
+    pub fn step_intake(&mut self, id: ProcessId) -> Result<()> {
+        match self.storage(id).intake.step() {
+            Ok(true) => self.wake(id.node, self.now),
+            Ok(false) => {}
+            Err(error) => return self.stop_for(id, &error),
+        }
+        let storage = self.storage(id);
+        storage.is_intake_busy = storage.intake.is_busy();
+        if storage.is_intake_busy {
+            let delay = 1 + self.dice.up_to(self.shape.sync_delay);
+            self.schedule(delay, Event::Process(id, ProcessEvent::StepIntake));
+        }
+        Ok(())
+    }
+
     pub fn count_checkpoints(&mut self, process: &Process<DURABLE>) {
+        let replayed = process
+            .running
+            .as_ref()
+            .map_or(0, |it| it.node.replicator().counters().batches_replayed);
+        self.coverage.add(Reached::BatchesReplayedFromDisk, replayed);
         if let Some(storage) = &process.storage {
             let stats = storage.monitor.stats();
+            self.coverage.add(Reached::Merges, stats.merges_done);
             self.coverage.add(Reached::Checkpoints, stats.checkpoints_done);
             self.coverage.add(Reached::ImagesBeneathSnapshots, stats.images_beneath);
         }

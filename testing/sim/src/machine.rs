@@ -141,6 +141,7 @@ pub enum ProcessEvent {
     WriteLog,
     SyncLog,
     StepCheckpointer,
+    StepIntake,
     Exit(Death),
 }
 
@@ -279,6 +280,7 @@ impl<const DURABLE: bool> World<DURABLE> {
             }
             ProcessEvent::SyncLog => return self.sync_log(id),
             ProcessEvent::StepCheckpointer => return self.step_checkpointer(id),
+            ProcessEvent::StepIntake => return self.step_intake(id),
             ProcessEvent::Exit(death) => {
                 let downtime = self.draw_downtime();
                 self.kill(id.node, death, downtime);

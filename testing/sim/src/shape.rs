@@ -349,6 +349,7 @@ fn draw_node_settings(
         hold_limit: usual.hold_limit / haste,
         answer_limit: usual.answer_limit / haste,
         tombstone_age: dice.pick(&[50, 500, 30_000]),
+        run_snapshot_bytes: if is_mild { usual.run_snapshot_bytes } else { 0 },
         ..usual
     }
 }

@@ -171,6 +171,14 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
         self.seats.open_stack(stack)
     }
 
+    fn as_runs(&self) -> Option<(Stack, Box<dyn braidstream_node::TableSnapshot>)> {
+        Table::as_runs(&self.seats)
+    }
+
+    fn is_valid_entry(entry: braidstream_log::run::Entry) -> bool {
+        SeatTable::is_valid_entry(entry)
+    }
+
     fn take_stack(&mut self, stack: Stack) {
         self.seats.take_stack(stack);
     }

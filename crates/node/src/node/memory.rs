@@ -25,7 +25,17 @@ impl<T: Table> Node<T> {
     /// Gives the tables their new runs, and tells the store how much memory there is.
     fn exchange_with_store(&mut self) {
         let usage = self.usage();
-        let Some(store) = self.store.as_mut().filter(|_| T::READS_RUNS) else { return };
+        let Some(store) = &mut self.store else { return };
+        self.outbox.lock().disk_room = store.disk_room();
+        if !T::READS_RUNS {
+            return;
+        }
+        while let Some((partition, is_good)) = store.poll_incoming() {
+            match is_good {
+                true => self.replicator.handle_state_ready(partition),
+                false => self.replicator.handle_chunk_refused(partition),
+            }
+        }
         while let Some((partition, stack)) = store.poll_stack() {
             self.outbox.lock().queue_task(partition, Task::TakeStack(stack));
         }

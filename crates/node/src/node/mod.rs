@@ -272,6 +272,7 @@ impl<T: Table> Node<T> {
             self.outbox.lock().queue(partition, Order::Load { table, has_failed }, &[]);
             copy.map_state(|()| RemoteTable::new(&self.outbox, partition))
         });
+        self.outbox.lock().inlet = Some(store.inlet());
         self.replicator.handle_loaded(copies.collect());
         (self.store, self.vitals_due) = (Some(store), self.now);
     }

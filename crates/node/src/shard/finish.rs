@@ -242,7 +242,6 @@ impl<T: Table> Shard<T> {
         self.usage.keys = self.usage.keys + keys - slot.keys;
         self.usage.data_bytes = self.usage.data_bytes + data_bytes - slot.data_bytes;
         (slot.memory_bytes, slot.data_bytes, slot.keys) = (memory_bytes, data_bytes, keys);
-        slot.is_too_large = T::READS_RUNS && data_bytes >= self.settings.memory_limit_bytes;
         if let Some(condition) = tables.unreported.take() {
             self.report_condition(index, condition);
         }

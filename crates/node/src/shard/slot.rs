@@ -63,8 +63,6 @@ pub(super) struct Slot<T: Table> {
     pub load: Load,
     /// Its part of the shard's usage.
     pub memory_bytes: u64,
-    /// It must not grow, since a node that is sent a whole snapshot absorbs that in memory.
-    pub is_too_large: bool,
     pub data_bytes: u64,
     /// What the node was last told of that. `None` once it has had to guess.
     pub reported_bytes: Option<u64>,
@@ -114,7 +112,6 @@ impl<T: Table> Slot<T> {
             weight_reported: 0,
             load: Load::default(),
             memory_bytes: 0,
-            is_too_large: false,
             data_bytes: 0,
             reported_bytes: None,
             tombstone_bytes: 0,
@@ -146,7 +143,7 @@ impl<T: Table> Slot<T> {
 
     #[inline]
     pub fn conditions(&self, pressure: Pressure, now: Millis) -> Conditions {
-        let is_memory_full = self.fullness(pressure) == Fullness::Full || self.is_too_large;
+        let is_memory_full = self.fullness(pressure) == Fullness::Full;
         let Pressure { is_congested, bytes_at_disks, .. } = pressure;
         Conditions { is_memory_full, is_congested, bytes_at_disks, now }
     }

@@ -7,7 +7,7 @@ use braidstream_replication::{Changes, Seqno};
 
 use crate::arrival::Arrival;
 use crate::frozen::FrozenList;
-use crate::messages::{Generation, TableCondition, Task, Tenure, weight};
+use crate::messages::{Generation, Purpose, TableCondition, Task, Tenure, weight};
 use crate::panics::{Panicked, contain};
 use crate::reads::{Lack, What};
 use crate::{Reads, Spools, Table};
@@ -54,14 +54,19 @@ enum Access {
 impl<T: Table> Task<T> {
     fn access(&self) -> Access {
         match self {
-            Self::ReadChunk(_) | Self::Release(_) | Self::DropSuccessor => Access::None,
+            Self::ReadChunk(_) | Self::Spool(_) | Self::Release(_) | Self::DropSuccessor => {
+                Access::None
+            }
             Self::Mark { .. } | Self::Visit(_) | Self::Freeze { .. } => Access::Reads,
             Self::Apply(_)
             | Self::DiscardStaged
             | Self::Forget { .. }
             | Self::TakeStack(_)
             | Self::Sync { .. } => Access::Changes,
-            Self::BeginSuccessor { .. } | Self::Absorb(_) | Self::Install(_) => Access::Replaces,
+            Self::BeginSuccessor { .. }
+            | Self::Absorb(_)
+            | Self::AbsorbStack(_)
+            | Self::Install(_) => Access::Replaces,
         }
     }
 }
@@ -208,10 +213,11 @@ impl<T: Table> Tables<T> {
             }
             Task::Visit(visit) => visit(table),
 
-            Task::Freeze { since, image_seed, into } => {
-                into.fill(Some(match image_seed {
-                    Some(seed) => table.image(since, seed)?,
-                    None => Box::new(table.snapshot(since)?),
+            Task::Freeze { since, purpose, into } => {
+                into.fill(Some(match purpose {
+                    Purpose::Observer => Box::new(table.snapshot(since)?),
+                    Purpose::Copy(policy) => policy.snapshot(table, since)?,
+                    Purpose::Checkpoint(seed) => table.image(since, seed)?,
                 }));
                 self.frozen.add(&into);
             }
@@ -230,6 +236,9 @@ impl<T: Table> Tables<T> {
             Task::ReadChunk(frozen) if frozen.read_chunk()? => *effect = Effect::ChunkRead,
             Task::ReadChunk(_) => {}
             Task::Release(frozen) => frozen.release(),
+            Task::Spool(queue) => {
+                *effect = Effect::HandedOff(What::Spool(queue, Box::new(spools.clone())))
+            }
 
             Task::BeginSuccessor { is_partial } => {
                 self.successor = None;
@@ -242,6 +251,11 @@ impl<T: Table> Tables<T> {
             }
             Task::Absorb(generation) => {
                 *effect = Effect::Absorbed { generation, is_good: self.absorb(bytes)? };
+            }
+            Task::AbsorbStack(stack) => {
+                if let Some((successor, _)) = &mut self.successor {
+                    successor.open_stack(stack)?;
+                }
             }
             Task::Install(seqno) => {
                 // Only a panic can have dropped it since it absorbed its last chunk.

@@ -284,6 +284,7 @@ impl<S: State> Replicator<S> {
                     return link.catching_up.rotate_left(1);
                 };
                 self.counters.catch_up_bytes_sent += bytes;
+                self.counters.batches_replayed += u64::from(bytes > 0);
                 end_catch_up_step(stream, link, queued, (out, start), &self.settings);
                 continue;
             }

@@ -161,6 +161,7 @@ impl StreamWatch {
                 self.next_snapshot.ordinal += 1;
             }
             Data::SnapshotChunk(chunk) => {
+                coverage.count_if(braidstream_log::run::is_transfer(chunk), Reached::ChunksOfRuns);
                 let at = self.continue_snapshot(Some(chunk), snapshots, coverage)?;
                 self.arrived = Some(Resume { chunks: at.chunks + 1, ..at });
             }

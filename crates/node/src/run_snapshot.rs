@@ -1,0 +1,88 @@
+//! A whole snapshot as one sorted run, which the other copy writes straight to a file.
+
+use std::io;
+
+use braidstream_log::run::{Footer, Outgoing, Run, Stack};
+use braidstream_replication::Seqno;
+
+use crate::{Settings, Table, TableSnapshot};
+
+/// A partial snapshot is absorbed in memory, so it may take at most this fraction of the limit.
+const LIMIT_PER_PARTIAL: u64 = 2;
+
+/// When a snapshot for another copy is sent as a run.
+#[derive(Clone, Copy)]
+pub(crate) struct RunPolicy {
+    min_stack_bytes: u64,
+    max_partial_bytes: u64,
+    chunk_bytes: usize,
+}
+
+struct RunSnapshot {
+    stack: Stack,
+    unwritten: Box<dyn TableSnapshot>,
+    /// It is made by the thread that reads the first chunk.
+    outgoing: Option<Outgoing>,
+    chunk_bytes: usize,
+}
+
+impl RunPolicy {
+    pub fn new(settings: &Settings) -> Self {
+        Self {
+            min_stack_bytes: settings.run_snapshot_bytes,
+            max_partial_bytes: settings.memory_limit_bytes / LIMIT_PER_PARTIAL,
+            chunk_bytes: settings.replication.batch_bytes / 8 * 7,
+        }
+    }
+
+    pub fn snapshot(self, table: &impl Table, since: Seqno) -> io::Result<Box<dyn TableSnapshot>> {
+        let items = table.snapshot(since)?;
+        let is_better = |(stack, _): &(Stack, _)| {
+            stack.runs().iter().map(|run| run.stored_bytes()).sum::<u64>() >= self.min_stack_bytes
+                && (items.since() == 0 || bytes_since(stack, since) > self.max_partial_bytes)
+        };
+        Ok(match table.as_runs().filter(is_better) {
+            Some((stack, unwritten)) => Box::new(RunSnapshot {
+                stack,
+                unwritten,
+                outgoing: None,
+                chunk_bytes: self.chunk_bytes,
+            }),
+            None => Box::new(items),
+        })
+    }
+}
+
+/// About how much of the runs is newer than `since`, if each is spread evenly over its seqnos.
+fn bytes_since(stack: &Stack, since: Seqno) -> u64 {
+    let newer = stack.runs().iter().map(|run| {
+        let Footer { since: first, seqno: last, .. } = run.footer();
+        let share = last.saturating_sub(since.max(first)) as f64 / (last - first).max(1) as f64;
+        (run.loaded_bytes() as f64 * share) as u64
+    });
+    newer.sum::<u64>().min(stack.whole_bytes())
+}
+
+impl TableSnapshot for RunSnapshot {
+    fn since(&self) -> Seqno {
+        0
+    }
+
+    fn reads_disk(&self) -> bool {
+        true
+    }
+
+    fn read_chunk(&mut self, out: &mut Vec<u8>) -> io::Result<bool> {
+        let outgoing = match &mut self.outgoing {
+            Some(outgoing) => outgoing,
+            none => {
+                let mut blocks = Vec::new();
+                while self.unwritten.read_chunk(blocks.push_mut(Vec::new()))? {}
+                let top = Run::in_memory(blocks).map_err(io::Error::other)?;
+                let whole_bytes = self.unwritten.whole_bytes().unwrap_or(self.stack.whole_bytes());
+                none.insert(Outgoing::new(&[&[top], self.stack.runs()].concat(), whole_bytes))
+            }
+        };
+        outgoing.next_chunk(out, self.chunk_bytes).map_err(io::Error::other)
+    }
+}
