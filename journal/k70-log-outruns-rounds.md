@@ -2,7 +2,7 @@
 
 Rank 3. Partly fixed.
 
-While checkpoints hang or fall far behind, the data folder stops growing, but it [can pass its documented bound](new-full-log-passes-the-bound.md) first: 3,283 MiB against 2,812 under heavy overwrites.
+While checkpoints hang or fall far behind, the data folder stops growing, but it [could pass its documented bound](new-full-log-passes-the-bound.md) first: 3,283 MiB against 2,812 under heavy overwrites.
 
 At first nothing slowed the writes when checkpoints fell behind. With 16,384 partitions and 180 MB/s of overwrites on one node, the folder passed its documented bound.
 
