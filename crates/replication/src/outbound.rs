@@ -90,7 +90,7 @@ impl<T: Snapshot> Outbound<T> {
     /// Whether the records that it needs next have left a tail that starts after `base`, or it
     /// needs a snapshot for a rebuild.
     pub fn has_lost_its_place(&self, base: Seqno) -> bool {
-        self.sent < base || self.rebuild == Some(Rebuild::Due)
+        (self.sent < base && !self.is_replaying()) || self.rebuild == Some(Rebuild::Due)
     }
 
     pub fn want_whole_snapshot(&mut self) {
@@ -145,13 +145,14 @@ impl<T: Snapshot> Outbound<T> {
     }
 
     /// Whether it is being sent records from the disk, and so needs no snapshot.
+    #[inline]
     pub fn is_replaying(&self) -> bool {
         self.sending.is_none() && self.overflow().is_some()
     }
 
     /// The log's committed records are about to leave memory. If this is a copy that has had its
     /// snapshot, those that it needs go to the disk.
-    pub fn overflow_from<S: State>(&mut self, log: &Log<S>, settings: &Settings, now: Millis) {
+    pub fn overflow_from<S: State>(&mut self, log: &Log<S>, settings: &Settings) {
         let is_catching_up = self.has_had_snapshot && self.peer < FIRST_OBSERVER_ID;
         if !is_catching_up || self.needs_after(log.tail.base()).is_none() {
             return;
@@ -160,41 +161,21 @@ impl<T: Snapshot> Outbound<T> {
             let needed_bytes = log.retained_bytes_after(self.position());
             let is_worth_a_file = needed_bytes > settings.retained_bytes / RETAINED_PER_OVERFLOW;
             let queue = is_worth_a_file.then(|| log.state.disk_queue()).flatten();
-            self.overflow = queue.map(|queue| Box::new(Overflow::new(queue, self.position(), now)));
+            self.overflow = queue.map(|queue| Box::new(Overflow::new(queue, self.position())));
         }
         self.overflow.iter_mut().for_each(|overflow| overflow.extend(log, settings.batch_bytes));
     }
 
-    /// Gives up records on disk that cannot be read, or that the consumer does not take.
-    pub fn review_overflow(&mut self, settings: &Settings, now: Millis) {
-        if let (Some(overflow), Some(_)) = (&mut self.overflow, &self.sending) {
-            overflow.advanced_at = now;
-        }
-        let is_stuck =
-            |it: &Overflow| it.has_failed() || now - it.advanced_at > settings.stall_limit;
-        if self.overflow().is_none_or(|overflow| !overflow.is_empty() && is_stuck(overflow)) {
-            self.overflow = None;
-        }
-    }
-
-    /// Appends the next batch from the disk, or ends the replay if none is left. Returns its cost in
-    /// credit, or `None` if it has yet to be read.
-    pub fn put_replayed(
-        &mut self,
-        out: &mut Vec<u8>,
-        partition: PartitionId,
-        log_end: Seqno,
-        now: Millis,
-    ) -> Option<u64> {
-        self.overflow.take_if(|overflow| overflow.is_empty());
-        let Some(overflow) = &mut self.overflow else { return Some(0) };
-        let (records, commit) = overflow.pop(now)?;
-        let after = std::mem::replace(&mut self.sent, overflow.after);
-        let bytes =
-            put_data(out, partition, self.id, &Data::Changes { after, commit, records: &records });
-        (self.told_commit, self.step_target) = (self.told_commit.max(commit), log_end);
-        self.window.sent += bytes;
-        Some(bytes)
+    /// Gives up records on disk that cannot be read, or that the consumer does not take. Returns
+    /// whether it has, so that the stream needs a turn.
+    pub fn review_overflow(&mut self, settings: &Settings, now: Millis) -> bool {
+        let (is_of_use, is_replaying) = (self.overflow().is_some(), self.is_replaying());
+        let given_up = self.overflow.take_if(|it| {
+            let is_stalled =
+                is_replaying && now - *it.idle_since.get_or_insert(now) > settings.stall_limit;
+            !is_of_use || is_stalled || it.has_failed()
+        });
+        given_up.is_some()
     }
 
     /// Starts, judges or ends the slowing of its partition. An observer slows nobody.
@@ -242,7 +223,19 @@ impl<T: Snapshot> Outbound<T> {
             && self.rebuild != Some(Rebuild::AwaitsCommit)
     }
 
-    /// Appends the next batch of records, with the commit point. Returns its cost in credit.
+    /// The size of the next batch of records. `None` if it has yet to be read from the disk.
+    pub fn next_batch_bytes<S: State>(
+        &mut self,
+        log: &Log<S>,
+        batch_bytes: usize,
+    ) -> Option<usize> {
+        match (self.is_replaying(), &mut self.overflow) {
+            (true, Some(overflow)) => overflow.next_bytes(),
+            _ => Some(log.tail.range(self.sent, log.tail.batch_end(self.sent, batch_bytes)).len()),
+        }
+    }
+
+    /// Appends that batch, with the commit point. Returns its cost in credit.
     pub fn put_changes<S: State>(
         &mut self,
         out: &mut Vec<u8>,
@@ -250,9 +243,20 @@ impl<T: Snapshot> Outbound<T> {
         log: &Log<S>,
         batch_bytes: usize,
     ) -> u64 {
-        let (after, end) = (self.sent, log.tail.batch_end(self.sent, batch_bytes));
-        let commit = Self::commit_notice(log, end);
-        let changes = Data::Changes { after, commit, records: log.tail.range(after, end) };
+        let after = self.sent;
+        let replayed;
+        let (end, commit, records) = match (self.is_replaying(), &mut self.overflow) {
+            (true, Some(overflow)) => {
+                (replayed, self.step_target) = (overflow.pop(), log.last());
+                (overflow.after, replayed.1, &replayed.0[..])
+            }
+            _ => {
+                let end = log.tail.batch_end(after, batch_bytes);
+                (end, Self::commit_notice(log, end), log.tail.range(after, end))
+            }
+        };
+        self.overflow.take_if(|overflow| overflow.is_empty());
+        let changes = Data::Changes { after, commit, records };
         let bytes = put_data(out, partition, self.id, &changes);
         self.sent = end;
         self.told_commit = self.told_commit.max(commit);

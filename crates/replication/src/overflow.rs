@@ -13,7 +13,8 @@ pub trait DiskQueue: Send {
     /// It may fail, now or later, as when there is no room.
     fn push(&mut self, bytes: &[u8]);
 
-    /// `None` until the oldest has been read. The host then starts a turn.
+    /// `None` until the oldest has been read. The host then calls
+    /// [`Replicator::handle_queue_ready`](crate::Replicator::handle_queue_ready).
     fn pop(&mut self) -> Option<Vec<u8>>;
 
     /// Whether some will never come out.
@@ -26,21 +27,25 @@ pub(crate) struct Overflow {
     pub after: Seqno,
     /// Each batch's last seqno, and the commit point to announce with it.
     batches: VecDeque<(Seqno, Seqno)>,
+    /// The first of them, once it has left the queue.
+    next: Option<Vec<u8>>,
     bytes: usize,
     /// The least that it has held since its first batch was taken.
     least_bytes: Option<usize>,
-    pub advanced_at: Millis,
+    /// The first sweep since a batch was last taken, or since the snapshot ended.
+    pub idle_since: Option<Millis>,
 }
 
 impl Overflow {
-    pub fn new(queue: Box<dyn DiskQueue>, after: Seqno, now: Millis) -> Self {
+    pub fn new(queue: Box<dyn DiskQueue>, after: Seqno) -> Self {
         Self {
             queue,
             after,
             batches: VecDeque::new(),
+            next: None,
             bytes: 0,
             least_bytes: None,
-            advanced_at: now,
+            idle_since: None,
         }
     }
 
@@ -72,12 +77,18 @@ impl Overflow {
         }
     }
 
-    /// The next batch with its commit point, if it has been read.
-    pub fn pop(&mut self, now: Millis) -> Option<(Vec<u8>, Seqno)> {
-        let records = self.queue.pop()?;
+    /// The size of the next batch, if that has been read.
+    pub fn next_bytes(&mut self) -> Option<usize> {
+        self.next = self.next.take().or_else(|| self.queue.pop());
+        self.next.as_ref().map(Vec::len)
+    }
+
+    /// That batch, with its commit point.
+    pub fn pop(&mut self) -> (Vec<u8>, Seqno) {
+        let records = self.next.take().expect("it has been read");
         let (last, commit) = self.batches.pop_front().expect("it was pushed");
-        (self.after, self.advanced_at, self.bytes) = (last, now, self.bytes - records.len());
+        (self.after, self.idle_since, self.bytes) = (last, None, self.bytes - records.len());
         self.least_bytes = Some(self.bytes.min(self.least_bytes.unwrap_or(usize::MAX)));
-        Some((records, commit))
+        (records, commit)
     }
 }

@@ -211,10 +211,8 @@ impl<const DURABLE: bool> World<DURABLE> {
     }
 
     pub fn count_checkpoints(&mut self, process: &Process<DURABLE>) {
-        let replayed = process
-            .running
-            .as_ref()
-            .map_or(0, |it| it.node.replicator().counters().batches_replayed);
+        let replayed =
+            process.running.as_ref().map_or(0, |it| it.node.replicator().counters().replay_turns);
         self.coverage.add(Reached::BatchesReplayedFromDisk, replayed);
         if let Some(storage) = &process.storage {
             let stats = storage.monitor.stats();

@@ -19,8 +19,8 @@ pub struct Counters {
     pub catch_up_bytes_received: u64,
     /// Snapshots.
     pub catch_up_bytes_sent: u64,
-    /// Batches of records that were sent from a [`DiskQueue`](crate::DiskQueue).
-    pub batches_replayed: u64,
+    /// How often a stream has had its turn with records from a [`DiskQueue`](crate::DiskQueue).
+    pub replay_turns: u64,
     /// Whole frames, on all links.
     pub wire_bytes_received: u64,
     /// Whole frames, on all links.

@@ -24,9 +24,7 @@ pub(super) fn offer_snapshot<S: State>(
     out: &mut Vec<u8>,
 ) {
     let bytes = copy.stored.log.state.memory_bytes();
-    let mut streams = copy.active().into_iter().flat_map(|active| &active.streams);
-    let is_replaying = streams.any(|it| (it.link, it.id) == (id, stream) && it.is_replaying());
-    if bytes > 0 && !is_replaying && !link.is_observer() {
+    if bytes > 0 && !link.is_observer() {
         let is_needed = copy.awaits_snapshot_without(unreliable, own_node, id, stream);
         LinkMessage::Offer(Offer { partition, stream, bytes, is_needed }).put(out);
     }

@@ -88,10 +88,18 @@ impl<S: State> Replicator<S> {
             let copy = &mut self.copies[usize::from(partition)];
             if let (Role::Active(active), true) = (&mut copy.role, kept_after > after) {
                 for stream in &mut active.streams {
-                    stream.overflow_from(&copy.stored.log, &self.settings, self.now);
+                    stream.overflow_from(&copy.stored.log, &self.settings);
                 }
             }
             copy.stored.log.trim(kept_after);
+        }
+    }
+
+    /// A [`DiskQueue`](crate::DiskQueue) of this partition may have read its oldest bytes.
+    pub fn handle_queue_ready(&mut self, partition: PartitionId) {
+        let Role::Active(active) = &mut self.copies[usize::from(partition)].role else { return };
+        for stream in active.streams.iter_mut().filter(|stream| stream.is_replaying()) {
+            stream.wake(partition, self.links.get_mut(&stream.link).expect("it has a link"));
         }
     }
 

@@ -124,7 +124,8 @@ impl<S: State> Replicator<S> {
         let mut stalled = Vec::new();
         let can_rebuild = active.is_established(&copy.stored.log) && !copy.stored.state_failed;
         for stream in &mut active.streams {
-            if stream.review_rebuild(&copy.stored.log, can_rebuild) {
+            let has_lost_records = stream.review_overflow(&self.settings, self.now);
+            if stream.review_rebuild(&copy.stored.log, can_rebuild) || has_lost_records {
                 stream.wake(partition, self.links.get_mut(&stream.link).expect("it has a link"));
             }
             stream.sample_lag(copy.stored.log.commit(), self.now);
@@ -133,7 +134,6 @@ impl<S: State> Replicator<S> {
                 let stalled_since = sending.stalled_since(self.links[&stream.link].read_at);
                 self.now - stalled_since > self.settings.stall_limit
             }));
-            stream.review_overflow(&self.settings, self.now);
             if stream.has_lost_its_place(copy.stored.log.tail.base()) && stream.fall_out_of_step() {
                 self.unreported.insert(partition);
             }

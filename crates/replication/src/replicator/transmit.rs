@@ -12,7 +12,7 @@ use crate::pacer::Mark;
 use crate::wire::{
     FRAME_HEADER_BYTES, Fragmented, Lane, LinkMessage, TimeMessage, begin_frame, finish_frame,
 };
-use crate::{Event, LinkId, Millis, PartitionId, Settings, Snapshot, State};
+use crate::{Event, LinkId, Millis, PartitionId, Settings, State};
 
 /// How many times faster than its partition's writes a snapshot may be sent.
 const SNAPSHOT_LEAD: u64 = 4;
@@ -126,7 +126,8 @@ impl<S: State> Replicator<S> {
                 offer_snapshot(copy, self.identity.node, &self.unreliable, (id, link), queued, out);
                 continue;
             }
-            let is_small = log.tail.bytes_after(stream.sent) <= self.settings.small_write_bytes();
+            let is_small = !stream.is_replaying()
+                && log.tail.bytes_after(stream.sent) <= self.settings.small_write_bytes();
             if !(is_small && link.pacer.has_room_for_small()) {
                 link.bulk.push_back(queued);
                 continue;
@@ -193,8 +194,12 @@ impl<S: State> Replicator<S> {
                 continue;
             }
             let turn_bytes = self.settings.batch_bytes.min(room);
-            let batch = log.tail.range(stream.sent, log.tail.batch_end(stream.sent, turn_bytes));
-            if batch.len() <= longest {
+            let Some(batch_bytes) = stream.next_batch_bytes(log, turn_bytes) else {
+                stream.is_queued = false;
+                continue;
+            };
+            self.counters.replay_turns += u64::from(stream.is_replaying());
+            if batch_bytes <= longest {
                 if stream.has_news(log) {
                     link.charge_bulk(stream.put_changes(out, partition, log, turn_bytes));
                 }
@@ -259,7 +264,7 @@ impl<S: State> Replicator<S> {
             };
             copy.stored.log.apply();
             let log = &copy.stored.log;
-            let window = match stream.is_outrun() || stream.is_replaying() {
+            let window = match stream.is_outrun() {
                 true => self.settings.catch_up_window_bytes,
                 false => catch_up_window(&self.settings, log),
             };
@@ -278,16 +283,6 @@ impl<S: State> Replicator<S> {
                 stream.is_queued = false;
                 continue;
             }
-            if stream.is_replaying() {
-                let start = out.len();
-                let Some(bytes) = stream.put_replayed(out, partition, log.last(), self.now) else {
-                    return link.catching_up.rotate_left(1);
-                };
-                self.counters.catch_up_bytes_sent += bytes;
-                self.counters.batches_replayed += u64::from(bytes > 0);
-                end_catch_up_step(stream, link, queued, (out, start), &self.settings);
-                continue;
-            }
             if !stream.prepare_snapshot(log, self.now) {
                 let since = stream.sending.as_ref().map_or(self.now, |sending| sending.advanced_at);
                 if self.now - since >= SNAPSHOT_PATIENCE {
@@ -301,30 +296,17 @@ impl<S: State> Replicator<S> {
             let (bytes, finished) = stream.put_snapshot_step(out, partition, log, kept, self.now);
             self.events.extend(finished.map(|snapshot| Event::Retired(Box::new(snapshot))));
             self.counters.catch_up_bytes_sent += bytes;
-            end_catch_up_step(stream, link, queued, (out, start), &self.settings);
+            if stream.sending.is_some() && bytes as usize > link.longest_part(&self.settings) {
+                link.fragmented_snapshot = Some(Fragmented::new(queued, out.split_off(start)));
+            } else if bytes > 0 {
+                link.charge_catch_up(bytes);
+            }
+            if stream.sending.is_none() {
+                link.catching_up.pop_front();
+                stream.is_queued = false;
+                stream.wake(partition, link);
+            }
         }
-    }
-}
-
-/// Charges the link for the part that `out` has from `start` on, or takes it back to be sent in
-/// fragments. A stream with nothing more of the kind goes back among the live ones.
-fn end_catch_up_step<T: Snapshot>(
-    stream: &mut Outbound<T>,
-    link: &mut Link,
-    queued @ (partition, _): QueuedStream,
-    (out, start): (&mut Vec<u8>, usize),
-    settings: &Settings,
-) {
-    let (bytes, goes_on) = (out.len() - start, stream.sending.is_some() || stream.is_replaying());
-    if goes_on && bytes > link.longest_part(settings) {
-        link.fragmented_snapshot = Some(Fragmented::new(queued, out.split_off(start)));
-    } else if bytes > 0 {
-        link.charge_catch_up(bytes as u64);
-    }
-    if !goes_on {
-        link.catching_up.pop_front();
-        stream.is_queued = false;
-        stream.wake(partition, link);
     }
 }
 
@@ -356,9 +338,9 @@ fn keeps_its_place<S: State>(
         unreported.insert(partition);
     }
     // One that is under way pins memory, and would be given up if it waited for long.
-    match stream.sending.is_some() || stream.is_replaying() {
-        true => link.catching_up.push_front((partition, stream.id)),
-        false => link.catching_up.push_back((partition, stream.id)),
+    match stream.sending {
+        Some(_) => link.catching_up.push_front((partition, stream.id)),
+        None => link.catching_up.push_back((partition, stream.id)),
     }
     false
 }
