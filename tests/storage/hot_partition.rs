@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use braidstream_bench::client::hash_tags;
 use braidstream_chaos::lab::Knob;
 use braidstream_cluster::Rebalance;
+use braidstream_config::ByteSize;
 use braidstream_rig::Rig;
 use braidstream_runtime::admin::ClusterStatus;
 
@@ -104,4 +105,30 @@ fn a_hot_partition_of_500_mb_is_moved_within_20_s() {
     for sync_millis in [0, 25] {
         assert!(move_a_copy(500_000_000, sync_millis) < TARGET);
     }
+}
+
+#[test]
+fn a_partition_larger_than_memory_is_refilled_past_the_log_and_outlasts_a_kill() {
+    let mut rig = setup(3, PARTITIONS).open();
+    rig.edit_configs(|config| config.memory_limit = Some(ByteSize(16 * MIB)));
+    rig.start_all();
+    let tags = hash_tags(PARTITIONS as usize)[..1].to_vec();
+    let keys = Keys { tags, groups: 1_000, keys_per_group: 64, value_bytes: 1_000 };
+    let holders = rig.holders(rig.key(0, ""));
+    keys.fill(&rig.address(holders[0]), 4);
+
+    let emptied = holders[2];
+    rig.cluster.kill(emptied).unwrap();
+    std::fs::remove_dir_all(rig.cluster.data_dir(emptied)).unwrap();
+    rig.start_all();
+    let status = rig.wait_until(|it| {
+        it.node(emptied).is_some_and(|it| it.usage.data_bytes > 60 * MIB && it.unproven == 0)
+    });
+    let node = status.node(emptied).unwrap();
+    assert!(node.counters.log_written_bytes.max(node.usage.memory_bytes) < 8 * MIB, "{node:?}");
+
+    rig.cluster.kill(emptied).unwrap();
+    rig.start_all();
+    rig.verify();
+    assert!(rig.node_status(emptied).counters.catch_up_bytes_received < MIB, "it was sent again");
 }

@@ -65,7 +65,7 @@ pub enum Reached {
     ReadsFromDisk,
     Merges,
     ChunksOfRuns,
-    ReceiptsReplayed,
+    RunsReceived,
     BatchesReplayedFromDisk,
     JobsOnAColdTable,
     CopiesRebuiltAfterABadBlock,

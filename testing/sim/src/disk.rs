@@ -93,7 +93,6 @@ impl<const DURABLE: bool> World<DURABLE> {
         }
         trace!(self, "node {} loaded {outlines:?} with damage {:?}", id.node, loaded.damage);
         let node = &mut self.machines[id.node as usize];
-        self.coverage.count_if(outlines.iter().any(|it| it.has_receipt), Reached::ReceiptsReplayed);
         let is_damaged = !loaded.damage.is_empty();
         self.coverage.count_if(is_damaged, Reached::DamagedLoads);
         node.disk_watch.check_load(outlines, is_damaged, &mut self.coverage)?;
@@ -216,6 +215,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         self.coverage.add(Reached::BatchesReplayedFromDisk, replayed);
         if let Some(storage) = &process.storage {
             let stats = storage.monitor.stats();
+            self.coverage.count_if(stats.received_run_bytes > 0, Reached::RunsReceived);
             self.coverage.add(Reached::Merges, stats.merges_done);
             self.coverage.add(Reached::Checkpoints, stats.checkpoints_done);
             self.coverage.add(Reached::ImagesBeneathSnapshots, stats.images_beneath);

@@ -103,7 +103,7 @@ fn a_copy_that_is_faster_than_the_writes_takes_one_snapshot_and_slows_nobody() {
 
 #[test]
 fn a_copy_that_falls_further_behind_the_records_on_disk_is_waited_for() {
-    assert!(matches!(catch_up_from_the_disk(Some(usize::MAX), 5), (1, 1..)));
+    assert!(matches!(catch_up_from_the_disk(Some(usize::MAX), 15), (1, 1..)));
 }
 
 #[test]

@@ -10,8 +10,6 @@ use braidstream_replication::{Epoch, History, Seqno};
 pub struct Outline {
     pub promised: Epoch,
     pub last: Seqno,
-    /// Its last snapshot came as a file.
-    pub has_receipt: bool,
     /// Each epoch with its first seqno.
     branches: Vec<(Epoch, Seqno)>,
     /// What the snapshot that has begun will make of this.
@@ -72,8 +70,7 @@ impl Outline {
             Entry::Delta { to, history, .. } => {
                 self.arriving = Some(Box::new(Self::of(&history, to)));
             }
-            Entry::Damaged | Entry::Repaired | Entry::Checkpointed => {}
-            Entry::Receipt(_) => self.has_receipt = true,
+            Entry::Damaged | Entry::Repaired | Entry::Checkpointed | Entry::Receipt(_) => {}
         }
         Ok(())
     }
