@@ -28,8 +28,7 @@ fn a_node_under_a_resource_limit_refuses_writes_before_an_allocation_fails() {
         let batch = |prefix: String| {
             (0..50).map(|it| Request::set(&format!("{prefix}:{it}"), &value)).collect::<Vec<_>>()
         };
-        // One partition stops at the limit. Together they go on past what the process may have.
-        assert!((0..200).any(|round| writer.send(&batch(rig.key(0, round))) > 0));
+        // The data goes on past what the process may have.
         for round in 0..200 {
             within(TIMEOUT, "there is room", || {
                 writer.send(&batch(rig.key(1 + round % 63, round))) == 0

@@ -172,7 +172,7 @@ fn a_copy_with_a_bad_block_serves_none_of_it_and_is_rebuilt() {
 }
 
 #[test]
-fn one_partition_stops_at_the_memory_limit_and_the_node_at_its_data_limit() {
+fn one_partition_outgrows_memory_and_the_node_stops_at_its_data_limit() {
     let mut rig = start(1);
     let fill = |rig: &Rig, partitions| {
         for first in (0..SEATS).step_by(500) {
@@ -181,9 +181,9 @@ fn one_partition_stops_at_the_memory_limit_and_the_node_at_its_data_limit() {
         }
         key_count(rig) * VALUE_BYTES as u64 * 100 / LIMIT
     };
-    assert!((90..110).contains(&fill(&rig, 1)));
     rig.edit_configs(|config| config.data_limit = Some(ByteSize::b(3 * LIMIT)));
     restart_all(&mut rig);
+    assert!((270..320).contains(&fill(&rig, 1)));
     assert!((270..320).contains(&fill(&rig, PARTITIONS.into())));
     within(TIMEOUT, "`status` says why", || rig.status().problems.concat().contains("data_limit"));
 }
