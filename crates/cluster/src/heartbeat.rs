@@ -43,6 +43,9 @@ pub struct Delays {
     pub process_ms: Millis,
     /// For each peer with a link, the longest wait for the answer to a ping.
     pub round_trips_ms: Vec<(NodeId, Millis)>,
+    /// The shortest such wait since each link began.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub distances_ms: Vec<(NodeId, Millis)>,
     /// The requests that the node's actives answered.
     pub requests: u64,
     /// What the node sent on all its links. Pings wait behind it.

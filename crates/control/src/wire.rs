@@ -119,6 +119,7 @@ pub enum RaftReply {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly every question is a heartbeat")]
 pub enum Question {
     /// Empty from a node that is unregistered or stuck, which still wants to know its leader.
     Heartbeat(Option<Heartbeat>),

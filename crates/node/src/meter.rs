@@ -111,6 +111,7 @@ impl Meter {
         let arrived = |link: &LinkStatus| Some(link.bytes_received - before.get(&link.link)?);
         let backlogged = links.iter().filter(|link| link.backlogged_for > 0);
         Delays {
+            distances_ms: links.iter().filter_map(|it| Some((it.peer, it.distance?))).collect(),
             received_bytes: links.iter().filter_map(arrived).sum(),
             backlogs_ms: backlogged.map(|link| (link.peer, link.backlogged_for)).collect(),
             line_bytes: width * (now - std::mem::replace(&mut self.reported_at, now)),

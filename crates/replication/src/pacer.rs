@@ -140,6 +140,11 @@ impl Pacer {
         self.last_round_trip.max(self.pings.front().map_or(0, |(sent_at, _)| now - sent_at))
     }
 
+    /// The shortest round trip so far, which has the least of any queue in it.
+    pub fn distance(&self) -> Option<Millis> {
+        Some(self.shortest_round_trip).filter(|&it| it != Millis::MAX)
+    }
+
     /// The bytes a millisecond that the line has lately shown that it carries. It may carry far more.
     pub fn width(&self, now: Millis) -> u64 {
         let (width, measured_at) = self.width;

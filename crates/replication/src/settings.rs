@@ -25,7 +25,7 @@ pub struct Settings {
     /// How much of that one stream may hold.
     pub stream_window_bytes: u64,
     /// How much of that may be snapshots, which live changes have to queue behind. A snapshot
-    /// takes an eighth of it, and more only to outrun its partition's writes.
+    /// takes an eighth of it, and more only on a far link or to outrun its partition's writes.
     pub catch_up_window_bytes: u64,
     /// The bulk that a link sends at a time, until it has measured its line.
     pub first_burst_bytes: u64,

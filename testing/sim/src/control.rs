@@ -2,7 +2,7 @@
 //! from it may be late, lost or repeated.
 
 use anyhow::Result;
-use braidstream_cluster::{Command, Controller, Heartbeat, Map, NodeInfo, Partition, first_layout};
+use braidstream_cluster::{Command, Controller, Heartbeat, Map, Partition, first_layout};
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
 use crate::coverage::Reached;
@@ -30,13 +30,10 @@ pub enum ControlEvent {
     ElectLeader,
 }
 
-pub fn node_info(id: NodeId) -> NodeInfo {
-    NodeInfo { id, client_address: format!("node:{id}"), ..NodeInfo::default() }
-}
-
 impl Control {
     pub fn new(shape: &Shape) -> Self {
-        let members = Vec::from_iter((0..shape.members as NodeId).map(node_info));
+        let members =
+            Vec::from_iter((0..shape.members as NodeId).map(|it| shape.sites.node_info(it)));
         let mut map = Map::default();
         let layout = first_layout(&members, shape.partitions, shape.copies);
         map.apply(&Command::Found { members, layout }).expect("the shape is a valid cluster");
@@ -56,8 +53,8 @@ impl<const DURABLE: bool> World<DURABLE> {
         deliveries.into_iter().flatten()
     }
 
-    fn send_to_leader(&mut self, event: &ControlEvent) {
-        for delay in self.draw_deliveries() {
+    fn send_to_leader(&mut self, event: &ControlEvent, distance: Millis) {
+        for delay in self.draw_deliveries().map(|it| it + distance) {
             if let ControlEvent::Proposal(Command::SetTimeBase { .. }) = event {
                 self.control.time_base_is_set_by =
                     self.control.time_base_is_set_by.max(self.now + delay);
@@ -67,7 +64,18 @@ impl<const DURABLE: bool> World<DURABLE> {
     }
 
     pub fn propose(&mut self, command: Command) {
-        self.send_to_leader(&ControlEvent::Proposal(command));
+        // A commit needs another site, which may have to be the farthest.
+        self.send_to_leader(
+            &ControlEvent::Proposal(command),
+            self.shape.sites.longest_round_trip(),
+        );
+    }
+
+    fn distance_to_leader(&self, node: NodeId) -> Millis {
+        self.control
+            .leader
+            .as_ref()
+            .map_or(0, |&(leader, _)| self.shape.sites.one_way(node, leader))
     }
 
     fn reaches_leader(&self, node: NodeId) -> bool {
@@ -77,6 +85,7 @@ impl<const DURABLE: bool> World<DURABLE> {
 
     fn offer_map(&mut self, id: ProcessId) {
         for delay in self.draw_deliveries() {
+            let delay = delay + self.distance_to_leader(id.node);
             self.schedule(delay, Event::Process(id, ProcessEvent::Map(self.control.map.clone())));
         }
     }
@@ -91,13 +100,18 @@ impl<const DURABLE: bool> World<DURABLE> {
         }
         if let Some(member) = process.map.member(node) {
             let replaces = member.incarnation;
-            self.propose(Command::Register { info: node_info(node), token, replaces });
+            self.propose(Command::Register {
+                info: self.shape.sites.node_info(node),
+                token,
+                replaces,
+            });
         }
     }
 
     pub fn send_heartbeat(&mut self, process: &Process<DURABLE>, heartbeat: Heartbeat) {
         if self.reaches_leader(process.id.node) {
-            self.send_to_leader(&ControlEvent::Heartbeat(process.id, heartbeat.into()));
+            let distance = self.distance_to_leader(process.id.node);
+            self.send_to_leader(&ControlEvent::Heartbeat(process.id, heartbeat.into()), distance);
             if process.map.version() < self.control.map.version() {
                 self.offer_map(process.id);
             }

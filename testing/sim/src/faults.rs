@@ -6,7 +6,7 @@ use braidstream_node::Input;
 use braidstream_replication::{Millis, NodeId, PartitionId};
 use strum::{Display, VariantArray};
 
-use crate::control::{ControlEvent, node_info};
+use crate::control::ControlEvent;
 use crate::machine::{ConnectionEvent, Death, ProcessEvent};
 use crate::network::End;
 use crate::shape::GENTLE_VICTIM;
@@ -192,7 +192,10 @@ impl<const DURABLE: bool> World<DURABLE> {
             }
             Fault::AddNode => {
                 let node = self.node_ids().find(|&node| self.control.map.member(node).is_none())?;
-                self.rebalance(&Rebalance::EvenOut { add: vec![node_info(node)], remove: vec![] })?;
+                self.rebalance(&Rebalance::EvenOut {
+                    add: vec![self.shape.sites.node_info(node)],
+                    remove: vec![],
+                })?;
                 self.schedule(duration / 10, Event::Start(node));
             }
             Fault::RemoveNode => {

@@ -36,6 +36,7 @@ mod search;
 mod shape;
 mod shards;
 mod sickness;
+mod sites;
 mod split;
 mod table;
 mod tamper;

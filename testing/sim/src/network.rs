@@ -239,7 +239,9 @@ impl<const DURABLE: bool> World<DURABLE> {
             let is_late = self.now < self.machines[from as usize].sickness.late_packets;
             let sent_at = self.now + if is_late { PACKET_LATENESS } else { 0 };
             let queued_for = self.queue_frame(from, to, bytes.len() as u64);
-            let arrives_at = sent_at + queued_for + self.dice.up_to(self.shape.network_delay);
+            let travels_for =
+                self.shape.sites.one_way(from, to) + self.dice.up_to(self.shape.network_delay);
+            let arrives_at = sent_at + queued_for + travels_for;
             let pipe = &mut self.network.connection(end).pipes[end.side];
             pipe.bytes += bytes.len();
             pipe.frames.push_back(Frame { arrives_at, bytes, contents });

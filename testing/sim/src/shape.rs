@@ -12,6 +12,7 @@ use crate::faults::Fault;
 use crate::hardware::Rates;
 use crate::memory::FILLER_BYTES;
 use crate::sickness::SICKNESSES;
+use crate::sites::Sites;
 
 const MOVES: &[Fault] = &[Fault::Shuffle, Fault::AddNode, Fault::RemoveNode, Fault::CancelMoves];
 /// Mixes of faults that clients must not notice, except by being redirected.
@@ -43,6 +44,8 @@ pub struct Shape {
     pub pace: Millis,
     /// What a connection holds before its sender has to wait.
     pub socket_bytes: usize,
+    pub sites: Sites,
+    /// On top of the distance between sites.
     pub network_delay: Millis,
     pub sync_delay: Millis,
     /// Between a shard and its node or its clients.
@@ -124,6 +127,7 @@ impl Shape {
             store_options: Options::new,
             pace: 1,
             socket_bytes: 1 << 20,
+            sites: Sites::One,
             network_delay: 1,
             sync_delay: 1,
             queue_delay: 0,
@@ -212,6 +216,7 @@ impl Shape {
             store_options: Options::tiny,
             pace,
             socket_bytes: dice.pick(&[64, 512, 64 << 10]),
+            sites: Sites::One,
             network_delay: dice.pick(&[1, 3, 8, if is_mild { 8 } else { 30 }]),
             sync_delay: dice.pick(&[1, 4, 15, if is_mild { 15 } else { 50 }]),
             queue_delay: dice.pick(&[0, 1, 1, 5, if is_mild { 5 } else { 20 }]),

@@ -205,3 +205,74 @@ fn a_full_node_stops_growth_only_in_the_partitions_that_it_holds() {
         assert!(others.iter().all(|traffic| traffic.failures() == 0 && traffic.longest_gap() < 60));
     }
 }
+
+const REGIONS: [Millis; 3] = [12, 55, 65];
+
+fn lose_rack_a(scenario: Scenario, at: Millis) -> Scenario {
+    [0, 3, 6].into_iter().fold(scenario, |it, node| it.fault(at, Fault::PowerLoss, node, DURATION))
+}
+
+fn three_regions(nodes: usize) -> Scenario {
+    Scenario::new(nodes, 18).sites(REGIONS).prefer_racks(&["a", "b"])
+}
+
+#[test]
+fn writes_resume_within_two_seconds_of_losing_one_of_three_zones() {
+    let zones = Scenario::new(9, 18).sites([1, 2, 2]).load(Load::writes(0..18));
+    for outcome in outcomes(lose_rack_a(zones, FAULT_AT)) {
+        assert!((500..2_000).contains(&outcome.loads[0].longest_gap()));
+    }
+}
+
+#[test]
+fn a_far_region_delays_no_write_and_is_not_called_slow() {
+    for nodes in [3, 9] {
+        for outcome in outcomes(three_regions(nodes).load(Load::writes(0..18))) {
+            assert_eq!((outcome.called_slow.len(), outcome.elections), (0, 0));
+            assert!((REGIONS[0]..30).contains(&outcome.loads[0].latency(50, 0)));
+        }
+    }
+}
+
+#[test]
+fn late_packets_are_still_noticed_among_regions() {
+    let scenario = three_regions(9).load(Load::writes(0..18));
+    for outcome in outcomes(scenario.fault(FAULT_AT, Fault::LatePackets, 0, DURATION)) {
+        assert!(outcome.called_slow.keys().eq([&0]));
+    }
+}
+
+#[test]
+fn the_actives_region_can_be_lost_while_the_far_one_is_behind() {
+    let mut scenario = three_regions(9).load(Load::writes(0..18));
+    for from in [0, 3, 6] {
+        scenario = [2, 5, 8].into_iter().fold(scenario, |it, to| it.cut(400, from, to, DURATION));
+    }
+    for outcome in outcomes(lose_rack_a(scenario, FAULT_AT)) {
+        assert!((500..3_000).contains(&outcome.loads[0].longest_gap()));
+    }
+}
+
+#[test]
+fn a_far_node_is_refilled_faster_than_half_a_megabyte_a_round_trip() {
+    let values = Load { interval: 2_500, value_bytes: 1_000_000, ..Load::writes(0..18) };
+    let scenario = three_regions(3).load(values).fault(2_600, Fault::EmptyDisk, 2, 0);
+    for outcome in outcomes_of_seeds(scenario, 1) {
+        assert!((2_600..4_200).contains(&outcome.excluded_until[&2]));
+    }
+}
+
+#[test]
+fn an_election_waits_for_the_answer_of_a_far_copy() {
+    for outcome in outcomes(three_regions(9).fault(FAULT_AT, Fault::CleanStop, 0, 0)) {
+        assert!(outcome.handovers > 0 && outcome.excluded_until.keys().all(|&node| node == 0));
+    }
+}
+
+#[test]
+fn handovers_succeed_between_continents() {
+    let scenario = Scenario::new(3, 6).sites([90, 150, 210]).prefer_racks(&["c"]);
+    for outcome in outcomes(scenario) {
+        assert!(outcome.relieved_at.keys().eq(&[0, 1]));
+    }
+}

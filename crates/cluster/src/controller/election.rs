@@ -67,6 +67,8 @@ impl Reconciler<'_> {
         let Reconciler { view, partition, .. } = *self;
         let may_elect_slow = self.eligible(votes).is_none()
             && votes.answers.iter().any(|&(node, _)| view.is_slow(node));
+        // The map goes out and the answer comes back, behind a heartbeat that may be on its way.
+        let travel = 2 * view.distances.longest();
         let grace_for = |node: NodeId| {
             let is_preferred = [partition.successor, partition.last_active].contains(&Some(node));
             match () {
@@ -74,8 +76,8 @@ impl Reconciler<'_> {
                 _ if votes.is_forced() => Millis::MAX,
                 _ if view.is_loading(node) || partition.assignment.excluded.contains(&node) => 0,
                 _ if view.is_slow(node) => 0,
-                _ if is_preferred || may_elect_slow => view.settings.preferred_grace,
-                _ => view.settings.answer_grace,
+                _ if is_preferred || may_elect_slow => view.settings.preferred_grace + travel,
+                _ => view.settings.answer_grace + travel,
             }
         };
         votes.silent().into_iter().map(grace_for).max().unwrap_or(0)

@@ -1,6 +1,7 @@
 //! The Raft leader's decisions.
 
 mod clocks;
+mod distances;
 mod election;
 mod eviction;
 mod force;
@@ -21,6 +22,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
 use clocks::WallClocks;
+use distances::Distances;
 pub use force::{ForcePlan, PossibleLoss, nothing_is_lost_unless};
 pub use health::{Health, WaitReason, Waiting, name_nodes};
 use moves::Throttle;
@@ -50,6 +52,7 @@ pub struct Controller {
     /// When a change of state was last proposed for a member, and for which of its revisions.
     state_proposals: BTreeMap<NodeId, (Millis, u64)>,
     next_absence_note: Millis,
+    next_distances: Millis,
     /// The members or their links have changed since the last poll.
     links_changed: bool,
     /// Placement may need repair.
@@ -66,6 +69,7 @@ impl Controller {
                 now,
                 nodes: BTreeMap::new(),
                 outnumbered: BTreeSet::new(),
+                distances: Distances::default(),
             },
             outliers: OutlierDetector::new(now),
             wall_clocks: WallClocks::default(),
@@ -76,6 +80,7 @@ impl Controller {
             next_batch: now,
             state_proposals: BTreeMap::new(),
             next_absence_note: now,
+            next_distances: now,
             links_changed: false,
             review_wanted: false,
             next_review: now,
@@ -159,6 +164,10 @@ impl Controller {
         self.view.advance_to(now);
         if self.view.note_returns() {
             self.next_absence_note = self.view.now;
+        }
+        if self.view.now >= self.next_distances {
+            self.next_distances = self.view.now + self.view.settings.heartbeat_interval;
+            self.view.distances = Distances::measure(&self.view);
         }
         if std::mem::take(&mut self.links_changed) {
             for node in self.view.review_links() {

@@ -7,6 +7,7 @@ use braidstream_replication::{
     Report,
 };
 
+use super::distances::Distances;
 use crate::partition::nodes_where;
 use crate::{Heartbeat, Map, MemberState, Partition, Settings, Vitals};
 
@@ -104,6 +105,7 @@ pub(super) struct View {
     pub nodes: BTreeMap<NodeId, NodeTracker>,
     /// The live nodes that lack links to most members, while some other node has them.
     pub outnumbered: BTreeSet<NodeId>,
+    pub distances: Distances,
 }
 
 impl View {

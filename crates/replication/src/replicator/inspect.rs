@@ -62,6 +62,8 @@ pub struct LinkStatus {
     pub silent_for: Millis,
     /// How long the last ping took, or the oldest unanswered one has taken if that is longer.
     pub round_trip: Millis,
+    /// The shortest round trip since the link began.
+    pub distance: Option<Millis>,
     /// How long changes have been waiting for the line to carry those before them.
     pub backlogged_for: Millis,
     /// The bytes a millisecond that the line has just shown that it carries. It may carry far more.
@@ -182,6 +184,7 @@ impl<S: State> Replicator<S> {
                 incarnation: hello.incarnation,
                 silent_for: self.now - link.heard_at,
                 round_trip: link.pacer.round_trip(self.now),
+                distance: link.pacer.distance(),
                 backlogged_for: link.backlogged_since.map_or(0, |since| self.now - since),
                 width: link.pacer.width(self.now),
                 inbound_streams: link.inbound_streams,

@@ -16,6 +16,8 @@ use crate::{Event, LinkId, Millis, PartitionId, Settings, State};
 
 /// How many times faster than its partition's writes a snapshot may be sent.
 const SNAPSHOT_LEAD: u64 = 4;
+/// Up to this round trip, an eighth of the catch-up window carries over 60 MB a second.
+const NEAR_ROUND_TRIP: Millis = 8;
 /// A snapshot whose state is busy for this long lets the next one go first.
 const SNAPSHOT_PATIENCE: Millis = 100;
 /// How many snapshots that commits wait for are frozen at a time...
@@ -266,7 +268,7 @@ impl<S: State> Replicator<S> {
             let log = &copy.stored.log;
             let window = match stream.is_outrun() {
                 true => self.settings.catch_up_window_bytes,
-                false => catch_up_window(&self.settings, log),
+                false => catch_up_window(&self.settings, log, link.pacer.distance().unwrap_or(0)),
             };
             if !link.has_credit_for_catch_up(window) {
                 break;
@@ -360,8 +362,10 @@ fn end_turn<S: State>(
 
 /// The uncommitted records are about one round trip of the partition's writes. A snapshot that has
 /// less in flight than that falls behind faster than it catches up.
-fn catch_up_window<S: State>(settings: &Settings, log: &Log<S>) -> u64 {
+fn catch_up_window<S: State>(settings: &Settings, log: &Log<S>, distance: Millis) -> u64 {
     let uncommitted = log.tail.range(log.commit(), log.last()).len() as u64;
     let limit = settings.catch_up_window_bytes;
-    limit.min(limit.div_ceil(8) + SNAPSHOT_LEAD * uncommitted)
+    // A window gives one windowful each round trip, so a far link needs more for the same rate.
+    let eighths = 1 + distance / NEAR_ROUND_TRIP;
+    limit.min(eighths * limit.div_ceil(8) + SNAPSHOT_LEAD * uncommitted)
 }

@@ -7,7 +7,7 @@ mod load;
 mod outcome;
 
 use anyhow::{Context, Result};
-use braidstream_cluster::Map;
+use braidstream_cluster::{Map, Rebalance, plan_rebalance};
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
 use self::load::Connection;
@@ -20,6 +20,7 @@ use crate::dice::Dice;
 use crate::faults::Fault;
 use crate::hardware::Rates;
 use crate::shape::Shape;
+use crate::sites::Sites;
 use crate::world::World;
 
 /// Times are in milliseconds from when the new cluster is first healthy, and its load starts.
@@ -39,6 +40,7 @@ pub struct Scenario {
     shape: Shape,
     loads: Vec<Load>,
     script: Vec<(Millis, NodeId, Action)>,
+    preferred_racks: Option<Vec<String>>,
     is_traced: bool,
 }
 
@@ -46,18 +48,37 @@ pub struct Scenario {
 enum Action {
     Strike(Fault, Millis),
     SetRates(Rates),
+    Cut { to: NodeId, duration: Millis },
 }
 
 impl Scenario {
     pub fn new(nodes: usize, partitions: usize) -> Self {
         let shape = Shape::production(nodes, partitions);
-        Self { shape, loads: Vec::new(), script: Vec::new(), is_traced: false }
+        Self {
+            shape,
+            loads: Vec::new(),
+            script: Vec::new(),
+            preferred_racks: None,
+            is_traced: false,
+        }
     }
 
     /// The longest that a frame travels and that a sync takes. Each is 1 ms unless it is set here.
     pub fn delays(mut self, network: Millis, sync: Millis) -> Self {
         (self.shape.network_delay, self.shape.sync_delay) = (network, sync);
         self
+    }
+
+    /// Puts the nodes in the racks a, b and c, in turn, with these round trips from a to b, from a
+    /// to c, and from b to c.
+    pub fn sites(mut self, round_trips: [Millis; 3]) -> Self {
+        self.shape.sites = Sites::Three(round_trips);
+        self
+    }
+
+    /// Moves the actives to the first of these racks before the load starts.
+    pub fn prefer_racks(self, racks: &[&str]) -> Self {
+        Self { preferred_racks: Some(racks.iter().map(|&it| it.into()).collect()), ..self }
     }
 
     /// Three unless it is set here.
@@ -82,6 +103,12 @@ impl Scenario {
     /// takes another copy of that partition.
     pub fn fault(mut self, at: Millis, fault: Fault, node: NodeId, duration: Millis) -> Self {
         self.script.push((at, node, Action::Strike(fault, duration)));
+        self
+    }
+
+    /// Holds back what one node sends to another on their link.
+    pub fn cut(mut self, at: Millis, from: NodeId, to: NodeId, duration: Millis) -> Self {
+        self.script.push((at, from, Action::Cut { to, duration }));
         self
     }
 
@@ -123,6 +150,13 @@ impl Scenario {
     fn run_in(&self, world: &mut World<false>, duration: Millis) -> Result<Outcome> {
         world.found();
         world.settle()?;
+        if let preferred_racks @ Some(_) = self.preferred_racks.clone() {
+            let request = Rebalance::SetPolicy { copies: None, preferred_racks };
+            world.propose(plan_rebalance(&world.control.map, &request)?.into());
+            world.run_for(1_000)?;
+            world.settle()?;
+        }
+        let first_handovers = world.coverage.total(Reached::Handovers);
         let (start, first_elections) = (world.now, world.coverage.total(Reached::Elections));
         let mut connections = Connection::open_all(&self.loads, world);
         let mut outcome = Outcome::new(&self.loads, duration);
@@ -140,7 +174,7 @@ impl Scenario {
             }
         }
         outcome.elections = world.coverage.total(Reached::Elections) - first_elections;
-        outcome.handovers = world.coverage.total(Reached::Handovers);
+        outcome.handovers = world.coverage.total(Reached::Handovers) - first_handovers;
         // The faults stay while the last requests finish, or the slowest would go uncounted.
         let give_up_at = world.now + world.shape.node.answer_limit * 2;
         while !world.history.is_idle() && world.now < give_up_at {
@@ -156,6 +190,7 @@ impl Scenario {
 fn act(world: &mut World<false>, node: NodeId, action: Action) -> Result<()> {
     match action {
         Action::SetRates(rates) => world.machine(node).hardware.rates = rates,
+        Action::Cut { to, duration } => world.cut(node, to, world.now + duration),
         Action::Strike(fault, duration) => {
             let partition = first_active_on(&world.control.map, node).unwrap_or(0);
             let copies = &world.control.map.assignment(partition).expect("it is in range").copies;

@@ -23,6 +23,8 @@ pub struct Outcome {
     pub called_slow: BTreeMap<NodeId, (Millis, SlowCause)>,
     /// When each node first had no active left.
     pub relieved_at: BTreeMap<NodeId, Millis>,
+    /// The last time at which each node had a copy that counted in no majority.
+    pub excluded_until: BTreeMap<NodeId, Millis>,
     /// For each node that sent its clients away, the last unbroken time in which it did.
     pub cut_off: BTreeMap<NodeId, Range<Millis>>,
 }
@@ -57,6 +59,8 @@ impl Outcome {
     }
 
     pub(super) fn note_map(&mut self, map: &Map, time: Millis) {
+        let excluded = map.partitions().flat_map(|(_, it)| &it.assignment.excluded);
+        self.excluded_until.extend(excluded.map(|&node| (node, time)));
         for node in map.members().map(|member| member.info.id) {
             if let Some(slowness) = map.slowness(node) {
                 self.called_slow.entry(node).or_insert((time, slowness.cause));

@@ -183,12 +183,14 @@ fn delays(view: &View, cause: SlowCause) -> Vec<(NodeId, Millis)> {
 }
 
 /// The lower median of what its peers measure, so that one bad link is held against neither end.
+/// The distance between their racks is taken off.
 /// A node that is silent, or linked to only one peer, has none: failover deals with it.
 fn round_trip_to(view: &View, node: NodeId) -> Option<Millis> {
     let vitals = view.vitals(node).filter(|_| view.is_responsive(&view.nodes[&node]))?;
     let measured_by = |&peer: &NodeId| {
         let round_trips = &view.vitals(peer)?.delays.round_trips_ms;
-        round_trips.iter().find(|(to, _)| *to == node).map(|&(_, round_trip)| round_trip)
+        let (_, round_trip) = round_trips.iter().find(|(to, _)| *to == node)?;
+        Some(round_trip.saturating_sub(view.distances.between(node, peer)))
     };
     let mut round_trips: Vec<Millis> = vitals.links_up.iter().filter_map(measured_by).collect();
     round_trips.sort_unstable();
