@@ -108,6 +108,10 @@ fn actives_follow_the_preferred_racks_through_a_failover_and_a_return() {
     site.run(0, "rebalance --prefer-racks a,c");
     assert_says(&site.run(0, "status"), "actives prefer rack a, then c");
     await_actives_on(&mut site, [0, 3]);
+    let slots = site.rig.wire(0).call("cluster slots");
+    for address in (0..6).map(|node| site.rig.cluster.client_address(node)) {
+        assert!(slots.contains(&address.replace(':', " ")), "a client would forget {address}");
+    }
     [0, 3].into_iter().for_each(|node| site.kill(node).unwrap());
     await_actives_on(&mut site, [2, 5]);
     site.rig.start_all();

@@ -27,6 +27,8 @@ pub struct Topology {
     pub members: Vec<Member>,
     /// One for each partition, in order. Empty until the node has a map.
     pub placements: Vec<Placement>,
+    /// The actives are kept in one rack.
+    pub prefers_racks: bool,
 }
 
 /// A node of the cluster.
@@ -65,6 +67,7 @@ impl Topology {
             Placement { active, replicas: replicas.filter(|&node| Some(node) != active).collect() }
         });
         let (members, placements) = (members.collect(), placements.collect());
-        Self { myself, version: map.version(), members, placements }
+        let prefers_racks = !map.policy().preferred_racks.is_empty();
+        Self { myself, version: map.version(), members, placements, prefers_racks }
     }
 }

@@ -1,5 +1,6 @@
 //! A published topology, with what the port derives from it.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::OnceLock;
 
@@ -108,13 +109,24 @@ impl View {
     }
 
     pub fn runs(&self, with_replicas: bool) -> Vec<Run<'_>> {
+        self.runs_with(|_| with_replicas)
+    }
+
+    /// Libraries forget the nodes that a listing leaves out. If one rack has all the actives, its
+    /// loss would leave them nobody to ask. So each other node is then listed once, as a replica.
+    pub fn runs_naming_survivors(&self) -> Vec<Run<'_>> {
+        let mut named = BTreeSet::from_iter(self.listed.iter().flatten().copied());
+        self.runs_with(|replica| self.topology.prefers_racks && named.insert(replica))
+    }
+
+    fn runs_with(&self, mut lists_replica: impl FnMut(u32) -> bool) -> Vec<Run<'_>> {
         let mut runs: Vec<Run> = Vec::new();
         for ((partition, listed), placement) in
             (0..).zip(&self.listed).zip(&self.topology.placements)
         {
             let Some(active) = listed.and_then(|id| self.member(id)) else { continue };
             let replicas =
-                placement.replicas.iter().filter(|id| with_replicas && **id != active.id);
+                placement.replicas.iter().filter(|id| **id != active.id && lists_replica(**id));
             let replicas: Vec<_> = replicas.filter_map(|id| self.member(*id)).collect();
             let slots = slots_of(partition, self.partitions());
             match runs.last_mut() {

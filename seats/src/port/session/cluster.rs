@@ -64,7 +64,7 @@ fn list(view: &View, listing: Listing, protocol: Protocol, port_field: &str, out
     out.extend_from_slice(view.cached(listing, protocol, || {
         let mut encoded = Vec::new();
         match listing {
-            Listing::Slots => slots(&view.runs(false), protocol, &mut encoded),
+            Listing::Slots => slots(&view.runs_naming_survivors(), protocol, &mut encoded),
             // phpredis 5.3 crashes on a `MOVED` to a new node unless the old one had a replica. If
             // the new one is such a replica, it fetches the map. It reads only a node's first range.
             Listing::PhpredisSlots => {

@@ -100,6 +100,7 @@ impl SlotMap {
         for range in ranges {
             let node = self.nodes.index_of(&range.active)?;
             range.slots.clone().for_each(|slot| self.assign(slot, node));
+            range.replicas.iter().try_for_each(|replica| self.nodes.index_of(replica).map(drop))?;
         }
         Ok(())
     }
