@@ -60,6 +60,15 @@ fn a_node_whose_links_return_without_its_control_connections_gives_out_no_old_ma
     until("it gives out the map", || cut_off.call("cluster slots") == other.call("cluster slots"));
 }
 
+#[test]
+fn a_node_that_can_open_no_control_connection_sends_its_clients_away() {
+    let lab = Setup::nodes(3).shim_and_proxies().start();
+    let mut client = Wire(Connection::connect(lab.cluster.client_address(0), PATIENCE).unwrap());
+    lab.network.trouble(Trouble::Cut, |path| path.touches(0) && path.plane == Plane::Control);
+    lab.network.heal_where(|path| path.to == 0);
+    until("it is cut off", || client.call("cluster slots").starts_with("-CLUSTERDOWN"));
+}
+
 fn check_that_clients_are_sent_away(planes: &[Plane]) {
     let lab = Setup::nodes(3).shim_and_proxies().start();
     let [mut cut_off, mut other] = [0, 1]

@@ -367,9 +367,15 @@ impl<T: Table> Node<T> {
     fn review_isolation(&mut self) -> bool {
         let version = self.map.version();
         self.replicator.announce_map_version(version, |peer| !self.map.is_alive(peer));
-        let may_be_ahead =
-            self.gates.missing_majority().chain(self.replicator.peers_ahead_of(version));
-        self.isolation.review(version, may_be_ahead.collect(), self.now)
+        let mut may_be_ahead = BTreeSet::from_iter(self.gates.missing_majority());
+        may_be_ahead.extend(self.replicator.peers_ahead_of(version));
+        // The leader does not hear this node, so nothing says that maps and messages still come.
+        let state = self.map.member(self.identity.node).map(|member| member.state);
+        if matches!(state, Some(MemberState::Down | MemberState::Lost)) {
+            let alive = self.map.members().filter(|member| member.state.is_alive());
+            may_be_ahead.extend(alive.map(|member| member.info.id));
+        }
+        self.isolation.review(version, Vec::from_iter(may_be_ahead), self.now)
     }
 
     /// Reports the vitals, which also proves to the control plane that this thread is running.
