@@ -1,6 +1,6 @@
 # A node that had lost only its control connections kept its clients
 
-Rank 2. Partly fixed.
+Rank 2. Fixed by [one rule for every cut](cut-off-nodes.md). What follows is the state before that.
 
 If only a node's outgoing control packets are lost, or its links return from a cut before its control connections, it answers `TRYAGAIN` and gives out its old map until the cut ends. redis-py stays with it, although its partitions have failed over. Stop that node, or mend the network. No data is lost.
 
@@ -19,6 +19,6 @@ The tester's script then saw no gap over 0.1 s from the fifth second on.
 
 **What remains.** A second tester (a model) showed those two cases in 3 runs of 3 each, and the same before the fix. In both, the node's streams have ended before any close comes. No fix was tried, since no time was left to test one.
 A node that has had no map for a while, and has no stream either, could send its clients away too. Two nodes that are cut off together may also keep each other's streams, which was not tried.
-`a_node_whose_links_return_without_its_control_connections_gives_out_no_old_map` is expected to fail.
+`a_node_whose_links_return_without_its_control_connections_gives_out_no_old_map` was expected to fail.
 
 **Test.** `a_node_that_has_lost_only_its_control_connections_sends_its_clients_away`, in `tests/routing/maps.rs`.

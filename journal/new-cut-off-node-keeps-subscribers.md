@@ -1,6 +1,6 @@
 # A node that is cut off keeps its sharded subscribers
 
-Rank 3. Open.
+Rank 3. Fixed by [one rule for every cut](cut-off-nodes.md), which also replaced the two tests. What follows is the state before that.
 
 A node that has lost its peers sends other clients away, but tells its sharded subscribers nothing until the cut ends, and accepts new ones. They miss the messages of that time.
 

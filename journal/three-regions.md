@@ -1,0 +1,42 @@
+# Three regions
+
+**The aim.** Sites are 12, 55 and 65 ms apart, with the actives at one end of the shortest. A write should wait under 30 ms, and losing that site should cost
+no acknowledged write and under 10 s. We gave the simulator sites, wrote `scripts/sites` for real processes, and changed only what failed.
+
+| What failed | Change | Its own gain |
+|---|---|---|
+| With one node in each region, the simulated cluster never came to rest. The far node's round trip was over the limit for a slow network. | The controller takes the distance between two racks off each round trip. | Nobody is called slow. Of nine nodes, one with late packets is named within 1.5 s, where distance had hidden it. |
+| An election waited 20 ms for the far copy, and left it out. | It waits two of the longest round trips more. | No far copy is left out in a clean restart. Before, all three far nodes were, in the second seed tried. |
+| A snapshot had 512 KiB in flight. | It gets as much again for each 8 ms of round trip, up to 4 MiB. | A far node with 18 MB counted again 1.0 s after losing its disk, against 2.2 s. |
+| After the site's loss, clients wrote nothing until it returned. `CLUSTER SLOTS` had named only its nodes. | With preferred racks, it names each other node once, as a replica. | redis-py's gap fell from the whole outage of 10 s to 1.5 s, in one run. |
+
+## What distance is
+
+| Option | Judgement |
+|---|---|
+| A setting | Operators would get it wrong, and the links know it. Not built. |
+| Each link's shortest round trip | A sick node whose links restart would look far, and so recover. Not built. |
+| Compare only within a rack | A rack of one or two nodes could not be judged. Not built. |
+| The shortest round trip of any link between two racks, and 0 within one | Built. A cluster with no racks is judged as before. |
+
+## Wrong guesses
+
+- We blamed the real outage on Raft, whose pre-votes are repeated sooner than 65 ms. The logs showed a prompt failover. The simulator's clients always know the map, so it could not show the fault.
+- We expected handovers to need longer than their 300 ms. In the simulator they succeed at 90, 150 and 210 ms, so that limit stays.
+
+## Credit stays fixed
+
+A link's 8 MiB allow 129 MB a second at 65 ms. Linux's default send buffer ends at 4 MiB, so it should be the limit first.
+A larger window would also raise each node's bound on memory. This is from arithmetic: no line with real delay was measured.
+
+## Results
+
+The simulator's median is 27 ms, with a p99 of 30, on three nodes or nine. Two round trips, or 24 ms, are the floor while the time is asked first.
+Losing the site while the far one is 0.6 s behind stops writes for 1.4 to 1.5 s, and losing one of three zones for 0.95 s.
+
+[Real processes](../docs/operations.md#three-regions) met the bounds on the gaps, but **clients' medians were 34, 39 and 41 ms**. That includes four passes through Python relays,
+on a machine whose cores often waited: with 1 ms between racks, the same load took 9 to 27 ms. How much of it was inside the cluster is not known.
+One part is ours. A socket holds sends back for an eighth of the time that replies wait for copies, which here is mostly distance, and a write passes several such sockets. Leaving distance out of that was not tried.
+
+While a zone caught up, the worst second's p99 was 47, 88 and 67 ms, against a usual 47, 12 and 28 before the loss. The aim was 1.5 times, and two runs of three missed it.
+Seconds before the loss reached 71 ms too, so these runs are too noisy to say why.
