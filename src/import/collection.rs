@@ -1,7 +1,7 @@
 //! Reads one collection of the source in pages, and turns them into elements.
 
 use braidstream_seats::resp::{ArgsBuf, OwnedReply};
-use braidstream_seats::table::{Kind, packed_size, sorted_set};
+use braidstream_seats::table::{Kind, list, packed_size, sorted_set};
 
 use super::server::{Server, page_in};
 
@@ -26,11 +26,14 @@ pub struct Collection<'k> {
 enum Page {
     /// A command such as `HSCAN`, and its cursor.
     Scan(&'static [u8], String),
+    /// A list's elements from this index on.
+    List(usize),
 }
 
 pub fn length_command(kind: Kind) -> &'static [u8] {
     match kind {
         Kind::SortedSet => b"ZCARD",
+        Kind::List => b"LLEN",
         Kind::Set => b"SCARD",
         _ => b"HLEN",
     }
@@ -41,6 +44,7 @@ impl<'k> Collection<'k> {
         let first = match kind {
             Kind::SortedSet => Page::Scan(b"ZSCAN", "0".into()),
             Kind::Set => Page::Scan(b"SSCAN", "0".into()),
+            Kind::List => Page::List(0),
             _ => Page::Scan(b"HSCAN", "0".into()),
         };
         Self { key, kind, weight, step, words: ArgsBuf::default(), bytes: 0, pages: vec![first] }
@@ -59,6 +63,10 @@ impl<'k> Collection<'k> {
     pub fn ask(&self, server: &mut Server) {
         let (key, step) = (self.key, self.step.to_string());
         match self.pages.last().expect("it wants more") {
+            Page::List(start) => {
+                let [first, last] = [*start, start + self.step - 1].map(|it| it.to_string());
+                server.queue(&[b"LRANGE", key, first.as_bytes(), last.as_bytes()]);
+            }
             Page::Scan(command, cursor) => {
                 server.queue(&[command, key, cursor.as_bytes(), b"COUNT", step.as_bytes()]);
             }
@@ -68,6 +76,14 @@ impl<'k> Collection<'k> {
     /// Takes the reply to [`Self::ask`]. `None` if it is malformed.
     pub fn take(&mut self, reply: OwnedReply) -> Option<()> {
         match self.pages.pop()? {
+            Page::List(start) => {
+                let elements = reply.as_array()?;
+                self.pages
+                    .extend((elements.len() == self.step).then_some(Page::List(start + self.step)));
+                for (index, element) in (start..).zip(elements) {
+                    self.hold(&list::position_of(index), element.as_bytes()?);
+                }
+            }
             Page::Scan(command, _) => {
                 let (cursor, words) = page_in(reply)?;
                 self.pages.extend(cursor.map(|cursor| Page::Scan(command, cursor)));

@@ -11,10 +11,12 @@ pub fn creations() -> Vec<String> {
     let mut lines = vec![
         format!("ZADD line {}", many(|fan| format!("{}.5 fan:{fan:0200}", fan * 7 % 1_000))),
         format!("SADD fans {}", many(|fan| format!("{fan:0200}"))),
+        format!("RPUSH jobs {}", many(|job| format!("{job:0200}"))),
     ];
     let small = "ZADD prices -inf free 0 a 12.25 b inf box;ZADD line -1 early;\
                  PEXPIREAT line 99999999999999;\
-                 SADD fans ada bo;SADD gates 1";
+                 SADD fans ada bo;SADD gates 1;\
+                 LPUSH steps b a";
     lines.extend(small.split(';').map(String::from));
     lines
 }
@@ -22,7 +24,8 @@ pub fn creations() -> Vec<String> {
 /// Each is one small change.
 pub fn edits() -> Vec<String> {
     let lines = "ZPOPMIN line;ZADD line 3 late;ZINCRBY prices inf b;\
-                 SREM fans ada;SADD gates 2";
+                 SREM fans ada;SADD gates 2;\
+                 LPOP jobs;LINSERT steps AFTER a between";
     lines.split(';').map(String::from).collect()
 }
 
@@ -30,6 +33,7 @@ pub fn edits() -> Vec<String> {
 pub fn reads() -> Vec<String> {
     let lines = "ZRANGE line 0 -1 WITHSCORES;ZRANK line late;ZRANGE line 2000 2001;PEXPIRETIME line;\
                  ZRANGE prices 0 -1 WITHSCORES;\
-                 SCARD fans;SINTERCARD 1 fans;SMISMEMBER fans ada bo;ZUNION 1 fans;ZUNION 1 gates";
+                 SCARD fans;SINTERCARD 1 fans;SMISMEMBER fans ada bo;ZUNION 1 fans;ZUNION 1 gates;\
+                 LRANGE jobs 0 -1;LINDEX jobs 2000;LLEN jobs;LRANGE steps 0 -1";
     lines.split(';').map(String::from).collect()
 }

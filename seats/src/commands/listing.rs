@@ -48,6 +48,11 @@ impl Listing<'_> {
         Ok(())
     }
 
+    pub fn strings<'m>(&mut self, len: usize, mut all: impl Iterator<Item = &'m [u8]>) -> Outcome {
+        self.array(len)?;
+        all.try_for_each(|string| self.bulk(string))
+    }
+
     pub fn set<'m>(&mut self, len: usize, mut members: impl Iterator<Item = &'m [u8]>) -> Outcome {
         self.expect(len)?;
         write::set(self.out, self.protocol, len);
@@ -67,14 +72,13 @@ impl Listing<'_> {
     pub fn members<'m>(
         &mut self,
         len: usize,
-        mut members: impl Iterator<Item = (&'m [u8], f64)>,
+        members: impl Iterator<Item = (&'m [u8], f64)>,
         with_scores: bool,
     ) -> Outcome {
         if with_scores {
             return self.scored(len, members, self.protocol == Protocol::Resp3);
         }
-        self.array(len)?;
-        members.try_for_each(|(member, _)| self.bulk(member))
+        self.strings(len, members.map(|(member, _)| member))
     }
 
     pub fn scored<'m>(

@@ -4,7 +4,8 @@ use std::sync::LazyLock;
 
 use crate::commands::call::Handler;
 use crate::commands::handlers::{
-    bits, bulk, collections, expiry, hashes, keys, publish, ranges, sets, sorted_sets, strings,
+    bits, bulk, collections, expiry, hashes, keys, lists, publish, ranges, sets, sorted_sets,
+    strings,
 };
 use crate::commands::{CommandInfo, Keys};
 use crate::resp::Args;
@@ -223,6 +224,28 @@ pub static COMMANDS: &[Spec] = &[
     grow("sunionstore", -3, KEYS, sets::sunionstore),
     grow("sinterstore", -3, KEYS, sets::sinterstore),
     grow("sdiffstore", -3, KEYS, sets::sdiffstore),
+    grow("lpush", -3, KEY, lists::lpush),
+    grow("rpush", -3, KEY, lists::rpush),
+    grow("lpushx", -3, KEY, lists::lpushx),
+    grow("rpushx", -3, KEY, lists::rpushx),
+    change("lpop", -2, KEY, lists::lpop),
+    change("rpop", -2, KEY, lists::rpop),
+    change("lmpop", -4, LISTED, lists::lmpop),
+    grow("lmove", 5, TWO_KEYS, lists::lmove),
+    grow("rpoplpush", 3, TWO_KEYS, lists::rpoplpush),
+    read("llen", 2, KEY, lists::llen),
+    read("lindex", 3, KEY, lists::lindex),
+    read("lrange", 4, KEY, lists::lrange),
+    read("lpos", -3, KEY, lists::lpos),
+    grow("lset", 4, KEY, lists::lset),
+    grow("linsert", 5, KEY, lists::linsert),
+    change("lrem", 4, KEY, lists::lrem),
+    change("ltrim", 4, KEY, lists::ltrim),
+    change("blpop", -3, ALL_BUT_LAST, collections::blocking),
+    change("brpop", -3, ALL_BUT_LAST, collections::blocking),
+    change("blmove", 6, TWO_KEYS, collections::blocking),
+    change("brpoplpush", 4, TWO_KEYS, collections::blocking),
+    change("blmpop", -5, Keys::Listed { at: 2 }, collections::blocking),
     grow("bulkfence", -2, KEY, bulk::fence),
     grow("bulkset", -9, Keys::Counted { at: 3, step: 4 }, bulk::set),
     message("publish", Keys::None, publish::publish),

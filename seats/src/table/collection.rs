@@ -34,6 +34,8 @@ pub enum Kind {
     UnfinishedSortedSet = 4,
     Set = 5,
     UnfinishedSet = 6,
+    List = 7,
+    UnfinishedList = 8,
 }
 
 /// Its bytes are the kind and then the length, as a varint. Another kind may have more after that.

@@ -111,9 +111,7 @@ impl Fields<'_> {
 impl CollectionMut<'_> {
     /// Sets or deletes a hash's field. Returns whether that created or removed it.
     pub(super) fn edit_field(&mut self, (name, value): Edit) -> bool {
-        let (existed, exists) = (self.put(&subkey(position(name), name), value), value.is_some());
-        self.head.len = self.head.len.saturating_add(exists.into()).saturating_sub(existed.into());
-        existed != exists
+        self.put_counted(&subkey(position(name), name), value)
     }
 }
 

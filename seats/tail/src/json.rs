@@ -46,6 +46,8 @@ enum Op<'a> {
     EditZset { key: Bytes<'a>, members: Vec<(Bytes<'a>, Option<Score>)>, expires_at: Expiry },
     SetSet { key: Bytes<'a>, members: Vec<Bytes<'a>>, expires_at: Expiry },
     EditSet { key: Bytes<'a>, added: Vec<Bytes<'a>>, removed: Vec<Bytes<'a>>, expires_at: Expiry },
+    SetList { key: Bytes<'a>, elements: Vec<(String, Option<Bytes<'a>>)>, expires_at: Expiry },
+    EditList { key: Bytes<'a>, elements: Vec<(String, Option<Bytes<'a>>)>, expires_at: Expiry },
     SetExpiry { key: Bytes<'a>, expires_at: Expiry },
     Delete { key: Bytes<'a> },
 }
@@ -95,6 +97,15 @@ fn collection_op<'a>(key: Bytes<'a>, edits: RowEdits<'a>, expires_at: Expiry) ->
             match is_new {
                 true => Op::SetSet { key, members: added, expires_at },
                 false => Op::EditSet { key, added, removed, expires_at },
+            }
+        }
+        Kind::List => {
+            let hex = |position: &[u8]| position.iter().map(|byte| format!("{byte:02x}")).collect();
+            let elements =
+                elements.map(|(position, new)| (hex(position), new.map(Bytes))).collect();
+            match is_new {
+                true => Op::SetList { key, elements, expires_at },
+                false => Op::EditList { key, elements, expires_at },
             }
         }
         _ => {

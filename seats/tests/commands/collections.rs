@@ -71,3 +71,16 @@ fn a_scan_gives_each_lasting_member_once_while_scores_change() {
     }
     assert_eq!(seen.len(), 1_000);
 }
+
+#[test]
+fn a_huge_list_can_be_trimmed_to_a_few_elements() {
+    let mut session = Session::default();
+    session.fill("RPUSH jobs", 150_000, |job| job.to_string());
+    session.expect(
+        "PEXPIRE jobs 900 => 1
+         LTRIM jobs 70000 70001 => OK
+         LPUSH jobs first => 3
+         LRANGE jobs 0 -1 => [first 70000 70001]
+         PTTL jobs => 900",
+    );
+}

@@ -72,3 +72,25 @@ pub const SETS: Family = Family {
     ],
     placeholders: &[("member", "a|b||1|2|-7|07|numbered|numbered"), ("all", "9999|9999|0|-1|x")],
 };
+
+#[rustfmt::skip]
+pub const LISTS: Family = Family {
+    templates: &[
+        "LPUSH key item", "LPUSH key item item item", "RPUSH key item item", "RPUSH key many",
+        "LPUSHX key item", "RPUSHX key item item", "LPOP key", "RPOP key", "LPOP key count",
+        "RPOP key count", "LMPOP keys end", "LMPOP keys end COUNT count", "LMOVE key key end end",
+        "RPOPLPUSH key key", "LLEN key", "LINDEX key place", "LRANGE key 0 -1", "LRANGE key place place",
+        // An index near 2^63 overflows in Valkey's `LSET`.
+        "LSET key small item", "LSET key count item",
+        "LINSERT key side item item", "LINSERT key side item item",
+        "LREM key index item", "LTRIM key place place", "LPOS key item", "LPOS key item how",
+        "LPOS key item how how how",
+    ],
+    loose: &[],
+    placeholders: &[
+        ("item", "a|a|b||1|numbered"),
+        ("end", "LEFT|RIGHT|left|RIGHT|MIN"),
+        ("side", "BEFORE|AFTER|before|after|LEFT"),
+        ("how", "RANK index|RANK count|COUNT count|COUNT count|MAXLEN offset|RANK"),
+    ],
+};

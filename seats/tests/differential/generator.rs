@@ -72,7 +72,7 @@ pub struct Family {
 const OTHER_TYPES: &[&str] = &[
     "DEL key", "DEL key", "DEL key key", "DEL key key", "SET key value", "HSET key field value",
     "TYPE key", "TYPE key", "EXISTS key key", "EXPIRE key seconds", "PERSIST key", "PERSIST key",
-    "GET key", "HLEN key", "SCARD key", "ZCARD key",
+    "GET key", "HLEN key", "SCARD key", "ZCARD key", "LLEN key",
 ];
 
 pub struct Generator {

@@ -50,6 +50,12 @@ fn sets_behave_as_in_valkey() {
     compare_family(&families::SETS);
 }
 
+#[test]
+#[ignore = "needs valkey-server"]
+fn lists_behave_as_in_valkey() {
+    compare_family(&families::LISTS);
+}
+
 fn compare_family(family: &'static Family) {
     let seeds = std::env::var("SEEDS").map_or(4, |it| it.parse().unwrap());
     let compare_seed = |seed| {

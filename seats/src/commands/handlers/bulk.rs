@@ -174,6 +174,7 @@ impl<'a> Content<'a> {
             Self::String(_) => Event::Set,
             Self::Elements(Kind::SortedSet, ..) => Event::ZAdd,
             Self::Elements(Kind::Set, ..) => Event::SAdd,
+            Self::Elements(Kind::List, ..) => Event::RPush,
             Self::Elements(..) => Event::HSet,
         }
     }

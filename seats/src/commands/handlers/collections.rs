@@ -11,7 +11,9 @@ use super::{SYNTAX, keys};
 use crate::Event;
 use crate::commands::call::{Call, Failure, Limits, Outcome, WRONG_TYPE, integer, is_option};
 use crate::resp::{Args, ArgsBuf, parse_integer};
-use crate::table::{Collection, Entry, Head, Kind, Txn, Value, WriteError, packed_size};
+use crate::table::{
+    Collection, Entry, Head, Kind, Txn, UnixMillis, Value, WriteError, packed_size,
+};
 
 /// What each step is [charged](Limits::charge), beside the element's own bytes. They are roughly in
 /// proportion to the time that the steps take.
@@ -108,6 +110,19 @@ pub fn store<N: AsRef<[u8]>, V: AsRef<[u8]>>(
         call.txn.notify(event, key);
     }
     call.reply_count(count)
+}
+
+/// Replaces whatever the key held. The words are names and values in turn.
+pub fn replace(
+    call: &mut Call,
+    place @ (key, _): (&[u8], Kind),
+    words: Args,
+    expires_at: Option<UnixMillis>,
+) -> Outcome {
+    call.txn.delete(key);
+    edit(call, place, words.iter().step_by(2).zip(words.skip(1).iter().step_by(2).map(Some)))?;
+    call.txn.set_expiry(key, expires_at);
+    Ok(())
 }
 
 /// Copies what was read, so that the transaction is free to write.

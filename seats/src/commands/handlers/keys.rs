@@ -5,7 +5,9 @@ use crate::resp::{Args, ArgsBuf, write};
 use crate::table::{Kind, Txn, Value};
 
 use super::scan_options::{ScanOptions, write_page};
-use crate::commands::call::{Call, Outcome};
+use crate::commands::call::{Call, Failure, Outcome};
+
+pub(super) const NO_SUCH_KEY: Failure = Failure::text("ERR no such key");
 
 pub fn del(call: &mut Call, args: Args) -> Outcome {
     let deleted = args.iter().filter(|key| delete(call.txn, key)).count();

@@ -7,6 +7,7 @@ pub(crate) mod collections;
 pub(crate) mod expiry;
 pub(crate) mod hashes;
 pub(crate) mod keys;
+pub(crate) mod lists;
 pub(crate) mod publish;
 pub(crate) mod ranges;
 mod sampling;

@@ -8,7 +8,9 @@
 //! | Hash | The field | Its value |
 //! | Sorted set | The member | Its [score](sorted_set::score_bytes) |
 //! | Set | The member | Empty |
+//! | List | A [position](list) | The element |
 
+pub mod list;
 pub mod sorted_set;
 mod stretch;
 
@@ -52,9 +54,10 @@ impl Kind {
     }
 
     /// Checks an element from outside the process.
-    pub fn accepts(self, (_name, value): Field) -> bool {
+    pub fn accepts(self, (name, value): Field) -> bool {
         match self.finished() {
             Self::SortedSet => sorted_set::is_score(value),
+            Self::List => list::is_position(name),
             Self::Set => value.is_empty(),
             _ => true,
         }
@@ -62,7 +65,10 @@ impl Kind {
 
     /// `None` for a row of an index.
     pub fn name_in(self, subkey: &[u8]) -> Option<&[u8]> {
-        hash::name_in(subkey)
+        match self.finished() {
+            Self::List => subkey.get(1..),
+            _ => hash::name_in(subkey),
+        }
     }
 }
 
@@ -76,7 +82,10 @@ impl<'a> Collection<'a> {
     }
 
     pub fn element(self, name: &[u8]) -> Option<&'a [u8]> {
-        Hash::Rows(self).get(name)
+        match self.head.kind.finished() {
+            Kind::List => self.get(&subkey(0, &[name])),
+            _ => Hash::Rows(self).get(name),
+        }
     }
 
     pub fn elements(self) -> impl Iterator<Item = Field<'a>> {
@@ -92,8 +101,16 @@ impl CollectionMut<'_> {
     pub fn edit_element(&mut self, edit: Edit) -> bool {
         match self.head.kind.finished() {
             Kind::SortedSet => sorted_set::edit(self, edit),
+            Kind::List => self.put_counted(&subkey(0, &[edit.0]), edit.1),
             _ => self.edit_field(edit),
         }
+    }
+
+    /// Sets or deletes a row that the head counts. Returns whether that created or removed it.
+    pub(super) fn put_counted(&mut self, subkey: &[u8], value: Option<&[u8]>) -> bool {
+        let (existed, exists) = (self.put(subkey, value), value.is_some());
+        self.head.len = self.head.len.saturating_add(exists.into()).saturating_sub(existed.into());
+        existed != exists
     }
 }
 
