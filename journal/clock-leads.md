@@ -72,6 +72,11 @@ In the other an operator is setting them in turn, and T3 demands that the lag ri
 A member that died before its first lead was recorded is such a case too: it may have been ahead all along, or have stepped while it was down. Its first lead counts as 0.
 At first it was taken at its return, and the test of a small step failed again.
 
+**Most machines freeze in turn, on slow links.** In one simulated run four of five did, with links of up to 30 ms, and cluster time lost 64 ms. The old rule then raised the lag, and the new one would from 71 ms.
+A thawed node knows the time only within a round trip. In one run its answers were slow, and its wall clock was then set right. In the other its questions were slow, and the clock was set too far.
+This is [the known limit](new-freezes-lose-time.md), and it ends no hold early. We guessed that two clocks which were always 350 ms behind were to blame, and let a thawed node
+go on to its wall clock less its first lead. The run still lost 64 ms, so that was dropped.
+
 ## Tests
 
 - `steps_that_are_too_small_for_the_lag_do_not_add_up_over_reboots` in `tests/surroundings/clocks/slews.rs`.
