@@ -1,9 +1,10 @@
 //! Reads one collection of the source in pages, and turns them into elements.
 
 use braidstream_seats::resp::{ArgsBuf, OwnedReply};
-use braidstream_seats::table::{Kind, list, packed_size, sorted_set};
+use braidstream_seats::table::stream::Id;
+use braidstream_seats::table::{Kind, UnixMillis, list, packed_size, sorted_set};
 
-use super::server::{Server, page_in};
+use super::server::{Server, page_in, time_in};
 
 /// A collection is read until this much of it is held, which is then passed on.
 pub const MAX_HELD_BYTES: usize = 8 << 20;
@@ -14,25 +15,35 @@ pub struct Collection<'k> {
     /// The most that the server buffers while one part of it is read.
     pub weight: usize,
     /// How many elements to ask for at a time.
-    step: usize,
+    pub step: usize,
     /// Names and values in turn, which have been read and not yet passed on.
     words: ArgsBuf,
     /// Their packed size.
     pub bytes: usize,
     /// What is left to ask for. The last comes next.
-    pages: Vec<Page>,
+    pub pages: Vec<Page>,
+    /// The source's time, as of the last [`Page::Time`].
+    pub now: UnixMillis,
 }
 
-enum Page {
+pub enum Page {
     /// A command such as `HSCAN`, and its cursor.
     Scan(&'static [u8], String),
     /// A list's elements from this index on.
     List(usize),
+    /// A stream's ids, groups and consumers.
+    Outline,
+    /// Its entries from this id on.
+    Entries(Id),
+    /// A group's pending entries from this id on.
+    Pending(Vec<u8>, Id),
+    Time,
 }
 
 pub fn length_command(kind: Kind) -> &'static [u8] {
     match kind {
         Kind::SortedSet => b"ZCARD",
+        Kind::Stream => b"XLEN",
         Kind::List => b"LLEN",
         Kind::Set => b"SCARD",
         _ => b"HLEN",
@@ -45,9 +56,19 @@ impl<'k> Collection<'k> {
             Kind::SortedSet => Page::Scan(b"ZSCAN", "0".into()),
             Kind::Set => Page::Scan(b"SSCAN", "0".into()),
             Kind::List => Page::List(0),
+            Kind::Stream => Page::Outline,
             _ => Page::Scan(b"HSCAN", "0".into()),
         };
-        Self { key, kind, weight, step, words: ArgsBuf::default(), bytes: 0, pages: vec![first] }
+        Self {
+            key,
+            kind,
+            weight,
+            step,
+            words: ArgsBuf::default(),
+            bytes: 0,
+            pages: vec![first],
+            now: 0,
+        }
     }
 
     pub fn is_read(&self) -> bool {
@@ -67,6 +88,16 @@ impl<'k> Collection<'k> {
                 let [first, last] = [*start, start + self.step - 1].map(|it| it.to_string());
                 server.queue(&[b"LRANGE", key, first.as_bytes(), last.as_bytes()]);
             }
+            Page::Outline => server.queue(&[b"XINFO", b"STREAM", key, b"FULL", b"COUNT", b"1"]),
+            Page::Entries(start) => {
+                let start = start.to_string();
+                server.queue(&[b"XRANGE", key, start.as_bytes(), b"+", b"COUNT", step.as_bytes()]);
+            }
+            Page::Pending(group, start) => {
+                let start = start.to_string();
+                server.queue(&[b"XPENDING", key, group, start.as_bytes(), b"+", step.as_bytes()]);
+            }
+            Page::Time => server.queue(&[b"TIME"]),
             Page::Scan(command, cursor) => {
                 server.queue(&[command, key, cursor.as_bytes(), b"COUNT", step.as_bytes()]);
             }
@@ -84,6 +115,10 @@ impl<'k> Collection<'k> {
                     self.hold(&list::position_of(index), element.as_bytes()?);
                 }
             }
+            Page::Outline => self.take_outline(&reply)?,
+            Page::Entries(_) => self.take_entries(reply.as_array()?)?,
+            Page::Pending(group, _) => self.take_pending(reply.as_array()?, group)?,
+            Page::Time => self.now = time_in(&reply)?,
             Page::Scan(command, _) => {
                 let (cursor, words) = page_in(reply)?;
                 self.pages.extend(cursor.map(|cursor| Page::Scan(command, cursor)));
@@ -108,7 +143,7 @@ impl<'k> Collection<'k> {
         Some(())
     }
 
-    fn hold(&mut self, name: &[u8], value: &[u8]) {
+    pub fn hold(&mut self, name: &[u8], value: &[u8]) {
         self.words.push(name);
         self.words.push(value);
         self.bytes += packed_size((name, value));

@@ -8,6 +8,7 @@ mod login;
 mod reader;
 mod server;
 mod source;
+mod stream;
 mod tally;
 mod writes;
 

@@ -12,7 +12,7 @@ use crate::valkey::Valkey;
 fn every_kind_of_valkey_key_that_cannot_be_taken_is_named_and_skipped_only_on_request() {
     let (mut valkey, rig) = (Valkey::single(&[]), start(1));
     let lines = "SET seat ada;HSET order a 1;\
-                 XADD events * a 1;HSET cart a 1 b 2;HEXPIRE cart 3600 FIELDS 1 b;\
+                 HSET cart a 1 b 2;HEXPIRE cart 3600 FIELDS 1 b;\
                  SETRANGE huge 8388608 x;SELECT 3;SET elsewhere 1;SELECT 0";
     lines.split(';').for_each(|line| drop(valkey.say(line)));
     let half = vec![b'k'; 4 << 20];
@@ -24,7 +24,6 @@ fn every_kind_of_valkey_key_that_cannot_be_taken_is_named_and_skipped_only_on_re
     assert_eq!(key_count(&rig), 0);
     let report = run_import(&rig, &format!("{} --skip-unsupported", valkey.flags())).unwrap();
     for line in [
-        "1 of type stream",
         "1 with hash fields that expire, such as \"cart\"",
         "1 with a value over 8.0 MiB",
         "1 with a field over 8.0 MiB",

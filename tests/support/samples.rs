@@ -13,10 +13,14 @@ pub fn creations() -> Vec<String> {
         format!("SADD fans {}", many(|fan| format!("{fan:0200}"))),
         format!("RPUSH jobs {}", many(|job| format!("{job:0200}"))),
     ];
+    lines.extend((1..=300).map(|order| format!("XADD orders {order}-1 note {order:01000}")));
     let small = "ZADD prices -inf free 0 a 12.25 b inf box;ZADD line -1 early;\
                  PEXPIREAT line 99999999999999;\
                  SADD fans ada bo;SADD gates 1;\
-                 LPUSH steps b a";
+                 LPUSH steps b a;\
+                 XGROUP CREATE orders pay 0;XGROUP CREATE empty idle $ MKSTREAM;\
+                 XREADGROUP GROUP pay ada COUNT 280 STREAMS orders >;XDEL orders 7-1;\
+                 XREADGROUP GROUP pay bo COUNT 2 STREAMS orders >;XGROUP CREATECONSUMER orders pay cy";
     lines.extend(small.split(';').map(String::from));
     lines
 }
@@ -25,7 +29,8 @@ pub fn creations() -> Vec<String> {
 pub fn edits() -> Vec<String> {
     let lines = "ZPOPMIN line;ZADD line 3 late;ZINCRBY prices inf b;\
                  SREM fans ada;SADD gates 2;\
-                 LPOP jobs;LINSERT steps AFTER a between";
+                 LPOP jobs;LINSERT steps AFTER a between;\
+                 XACK orders pay 2-1;XADD orders 900-1 seat 12";
     lines.split(';').map(String::from).collect()
 }
 
@@ -34,6 +39,8 @@ pub fn reads() -> Vec<String> {
     let lines = "ZRANGE line 0 -1 WITHSCORES;ZRANK line late;ZRANGE line 2000 2001;PEXPIRETIME line;\
                  ZRANGE prices 0 -1 WITHSCORES;\
                  SCARD fans;SINTERCARD 1 fans;SMISMEMBER fans ada bo;ZUNION 1 fans;ZUNION 1 gates;\
-                 LRANGE jobs 0 -1;LINDEX jobs 2000;LLEN jobs;LRANGE steps 0 -1";
+                 LRANGE jobs 0 -1;LINDEX jobs 2000;LLEN jobs;LRANGE steps 0 -1;\
+                 XRANGE orders - +;XLEN orders;XINFO GROUPS orders;XPENDING orders pay;\
+                 XPENDING orders pay IDLE 600000 - + 9;XINFO GROUPS empty";
     lines.split(';').map(String::from).collect()
 }

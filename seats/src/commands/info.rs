@@ -3,6 +3,7 @@
 use crate::resp::{Args, Protocol, parse_integer, write};
 
 use crate::commands::Refusal;
+use crate::commands::call::is_option;
 use crate::commands::refusal::{NOT_AN_INTEGER, SYNTAX};
 
 /// What `COMMAND` says about a command. The client port uses it for its own commands too.
@@ -42,12 +43,18 @@ pub enum Keys {
     },
     /// Word 1, and those that word 2 lists.
     OneAndListed,
+    /// The first half of the words after `STREAMS`.
+    Streams,
 }
 
 impl Keys {
-    /// Which word the key with this index is.
+    /// Which word the key with this index is. `words` counts the words of the request.
     #[inline]
-    pub(crate) fn position(self, index: usize) -> usize {
+    pub(crate) fn position(
+        self,
+        (index, keys): (usize, usize),
+        words: impl FnOnce() -> usize,
+    ) -> usize {
         match self {
             Self::None | Self::One => 1,
             Self::All { step } => 1 + index * usize::from(step),
@@ -55,6 +62,7 @@ impl Keys {
             Self::Range { first, .. } => usize::from(first) + index,
             Self::Listed { at } => usize::from(at) + 1 + index,
             Self::OneAndListed => index + if index == 0 { 1 } else { 2 },
+            Self::Streams => words().saturating_sub(2 * keys) + index,
         }
     }
 
@@ -83,6 +91,7 @@ impl Keys {
             }
             Self::Listed { at } => listed(at.into()),
             Self::OneAndListed => 1 + listed(2),
+            Self::Streams => stream_count(args.skip(1)),
         })
     }
 }
@@ -103,7 +112,9 @@ impl CommandInfo {
     ) -> Result<impl ExactSizeIterator<Item = &'a [u8]> + use<'a>, Refusal> {
         self.check_arity(args.len())?;
         let (keys, count) = (self.keys, self.keys.count(args)?);
-        Ok((0..count).map(move |index| args.get(keys.position(index)).unwrap_or_default()))
+        Ok((0..count).map(move |index| {
+            args.get(keys.position((index, count), || args.len())).unwrap_or_default()
+        }))
     }
 
     /// Appends this command's entry in the reply to `COMMAND`.
@@ -123,6 +134,18 @@ impl CommandInfo {
         // ACL categories, tips, key specifications and subcommands.
         (0..4).for_each(|_| write::set(out, protocol, 0));
     }
+}
+
+/// Skips the options' values, since a group may be called `streams`.
+fn stream_count(mut words: Args) -> usize {
+    while let Some(word) = words.get(0) {
+        let is = |option| is_option(word, option);
+        if is("streams") {
+            return if words.len().is_multiple_of(2) { 0 } else { words.len() / 2 };
+        }
+        words = words.skip(2 + usize::from(is("group")) - usize::from(is("noack")));
+    }
+    0
 }
 
 /// Valkey words its refusals differently for scripts (step 1) and for key-value pairs.

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use crate::commands::call::Handler;
 use crate::commands::handlers::{
     bits, bulk, collections, expiry, hashes, keys, lists, publish, ranges, sets, sorted_sets,
-    strings,
+    streams, strings,
 };
 use crate::commands::{CommandInfo, Keys};
 use crate::resp::Args;
@@ -115,6 +115,7 @@ const KEY: Keys = Keys::One;
 const KEYS: Keys = Keys::All { step: 1 };
 const TWO_KEYS: Keys = Keys::Range { first: 1, last: 2 };
 const ALL_BUT_LAST: Keys = Keys::Range { first: 1, last: -2 };
+const AFTER_SUBCOMMAND: Keys = Keys::Range { first: 2, last: 2 };
 const LISTED: Keys = Keys::Listed { at: 1 };
 const PAIRS: Keys = Keys::All { step: 2 };
 
@@ -246,6 +247,21 @@ pub static COMMANDS: &[Spec] = &[
     change("blmove", 6, TWO_KEYS, collections::blocking),
     change("brpoplpush", 4, TWO_KEYS, collections::blocking),
     change("blmpop", -5, Keys::Listed { at: 2 }, collections::blocking),
+    grow("xadd", -5, KEY, streams::entries::xadd),
+    change("xtrim", -4, KEY, streams::entries::xtrim),
+    change("xdel", -3, KEY, streams::entries::xdel),
+    read("xlen", 2, KEY, streams::entries::xlen),
+    read("xrange", -4, KEY, streams::entries::xrange),
+    read("xrevrange", -4, KEY, streams::entries::xrevrange),
+    grow("xsetid", -3, KEY, streams::entries::xsetid),
+    read("xread", -4, Keys::Streams, streams::reads::xread),
+    change("xreadgroup", -7, Keys::Streams, streams::reads::xreadgroup),
+    change("xgroup", -2, AFTER_SUBCOMMAND, streams::groups::xgroup),
+    read("xinfo", -2, AFTER_SUBCOMMAND, streams::info::xinfo),
+    change("xack", -4, KEY, streams::pending::xack),
+    read("xpending", -3, KEY, streams::pending::xpending),
+    change("xclaim", -6, KEY, streams::pending::xclaim),
+    change("xautoclaim", -6, KEY, streams::pending::xautoclaim),
     grow("bulkfence", -2, KEY, bulk::fence),
     grow("bulkset", -9, Keys::Counted { at: 3, step: 4 }, bulk::set),
     message("publish", Keys::None, publish::publish),

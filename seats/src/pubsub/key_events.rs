@@ -47,6 +47,20 @@ pub enum Event {
     SPop,
     SRem,
     SUnionStore,
+    XAdd,
+    XDel,
+    #[strum(serialize = "xgroup-create")]
+    XGroupCreate,
+    #[strum(serialize = "xgroup-createconsumer")]
+    XGroupCreateConsumer,
+    #[strum(serialize = "xgroup-delconsumer")]
+    XGroupDelConsumer,
+    #[strum(serialize = "xgroup-destroy")]
+    XGroupDestroy,
+    #[strum(serialize = "xgroup-setid")]
+    XGroupSetId,
+    XSetId,
+    XTrim,
     ZAdd,
     ZDiffStore,
     ZIncr,

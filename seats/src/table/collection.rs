@@ -36,6 +36,8 @@ pub enum Kind {
     UnfinishedSet = 6,
     List = 7,
     UnfinishedList = 8,
+    Stream = 9,
+    UnfinishedStream = 10,
 }
 
 /// Its bytes are the kind and then the length, as a varint. Another kind may have more after that.
@@ -189,7 +191,7 @@ impl fmt::Debug for Collection<'_> {
 
 /// A collection that a transaction is writing.
 pub struct CollectionMut<'a> {
-    /// The writer keeps it true. A length of 0 deletes the key.
+    /// The writer keeps it true. A length of 0 deletes the key, unless it is a stream.
     pub head: Head,
     /// As it was before the transaction.
     pub(super) below: Collection<'a>,

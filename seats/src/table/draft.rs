@@ -152,7 +152,7 @@ impl Draft {
         }
         let result = edit(&mut rows);
         self.head = rows.head;
-        if self.head.len == 0 {
+        if self.head.len == 0 && self.head.kind.finished() != Kind::Stream {
             self.replace(Content::Deleted, &[]);
         }
         result

@@ -63,7 +63,7 @@ pub use image::{TableImage, is_valid_entry};
 use item::Record;
 pub use item::{Entry, Value};
 pub use items::ITEM_OVERHEAD_BYTES;
-pub use kinds::{Stretch, Subkey, list, sorted_set};
+pub use kinds::{Stretch, Subkey, list, sorted_set, stream};
 pub use prefetch::Prefetcher;
 pub use row::Row;
 pub use scan::{SCAN_CURSOR_BITS, SCAN_POSITION_BITS, scan_cursor_at};

@@ -7,9 +7,10 @@ use serde::ser::{SerializeMap, SerializeSeq};
 use serde::{Serialize, Serializer};
 
 use crate::Change;
+use crate::json_stream::StreamElements;
 
 /// A string if the bytes are UTF-8, and otherwise `{"base64": ...}`.
-struct Bytes<'a>(&'a [u8]);
+pub struct Bytes<'a>(pub &'a [u8]);
 
 impl Serialize for Bytes<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
@@ -48,8 +49,18 @@ enum Op<'a> {
     EditSet { key: Bytes<'a>, added: Vec<Bytes<'a>>, removed: Vec<Bytes<'a>>, expires_at: Expiry },
     SetList { key: Bytes<'a>, elements: Vec<(String, Option<Bytes<'a>>)>, expires_at: Expiry },
     EditList { key: Bytes<'a>, elements: Vec<(String, Option<Bytes<'a>>)>, expires_at: Expiry },
+    SetStream(StreamOp<'a>),
+    EditStream(StreamOp<'a>),
     SetExpiry { key: Bytes<'a>, expires_at: Expiry },
     Delete { key: Bytes<'a> },
+}
+
+#[derive(Serialize)]
+struct StreamOp<'a> {
+    key: Bytes<'a>,
+    #[serde(flatten)]
+    elements: StreamElements<'a>,
+    expires_at: Expiry,
 }
 
 type Expiry = Option<UnixMillis>;
@@ -107,6 +118,11 @@ fn collection_op<'a>(key: Bytes<'a>, edits: RowEdits<'a>, expires_at: Expiry) ->
                 true => Op::SetList { key, elements, expires_at },
                 false => Op::EditList { key, elements, expires_at },
             }
+        }
+        Kind::Stream => {
+            let mut op = StreamOp { key, elements: StreamElements::default(), expires_at };
+            elements.for_each(|(name, new)| op.elements.add(name, new));
+            if is_new { Op::SetStream(op) } else { Op::EditStream(op) }
         }
         _ => {
             let fields = elements.map(|(name, new)| (Bytes(name), new.map(Bytes))).collect();

@@ -30,6 +30,7 @@ mod consumer;
 mod feed;
 mod follower;
 mod json;
+mod json_stream;
 mod lines;
 mod output;
 mod position;

@@ -84,3 +84,31 @@ fn a_huge_list_can_be_trimmed_to_a_few_elements() {
          PTTL jobs => 900",
     );
 }
+
+#[test]
+fn stream_ids_and_idle_times_follow_the_clock_and_polls_are_seldom_written() {
+    let mut session = Session::default();
+    session.now = 5_000;
+    session.expect(
+        "XADD out * order 1 => 5000-0
+         XADD out * order 2 => 5000-1
+         XGROUP CREATE out pay 0 => OK
+         XREADGROUP GROUP pay ada STREAMS out > => [[out [[5000-0 [order 1]] [5000-1 [order 2]]]]]",
+    );
+    let seqno = session.seqno;
+    for (now, changes) in [(5_999, 0), (6_000, 1), (6_500, 1)] {
+        session.now = now;
+        session.expect("XREADGROUP GROUP pay ada STREAMS out > => nil");
+        assert_eq!(session.seqno, seqno + changes);
+    }
+    session.expect(
+        "XINFO CONSUMERS out pay => [[name ada pending 2 idle 500 inactive 1500]]
+         XAUTOCLAIM out pay bo 1501 0 => [0-0 [] []]
+         XAUTOCLAIM out pay bo 1500 0 COUNT 1 => [5000-1 [[5000-0 [order 1]]] []]
+         XPENDING out pay - + 9 => [[5000-0 bo 0 2] [5000-1 ada 1500 1]]",
+    );
+    session.now = 1_000;
+    session.expect("XADD out * order 3 => 5000-2\nXTRIM out MAXLEN ~ 0 LIMIT 2 => 2");
+    assert_error(&session.say("XREAD BLOCK 5 STREAMS out $"), "blocking reads are not supported");
+    assert_error(&session.say("XREADGROUP GROUP streams streams STREAMS a b > >"), "CROSSSLOT");
+}

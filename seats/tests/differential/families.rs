@@ -94,3 +94,49 @@ pub const LISTS: Family = Family {
         ("how", "RANK index|RANK count|COUNT count|COUNT count|MAXLEN offset|RANK"),
     ],
 };
+
+#[rustfmt::skip]
+pub const STREAMS: Family = Family {
+    templates: &[
+        "add", "add", "add", "add", "add", "XADD key trim new-id field value", "XTRIM key trim",
+        "XADD key NOMKSTREAM new-id field value field value", "XADD key id field value", "XLEN key",
+        "XDEL key id id", "XRANGE key - +", "XRANGE key bound bound", "XREVRANGE key bound bound",
+        "XRANGE key bound bound COUNT count", "XREVRANGE key + - COUNT count", "XSETID key new-id",
+        "XSETID key new-id set set", "XREAD STREAMS key from", "XREAD read STREAMS key key from from",
+        "XGROUP CREATE key group start", "XGROUP CREATE key group 0 MKSTREAM", "XGROUP CREATE key group 0",
+        "XGROUP CREATE key group start create create", "regroup", "deliver", "deliver", "deliver",
+        "XREADGROUP GROUP group consumer read STREAMS key key from >",
+        "XREADGROUP GROUP group consumer STREAMS key 0", "XACK key group id id id", "XPENDING key group",
+        "XCLAIM key group consumer idle id id id", "XCLAIM key group consumer idle id id claim claim",
+        "XAUTOCLAIM key group consumer idle bound", "XAUTOCLAIM key group consumer idle - COUNT count",
+        "XAUTOCLAIM key group consumer idle 0 COUNT 2 JUSTID", "XINFO GROUPS key", "XINFO GROUPS key",
+    ],
+    loose: &[
+        "XINFO STREAM key", "XINFO STREAM key FULL", "XINFO STREAM key FULL COUNT count",
+        "XINFO CONSUMERS key group", "XPENDING key group bound bound count", "malformed",
+        "XPENDING key group - + 9 consumer", "XPENDING key group IDLE idle - + count",
+    ],
+    placeholders: &[
+        ("key", "{differential}a|{differential}a|{differential}a|{differential}b"),
+        ("add", "XADD key new-id field value"),
+        ("deliver", "XREADGROUP GROUP group consumer COUNT 2 STREAMS key >"),
+        ("regroup", "XGROUP SETID key group start|XGROUP SETID key group start create|\
+            XGROUP DESTROY key group|XGROUP CREATECONSUMER key group consumer|\
+            XGROUP DELCONSUMER key group consumer"),
+        ("malformed", "XINFO STREAM|XINFO STREAM key COUNT|XINFO NOPE key|XGROUP DESTROY key|\
+            XTRIM key trim trim|XTRIM key MAXLEN ~ 9999 LIMIT count|XPENDING key group - +"),
+        ("group", "g|g|g|streams"),
+        ("consumer", "ada|ada|bo|"),
+        ("id", "recent-id|recent-id|recent-id|recent-id|recent-id|recent-id|recent-id|odd-id"),
+        ("odd-id", "0|0-1|0-0|x||1-|-1|1-2-3|007|-|+|1-*-*|18446744073709551616|1-18446744073709551615"),
+        ("bound", "-|+|id|id|id|(recent-id|(0-0|(-|(18446744073709551615-18446744073709551615"),
+        ("from", "0|0|id|id|$|+|>"),
+        ("start", "0|$|id"),
+        ("trim", "MAXLEN count|MAXLEN = 5|MAXLEN 8|MINID id|MINID = id|LIMIT count|MAXLEN 3 LIMIT 1"),
+        ("set", "ENTRIESADDED small|ENTRIESADDED 500|MAXDELETEDID id"),
+        ("read", "COUNT count|COUNT count|NOACK|GROUP g ada"),
+        ("create", "MKSTREAM|ENTRIESREAD count|ENTRIESREAD small"),
+        ("idle", "0|0|0|-1|5000000|5000000|x"),
+        ("claim", "FORCE|FORCE|JUSTID|IDLE 9000000|TIME 5|RETRYCOUNT count|LASTID id|IDLE|TIME x"),
+    ],
+};

@@ -36,6 +36,10 @@ const TEMPLATES: &[&str] = &[
 /// Their answers depend on the moment at which they run.
 pub const CLOCK_COMMANDS: [&str; 4] = ["TTL", "PTTL", "EXPIRETIME", "PEXPIRETIME"];
 
+/// `WATCH` sees what they change, unlike on Valkey.
+const GROUP_COMMANDS: [&str; 6] =
+    ["XGROUP", "XREADGROUP", "XACK", "XCLAIM", "XAUTOCLAIM", "XSETID"];
+
 #[rustfmt::skip]
 const VALUES: &[&str] = &[
     "ada", "ada", "bo", "", "1", "-1", "0", "41", "007", "1.5", " 1", "a\r\nb",
@@ -72,19 +76,21 @@ pub struct Family {
 const OTHER_TYPES: &[&str] = &[
     "DEL key", "DEL key", "DEL key key", "DEL key key", "SET key value", "HSET key field value",
     "TYPE key", "TYPE key", "EXISTS key key", "EXPIRE key seconds", "PERSIST key", "PERSIST key",
-    "GET key", "HLEN key", "SCARD key", "ZCARD key", "LLEN key",
+    "GET key", "HLEN key", "SCARD key", "ZCARD key", "LLEN key", "XLEN key",
 ];
 
 pub struct Generator {
     rng: ChaCha8Rng,
     times_given: u64,
+    /// The first part of the stream id that was made last.
+    newest_id: u64,
     /// Without one, it makes requests for strings and small hashes.
     pub family: Option<&'static Family>,
 }
 
 impl Generator {
     pub fn new(seed: u64) -> Self {
-        Self { rng: ChaCha8Rng::seed_from_u64(seed), times_given: 0, family: None }
+        Self { rng: ChaCha8Rng::seed_from_u64(seed), times_given: 0, newest_id: 0, family: None }
     }
 
     /// A command, a script or a whole transaction.
@@ -124,6 +130,8 @@ impl Generator {
         };
         let mut request = self.fill(template);
         match self.rng.random_range(0..40) {
+            // Valkey checks a subcommand's arity earlier: when a transaction queues it.
+            _ if request[0] == "XGROUP" || request[0] == "XINFO" => {}
             0 => request.truncate(request.len() - 1),
             1 => request.push(KEYS[0].into()),
             2 => request[0].make_ascii_lowercase(),
@@ -141,7 +149,10 @@ impl Generator {
     fn transaction(&mut self) -> Vec<Request> {
         let mut requests = Vec::new();
         if self.rng.random() {
-            requests.extend([self.fill("WATCH key key"), self.command()]);
+            let (watch, command) = (self.fill("WATCH key key"), self.command());
+            if !GROUP_COMMANDS.contains(&&command[0].to_uppercase()[..]) {
+                requests.extend([watch, command]);
+            }
         }
         requests.push(self.fill("MULTI"));
         for _ in 0..self.rng.random_range(0..5) {
@@ -174,6 +185,15 @@ impl Generator {
         }
         vec![match word {
             "keys" => return self.fill_one_of("1 key|2 key key|2 key key|3 key key key|count key"),
+            "new-id" => {
+                self.newest_id += u64::from(self.rng.random_ratio(2, 3));
+                self.newest_id.to_string() + self.pick(&["", "-*", "-*", "-0", "-1"])
+            }
+            "recent-id" | "(recent-id" => {
+                let age = self.rng.random_range(0..6) * self.rng.random_range(1..5);
+                word.replace("recent-id", &self.newest_id.saturating_sub(age).to_string())
+                    + self.pick(&["", "", "-0", "-1"])
+            }
             "small" => self.rng.random_range(-20..20).to_string(),
             "numbered" => format!("m{}", self.rng.random_range(0..900)),
             "place" if self.rng.random() => self.rng.random_range(-500..500).to_string(),

@@ -1,5 +1,7 @@
 //! Takes out of a reply what two correct servers may differ in.
 
+const OWN_FIGURES: [&str; 4] = ["radix-tree", "idle", "inactive", "-time"];
+
 /// `None` if the command's reply must be exact.
 pub fn essence(command: &str, reply: &[u8]) -> Option<Vec<String>> {
     let mut values = values_in(str::from_utf8(reply).ok()?);
@@ -12,6 +14,16 @@ pub fn essence(command: &str, reply: &[u8]) -> Option<Vec<String>> {
                 .for_each(|it| it.truncate(1));
         }
         "SMEMBERS" | "SUNION" | "SINTER" | "SDIFF" | "SPOP" | "SSCAN" => values.sort(),
+        "XINFO" | "XPENDING" => {
+            for at in 1..values.len() {
+                let is_number = |at: usize| values.get(at).is_some_and(|it| it.starts_with(':'));
+                let is_named = OWN_FIGURES.iter().any(|name| values[at - 1].contains(name));
+                // A pending entry ends with a time and a count.
+                if is_number(at) && values[at] != ":-1" && (is_named || is_number(at + 1)) {
+                    values[at].clear();
+                }
+            }
+        }
         _ => return None,
     }
     Some(values)

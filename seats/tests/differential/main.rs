@@ -56,6 +56,12 @@ fn lists_behave_as_in_valkey() {
     compare_family(&families::LISTS);
 }
 
+#[test]
+#[ignore = "needs valkey-server"]
+fn streams_behave_as_in_valkey() {
+    compare_family(&families::STREAMS);
+}
+
 fn compare_family(family: &'static Family) {
     let seeds = std::env::var("SEEDS").map_or(4, |it| it.parse().unwrap());
     let compare_seed = |seed| {

@@ -175,6 +175,7 @@ impl<'a> Content<'a> {
             Self::Elements(Kind::SortedSet, ..) => Event::ZAdd,
             Self::Elements(Kind::Set, ..) => Event::SAdd,
             Self::Elements(Kind::List, ..) => Event::RPush,
+            Self::Elements(Kind::Stream, ..) => Event::XAdd,
             Self::Elements(..) => Event::HSet,
         }
     }

@@ -155,6 +155,11 @@ pub fn negatable(word: &[u8]) -> Outcome<i64> {
     Some(integer(word)?).filter(|&number| number != i64::MIN).ok_or(Failure::text(error))
 }
 
+/// A limit of 0 is none.
+pub fn or_all(limit: usize) -> usize {
+    if limit == 0 { usize::MAX } else { limit }
+}
+
 /// The count that may follow the key of `ZPOPMIN` and its kin.
 pub fn pop_count(args: Args) -> Outcome<Option<usize>> {
     if args.len() > 2 {

@@ -3,7 +3,7 @@
 use super::SYNTAX;
 use super::collections::{
     self, LOOKUP_WORK, MultiPop, VISIT_WORK, at_least, copied, indexes, is_second_of, negatable,
-    notify_removal, pop_count, read, seek_work,
+    notify_removal, or_all, pop_count, read, seek_work,
 };
 use super::keys::NO_SUCH_KEY;
 use crate::Event;
@@ -222,11 +222,6 @@ pub fn lrem(call: &mut Call, args: Args) -> Outcome {
     let removed = collections::remove(call, (key, List), positions.args())?;
     notify_removal(call.txn, Event::LRem, key, removed);
     call.reply_count(removed)
-}
-
-/// A limit of 0 is none.
-fn or_all(limit: usize) -> usize {
-    if limit == 0 { usize::MAX } else { limit }
 }
 
 pub fn ltrim(call: &mut Call, args: Args) -> Outcome {

@@ -15,6 +15,7 @@ mod scan_options;
 mod set_options;
 pub(crate) mod sets;
 pub(crate) mod sorted_sets;
+pub(crate) mod streams;
 pub(crate) mod strings;
 
 use crate::resp::Args;
@@ -24,6 +25,10 @@ use crate::commands::call::{Failure, Outcome};
 
 const SYNTAX: Failure = Failure::text(crate::commands::refusal::SYNTAX);
 const OVERFLOW: Failure = Failure::text("ERR increment or decrement would overflow");
+
+fn ensure(holds: bool, error: &'static str) -> Outcome {
+    if holds { Ok(()) } else { Err(Failure::text(error)) }
+}
 
 /// The words two by two. `command` is named in the error for an odd number.
 #[inline]

@@ -16,6 +16,7 @@
 #[cfg(test)]
 mod tests;
 
+use std::cell::OnceCell;
 use std::ops::ControlFlow;
 
 use braidstream_replication::Malformed;
@@ -114,10 +115,13 @@ impl<'a> Command<'a> {
     #[inline]
     fn keys(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
         let (keys, mut words) = (self.spec.info.keys, self.words.iter());
+        let (all, count, length) = (self.words, self.key_count, OnceCell::new());
+        let position = move |index| {
+            keys.position((index, count), || *length.get_or_init(|| 1 + all.iter().count()))
+        };
         // The position in the request of the word that comes next.
-        let mut next = if self.script.is_some() { keys.position(0) } else { 1 };
-        (0..self.key_count).map_while(move |index| {
-            let position = keys.position(index);
+        let mut next = if self.script.is_some() { position(0) } else { 1 };
+        (0..count).map(position).map_while(move |position| {
             words.nth(position - std::mem::replace(&mut next, position + 1))
         })
     }

@@ -77,6 +77,9 @@ fn command(spec: &'static Spec) -> impl Strategy<Value = Request> {
             length = length.max(usize::from(at) + 1 + key_count * usize::from(step));
         }
         words.truncate(if spec.info.arity < 0 { length + extra } else { length });
+        if spec.info.keys == Keys::Streams {
+            words[1] = "STREAMS".into();
+        }
         words[0] = spec.info.name.to_uppercase();
         match spec.script {
             Some(ScriptSource::Body) => words[1] = SCRIPT.into(),

@@ -9,9 +9,11 @@
 //! | Sorted set | The member | Its [score](sorted_set::score_bytes) |
 //! | Set | The member | Empty |
 //! | List | A [position](list) | The element |
+//! | Stream | A [`stream::Name`] | An entry, or some of its bookkeeping |
 
 pub mod list;
 pub mod sorted_set;
+pub mod stream;
 mod stretch;
 
 use smallvec::SmallVec;
@@ -58,6 +60,7 @@ impl Kind {
         match self.finished() {
             Self::SortedSet => sorted_set::is_score(value),
             Self::List => list::is_position(name),
+            Self::Stream => stream::Name::decode(name).is_some(),
             Self::Set => value.is_empty(),
             _ => true,
         }
@@ -67,6 +70,7 @@ impl Kind {
     pub fn name_in(self, subkey: &[u8]) -> Option<&[u8]> {
         match self.finished() {
             Self::List => subkey.get(1..),
+            Self::Stream => stream::Name::decode(subkey).map(|_| subkey),
             _ => hash::name_in(subkey),
         }
     }
@@ -84,6 +88,7 @@ impl<'a> Collection<'a> {
     pub fn element(self, name: &[u8]) -> Option<&'a [u8]> {
         match self.head.kind.finished() {
             Kind::List => self.get(&subkey(0, &[name])),
+            Kind::Stream => self.get(name),
             _ => Hash::Rows(self).get(name),
         }
     }
@@ -102,6 +107,7 @@ impl CollectionMut<'_> {
         match self.head.kind.finished() {
             Kind::SortedSet => sorted_set::edit(self, edit),
             Kind::List => self.put_counted(&subkey(0, &[edit.0]), edit.1),
+            Kind::Stream => stream::edit(self, edit),
             _ => self.edit_field(edit),
         }
     }

@@ -1,0 +1,134 @@
+//! Streams: what their commands share.
+
+pub mod entries;
+pub mod groups;
+pub mod info;
+pub mod pending;
+mod progress;
+pub mod reads;
+
+use super::collections::{self, LOOKUP_WORK};
+use crate::commands::call::{Call, Failure, Outcome, integer, is_option, quoted};
+use crate::commands::listing::Listing;
+use crate::resp::{Args, write};
+use crate::table::stream::{Id, Name, Stream, decode_entry};
+use crate::table::{Kind, Stretch, Txn};
+
+const BAD_ID: Failure = Failure::text("ERR Invalid stream ID specified as stream command argument");
+
+fn read<'a>(txn: &'a mut Txn, key: &[u8]) -> Outcome<Stream<'a>> {
+    collections::read(txn, key, Kind::Stream).map(Stream)
+}
+
+fn put(call: &mut Call, key: &[u8], name: Name, value: Vec<u8>) -> Outcome {
+    collections::edit(call, (key, Kind::Stream), [(&name.encode(), Some(&value))]).map(drop)
+}
+
+/// Deletes those of the elements that exist, and returns their number.
+fn remove(call: &mut Call, key: &[u8], names: &[Name]) -> Outcome<usize> {
+    let stream = read(call.txn, key)?;
+    let present = names.iter().filter(|&&name| stream.get(name).is_some());
+    let names = Vec::from_iter(present.map(|name| name.encode()));
+    collections::edit(call, (key, Kind::Stream), names.iter().map(|name| (name, None::<&[u8]>)))
+}
+
+/// The ids of the first rows, which the caller will write.
+fn first_ids(reply: &mut Listing, rows: &Stretch, most: usize) -> Outcome<Vec<Id>> {
+    reply.limits.charge(rows.len().min(most) * LOOKUP_WORK)?;
+    Ok(rows.slice(0..most, false).map(Id::of).collect())
+}
+
+fn exact_id(word: &[u8]) -> Outcome<Id> {
+    Id::parse(word, 0).ok_or(BAD_ID)
+}
+
+/// Also takes `-` and `+`.
+fn id_or_end(word: &[u8], missing_sequence: u64) -> Outcome<Id> {
+    match word {
+        b"-" => Ok(Id::ZERO),
+        b"+" => Ok(Id::MAX),
+        _ => Id::parse(word, missing_sequence).ok_or(BAD_ID),
+    }
+}
+
+/// The first id in a range.
+fn start_id(word: &[u8]) -> Outcome<Id> {
+    let [b'(', excluded @ ..] = word else { return id_or_end(word, 0) };
+    exact_id(excluded)?.next().ok_or(Failure::text("ERR invalid start ID for the interval"))
+}
+
+/// The last id in a range.
+fn end_id(word: &[u8]) -> Outcome<Id> {
+    let [b'(', excluded @ ..] = word else { return id_or_end(word, u64::MAX) };
+    let excluded = Id::parse(excluded, u64::MAX).ok_or(BAD_ID)?;
+    excluded.previous().ok_or(Failure::text("ERR invalid end ID for the interval"))
+}
+
+/// A negative one counts as 0.
+fn count(word: &[u8]) -> Outcome<usize> {
+    Ok(integer(word)?.max(0) as usize)
+}
+
+fn no_key_or_group(key: &[u8], group: &[u8], ending: &str) -> Failure {
+    let (key, group) = (quoted(key), quoted(group));
+    Failure::Command(
+        format!("NOGROUP No such key '{key}' or consumer group '{group}'{ending}").into(),
+    )
+}
+
+fn no_group(key: &[u8], group: &[u8]) -> Failure {
+    let (key, group) = (quoted(key), quoted(group));
+    Failure::Command(
+        format!("NOGROUP No such consumer group '{group}' for key name '{key}'").into(),
+    )
+}
+
+/// Finds the first word among a command's subcommands, each of which has the least and the most words.
+fn subcommand(
+    command: &str,
+    args: Args,
+    all: &[(&'static str, usize, usize)],
+) -> Outcome<&'static str> {
+    let text = match all.iter().find(|it| is_option(&args[0], it.0)) {
+        Some(&(name, least, most)) if (least..=most).contains(&args.len()) => return Ok(name),
+        Some((name, ..)) => format!("ERR wrong number of arguments for '{command}|{name}' command"),
+        None => {
+            let command = command.to_uppercase();
+            format!("ERR unknown subcommand '{}'. Try {command} HELP.", quoted(&args[0]))
+        }
+    };
+    Err(Failure::Command(text.into()))
+}
+
+impl Listing<'_> {
+    fn id(&mut self, id: Id) -> Outcome {
+        self.bulk(id.to_string().as_bytes())
+    }
+
+    /// An entry that has been deleted has no fields.
+    fn entry(&mut self, id: Id, fields: Option<&[u8]>) -> Outcome {
+        self.array(2)?;
+        self.id(id)?;
+        let Some(fields) = fields.map(decode_entry) else {
+            write::null_array(self.out, self.protocol);
+            return Ok(());
+        };
+        self.strings(2 * fields.len(), fields.iter().flat_map(<[_; 2]>::from))
+    }
+
+    fn entries(&mut self, rows: &Stretch, most: usize, is_reversed: bool) -> Outcome {
+        self.limits.charge(2 * LOOKUP_WORK)?;
+        self.array(rows.len().min(most))?;
+        rows.slice(0..most, is_reversed).try_for_each(|row| self.entry(Id::of(row), Some(row.1)))
+    }
+
+    fn number(&mut self, number: impl TryInto<i64>) {
+        write::integer(self.out, number.try_into().unwrap_or(i64::MAX));
+    }
+
+    fn help(&mut self, lines: &[&str]) -> Outcome {
+        self.array(lines.len())?;
+        lines.iter().for_each(|line| write::simple(self.out, line));
+        Ok(())
+    }
+}

@@ -1,0 +1,202 @@
+//! `XREAD` and `XREADGROUP`.
+
+use std::ops::RangeInclusive;
+
+use super::groups::Member;
+use super::progress::Progress;
+use super::{count, exact_id, first_ids, no_key_or_group, put, read};
+use crate::commands::call::{Call, Failure, Outcome, is_option, quoted};
+use crate::commands::handlers::collections::{BLOCKING, LOOKUP_WORK, or_all};
+use crate::commands::handlers::{SYNTAX, ensure};
+use crate::resp::{Args, Protocol, write};
+use crate::table::stream::{Delivery, Group, Id, Name, Stream};
+
+struct Request<'a> {
+    keys: Args<'a>,
+    ids: Args<'a>,
+    most: usize,
+    /// The group and the consumer.
+    reader: Option<(&'a [u8], &'a [u8])>,
+    needs_ack: bool,
+}
+
+/// Which entries of one stream are wanted.
+enum Wanted {
+    /// For a group, only those that are pending with the consumer.
+    Ids(RangeInclusive<Id>),
+    Undelivered,
+}
+
+pub fn xread(call: &mut Call, args: Args) -> Outcome {
+    Request::parse(args, false)?.serve(call)
+}
+
+pub fn xreadgroup(call: &mut Call, args: Args) -> Outcome {
+    let request = Request::parse(args, true)?;
+    ensure(request.reader.is_some(), "ERR Missing GROUP option for XREADGROUP")?;
+    request.serve(call)
+}
+
+impl<'a> Request<'a> {
+    /// It must find the same keys as [`Keys::Streams`](crate::commands::Keys::Streams).
+    fn parse(mut words: Args<'a>, is_for_group: bool) -> Outcome<Self> {
+        let (mut most, mut reader, mut needs_ack) = (0, None, true);
+        let ensure_for_group = |option: &str| {
+            let ending = "option is only supported by XREADGROUP. You called XREAD instead.";
+            is_for_group.then_some(()).ok_or_else(|| error(format!("The {option} {ending}")))
+        };
+        while words.len() < 2 || !is_option(&words[0], "streams") {
+            let is = |option, values| words.len() > values && is_option(&words[0], option);
+            if is("block", 1) {
+                return Err(BLOCKING);
+            } else if is("count", 1) {
+                (most, words) = (count(&words[1])?, words.skip(2));
+            } else if is("group", 2) {
+                ensure_for_group("GROUP")?;
+                (reader, words) = (words.get(1).zip(words.get(2)), words.skip(3));
+            } else if is("noack", 0) {
+                ensure_for_group("NOACK")?;
+                (needs_ack, words) = (false, words.skip(1));
+            } else {
+                return Err(SYNTAX);
+            }
+        }
+        let lists = words.skip(1);
+        if !lists.len().is_multiple_of(2) {
+            let (command, id) = if is_for_group { ("xreadgroup", '>') } else { ("xread", '$') };
+            return Err(error(format!(
+                "Unbalanced '{command}' list of streams: for each stream key an ID or '{id}' must \
+                 be specified."
+            )));
+        }
+        let (keys, ids) = (lists.take(lists.len() / 2), lists.skip(lists.len() / 2));
+        Ok(Self { keys, ids, most: or_all(most), reader, needs_ack })
+    }
+
+    fn wanted(&self, stream: Stream, key: &[u8], word: &[u8]) -> Outcome<Wanted> {
+        let last_id = || stream.state().unwrap_or_default().last_id;
+        let seen = match (word, self.reader) {
+            (_, Some((group, _))) if stream.group(group).is_none() => {
+                return Err(no_key_or_group(key, group, " in XREADGROUP with GROUP option"));
+            }
+            (b">", Some(_)) => return Ok(Wanted::Undelivered),
+            (b">", None) => return Err(UNDELIVERED_WITHOUT_GROUP),
+            (b"$" | b"+", Some(_)) => return Err(meaningless(&quoted(word))),
+            (b"$", None) => last_id(),
+            (b"+", None) => last_id().previous().unwrap_or_default(),
+            _ => exact_id(word)?,
+        };
+        Ok(Wanted::Ids(after(seen)))
+    }
+
+    fn serve(&self, call: &mut Call) -> Outcome {
+        call.limits.charge(self.keys.len() * 2 * LOOKUP_WORK)?;
+        let wanted = |(key, id)| Ok((key, self.wanted(read(call.txn, key)?, key, id)?));
+        let all = self.keys.iter().zip(self.ids.iter()).map(wanted).collect::<Outcome<Vec<_>>>()?;
+        let (start, mut served) = (call.out.len(), 0);
+        for (key, wanted) in all {
+            let mark = call.out.len();
+            if call.protocol == Protocol::Resp2 {
+                write::array(call.out, 2);
+            }
+            write::bulk(call.out, key);
+            match self.serve_one(call, key, wanted)? {
+                true => served += 1,
+                false => call.out.truncate(mark),
+            }
+        }
+        let end = call.out.len();
+        match call.protocol {
+            _ if served == 0 => write::null_array(call.out, call.protocol),
+            Protocol::Resp2 => write::array(call.out, served),
+            Protocol::Resp3 => write::map(call.out, call.protocol, served),
+        }
+        // The header could be written only now.
+        call.out[start..].rotate_left(end - start);
+        Ok(())
+    }
+
+    /// Writes a stream's entries, and returns whether it belongs in the reply.
+    fn serve_one(&self, call: &mut Call, key: &[u8], wanted: Wanted) -> Outcome<bool> {
+        let member = self.reader.map(|(group, consumer)| Member { key, group, consumer });
+        let (txn, mut reply) = call.split();
+        let stream = read(txn, key)?;
+        match (wanted, member) {
+            (Wanted::Ids(ids), None) => {
+                let rows = stream.entries(ids);
+                reply.entries(&rows, self.most, false).map(|()| !rows.is_empty())
+            }
+            (Wanted::Ids(ids), Some(member)) => {
+                self.deliver_again(call, member, ids).map(|()| true)
+            }
+            (_, Some(member)) if let Some(group) = stream.group(member.group) => {
+                self.deliver(call, member, group)
+            }
+            _ => Ok(false),
+        }
+    }
+
+    /// Returns whether there was anything to deliver.
+    fn deliver(&self, call: &mut Call, member: Member, group: Group) -> Outcome<bool> {
+        let (txn, mut reply) = call.split();
+        let (time, stream) = (txn.time().unix_time(), read(txn, member.key)?);
+        let rows = stream.entries(after(group.last_delivered_id));
+        let ids = first_ids(&mut reply, &rows, self.most)?;
+        if !ids.is_empty() {
+            reply.entries(&rows, self.most, false)?;
+            let progress = Progress::of(stream);
+            let group = ids.iter().fold(group, |group, &id| progress.advance(group, id));
+            put(call, member.key, Name::Group(member.group), group.encode())?;
+        }
+        for &id in ids.iter().filter(|_| self.needs_ack) {
+            member.hold(call, id, time, 1)?;
+        }
+        member.note_request(call, !ids.is_empty() && self.needs_ack).map(|()| !ids.is_empty())
+    }
+
+    fn deliver_again(&self, call: &mut Call, member: Member, ids: RangeInclusive<Id>) -> Outcome {
+        let (Member { key, group, consumer }, (txn, mut reply)) = (member, call.split());
+        let (time, stream) = (txn.time().unix_time(), read(txn, key)?);
+        let ids = first_ids(&mut reply, &stream.pending(group, Some(consumer), ids), self.most)?;
+        reply.array(ids.len())?;
+        let mut counts = Vec::new();
+        for id in ids {
+            let fields = stream.get(Name::Entry(id));
+            reply.entry(id, fields)?;
+            counts.extend(fields.and(stream.delivery(group, id)).map(|it| (id, it.count)));
+        }
+        for (id, count) in counts {
+            member.hold(call, id, time, count.saturating_add(1))?;
+        }
+        member.note_request(call, false)
+    }
+}
+
+impl Member<'_> {
+    /// Makes an entry pending with this consumer.
+    pub(super) fn hold(self, call: &mut Call, id: Id, time: u64, count: u64) -> Outcome {
+        let delivery = Delivery { time, count, consumer: self.consumer };
+        put(call, self.key, Name::Pending(self.group, id), delivery.encode())
+    }
+}
+
+fn after(id: Id) -> RangeInclusive<Id> {
+    id.next().map_or(Id::MAX..=Id::ZERO, |first| first..=Id::MAX)
+}
+
+fn error(text: String) -> Failure {
+    Failure::Command(format!("ERR {text}").into())
+}
+
+fn meaningless(id: &str) -> Failure {
+    error(format!(
+        "The {id} ID is meaningless in the context of XREADGROUP: you want to read the history of \
+         this consumer by specifying a proper ID, or use the > ID to get new messages. The {id} ID \
+         would just return an empty result set."
+    ))
+}
+
+const UNDELIVERED_WITHOUT_GROUP: Failure = Failure::text(
+    "ERR The > ID can be specified only when calling XREADGROUP using the GROUP <group> \
+     <consumer> option.",
+);
