@@ -38,7 +38,14 @@ pub struct OldIntroduction {
 #[serde(untagged)]
 enum AnySide {
     Protocol5(Side),
-    Protocol4 {},
+    Protocol4 { members: BTreeSet<NodeId>, removed: BTreeSet<NodeId>, splits: Vec<Split> },
+}
+
+/// A takeover, in protocol 4.
+#[derive(Serialize, Deserialize)]
+struct Split {
+    survivors: BTreeSet<NodeId>,
+    given_up: BTreeMap<NodeId, String>,
 }
 
 /// A Raft group, and the takeovers that led to it.
@@ -105,36 +112,46 @@ impl OldIntroduction {
         self.side().is_some_and(|side| side.has_leader && side.removed.contains(&node))
     }
 
-    /// A caller stops on the verdict. A node that is probed stops for a side that has had all of its
-    /// own takeovers, and then one that gave it up.
+    /// A side for which this node stops. Protocol 3 has no sides, and skips the field.
+    fn winning_side(&self, own: &Introduction) -> AnySide {
+        let (node, removed) = (own.id(), BTreeSet::new());
+        let Some(theirs) = self.side() else {
+            // It ranks two sides only if it has dropped all the survivors, so it is named as one.
+            let given_up = [(self.node, self.address.clone())].into();
+            let splits = vec![Split { survivors: [node, self.node].into(), given_up }];
+            return AnySide::Protocol4 { members: [node].into(), removed, splits };
+        };
+        // All of its own takeovers, and then one that gave it up.
+        let last = Takeover {
+            survivors: Some([node].into()),
+            given_up: [self.node].into(),
+            is_idle: false,
+        };
+        AnySide::Protocol5(Side {
+            members: [(node, own.info.control_address.clone())].into(),
+            removed,
+            partings: theirs.partings.iter().cloned().chain([last]).collect(),
+            has_leader: true,
+        })
+    }
+
+    /// A caller stops on the verdict, and a node that is probed on the side.
     pub async fn dismiss(
         &self,
         stream: &mut Connection,
         own: &Introduction,
         is_caller: bool,
     ) -> io::Result<()> {
-        let (node, address) = (own.id(), own.info.control_address.clone());
-        let last = Takeover {
-            survivors: Some([node].into()),
-            given_up: [self.node].into(),
-            is_idle: false,
-        };
-        let side = self.side().map(|theirs| Side {
-            members: [(node, address.clone())].into(),
-            removed: BTreeSet::new(),
-            partings: theirs.partings.iter().cloned().chain([last]).collect(),
-            has_leader: true,
-        });
         let answer = Self {
-            node,
+            node: own.id(),
             run: own.run,
             application: own.application.clone(),
             incarnation: own.incarnation,
-            address,
+            address: own.info.control_address.clone(),
             founders: self.founders.clone(),
             founding: self.founding,
             is_probe: !is_caller,
-            side: side.map(AnySide::Protocol5),
+            side: Some(self.winning_side(own)),
         };
         framing::write(stream, &answer).await?;
         if is_caller && !self.is_probe {
