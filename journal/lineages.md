@@ -60,7 +60,7 @@ Two overlapping runs of `--copy` then left a drill that could go on only by repl
 
 - A replacement is believed at second hand, so that the news spreads through the old site. A conflict is not: an old node that had once met an abandoned recovery would stop production, even after that recovery was wiped.
 - The new leader calls the old addresses once a second, for good. Stopping once most were fenced would miss [a site restored from snapshots](new-old-site-from-snapshots.md).
-  At first only a leader called, so a sole survivor that had restarted fenced nobody. One test run on a busy machine failed in a way that this explains, and 80 more did not repeat it. Members with no leader now call too.
+  At first only a leader called, so a sole survivor that had restarted fenced nobody. One test run on a busy machine failed in a way that this explains, and 80 more did not repeat it. [Every member](upgrade-command.md#what-remains) now calls.
 - A removed node is not believed, since its key is revoked. At first that left both sides selling if such a node was recovered. A test on real nodes showed it, and now the removed node's side fences itself.
 - A node that is not where its own map has it is not believed either. A tester (a model) started the folders of an abandoned recovery as a drill, and they fenced production before any command had run.
 

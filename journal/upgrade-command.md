@@ -5,7 +5,7 @@
 [Lineages](lineages.md) let the first leader after an upgrade draw an id by itself. That was one more guess: it took any folders of 0.5.0 that could elect a leader for the cluster.
 The new protocol also could not tell a node of 0.5.0 anything, and the converted map dropped the addresses that a takeover had given up. So machines that 0.5.0 would have stopped sold from old data.
 
-We ran each case once on real processes. In the first three rows, one of five nodes took over on 0.5.0, and three were added. In the others, three nodes were upgraded, and moved with `recover --replace`.
+We ran each case on real processes, once for each cell. In the first three rows, one of five nodes took over on 0.5.0, and three were added. In the others, three nodes were upgraded, and moved with `recover --replace`.
 Then the stale machines started, and a client wrote to them for 10 s.
 
 | The stale machines | They run | Survivors on 0.5.0 | On `a610a83` | Now |
@@ -14,7 +14,7 @@ Then the stale machines started, and a client wrote to them for 10 s.
 | The same, after the survivor was removed | 0.5.0 | All exit, no write | Take writes to the end | All exit, no write |
 | The same | The survivors' version | | Take writes to the end | Fenced, no write |
 | The old site, restored from before the upgrade | The survivors' version | | Takes writes to the end | Fenced, no write |
-| The same | 0.5.0 | | Takes writes to the end | Takes writes for 0.8 s, then all exit |
+| The same | 0.5.0 | | Takes writes to the end | All exit, no write |
 
 ## The fix
 
@@ -37,9 +37,11 @@ and the command refuses while a given-up node answers.
 
 ## What remains
 
-- A machine that runs an earlier release and calls no survivor sells until one calls it, which is once a second. Its program cannot be changed, and a cut may keep any call from it.
+- A machine that runs an earlier release and calls no survivor sells until one calls it, which each does once a second. Its program cannot be changed, and a cut may keep any call from it.
+  At first only the leader called, and stale nodes of 0.5.0 took writes until 0.6 s and 0.8 s in two of three runs. Every member now calls, as in 0.5.0. That shortens the window, and does not close it.
   A wrong `upgrade` has the same window, if it comes before the first call: 0.7 s in one run.
-- Nodes of 0.2.0 and 0.3.0 get only the verdict, when they call. That was written from their source, and not run. Version 0.2.0 heeds nothing else. Version 0.3.0 would also heed a caller, which is not built.
+- Version 0.2.0 heeds only the verdict on a call of its own, so nothing can stop one that calls no survivor. That comes from its source, and was not run.
+  The three cases with an old program were also run with 0.3.0 (`5978f11`). All its nodes exited, in one case after a write at 0.5 s. No test covers its protocol.
 - The members that the stale side added later are known only from its own nodes, and are forgotten in a restart, as in 0.5.0.
 - A stale side of 0.5.0 that has removed a survivor does not believe it, so that survivor fences itself. No test has this case.
 

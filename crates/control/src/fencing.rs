@@ -24,16 +24,12 @@ pub async fn announce(node: Arc<Node>) {
     }
 }
 
-/// A leader calls the addresses that its lineage has left, and so does every member while there is
-/// no leader, or if it has heard of some that the map lacks. A fenced node also calls its peers.
+/// Every member calls the addresses that its lineage has left, since the old nodes sell until the
+/// first call. A fenced node also calls its peers.
 fn addresses_to_call(node: &Node) -> Vec<(NodeId, String)> {
     let abandoned = node.admission.abandoned_addresses().into_iter();
-    let follows_another = node.route.fresh_leader().is_some_and(|leader| leader != node.id);
-    let knows_more = !node.admission.directory.left_behind().is_empty();
     match node.identity.standing() {
-        Standing::Member(_) if (!follows_another || knows_more) && node.admission.is_in_place() => {
-            abandoned.collect()
-        }
+        Standing::Member(_) if node.admission.is_in_place() => abandoned.collect(),
         Standing::Fenced { by: Some(_), .. } => {
             let roster = node.admission.directory.roster();
             let peers = roster.members.values().filter(|peer| peer.id != node.id);

@@ -38,7 +38,12 @@ pub struct OldIntroduction {
 #[serde(untagged)]
 enum AnySide {
     Protocol5(Side),
-    Protocol4 { members: BTreeSet<NodeId>, removed: BTreeSet<NodeId>, splits: Vec<Split> },
+    Protocol4 {
+        members: BTreeSet<NodeId>,
+        #[serde(default)]
+        removed: BTreeSet<NodeId>,
+        splits: Vec<Split>,
+    },
 }
 
 /// A takeover, in protocol 4.
