@@ -141,9 +141,8 @@ impl braidstream_node::Table for Table {
         Ok(())
     }
 
-    fn as_runs(&self) -> Option<(Stack, Box<dyn braidstream_node::TableSnapshot>)> {
-        let (stack, unwritten) = Table::as_runs(self)?;
-        Some((stack, Box::new(unwritten)))
+    fn as_runs(&self) -> Option<(Stack, braidstream_log::run::Outgoing)> {
+        Table::as_runs(self)
     }
 
     fn is_valid_entry(entry: braidstream_log::run::Entry) -> bool {

@@ -3,7 +3,7 @@
 
 use std::io;
 
-use braidstream_log::run::{Entry, Stack};
+use braidstream_log::run::{Entry, Outgoing, Stack};
 use braidstream_replication::{PartitionId, Seqno, Snapshot};
 
 use crate::{Moment, Reads, Request, UnixMillis};
@@ -89,9 +89,9 @@ pub trait Table: Sized + Send + 'static {
     /// turned out to be damaged. They may be those of a table that this one has replaced.
     fn take_stack(&mut self, _stack: Stack) {}
 
-    /// Its runs, and what an [image](Self::image) would now add to them. A large whole snapshot for
-    /// another copy is made of these, and goes straight to that copy's disk.
-    fn as_runs(&self) -> Option<(Stack, Box<dyn TableSnapshot>)> {
+    /// Its runs, and all of the table as one run. A large whole snapshot for another copy is sent as
+    /// that, and goes straight to that copy's disk.
+    fn as_runs(&self) -> Option<(Stack, Outgoing)> {
         None
     }
 

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use braidstream_log::run::{Footer, Outgoing, Run, Stack};
+use braidstream_log::run::{Footer, Outgoing, Stack};
 use braidstream_replication::Seqno;
 
 use crate::{Settings, Table, TableSnapshot};
@@ -19,10 +19,7 @@ pub(crate) struct RunPolicy {
 }
 
 struct RunSnapshot {
-    stack: Stack,
-    unwritten: Box<dyn TableSnapshot>,
-    /// It is made by the thread that reads the first chunk.
-    outgoing: Option<Outgoing>,
+    outgoing: Outgoing,
     chunk_bytes: usize,
 }
 
@@ -42,12 +39,9 @@ impl RunPolicy {
                 && (items.since() == 0 || bytes_since(stack, since) > self.max_partial_bytes)
         };
         Ok(match table.as_runs().filter(is_better) {
-            Some((stack, unwritten)) => Box::new(RunSnapshot {
-                stack,
-                unwritten,
-                outgoing: None,
-                chunk_bytes: self.chunk_bytes,
-            }),
+            Some((_, outgoing)) => {
+                Box::new(RunSnapshot { outgoing, chunk_bytes: self.chunk_bytes })
+            }
             None => Box::new(items),
         })
     }
@@ -73,16 +67,6 @@ impl TableSnapshot for RunSnapshot {
     }
 
     fn read_chunk(&mut self, out: &mut Vec<u8>) -> io::Result<bool> {
-        let outgoing = match &mut self.outgoing {
-            Some(outgoing) => outgoing,
-            none => {
-                let mut blocks = Vec::new();
-                while self.unwritten.read_chunk(blocks.push_mut(Vec::new()))? {}
-                let top = Run::in_memory(blocks).map_err(io::Error::other)?;
-                let whole_bytes = self.unwritten.whole_bytes().unwrap_or(self.stack.whole_bytes());
-                none.insert(Outgoing::new(&[&[top], self.stack.runs()].concat(), whole_bytes))
-            }
-        };
-        outgoing.next_chunk(out, self.chunk_bytes).map_err(io::Error::other)
+        self.outgoing.next_chunk(out, self.chunk_bytes).map_err(io::Error::other)
     }
 }

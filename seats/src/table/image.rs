@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use braidstream_log::run::{Block, Entries, Entry, Footer, RunWriter};
+use braidstream_log::run::{Block, Entries, Entry, Footer, Outgoing, RunWriter, Stack};
 use braidstream_replication::{Malformed, Seqno, Snapshot};
 
 use crate::table::hasher::KeyHasher;
@@ -56,6 +56,17 @@ impl TableImage {
             writer: RunWriter::new(footer),
             is_finished: false,
         }
+    }
+
+    /// The whole table, given the runs that this lies on.
+    pub(crate) fn merged_with(mut self, stack: &Stack) -> Outgoing {
+        let (footer, whole_bytes, mut has_more) = (self.footer, self.whole_bytes, true);
+        let blocks = std::iter::from_fn(move || {
+            let mut block = has_more.then(Vec::new)?;
+            has_more = self.next_chunk(&mut block);
+            Some(block)
+        });
+        Outgoing::new(stack, blocks, footer, whole_bytes)
     }
 
     /// Writes the next item, or as many of its rows as complete a block.

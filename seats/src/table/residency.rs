@@ -7,7 +7,7 @@
 use std::mem::take;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use braidstream_log::run::Stack;
+use braidstream_log::run::{Outgoing, Stack};
 use braidstream_node::{Eviction, Reads};
 use braidstream_replication::Seqno;
 use triomphe::Arc;
@@ -162,10 +162,10 @@ impl Table {
         self.hand.pages_seen = 0;
     }
 
-    /// Its runs, if it has any, and what they lack.
-    pub fn as_runs(&self) -> Option<(Stack, TableImage)> {
-        let stack = self.items.residency.disk.as_ref()?.stack().clone();
-        Some((stack, TableImage::new(&self.items, 0)))
+    /// Its runs, if it has any, and all of it as one run.
+    pub fn as_runs(&self) -> Option<(Stack, Outgoing)> {
+        let stack = self.items.residency.disk.as_ref()?.stack();
+        Some((stack.clone(), TableImage::new(&self.items, 0).merged_with(stack)))
     }
 
     /// Whether some of its keys may be only on disk.

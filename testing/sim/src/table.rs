@@ -171,7 +171,7 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
         self.seats.open_stack(stack)
     }
 
-    fn as_runs(&self) -> Option<(Stack, Box<dyn braidstream_node::TableSnapshot>)> {
+    fn as_runs(&self) -> Option<(Stack, braidstream_log::run::Outgoing)> {
         Table::as_runs(&self.seats)
     }
 

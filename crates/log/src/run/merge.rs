@@ -6,8 +6,8 @@ use std::sync::Arc;
 use braidstream_replication::Seqno;
 use braidstream_replication::codec::put_varint;
 
-use super::reader::Scan;
-use super::{BadBlock, Entry, Footer, Run, RunWriter, key_hash};
+use super::reader::{Blocks, Sequential};
+use super::{BadBlock, DataBlock, Entry, Footer, Run, RunWriter, key_hash};
 
 /// The newest version of each key and row, tombstones included, in order. It waits for the disk,
 /// and holds about a quarter of a MiB for each run.
@@ -27,6 +27,29 @@ pub struct Merge {
     existed: bool,
 }
 
+/// Goes through one run's entries. It starts before the first.
+struct Scan {
+    blocks: Box<dyn Blocks>,
+    block: DataBlock,
+    entry: usize,
+}
+
+impl Scan {
+    #[inline]
+    fn entry(&self) -> Option<Entry<'_>> {
+        (self.entry < self.block.len()).then(|| self.block.entry(self.entry))
+    }
+
+    #[inline]
+    fn advance(&mut self) -> Result<(), BadBlock> {
+        self.entry += 1;
+        if self.entry >= self.block.len() && self.blocks.decode_next(&mut self.block)? {
+            self.entry = 0;
+        }
+        Ok(())
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
     /// The ties have yet to move on.
@@ -41,7 +64,15 @@ impl Merge {
     /// nothing yet. A head starts its collection only if all of the rows follow it.
     pub fn new(runs: &[Arc<Run>], since: Seqno) -> Self {
         let newer = runs.iter().filter(|run| run.footer().seqno > since);
-        let scans = Vec::from_iter(newer.cloned().map(Scan::new));
+        Self::of(newer.map(|run| Box::new(Sequential::new(run)) as _), since)
+    }
+
+    pub(super) fn of(runs: impl Iterator<Item = Box<dyn Blocks>>, since: Seqno) -> Self {
+        let scans = Vec::from_iter(runs.map(|blocks| Scan {
+            blocks,
+            block: DataBlock::default(),
+            entry: 0,
+        }));
         let (ties, state) = ((0..scans.len()).collect(), State::Passed);
         let (row_depth, generation, head, existed) = Default::default();
         Self { scans, since, ties, state, row_depth, generation, head, existed }
@@ -143,8 +174,11 @@ impl MergedRun {
     /// `runs` are newest first.
     pub fn new(runs: &[Arc<Run>], below: &[Arc<Run>]) -> Self {
         let footer = Footer { since: runs[runs.len() - 1].footer().since, ..runs[0].footer() };
-        let (merge, writer) = (Merge::new(runs, 0), RunWriter::new(footer));
-        Self { merge, below: below.to_vec(), purged: footer.purged, writer }
+        Self::of(Merge::new(runs, 0), footer, below)
+    }
+
+    pub fn of(merge: Merge, footer: Footer, below: &[Arc<Run>]) -> Self {
+        Self { merge, below: below.to_vec(), purged: footer.purged, writer: RunWriter::new(footer) }
     }
 
     /// Deals with one entry. Returns whether any is left.

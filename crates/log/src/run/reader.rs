@@ -9,7 +9,7 @@ use std::{fmt, io};
 use braidstream_replication::Malformed;
 
 use super::index::Index;
-use super::{DataBlock, Entry, Footer, Line};
+use super::{DataBlock, Footer, Line};
 use crate::files::Files;
 use crate::layer::{Layer, RUN_BLOCK_OVERHEAD_BYTES, Records, is_intact_run_block};
 
@@ -26,14 +26,8 @@ pub struct Run {
     pub(crate) layer: Layer,
     /// Where it starts in its file.
     start: u64,
-    home: Home,
+    files: Arc<Files>,
     is_damaged: AtomicBool,
-}
-
-enum Home {
-    File(Arc<Files>),
-    /// The data blocks.
-    Memory(Vec<Vec<u8>>),
 }
 
 impl Run {
@@ -51,29 +45,24 @@ impl Run {
             index.push(block, data_at..offset).map_err(invalid)?;
             data_at = offset + length;
         }
-        Ok(Self::new(Home::File(Arc::clone(files)), layer, footer, index))
+        Ok(Self::new(files, layer, footer, index))
     }
 
-    /// A run that no file has, so that a [`Merge`](super::Merge) can lay it over a stack.
-    pub fn in_memory(mut blocks: Vec<Vec<u8>>) -> Result<Arc<Self>, Malformed> {
-        let mut opener = RunOpener::default();
-        blocks.iter().for_each(|block| opener.push(block));
-        blocks.retain(|block| super::is_data(block));
-        let raw_bytes = blocks.iter().filter_map(|it| super::loaded_bytes(it)).map(u64::from).sum();
-        let layer = Layer { file: 0, offset: 0, length: 0, raw_bytes, records: None };
-        let (footer, index) = opener.parts().ok_or(Malformed)?;
-        Ok(Self::new(Home::Memory(blocks), layer, footer, index))
-    }
-
-    fn new(home: Home, layer: Layer, footer: Footer, mut index: Index) -> Arc<Self> {
+    fn new(files: &Arc<Files>, layer: Layer, footer: Footer, mut index: Index) -> Arc<Self> {
         static NEXT_ID: AtomicU64 = AtomicU64::new(1);
-        if let Home::File(files) = &home {
-            files.pin(layer.file);
-        }
+        files.pin(layer.file);
         index.shrink_to_fit();
         let start = layer.offset + layer.records.unwrap_or_default().run_start;
         let id = NEXT_ID.fetch_add(1, Relaxed);
-        Arc::new(Self { index, id, footer, layer, start, home, is_damaged: false.into() })
+        Arc::new(Self {
+            index,
+            id,
+            footer,
+            layer,
+            start,
+            files: Arc::clone(files),
+            is_damaged: false.into(),
+        })
     }
 
     /// No other run in this process has it.
@@ -133,22 +122,14 @@ impl Run {
 
     /// It never waits for the disk. It finds a block for as long as anybody holds it.
     pub fn cached(&self, block: usize) -> Option<Arc<DataBlock>> {
-        match &self.home {
-            Home::File(files) => files.cache.get((self.layer.file, self.part(block).start)),
-            Home::Memory(_) => self.read(block).ok(),
-        }
+        self.files.cache.get((self.layer.file, self.part(block).start))
     }
 
     /// Waits for the disk, unless the block is cached.
     pub fn read(&self, block: usize) -> Result<Arc<DataBlock>, BadBlock> {
         let (file, part) = (self.layer.file, self.part(block));
         let (mut buffer, mut decoded) = (Vec::new(), DataBlock::default());
-        let files = match &self.home {
-            Home::File(files) => files,
-            Home::Memory(blocks) => {
-                return decoded.decode(&blocks[block]).or(Err(BadBlock)).map(|()| decoded.into());
-            }
-        };
+        let files = &self.files;
         files.cache.get_or_read((file, part.start), || {
             files.block_reads.fetch_add(1, Relaxed);
             read_block(files, file, part, &mut buffer)
@@ -161,9 +142,7 @@ impl Run {
 
     pub(crate) fn fail(&self, error: io::Error) -> BadBlock {
         self.is_damaged.store(true, SeqCst);
-        if let Home::File(files) = &self.home {
-            files.report(error);
-        }
+        self.files.report(error);
         BadBlock
     }
 
@@ -176,9 +155,7 @@ impl Run {
 
 impl Drop for Run {
     fn drop(&mut self) {
-        if let Home::File(files) = &self.home {
-            files.unpin(self.layer.file);
-        }
+        self.files.unpin(self.layer.file);
     }
 }
 
@@ -240,58 +217,35 @@ impl RunOpener {
 
     /// `None` unless the run is complete. It cannot be read until its layer is on disk.
     pub fn finish(self, files: &Arc<Files>, layer: Layer) -> Option<Arc<Run>> {
-        let (footer, index) = self.parts()?;
-        Some(Run::new(Home::File(Arc::clone(files)), layer, footer, index))
-    }
-
-    fn parts(self) -> Option<(Footer, Index)> {
         let is_complete = self.unindexed.is_empty() && !self.is_malformed;
-        Some((self.footer.filter(|_| is_complete)?, self.index))
+        Some(Run::new(files, layer, self.footer.filter(|_| is_complete)?, self.index))
     }
 }
 
-/// Goes through a run's entries in large reads, past the cache.
-pub(super) struct Scan {
+/// Gives a run's data blocks in order.
+pub(super) trait Blocks: Send {
+    /// Returns whether there was another.
+    fn decode_next(&mut self, block: &mut DataBlock) -> Result<bool, BadBlock>;
+}
+
+/// Goes through a run in large reads, past the cache.
+pub(super) struct Sequential {
     run: Arc<Run>,
     buffer: Vec<u8>,
     /// The part of the file that `buffer` holds, from `held_at` on.
     held: Range<u64>,
     held_at: usize,
-    next_block: usize,
-    block: DataBlock,
-    entry: usize,
+    unread: Range<usize>,
 }
 
-impl Scan {
-    /// It stands before the first entry.
-    pub fn new(run: Arc<Run>) -> Self {
-        let (buffer, held, held_at, next_block, block, entry) = Default::default();
-        Self { run, buffer, held, held_at, next_block, block, entry }
+impl Sequential {
+    pub fn new(run: &Arc<Run>) -> Self {
+        let (buffer, held, held_at) = Default::default();
+        Self { run: Arc::clone(run), buffer, held, held_at, unread: 0..run.block_count() }
     }
 
-    #[inline]
-    pub fn entry(&self) -> Option<Entry<'_>> {
-        (self.entry < self.block.len()).then(|| self.block.entry(self.entry))
-    }
-
-    #[inline]
-    pub fn advance(&mut self) -> Result<(), BadBlock> {
-        self.entry += 1;
-        if self.entry >= self.block.len() && self.next_block < self.run.block_count() {
-            self.decode_next().map_err(|error| self.run.fail(error))?;
-            (self.next_block, self.entry) = (self.next_block + 1, 0);
-        }
-        Ok(())
-    }
-
-    fn decode_next(&mut self) -> io::Result<()> {
-        let (layer, part) = (self.run.layer, self.run.part(self.next_block));
-        let files = match &self.run.home {
-            Home::File(files) => files,
-            Home::Memory(blocks) => {
-                return self.block.decode(&blocks[self.next_block]).map_err(invalid);
-            }
-        };
+    fn read(&mut self, index: usize) -> io::Result<&[u8]> {
+        let (Run { files, layer, .. }, part) = (&*self.run, self.run.part(index));
         if part.end > self.held.end {
             let ahead = part.start + files.options.transfer_bytes as u64 / 2;
             let wanted = part.start..ahead.min(layer.offset + layer.length).max(part.end);
@@ -299,6 +253,14 @@ impl Scan {
             self.held = wanted;
         }
         let bytes = &self.buffer[self.held_at + (part.start - self.held.start) as usize..];
-        self.block.decode(check_block(bytes, layer.file, part)?).map_err(invalid)
+        check_block(bytes, layer.file, part)
+    }
+}
+
+impl Blocks for Sequential {
+    fn decode_next(&mut self, block: &mut DataBlock) -> Result<bool, BadBlock> {
+        let Some(index) = self.unread.next() else { return Ok(false) };
+        let decoded = self.read(index).and_then(|bytes| block.decode(bytes).map_err(invalid));
+        decoded.map(|()| true).map_err(|error| self.run.fail(error))
     }
 }

@@ -4,12 +4,13 @@
 //! once loaded, and then data blocks, each after its length. The receiver builds its own index and
 //! filters, so it need trust neither.
 
-use std::sync::Arc;
-
 use braidstream_replication::Malformed;
 use braidstream_replication::codec::{Reader, put_bytes, put_varint};
 
-use super::{BadBlock, Block, Entry, Footer, MergedRun, Run, RunWriter, is_data};
+use super::reader::{Blocks, Sequential};
+use super::{
+    BadBlock, Block, DataBlock, Entry, Footer, Merge, MergedRun, RunWriter, Stack, is_data,
+};
 
 const MAGIC: &[u8] = b"BSP";
 /// Bounds a chunk's time when few of the entries are sent.
@@ -29,9 +30,18 @@ pub struct Outgoing {
 }
 
 impl Outgoing {
-    /// Of all a copy's runs, newest first.
-    pub fn new(runs: &[Arc<Run>], whole_bytes: u64) -> Self {
-        let (merged, footer) = (MergedRun::new(runs, &[]), runs[0].footer());
+    /// Of a copy's stack, and of one more run on top that is in no file. That one has this footer, and
+    /// its blocks are taken as they are needed.
+    pub fn new(
+        stack: &Stack,
+        top: impl Iterator<Item = Vec<u8>> + Send + 'static,
+        footer: Footer,
+        whole_bytes: u64,
+    ) -> Self {
+        let stored =
+            stack.runs().iter().map(|run| Box::new(Sequential::new(run)) as Box<dyn Blocks>);
+        let merge = Merge::of([Box::new(Unwritten(top)) as _].into_iter().chain(stored), 0);
+        let merged = MergedRun::of(merge, footer, &[]);
         Self { merged, footer, whole_bytes, has_entries: true }
     }
 
@@ -57,6 +67,15 @@ impl Outgoing {
             }
         }
         Ok(true)
+    }
+}
+
+struct Unwritten<I>(I);
+
+impl<I: Iterator<Item = Vec<u8>> + Send> Blocks for Unwritten<I> {
+    fn decode_next(&mut self, block: &mut DataBlock) -> Result<bool, BadBlock> {
+        let Some(bytes) = self.0.find(|bytes| is_data(bytes)) else { return Ok(false) };
+        block.decode(&bytes).map(|()| true).or(Err(BadBlock))
     }
 }
 

@@ -75,6 +75,11 @@ impl Table {
         self.stack.runs().first().map_or(0, |run| run.footer().seqno)
     }
 
+    fn footer(&self) -> Footer {
+        let (since, seqno, table_id) = (self.since(), self.seqno, self.id.max(1));
+        Footer { since, seqno, purged: seqno, table_id, ..Footer::default() }
+    }
+
     fn delta(&self) -> Vec<Vec<u8>> {
         let (mut newest, mut generations) = (BTreeMap::<Name, Version>::new(), BTreeMap::new());
         for &(name, version) in self.unwritten.iter().filter(|it| it.1.seqno > self.since()) {
@@ -85,9 +90,7 @@ impl Table {
             let existed = newest.get(&name).unwrap_or(&version).existed;
             newest.insert(name, Version { existed, ..version });
         }
-        let (since, seqno, table_id) = (self.since(), self.seqno, self.id.max(1));
-        let footer = Footer { since, seqno, purged: seqno, table_id, ..Footer::default() };
-        let mut run = RunWriter::new(footer);
+        let mut run = RunWriter::new(self.footer());
         for ((key, subkey), Version { kind, seqno, existed }) in newest {
             let mut value = if kind == 1 { value_of(seqno).to_vec() } else { Vec::new() };
             if kind == HEAD {
@@ -101,15 +104,12 @@ impl Table {
     }
 
     pub fn contents(&self) -> Contents {
-        read(&self.runs())
-    }
-
-    fn runs(&self) -> Vec<Arc<Run>> {
-        [&[Run::in_memory(self.delta()).unwrap()], self.stack.runs()].concat()
+        read(self.stack.with_run(self.delta()).runs())
     }
 
     pub fn chunks(&self) -> Vec<Vec<u8>> {
-        let (mut outgoing, mut chunks) = (Outgoing::new(&self.runs(), 0), Vec::new());
+        let (mut outgoing, mut chunks) =
+            (Outgoing::new(&self.stack, self.delta().into_iter(), self.footer(), 0), Vec::new());
         while outgoing.next_chunk(chunks.push_mut(Vec::new()), 1).unwrap() {}
         chunks
     }
