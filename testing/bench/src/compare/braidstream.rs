@@ -1,19 +1,20 @@
 //! A Braidstream cluster, driven only through its command line, so that any version can take part.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use braidstream_local::{Folder, Process, Signal};
 use rustix::process::{Pid, kill_process};
 
+use super::cores::Program;
 use super::servers::{
     MOVED_PARTITIONS, SHARDS, Servers, VICTIM, check_running, spawn_logged, wait_for,
 };
 
 pub(super) struct Braidstream {
-    program: PathBuf,
+    program: Program,
     folder: Folder,
     base_port: u16,
     dev: Process,
@@ -23,9 +24,9 @@ pub(super) struct Braidstream {
 }
 
 impl Braidstream {
-    pub fn start(program: &Path, dir: &Path, base_port: u16) -> Result<Self> {
+    pub fn start(program: &Program, dir: &Path, base_port: u16) -> Result<Self> {
         let (folder, log) = (Folder(dir.join("cluster")), dir.join("dev.log"));
-        let mut command = Command::new(program);
+        let mut command = program.confine(Command::new(&program.path));
         command.args([
             "dev",
             "--nodes",
@@ -43,7 +44,7 @@ impl Braidstream {
             Ok(fs::read_to_string(folder.node_dir(node.into()).join("pid"))?.trim().parse()?)
         };
         let dev_nodes = (0..SHARDS).map(pid).collect::<Result<_>>().context("bad pid file")?;
-        Ok(Self { program: program.into(), folder, base_port, dev, dev_nodes, restarted: None })
+        Ok(Self { program: program.clone(), folder, base_port, dev, dev_nodes, restarted: None })
     }
 }
 
@@ -55,7 +56,7 @@ impl Servers for Braidstream {
     fn rebalance(&mut self) -> Result<()> {
         let (node, count) = (format!("127.0.0.1:{}", self.base_port), MOVED_PARTITIONS.to_string());
         let arguments = ["rebalance", "--shuffle", &count, "--node", &node];
-        let mut command = Command::new(&self.program);
+        let mut command = Command::new(&self.program.path);
         let output = command.args(arguments).env_remove("BRAIDSTREAM_PASSWORD").output()?;
         let complaint = String::from_utf8_lossy(&output.stderr);
         ensure!(output.status.success(), "the rebalance failed: {}", complaint.trim());
@@ -68,7 +69,8 @@ impl Servers for Braidstream {
     }
 
     fn restart_victim(&mut self) -> Result<()> {
-        let command = self.folder.node_command(&self.program, VICTIM as u32)?;
+        let command = self.folder.node_command(&self.program.path, VICTIM as u32)?;
+        let command = self.program.confine(command);
         self.restarted = Some(spawn_logged(command, &self.folder.log_path(VICTIM as u32))?);
         Ok(())
     }

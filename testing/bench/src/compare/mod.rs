@@ -1,6 +1,7 @@
 //! The `compare` subcommand: the same load on fresh clusters of each contender, in turn.
 
 mod braidstream;
+mod cores;
 mod plot;
 mod results;
 mod search;
@@ -23,6 +24,8 @@ use crate::command::Interrupt;
 use crate::options::WorkloadName;
 
 const TIMELINE_RATE: u64 = 700_000;
+/// Stands for the rate of a run that has none.
+const FLAT_OUT: u64 = 0;
 const MIN_TIMELINE_SECONDS: u32 = 12;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum, Serialize)]
@@ -36,6 +39,7 @@ enum Contender {
 
 /// The flags of `braidstream compare`.
 #[derive(Args, Debug)]
+#[command(args_override_self = true)]
 pub struct CompareArgs {
     /// The traffic to send
     #[arg(long, value_enum, default_value = "on-sale", ignore_case = true)]
@@ -48,6 +52,14 @@ pub struct CompareArgs {
     /// Rates for Valkey, in place of --rates
     #[arg(long, value_delimiter = ',', value_parser = value_parser!(u64).range(1..=100_000_000))]
     valkey_rates: Vec<u64>,
+
+    /// Offer no rate, but keep as many requests in flight as `bench` does
+    #[arg(long, conflicts_with_all = ["rates", "valkey_rates", "timeline"])]
+    flat_out: bool,
+
+    /// Confine each contender's nodes to this many cores in all, and the load to the others
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
+    server_cores: Option<u16>,
 
     /// The p99 that a rate must stay within
     #[arg(long, default_value_t = 20, value_parser = value_parser!(u32).range(1..=5_000))]
@@ -94,6 +106,10 @@ pub struct CompareArgs {
     #[arg(long, value_parser = value_parser!(u32).range(1..=10_000))]
     connections: Option<u32>,
 
+    /// Most requests in flight on one connection [default: as `bench`]
+    #[arg(long, value_parser = value_parser!(u32).range(1..=65_536))]
+    pipeline: Option<u32>,
+
     /// Connections to each Valkey node, in place of --connections [default: as `bench --waitaof`]
     #[arg(long, value_parser = value_parser!(u32).range(1..=10_000))]
     valkey_connections: Option<u32>,
@@ -135,6 +151,7 @@ impl CompareArgs {
     /// Empty if the rates are to be searched for.
     fn rates(&self, contender: Contender) -> Vec<u64> {
         match self.workload {
+            _ if self.flat_out => vec![FLAT_OUT],
             _ if contender == Contender::Valkey && !self.valkey_rates.is_empty() => {
                 self.valkey_rates.clone()
             }
@@ -159,6 +176,7 @@ pub fn compare(args: CompareArgs) -> Result<()> {
         fs::create_dir_all(folder)
             .with_context(|| format!("cannot create {}", folder.display()))?;
     }
+    let cores = args.server_cores.map(|count| cores::give_up(count.into())).transpose()?;
     let interrupt = Interrupt::watch()?;
 
     for repeat in 0..args.repeats {
@@ -169,7 +187,7 @@ pub fn compare(args: CompareArgs) -> Result<()> {
         while searches.iter().any(|(_, search)| search.next_rate().is_some()) {
             for (contender, search) in &mut searches {
                 let Some(rate) = search.next_rate() else { continue };
-                let trial = Trial { args: &args, contender: *contender, rate, repeat };
+                let trial = Trial { args: &args, contender: *contender, cores, rate, repeat };
                 let run = trial.run(&interrupt)?;
                 println!("{run}");
                 search.record(run.met_bound);

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use clap::ValueEnum;
 use serde::Serialize;
 
-use super::{CompareArgs, Contender, plot};
+use super::{CompareArgs, Contender, FLAT_OUT, plot};
 use crate::options::WorkloadName;
 use crate::report::Report;
 
@@ -45,7 +45,11 @@ pub(super) struct Run {
 impl fmt::Display for Run {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Report { writes_per_s, ref total, .. } = self.report;
-        write!(f, "{:<11} {:>8} offered ", format!("{:?}", self.contender), self.rate)?;
+        write!(f, "{:<11} ", format!("{:?}", self.contender))?;
+        match self.rate {
+            FLAT_OUT => write!(f, "flat out ")?,
+            rate => write!(f, "{rate:>8} offered ")?,
+        }
         write!(f, "{writes_per_s:>8.0} writes/s  ")?;
         write!(f, "p50 {:>6.2}  p99 {:>7.2} ms", total.p50_ms, total.p99_ms)?;
         if let Some(cost) = &self.cost {
@@ -135,7 +139,7 @@ impl Results {
 
 impl fmt::Display for Results {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if self.timeline {
+        if self.timeline || self.runs.iter().any(|run| run.rate == FLAT_OUT) {
             return Ok(());
         }
         writeln!(f, "Highest rate tried with p99 <= {} ms:", self.p99_bound_ms)?;

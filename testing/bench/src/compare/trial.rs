@@ -6,12 +6,14 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use braidstream_local::PortBlock;
+use rustix::thread::CpuSet;
 
 use super::braidstream::Braidstream;
+use super::cores::Program;
 use super::results::{Cost, Event, Run};
 use super::servers::{Servers, Usage};
 use super::valkey::{self, Valkey};
-use super::{CompareArgs, Contender};
+use super::{CompareArgs, Contender, FLAT_OUT};
 use crate::command::Interrupt;
 use crate::load::Load;
 use crate::options::{Options, WorkloadName};
@@ -24,6 +26,8 @@ const QUICK_FAILOVER: &str = "cluster-node-timeout 1000";
 pub(super) struct Trial<'a> {
     pub args: &'a CompareArgs,
     pub contender: Contender,
+    /// The servers', if they are confined.
+    pub cores: Option<CpuSet>,
     pub rate: u64,
     pub repeat: u32,
 }
@@ -45,7 +49,7 @@ impl Trial<'_> {
     }
 
     fn start(&self, dir: &Path, base_port: u16) -> Result<Box<dyn Servers>> {
-        let program = self.args.program(self.contender)?;
+        let program = Program { path: self.args.program(self.contender)?, cores: self.cores };
         if self.contender != Contender::Valkey {
             return Ok(Box::new(Braidstream::start(&program, dir, base_port)?));
         }
@@ -60,7 +64,8 @@ impl Trial<'_> {
             node: format!("127.0.0.1:{base_port}"),
             password: None,
             workload: args.workload,
-            rate: Some(self.rate),
+            rate: (self.rate != FLAT_OUT).then_some(self.rate),
+            pipeline: args.pipeline,
             connections: args.connections,
             duration: args.duration,
             warmup: if args.workload == WorkloadName::Jump { 0 } else { args.warmup },

@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use braidstream_local::Process;
 use braidstream_seats::resp::SLOT_COUNT;
 
+use super::cores::Program;
 use super::servers::{
     MOVED_PARTITIONS, SHARDS, Servers, VICTIM, check_running, spawn_logged, wait_for,
 };
@@ -40,7 +41,7 @@ latency-tracking no
 ";
 
 pub(super) struct Valkey {
-    program: PathBuf,
+    program: Program,
     dir: PathBuf,
     base_port: usize,
     nodes: Vec<Option<Process>>,
@@ -48,9 +49,9 @@ pub(super) struct Valkey {
 }
 
 impl Valkey {
-    pub fn start(program: &Path, dir: &Path, base_port: u16, config: &[String]) -> Result<Self> {
+    pub fn start(program: &Program, dir: &Path, base_port: u16, config: &[String]) -> Result<Self> {
         let mut valkey = Self {
-            program: program.into(),
+            program: program.clone(),
             dir: std::path::absolute(dir)?,
             base_port: base_port.into(),
             nodes: Vec::new(),
@@ -67,7 +68,7 @@ impl Valkey {
     }
 
     fn spawn(&self, node: usize) -> Result<Process> {
-        let mut command = Command::new(&self.program);
+        let mut command = self.program.confine(Command::new(&self.program.path));
         command.arg(self.dir.join("valkey.conf")).arg("--dir").arg(self.dir.join(node.to_string()));
         command.args(["--port", &self.port(node), "--cluster-port", &self.bus_port(node)]);
         spawn_logged(command, &self.log(node))
