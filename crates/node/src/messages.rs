@@ -264,6 +264,8 @@ pub(crate) struct Evaluation {
     pub index: u32,
     pub request: Request,
     pub reply: Reply,
+    /// The reply says that some time has come, so only a ping can confirm it (rule W6).
+    pub tells_time: bool,
 }
 
 /// What a shard holds, and its totals since it was made.

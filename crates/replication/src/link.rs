@@ -80,11 +80,16 @@ pub(crate) struct Link {
     pub time_answer: Option<TimeAnswer>,
     /// The peer's last question and its last answer, until the host takes them.
     pub heard_times: [Option<TimeMessage>; 3],
+    /// The last round of questions that the peer was asked on this link, and the last that it answered.
+    pub time_asked: u64,
+    pub time_answered: u64,
 
     pub last_opened: StreamId,
     pub outbound_streams: usize,
     pub inbound_streams: usize,
 
+    /// The last round of pings that a read needs of this peer.
+    pub wanted_round: u64,
     pub pinged_round: u64,
     pub confirmed_round: u64,
     pub pinged_at: Millis,
@@ -128,9 +133,12 @@ impl Link {
             time_question: None,
             time_answer: None,
             heard_times: [None; 3],
+            time_asked: 0,
+            time_answered: 0,
             last_opened: 0,
             outbound_streams: 0,
             inbound_streams: 0,
+            wanted_round: 0,
             pinged_round: 0,
             confirmed_round: 0,
             pinged_at: now,

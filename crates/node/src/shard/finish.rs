@@ -43,7 +43,7 @@ impl<T: Table> Shard<T> {
                 self.usage.stale_reads += 1;
                 self.replies.push(queued.request(), Ok(reply));
             }
-            Ok(Outcome::Evaluated { queued, reply, permit, .. }) => match position {
+            Ok(Outcome::Evaluated { queued, reply, tells_time, permit, .. }) => match position {
                 Some(position) => {
                     let (request, index) = (queued.request(), queued.index as u32);
                     let batch = self.keep_batch(queued.batch);
@@ -51,7 +51,7 @@ impl<T: Table> Shard<T> {
                         partition,
                         position,
                         change,
-                        Some(Evaluation { batch, index, request, reply }),
+                        Some(Evaluation { batch, index, request, reply, tells_time }),
                     );
                     self.keep_permit(partition, permit, !change.is_empty());
                 }

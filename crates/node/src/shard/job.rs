@@ -101,6 +101,7 @@ pub(super) enum Outcome<T: Table> {
         queued: Queued,
         reply: Reply,
         is_stale_read: bool,
+        tells_time: bool,
         permit: Permit,
     },
     /// Nothing was staged.
@@ -323,5 +324,6 @@ fn evaluate<'w, T: Table>(
     } else {
         return Ok((Outcome::NoRoomForReply { queued, bytes: std::mem::take(reply).len() }, &[]));
     };
-    Ok((Outcome::Evaluated { queued, reply, is_stale_read, permit }, change))
+    let tells_time = time.tells_time();
+    Ok((Outcome::Evaluated { queued, reply, is_stale_read, tells_time, permit }, change))
 }

@@ -28,12 +28,14 @@ pub struct Moment {
     pub(super) is_split: bool,
     /// How far the clocks that are behind must go on before nothing that was asked is in doubt.
     pub(super) shortfall: Cell<u64>,
+    /// The result says that some time has come, which may be after another active took over (rule W6).
+    pub(super) tells_time: Cell<bool>,
 }
 
 /// A time that is not in doubt, as in a test.
 impl From<UnixMillis> for Moment {
     fn from(now: UnixMillis) -> Self {
-        let (lag, is_lag_in_doubt, is_split, shortfall) = Default::default();
+        let (lag, is_lag_in_doubt, is_split, shortfall, tells_time) = Default::default();
         Self {
             passed: now,
             reached: now,
@@ -43,6 +45,7 @@ impl From<UnixMillis> for Moment {
             is_lag_in_doubt,
             is_split,
             shortfall,
+            tells_time,
         }
     }
 }
@@ -69,7 +72,8 @@ impl Moment {
         self.latest
     }
 
-    /// Whatever ended before this is surely overdue.
+    /// Whatever ended before this is surely overdue. A reply that logs nothing must go by
+    /// [`Self::is_after`] or [`Self::present`] instead.
     #[inline]
     pub fn passed(&self) -> UnixMillis {
         self.passed
@@ -102,6 +106,7 @@ impl Moment {
     #[inline]
     pub fn present(&self) -> UnixMillis {
         self.doubt(self.turn() - self.now);
+        self.tells_time.set(true);
         self.start()
     }
 
@@ -140,6 +145,12 @@ impl Moment {
     #[inline]
     pub fn merge(&self, clone: &Self) {
         self.doubt(clone.shortfall());
+        self.tells_time.update(|it| it || clone.tells_time());
+    }
+
+    #[inline]
+    pub(crate) fn tells_time(&self) -> bool {
+        self.tells_time.get()
     }
 
     /// A change goes without a stamp only if the clocks are to blame, and not the network's delays.
@@ -167,7 +178,9 @@ impl Moment {
         if (self.passed..upper).contains(&deadline) {
             self.doubt(deadline + 1 - self.passed);
         }
-        deadline < self.passed
+        let has_ended = deadline < self.passed;
+        self.tells_time.update(|it| it || has_ended);
+        has_ended
     }
 
     #[inline]

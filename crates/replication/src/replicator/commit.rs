@@ -1,7 +1,8 @@
 //! The active's work: prepare, commit, abort, and confirming reads.
 
 use super::Replicator;
-use crate::copy::Role;
+use crate::copy::{Copy, Role};
+use crate::link::Link;
 use crate::record::Record;
 use crate::{Epoch, MAX_CHANGE_BYTES, NodeId, PartitionId, Seqno, State};
 
@@ -34,7 +35,9 @@ pub struct ReadTicket {
     pub epoch: Epoch,
     /// The last record that it may rest on.
     pub seqno: Seqno,
+    /// A copy confirms it by answering this round of pings, or this round of questions about the time.
     round: u64,
+    time_round: u64,
 }
 
 impl<S: State> Replicator<S> {
@@ -135,11 +138,40 @@ impl<S: State> Replicator<S> {
     /// Starts to confirm an answer that was just computed, under open admission, from the
     /// committed state and any pending prepares (rules W5 and W6).
     pub fn begin_read(&mut self, partition: PartitionId) -> ReadTicket {
+        self.begin_read_before(partition, u64::MAX)
+    }
+
+    /// The same for a request that came before `time_round` was [asked](Self::ask_time). A copy that
+    /// answers that on an open stream had followed no newer active by then, so it needs no ping.
+    #[inline]
+    pub fn begin_read_before(&mut self, partition: PartitionId, time_round: u64) -> ReadTicket {
         if std::mem::take(&mut self.is_round_sent) {
             self.round += 1;
         }
-        let stored = &self.copy(partition).stored;
-        ReadTicket { epoch: stored.promised, seqno: stored.log.last(), round: self.round }
+        let copy = &self.copies[usize::from(partition)];
+        let (epoch, seqno) = (copy.stored.promised, copy.stored.log.last());
+        let ticket = ReadTicket { epoch, seqno, time_round, round: self.round };
+        if !self.is_confirmed(copy, ticket) {
+            for stream in copy.active().iter().flat_map(|active| &active.streams) {
+                let link = self.links.get_mut(&stream.link).expect("a stream has a link");
+                if link.time_asked < time_round {
+                    link.wanted_round = self.round;
+                }
+            }
+        }
+        ticket
+    }
+
+    #[inline]
+    fn is_confirmed(&self, copy: &Copy<S>, ticket: ReadTicket) -> bool {
+        let has_answered = |link: &Link| {
+            link.confirmed_round >= ticket.round || link.time_answered >= ticket.time_round
+        };
+        let confirms = |node| match copy.active().and_then(|active| active.stream_to(node)) {
+            Some(stream) => has_answered(&self.links[&stream.link]),
+            None => node == self.identity.node,
+        };
+        copy.assignment.majority_value(|node| confirms(node).into()) > 0
     }
 
     /// `Committed` once the answer may be given. It survives an election that this node wins again.
@@ -152,12 +184,7 @@ impl<S: State> Replicator<S> {
         if ticket.epoch < copy.reign.0 {
             return Outcome::Unknown;
         }
-        let confirmed_round = copy.assignment.majority_value(|node| match active.stream_to(node) {
-            Some(stream) => self.links[&stream.link].confirmed_round,
-            None if node == self.identity.node => u64::MAX,
-            None => 0,
-        });
-        if confirmed_round < ticket.round || !active.is_established(&copy.stored.log) {
+        if !self.is_confirmed(copy, ticket) || !active.is_established(&copy.stored.log) {
             return Outcome::Pending;
         }
         self.outcome(partition, ticket.epoch, ticket.seqno)

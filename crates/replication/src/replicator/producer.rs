@@ -70,6 +70,8 @@ impl<S: State> Replicator<S> {
         }
         stream.wake(partition, link);
         link.outbound_streams += 1;
+        // A read may have been waiting for this stream.
+        link.wanted_round = self.round;
         active.streams.push(stream);
         self.retire((!unwanted.is_empty()).then_some(unwanted));
         self.note_streams_changed(partition);

@@ -9,7 +9,7 @@ impl<S: State> Replicator<S> {
     pub fn ask_time(&mut self, question: TimeQuestion) {
         for link in self.links.values_mut() {
             if link.peer_node().is_some_and(|peer| peer < FIRST_OBSERVER_ID) {
-                link.time_question = Some(question);
+                (link.time_question, link.time_asked) = (Some(question), question.round);
             }
         }
     }

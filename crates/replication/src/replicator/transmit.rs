@@ -85,7 +85,7 @@ impl<S: State> Replicator<S> {
 
     fn is_ping_due(&self, link: &Link) -> bool {
         let can_confirm = link.outbound_streams > 0 && !link.is_observer();
-        let has_reads_to_confirm = link.pinged_round < self.round && can_confirm;
+        let has_reads_to_confirm = link.pinged_round < link.wanted_round && can_confirm;
         has_reads_to_confirm || self.now >= link.pinged_at + self.settings.heartbeat_interval
     }
 

@@ -10,6 +10,7 @@ mod isolation;
 mod observers;
 mod offers;
 mod order;
+mod reads;
 mod rebuilds;
 mod resuming;
 mod rollback;

@@ -78,6 +78,21 @@ impl Asker {
 }
 
 #[test]
+fn only_a_reply_that_says_a_time_has_come_needs_a_ping() {
+    let tells_time = |ask: fn(&Moment)| {
+        let (moment, clone) = (Moment::from(100), Moment::from(100));
+        ask(&clone);
+        moment.merge(&clone);
+        moment.tells_time()
+    };
+    assert!(!tells_time(|it| _ = (it.start(), it.is_after(100))), "a refused hold");
+    assert!(tells_time(|it| _ = it.is_after(99)));
+    assert!(tells_time(|it| _ = it.starts_after(99)));
+    assert!(tells_time(|it| _ = it.present()));
+    assert!(tells_time(|it| _ = it.unix_time()));
+}
+
+#[test]
 fn a_request_that_is_overtaken_starts_a_hold_but_tells_no_old_time() {
     let mut asker = Asker::one_of(3);
     asker.hear(1, 0, -700);
