@@ -90,7 +90,8 @@ fn reaches_leader(rig: &Rig, transport: &Transport, node: u32, patience: Duratio
     let data = tempfile::tempdir().unwrap();
     let config = Config { data_dir: data.path().into(), ..rig.config(node) };
     Runtime::new().unwrap().block_on(async {
-        let control = Control::start(&config, "seats", transport.clone()).await.unwrap();
+        let record = std::sync::Arc::new(braidstream_control::host::MemoryRecord::default());
+        let control = Control::start(&config, "seats", transport.clone(), record).await.unwrap();
         let ask = async {
             while control.cancel_moves().await.is_err() {
                 tokio::time::sleep(Duration::from_millis(20)).await;

@@ -20,6 +20,7 @@ mod racks;
 mod settings;
 mod slowness;
 mod space;
+mod succession;
 mod time_base;
 mod tolerance;
 mod voters;
@@ -42,6 +43,7 @@ pub use racks::{Forecast, RackRisk, forecast, rack_risks};
 pub use settings::Settings;
 pub use slowness::{Overload, OverloadMeter, SlowCause, Slowness};
 pub use space::Space;
+pub use succession::Succession;
 pub use time_base::{
     ClockLeads, ClockReport, MAX_CLOCK_SKEW, MAX_CLOCK_SPREAD, MAX_RIGHT_LEAD, MAX_STEP_BACK,
     TimeBase, step_forward,

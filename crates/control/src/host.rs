@@ -8,6 +8,7 @@ use braidstream_net::Holder;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::BoxStream;
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
@@ -77,4 +78,28 @@ pub trait Disk: Send {
 
     /// Fails if another program has removed or changed the file since the last write.
     fn check(&self) -> io::Result<()>;
+}
+
+/// A few hundred bytes that outlast the process, but not the machine's boot. They must never go
+/// back to an earlier state, and only one running process may have them (F9).
+pub trait BootRecord: Send + Sync {
+    /// Empty if there are none.
+    fn read(&self) -> Vec<u8>;
+
+    /// Does not wait for a disk. If it fails, the earlier bytes must be gone.
+    fn write(&self, bytes: &[u8]);
+}
+
+/// For nodes that are started and stopped inside one program.
+#[derive(Default)]
+pub struct MemoryRecord(Mutex<Vec<u8>>);
+
+impl BootRecord for MemoryRecord {
+    fn read(&self) -> Vec<u8> {
+        self.0.lock().clone()
+    }
+
+    fn write(&self, bytes: &[u8]) {
+        *self.0.lock() = bytes.into();
+    }
 }

@@ -24,6 +24,7 @@ mod handshake;
 mod heartbeats;
 pub mod host;
 mod identity;
+mod inheritance;
 mod leader;
 mod lifecycle;
 mod node;
@@ -62,7 +63,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 pub use crate::error::{Error, RequestError};
-use crate::host::{Callers, Disk, Host};
+use crate::host::{BootRecord, Callers, Disk, Host};
 use crate::lifecycle::{Lifecycle, Step};
 use crate::node::Node;
 use crate::process::Process;
@@ -104,12 +105,13 @@ impl Control {
         config: &Config,
         application: &'static str,
         transport: Transport,
+        record: Arc<dyn BootRecord>,
     ) -> Result<Self, Error> {
         let system = System { runtime: Handle::current(), transport };
         let callers = system.listen(config.control_listen());
         let callers = callers.map_err(|cause| Error::Port(cause.to_string()))?;
         let disk = Box::new(Folder::new(config));
-        Self::start_on(config, application, Arc::new(system), callers, disk).await
+        Self::start_on(config, application, Arc::new(system), callers, disk, record).await
     }
 
     /// The same, on a machine that the caller supplies.
@@ -119,8 +121,9 @@ impl Control {
         host: Arc<dyn Host>,
         callers: Callers,
         disk: Box<dyn Disk>,
+        record: Arc<dyn BootRecord>,
     ) -> Result<Self, Error> {
-        let process = Arc::new(Process::new(config, application, host));
+        let process = Arc::new(Process::new(config, application, host, record));
         let lifecycle = Lifecycle::start(process.clone(), callers, disk).await?;
         Ok(Self { process, lifecycle, ticket: None })
     }
@@ -137,6 +140,11 @@ impl Control {
             Ok(incarnation) = incarnation.wait_for(|&given| given != 0) => Ok(*incarnation),
             error = self.failed() => Err(error),
         }
+    }
+
+    /// See [`braidstream_cluster::Succession::origin`]. Ask once [`Self::registered`] has returned.
+    pub fn succession_origin(&self) -> u64 {
+        self.process.inheritance.facts().succession.origin()
     }
 
     /// What keeps this process from serving, to follow "the node". `None` while it serves.

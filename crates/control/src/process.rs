@@ -13,7 +13,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::error::Error;
 use crate::guard::RunId;
-use crate::host::Host;
+use crate::host::{BootRecord, Host};
+use crate::inheritance::Inheritance;
 use crate::outbox::Outbox;
 use crate::standing::Service;
 use crate::tickets::Tickets;
@@ -25,6 +26,7 @@ pub struct Process {
     pub config: Arc<Config>,
     pub application: &'static str,
     pub host: Arc<dyn Host>,
+    pub inheritance: Arc<Inheritance>,
     pub outbox: Outbox,
     /// Numbers its requests. Peers refuse a number that falls.
     pub calls: Arc<AtomicU64>,
@@ -43,12 +45,18 @@ pub struct Process {
 }
 
 impl Process {
-    pub fn new(config: &Config, application: &'static str, host: Arc<dyn Host>) -> Self {
+    pub fn new(
+        config: &Config,
+        application: &'static str,
+        host: Arc<dyn Host>,
+        record: Arc<dyn BootRecord>,
+    ) -> Self {
         Self {
             run: rand::random(),
             config: Arc::new(config.clone()),
             application,
             host,
+            inheritance: Arc::new(Inheritance::new(record)),
             outbox: Outbox::default(),
             calls: Arc::default(),
             listener: OnceLock::new(),

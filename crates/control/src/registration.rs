@@ -44,6 +44,7 @@ pub async fn register_and_publish(node: Arc<Node>) -> Result<Infallible, Error> 
         if ![0, incarnation].contains(&*process.incarnation.borrow()) {
             return Err(Error::Superseded);
         }
+        process.inheritance.update(|it| it.succession.confirm(map, node.run));
         following::keep_new_copies(&node, &kept, &applied).await?;
         publish(&node, map);
         if *process.incarnation.borrow() == 0 {
@@ -89,6 +90,7 @@ async fn register(node: &Node) -> Result<Incarnation, Error> {
             continue;
         }
         let replaces = member.incarnation;
+        node.process.inheritance.update(|it| it.succession.prepare(&map, node.id, node.run));
         let answer = node.ask(Question::Register { info, token: node.run, replaces }).await;
         match answer.map(|_| node.feed.latest().map.incarnation_of(node.id, node.run)) {
             Ok(Some(incarnation)) => return Ok(incarnation),

@@ -22,6 +22,7 @@ mod messages;
 mod meter;
 mod node;
 pub mod panics;
+mod proofs;
 mod reads;
 mod remote;
 mod reply_memory;
@@ -44,6 +45,7 @@ pub use application::{
 pub use memory::resident_ceiling;
 pub use messages::{Results, Tasks, Usage};
 pub use node::{Counters, Host, Input, Node};
+pub use proofs::Proofs;
 pub use reads::{Lack, PinBudget, Pins, Progress, Read, ReadDone, Reads};
 pub use remote::RemoteTable;
 pub use reply_memory::{ReplyMemory, Reservation};

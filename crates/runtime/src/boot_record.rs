@@ -5,6 +5,9 @@
 //! the node then starts as after a reboot.
 //!
 //! The file has [`MAGIC`], the CRC-32C of the rest in little-endian order, and a [`BootRecord`] as JSON.
+//! A second file has the [`DiskRecord`].
+
+mod disk;
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind, Read, Write};
@@ -17,6 +20,8 @@ use braidstream_replication::NodeId;
 use rustix::fs::{AtFlags, Mode, OFlags, openat, renameat, unlinkat};
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
+
+pub use self::disk::DiskRecord;
 
 /// The environment variable that names the folder of a node's boot record.
 pub const RUNTIME_DIR_VARIABLE: &str = "BRAIDSTREAM_RUNTIME_DIR";

@@ -45,6 +45,7 @@ use tokio::task::JoinSet;
 
 use crate::admin_server::{Admin, MAX_QUEUED_COMMANDS};
 pub use crate::boot_record::RUNTIME_DIR_VARIABLE;
+use crate::boot_record::{DiskRecord, runtime_dir};
 use crate::client_fence::ClientFence;
 pub use crate::credentials::Credentials;
 use crate::dialer::Dialer;
@@ -94,8 +95,9 @@ async fn serve<A: Application, P: ClientPort>(
     let link_listener = braidstream_net::listen(config.link_listen())?;
     let (outbox, poller) = Poller::new()?;
     let (command_sender, commands) = mpsc::channel(MAX_QUEUED_COMMANDS);
+    let record = Arc::new(DiskRecord::open(&runtime_dir(), &config));
     // This waits for the disk, and a client that was let in meanwhile would get no answer.
-    let control = Control::start(&config, A::NAME, transport.clone()).await?;
+    let control = Control::start(&config, A::NAME, transport.clone(), record.clone()).await?;
     let (settings, timing) = (settings::<A::Table>(&config), Arc::new(Timing::new()));
     let shards: Vec<_> = (0..settings.shards).map(|_| ShardQueue::new(timing.clone())).collect();
     let clock = ClusterClock::new(timing::read_clocks());
@@ -135,14 +137,14 @@ async fn serve<A: Application, P: ClientPort>(
         outbox: outbox.clone(),
         control: control.clone(),
         port: Arc::clone(&port),
-        storage: Arc::new(Storage::default()),
+        storage: Arc::new(Storage::new(record.clone())),
         gauges: Gauges::start(config.node_id, table_threads, budgets.replies)?,
         digests: Default::default(),
         digesting: Default::default(),
     });
 
     let mut tasks = Tasks::new();
-    let wiring = Wiring::new(poller, shards, port.clone(), control.clone(), timing);
+    let wiring = Wiring::new(poller, shards, port.clone(), control.clone(), timing, record);
     let (sender, result) = tokio::sync::oneshot::channel();
     std::thread::Builder::new()
         .name("link".into())

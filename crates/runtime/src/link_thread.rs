@@ -11,11 +11,12 @@ use braidstream_net::Poller;
 use braidstream_net::links::{Connection, Sockets};
 use braidstream_net::mailbox::Outbox;
 use braidstream_node::{
-    Clocks, ClusterClock, Host, Input, Node, RemoteTable, Replies, SavedClock, Settings,
+    Clocks, ClusterClock, Host, Input, Node, Proofs, RemoteTable, Replies, SavedClock, Settings,
     ShardInput, Table, Tasks,
 };
 use braidstream_replication::{Event, Identity, NodeId, PartitionId, Replicator, Report};
 
+use crate::boot_record::DiskRecord;
 use crate::clock_store::ClockStore;
 use crate::event_log::EventLog;
 use crate::gauges::RecentDelays;
@@ -59,6 +60,7 @@ pub struct Wiring<T: Table> {
     timing: Arc<Timing>,
     /// `None` until the node has registered.
     clock_store: Option<ClockStore>,
+    record: Arc<DiskRecord>,
     inputs: VecDeque<Input<T>>,
     connections: Vec<Connection>,
     reports: Vec<(PartitionId, Report)>,
@@ -75,6 +77,7 @@ impl<T: Table> Wiring<T> {
         port: Arc<dyn ClientPort>,
         control: Control,
         timing: Arc<Timing>,
+        record: Arc<DiskRecord>,
     ) -> Self {
         let (sockets, event_log, inputs, connections, reports) = Default::default();
         Self {
@@ -87,6 +90,7 @@ impl<T: Table> Wiring<T> {
             control,
             timing,
             clock_store: None,
+            record,
             inputs,
             connections,
             reports,
@@ -113,13 +117,15 @@ impl<T: Table> Wiring<T> {
                     Message::Start(identity, map) => {
                         let store = ClockStore::new(&map, identity.node);
                         clock.restore(self.clock_store.insert(store).load(first_lineage));
-                        node = Some(Node::new(
+                        let node = node.insert(Node::new(
                             identity,
                             settings,
                             &map,
                             self.timing.millis(Instant::now()),
                             (clock.clone(), read_clocks()),
                         ));
+                        let proofs = self.record.proofs().unwrap_or_default();
+                        node.restore_proofs(proofs.inherited_by(self.control.succession_origin()));
                     }
                     Message::Input(input) => {
                         if let (Input::Map(map), Some(store)) = (&input, &mut self.clock_store) {
@@ -168,6 +174,10 @@ impl<T: Table> Host<T> for Wiring<T> {
 
     fn save_clock(&mut self, clock: SavedClock) {
         self.clock_store.as_mut().expect("it is made with the node").save(clock);
+    }
+
+    fn save_proofs(&mut self, proofs: &Proofs) {
+        self.record.save_proofs(proofs);
     }
 
     fn receive(&mut self, replicator: &mut Replicator<RemoteTable<T>>) {

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use crate::admin::Histogram;
+use crate::boot_record::DiskRecord;
 use crate::link_thread::Message;
 use crate::memory::resident_bytes;
 
@@ -24,11 +25,11 @@ const LOADERS_PER_TABLE_THREAD: usize = 4;
 const SPOOL_FLOOR_BYTES: u64 = 8 << 20;
 
 /// What the store tells the node's status.
-#[derive(Default)]
 pub struct Storage {
     pub progress: LoadProgress,
     pub monitor: OnceLock<Monitor>,
     pub sync_times: Mutex<Histogram>,
+    record: Arc<DiskRecord>,
 }
 
 /// Takes the folder's lock, and checks whose it is.
@@ -49,6 +50,11 @@ pub fn spools(config: &Config) -> Spools {
 }
 
 impl Storage {
+    pub fn new(record: Arc<DiskRecord>) -> Self {
+        let (progress, monitor, sync_times) = Default::default();
+        Self { progress, monitor, sync_times, record }
+    }
+
     /// Returns only if the store fails or loses its files, which must stop the node (rule W1).
     pub async fn run<A: Application>(
         self: Arc<Self>,
@@ -80,7 +86,7 @@ impl Storage {
             let copies = loaded.copies.drain(..).map(Restored::finish).collect::<Result<_, _>>()?;
             anyhow::Ok((copies, loaded))
         });
-        let (copies, loaded) = loop {
+        let (copies, mut loaded) = loop {
             match tokio::time::timeout(PROGRESS_INTERVAL, &mut loading).await {
                 Ok(loaded) => break loaded?.context("cannot load the data folder")?,
                 Err(_) => {
@@ -92,6 +98,11 @@ impl Storage {
         for damage in &loaded.damage {
             tracing::error!(%damage, "the data folder is damaged; repairing from the peers");
         }
+        if self.record.sync_mark().is_some_and(|mark| !loaded.continue_from(mark)) {
+            tracing::warn!(
+                "the data folder lacks some of what the last process here synced, so its copies are unproven"
+            );
+        }
         let (bytes, millis) = (self.progress.bytes_total(), started.elapsed().as_millis() as u64);
         tracing::info!(bytes, millis, "loaded");
         self.monitor.get_or_init(|| loaded.store.monitor());
@@ -99,7 +110,10 @@ impl Storage {
 
         let (fail, mut failure) = mpsc::channel(1);
         let threads = Threads::spawn(loaded.log, loaded.checkpointer, move |event| match event {
-            Event::Synced(batch, _) => outbox.send(Message::Input(Input::Synced(batch))),
+            Event::Synced(batch, mark) => {
+                self.record.save_sync_mark(mark);
+                outbox.send(Message::Input(Input::Synced(batch)));
+            }
             Event::CommitTook(time) => self.sync_times.lock().record(time, 1),
             Event::ImageWanted => outbox.send(Message::Wake),
             Event::Damaged(damage) => {

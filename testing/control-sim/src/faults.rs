@@ -254,7 +254,13 @@ impl<'a> Storm<'a> {
             Fault::Clone => {
                 let original = self.world.machines[victim].clone();
                 let (disk, site) = (forgetful(&original.disk), Site::Outside);
-                let clone = self.launch(Machine { disk, site, process: None, ..original });
+                let clone = self.launch(Machine {
+                    disk,
+                    boot_record: Default::default(),
+                    site,
+                    process: None,
+                    ..original
+                });
                 self.repairs.push((end, Repair::Retire(clone)));
                 if percent(50) {
                     self.restart(victim);

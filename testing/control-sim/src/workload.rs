@@ -6,6 +6,7 @@ use std::time::Duration;
 use braidstream_cluster::{NodeInfo, Vitals};
 use braidstream_config::Config;
 use braidstream_control::Control;
+use braidstream_control::host::MemoryRecord;
 use futures_util::future::join_all;
 use tokio::time::sleep;
 
@@ -18,10 +19,15 @@ use crate::tally::{self, Event};
 /// As seldom as the control plane allows, which keeps a seed cheap.
 const VITALS_INTERVAL: Duration = Duration::from_millis(350);
 
-pub async fn run(process: Arc<Process>, config: Config, application: &'static str) {
+pub async fn run(
+    process: Arc<Process>,
+    config: Config,
+    application: &'static str,
+    record: Arc<MemoryRecord>,
+) {
     let (before, callers) = (process.history.versions(), process.network.listen(&process));
     let disk = Box::new(process.disk.clone());
-    let started = Control::start_on(&config, application, process.clone(), callers, disk);
+    let started = Control::start_on(&config, application, process.clone(), callers, disk, record);
     let failure = match started.await {
         Ok(control) => {
             process.control.set(control.clone()).ok();

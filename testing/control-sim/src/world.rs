@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use braidstream_config::{ClusterId, Config, Member};
+use braidstream_control::host::MemoryRecord;
 use braidstream_control::{Error, Standing};
 use braidstream_replication::NodeId;
 use tokio::sync::oneshot;
@@ -27,6 +28,7 @@ pub struct Machine {
     /// It runs another application in place of its node, on a blank folder.
     pub runs_stranger: bool,
     pub disk: MemoryDisk,
+    pub boot_record: Arc<MemoryRecord>,
     pub site: Site,
     pub process: Option<Arc<Process>>,
     /// It is never started again.
@@ -95,6 +97,7 @@ impl World {
             config: Config { node_id, join, ..model.clone() },
             runs_stranger: false,
             disk: MemoryDisk::default(),
+            boot_record: Arc::default(),
             site,
             process: None,
             is_retired: false,
@@ -118,7 +121,7 @@ impl World {
         }
         let mut entries = twin.config.join.iter_mut().chain(&mut twin.config.members);
         *entries.find(|it| it.id == me.id).expect("a config lists its node") = me.clone();
-        Machine { disk: twin.disk.copy(), process: None, ..twin }
+        Machine { disk: twin.disk.copy(), boot_record: Arc::default(), process: None, ..twin }
     }
 
     pub fn add(&mut self, machine: Machine) -> MachineId {
@@ -173,7 +176,8 @@ impl World {
         if self.process(id).is_some() || self.machines[id].is_retired {
             return;
         }
-        let Machine { config, runs_stranger, disk, site, .. } = self.machines[id].clone();
+        let Machine { config, runs_stranger, disk, boot_record, site, .. } =
+            self.machines[id].clone();
         let (application, disk, site) = match runs_stranger {
             true => ("other", MemoryDisk::default(), Site::Outside),
             false => ("seats", disk, site),
@@ -181,7 +185,7 @@ impl World {
         tracing::info!(machine = id, node = config.node_id, "starts");
         let (history, network) = (self.history.clone(), self.network.clone());
         let process = Process::new(id, config.node_id, site, history, network, disk);
-        process.run(workload::run(process.clone(), config, application));
+        process.run(workload::run(process.clone(), config, application, boot_record));
         self.machines[id].process = Some(process);
     }
 

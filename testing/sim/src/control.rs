@@ -100,6 +100,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         }
         if let Some(member) = process.map.member(node) {
             let replaces = member.incarnation;
+            self.machine(node).boot_record.succession.prepare(&process.map, node, token);
             self.propose(Command::Register {
                 info: self.shape.sites.node_info(node),
                 token,

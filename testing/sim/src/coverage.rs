@@ -61,6 +61,8 @@ pub enum Reached {
     ImagesBeneathSnapshots,
     UnsyncedWritesLost,
     DamagedLoads,
+    ProofsKept,
+    ReturnsToAnOldMachine,
     DurableTablesLoaded,
     ReadsFromDisk,
     Merges,

@@ -77,10 +77,13 @@ impl<const DURABLE: bool> World<DURABLE> {
         let tables = &self.machine(id.node).tables;
         let open =
             |partition| WatchedCopy(Restored::open(tables, partition, &spools), Outline::default());
-        let loaded = match load_with(disk, options, 1, &LoadProgress::default(), &open) {
+        let mut loaded = match load_with(disk, options, 1, &LoadProgress::default(), &open) {
             Ok(loaded) => loaded,
             Err(error) => return self.stop_for(id, &error),
         };
+        if let Some(mark) = self.machine(id.node).boot_record.sync_mark {
+            loaded.continue_from(mark);
+        }
         let (copies, outlines): (Vec<_>, Vec<_>) =
             loaded.copies.into_iter().map(|copy| (copy.0, copy.1)).unzip();
         let mut copies =
@@ -160,6 +163,8 @@ impl<const DURABLE: bool> World<DURABLE> {
         match synced {
             Ok(Some(batch)) => {
                 trace!(self, "node {} synced batch {batch}", id.node);
+                let mark = self.storage(id).log.sync_mark();
+                self.machine(id.node).boot_record.sync_mark = Some(mark);
                 self.handle_process_event(id, ProcessEvent::Synced(batch))?;
             }
             Ok(None) => {}

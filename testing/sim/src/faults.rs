@@ -17,6 +17,7 @@ use crate::world::{Event, World};
 #[strum(serialize_all = "snake_case")]
 pub enum Fault {
     Kill,
+    KillAll,
     PowerLoss,
     PowerLossOfTwo,
     PowerLossOfAll,
@@ -74,6 +75,10 @@ pub enum Fault {
     OldDisk,
     EmptyDisk,
     CorruptDisk,
+    /// One of those three, with no reboot.
+    SwappedDisk,
+    /// A node goes on on another machine, or comes back to one that it has left.
+    OtherMachine,
     LeaderChange,
     LeaderlessSpell,
     Shuffle,
@@ -102,6 +107,7 @@ impl<const DURABLE: bool> World<DURABLE> {
     pub fn back_up_disk(&mut self, node: NodeId) {
         let machine = &mut self.machines[node as usize];
         machine.backup = (machine.disk.fork(), machine.tables.crashed(&mut self.dice));
+        machine.record_of_backup = None;
     }
 
     fn draw_victim(&mut self, partition: PartitionId) -> NodeId {
@@ -126,6 +132,12 @@ impl<const DURABLE: bool> World<DURABLE> {
         let until = self.now + duration;
         match fault {
             Fault::Kill => self.kill(node, Death::Exit, duration),
+            Fault::KillAll => {
+                for node in self.node_ids() {
+                    let downtime = self.draw_downtime() / 4;
+                    self.kill(node, Death::Exit, downtime);
+                }
+            }
             Fault::PowerLoss => self.kill(node, Death::PowerLoss, duration),
             Fault::PowerLossOfTwo => (node != other).then(|| self.cut_power([node, other]))?,
             Fault::PowerLossOfAll => self.cut_power(self.node_ids()),
@@ -184,6 +196,10 @@ impl<const DURABLE: bool> World<DURABLE> {
             Fault::NoRoom => self.machine(node).sickness.lacks_room = true,
             Fault::FailedSync => self.machine(node).disk.fail_next_sync(),
             Fault::OldDisk | Fault::EmptyDisk | Fault::CorruptDisk => self.forget(node, fault)?,
+            Fault::SwappedDisk => self.swap_disk(node)?,
+            Fault::OtherMachine => self
+                .return_to_old_machine()
+                .unwrap_or_else(|| self.change_machine(node, duration / 10)),
             Fault::LeaderChange => self.depose_leader(0),
             Fault::LeaderlessSpell => self.depose_leader(duration),
             Fault::Shuffle => {
@@ -293,8 +309,12 @@ impl<const DURABLE: bool> World<DURABLE> {
         Some(())
     }
 
-    /// The rules allow for one forgetful disk among a partition's copies at a time (F3).
     pub fn forget(&mut self, node: NodeId, fault: Fault) -> Option<()> {
+        self.forget_after(node, fault, Death::PowerLoss)
+    }
+
+    /// The rules allow for one forgetful disk among a partition's copies at a time (F3).
+    pub fn forget_after(&mut self, node: NodeId, fault: Fault, death: Death) -> Option<()> {
         let held: Vec<PartitionId> =
             self.partition_ids().filter(|&p| self.holds(node, p)).collect();
         if held.iter().any(|&id| self.forgetful_copy(id).is_some_and(|other| other != node)) {
@@ -302,7 +322,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         }
         held.iter().for_each(|&id| self.ledgers[usize::from(id)].forgetful = Some(node));
         let (downtime, seed) = (self.draw_downtime() / 4, self.dice.bits());
-        self.kill(node, Death::PowerLoss, downtime);
+        self.kill(node, death, downtime);
         let machine = &mut self.machines[node as usize];
         machine.disk_watch.may_have_forgotten = true;
         match fault {

@@ -31,6 +31,7 @@ mod healing;
 mod machine;
 mod memory;
 mod network;
+mod restarts;
 mod scenario;
 mod search;
 mod shape;

@@ -14,6 +14,7 @@ use crate::control::ControlEvent;
 use crate::disk::Storage;
 use crate::hardware::Hardware;
 use crate::network::{ConnectionId, End};
+use crate::restarts::{BootRecord, ProvenCopy};
 use crate::shards::ShardThreads;
 use crate::sickness::Sickness;
 use crate::table::{TableDisk, WatchedTable};
@@ -36,6 +37,11 @@ pub struct Machine<const DURABLE: bool> {
     pub was_corrupted: bool,
     /// The disk as it was at some earlier time.
     pub backup: (FakeDisk, TableDisk<DURABLE>),
+    /// If that disk is in a machine that the node has left, that machine's record.
+    pub record_of_backup: Option<BootRecord>,
+    pub boot_record: BootRecord,
+    /// By partition, as of the end of the last process that had registered and loaded.
+    pub proven_copies: Vec<Option<ProvenCopy>>,
     pub sickness: Sickness,
     pub next_load_is_slow: bool,
     /// It hears nothing from Raft, and Raft nothing from it.
@@ -55,6 +61,9 @@ impl<const DURABLE: bool> Machine<DURABLE> {
             disk_watch: DiskWatch::new(partitions),
             was_corrupted: false,
             backup: (FakeDisk::new(), TableDisk::new(partitions)),
+            record_of_backup: None,
+            boot_record: BootRecord::default(),
+            proven_copies: vec![None; partitions],
             sickness: Sickness::default(),
             next_load_is_slow: false,
             control_is_cut_until: 0,
@@ -94,7 +103,8 @@ pub struct Process<const DURABLE: bool> {
     pub inputs: VecDeque<Input<WatchedTable<DURABLE>>>,
     pub connections: Vec<ConnectionEvent>,
     pub is_stopping: bool,
-    /// For each partition, what was committed anywhere when the process started.
+    /// For each partition, what was committed anywhere when the process started, or the earlier one
+    /// whose proof it has kept.
     pub committed_at_start: Vec<Seqno>,
 }
 
@@ -202,6 +212,7 @@ impl<const DURABLE: bool> World<DURABLE> {
             self.depose_leader_on(node);
             self.history.abandon_requests_to(node, self.now);
             self.count_checkpoints(&process);
+            self.note_proven_copies(&process);
         }
         let seed = self.dice.bits();
         let node = &mut self.machines[node as usize];
@@ -212,6 +223,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         if death == Death::PowerLoss {
             node.clock.reboot();
             node.disk.power_loss(seed);
+            node.boot_record = BootRecord::default();
         }
     }
 

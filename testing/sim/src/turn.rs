@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use braidstream_cluster::{Reporter, Vitals};
 use braidstream_node::{
-    Answer, Clocks, Host, Input, Node, Replies, Request, ShardInput, Tasks, shard_of,
+    Answer, Clocks, Host, Input, Node, Proofs, Replies, Request, ShardInput, Tasks, shard_of,
 };
 use braidstream_replication::{
     Admission, Event as Happening, Identity, Millis, NodeId, PartitionId, Report, State,
@@ -48,6 +48,10 @@ impl<const DURABLE: bool> Host<WatchedTable<DURABLE>> for Turn<'_, DURABLE> {
 
     fn save_clock(&mut self, clock: braidstream_node::SavedClock) {
         self.world.machine(self.process.id.node).clock.saved = Some(clock);
+    }
+
+    fn save_proofs(&mut self, proofs: &Proofs) {
+        self.world.machine(self.process.id.node).boot_record.proofs = proofs.clone();
     }
 
     fn clocks(&mut self) -> Clocks {
@@ -170,10 +174,12 @@ impl<const DURABLE: bool> World<DURABLE> {
         };
         let now = self.uptime(process);
         let clock = (process.clock.clone(), self.read_clocks(node));
-        Running {
-            node: Node::new(identity, self.shape.settings_of(node), &process.map, now, clock),
-            wiring,
-        }
+        let record = &mut self.machine(node).boot_record;
+        record.succession.confirm(&process.map, process.id.token);
+        let proofs = record.proofs.clone().inherited_by(record.succession.origin());
+        let mut node = Node::new(identity, self.shape.settings_of(node), &process.map, now, clock);
+        node.restore_proofs(proofs);
+        Running { node, wiring }
     }
 
     fn step(
@@ -192,12 +198,15 @@ impl<const DURABLE: bool> World<DURABLE> {
             process.inputs.insert(place, Input::Map(process.map.clone()));
         }
         let commits_before = wiring.checked_commits.clone();
-        let uptime = self.uptime(process);
+        let (uptime, was_loaded) = (self.uptime(process), node.replicator().is_loaded());
         let mut turn = Turn { world: self, process, wiring, answers: Vec::new(), verdict: Ok(()) };
         let stepped = node.step(uptime, &mut turn);
         let Turn { answers, verdict, .. } = turn;
         verdict?;
         stepped?;
+        if !was_loaded && node.replicator().is_loaded() {
+            self.check_kept_proofs(process, node.replicator())?;
+        }
         self.check_copies(wiring, node.replicator())?;
         let lacks_room = self.machine(process.id.node).sickness.lacks_room;
         if lacks_room || self.shape.has_memory_limits() {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use braidstream_cluster::{Lineage, LineageId, Map, Vitals};
@@ -14,6 +15,7 @@ use tempfile::TempDir;
 use tokio::net::TcpSocket;
 use tokio::runtime::Runtime;
 
+use crate::host::MemoryRecord;
 use crate::{Control, Error, Intent, Remains, RequestError, Service, prepare_recovery};
 
 pub const PATIENCE: Duration = Duration::from_secs(30);
@@ -22,6 +24,7 @@ pub const A_WHILE: Duration = Duration::from_millis(1500);
 
 pub struct Cluster {
     pub configs: Vec<Config>,
+    boot_records: BTreeMap<NodeId, Arc<MemoryRecord>>,
     running: BTreeMap<NodeId, (Runtime, Control)>,
     proxies: BTreeMap<(NodeId, NodeId), Proxy>,
     is_founded: bool,
@@ -79,7 +82,15 @@ impl Cluster {
             ..Config::new(cluster_id, me.id, members[..founders as usize].to_vec())
         });
         let (configs, running, proxies) = (configs.collect(), BTreeMap::new(), BTreeMap::new());
-        Self { configs, running, proxies, is_founded: false, _ports: ports, _folder: folder }
+        Self {
+            configs,
+            boot_records: BTreeMap::new(),
+            running,
+            proxies,
+            is_founded: false,
+            _ports: ports,
+            _folder: folder,
+        }
     }
 
     /// A registered cluster whose connections can be cut.
@@ -111,6 +122,7 @@ impl Cluster {
             &self.configs[id as usize],
             "test",
             Default::default(),
+            self.boot_records.entry(id).or_default().clone(),
         ))?;
         let (ticked, others) = (control.clone(), self.configs.len() as NodeId);
         runtime.spawn(async move {

@@ -28,8 +28,8 @@ use crate::tombstones::Tombstones;
 use crate::waiters::Waiters;
 use crate::write_budget::round_bytes_at_disks;
 use crate::{
-    ClockStatus, Clocks, ClusterClock, RemoteTable, Replies, ResetRefusal, Results, SavedClock,
-    Settings, Table, Tasks, TimeReply, Usage,
+    ClockStatus, Clocks, ClusterClock, Proofs, RemoteTable, Replies, ResetRefusal, Results,
+    SavedClock, Settings, Table, Tasks, TimeReply, Usage,
 };
 
 /// Whatever drives a [`Node`]. None of these may wait (rule I1).
@@ -38,6 +38,8 @@ pub trait Host<T: Table> {
     fn clocks(&mut self) -> Clocks;
     /// Keeps this until the machine reboots, for [`ClusterClock::restore`] in the next process.
     fn save_clock(&mut self, clock: SavedClock);
+    /// The same, for [`Node::restore_proofs`].
+    fn save_proofs(&mut self, proofs: &Proofs);
     /// Passes on new connections, and the bytes that have arrived.
     fn receive(&mut self, replicator: &mut Replicator<RemoteTable<T>>);
     /// Sends frames on the links whose turn it is.
@@ -83,6 +85,7 @@ pub struct Node<T: Table> {
 
     /// `None` while the node is loading.
     store: Option<Store>,
+    proofs: Proofs,
     spare_batch: Vec<u8>,
     last_issued: u64,
     last_synced: u64,
@@ -137,6 +140,7 @@ impl<T: Table> Node<T> {
             time_queries: Queries::new(clock.clone()),
             time: Timekeeper::new(identity.node, clock, &settings, clocks),
             store: None,
+            proofs: Proofs::default(),
             spare_batch: Vec::new(),
             last_issued: 0,
             last_synced: 0,
@@ -168,6 +172,11 @@ impl<T: Table> Node<T> {
         node
     }
 
+    /// Takes what this process has [inherited](Proofs::inherited_by). Call it before the first step.
+    pub fn restore_proofs(&mut self, proofs: Proofs) {
+        self.proofs = proofs;
+    }
+
     /// Deals with all that has happened. Call it whenever the host has something new, and at
     /// [`next_deadline`](Self::next_deadline). An error is a table's, and must stop the process.
     pub fn step(&mut self, now: Millis, host: &mut impl Host<T>) -> io::Result<()> {
@@ -196,6 +205,10 @@ impl<T: Table> Node<T> {
         self.answer();
         host.send_replies(&mut self.replies);
 
+        if let Some(proven) = self.replicator.poll_proofs() {
+            self.proofs.set(proven);
+            host.save_proofs(&self.proofs);
+        }
         self.write_journal();
         host.transmit(&mut self.replicator);
         self.answer_committed();
@@ -273,6 +286,8 @@ impl<T: Table> Node<T> {
             copy.map_state(|()| RemoteTable::new(&self.outbox, partition))
         });
         self.outbox.lock().inlet = Some(store.inlet());
+        self.proofs.keep_for_log(store.origin());
+        self.replicator.restore_proofs(|partition| self.proofs.contains(partition));
         self.replicator.handle_loaded(copies.collect());
         (self.store, self.vitals_due) = (Some(store), self.now);
     }

@@ -302,6 +302,7 @@ impl<S: State> Replicator<S> {
         let ack = ToProducer::Ack { synced, credit: inbound.window.limit() };
         ack.put(&mut link.control, partition, stream);
         if inbound.log_end.is_some_and(|log_end| synced >= log_end) {
+            self.have_proofs_changed |= !copy.is_proven;
             (copy.is_proven, copy.declined) = (true, None);
         }
     }

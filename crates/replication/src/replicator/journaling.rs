@@ -242,6 +242,7 @@ impl<S: State> Replicator<S> {
             && copy.stored.promised == epoch
         {
             if active.synced < active.branch {
+                self.have_proofs_changed |= !copy.is_proven;
                 copy.is_proven = true;
                 self.unreported.insert(partition);
             }

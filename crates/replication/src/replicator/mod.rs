@@ -10,6 +10,7 @@ mod links;
 mod map_versions;
 mod offers;
 mod producer;
+mod proofs;
 mod rebuild;
 mod retention;
 mod roles;
@@ -59,6 +60,7 @@ pub struct Replicator<S: State> {
     settings: Settings,
     now: Millis,
     is_loaded: bool,
+    have_proofs_changed: bool,
     fullness: Fullness,
     unreliable: Vec<NodeId>,
     copies: Vec<Copy<S>>,
@@ -118,6 +120,7 @@ impl<S: State> Replicator<S> {
             settings,
             now,
             is_loaded: false,
+            have_proofs_changed: false,
             fullness: Fullness::HasRoom,
             unreliable: Vec::new(),
             copies: (0..identity.partitions).map(|_| Copy::default()).collect(),

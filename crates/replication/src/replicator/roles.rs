@@ -27,14 +27,16 @@ impl<S: State> Replicator<S> {
         }
     }
 
-    /// Ends loading, with one copy for each partition, in order. All of them are unproven.
+    /// Ends loading, with one copy for each partition, in order. They are unproven, except for the
+    /// undamaged ones that [`restore_proofs`](Self::restore_proofs) has named.
     pub fn handle_loaded(&mut self, stored: Vec<StoredCopy<S>>) {
         assert!(!self.is_loaded && stored.len() == self.copies.len());
-        self.is_loaded = true;
+        (self.is_loaded, self.have_proofs_changed) = (true, true);
         for (partition, mut stored) in self.partitions().zip(stored) {
             self.retire(stored.log.abandon_snapshot());
             if stored.damaged {
                 self.journal.append(partition, &Entry::Damaged);
+                self.copies[usize::from(partition)].is_proven = false;
             }
             self.events.extend(stored.state_failed.then_some(Event::StateFailed { partition }));
             self.copies[usize::from(partition)].stored = stored;
@@ -111,6 +113,7 @@ impl<S: State> Replicator<S> {
         });
         let abandoned = copy.abandon_snapshot();
         self.proposed.push(partition);
+        self.have_proofs_changed |= !copy.is_proven;
         copy.is_proven |= !copy.stored.damaged;
         self.journal.mark_repaired(partition, &mut copy.stored);
         self.retire(abandoned);
@@ -142,6 +145,7 @@ impl<S: State> Replicator<S> {
         }
         self.go_idle(partition, EndReason::NotAHolder);
         self.journal.append(partition, &Entry::Delete);
+        self.have_proofs_changed = true;
         let copy = &mut self.copies[usize::from(partition)];
         let assignment = std::mem::take(&mut copy.assignment);
         let (deleted, stored) = (copy.stored.clear(), std::mem::take(&mut copy.stored));

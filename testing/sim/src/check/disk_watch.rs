@@ -2,10 +2,17 @@
 
 use anyhow::{Context, Result, ensure};
 use braidstream_replication::journal::entries;
-use braidstream_replication::{NodeId, PartitionId};
+use braidstream_replication::{Epoch, NodeId, PartitionId, Seqno};
 
 use super::{Ledger, Outline};
 use crate::coverage::{Coverage, Reached};
+
+/// A copy's promise, and its last record.
+pub type LogEnd = (Epoch, (Epoch, Seqno));
+
+fn end_of(log: &Outline) -> LogEnd {
+    (log.promised, log.last_record())
+}
 
 pub struct DiskWatch {
     synced: Vec<Outline>,
@@ -23,6 +30,11 @@ impl DiskWatch {
 
     pub fn synced(&self, partition: PartitionId) -> &Outline {
         &self.synced[usize::from(partition)]
+    }
+
+    /// As synced, and as written.
+    pub fn ends(&self, partition: PartitionId) -> [LogEnd; 2] {
+        [&self.synced, &self.written].map(|logs| end_of(&logs[usize::from(partition)]))
     }
 
     pub fn take_written(&mut self, mut batch: Vec<u8>, ledgers: &mut [Ledger]) -> Result<()> {
@@ -60,8 +72,7 @@ impl DiskWatch {
         coverage: &mut Coverage,
     ) -> Result<()> {
         if !std::mem::take(&mut self.may_have_forgotten) {
-            let key = |log: &Outline| (log.promised, log.last_record());
-            let matches = |logs: &[Outline]| logs.iter().map(key).eq(loaded.iter().map(key));
+            let matches = |logs: &[Outline]| logs.iter().map(end_of).eq(loaded.iter().map(end_of));
             ensure!(!is_damaged, "a load found damage on a sound disk");
             ensure!(
                 matches(&self.written) || matches(&self.synced),

@@ -11,7 +11,7 @@ mod snapshot_watch;
 mod stream_watch;
 mod time_bounds;
 
-pub use disk_watch::DiskWatch;
+pub use disk_watch::{DiskWatch, LogEnd};
 pub use history::{Client, History, Operation};
 pub use ledger::Ledger;
 pub use link_watch::{Contents, LinkWatch, describe};

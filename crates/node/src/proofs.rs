@@ -1,0 +1,45 @@
+//! Which copies stay proven through a restart (rule F9).
+
+use braidstream_replication::PartitionId;
+
+/// A node's proven copies, and the two things on which that rests.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Proofs {
+    /// See [`braidstream_log::SyncMark::origin`]. It changes if the log may have lost something.
+    pub log_origin: u64,
+    /// See [`braidstream_cluster::Succession::origin`]. It changes if another process has run as
+    /// this node.
+    pub succession_origin: u64,
+    /// One bit for each partition, from the lowest.
+    pub bitmap: Vec<u8>,
+}
+
+impl Proofs {
+    /// What a process with this succession may take over.
+    pub fn inherited_by(self, succession_origin: u64) -> Self {
+        let is_heir = self.succession_origin == succession_origin;
+        if is_heir { self } else { Self { succession_origin, bitmap: Vec::new(), ..self } }
+    }
+
+    /// What is true of a log with this origin.
+    pub(crate) fn keep_for_log(&mut self, log_origin: u64) {
+        if std::mem::replace(&mut self.log_origin, log_origin) != log_origin {
+            self.bitmap.clear();
+        }
+    }
+
+    pub(crate) fn contains(&self, partition: PartitionId) -> bool {
+        let byte = self.bitmap.get(usize::from(partition / 8));
+        byte.is_some_and(|byte| byte >> (partition % 8) & 1 == 1)
+    }
+
+    /// `partitions` must rise.
+    pub(crate) fn set(&mut self, partitions: impl Iterator<Item = PartitionId>) {
+        self.bitmap.clear();
+        for partition in partitions {
+            let index = usize::from(partition / 8);
+            self.bitmap.resize(index + 1, 0);
+            self.bitmap[index] |= 1 << (partition % 8);
+        }
+    }
+}

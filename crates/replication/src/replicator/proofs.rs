@@ -1,0 +1,22 @@
+//! Passes on from one process to the next which copies are proven (rule F9).
+
+use super::Replicator;
+use crate::{PartitionId, State};
+
+impl<S: State> Replicator<S> {
+    /// Call it before [`handle_loaded`](Self::handle_loaded), with the copies that were proven when
+    /// the last incarnation ended. The journal must have all that this incarnation synced.
+    pub fn restore_proofs(&mut self, is_proven: impl Fn(PartitionId) -> bool) {
+        assert!(!self.is_loaded);
+        for (partition, copy) in self.partitions().zip(&mut self.copies) {
+            copy.is_proven = is_proven(partition);
+        }
+    }
+
+    /// The proven copies, if they have changed since the last call. A host that keeps them must do so
+    /// before [`poll_journal`](Self::poll_journal), whose batch may delete one.
+    pub fn poll_proofs(&mut self) -> Option<impl Iterator<Item = PartitionId>> {
+        std::mem::take(&mut self.have_proofs_changed)
+            .then(|| self.partitions().filter(|&partition| self.copy(partition).is_proven))
+    }
+}
