@@ -53,6 +53,11 @@ fn freezes_and_leaps_of_all_clocks_break_no_promise() {
 }
 
 #[test]
+fn a_cluster_that_was_killed_serves_without_one_node_but_not_from_an_old_disk() {
+    assert!(pass(2, "kill-all,kill-all-old-disk").contains("kill-all-old-disk"));
+}
+
+#[test]
 fn impostors_go_unnoticed() {
     let text = pass(2, "impostor-some,blank-founders");
     assert!(text.contains("impostor-some") && text.contains("blank-founders"), "{text}");

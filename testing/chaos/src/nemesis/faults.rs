@@ -73,6 +73,8 @@ pub enum Kind {
     ImpostorSome,
     ImpostorAll,
     BlankFounders,
+    KillAll,
+    KillAllOldDisk,
 }
 
 /// What a cut does to the bytes that are sent into it.
@@ -103,7 +105,7 @@ impl Kind {
     pub fn is_scene(self) -> bool {
         use Kind::*;
         let is_impostor = matches!(self, ImpostorOne | ImpostorSome | ImpostorAll | BlankFounders);
-        is_impostor || matches!(self, ReplaceNode | ReplaceDeadNode)
+        is_impostor || matches!(self, ReplaceNode | ReplaceDeadNode | KillAll | KillAllOldDisk)
     }
 
     /// The promises allow only one such disk until the cluster is healthy again.
@@ -218,7 +220,7 @@ impl Nemesis {
             }
             CrashLoop => self.lab.sicken(node, Sickness::CrashLoop)?,
             ReplaceNode | ReplaceDeadNode | ImpostorOne | ImpostorSome | ImpostorAll
-            | BlankFounders => return Ok(None),
+            | BlankFounders | KillAll | KillAllOldDisk => return Ok(None),
             TwoDead => {
                 self.lab.cluster.kill(node)?;
                 self.lab.cluster.kill(other)?;

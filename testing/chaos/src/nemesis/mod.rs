@@ -5,6 +5,7 @@ mod disks;
 mod faults;
 mod impostors;
 mod membership;
+mod restarts;
 mod schedule;
 mod timed_hold;
 mod trials;

@@ -60,6 +60,7 @@ impl Nemesis {
                 this.strike(deck, during)
             }),
             Kind::ReplaceDeadNode => self.replace_dead_node(),
+            Kind::KillAll | Kind::KillAllOldDisk => self.restart_all_but_one(scene),
             _ => self.start_impostors(scene),
         }
     }
