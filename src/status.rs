@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use braidstream_cluster::{MemberState, WaitReason};
+use braidstream_cluster::MemberState;
 use braidstream_runtime::admin::{ClusterStatus, ConditionKind, NodeState, NodeStatus};
 use comfy_table::{CellAlignment, Table, presets};
 
@@ -135,10 +135,7 @@ pub fn notes(status: &ClusterStatus) -> Vec<String> {
     }
     notes.extend(old_password_note(status));
     notes.extend(status.waiting.iter().map(ToString::to_string));
-    let may_be_forced = [WaitReason::NodesDown, WaitReason::CopiesLost];
-    if status.waiting.iter().any(|waiting| may_be_forced.contains(&waiting.reason)) {
-        notes.push("`braidstream force-election` lists what forcing would put at risk".into());
-    }
+    notes.extend(status.advice_to_force());
     for node in status.nodes.iter().filter(|node| node.drained) {
         notes.push(format!(
             "node {0} is drained; `braidstream drain {0} --undo` ends that",

@@ -27,8 +27,8 @@ mod voters;
 
 pub use command::{Command, CommandError, PartitionStep};
 pub use controller::{
-    Controller, ForcePlan, Health, PossibleLoss, WaitReason, Waiting, name_nodes,
-    nothing_is_lost_unless,
+    Controller, ForcePlan, Health, PossibleLoss, Risk, WaitReason, Waiting, name_nodes,
+    no_write_is_lost_unless, nothing_is_lost_unless,
 };
 pub use heartbeat::{Delays, Heartbeat, HeartbeatReply, Reporter, Vitals};
 pub use lineage::{Lineage, LineageId};

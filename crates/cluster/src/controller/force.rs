@@ -7,7 +7,7 @@ use std::fmt;
 use braidstream_replication::{NodeId, NodeList, PartitionId, Position};
 use serde::{Deserialize, Serialize};
 
-use super::health::{WaitReason, name_nodes, wait_cause};
+use super::health::{name_nodes, wait_cause};
 use super::spares::Spares;
 use super::view::View;
 use super::votes::Votes;
@@ -44,7 +44,7 @@ pub(super) fn plan_force(view: &View) -> ForcePlan {
     for (id, partition) in view.map.partitions().filter(|(_, entry)| entry.active().is_none()) {
         let (reason, _) = wait_cause(view, id, partition);
         let votes = Votes::collect(view, id, partition);
-        if matches!(reason, WaitReason::Electing | WaitReason::Loading) {
+        if !reason.needs_operator() {
             undecided += usize::from(!votes.is_decisive());
             continue;
         }

@@ -6,6 +6,7 @@ use std::fmt;
 use braidstream_replication::{Millis, NodeId, NodeList, PartitionId};
 use serde::{Deserialize, Serialize};
 
+use super::risk::Risk;
 use super::view::View;
 use super::votes::Votes;
 use crate::Partition;
@@ -39,6 +40,9 @@ pub struct Waiting {
     pub partitions: Vec<PartitionId>,
     pub nodes: Vec<NodeId>,
     pub reason: WaitReason,
+    /// Empty unless the reason [needs an operator](WaitReason::needs_operator).
+    #[serde(default)]
+    pub risk: Risk,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -52,6 +56,13 @@ pub enum WaitReason {
     NodesDown,
     /// The copies on these nodes are empty, damaged or older than a committed epoch.
     CopiesLost,
+}
+
+impl WaitReason {
+    /// Whether the wait lasts until somebody brings data back, or forces an election.
+    pub fn needs_operator(self) -> bool {
+        matches!(self, Self::NodesDown | Self::CopiesLost)
+    }
 }
 
 pub(super) fn health(view: &View) -> Health {
@@ -71,7 +82,8 @@ pub(super) fn health(view: &View) -> Health {
         health.away_from_home += usize::from(active != partition.home);
     }
     for ((reason, nodes), partitions) in waiting {
-        health.waiting.push(Waiting { partitions, nodes: nodes.to_vec(), reason });
+        let risk = Risk::of(view, if reason.needs_operator() { &partitions } else { &[] });
+        health.waiting.push(Waiting { partitions, nodes: nodes.to_vec(), reason, risk });
     }
     health.healthy = view.map.is_bootstrapped()
         && health.degraded == 0
@@ -115,15 +127,20 @@ impl fmt::Display for Waiting {
         match self.reason {
             WaitReason::Electing => write!(f, "an election is under way"),
             WaitReason::Loading => write!(f, "waiting for {nodes} to finish loading"),
-            WaitReason::NodesDown => write!(
-                f,
-                "waiting for {nodes}, which may hold writes that no other copy has. Start what is \
-                 down; if it is gone for good, force an election, which may lose those writes"
-            ),
+            WaitReason::NodesDown => {
+                let (verb, them) =
+                    if self.nodes.len() == 1 { ("is", "it") } else { ("are", "them") };
+                write!(
+                    f,
+                    "waiting for {nodes}, which {verb} down. Starting {them} loses nothing. Without {them}, {}",
+                    self.risk
+                )
+            }
             WaitReason::CopiesLost => write!(
                 f,
-                "the data on {nodes} is empty or damaged, or has gone back to an older state. Put \
-                 the latest data folders back; if they are gone for good, force an election, which may lose writes"
+                "the data on {nodes} is empty or damaged, or has gone back to an older state. Putting \
+                 the latest data folders back loses nothing. Without them, {}",
+                self.risk
             ),
         }
     }

@@ -13,6 +13,7 @@ mod outliers;
 mod reconciler;
 mod refills;
 mod reservations;
+mod risk;
 mod spares;
 mod view;
 mod votes;
@@ -29,6 +30,7 @@ use moves::Throttle;
 use outliers::OutlierDetector;
 use reconciler::{Decision, Reconciler, Timers};
 use reservations::Reservations;
+pub use risk::{Risk, no_write_is_lost_unless};
 use view::View;
 
 use crate::placement::{Room, plan_repair, plan_share};

@@ -299,22 +299,6 @@ impl ClusterStatus {
             }
         }
     }
-
-    fn advice_without_leader(&self) -> String {
-        let running = || self.nodes.iter().filter(|it| it.state != NodeState::Down && !it.fenced);
-        let advice =
-            "the Raft group has no leader, so nothing can fail over or move; start its voters";
-        let Some(lineage) = running().find_map(|node| node.lineage.as_ref()) else {
-            return advice.into();
-        };
-        let addresses = running().filter_map(|node| Some(node.member.as_ref()?.client.to_string()));
-        format!(
-            "{advice}, or if they are gone for good, see what `braidstream recover --replace {} \
-             --nodes {}` would do",
-            lineage.id,
-            Vec::from_iter(addresses).join(",")
-        )
-    }
 }
 
 fn count(map: &Map, test: impl Fn(&Partition) -> bool) -> usize {

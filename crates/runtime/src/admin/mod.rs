@@ -4,6 +4,7 @@
 //! with the JSON of a [`Response`], or an error. [`Admin`] is the asking side.
 
 mod activity;
+mod advice;
 mod client;
 mod clock;
 mod cluster_status;

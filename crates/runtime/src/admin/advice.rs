@@ -1,0 +1,55 @@
+//! What an operator is told when the cluster cannot go on by itself: what is missing, what could be
+//! lost without it, and the command to type.
+
+use braidstream_cluster::{name_nodes, no_write_is_lost_unless};
+
+use crate::admin::{ClusterStatus, NodeState, NodeStatus};
+
+const DRY_RUN: &str = "It lists the losses, and changes nothing until you add --accept-data-loss";
+
+impl ClusterStatus {
+    /// For a cluster that has a Raft leader. Each of [`Self::waiting`] says what is at risk.
+    pub fn advice_to_force(&self) -> Option<String> {
+        let address = self.address_of(self.raft_leader?)?;
+        let dead = Vec::from_iter(self.map.dead_that_stop_holds().iter().map(|it| it.info.id));
+        let way_on = format!(
+            "go on without what is missing, run `braidstream force-election --node {address}`. {DRY_RUN}"
+        );
+        if dead.is_empty() {
+            let is_stuck = self.waiting.iter().any(|it| it.reason.needs_operator());
+            return is_stuck.then(|| format!("to {way_on}"));
+        }
+        let dead = name_nodes(&dead);
+        Some(format!("nothing is served without most members, so start {dead}. To {way_on}"))
+    }
+
+    pub(super) fn advice_without_leader(&self) -> String {
+        const PROBLEM: &str = "the Raft group has no leader, so nothing can fail over or move";
+        let (running, missing): (Vec<_>, Vec<_>) =
+            self.nodes.iter().partition(|it| it.state != NodeState::Down && !it.fenced);
+        let Some(lineage) = running.iter().find_map(|node| node.lineage.as_ref()) else {
+            return format!("{PROBLEM}; start its voters");
+        };
+        let addresses =
+            running.iter().filter_map(|it| Some(it.member.as_ref()?.client.to_string()));
+        let addresses = Vec::from_iter(addresses).join(",");
+        let command = format!("`braidstream recover --replace {} --nodes {addresses}`", lineage.id);
+        let ids = |nodes: &[&NodeStatus]| Vec::from_iter(nodes.iter().map(|it| it.id));
+        let risk = match missing.len() {
+            0 => {
+                return format!(
+                    "{PROBLEM}. Every node runs, so check the network between their control \
+                     ports. If that is sound and this lasts, see what {command} would do"
+                );
+            }
+            // Every acknowledged write is on two disks or more.
+            1 => no_write_is_lost_unless(&ids(&running)),
+            _ => "any acknowledged write that only they have is lost".into(),
+        };
+        let missing = name_nodes(&ids(&missing));
+        format!(
+            "{PROBLEM}. Starting {missing} ends that, and loses nothing. Without {missing}, {risk}. \
+             To go on that way for good, run {command}. {DRY_RUN}"
+        )
+    }
+}
