@@ -15,6 +15,7 @@ mod operator;
 mod racks;
 mod refusals;
 mod removed_founders;
+mod restarts;
 mod runbooks;
 mod site;
 mod surroundings;

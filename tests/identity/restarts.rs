@@ -1,0 +1,138 @@
+//! Rule F9: a restart on the same boot needs no operator, and an old disk is caught all the same.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use braidstream_cluster::WaitReason;
+use braidstream_rig::{assert_says, stdout_of};
+
+use crate::site::Site;
+
+/// Its disk may have forgotten.
+const SUSPECT: u32 = 1;
+/// It does not restart with the others.
+const MISSING: u32 = 4;
+
+/// The suspect's data folder, and that of its boot record.
+fn folders(site: &Site) -> [PathBuf; 2] {
+    [site.data_dir(SUSPECT), site.folder().runtime_dir(SUSPECT)]
+}
+
+fn aside(folder: &Path) -> PathBuf {
+    folder.with_extension("old")
+}
+
+fn copy(from: &Path, to: &Path) {
+    stdout_of(Command::new("cp").arg("-a").args([from, to]));
+}
+
+fn put_back(folder: &Path) {
+    fs::remove_dir_all(folder).unwrap();
+    fs::rename(aside(folder), folder).unwrap();
+}
+
+/// Copies the folders while the suspect runs, and puts them back once it has taken more writes.
+fn go_back(site: &mut Site, folders: &[PathBuf]) {
+    site.pause(SUSPECT).unwrap();
+    folders.iter().for_each(|it| copy(it, &aside(it)));
+    site.resume(SUSPECT).unwrap();
+    write_and_put_back(site, folders);
+}
+
+fn write_and_put_back(site: &mut Site, folders: &[PathBuf]) {
+    site.settle();
+    site.await_seats(0);
+    site.rig.verify();
+    site.kill_all().unwrap();
+    folders.iter().for_each(|it| put_back(it));
+}
+
+/// Four of five nodes restart. Just the partitions that need the suspect's word must wait.
+fn assert_is_not_believed(end_all: impl FnOnce(&mut Site)) -> String {
+    let mut site = Site::running(5, 0);
+    let map = site.settle().map;
+    let holds_both = |it: &[u32]| it.contains(&SUSPECT) && it.contains(&MISSING);
+    let shared = map.partitions().filter(|(_, it)| holds_both(&it.assignment.copies));
+    let shared = Vec::from_iter(shared.map(|(id, _)| id));
+    end_all(&mut site);
+    site.start_each(0..MISSING);
+    site.rig.wait_until(|status| {
+        let has_restarted = |id| status.node(id).is_some_and(|it| it.incarnation > 0);
+        (0..MISSING).all(has_restarted)
+            && matches!(&status.waiting[..], [it] if it.reason == WaitReason::NodesDown && it.partitions == shared)
+    });
+    let said = site.run(0, "status");
+    site.start(MISSING).unwrap();
+    site.wait_healthy(braidstream_rig::PATIENCE).unwrap();
+    site.await_seats(0);
+    said
+}
+
+#[test]
+fn a_folder_from_earlier_in_the_same_run_is_not_believed() {
+    assert_is_not_believed(|site| go_back(site, &folders(site)[..1]));
+}
+
+#[test]
+fn a_folder_that_was_restored_with_its_boot_record_is_not_believed() {
+    assert_is_not_believed(|site| go_back(site, &folders(site)));
+}
+
+#[test]
+fn a_machine_whose_node_has_run_elsewhere_is_not_believed() {
+    assert_is_not_believed(|site| {
+        site.kill(SUSPECT).unwrap();
+        let folders = folders(site);
+        folders.iter().for_each(|it| fs::rename(it, aside(it)).unwrap());
+        copy(&aside(&folders[0]), &folders[0]);
+        site.start(SUSPECT).unwrap();
+        write_and_put_back(site, &folders);
+    });
+}
+
+#[test]
+fn after_a_reboot_status_says_what_is_missing_what_is_at_risk_and_what_to_type() {
+    let said = assert_is_not_believed(|site| {
+        site.kill_all().unwrap();
+        site.power_off(SUSPECT).unwrap();
+    });
+    assert_says(&said, "waiting for node 4, which is down");
+    assert_says(&said, "no write is lost unless the disk of node 1 was replaced or restored");
+    assert_says(&said, "run `braidstream force-election --node 127.0.0.1:");
+}
+
+#[test]
+fn any_two_of_three_that_were_killed_together_serve_again() {
+    let mut site = Site::running(3, 0);
+    for missing in 0..3 {
+        let [first, second] = [1, 2].map(|step| (missing + step) % 3);
+        site.kill_all().unwrap();
+        // A process that dies before it has registered loses nothing for the next.
+        site.start(first).unwrap();
+        site.status_of(first);
+        site.kill(first).unwrap();
+        site.start_each([first, second]);
+        site.rig.wait_until(|status| {
+            let is_ready = |id| status.node(id).is_some_and(|it| it.unready_reason().is_none());
+            is_ready(first) && is_ready(second) && status.without_active == 0
+        });
+        site.await_seats(first);
+        site.start(missing).unwrap();
+        site.wait_healthy(braidstream_rig::PATIENCE).unwrap();
+    }
+}
+
+#[test]
+fn after_a_power_cut_status_names_the_missing_voter_and_the_way_on() {
+    let mut site = Site::running(3, 0);
+    site.power_off_all().unwrap();
+    site.start_each(0..2);
+    site.rig.wait_for_log(0, "waits to hear from the Raft voters [2]");
+    let said = site.run(0, "status");
+    assert_says(&said, "Starting node 2 ends that, and loses nothing");
+    assert_says(&said, "no write is lost unless a disk of nodes 0, 1 was replaced or restored");
+    let command = said.split("run `braidstream ").nth(1).unwrap().split('`').next().unwrap();
+    site.run_line(&format!("{command} --accept-data-loss --yes"));
+    site.await_seats(0);
+}
