@@ -6,12 +6,36 @@ use braidstream_cluster::Succession;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::guard::Run;
 use crate::host::BootRecord;
+use crate::storage::Stored;
+use crate::types::LogId;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Facts {
     pub succession: Succession,
+    /// The checksum of what has been synced. There are two while the file is being replaced.
+    pub raft_file: Vec<u64>,
+    /// Cleared if the Raft file has lost anything since.
+    pub recovered: Option<Recovered>,
+}
+
+/// A voter's run that has finished its recovery (F5).
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Recovered {
+    pub run: Run,
+    /// The newest log that it heard of. One that gets this far has all that the voter had forgotten.
+    pub needed_log: Option<LogId>,
+}
+
+impl Recovered {
+    /// Whether a process with this file can go on as that run, as if it had only been paused.
+    pub fn can_resume(self, stored: &Stored) -> bool {
+        stored.own_run == Some(self.run)
+            && stored.last_log() >= self.needed_log
+            && !stored.durable_state().is_blank
+    }
 }
 
 pub struct Inheritance {

@@ -73,7 +73,7 @@ pub use crate::recover::{
 };
 pub use crate::roster::node_info;
 pub use crate::standing::{Service, Standing};
-use crate::storage::Folder;
+use crate::storage::{Folder, RecordedDisk};
 use crate::system::System;
 pub use crate::tickets::Ticket;
 pub use crate::wire::Forcing;
@@ -124,6 +124,7 @@ impl Control {
         record: Arc<dyn BootRecord>,
     ) -> Result<Self, Error> {
         let process = Arc::new(Process::new(config, application, host, record));
+        let disk = Box::new(RecordedDisk::new(disk, process.inheritance.clone()));
         let lifecycle = Lifecycle::start(process.clone(), callers, disk).await?;
         Ok(Self { process, lifecycle, ticket: None })
     }

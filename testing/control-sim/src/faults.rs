@@ -96,6 +96,8 @@ pub struct Storm<'a> {
     lasts_until: Instant,
     /// One disk at a time may forget, and a move to a twin counts as that.
     may_forget: bool,
+    /// Whether a restart in this storm loses the boot record.
+    reboots: bool,
     /// The nodes that have got a second machine or a stranger in this storm.
     doubled: Vec<NodeId>,
 }
@@ -107,6 +109,7 @@ impl<'a> Storm<'a> {
         Self {
             // A sole member's disk is the only one.
             may_forget: world.founders.len() > 1 && !is_alone,
+            reboots: percent(50),
             doubled: Vec::new(),
             commands: JoinSet::new(),
             site,
@@ -169,7 +172,7 @@ impl<'a> Storm<'a> {
             }
             Fault::PowerLoss => {
                 self.cut_apart(&[victim], &all, end);
-                self.world.kill(victim);
+                self.world.reboot(victim);
                 self.repairs.push((end, Repair::Start(victim)));
             }
             Fault::CleanStop => {
@@ -355,7 +358,11 @@ impl<'a> Storm<'a> {
     }
 
     fn restart(&mut self, machine: MachineId) {
-        self.world.kill(machine);
+        if self.reboots {
+            self.world.reboot(machine);
+        } else {
+            self.world.kill(machine);
+        }
         let at = Instant::now() + spread(&[5, 50, 500, 5000]);
         self.repairs.push((at, Repair::Start(machine)));
     }

@@ -16,6 +16,7 @@ mod names;
 mod network;
 mod process;
 mod recover;
+mod restarts;
 mod settle;
 mod story;
 mod tally;

@@ -73,6 +73,7 @@ fn displace(world: &mut World, machine: MachineId) -> Option<Arc<Process>> {
     let old = world.machines[machine].process.take()?;
     tracing::info!(machine, "is replaced behind its name");
     world.machines[machine].disk = old.disk.copy();
+    world.machines[machine].boot_record = Arc::default();
     Some(old)
 }
 

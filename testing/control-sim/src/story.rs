@@ -9,7 +9,7 @@ use crate::five_copies::{FIRST_FIVE_COPY_SEED, change_copy_count, outlast_failur
 use crate::history::Site::Main;
 use crate::tally::{self, Tally};
 use crate::world::{CHECK_INTERVAL, World};
-use crate::{disasters, names};
+use crate::{disasters, names, restarts};
 
 pub async fn run(seed: u64) -> Tally {
     let draws_copies = seed >= FIRST_FIVE_COPY_SEED;
@@ -33,6 +33,8 @@ pub async fn run(seed: u64) -> Tally {
         4..=6 => disasters::lose_site(&mut world).await,
         7 => names::repoint(&mut world).await,
         8..=11 => names::repoint_for_some(&mut world).await,
+        12 => restarts::restart_most(&mut world).await,
+        13..=15 => restarts::restart_most_without_an_entry(&mut world).await,
         _ => {}
     }
     world.in_use().into_iter().for_each(|it| world.kill(it));

@@ -16,6 +16,8 @@ pub enum Event {
     FoundingRefused,
     SecondFounding,
     RaftMessage,
+    BareMajorityRestarted,
+    RanOnAnotherMachine,
     Drill,
     DrillFolderReturned,
     WholeMove,

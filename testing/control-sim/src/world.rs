@@ -198,6 +198,12 @@ impl World {
         self.machines[machine].process.take().inspect(|process| process.kill());
     }
 
+    /// Ends its process, and loses its boot record.
+    pub fn reboot(&mut self, machine: MachineId) {
+        self.kill(machine);
+        self.machines[machine].boot_record = Arc::default();
+    }
+
     pub fn retire(&mut self, machine: MachineId) {
         tracing::info!(machine, "is retired");
         self.kill(machine);

@@ -1,7 +1,7 @@
 //! Rule F5: a voter that may have forgotten its votes and its log does no harm.
 //!
-//! A disk that was emptied or restored looks healthy from inside, so every start is treated as if
-//! it had forgotten. The rule has three parts, all free of I/O:
+//! A disk that was emptied or restored looks healthy from inside, so a start is treated as if it
+//! had forgotten, unless the boot record shows otherwise (F9). The rule has three parts, all free of I/O:
 //!
 //! - [`Recovery`]: the restarted voter learns from the others what it may have promised and stored.
 //! - [`Runs`]: those others record its run, which silences an earlier process that is still alive.

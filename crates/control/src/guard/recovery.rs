@@ -52,6 +52,12 @@ impl<B: Ord + Copy, L: Ord + Copy> Recovery<B, L> {
         voters
     }
 
+    /// Whether this node and those that have answered are most of the voters.
+    pub fn has_heard_most(&self) -> bool {
+        let (missing, newest) = (self.missing(), self.newest(self.answers.values()));
+        newest.voter_sets.iter().all(|voters| (voters - &missing).len() * 2 > voters.len())
+    }
+
     /// The end of the newest log heard of, this node's included.
     pub fn newest_log(&self) -> L {
         self.newest(self.answers.values()).last_log

@@ -22,6 +22,8 @@ pub struct Voter {
     pub is_retiring: AtomicBool,
     /// It led while no peer could call it, and none has since. It would win again.
     is_deaf: AtomicBool,
+    /// It goes on as an earlier process's run, and has forgotten nothing (F9).
+    is_resumed: AtomicBool,
     may_found: AtomicBool,
     /// It may lead from a blank log.
     is_opener: AtomicBool,
@@ -40,10 +42,15 @@ impl Voter {
             yielded_at: Mutex::new(None),
             is_retiring: AtomicBool::new(false),
             is_deaf: AtomicBool::new(false),
+            is_resumed: AtomicBool::new(false),
             may_found: AtomicBool::new(false),
             is_opener: AtomicBool::new(false),
             may_lead_alone: AtomicBool::new(founders == 1),
         }
+    }
+
+    pub fn resume(&self) {
+        self.is_resumed.store(true, Ordering::Relaxed);
     }
 
     pub fn allow_founding(&self) {
@@ -83,7 +90,9 @@ impl Voter {
     }
 
     pub fn allows(&self, last_log: Option<LogId>) -> bool {
-        let allows = |it: &Recovery| self.may_build_on(it, last_log) && it.allows(last_log);
+        let is_resumed = self.is_resumed.load(Ordering::Relaxed);
+        let allows =
+            |it: &Recovery| self.may_build_on(it, last_log) && (is_resumed || it.allows(last_log));
         self.recovery.borrow().as_ref().is_some_and(allows)
     }
 

@@ -5,6 +5,7 @@ mod folder;
 mod format1;
 mod machine;
 mod raft_log;
+mod recorded;
 mod stored;
 
 use std::convert::Infallible;
@@ -23,6 +24,7 @@ use tokio::time::{Instant, timeout};
 
 pub use self::folder::Folder;
 pub use self::machine::Machine;
+pub use self::recorded::RecordedDisk;
 pub use self::stored::{Change, FOUNDING, Stored, first_voters};
 use crate::Error;
 use crate::host::{Disk, Host};

@@ -207,7 +207,6 @@ fn a_voter_restarts_as_soon_as_another_is_known_to_be_gone() {
 
 /// Both die before the leader can demote either.
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_voter_restarts_just_after_another_has_died() {
     let mut cluster = Cluster::new(3, 0);
     cluster.start_all(0..3);
@@ -216,7 +215,7 @@ fn a_voter_restarts_just_after_another_has_died() {
     cluster.kill_at_once(&followers);
     cluster.start(followers[0]);
     sleep(A_WHILE * 4);
-    assert!(cluster.map(followers[0]).is_bootstrapped(), "known bug: it waits for the dead voter");
+    assert!(cluster.map(followers[0]).is_bootstrapped(), "it waits for the dead voter");
 }
 
 /// Node 3 led after it had lost its vote, and only it has the entry that ends the next change.

@@ -19,8 +19,8 @@ use self::network::Network;
 pub use self::recovery::{answer as answer_recovery, missing as missing_voters};
 use crate::guard::Runs;
 use crate::node::Node;
-use crate::storage::{Change, Machine};
-use crate::types::{Raft, Vote};
+use crate::storage::Machine;
+use crate::types::Raft;
 use crate::verdict::Consequence;
 use crate::wire::{RaftReply, RaftRequest, Reply};
 use crate::{Error, leader};
@@ -52,12 +52,10 @@ pub async fn run(node: Arc<Node>) -> Result<Infallible, Error> {
     while !is_in_place(&node) {
         sleep(PLACE_CHECK_INTERVAL).await;
     }
-    let ballot = recovery::hold(&node).await.map_err(Error::raft)?;
-    node.spawn(give_way(node.clone()));
-    if ballot > node.store.state().vote.leader_id {
-        let promise = Change::Vote(Vote::new(ballot.term, ballot.node_id));
-        node.store.change_and_sync(promise).await.map_err(Error::raft)?;
+    if !recovery::resume(&node).await {
+        recovery::recover(&node).await.map_err(Error::raft)?;
     }
+    node.spawn(give_way(node.clone()));
     let raft = start_raft(&node).await?;
     node.spawn(recovery::complete(node.clone()));
     node.spawn(election::campaign(node.clone(), raft.clone()));

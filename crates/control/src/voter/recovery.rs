@@ -11,8 +11,10 @@ use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::guard::Runs;
+use crate::inheritance::Recovered;
 use crate::node::Node;
-use crate::types::{Ballot, Recovery};
+use crate::storage::Change;
+use crate::types::{Ballot, Recovery, Vote};
 use crate::wire::{Reply, Request};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -23,6 +25,8 @@ const MAX_LENGTH: Duration = Duration::from_secs(3);
 /// Version 0.1.0 let a cluster of one founder grow. If it has, the other members dial the founder
 /// within this time, and are asked too.
 const SOLE_VOTER_WAIT: Duration = Duration::from_millis(500);
+/// A voter that could resume gives the silent ones this long to say that it has been replaced.
+const SILENT_VOTER_WAIT: Duration = Duration::from_secs(1);
 
 pub async fn answer(node: &Node, asker: NodeId, runs: &Runs) -> Reply {
     // Whatever this node does after the answer must carry the asker's run, even after a restart.
@@ -34,14 +38,51 @@ pub async fn answer(node: &Node, asker: NodeId, runs: &Runs) -> Reply {
     Reply::Recovery { durable_state, roster, runs: node.runs.known() }
 }
 
+/// Goes on as the run of the last process, if the boot record allows it (F9). That is as safe as
+/// the end of a pause, since a newer run that it has yet to hear of still silences it.
+pub async fn resume(node: &Node) -> bool {
+    let recovered = node.process.inheritance.facts().recovered;
+    let can_resume = || recovered.is_some_and(|it| it.can_resume(&node.store.state()));
+    if !can_resume() || is_sole_voter(node) {
+        return false;
+    }
+    let most_have_answered = async {
+        sleep(SILENT_VOTER_WAIT).await;
+        let mut answers = node.voter.recovery.subscribe();
+        answers.wait_for(|it| it.as_ref().is_some_and(Recovery::has_heard_most)).await.ok();
+    };
+    tokio::select! {
+        _ = gather(node, Instant::now()) => {}
+        () = most_have_answered => {}
+    }
+    // An answer may have named a newer run.
+    can_resume().then(|| node.voter.resume()).is_some()
+}
+
+/// Begins a new run, as a voter that may have forgotten.
+pub async fn recover(node: &Node) -> io::Result<()> {
+    let ballot = hold(node).await?;
+    if ballot > node.store.state().vote.leader_id {
+        let promise = Change::Vote(Vote::new(ballot.term, ballot.node_id));
+        node.store.change_and_sync(promise).await?;
+    }
+    let needed_log = node.voter.recovery.borrow().as_ref().and_then(Recovery::newest_log);
+    let recovered = node.store.state().own_run.map(|run| Recovered { run, needed_log });
+    node.process.inheritance.update(|it| it.recovered = recovered);
+    Ok(())
+}
+
+fn is_sole_voter(node: &Node) -> bool {
+    node.store.state().membership().voter_ids().eq([node.id])
+}
+
 /// Has enough voters record this run, and returns the ballot to promise.
 ///
 /// It claims the vote only once enough have answered. So a process that could not use it takes it
 /// from nobody, and two do not outbid each other for ever.
-pub async fn hold(node: &Node) -> io::Result<Ballot> {
-    let is_sole_voter = node.store.state().membership().voter_ids().eq([node.id]);
+async fn hold(node: &Node) -> io::Result<Ballot> {
     let earliest_end =
-        Instant::now() + if is_sole_voter { SOLE_VOTER_WAIT } else { Duration::ZERO };
+        Instant::now() + if is_sole_voter(node) { SOLE_VOTER_WAIT } else { Duration::ZERO };
     let mut has_claimed = false;
     loop {
         let sent = node.runs.known();

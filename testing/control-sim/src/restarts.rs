@@ -1,0 +1,96 @@
+//! The stories in which every process is killed, and a bare majority of the voters restarts (F9).
+
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use rand::seq::SliceRandom;
+use tokio::time::{Instant, sleep};
+
+use crate::dice::{percent, pick, spread, up_to};
+use crate::history::Site::Main;
+use crate::network::MachineId;
+use crate::tally::{self, Event};
+use crate::workload;
+use crate::world::{CHECK_INTERVAL, TIME_LIMIT, World};
+
+/// They must commit by themselves, even if some die again as they start.
+pub async fn restart_most(world: &mut World) {
+    let Some(voters) = settled_voters(world).await else { return };
+    let most = &voters[..=voters.len() / 2];
+    kill_all(world);
+    world.start_all(most);
+    while percent(60) {
+        let machine = pick(most);
+        sleep(spread(&[1, 50, 1500])).await;
+        match world.process(machine).filter(|_| percent(50)) {
+            Some(process) => process.kill_after_write(),
+            None => world.kill(machine),
+        }
+        world.start_all(most);
+    }
+    let deadline = Instant::now() + TIME_LIMIT;
+    while world.on(pick(most), workload::commit).await != Ok(true) {
+        assert!(Instant::now() < deadline, "most voters wait for the rest: {}", world.states(Main));
+        world.start_all(most);
+        sleep(CHECK_INTERVAL).await;
+    }
+    tally::count(Event::BareMajorityRestarted);
+    world.settle(Main).await;
+}
+
+/// One of them has forgotten an entry that the others never had. They must not go on without it.
+pub async fn restart_most_without_an_entry(world: &mut World) {
+    let Some(voters) = settled_voters(world).await else { return };
+    let (most, all) = (&voters[..=voters.len() / 2], world.at(Main));
+    let (forgetter, left_out) = (most[0], &most[1..]);
+    let informed = Vec::from_iter(all.iter().copied().filter(|it| !left_out.contains(it)));
+    let old_disk = world.machines[forgetter].disk.copy();
+    let record = world.machines[forgetter].boot_record.clone();
+    if percent(40) {
+        // The record and the old disk stay behind, on a machine to which the node will return.
+        tally::count(Event::RanOnAnotherMachine);
+        world.reboot(forgetter);
+        world.settle(Main).await;
+    }
+    world.network.cut_apart(left_out, &informed);
+    commit_for(world, &informed, Duration::from_millis(1500)).await;
+
+    world.kill(forgetter);
+    (world.machines[forgetter].disk, world.machines[forgetter].boot_record) = (old_disk, record);
+    if percent(50) {
+        // It may hear all that it needs, and die before it has caught up.
+        world.start(forgetter);
+        world.process(forgetter).inspect(|it| it.set_slow_syncs(Some(100)));
+        sleep(up_to(500)).await;
+    }
+    kill_all(world);
+    world.network.join(&all, &all);
+    world.start_all(most);
+    commit_for(world, most, Duration::from_secs(3)).await;
+    world.settle(Main).await;
+}
+
+/// In random order, if there are three or more.
+async fn settled_voters(world: &World) -> Option<Vec<MachineId>> {
+    // A change of the voters may not have reached every disk.
+    sleep(Duration::from_secs(1)).await;
+    let ids = world.process(world.leader()?)?.control()?.raft_status().voters;
+    let mut voters = world.members(Main);
+    voters.retain(|&it| ids.contains(&world.node(it)));
+    voters.shuffle(&mut rand::rng());
+    (voters.len() >= 3).then_some(voters)
+}
+
+fn kill_all(world: &mut World) {
+    world.at(Main).into_iter().for_each(|it| world.kill(it));
+}
+
+async fn commit_for(world: &World, machines: &[MachineId], time: Duration) {
+    let end = Instant::now() + time;
+    while Instant::now() < end {
+        if let Some(process) = world.process(pick(machines)) {
+            process.run(workload::commit(process.clone()).map(drop));
+        }
+        sleep(CHECK_INTERVAL).await;
+    }
+}
