@@ -214,7 +214,7 @@ fn a_node_that_never_voted_keeps_the_copies_that_it_gained_just_before_the_loss(
 #[test]
 fn after_a_power_cut_one_dead_machine_of_three_costs_nothing() {
     let mut site = Site::running(3, 0);
-    site.kill_all().unwrap();
+    site.power_off_all().unwrap();
     site.start_each(0..2);
     let dry_run = site.recover_survivors(0..2);
     let words =

@@ -37,7 +37,7 @@ impl Outgrown {
     fn start() -> (Self, u16) {
         let mut rig = limited(5, 64, LIMIT).shim().start();
         let cluster = &mut rig.cluster;
-        cluster.kill(AWAY).unwrap();
+        cluster.power_off(AWAY).unwrap();
         let (mut writer, value) = (Writer::new(cluster.client_address(0)), "v".repeat(160_000));
         for partition in LARGE {
             for number in 0..LIMIT * 80 / 100 / 160_000 {
@@ -114,7 +114,7 @@ fn a_pause_of_another_copy_that_passes_does_not_fill_the_node() {
 fn the_active_fails_over_after_a_power_loss() {
     let (mut outgrown, partition) = Outgrown::start();
     let cluster = &mut outgrown.rig.cluster;
-    cluster.kill_all().unwrap();
+    cluster.power_off_all().unwrap();
     cluster.start(AWAY).unwrap();
     cluster.start_all().unwrap();
     cluster

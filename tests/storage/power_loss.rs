@@ -35,7 +35,7 @@ fn power_losses_during_checkpoints_lose_no_seat() {
             }
             after_a_round.is_some_and(|before| written > before)
         });
-        victims.iter().for_each(|&node| rig.cluster.kill(node).unwrap());
+        victims.iter().for_each(|&node| rig.cluster.power_off(node).unwrap());
         rig.cluster.start_stopped().unwrap();
         rig.wait_until(|it| it.nodes.iter().all(|it| it.state == NodeState::Up));
     }
