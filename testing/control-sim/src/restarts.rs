@@ -13,10 +13,14 @@ use crate::tally::{self, Event};
 use crate::workload;
 use crate::world::{CHECK_INTERVAL, TIME_LIMIT, World};
 
-/// They must commit by themselves, even if some die again as they start.
+/// They must commit by themselves, even if one died a moment before the rest, or dies again as it starts.
 pub async fn restart_most(world: &mut World) {
     let Some(voters) = settled_voters(world).await else { return };
     let most = &voters[..=voters.len() / 2];
+    if percent(50) {
+        world.kill(most[0]);
+        sleep(up_to(2000)).await;
+    }
     kill_all(world);
     world.start_all(most);
     while percent(60) {

@@ -1,12 +1,11 @@
 //! Keeps the Raft group's voters on live nodes, and spread over the racks.
 //!
-//! A restarted voter must hear from one member of every majority (F5), so a dead voter makes the
-//! next restart harder: with three voters, impossible. It is therefore demoted within
+//! A rebooted voter must hear from one member of every majority (F5), so a dead voter makes the
+//! next reboot harder: with three voters, impossible. It is therefore demoted within
 //! seconds, even if no other node can replace it.
 //!
-//! One of three whose connections are refused is demoted at once. If its process is gone, it could
-//! not vote again without both others anyway. If a firewall refuses for it, the group does without
-//! a vote that it might have used. A silent one is waited for, since pauses are far more common.
+//! It is not demoted at once, since the others may be about to die of the same cause. Any majority
+//! can then restart on the same boot (F9).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -43,9 +42,7 @@ pub async fn maintain(node: &Node, leader: &Leader) -> Infallible {
         let current = membership.get_joint_config().last().cloned().unwrap_or_default();
         dead_since.retain(|&voter, _| current.contains(&voter) && !map.is_alive(voter));
         let is_kept = |&voter: &NodeId| {
-            let is_gone = !map.is_alive(voter) && leader.controller.lock().is_disconnected(voter);
             dead_since.entry(voter).or_insert_with(Instant::now).elapsed() < DEMOTE_AFTER
-                && !(is_gone && current.len() == 3)
         };
         let kept = current.iter().copied().filter(is_kept).collect();
         let choose = |unfit: &BTreeSet<NodeId>| choose(&map, &current, &kept, unfit);

@@ -24,6 +24,8 @@ pub const A_WHILE: Duration = Duration::from_millis(1500);
 
 pub struct Cluster {
     pub configs: Vec<Config>,
+    /// Otherwise every start follows a reboot.
+    pub keeps_boot_records: bool,
     boot_records: BTreeMap<NodeId, Arc<MemoryRecord>>,
     running: BTreeMap<NodeId, (Runtime, Control)>,
     proxies: BTreeMap<(NodeId, NodeId), Proxy>,
@@ -84,6 +86,7 @@ impl Cluster {
         let (configs, running, proxies) = (configs.collect(), BTreeMap::new(), BTreeMap::new());
         Self {
             configs,
+            keeps_boot_records: false,
             boot_records: BTreeMap::new(),
             running,
             proxies,
@@ -117,6 +120,9 @@ impl Cluster {
     }
 
     pub fn try_start(&mut self, id: NodeId) -> Result<(), Error> {
+        if !self.keeps_boot_records {
+            self.boot_records.remove(&id);
+        }
         let runtime = runtime();
         let control = runtime.block_on(Control::start(
             &self.configs[id as usize],

@@ -184,6 +184,7 @@ fn a_voter_that_logged_its_own_removal_runs_raft_until_that_is_committed() {
 #[test]
 fn a_voter_restarts_as_soon_as_another_is_known_to_be_gone() {
     let mut cluster = Cluster::new(3, 0);
+    cluster.keeps_boot_records = true;
     cluster.start_all(0..3);
     for kills_leader in [true, false] {
         cluster.settle();
@@ -209,6 +210,7 @@ fn a_voter_restarts_as_soon_as_another_is_known_to_be_gone() {
 #[test]
 fn a_voter_restarts_just_after_another_has_died() {
     let mut cluster = Cluster::new(3, 0);
+    cluster.keeps_boot_records = true;
     cluster.start_all(0..3);
     cluster.settle();
     let followers = cluster.all_but(&[cluster.leader()]);
@@ -245,7 +247,7 @@ fn a_recovery_goes_on_asking_a_voter_that_only_an_uncommitted_entry_has_dropped(
     cluster.registered(0);
 }
 
-/// Its connections are refused, so the leader takes its process for gone.
+/// The cut lasts until it has lost its vote.
 #[test]
 #[should_panic(expected = "known bug:")]
 fn a_voter_that_was_cut_off_stands_in_for_one_that_died_meanwhile() {
