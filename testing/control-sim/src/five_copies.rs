@@ -50,7 +50,7 @@ pub async fn outlast_failures(world: &mut World) {
     };
     let rest = Vec::from_iter(members.iter().copied().filter(|it| !failed.contains(it)));
     match event {
-        Event::AllButOneRebooted => members.iter().for_each(|&it| world.kill(it)),
+        Event::AllButOneRebooted => members.iter().for_each(|&it| world.reboot(it)),
         Event::TwoPaused => {
             failed.iter().filter_map(|&it| world.process(it)).for_each(|it| it.pause())
         }
