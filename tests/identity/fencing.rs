@@ -124,6 +124,7 @@ fn an_abandoned_recovery_that_was_named_does_not_stop_its_successor() {
     let mut site = verified(3);
     let (original, abandoned) = (site.lineage_of(0), recover_alone(&mut site, 2..3));
     site.pause(2).unwrap();
+    (0..2).for_each(|node| site.power_off(node).unwrap());
     site.start_each(0..2);
     let intent = format!("--replace {original},{abandoned} --yes --accept-data-loss");
     site.run_line(&site.recover_line(&intent, 0..2));

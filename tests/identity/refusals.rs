@@ -29,7 +29,7 @@ fn a_live_cluster_is_neither_recovered_nor_moved_by_mistake() {
 fn recover_needs_an_intent_that_fits_the_nodes() {
     let mut site = Site::running(3, 0);
     let lineage = site.lineage_of(0);
-    site.kill_all().unwrap();
+    site.power_off_all().unwrap();
     site.start_each(0..2);
     let line =
         |intent: &str| site.recover_line(&format!("{intent} --yes --accept-data-loss"), 0..2);
