@@ -242,7 +242,7 @@ pub(crate) enum Report {
     Installed,
     /// How much data the table has now.
     Size(u64),
-    /// A snapshot has a chunk ready.
+    /// A snapshot has a chunk ready, or a spool a batch of records.
     ChunkRead,
     Condition(TableCondition),
     Failed(io::Error),
