@@ -11,7 +11,7 @@ use braidstream_replication::{Fullness, Millis, NodeId, PartitionId, Seqno};
 use crate::disk_queue::SpooledQueue;
 use crate::frozen::Frozen;
 use crate::run_snapshot::RunPolicy;
-use crate::time::Round;
+use crate::time::Wanted;
 use crate::{Eviction, Reply, Request, RequestBatch, Table};
 
 /// What applying a change is taken to cost beside its bytes, so that a backlog of small ones counts.
@@ -202,8 +202,8 @@ pub struct Results {
     pub(crate) changes: Vec<u8>,
     pub(crate) batches: Vec<Arc<RequestBatch>>,
     pub(crate) answers_ping: bool,
-    /// The shard waits for most members to answer this round of questions about the time.
-    pub(crate) wanted_round: Option<Round>,
+    /// The shard waits for answers about the time.
+    pub(crate) wanted_round: Option<Wanted>,
     /// The weight of all the tasks that the shard has done.
     pub(crate) weight_done: u64,
     /// The shard has its tables. Until then, `usage` and `sizes` leave them out.

@@ -83,6 +83,8 @@ pub(crate) struct Link {
     /// The last round of questions that the peer was asked on this link, and the last that it answered.
     pub time_asked: u64,
     pub time_answered: u64,
+    /// Since when it has owed an answer and given none.
+    pub time_owed_since: Millis,
 
     pub last_opened: StreamId,
     pub outbound_streams: usize,
@@ -135,6 +137,7 @@ impl Link {
             heard_times: [None; 3],
             time_asked: 0,
             time_answered: 0,
+            time_owed_since: now,
             last_opened: 0,
             outbound_streams: 0,
             inbound_streams: 0,
@@ -163,6 +166,13 @@ impl Link {
             self.pinged_at = now;
         }
         self.pacer.note_ping(mark, now);
+    }
+
+    pub fn ask_time(&mut self, question: TimeQuestion, now: Millis) {
+        if self.time_answered == self.time_asked {
+            self.time_owed_since = now;
+        }
+        (self.time_question, self.time_asked) = (Some(question), question.round);
     }
 
     /// Counts a data message. No one stream is to blame if the link has no credit for it.

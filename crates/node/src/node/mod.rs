@@ -193,14 +193,7 @@ impl<T: Table> Node<T> {
             self.replicator.handle_synced(self.last_counted);
         }
         host.receive(&mut self.replicator);
-        self.time.exchange(&mut self.replicator, || host.clocks());
-        // Before any answer leaves, so that a restart undoes no correction that a peer has seen.
-        if let Some(clock) = self.time.take_unsaved() {
-            host.save_clock(clock);
-        }
-        if self.time_queries.answer(now, self.gates.lacks_members()) {
-            self.time.ask_all();
-        }
+        self.time.exchange(&mut self.replicator, host.clocks());
         self.share_fullness();
         self.answer();
         host.send_replies(&mut self.replies);
@@ -210,6 +203,14 @@ impl<T: Table> Node<T> {
             host.save_proofs(&self.proofs);
         }
         self.write_journal();
+        self.time.ask(&mut self.replicator, || host.clocks());
+        if self.time_queries.answer(now, self.gates.lacks_members()) {
+            self.time.ask_all();
+        }
+        // Before any answer leaves, so that a restart undoes no correction that a peer has seen.
+        if let Some(clock) = self.time.take_unsaved() {
+            host.save_clock(clock);
+        }
         host.transmit(&mut self.replicator);
         self.answer_committed();
         host.send_replies(&mut self.replies);

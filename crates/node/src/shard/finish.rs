@@ -63,7 +63,7 @@ impl<T: Table> Shard<T> {
                 self.replies.push(queued.request(), Err(Refusal::TimeInDoubt));
             }
             Ok(Outcome::InDoubt { queued, .. }) => {
-                self.time.want(self.time.next_round());
+                self.time.ask_all();
                 self.set_aside(queued).awaits = Some(Blocker::Time(self.time.version()));
             }
             Ok(Outcome::NoRoomForReply { queued, bytes }) => {

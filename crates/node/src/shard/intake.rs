@@ -68,7 +68,7 @@ impl<T: Table> Shard<T> {
                 Verdict::Refuse(refusal) => self.replies.push(request, Err(refusal)),
                 verdict => {
                     if verdict != (Verdict::Run { is_stale_read: true }) || request.is_keyless {
-                        self.time.want(batch.round);
+                        self.time.want(batch.round, request.partition);
                     }
                     self.flows.add(queued, || self.lanes.lane_of(request.ticket.client()));
                 }
@@ -154,8 +154,7 @@ impl<T: Table> Shard<T> {
             slot.staged_weight = 0;
         } else if let Admission::Open { after, .. } = gate.admission {
             (slot.staged, slot.applied, slot.staged_weight) = (after, after, 0);
-            slot.opened_before = self.time.next_round();
-            self.time.want(slot.opened_before);
+            slot.opened_before = self.time.ask_all();
             // Its turn may have come while the gate was shut.
             self.expiry.come_back_to(index);
         }

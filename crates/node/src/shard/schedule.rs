@@ -152,7 +152,7 @@ impl<T: Table> Shard<T> {
             if matches!(verdict, Verdict::Run { is_stale_read } if needs_round(first.request(), is_stale_read))
                 && round > self.time.answered()
             {
-                self.time.want(round);
+                self.time.want(round, partition);
                 self.flows.await_round(id, round);
                 return None;
             }

@@ -1,8 +1,8 @@
 //! Cluster time as a shard last read it, and the round of questions that it waits for.
 
-use braidstream_replication::Millis;
+use braidstream_replication::{Millis, PartitionId};
 
-use crate::time::{Round, Timeline};
+use crate::time::{Round, Timeline, Wanted};
 use crate::{Clocks, ClusterClock, Moment, UnixMillis};
 
 pub(super) struct ShardTime {
@@ -11,13 +11,20 @@ pub(super) struct ShardTime {
     /// By this node's own steady clock.
     own: UnixMillis,
     pub read_at: Millis,
-    wanted: Round,
-    reported: Round,
+    wanted: Wanted,
+    has_news: bool,
 }
 
 impl ShardTime {
     pub fn new(clock: ClusterClock) -> Self {
-        Self { clock, timeline: Timeline::default(), own: 0, read_at: 0, wanted: 0, reported: 0 }
+        Self {
+            clock,
+            timeline: Timeline::default(),
+            own: 0,
+            read_at: 0,
+            wanted: Wanted::default(),
+            has_news: false,
+        }
     }
 
     pub fn read(&mut self, now: Millis, clocks: Clocks) {
@@ -41,13 +48,26 @@ impl ShardTime {
     }
 
     #[inline]
-    pub fn want(&mut self, round: Round) {
-        self.wanted = self.wanted.max(round);
+    pub fn want(&mut self, round: Round, partition: PartitionId) {
+        if round > self.wanted.round {
+            (self.wanted.round, self.has_news) = (round, true);
+        }
+        if self.has_news && !self.wanted.partitions.contains(&partition) {
+            _ = self.wanted.partitions.try_push(partition);
+        }
     }
 
-    /// The round to tell the node of, if it is news.
-    pub fn take_wanted(&mut self) -> Option<Round> {
-        (std::mem::replace(&mut self.reported, self.wanted) < self.wanted).then_some(self.wanted)
+    /// Has all members asked, in the round that it returns or a later one.
+    pub fn ask_all(&mut self) -> Round {
+        let round = self.next_round();
+        self.has_news |= std::mem::replace(&mut self.wanted.round_to_all, round) < round;
+        round
+    }
+
+    /// What to tell the node, if it is news.
+    pub fn take_wanted(&mut self) -> Option<Wanted> {
+        std::mem::take(&mut self.has_news)
+            .then(|| Wanted { partitions: self.wanted.partitions.take(), ..self.wanted })
     }
 
     /// For work that decides nothing by the time, such as a stale read.

@@ -1,14 +1,16 @@
 //! Asks the members for their clocks, answers them, and keeps this node's clock with most of theirs.
 
+mod asking;
 mod reset;
 mod status;
 mod steering;
 
+use arrayvec::ArrayVec;
 use braidstream_cluster::{
     ClockReport, MAX_CLOCK_SPREAD, MAX_RIGHT_LEAD, MAX_STEP_BACK, Map, TimeBase,
 };
-use braidstream_replication::wire::{TimeAnswer, TimeBound, TimeMessage, TimeQuestion};
-use braidstream_replication::{NodeId, Replicator, State};
+use braidstream_replication::wire::{TimeAnswer, TimeBound, TimeMessage};
+use braidstream_replication::{NodeId, PartitionId, Replicator, State};
 use smallvec::SmallVec;
 
 pub use self::reset::ResetRefusal;
@@ -16,18 +18,13 @@ pub use self::status::ClockStatus;
 use super::clock::Estimate;
 use super::readings::{MAX_TIME, Reading, Readings};
 use super::referee::Referee;
+use super::schedule::{Schedule, Wanted};
 use super::turns::Turns;
 use super::{Bounds, Clocks, ClusterClock, LEEWAY, Round, SLACK, SavedClock, TOLERANCE, Time};
 use crate::Settings;
 
 /// A wall clock further ahead of the lag than this may be one of most that have stepped.
 const MAX_LEAD: Time = TOLERANCE as Time + 30;
-/// When nothing waits for a round, each is this much later for every member, so that an idle node's
-/// work does not grow with the cluster.
-const PAUSE_PER_MEMBER: Time = 25;
-/// When something does, rounds are this far apart for every 8 peers, for a like reason.
-const GAP_PER_EIGHT_PEERS: Time = 2;
-const MAX_GAP: Time = 15;
 /// No steady clock starts after this. Cluster time would never come back from there, and tables
 /// search for overdue keys only until 2109.
 const YEAR_2100: Time = 4_102_444_800_000;
@@ -57,7 +54,9 @@ pub(crate) struct Timekeeper {
     /// The last round of questions, and when it was asked.
     round: Round,
     asked_at: Time,
-    is_round_wanted: bool,
+    schedule: Schedule,
+    /// The first partitions that wait for the next round.
+    wanted_for: ArrayVec<PartitionId, 2>,
     /// The last round that was asked before the lag changed.
     round_before_lag: Round,
     reviewed_at: Time,
@@ -99,7 +98,8 @@ impl Timekeeper {
             readings: Readings::default(),
             round: 0,
             asked_at: clocks.monotonic,
-            is_round_wanted: false,
+            schedule: Schedule::new(clocks.monotonic),
+            wanted_for: ArrayVec::new(),
             round_before_lag: 0,
             reviewed_at: clocks.monotonic,
             round_trip: 0,
@@ -135,21 +135,26 @@ impl Timekeeper {
         }
         // A new lag sets steady clocks back, which outdates their readings.
         if is_lag_new {
-            (self.is_round_wanted, self.round_before_lag) = (true, self.round);
+            self.round_before_lag = self.round;
+            self.ask_all();
         }
         self.peers = map.counted().map(|it| it.info.id).filter(|&id| id != self.node).collect();
+        self.schedule.peers = self.peers.len();
         self.readings.omits_own = !map.counts(self.node);
         self.readings.latest.retain(|peer, _| self.peers.contains(peer));
         self.review();
     }
 
     pub fn ask_all(&mut self) {
-        self.is_round_wanted = true;
+        self.schedule.want_all();
     }
 
-    pub fn want(&mut self, shard: usize, round: Round) {
-        self.shards[shard].wanted = round;
-        self.is_round_wanted |= round > self.round;
+    pub fn want(&mut self, shard: usize, wanted: &Wanted) {
+        self.shards[shard].wanted = wanted.round.max(wanted.round_to_all);
+        self.schedule.want(wanted);
+        if wanted.round > self.round {
+            wanted.partitions.iter().for_each(|&it| _ = self.wanted_for.try_push(it));
+        }
     }
 
     /// Whether a round has been answered that the shard may be waiting for.
@@ -163,13 +168,9 @@ impl Timekeeper {
         has_news
     }
 
-    /// Deals with the peers' messages, and asks what is due.
-    pub fn exchange<S: State>(
-        &mut self,
-        replicator: &mut Replicator<S>,
-        mut read_clocks: impl FnMut() -> Clocks,
-    ) {
-        self.clocks = read_clocks();
+    /// Deals with the peers' messages.
+    pub fn exchange<S: State>(&mut self, replicator: &mut Replicator<S>, clocks: Clocks) {
+        self.clocks = clocks;
         let (Clocks { monotonic: now, wall }, mut has_news) = (self.clocks, false);
         // After a long pause the drift is made up for first, or a hold that starts now would lose it.
         if now - self.corrected_at >= SLACK * self.correction_interval {
@@ -185,8 +186,9 @@ impl Timekeeper {
                     let limit = self.estimate.own_offset + TOLERANCE as Time;
                     if self.readings.latest.get(&peer).is_some_and(|it| it.least_offset() > limit) {
                         let (round, expires_at) = (self.round + 1, now + self.answer_timeout);
-                        self.is_round_wanted |=
-                            self.referee.open(peer, question, round, expires_at);
+                        if self.referee.open(peer, question, round, expires_at) {
+                            self.ask_all();
+                        }
                     }
                 }
                 TimeMessage::Bound(TimeBound { question, upper }) => {
@@ -208,14 +210,6 @@ impl Timekeeper {
                 }
             }
         }
-        if self.time_to_next_round() == 0 {
-            // This node's own answer, too, must be read after the requests that the round is for.
-            (self.round, self.clocks) = (self.clock.begin_round(), read_clocks());
-            (self.asked_at, self.is_round_wanted) = (self.clocks.monotonic, false);
-            replicator.ask_time(TimeQuestion { round: self.round, asked_at: self.asked_at as u64 });
-            // Old answers must be dropped even if no new one comes.
-            has_news |= self.reviewed_at + self.routine_pause() <= now || self.peers.is_empty();
-        }
         if has_news {
             self.review();
             let (bounds, limit) =
@@ -224,24 +218,13 @@ impl Timekeeper {
         }
     }
 
-    /// From the last exchange.
-    pub fn time_to_next_round(&self) -> u64 {
-        let gap = GAP_PER_EIGHT_PEERS * (self.peers.len() / 8) as Time;
-        let pause = if self.is_round_wanted { gap.min(MAX_GAP) } else { self.routine_pause() };
-        (self.asked_at + pause - self.clocks.monotonic).max(0) as u64
-    }
-
     /// The part of a request's wait that was for the members, and not for its turn.
     pub fn round_trip(&self) -> u64 {
         self.round_trip.max(0) as u64
     }
 
-    fn routine_pause(&self) -> Time {
-        PAUSE_PER_MEMBER * (self.peers.len() as Time + 1).max(8)
-    }
-
     fn max_silence(&self) -> Time {
-        self.routine_pause() + self.unresponsive_after
+        self.schedule.routine_pause() + self.unresponsive_after
     }
 
     fn members(&self) -> usize {
@@ -253,7 +236,8 @@ impl Timekeeper {
     }
 
     fn review(&mut self) {
-        let last_asked = self.clocks.monotonic - self.answer_timeout - self.routine_pause();
+        let last_asked =
+            self.clocks.monotonic - self.answer_timeout - self.schedule.routine_pause();
         self.reviewed_at = self.clocks.monotonic;
         self.readings.latest.retain(|_, reading| reading.answered_at >= last_asked);
         self.estimate.version += 1;
@@ -264,6 +248,7 @@ impl Timekeeper {
         let answered = self.estimate.answered();
         self.estimate.bounds = self.bounds(&own);
         let newest = self.estimate.answered();
+        self.schedule.note_answered(newest);
         if newest > answered
             && let Some(reading) = self.readings.latest.values().find(|it| it.round == newest)
         {

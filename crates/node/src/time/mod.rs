@@ -16,6 +16,7 @@ mod moment;
 mod queries;
 mod readings;
 mod referee;
+mod schedule;
 mod turns;
 
 use bounds::Bounds;
@@ -28,11 +29,12 @@ pub use machine::{Clocks, KernelClocks};
 pub use moment::Moment;
 pub(crate) use queries::Queries;
 pub use queries::TimeReply;
+pub(crate) use schedule::Wanted;
 
 /// Milliseconds, signed: a time, or what a time is ahead of this node's monotonic clock.
 pub(crate) type Time = i64;
 
-/// Counts a process's questions about the time. Each goes to every member.
+/// Counts a process's questions about the time.
 pub(crate) type Round = u64;
 
 /// A hold may be 100 ms off. This much of that is for the doubt about its start, and the rest for

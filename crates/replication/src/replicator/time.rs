@@ -2,16 +2,33 @@
 
 use super::Replicator;
 use crate::wire::{LinkMessage, TimeAnswer, TimeBound, TimeMessage, TimeQuestion};
-use crate::{FIRST_OBSERVER_ID, NodeId, State};
+use crate::{FIRST_OBSERVER_ID, Millis, NodeId, State};
 
 impl<S: State> Replicator<S> {
     /// Asks all linked nodes. A question that has yet to leave is replaced.
     pub fn ask_time(&mut self, question: TimeQuestion) {
         for link in self.links.values_mut() {
             if link.peer_node().is_some_and(|peer| peer < FIRST_OBSERVER_ID) {
-                (link.time_question, link.time_asked) = (Some(question), question.round);
+                link.ask_time(question, self.now);
             }
         }
+    }
+
+    /// The same for one peer.
+    pub fn ask_time_of(&mut self, peer: NodeId, question: TimeQuestion) {
+        if let Some(link) = self.peers.get(&peer).and_then(|peer| peer.link) {
+            let now = self.now;
+            self.link(link).ask_time(question, now);
+        }
+    }
+
+    /// Each linked peer, how long it has owed an answer, and whether a frame is leaving for it.
+    pub fn time_sources(&self) -> impl Iterator<Item = (NodeId, Millis, bool)> {
+        self.links.iter().filter_map(|(&id, link)| {
+            let owes = link.time_answered < link.time_asked;
+            let owed_for = if owes { self.now - link.time_owed_since } else { 0 };
+            Some((link.peer_node()?, owed_for, self.wants_transmit(id)))
+        })
     }
 
     /// An answer that has yet to leave is replaced too.

@@ -35,7 +35,8 @@ impl Timekeeper {
             if accepted.abs_diff(distance) > TOLERANCE {
                 return Err(ResetRefusal::Changed);
             }
-            (self.estimate.own_offset, self.is_round_wanted) = (self.own_wall(), true);
+            self.estimate.own_offset = self.own_wall();
+            self.ask_all();
             self.review();
         }
         Ok(distance)
