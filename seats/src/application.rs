@@ -23,7 +23,12 @@ const STAGED_ITEM_BYTES: usize = 64;
 const SHORT_CHANGE_BYTES: usize = 256;
 
 /// Its requests are programs, which the client port makes from commands.
-pub struct Seats;
+#[derive(Default)]
+pub struct Seats {
+    /// Keeps the data's size exact, at the price of a read on each replica for each cold key that is
+    /// replaced. Only a `data_limit` needs that. See `journal/reads-from-disk.md`.
+    pub has_exact_sizes: bool,
+}
 
 /// What a request's `tag` holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,7 +55,9 @@ impl Application for Seats {
     const NAME: &str = "seats";
 
     fn open(&self, _: PartitionId) -> io::Result<Table> {
-        Ok(Table::default())
+        let mut table = Table::default();
+        table.set_exact_size(self.has_exact_sizes);
+        Ok(table)
     }
 }
 
@@ -137,7 +144,7 @@ impl braidstream_node::Table for Table {
     }
 
     fn open_stack(&mut self, stack: Stack) -> io::Result<()> {
-        *self = Table::open(stack);
+        self.reopen(stack);
         Ok(())
     }
 

@@ -124,6 +124,21 @@ fn holds_and_a_large_hash_on_disk_still_expire_and_change() {
 }
 
 #[test]
+fn deleting_large_values_on_disk_makes_room_under_a_data_limit() {
+    let mut rig = limited(1, 1, LIMIT).start();
+    write_each(&rig, 2_000, |seat| Request::set(&format!("seat:{seat}"), "ada"));
+    let chart = "v".repeat(MIB as usize);
+    write_each(&rig, 7, |it| Request::set(&format!("chart:{it}"), &chart));
+    within(TIMEOUT, "they are written", || usage(&rig)[0].memory_bytes < LIMIT / 2);
+    write_each(&rig, 7, |it| {
+        Request::new(&format!("chart:{it}"), &["DEL", &format!("chart:{it}")])
+    });
+    within(TIMEOUT, "the data is small", || usage(&rig)[0].data_bytes < MIB / 4);
+    restart_all(&mut rig);
+    assert!(usage(&rig)[0].data_bytes < MIB / 4);
+}
+
+#[test]
 fn holds_on_new_seats_do_not_read_the_disk() {
     let mut rig = start(1);
     sell(&rig, "sold");

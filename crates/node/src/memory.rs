@@ -27,8 +27,8 @@ const CHECKPOINT_AT: u64 = 11;
 const HOLD_SNAPSHOTS_AT: u64 = 13;
 /// The block cache gets what the tables leave of this many sixteenths, and at least one.
 const TABLES_AND_CACHE: u64 = 12;
-/// Snapshots stop waiting for a checkpoint that has freed nothing for this long.
-const SNAPSHOT_PATIENCE: Millis = 5_000;
+/// Writes and snapshots stop waiting for a checkpoint that has made no room for this long.
+const CHECKPOINT_TIMEOUT: Millis = 5_000;
 
 /// What a process holds when it refuses growth, whatever its data. An allocator rounds a size up by
 /// as much as a quarter.
@@ -46,6 +46,7 @@ pub(crate) struct Memory {
     /// See [`Table::READS_RUNS`](crate::Table::READS_RUNS).
     can_evict: bool,
     cache_bytes: u64,
+    last_under_limit: Millis,
     /// While snapshots should wait: since when nothing was freed, and what the tables last held.
     crowded: Option<(Millis, u64)>,
     resident: u64,
@@ -87,6 +88,7 @@ impl Memory {
             capacity: if can_evict { data_limit } else { limit.min(data_limit) },
             can_evict,
             cache_bytes: 0,
+            last_under_limit: 0,
             crowded: None,
             resident: 0,
             unavoidable: 0,
@@ -101,8 +103,11 @@ impl Memory {
     /// A node that stays close to its limit makes writes wait only the first time (rule H3).
     pub fn review(&mut self, usage: Usage, now: Millis) {
         let held = self.held(usage);
-        let is_full =
-            held >= self.limit || usage.data_bytes >= self.capacity || self.is_at_ceiling();
+        if held < self.limit {
+            self.last_under_limit = now;
+        }
+        let has_no_room = usage.data_bytes >= self.capacity || self.is_at_ceiling();
+        let is_full = has_no_room || (held >= self.limit && !self.can_evict);
         let since = self.crowded.filter(|&(_, before)| held >= before).map_or(now, |it| it.0);
         self.crowded = self.has_reached(HOLD_SNAPSHOTS_AT, usage).then_some((since, held));
         if is_full {
@@ -112,7 +117,9 @@ impl Memory {
         }
         self.fullness = match self.filled_at {
             Some(since) if now < since + TIME_TO_MAKE_ROOM => Fullness::MakingRoom,
-            _ if is_full => Fullness::Full,
+            _ if is_full || now >= self.last_under_limit + CHECKPOINT_TIMEOUT => Fullness::Full,
+            // Writes that outrun the checkpoints go at their pace.
+            _ if held >= self.limit => Fullness::MakingRoom,
             _ => Fullness::HasRoom,
         };
     }
@@ -139,7 +146,7 @@ impl Memory {
 
     /// A snapshot is absorbed in memory, so the next waits until earlier ones have been written.
     pub fn holds_snapshots(&self, now: Millis) -> bool {
-        self.crowded.is_some_and(|(since, _)| now < since + SNAPSHOT_PATIENCE)
+        self.crowded.is_some_and(|(since, _)| now < since + CHECKPOINT_TIMEOUT)
     }
 
     /// The block cache's size, if that must change. It moves in steps, since a change takes all its locks.
@@ -274,6 +281,16 @@ mod tests {
         let steps = [(160, 0), (159, 700), (159, 800), (160, 900), (149, 1_000), (160, 1_100)];
         let seen = steps.map(|(bytes, now)| fullness_at(&mut memory, bytes, now));
         assert_eq!(seen, [MakingRoom, MakingRoom, HasRoom, Full, HasRoom, MakingRoom]);
+    }
+
+    #[test]
+    fn writes_wait_for_checkpoints_for_as_long_as_those_make_room() {
+        use Fullness::{Full, HasRoom, MakingRoom};
+        let mut memory = Memory::new(160, u64::MAX, true);
+        let steps =
+            [(160, 0), (160, 4_000), (159, 4_001), (160, 9_000), (160, 9_001), (159, 9_002)];
+        let seen = steps.map(|(bytes, now)| fullness_at(&mut memory, bytes, now));
+        assert_eq!(seen, [MakingRoom, MakingRoom, HasRoom, MakingRoom, Full, HasRoom]);
     }
 
     fn fullness_at(memory: &mut Memory, bytes: u64, now: Millis) -> Fullness {

@@ -33,8 +33,10 @@ pub struct Residency {
     disk: Option<Box<Disk>>,
     /// What the runs' indexes and filters take.
     pub index_bytes: usize,
-    /// The live keys that are only on disk. Their number is exact, and their size an estimate.
+    /// The live keys that are only on disk. Their number is always exact.
     pub evicted: Tally,
+    /// See [`Table::set_exact_size`].
+    has_exact_size: bool,
     /// Tells this table's runs from those of the tables that it has replaced.
     pub table_id: u64,
     /// The highest that any of the partition's tables has had.
@@ -65,6 +67,7 @@ impl Default for Residency {
             disk: None,
             index_bytes: 0,
             evicted: Tally::default(),
+            has_exact_size: false,
             table_id: 1,
             last_table_id: Arc::new(1.into()),
             imaged: None,
@@ -78,8 +81,9 @@ impl Default for Residency {
 impl Residency {
     /// For a table that takes this one's place, and shares no run with it.
     pub fn of_replacement(&self) -> Self {
-        let last_table_id = self.last_table_id.clone();
-        Self { table_id: last_table_id.fetch_add(1, Relaxed) + 1, last_table_id, ..Self::default() }
+        let (last_table_id, has_exact_size) = (self.last_table_id.clone(), self.has_exact_size);
+        let table_id = last_table_id.fetch_add(1, Relaxed) + 1;
+        Self { table_id, last_table_id, has_exact_size, ..Self::default() }
     }
 
     /// For a copy of a table that stands at `seqno`. The table may yet give an image there.
@@ -160,6 +164,19 @@ impl Table {
             disk.reads.fail();
         }
         self.hand.pages_seen = 0;
+    }
+
+    /// Becomes [`Self::open`] of these runs, and keeps its settings.
+    pub fn reopen(&mut self, stack: Stack) {
+        let has_exact_size = self.items.residency.has_exact_size;
+        *self = Self::open(stack);
+        self.set_exact_size(has_exact_size);
+    }
+
+    /// Has it read each evicted key that a change replaces, to learn its size. Otherwise
+    /// [`Self::data_bytes`] can be far off, if keys differ much in size.
+    pub fn set_exact_size(&mut self, is_exact: bool) {
+        self.items.residency.has_exact_size = is_exact;
     }
 
     /// Its runs, if it has any, and all of it as one run.
@@ -246,7 +263,7 @@ impl Table {
         &mut self,
         changes: impl Iterator<Item = (Seqno, &'a [u8])> + Clone,
     ) {
-        let mut growth = Some(0);
+        let mut growth = (!self.items.residency.has_exact_size).then_some(0);
         for (_, change) in changes.clone() {
             _ = decode_change_with_priors(change, |effect, prior| {
                 let Some(key) = effect.key() else { return };
@@ -257,7 +274,7 @@ impl Table {
                 }
             });
         }
-        // Changes before version 2 do not say.
+        // Changes before version 2 do not say, and none says how large its keys were.
         for (_, change) in changes.clone().take_while(|_| growth.is_none()) {
             for_each_effect(change, |effect| effect.key().into_iter().for_each(|it| self.load(it)));
         }
@@ -298,7 +315,10 @@ impl Table {
     /// The same for applying a change.
     pub fn read_for_change(&self, change: &[u8]) {
         _ = decode_change_with_priors(change, |effect, prior| {
-            if builds_on_old_value(effect) || prior.existed.is_none() {
+            if builds_on_old_value(effect)
+                || prior.existed.is_none()
+                || self.items.residency.has_exact_size
+            {
                 effect.key().and_then(|key| self.read_for_key(key));
             }
         });

@@ -11,12 +11,12 @@ use braidstream_log::{
 };
 use braidstream_node::{Input, Restored};
 use braidstream_replication::journal::Replay;
-use braidstream_replication::{Malformed, Millis};
+use braidstream_replication::{Malformed, Millis, NodeId};
 
 use crate::check::Outline;
 use crate::coverage::Reached;
 use crate::machine::{Death, Process, ProcessEvent, ProcessId};
-use crate::table::WatchedTable;
+use crate::table::{Tables, WatchedTable};
 use crate::world::{Event, World};
 
 pub struct Storage {
@@ -74,7 +74,8 @@ impl<const DURABLE: bool> World<DURABLE> {
         let disk = TappedDisk { disk: self.machine(id.node).disk.clone(), tap };
         let options = (self.shape.store_options)(self.shape.partitions, self.dice.bits());
         let spools = self.shape.spools();
-        let tables = &self.machine(id.node).tables;
+        let tables =
+            &Tables::on(&self.machines[id.node as usize].tables, self.shape.has_memory_limits());
         let open =
             |partition| WatchedCopy(Restored::open(tables, partition, &spools), Outline::default());
         let mut loaded = match load_with(disk, options, 1, &LoadProgress::default(), &open) {
@@ -175,6 +176,17 @@ impl<const DURABLE: bool> World<DURABLE> {
             self.schedule(delay, Event::Process(id, ProcessEvent::StepCheckpointer));
         }
         self.write_log(id)
+    }
+
+    /// A real scrubber takes hours, so here it runs only once the faults have ended.
+    pub fn scrub(&mut self, node: NodeId) {
+        let machine = self.machine(node);
+        let process = machine.process.as_deref_mut().filter(|_| machine.was_corrupted);
+        let Some(&mut Process { id, storage: Some(ref mut storage), .. }) = process else { return };
+        storage.checkpointer.scrub();
+        if !std::mem::replace(&mut storage.is_checkpointer_busy, true) {
+            self.schedule(1, Event::Process(id, ProcessEvent::StepCheckpointer));
+        }
     }
 
     pub fn step_checkpointer(&mut self, id: ProcessId) -> Result<()> {

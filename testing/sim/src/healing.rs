@@ -84,6 +84,7 @@ impl<const DURABLE: bool> World<DURABLE> {
             for node in self.node_ids() {
                 if self.control.map.member(node).is_some() {
                     self.start(node);
+                    self.scrub(node);
                 }
             }
             let fragments = self.coverage.total(Reached::Fragments);

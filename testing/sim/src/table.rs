@@ -55,15 +55,29 @@ impl<const DURABLE: bool> TableDisk<DURABLE> {
     }
 }
 
-impl<const DURABLE: bool> Application for TableDisk<DURABLE> {
+/// What a process opens its tables with.
+pub struct Tables<const DURABLE: bool> {
+    files: Vec<TableFile>,
+    has_exact_sizes: bool,
+}
+
+impl<const DURABLE: bool> Tables<DURABLE> {
+    pub fn on(disk: &TableDisk<DURABLE>, has_exact_sizes: bool) -> Self {
+        Self { files: disk.0.clone(), has_exact_sizes }
+    }
+}
+
+impl<const DURABLE: bool> Application for Tables<DURABLE> {
     type Table = WatchedTable<DURABLE>;
     const NAME: &str = "simulated seats";
 
     fn open(&self, partition: PartitionId) -> io::Result<Self::Table> {
-        let file = &self.0[usize::from(partition)];
+        let file = &self.files[usize::from(partition)];
         let states = file.lock();
         let (seqno, state) = states.last().expect("a file has a state");
-        Ok(WatchedTable::new(copy_of(state), *seqno, file))
+        let mut seats = copy_of(state);
+        seats.set_exact_size(self.has_exact_sizes);
+        Ok(WatchedTable::new(seats, *seqno, file))
     }
 }
 
