@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use braidstream_cluster::MAX_VOTERS;
 use futures_util::FutureExt;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
@@ -16,11 +17,16 @@ use crate::world::{CHECK_INTERVAL, TIME_LIMIT, World};
 /// They must commit by themselves, even if one died a moment before the rest, or dies again as it starts.
 pub async fn restart_most(world: &mut World) {
     let Some(voters) = settled_voters(world).await else { return };
-    let most = &voters[..=voters.len() / 2];
+    let mut most = voters[..=voters.len() / 2].to_vec();
     if percent(50) {
         world.kill(most[0]);
         sleep(up_to(2000)).await;
+        // A group that racks have kept small takes in the other members as soon as a voter dies.
+        if voters.len() < MAX_VOTERS {
+            most.extend(world.members(Main).into_iter().filter(|it| !voters.contains(it)));
+        }
     }
+    let most = &most[..];
     kill_all(world);
     world.start_all(most);
     while percent(60) {
