@@ -46,7 +46,7 @@ Three real nodes, of which one is killed first. It and one other restart. The ti
 | 0 | 2.1 to 2.2 s | 2.1 to 2.2 s |
 | 50 ms, 500 ms or 1 s | None served in 8 s | 2.0 to 2.3 s |
 
-So the early demotion is gone. Its reason was that a killed voter could not vote again without both others, which is no longer so. It has a price: if one of three dies for good, a *reboot* of
+So the early demotion is gone since `27d3da40`. Its reason was that a killed voter could not vote again without both others, which is no longer so. It has a price: if one of three dies for good, a *reboot* of
 a second within about 3 s needs an operator, where that took a fraction of a second before. A clean stop in that time waits for the demotion.
 
 ## Cost
@@ -73,3 +73,7 @@ Whatever a paused process could do wrong, a restarted one now can too.
 ## Tests
 
 `tests/identity/restarts.rs`, `restarts.rs` in each simulator, and the chaos kinds `kill-all` and `kill-all-old-disk`. `scripts/mutations F9` breaks each part.
+At first the control simulator missed a voter that resumes before it has caught up: its story kept that voter from hearing enough others to get so far.
+
+Two of three nodes also came back when each process had new mount, process and IPC namespaces, with the record's folder mounted in. With only a new `/dev/shm`, they waited, as after a reboot.
+Nothing has been run under systemd or Docker themselves.

@@ -69,6 +69,7 @@ pub async fn restart_most_without_an_entry(world: &mut World) {
     (world.machines[forgetter].disk, world.machines[forgetter].boot_record) = (old_disk, record);
     if percent(50) {
         // It may hear all that it needs, and die before it has caught up.
+        world.network.join(&[forgetter], left_out);
         world.start(forgetter);
         world.process(forgetter).inspect(|it| it.set_slow_syncs(Some(100)));
         sleep(up_to(500)).await;
