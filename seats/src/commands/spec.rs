@@ -4,8 +4,8 @@ use std::sync::LazyLock;
 
 use crate::commands::call::Handler;
 use crate::commands::handlers::{
-    bits, bulk, collections, expiry, hashes, keys, lists, publish, ranges, sets, sorted_sets,
-    streams, strings,
+    bit_fields, bits, bulk, collections, expiry, float_counters, hashes, keys, lists, publish,
+    ranges, renaming, sets, sorted_sets, streams, strings,
 };
 use crate::commands::{CommandInfo, Keys};
 use crate::resp::Args;
@@ -139,6 +139,7 @@ pub static COMMANDS: &[Spec] = &[
     grow("decr", 2, KEY, strings::decr),
     grow("incrby", 3, KEY, strings::incrby),
     grow("decrby", 3, KEY, strings::decrby),
+    grow("incrbyfloat", 3, KEY, float_counters::incrbyfloat),
     read("getrange", 4, KEY, ranges::getrange),
     grow("setrange", 4, KEY, ranges::setrange),
     grow("append", 3, KEY, ranges::append),
@@ -146,6 +147,11 @@ pub static COMMANDS: &[Spec] = &[
     grow("setbit", 4, KEY, bits::setbit),
     read("bitcount", -2, KEY, bits::bitcount),
     read("bitpos", -3, KEY, bits::bitpos),
+    grow("bitfield", -2, KEY, bit_fields::bitfield),
+    read("bitfield_ro", -2, KEY, bit_fields::bitfield_ro),
+    change("rename", 3, TWO_KEYS, renaming::rename),
+    change("renamenx", 3, TWO_KEYS, renaming::renamenx),
+    grow("copy", -3, TWO_KEYS, renaming::copy),
     change("del", -2, KEYS, keys::del),
     change("unlink", -2, KEYS, keys::del),
     read("exists", -2, KEYS, keys::exists),
@@ -173,6 +179,20 @@ pub static COMMANDS: &[Spec] = &[
     read("hvals", 2, KEY, hashes::hvals),
     read("hgetall", 2, KEY, hashes::hgetall),
     read("hscan", -3, KEY, hashes::hscan),
+    grow("hincrbyfloat", 4, KEY, float_counters::hincrbyfloat),
+    change("hgetdel", -5, KEY, hashes::hgetdel),
+    read("hrandfield", -2, KEY, hashes::hrandfield).random(),
+    change("hexpire", -2, KEY, hashes::field_expiry),
+    change("hpexpire", -2, KEY, hashes::field_expiry),
+    change("hexpireat", -2, KEY, hashes::field_expiry),
+    change("hpexpireat", -2, KEY, hashes::field_expiry),
+    change("hpersist", -2, KEY, hashes::field_expiry),
+    change("hgetex", -2, KEY, hashes::field_expiry),
+    change("hsetex", -2, KEY, hashes::field_expiry),
+    read("httl", -2, KEY, hashes::field_expiry),
+    read("hpttl", -2, KEY, hashes::field_expiry),
+    read("hexpiretime", -2, KEY, hashes::field_expiry),
+    read("hpexpiretime", -2, KEY, hashes::field_expiry),
     grow("zadd", -4, KEY, sorted_sets::zadd),
     grow("zincrby", 4, KEY, sorted_sets::zincrby),
     change("zrem", -3, KEY, sorted_sets::zrem),

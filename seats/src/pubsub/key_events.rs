@@ -22,13 +22,17 @@ const MAX_BYTES: usize = 32 << 20;
 #[repr(u8)]
 pub enum Event {
     Append,
+    #[strum(serialize = "copy_to")]
+    CopyTo,
     Del,
     Expire,
     Expired,
     HDel,
     HIncrBy,
+    HIncrByFloat,
     HSet,
     IncrBy,
+    IncrByFloat,
     LInsert,
     LPop,
     LPush,
@@ -36,6 +40,10 @@ pub enum Event {
     LSet,
     LTrim,
     Persist,
+    #[strum(serialize = "rename_from")]
+    RenameFrom,
+    #[strum(serialize = "rename_to")]
+    RenameTo,
     RPop,
     RPush,
     SAdd,

@@ -113,3 +113,19 @@ fn nothing_passes_from_one_script_to_the_next() {
                   return seen";
     assert_eq!([session.eval(script, "1 k"), session.eval(script, "1 k")], ["nil"; 2]);
 }
+
+#[test]
+fn binary_libraries_refuse_what_would_exhaust_the_stack_or_the_memory() {
+    let mut session = Session::default();
+    for (body, error) in [
+        ("cmsgpack.unpack(string.rep('\\145', 100000))", "excessive nesting"),
+        ("cmsgpack.unpack(string.rep('\\161a', 100000))", "too many return values"),
+        ("struct.unpack(string.rep('c1', 100000), string.rep('a', 100000))", "too many results"),
+        ("struct.unpack('c999999999', 'a', 2)", "too short"),
+        ("struct.pack('!0i', 1)", "alignment"),
+    ] {
+        assert_error(&session.eval(&format!("return {body}"), "0"), error);
+    }
+    let many = "local t = {} for i = 1, 7900 do t[i] = 'a' end return #cmsgpack.pack(unpack(t))";
+    assert_eq!(session.eval(many, "0"), "15800");
+}

@@ -140,3 +140,37 @@ pub const STREAMS: Family = Family {
         ("claim", "FORCE|FORCE|JUSTID|IDLE 9000000|TIME 5|RETRYCOUNT count|LASTID id|IDLE|TIME x"),
     ],
 };
+
+#[rustfmt::skip]
+pub const RENAMES: Family = Family {
+    templates: &[
+        "RENAME key key", "RENAMENX key key", "COPY key key", "COPY key key how", "SET key value",
+        "HSET key many", "ZADD key many-scored", "SADD key many", "RPUSH key many", "DEL key",
+        "XADD key new-id field value", "XGROUP CREATE key g 0 MKSTREAM", "XPENDING key g",
+        "XREADGROUP GROUP g ada STREAMS key >", "XREADGROUP GROUP g ada STREAMS key 0",
+        "ZUNION 1 key WITHSCORES", "ZRANGE key 0 -1", "LRANGE key 0 -1", "HGET key numbered",
+        "HGETDEL key FIELDS 3 field field numbered", "HGETDEL key FIELDS count field",
+    ],
+    loose: &["HGETALL key", "HRANDFIELD key", "HRANDFIELD key count", "HRANDFIELD key count WITHVALUES"],
+    placeholders: &[("how", "REPLACE|REPLACE|DB 0|DB 99|DB x|DB")],
+};
+
+#[rustfmt::skip]
+pub const NUMBERS: Family = Family {
+    templates: &[
+        "INCRBYFLOAT key amount", "INCRBYFLOAT key amount", "HINCRBYFLOAT key field amount", "DEL key",
+        "BITFIELD key step", "BITFIELD key step step step", "BITFIELD_RO key step", "GET key",
+    ],
+    loose: &[],
+    placeholders: &[
+        ("amount", "0.1|0.2|-0.3|10.50|1000.1|small|5.0e3|1e-17|-4e-18|1e30|1e4932|1e5000|inf|nan|x||-0"),
+        ("step", "GET width at|SET width at by|INCRBY width at by|overflow INCRBY width at by|\
+            overflow SET width at by"),
+        // Some write succeeds, since Valkey tells nobody if a failed one makes the string grow.
+        ("overflow", "OVERFLOW WRAP INCRBY u1 0 0 OVERFLOW mode"),
+        ("width", "u1|u2|u8|i1|i5|i8|i16|u63|i64|u2|i5|u64|i0"),
+        ("at", "0|0|3|7|#1|#2|100|0|3|-1|x"),
+        ("by", "small|small|small|255|-129|4611686018427387904|-4611686018427387904|x"),
+        ("mode", "WRAP|SAT|SAT|FAIL|fail|NOPE"),
+    ],
+};

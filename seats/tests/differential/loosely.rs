@@ -7,13 +7,13 @@ pub fn essence(command: &str, reply: &[u8]) -> Option<Vec<String>> {
     let mut values = values_in(str::from_utf8(reply).ok()?);
     match command {
         // The choice is random, so only the shape counts.
-        "ZRANDMEMBER" | "SRANDMEMBER" => {
+        "HRANDFIELD" | "ZRANDMEMBER" | "SRANDMEMBER" => {
             values
                 .iter_mut()
                 .filter(|it| it.starts_with(['$', ',']) && *it != "$-1")
                 .for_each(|it| it.truncate(1));
         }
-        "SMEMBERS" | "SUNION" | "SINTER" | "SDIFF" | "SPOP" | "SSCAN" => values.sort(),
+        "HGETALL" | "SMEMBERS" | "SUNION" | "SINTER" | "SDIFF" | "SPOP" | "SSCAN" => values.sort(),
         "XINFO" | "XPENDING" => {
             for at in 1..values.len() {
                 let is_number = |at: usize| values.get(at).is_some_and(|it| it.starts_with(':'));

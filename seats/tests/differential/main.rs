@@ -62,6 +62,13 @@ fn streams_behave_as_in_valkey() {
     compare_family(&families::STREAMS);
 }
 
+#[test]
+#[ignore = "needs valkey-server"]
+fn renames_and_small_jobs_behave_as_in_valkey() {
+    compare_family(&families::RENAMES);
+    compare_family(&families::NUMBERS);
+}
+
 fn compare_family(family: &'static Family) {
     let seeds = std::env::var("SEEDS").map_or(4, |it| it.parse().unwrap());
     let compare_seed = |seed| {

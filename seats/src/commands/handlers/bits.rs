@@ -10,10 +10,13 @@ use super::ranges::{clamp, clamp_forwards, edit};
 use super::strings::string;
 use crate::commands::call::{Call, Failure, Outcome, integer, is_option};
 
+pub(super) const BAD_OFFSET: Failure =
+    Failure::text("ERR bit offset is not an integer or out of range");
+
 /// The byte that holds a bit, and the bit's mask.
 fn locate(offset: &[u8]) -> Outcome<(usize, u8)> {
-    let offset = (parse_integer(offset).and_then(|offset| u32::try_from(offset).ok()))
-        .ok_or(Failure::text("ERR bit offset is not an integer or out of range"))?;
+    let offset =
+        (parse_integer(offset).and_then(|offset| u32::try_from(offset).ok())).ok_or(BAD_OFFSET)?;
     Ok((offset as usize / 8, 0x80 >> (offset % 8)))
 }
 

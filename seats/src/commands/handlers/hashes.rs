@@ -1,14 +1,15 @@
 //! Hashes.
 
 use crate::Event;
-use crate::resp::{Args, parse_integer, write};
+use crate::resp::{Args, Protocol, parse_integer, write};
 use crate::table::{Hash, Kind, Txn};
 
-use super::collections::LOOKUP_WORK;
+use super::collections::{LOOKUP_WORK, notify_removal};
+use super::sampling::Sample;
 use super::scan_options::scan_elements;
-use super::{OVERFLOW, pairs};
+use super::{OVERFLOW, SYNTAX, ensure, pairs};
 use crate::commands::call::{
-    Call, Failure, Limits, Outcome, WRONG_TYPE, check_reply_size, integer,
+    Call, Failure, Limits, Outcome, WRONG_TYPE, check_reply_size, integer, is_option,
 };
 
 /// The key's fields. A missing key has none.
@@ -27,7 +28,11 @@ fn searched_fields<'a>(txn: &'a mut Txn, limits: &mut Limits, args: Args) -> Out
 }
 
 /// The value of the field `args[1]` of the hash `args[0]`.
-fn field<'a>(txn: &'a mut Txn, limits: &mut Limits, args: Args) -> Outcome<Option<&'a [u8]>> {
+pub(super) fn field<'a>(
+    txn: &'a mut Txn,
+    limits: &mut Limits,
+    args: Args,
+) -> Outcome<Option<&'a [u8]>> {
     Ok(searched_fields(txn, limits, args.take(2))?.get(&args[1]))
 }
 
@@ -71,18 +76,58 @@ pub fn hincrby(call: &mut Call, args: Args) -> Outcome {
 pub fn hdel(call: &mut Call, args: Args) -> Outcome {
     searched_fields(call.txn, call.limits, args)?;
     let deleted = call.txn.hash_delete(&args[0], args.skip(1).iter())?;
-    if deleted > 0 {
-        call.txn.notify(Event::HDel, &args[0]);
-        if call.txn.get(&args[0]).is_none() {
-            call.txn.notify(Event::Del, &args[0]);
-        }
-    }
+    notify_removal(call.txn, Event::HDel, &args[0], deleted);
     call.reply_count(deleted)
 }
 
 pub fn hget(call: &mut Call, args: Args) -> Outcome {
     write::bulk_or_null(call.out, call.protocol, field(call.txn, call.limits, args)?);
     Ok(())
+}
+
+pub fn hgetdel(call: &mut Call, args: Args) -> Outcome {
+    if !is_option(&args[1], "fields") {
+        return Err(SYNTAX);
+    }
+    let names = args.skip(3);
+    ensure(
+        integer(&args[2])? == names.len() as i64,
+        "ERR numfields should be greater than 0 and match the provided number of fields",
+    )?;
+    write::array(call.out, names.len());
+    let mut deleted = 0;
+    for name in names.iter() {
+        let (txn, mut reply) = call.split();
+        reply.limits.charge(LOOKUP_WORK)?;
+        reply.bulk_or_null(fields(txn, &args[0])?.get(name))?;
+        deleted += call.txn.hash_delete(&args[0], [name])?;
+    }
+    notify_removal(call.txn, Event::HDel, &args[0], deleted);
+    Ok(())
+}
+
+pub fn hrandfield(call: &mut Call, args: Args) -> Outcome {
+    let asked = (args.len() > 1).then(|| Sample::parse(args.skip(1), "withvalues")).transpose()?;
+    let ((sample, with_values), (txn, mut reply)) =
+        (asked.unwrap_or((Sample::distinct(1), false)), call.split());
+    let picked = match fields(txn, &args[0])? {
+        Hash::Rows(rows) => sample.of(rows, reply.limits)?,
+        Hash::Packed(fields) => sample.among(&Vec::from_iter(fields.iter()), reply.limits)?,
+    };
+    let mut pairs = picked.iter().map(|&field| <[_; 2]>::from(field).into_iter());
+    match (with_values, reply.protocol) {
+        _ if asked.is_none() => reply.bulk_or_null(picked.first().map(|it| it.0)),
+        (false, _) => reply.strings(picked.len(), picked.iter().map(|it| it.0)),
+        (true, Protocol::Resp2) => reply.strings(2 * picked.len(), pairs.flatten()),
+        (true, Protocol::Resp3) => {
+            reply.array(picked.len())?;
+            pairs.try_for_each(|pair| reply.strings(2, pair))
+        }
+    }
+}
+
+pub fn field_expiry(_: &mut Call, _: Args) -> Outcome {
+    Err(Failure::text("ERR expiry of hash fields is not supported yet"))
 }
 
 pub fn hmget(call: &mut Call, args: Args) -> Outcome {

@@ -1,15 +1,18 @@
 //! One function per command. Each checks everything that can fail before it writes.
 
 mod algebra;
+pub(crate) mod bit_fields;
 pub(crate) mod bits;
 pub(crate) mod bulk;
 pub(crate) mod collections;
 pub(crate) mod expiry;
+pub(crate) mod float_counters;
 pub(crate) mod hashes;
 pub(crate) mod keys;
 pub(crate) mod lists;
 pub(crate) mod publish;
 pub(crate) mod ranges;
+pub(crate) mod renaming;
 mod sampling;
 mod scan_options;
 mod set_options;

@@ -58,8 +58,14 @@ impl Sample {
         Ok(picked)
     }
 
+    pub fn among<T: Copy>(self, all: &[T], limits: &mut Limits) -> Outcome<Vec<T>> {
+        let mut picked = Vec::from_iter(self.indexes(all.len(), limits)?.iter().map(|&at| all[at]));
+        limits.random.shuffle(&mut picked);
+        Ok(picked)
+    }
+
     /// In rising order.
-    pub fn indexes(self, len: usize, limits: &mut Limits) -> Outcome<Vec<usize>> {
+    fn indexes(self, len: usize, limits: &mut Limits) -> Outcome<Vec<usize>> {
         let count = if self.may_repeat && len > 0 { self.count } else { self.count.min(len) };
         limits.charge(count.saturating_mul(COPY_WORK))?;
         if self.may_repeat {

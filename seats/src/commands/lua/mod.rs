@@ -1,13 +1,16 @@
 //! Lua 5.1 scripts, in a sandbox that bounds their time and memory.
 
+mod bit;
 mod bridge;
 mod budget;
 mod json;
+mod msgpack;
 mod patches;
 mod pattern;
 mod result;
 mod sandbox;
 mod source;
+mod structs;
 mod ticker;
 
 use std::any::Any;

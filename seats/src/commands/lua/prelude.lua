@@ -212,6 +212,27 @@ function maths.random(low, high)
   return math.floor(native.random() * (high - low + 1)) + low
 end
 
+-- Arguments go to Rust in a table, since it can hold only some thousands of Lua's values at once.
+local messages = pick(native, "unpack_limit")
+
+function messages.pack(...)
+  return native.pack_messages({ n = select("#", ...), ... })
+end
+
+function messages.unpack(text)
+  return select(2, native.unpack_limit(text, 2 ^ 31))
+end
+
+function messages.unpack_one(text, offset)
+  return native.unpack_limit(text, 1, offset)
+end
+
+local structs = pick(native, "size unpack")
+
+function structs.pack(format, ...)
+  return native.pack_struct(format, { ... })
+end
+
 local server = pick(native, "call pcall sha1hex")
 server.LOG_DEBUG, server.LOG_VERBOSE, server.LOG_NOTICE, server.LOG_WARNING = 0, 1, 2, 3
 
@@ -240,6 +261,9 @@ globals.string = read_only(strings)
 globals.table = read_only(tables)
 globals.math = read_only(maths)
 globals.cjson = read_only(pick(native, "encode decode null"))
+globals.cmsgpack = read_only(messages)
+globals.struct = read_only(structs)
+globals.bit = read_only(pick(native, "arshift band bnot bor bswap bxor lshift rol ror rshift tobit tohex"))
 globals.redis = read_only(server)
 globals.server = globals.redis
 globals._G = read_only(globals)

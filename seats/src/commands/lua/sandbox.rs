@@ -6,7 +6,7 @@ use mlua::{Error, FromLuaMulti, Function, IntoLuaMulti, Lua, LuaString, Result, 
 
 use super::budget::Exhausted;
 use super::source::CHUNK_NAME;
-use super::{Shared, json, pattern};
+use super::{Shared, bit, json, msgpack, pattern, structs};
 
 const DIGEST_PIECE_BYTES: usize = 64 << 10;
 /// How many frames to search for the script's own, from the one that failed.
@@ -17,6 +17,15 @@ pub(super) fn native_functions(lua: &Lua, shared: &Rc<Shared>) -> Result<Table> 
     native.add("find", |lua, shared, args| pattern::find(lua, &shared.budget, args))?;
     native.add("encode", |lua, shared, value| json::encode(lua, &shared.budget, value))?;
     native.add("decode", |lua, shared, text| json::decode(lua, &shared.budget, text))?;
+    native
+        .add("pack_messages", |lua, shared, values| msgpack::pack(lua, &shared.budget, values))?;
+    native.add("unpack_limit", |lua, shared, args| {
+        msgpack::unpack_limit(lua, &shared.budget, args)
+    })?;
+    native.add("pack_struct", |lua, shared, args| structs::pack(lua, &shared.budget, args))?;
+    native.add("unpack", |lua, shared, args| structs::unpack(lua, &shared.budget, args))?;
+    native.add("size", |_, shared, format| structs::size(&shared.budget, format))?;
+    bit::add_to(&native)?;
     native.add("sha1hex", |_, shared, text: LuaString| {
         let mut digest = sha1_smol::Sha1::new();
         for piece in text.as_bytes().chunks(DIGEST_PIECE_BYTES) {
@@ -35,14 +44,14 @@ pub(super) fn native_functions(lua: &Lua, shared: &Rc<Shared>) -> Result<Table> 
     Ok(native.table)
 }
 
-struct Natives<'a> {
+pub(super) struct Natives<'a> {
     lua: &'a Lua,
     shared: &'a Rc<Shared>,
     table: Table,
 }
 
 impl Natives<'_> {
-    fn add<A: FromLuaMulti, R: IntoLuaMulti>(
+    pub fn add<A: FromLuaMulti, R: IntoLuaMulti>(
         &self,
         name: &str,
         function: impl Fn(&Lua, &Shared, A) -> Result<R> + 'static,
