@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 const MAGIC: &[u8; 8] = b"BRAIDHST";
 /// Each version only appends variants to the one before.
-const VERSION: u32 = 4;
+const VERSION: u32 = 5;
 const MAX_BLOCK_BYTES: u32 = 16 << 20;
 /// One bit of a `u128` for each, and one for the final read.
 pub const MAX_OPERATIONS: usize = 127;
@@ -32,7 +32,8 @@ pub const FREE: Buyer = 0;
 pub const FIRST_CHART: u64 = 1 << 40;
 
 /// Two seats and a counter, in one slot, with everything that was ever sent to them. Or a chart:
-/// a string, and a key of its own, called a receipt, for each announcement that has committed.
+/// a string, a sorted set, a list, and a key of its own, called a receipt, for each announcement
+/// that has committed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Section {
     pub id: u64,
@@ -117,7 +118,7 @@ pub enum Request {
     Chart(ChartRequest),
 }
 
-/// All but `Announce` are the commands of these names. Each writes one byte, its [`Buyer`].
+/// All but the last two are the commands of these names. Each writes one byte, its [`Buyer`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ChartRequest {
     Append,
@@ -146,6 +147,24 @@ pub enum ChartRequest {
         is_sharded: bool,
         is_undone: bool,
     },
+    Queue(QueueRequest),
+}
+
+/// A nil reply is the [number](Reply::Number) -1, and any strings are one [part](Reply::Part).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum QueueRequest {
+    /// `ZADD`
+    Join { fan: u8, score: u8 },
+    /// `ZRANK`
+    Rank { fan: u8 },
+    /// `ZPOPMIN`
+    Admit,
+    /// `RPUSH`
+    Push,
+    /// `LPOP`
+    Pop,
+    /// `LRANGE`
+    List,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -289,6 +308,9 @@ impl Request {
     pub fn is_write(self) -> bool {
         use ChartRequest::{BitCount, BitPos, GetBit, GetRange};
         match self {
+            Self::Chart(ChartRequest::Queue(QueueRequest::Rank { .. } | QueueRequest::List)) => {
+                false
+            }
             Self::Chart(it) => {
                 !matches!(it, GetRange { .. } | GetBit { .. } | BitCount | BitPos { .. })
             }

@@ -420,6 +420,34 @@ fn each_command_on_a_part_of_a_string_has_one_right_answer() {
 }
 
 #[test]
+fn each_command_on_a_sorted_set_or_a_list_has_one_right_answer() {
+    use history::QueueRequest::*;
+    let steps = [
+        (Join { fan: 1, score: 3 }, Number(1)),
+        (Join { fan: 2, score: 2 }, Number(1)),
+        (Join { fan: 1, score: 1 }, Number(0)),
+        (Rank { fan: 2 }, Number(1)),
+        (Admit, Part(digest(&[1, b'1']))),
+        (Pop, Number(-1)),
+        (Push, Number(1)),
+        (Push, Number(2)),
+        (List, Part(digest(&[9, 10]))),
+        (Pop, Part(digest(&[9]))),
+    ];
+    let steps = steps.map(|(request, reply)| (Request::Chart(Queue(request)), reply));
+    let end = [1, 2, 2, b'2', 10];
+    assert_eq!(ChartCase::new(&steps, &end, 0b11).broken(), PASS);
+    for wrong in 0..steps.len() {
+        let mut steps = steps;
+        steps[wrong].1 = Number(7);
+        assert_eq!(ChartCase::new(&steps, &end, 0b11).broken(), [Promise::Linearizability]);
+    }
+    let popped_twice = [&steps[..], &steps[9..]].concat();
+    assert_eq!(ChartCase::new(&popped_twice, &end, 0b11).broken(), [Promise::Linearizability]);
+    assert_eq!(ChartCase::new(&steps, &end[..4], 0b11).broken(), [Promise::Durability]);
+}
+
+#[test]
 fn an_announcement_is_all_or_nothing_and_one_that_is_undone_is_nothing() {
     let judge = |is_undone, reply, string, receipts| {
         ChartCase::new(&[(announce(false, is_undone), reply)], string, receipts).broken()

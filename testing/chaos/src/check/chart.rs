@@ -1,6 +1,7 @@
-//! A chart as one sequential object: a string that is edited in parts, and its receipts.
+//! A chart as one sequential object: a string that is edited in parts, its receipts and its queues.
 
 use super::model::{Object, Step};
+use super::queues::Queues;
 use crate::history::{ChartRequest, Reply, Request, digest};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -8,6 +9,7 @@ pub struct Chart {
     bytes: Vec<u8>,
     /// Bits, by the operations' indexes.
     receipts: u64,
+    queues: Queues,
 }
 
 impl Object for Chart {
@@ -18,7 +20,10 @@ impl Object for Chart {
     fn apply(&mut self, step: &Step) -> bool {
         let right = match step.request {
             Request::Chart(request) => self.answer(request, step.index),
-            Request::Read => Reply::Chart { digest: digest(&self.bytes), receipts: self.receipts },
+            Request::Read => {
+                let all = Vec::from_iter(self.bytes.iter().copied().chain(self.queues.bytes()));
+                Reply::Chart { digest: digest(&all), receipts: self.receipts }
+            }
             _ => return false,
         };
         step.reply.is_none_or(|reply| reply == right)
@@ -29,6 +34,7 @@ impl Chart {
     fn answer(&mut self, request: ChartRequest, index: u8) -> Reply {
         let me = index + 1;
         let number = match request {
+            ChartRequest::Queue(request) => return self.queues.answer(request, me),
             ChartRequest::Announce { is_undone: true, .. } => return Reply::Undone,
             ChartRequest::Announce { .. } => {
                 self.receipts |= 1u64.unbounded_shl(index.into());

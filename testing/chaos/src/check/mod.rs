@@ -4,6 +4,7 @@ mod chart;
 mod findings;
 mod lateness;
 mod model;
+mod queues;
 mod sightings;
 
 use std::collections::HashMap;

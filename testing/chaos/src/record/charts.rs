@@ -3,6 +3,7 @@
 use braidstream_seats::resp::{Value, write};
 use rand::RngExt;
 
+use super::queues;
 use super::section::OPERATIONS;
 use crate::history::{Buyer, ChartRequest, Medium, Reply, Sighting, digest};
 
@@ -13,11 +14,14 @@ const UNDO_SCRIPT: &str = "error('undone')";
 const ANNOUNCE_SCRIPT: &str = "local length = redis.call('APPEND',KEYS[1],ARGV[1]) \
     redis.call('SET',KEYS[2],1) redis.call(ARGV[2],KEYS[3],KEYS[2]) \
     if ARGV[3] == 'true' then error('undone') end return length";
+const READ_SCRIPT: &str = "return {{redis.call('GET',KEYS[1]) or '', \
+    redis.call('ZRANGE',KEYS[2],0,-1,'WITHSCORES'), redis.call('LRANGE',KEYS[3],0,-1)}, \
+    unpack(redis.call('MGET',unpack(KEYS,4)))}";
 
 pub fn choose(random: &mut impl RngExt) -> ChartRequest {
     let (byte, bit) = (random.random_range(0..EDITED_BYTES), random.random());
     let offset = byte * 8 + random.random_range(0..8);
-    match random.random_range(0..12) {
+    match random.random_range(0..20) {
         0 => ChartRequest::Append,
         1 => ChartRequest::SetRange { offset: byte },
         2 | 3 => ChartRequest::SetBit { offset, bit },
@@ -25,6 +29,7 @@ pub fn choose(random: &mut impl RngExt) -> ChartRequest {
         5 => ChartRequest::GetBit { offset },
         6 => ChartRequest::BitCount,
         7 => ChartRequest::BitPos { bit },
+        8..16 => ChartRequest::Queue(queues::choose(random)),
         _ => ChartRequest::Announce {
             is_script: random.random(),
             is_sharded: random.random(),
@@ -35,6 +40,8 @@ pub fn choose(random: &mut impl RngExt) -> ChartRequest {
 
 pub struct ChartKeys {
     pub string: String,
+    pub line: String,
+    pub jobs: String,
     pub channel: String,
     /// An operation's index completes it.
     pub receipt_start: String,
@@ -47,6 +54,7 @@ impl ChartKeys {
         let (me, digit) = (&char::from(buyer).to_string(), |bit| if bit { "1" } else { "0" });
         let mut send = |words: &[&str]| write::request(out, words);
         match request {
+            ChartRequest::Queue(it) => queues::encode(it, [&self.line, &self.jobs], buyer, out),
             ChartRequest::Append => send(&["APPEND", string, me]),
             ChartRequest::SetRange { offset } => {
                 send(&["SETRANGE", string, &offset.to_string(), me]);
@@ -83,7 +91,9 @@ impl ChartKeys {
     }
 
     pub fn encode_read(&self, out: &mut Vec<u8>) {
-        let start = ["MGET".to_owned(), self.string.clone()];
+        let count = (3 + OPERATIONS).to_string();
+        let start = ["EVAL_RO", READ_SCRIPT, &count, &self.string, &self.line, &self.jobs]
+            .map(String::from);
         let receipts = (0..OPERATIONS).map(|index| self.receipt(index));
         write::request(out, &Vec::from_iter(start.into_iter().chain(receipts)));
     }
@@ -96,6 +106,7 @@ impl ChartKeys {
 /// For all but the errors that any request may get.
 pub fn understand(request: ChartRequest, reply: &Value<impl AsRef<[u8]>>) -> Option<Reply> {
     let number = match (request, reply) {
+        (ChartRequest::Queue(_), _) => return queues::understand(reply),
         (ChartRequest::GetRange { .. }, Value::Bulk(part)) => {
             return Some(Reply::Part(digest(part.as_ref())));
         }
@@ -111,10 +122,11 @@ pub fn understand(request: ChartRequest, reply: &Value<impl AsRef<[u8]>>) -> Opt
 }
 
 pub fn understand_read(reply: &Value<impl AsRef<[u8]>>) -> Option<Reply> {
-    let (string, receipts) = reply.as_array()?.split_first()?;
+    let (values, receipts) = reply.as_array()?.split_first()?;
+    let digest = digest(&queues::joined(values)?);
     let present = receipts.iter().enumerate().filter(|(_, it)| !matches!(it, Value::Null));
     (receipts.len() == OPERATIONS).then(|| Reply::Chart {
-        digest: digest(string.as_bytes().unwrap_or_default()),
+        digest,
         receipts: present.fold(0, |bits, (index, _)| bits | 1 << index),
     })
 }

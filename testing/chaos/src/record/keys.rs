@@ -39,6 +39,8 @@ impl Keys {
         }
         SectionKeys::Chart(ChartKeys {
             string: key('c'),
+            line: key('z'),
+            jobs: key('l'),
             channel: self.channel(self.partition_of(id)),
             receipt_start: format!("{}{{{tag}}}:{id}:", self.receipt_start()),
         })

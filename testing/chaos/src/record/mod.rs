@@ -7,6 +7,7 @@ mod final_reads;
 mod keys;
 mod listener;
 mod probe;
+mod queues;
 mod routes;
 mod scanner;
 mod section;
