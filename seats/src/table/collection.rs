@@ -20,6 +20,9 @@ use crate::table::sink::Sink;
 use crate::table::tree::{Direction, Summary, Tree};
 use crate::table::{MAX_ROW_BYTES, Row};
 
+/// Walking past this many takes about as long as finding a row by its rank.
+const MAX_WALKED_TOMBSTONES: usize = 256;
+
 /// Kinds come in pairs. The second is a collection that `restore` or `import` is still filling.
 /// Other commands find no such key.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, strum::FromRepr, strum::IntoStaticStr)]
@@ -141,18 +144,40 @@ impl<'a> Collection<'a> {
         uncommitted.chain(self.committed.into_iter().flat_map(move |rows| rows.layers(written)))
     }
 
+    /// A queue leaves any number of deleted rows before its first live one, until they are merged
+    /// away. So a walk that meets many searches for the next live row by its rank.
     fn walk(
         self,
         direction: Direction,
         from: &[u8],
     ) -> impl Iterator<Item = Element<'a>> + use<'a> {
+        let (mut rows, is_forward) =
+            (self.merged(direction, from), direction == Direction::Forward);
+        std::iter::from_fn(move || {
+            let mut passed = &[][..];
+            for _ in 0..MAX_WALKED_TOMBSTONES {
+                let row = rows.next()?;
+                if let Some(value) = row.value {
+                    return Some((row.subkey, value));
+                }
+                passed = row.subkey;
+            }
+            let next = self.at_rank(self.rank(passed).checked_sub((!is_forward).into())?);
+            // Ranks are wrong while a block is missing, and must not lead the walk in a circle.
+            let (subkey, value) =
+                next.filter(|it| it.0 != passed && (it.0 > passed) == is_forward)?;
+            rows = self.merged(direction, &[subkey, if is_forward { &[0] } else { &[] }].concat());
+            Some((subkey, value))
+        })
+    }
+
+    fn merged(self, direction: Direction, from: &[u8]) -> impl Iterator<Item = Row<'a>> + use<'a> {
         let in_memory = self.trees().map(|(rows, hides)| {
             let matters = move |rows: &Summary| rows.live > 0 || (hides && rows.existed > 0);
             Either::Left(rows.walk(direction, |subkey| subkey < from, matters))
         });
         let on_disk = self.on_disk.into_iter().flat_map(|rows| rows.walks(direction, from));
         merge_layers(in_memory.chain(on_disk.map(Either::Right)).collect(), direction)
-            .filter_map(|row| Some((row.subkey, row.value?)))
     }
 }
 

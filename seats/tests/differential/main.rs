@@ -10,6 +10,7 @@
 mod events;
 mod families;
 mod generator;
+mod layers;
 mod loosely;
 mod servers;
 #[path = "../support/mod.rs"]

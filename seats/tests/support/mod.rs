@@ -1,5 +1,8 @@
 //! One partition behind one client connection, without a network.
 
+use std::collections::VecDeque;
+
+use braidstream_node::{PinBudget, Pins, Settings};
 use braidstream_replication::{Seqno, State};
 use braidstream_seats::commands::{
     Executor, Refusal, Route, Script, ScriptSource, Transaction, encode, lookup,
@@ -17,6 +20,10 @@ pub struct Session {
     pub seqno: Seqno,
     /// Set it to collect keyspace events, each as its key and its name.
     pub events: Option<Vec<(String, String)>>,
+    /// How many of the latest changes stay staged.
+    pub in_flight: usize,
+    pub disk_reads: usize,
+    staged: VecDeque<(Seqno, Vec<u8>)>,
     scratch: Scratch,
     transaction: Transaction,
     in_multi: bool,
@@ -35,7 +42,7 @@ impl Session {
 
     /// Evaluates a program and commits its change.
     pub fn execute(&mut self, program: &[u8]) -> Vec<u8> {
-        let mut reply = Vec::new();
+        let (mut reply, _pins) = (Vec::new(), self.read_blocks_for(program));
         let mut txn = self.table.begin(self.now, &mut self.scratch);
         txn.events = self.events.as_ref().map(|_| Default::default());
         self.executor.execute(program, &mut txn, self.protocol, &mut reply);
@@ -50,11 +57,31 @@ impl Session {
         if !change.is_empty() {
             self.seqno += 1;
             self.table.stage(self.seqno, change);
-            self.table.apply(self.seqno, change);
+            self.staged.push_back((self.seqno, change.into()));
+        }
+        for (seqno, change) in self.staged.drain(..self.staged.len().saturating_sub(self.in_flight))
+        {
+            self.table.apply(seqno, &change);
         }
         let parsed = parse_reply(&reply).expect("replies are RESP");
         assert_eq!(parsed.map(|(_, length)| length), Some(reply.len()), "exactly one reply");
         reply
+    }
+
+    /// Evaluates a program and drops the result, as a node does, until it lacks no block.
+    fn read_blocks_for(&mut self, program: &[u8]) -> Option<Pins> {
+        self.table.reads()?.release();
+        let pins = Pins::new(&PinBudget::new(&Settings::default()));
+        loop {
+            self.table.reads()?.defer();
+            let mut txn = self.table.begin(self.now, &mut self.scratch);
+            self.executor.execute(program, &mut txn, self.protocol, &mut Vec::new());
+            let Some(lack) = self.table.reads()?.resume() else { return Some(pins) };
+            for read in pins.extend(0, *lack) {
+                read.run();
+                self.disk_reads += 1;
+            }
+        }
     }
 
     fn dispatch(&mut self, args: Args) -> Result<Vec<u8>, Refusal> {
