@@ -99,7 +99,8 @@ driver for idle replicas, and would have missed snapshots and whole tables.
 - Read with `Txn::get`, which gives a `Collection`: `get`, `starting_at`, `before`, `rank` and `at_rank`. Write with `Txn::edit_collection`.
   A subkey's first byte names its space, and a rank within a space is a difference of two ranks. `seats/src/table/hash.rs` is the example.
 - Field expiry should take two new spaces, name to deadline and (deadline, name), so that giving one field a deadline rewrites no other row.
-- These places take every collection for a hash, and must look at the kind: `Value::as_hash`, `type_name`, `tail`'s JSON, and `restore`.
+- `seats/src/table/kinds` says how its elements map to rows, which is all that `restore` and `COPY` need. `tail` and `import` need a case for it.
+  See [collection-types.md](collection-types.md).
 - Only hashes have a packed form. Another type can start as rows at any size, for about 300 bytes a key. A packed form can be a kind whose head holds the elements.
 - A change has no spare effect number or version. New things go in new kinds.
 - Reads return no error. A read that lacks a block can note that, answer "nothing", and have the evaluation dropped and repeated, as one is when its time is in

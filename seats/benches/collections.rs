@@ -1,5 +1,6 @@
 //! Times small requests to collections of 10,000 and of 10 million elements:
-//! `cargo bench -p braidstream-seats --bench collections`. It takes about 4 GB.
+//! `cargo bench -p braidstream-seats --bench collections`. Filling the keys takes minutes, so
+//! add `-- WORD` to run only the group of requests that has this word, such as `ZRANK`.
 //!
 //! Each figure is the active's whole work for a request, with a hundred changes in flight.
 
@@ -42,7 +43,10 @@ const FAMILIES: [(&str, &str, &[&str]); 5] = [
 
 fn main() {
     println!("{:<44}{:>10}{:>10}{:>7}", "ns per request", SIZES[0], SIZES[1], "ratio");
-    for (start, element, requests) in FAMILIES {
+    let word = std::env::args().skip(1).find(|it| !it.starts_with('-')).unwrap_or_default();
+    for (start, element, requests) in
+        FAMILIES.into_iter().filter(|it| it.2.concat().contains(&word))
+    {
         let [small, large] = SIZES.map(|size| Active::filled(start, element, size).time(requests));
         for ((request, small), large) in requests.iter().zip(small).zip(large) {
             let ratio = large.div_duration_f64(small);
