@@ -73,7 +73,7 @@ impl Checkpointer {
         if supply != Supply::Plentiful {
             shared.files.remove_spares()?;
         }
-        if space.spendable(options) > self.merges.unwritten_bytes() {
+        if space.spendable_to_free(options) > self.merges.unwritten_bytes() {
             self.merges.plan(&self.rounds.catalog, options, space, supply);
         } else if self.merges.is_running() {
             self.merges.abandon()?;
@@ -82,7 +82,10 @@ impl Checkpointer {
         self.steps += 1;
         let period = if shared.is_hurried() { HURRIED_STEPS_PER_MERGE } else { 2 };
         let is_merging = self.merges.is_running();
-        let is_rounds_turn = !is_merging || !self.steps.is_multiple_of(period);
+        // New expiries log little and rewrite whole values, so a round can outgrow what is kept for it.
+        let needed = self.merges.owed_bytes() + self.rounds.catalog.largest_stack_bytes;
+        let has_room = space.lets_log_grow(needed + space.file_bytes(options), options);
+        let is_rounds_turn = !is_merging || (has_room && !self.steps.is_multiple_of(period));
         if is_rounds_turn && self.rounds.step(shared, space)? {
             return Ok(true);
         }

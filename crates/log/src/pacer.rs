@@ -105,11 +105,9 @@ impl Pacer {
         let spent = (stats.checkpoint_written_bytes - self.seen.checkpoint_written_bytes) as f64;
         let seconds = (now - self.seen_at).as_secs_f64();
         let is_bloated = log_bytes + checkpoint_bytes > data_bytes + data_bytes / 4 + SLACK_BYTES;
-        let pace = if is_bloated || is_large || stats.deepest_stack > DEEP_STACK_RUNS {
-            FULL
-        } else {
-            STEADY
-        };
+        let are_merges_late =
+            stats.deepest_stack > DEEP_STACK_RUNS || (stats.runs > 0 && stats.disk_room == 0);
+        let pace = if is_bloated || is_large || are_merges_late { FULL } else { STEADY };
         let earned = logged * pace.per_log_byte + seconds * pace.per_second;
         self.allowance = (self.allowance + earned - spent).min(MAX_BURST_BYTES);
         (self.seen, self.seen_at) = (stats, now);

@@ -116,13 +116,12 @@ impl Rounds {
     }
 
     pub fn step(&mut self, shared: &Shared, space: Space) -> io::Result<bool> {
-        // On a small disk, the log must leave room for the round that frees it.
-        let affordable = space.working_bytes(&self.options) / 4 / self.options.segment_bytes;
-        self.segment_limit = self.segment_limit.min(affordable.max(1));
         let Some(outstanding) = self.outstanding else {
-            return Ok(self.remove_excess_segment(shared, space)? || self.start_if_due(shared));
+            return Ok(
+                self.remove_excess_segment(shared, space)? || self.start_if_due(shared, space)
+            );
         };
-        if !space.lets_round_write(self.writer.unwritten_bytes(), &self.options) {
+        if space.spendable_to_free(&self.options) <= self.writer.unwritten_bytes() as u64 {
             return self.remove_excess_segment(shared, space);
         }
         if self.writer.unwritten_bytes() >= self.write_bytes {
@@ -131,7 +130,7 @@ impl Rounds {
         let frees_memory = shared.is_memory_short.load(Relaxed) && !self.unpublished.is_empty();
         let shortening = if frees_memory { SHORT_FILES_PER_FILE } else { 1 };
         let file_is_full =
-            self.writer.end().offset >= self.options.checkpoint_file_bytes / shortening;
+            self.writer.end().offset >= (space.file_bytes(&self.options) / shortening).max(1);
         if self.current.is_none() {
             if outstanding == 0 || file_is_full {
                 return self.publish(shared);
@@ -215,7 +214,7 @@ impl Rounds {
         self.segment_limit = (bytes * percent / 100).div_ceil(self.options.segment_bytes).max(1);
     }
 
-    fn is_due(&mut self, shared: &Shared, head: Mark) -> bool {
+    fn is_due(&mut self, shared: &Shared, head: Mark, space: Space) -> bool {
         let start = self.catalog.manifest.log_start;
         // A log that compresses well is short, and yet long to replay.
         let uncompressed = (head.position - start.position) / self.options.segment_bytes;
@@ -233,14 +232,19 @@ impl Rounds {
         // A run that has arrived logs little too, and the files that it replaces wait for a round.
         let last_arrival = shared.state.lock().arrived.last().and_then(|it| it.position);
         let has_arrivals = last_arrival > self.began_at && self.idle_steps > IDLE_STEPS_WHEN_FULL;
-        is_log_long || has_arrivals || has_shrunk || makes_room || self.is_owed
+        let logged = shared.state.lock().synced - self.began_at.unwrap_or(start.position);
+        let outweighs_room =
+            logged > space.round_bytes(shared.disk_room.load(Relaxed), &self.options);
+        is_log_long || outweighs_room || has_arrivals || has_shrunk || makes_room || self.is_owed
     }
 
     /// Starts a round, or resumes the one that a restart interrupted.
-    fn start_if_due(&mut self, shared: &Shared) -> bool {
+    fn start_if_due(&mut self, shared: &Shared, space: Space) -> bool {
         let (head, resumed) = (shared.state.lock().head, self.catalog.manifest.round_cut);
         let synced = shared.state.lock().synced;
-        let Some(cut) = resumed.or(self.is_due(shared, head).then_some(head)) else { return false };
+        let Some(cut) = resumed.or(self.is_due(shared, head, space).then_some(head)) else {
+            return false;
+        };
         // A resumed round does not repeat the images that it has published.
         let horizon = resumed.map_or(u64::MAX, |cut| cut.position);
         let arrived = BTreeSet::from_iter(
@@ -434,8 +438,8 @@ impl Rounds {
     fn remove_excess_segment(&mut self, shared: &Shared, space: Space) -> io::Result<bool> {
         let kept = self.segment_limit + self.segment_limit / 2;
         let mut state = shared.state.lock();
-        let has_excess =
-            state.free_segments.len() as u64 > kept || space.spendable(&self.options) == 0;
+        let has_excess = state.free_segments.len() as u64 > kept
+            || space.spendable(&self.options) < space.working_bytes(&self.options) / 2;
         let Some(excess) = state.free_segments.pop_if(|_| has_excess) else { return Ok(false) };
         drop(state);
         self.disk.remove(FileName::Segment(excess)).map(|()| true)

@@ -5,7 +5,7 @@ use crate::Options;
 /// Rounds and the log get a quarter of the capacity, within these bounds, and never over half.
 const MIN_WORKING_SEGMENTS: u64 = 6;
 const MAX_WORKING_FLOORS: u64 = 16;
-/// With less free than this, the store writes nothing that can wait.
+/// Kept for the manifest, the Raft log, and what is written between two measurements.
 const LAST_SEGMENTS: u64 = 2;
 
 /// This fraction of the checkpoint files is kept free, for what overwrites leave until a merge.
@@ -14,11 +14,13 @@ const FILES_PER_GARBAGE: u64 = 16;
 const FILES_PER_TIGHT_ROOM: u64 = 4;
 
 /// How much waste merges leave alone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Supply {
     Plentiful,
     Tight,
     Full,
+    /// No merge that is due fits. Runs are only moved out of files that are partly dead.
+    Exhausted,
 }
 
 impl Supply {
@@ -57,23 +59,34 @@ impl Space {
         self.capacity.saturating_sub(checkpoint_bytes + kept).min(self.spendable(options))
     }
 
-    /// What the log and merges may use. Only another program takes a disk past this.
+    /// A checkpoint file takes no further layer past this size. Its space comes back only once all
+    /// its runs have been merged or moved out, so a small disk needs small files.
+    pub fn file_bytes(self, options: &Options) -> u64 {
+        options.checkpoint_file_bytes.min(self.working_bytes(options) / 8)
+    }
+
+    /// A round starts once this much is logged. Data counts against the room only when a round has
+    /// written it, so this bounds how far it overshoots.
+    pub fn round_bytes(self, room: u64, options: &Options) -> u64 {
+        (self.working_bytes(options) / 16).max(room / 4)
+    }
+
+    /// What the log and merges may use. They leave the room to move one file's runs out.
     pub fn spendable(self, options: &Options) -> u64 {
-        self.free.saturating_sub(self.last_bytes(options))
+        self.free.saturating_sub(self.last_bytes(options) + self.file_bytes(options))
     }
 
-    /// A round may use half of what is left after that, since it frees the log.
-    pub fn lets_round_write(self, bytes: usize, options: &Options) -> bool {
-        self.free > bytes as u64 + self.last_bytes(options) / 2
+    /// What rounds and such moves may use, since they free more than they write.
+    pub fn spendable_to_free(self, options: &Options) -> u64 {
+        self.free.saturating_sub(self.last_bytes(options) / 2)
     }
 
-    /// The log leaves running merges what they have yet to write, since only they can free space.
+    /// The log leaves running merges what they have yet to write.
     pub fn lets_log_grow(self, owed_to_merges: u64, options: &Options) -> bool {
-        let for_a_round = if owed_to_merges > 0 { self.working_bytes(options) / 8 } else { 0 };
-        self.spendable(options) > owed_to_merges + for_a_round
+        self.spendable(options) > owed_to_merges
     }
 
     fn last_bytes(self, options: &Options) -> u64 {
-        (LAST_SEGMENTS * options.segment_bytes).min(self.capacity / 8)
+        (LAST_SEGMENTS * options.segment_bytes).min(self.capacity / 32)
     }
 }

@@ -110,12 +110,10 @@ impl Merges {
 
     /// Gives each idle lane about a file's worth of merges, if the disk has room for them.
     pub fn plan(&mut self, catalog: &Catalog, options: &Options, space: Space, supply: Supply) {
-        let mut rooms = self.lanes.each_ref().map(|lane| match lane.inputs.is_empty() {
-            true => options.checkpoint_file_bytes,
-            false => 0,
-        });
         let now = (catalog.version, supply);
-        if rooms == [0, 0] || std::mem::replace(&mut self.planned_for, now) == now {
+        if self.lanes.iter().all(|lane| !lane.inputs.is_empty())
+            || std::mem::replace(&mut self.planned_for, now) == now
+        {
             return;
         }
         let slots = &catalog.manifest.slots;
@@ -124,6 +122,26 @@ impl Merges {
         if planned.len() <= slots.len() / 16 || supply != Supply::Plentiful {
             planned.extend(plan::for_space(slots, &catalog.files, options, supply));
         }
+        let spendable = space.spendable(options);
+        let is_any_due = !planned.is_empty();
+        self.admit(planned, slots, options, space, spendable);
+        if is_any_due && !self.is_running() {
+            let moves = plan::for_space(slots, &catalog.files, options, Supply::Exhausted);
+            self.admit(moves, slots, options, space, space.spendable_to_free(options));
+        }
+    }
+
+    fn admit(
+        &mut self,
+        planned: Vec<plan::Planned>,
+        slots: &[Slot],
+        options: &Options,
+        space: Space,
+        spendable: u64,
+    ) {
+        let file_bytes = space.file_bytes(options);
+        let mut rooms =
+            self.lanes.each_ref().map(|lane| if lane.inputs.is_empty() { file_bytes } else { 0 });
         for (index, places) in planned {
             let (slot, runs) = (&slots[index], &slots[index].runs[places]);
             let mut bytes: u64 = runs.iter().map(|run| run.stored_bytes()).sum();
@@ -135,8 +153,8 @@ impl Merges {
                 bytes -= plan::garbage_bytes(slot);
             }
             // The log may have to wait for one merge, but not for several.
-            let for_log = if self.is_running() { space.working_bytes(options) / 2 } else { 0 };
-            if self.owed_bytes() + bytes + for_log > space.spendable(options) {
+            let for_log = if self.is_running() { spendable / 2 } else { 0 };
+            if self.owed_bytes() + bytes + for_log > spendable {
                 continue;
             }
             rooms[lane] = rooms[lane].saturating_sub(bytes);

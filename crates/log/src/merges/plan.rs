@@ -59,7 +59,7 @@ pub(super) fn for_space(
     options: &Options,
     supply: Supply,
 ) -> Vec<Planned> {
-    let negligible = |bytes: u64| if supply == Supply::Full { 0 } else { bytes / FILE_PER_WASTE };
+    let negligible = |bytes: u64| if supply >= Supply::Full { 0 } else { bytes / FILE_PER_WASTE };
     let mut waste = files.clone();
     let mut tenants = BTreeMap::<u64, Vec<Planned>>::new();
     for (index, slot) in slots.iter().enumerate() {
@@ -69,8 +69,8 @@ pub(super) fn for_space(
         let newer_bytes = slot.runs.iter().skip(1).map(|run| run.stored_bytes()).sum::<u64>();
         let is_presumed = supply == Supply::Full && newer_bytes > stack_bytes / SAMPLES;
         let presumed = if is_presumed { stack_bytes / SAMPLES } else { 0 };
-        let garbage =
-            Some(garbage_bytes(slot).max(presumed)).filter(|&it| it > negligible(stack_bytes));
+        let garbage = Some(garbage_bytes(slot).max(presumed))
+            .filter(|&it| it > negligible(stack_bytes) && supply != Supply::Exhausted);
         let garbage_share = garbage.map(|bytes| bytes as f64 / stack_bytes as f64);
         for (place, layer) in slot.layers.iter().enumerate() {
             let share = garbage_share.filter(|_| place < depth).unwrap_or(0.0);

@@ -3,10 +3,10 @@
 mod model;
 
 use braidstream_log::run::IsValid;
-use braidstream_log::{Disk, FileName};
+use braidstream_log::{Disk, FileName, Options};
 use rand::RngExt;
 
-use self::model::{Change, Model, load_tiny, read};
+use self::model::{Change, Model, PARTITIONS, load_tiny, read};
 
 #[test]
 fn power_loss_before_any_disk_operation_of_a_merge_or_an_install_loses_nothing() {
@@ -101,6 +101,26 @@ fn a_full_disk_has_room_for_overwrites_and_deletions_and_gets_their_space_back()
     model.check();
 }
 
+/// The proportions are those of a real store on 1 GiB. A file is freed only when every partition has left it.
+#[test]
+fn a_full_disk_whose_files_are_shared_gets_its_space_back() {
+    let (segment_bytes, log_floor_bytes, checkpoint_file_bytes) = (8 << 10, 32 << 10, 32 << 10);
+    let tiny = Options::tiny(PARTITIONS, 1);
+    let mut model =
+        Model::with(Options { segment_bytes, log_floor_bytes, checkpoint_file_bytes, ..tiny });
+    model.disk.set_capacity(Some(128 << 10));
+    let mut change = |key: u16, deletes| {
+        model.append(usize::from(key) % PARTITIONS, Change { key, row: None, deletes });
+        if key.is_multiple_of(16) {
+            model.settle();
+        }
+        model.open.store.disk_room()
+    };
+    let keys = (0..).take_while(|&key| change(key, false) > 0).count() as u16;
+    assert!(keys > 1_000, "only {keys} keys fit");
+    assert!((0..keys).map(|key| change(key, true)).max() > Some(16 << 10));
+}
+
 #[test]
 fn rounds_and_merges_wait_while_another_program_has_filled_the_disk() {
     let mut model = Model::new(1);
@@ -125,7 +145,7 @@ fn a_run_that_is_not_whole_and_in_order_gets_no_receipt_and_leaves_no_file() {
         let has_receipt = incoming.receipt(seqno).is_some();
         drop(incoming);
         model.intake.step().unwrap();
-        (has_receipt, model.disk.list().unwrap() == files)
+        (has_receipt, model.disk.list().unwrap().iter().all(|file| files.contains(file)))
     };
     for order in [&[0, 1, 2][..], &[0, 2, 1, 3, 4], &[0, 1, 1, 2, 3, 4]] {
         assert_eq!(send(order, |_| true, 300), (false, true), "{order:?}");

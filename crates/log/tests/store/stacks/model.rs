@@ -7,14 +7,15 @@ use braidstream_log::run::{Entry, Footer, Merge, Outgoing, Run, RunWriter, Stack
 use braidstream_log::{
     Error, FakeDisk, Incoming, Intake, LoadProgress, Loaded, Offer, Options, Restore, Stats, load,
 };
-use braidstream_replication::codec::{Reader, put_varint};
+use braidstream_replication::codec::{Reader, put_bytes, put_varint};
 use braidstream_replication::journal::{self, Image, Replay, put_entry};
 use braidstream_replication::wire::Data;
 use braidstream_replication::{Malformed, Seqno};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
-pub const PARTITIONS: usize = 3;
+/// Most tests use only the first three.
+pub const PARTITIONS: usize = 32;
 const HEAD: u8 = 3;
 
 type Name = ([u8; 2], Option<[u8; 2]>);
@@ -48,6 +49,7 @@ impl Replay for Table {
     fn replay(&mut self, entry: &[u8]) -> Result<(), Malformed> {
         let mut reader = Reader(entry);
         let (kind, existed, seqno) = (reader.byte()?, reader.byte()? == 1, reader.varint()?);
+        reader.bytes()?;
         let names = reader.rest().as_chunks().0;
         self.unwritten.push(((names[0], names.get(1).copied()), Version { kind, seqno, existed }));
         self.seqno = seqno;
@@ -159,7 +161,7 @@ pub struct Model {
     pub random: Xoshiro256PlusPlus,
     pub open: Loaded<Table>,
     pub intake: Intake,
-    /// A copy of the last partition, on its way to replace the first.
+    /// A copy of the third partition, on its way to replace the first.
     arriving: Option<(Incoming, Contents)>,
     pub busy: Option<u16>,
     /// The state after the last synced batch, and after each later one.
@@ -168,13 +170,21 @@ pub struct Model {
 }
 
 pub fn load_tiny(disk: &FakeDisk, seed: u64) -> Loaded<Table> {
-    load(disk.clone(), Options::tiny(PARTITIONS, seed), 1, &LoadProgress::default()).unwrap()
+    load_sized(disk, Options::tiny(PARTITIONS, seed))
+}
+
+fn load_sized(disk: &FakeDisk, options: Options) -> Loaded<Table> {
+    load(disk.clone(), options, 1, &LoadProgress::default()).unwrap()
 }
 
 impl Model {
     pub fn new(seed: u64) -> Self {
+        Self::with(Options::tiny(PARTITIONS, seed))
+    }
+
+    pub fn with(options @ Options { seed, .. }: Options) -> Self {
         let (disk, random) = (FakeDisk::new(), Xoshiro256PlusPlus::seed_from_u64(seed));
-        let (open, states) = (load_tiny(&disk, seed), [Default::default()].into());
+        let (open, states) = (load_sized(&disk, options), [Default::default()].into());
         Self {
             disk,
             random,
@@ -206,6 +216,7 @@ impl Model {
             contents.extend((kind != 0).then_some((name, (kind, seqno))));
             let mut entry = vec![kind, existed.into()];
             put_varint(&mut entry, seqno);
+            put_bytes(&mut entry, &value_of(seqno).repeat((kind == 1).into()));
             entry.extend(key.iter().chain(name.1.iter().flatten()));
             table.replay(&entry).unwrap();
             put_entry(&mut batch, partition as u16, &entry);
@@ -217,7 +228,7 @@ impl Model {
     fn transfer(&mut self) {
         let Some((incoming, _)) = &self.arriving else {
             let (incoming, source) =
-                (self.open.store.inlet().begin(0, 0, |_| true), &self.open.copies[PARTITIONS - 1]);
+                (self.open.store.inlet().begin(0, 0, |_| true), &self.open.copies[2]);
             source.chunks().iter().for_each(|chunk| incoming.push(chunk));
             self.arriving = Some((incoming, source.contents()));
             return;
@@ -285,7 +296,7 @@ impl Model {
     }
 
     pub fn change(&mut self, key: u16, deletes: bool) {
-        self.append(usize::from(key) % PARTITIONS, Change { key, row: None, deletes });
+        self.append(usize::from(key) % 3, Change { key, row: None, deletes });
         self.settle();
     }
 
