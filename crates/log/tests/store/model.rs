@@ -23,7 +23,8 @@ pub mod kind {
     pub const DELTA_END: u8 = 6;
     pub const SNAPSHOT_START: u8 = 7;
     pub const SNAPSHOT_CHUNK: u8 = 8;
-    pub const SNAPSHOT_END: u8 = 9;
+    /// Not 9: that starts a receipt, the one journal entry that loading replays itself.
+    pub const SNAPSHOT_END: u8 = 10;
 }
 
 /// A hash of a partition's entries, so that a lost, repeated or reordered one shows.
