@@ -103,11 +103,11 @@ impl Memory {
     /// A node that stays close to its limit makes writes wait only the first time (rule H3).
     pub fn review(&mut self, usage: Usage, now: Millis) {
         let held = self.held(usage);
-        if held < self.limit {
+        let is_over = held >= self.limit || self.is_at_ceiling();
+        if !is_over {
             self.last_under_limit = now;
         }
-        let has_no_room = usage.data_bytes >= self.capacity || self.is_at_ceiling();
-        let is_full = has_no_room || (held >= self.limit && !self.can_evict);
+        let is_full = usage.data_bytes >= self.capacity || (is_over && !self.can_evict);
         let since = self.crowded.filter(|&(_, before)| held >= before).map_or(now, |it| it.0);
         self.crowded = self.has_reached(HOLD_SNAPSHOTS_AT, usage).then_some((since, held));
         if is_full {
@@ -118,8 +118,8 @@ impl Memory {
         self.fullness = match self.filled_at {
             Some(since) if now < since + TIME_TO_MAKE_ROOM => Fullness::MakingRoom,
             _ if is_full || now >= self.last_under_limit + CHECKPOINT_TIMEOUT => Fullness::Full,
-            // Writes that outrun the checkpoints go at their pace.
-            _ if held >= self.limit => Fullness::MakingRoom,
+            // Writes that outrun checkpoints or compactions go at their pace.
+            _ if is_over => Fullness::MakingRoom,
             _ => Fullness::HasRoom,
         };
     }
