@@ -138,6 +138,20 @@ fn deleting_large_values_on_disk_makes_room_under_a_data_limit() {
     assert!(usage(&rig)[0].data_bytes < MIB / 4);
 }
 
+/// If a script drew again whenever it lacked a block, it would stop at a key in memory.
+#[test]
+fn a_lottery_does_not_favour_the_keys_in_memory() {
+    let mut rig = limited(1, 1, LIMIT).open();
+    rig.edit_configs(|config| config.data_limit = None);
+    rig.start_all();
+    write_each(&rig, SEATS, |fan| Request::set(&format!("{{fans}}{fan}"), &buyer(fan)));
+    let draw = "local fan = math.random(2) == 1 and 0 or math.random(ARGV[1] - 1) \
+        redis.call('GET', KEYS[1] .. fan) return fan";
+    let winners = (0..400).map(|_| rig.call(&["EVAL", draw, "1", "{fans}", &SEATS.to_string()]));
+    let wins = winners.filter(|fan| *fan == Value::Integer(0)).count();
+    assert!((140..260).contains(&wins), "the fan with half the tickets won {wins} of 400 draws");
+}
+
 #[test]
 fn holds_on_new_seats_do_not_read_the_disk() {
     let mut rig = start(1);

@@ -112,7 +112,7 @@ impl Executor {
             args: words.skip(key_count),
             may_write: spec.writes,
             protocol: call.protocol,
-            now: call.txn.time().passed(),
+            seed: call.limits.random.u64(..),
         };
         call.limits.script_budget.get_or_insert_with(|| self.scripts.start_budget());
         let mut host = ScriptHost::new(call.txn, call.limits, script.slot);

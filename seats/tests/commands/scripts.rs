@@ -61,17 +61,17 @@ fn a_lock_is_extended_and_released_only_by_its_holder() {
 }
 
 #[test]
-fn time_and_randomness_come_from_the_transaction() {
-    let run = || {
-        let mut session = Session::default();
-        session.now = 12_345;
-        assert_eq!(session.eval("return redis.call('TIME')", "0"), "[12 345000]");
-        [(); 2]
-            .map(|()| session.eval("local n = math.random(1e9) math.randomseed(1) return n", "0"))
-    };
-    let numbers = run();
-    assert_eq!(run(), numbers);
+fn time_comes_from_the_transaction_and_randomness_from_the_request() {
+    let mut session = Session::default();
+    session.now = 12_345;
+    assert_eq!(session.eval("return redis.call('TIME')", "0"), "[12 345000]");
+    let draw = "local n = math.random(1e9) math.randomseed(1) return n";
+    let numbers = [(); 2].map(|()| session.send(["EVAL", draw, "0"]));
     assert_ne!(numbers[0], numbers[1]);
+    let program = session.last_program.clone();
+    session.now += 1;
+    assert_eq!(session.execute(&program), numbers[1]);
+    assert_eq!(Session::default().execute(&program), numbers[1]);
 }
 
 #[test]

@@ -24,6 +24,7 @@ pub struct Session {
     pub in_flight: usize,
     pub disk_reads: usize,
     staged: VecDeque<(Seqno, Vec<u8>)>,
+    pub last_program: Vec<u8>,
     scratch: Scratch,
     transaction: Transaction,
     in_multi: bool,
@@ -42,6 +43,7 @@ impl Session {
 
     /// Evaluates a program and commits its change.
     pub fn execute(&mut self, program: &[u8]) -> Vec<u8> {
+        program.clone_into(&mut self.last_program);
         let (mut reply, _pins) = (Vec::new(), self.read_blocks_for(program));
         let mut txn = self.table.begin(self.now, &mut self.scratch);
         txn.events = self.events.as_ref().map(|_| Default::default());

@@ -19,7 +19,6 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::rc::Rc;
 
 use crate::resp::{Args, Protocol};
-use crate::table::UnixMillis;
 use foldhash::HashMap;
 use mlua::{Lua, LuaOptions, RegistryKey, StdLib, Table, Value, ffi};
 
@@ -54,13 +53,13 @@ pub(crate) struct Invocation<'a> {
     pub args: Args<'a>,
     pub may_write: bool,
     pub protocol: Protocol,
-    pub now: UnixMillis,
+    /// Of `math.random`. If a repeated evaluation drew anew, draws would favour the keys in memory.
+    pub seed: u64,
 }
 
 /// What the functions that scripts call have in common.
 struct Shared {
     budget: Rc<Budget>,
-    runs: Cell<u64>,
     random: RefCell<fastrand::Rng>,
     run: CurrentRun,
     /// A panic that waits for the script to end.
@@ -91,7 +90,6 @@ impl Default for ScriptRunner {
     fn default() -> Self {
         let shared = Shared {
             budget: Rc::default(),
-            runs: Cell::new(0),
             random: RefCell::new(fastrand::Rng::with_seed(0)),
             run: CurrentRun::default(),
             panic: Cell::new(None),
@@ -114,14 +112,13 @@ impl ScriptRunner {
         host: &mut dyn Host,
         out: &mut Vec<u8>,
     ) -> Result<(), Vec<u8>> {
-        let Shared { budget, runs, random, .. } = &*self.shared;
+        let Shared { budget, random, .. } = &*self.shared;
         budget.check()?;
         let interpreter = match &mut self.interpreter {
             Some(interpreter) => interpreter,
             none => none.insert(Interpreter::start(self.shared.clone()).map_err(error_text)?),
         };
-        runs.update(|runs| runs + 1);
-        random.borrow_mut().seed(invocation.now.rotate_left(32) ^ runs.get());
+        random.borrow_mut().seed(invocation.seed);
         interpreter.ticker.script_started();
         let outcome = interpreter.evaluate(invocation, host, out);
         interpreter.ticker.script_ended();
@@ -256,8 +253,15 @@ mod tests {
         let mut run = |body: &[u8]| {
             let (sha, none, mut reply) = (Sha::of(body), Args::new(&[], &[]), Vec::new());
             let protocol = Protocol::Resp2;
-            let invocation =
-                Invocation { sha, body, keys: none, args: none, may_write: true, protocol, now: 0 };
+            let invocation = Invocation {
+                sha,
+                body,
+                keys: none,
+                args: none,
+                may_write: true,
+                protocol,
+                seed: 0,
+            };
             runner.start_budget();
             catch_unwind(AssertUnwindSafe(|| runner.run(&invocation, &mut host, &mut reply)))
                 .map(|_| reply)
