@@ -56,7 +56,8 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             replication: braidstream_replication::Settings {
-                apply_delay: 50,
+                apply_delay: braidstream_replication::knob!("K_APPLY", 50),
+                notice_delay: braidstream_replication::knob!("K_NOTICE", 25),
                 ..Default::default()
             },
             shards: 1,
