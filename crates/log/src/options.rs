@@ -30,7 +30,7 @@ impl Options {
             segment_bytes: 64 << 20,
             transfer_bytes: 512 << 10,
             checkpoint_file_bytes: 256 << 20,
-            compression_floor_bytes: (braidstream_replication::knob!("K_Z", 16) as usize) << 10,
+            compression_floor_bytes: 16 << 10,
             log_floor_bytes: 256 << 20,
         }
     }

@@ -56,8 +56,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             replication: braidstream_replication::Settings {
-                apply_delay: braidstream_replication::knob!("K_APPLY", 50),
-                notice_delay: braidstream_replication::knob!("K_NOTICE", 25),
+                apply_delay: 50,
                 ..Default::default()
             },
             shards: 1,

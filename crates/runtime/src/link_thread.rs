@@ -140,15 +140,7 @@ impl<T: Table> Wiring<T> {
                 }
             }
             if let Some(node) = &mut node {
-                let (tick, now) =
-                    (self.timing.next_tick(false), self.timing.millis(Instant::now()));
                 self.step(node)?;
-                if let Some(tick) = tick
-                    && !self.sockets.has_work(node.replicator())
-                    && node.next_deadline() > now
-                {
-                    self.poller.rest_until(tick);
-                }
             }
         }
     }

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use braidstream_node::{Clocks, KernelClocks};
-use braidstream_replication::{Millis, knob};
+use braidstream_replication::Millis;
 use nix::time::ClockId;
 
 pub fn read_clocks() -> Clocks {
@@ -46,20 +46,7 @@ impl Timing {
         self.started + Duration::from_millis(millis)
     }
 
-    pub fn next_tick(&self, is_port: bool) -> Option<Instant> {
-        let period = 1000 * knob!("K_T", 0);
-        let phase = if is_port { period * (100 - knob!("K_PHASE", 50)) / 100 } else { 0 };
-        let period = if is_port { period * knob!("K_PORT", 1) } else { period };
-        (period > 0).then(|| {
-            self.started
-                + Duration::from_nanos((self.nanos() + phase).next_multiple_of(period) - phase)
-        })
-    }
-
     pub fn send_period(&self) -> Duration {
-        if knob!("K_T", 0) > 0 {
-            return Duration::ZERO;
-        }
         Duration::from_nanos(self.send_period_nanos.load(Relaxed))
     }
 

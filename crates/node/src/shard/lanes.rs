@@ -121,8 +121,7 @@ impl Lanes {
     /// Nobody waits for upkeep, so it gets half a share.
     #[inline]
     pub fn charge(&mut self, lane: Lane, time: Nanos) {
-        self.used[lane as usize] += time.clamp(1, MAX_CHARGE)
-            << u8::from(lane == Lane::Upkeep && braidstream_replication::knob!("K_UP", 0) == 0);
+        self.used[lane as usize] += time.clamp(1, MAX_CHARGE) << u8::from(lane == Lane::Upkeep);
     }
 
     /// Ports reuse a connection's number. The next one counts its requests from the start again, and
