@@ -49,6 +49,13 @@ impl<M> Poller<M> {
         &self.inbox
     }
 
+    /// Lets work gather until `tick`, unless the last wait left some sockets over.
+    pub fn rest_until(&self, tick: Instant) {
+        if self.events.iter().count() < EVENTS_PER_POLL {
+            std::thread::sleep(tick.saturating_duration_since(Instant::now()));
+        }
+    }
+
     /// Returns when a socket is ready or a message waits, and at the latest at `deadline`, give or
     /// take a millisecond, or exactly at `release`.
     pub fn wait(&mut self, deadline: Instant, release: Option<Instant>) -> io::Result<()> {

@@ -62,6 +62,10 @@ impl<T: Table> Gateway for NodeGateway<T> {
         self.link.send(Message::Call(Box::new(move |node, _| node.ask_time(arrived_at, reply))));
     }
 
+    fn next_tick(&self) -> Option<Instant> {
+        self.timing.next_port_tick()
+    }
+
     fn send_period(&self) -> Duration {
         self.timing.send_period()
     }

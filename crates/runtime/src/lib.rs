@@ -20,6 +20,7 @@ mod link_thread;
 pub mod logging;
 pub mod memory;
 mod owner;
+mod pace;
 mod port;
 mod process;
 mod read_threads;

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use braidstream_cluster::Vitals;
 use braidstream_control::Control;
@@ -20,6 +20,7 @@ use crate::boot_record::DiskRecord;
 use crate::clock_store::ClockStore;
 use crate::event_log::EventLog;
 use crate::gauges::RecentDelays;
+use crate::pace::Pace;
 use crate::port::{ClientPort, Traffic, deliver};
 use crate::table_threads::ShardQueue;
 use crate::timing::{Timing, read_clocks};
@@ -58,6 +59,9 @@ pub struct Wiring<T: Table> {
     port: Arc<dyn ClientPort>,
     control: Control,
     timing: Arc<Timing>,
+    pace: Pace,
+    /// The node's, after its last step.
+    confirmation_time: Duration,
     /// `None` until the node has registered.
     clock_store: Option<ClockStore>,
     record: Arc<DiskRecord>,
@@ -89,6 +93,8 @@ impl<T: Table> Wiring<T> {
             port,
             control,
             timing,
+            pace: Pace::new(),
+            confirmation_time: Duration::ZERO,
             clock_store: None,
             record,
             inputs,
@@ -140,7 +146,15 @@ impl<T: Table> Wiring<T> {
                 }
             }
             if let Some(node) = &mut node {
+                let (tick, now) =
+                    (self.timing.next_link_tick(), self.timing.millis(Instant::now()));
                 self.step(node)?;
+                if let Some(tick) = tick
+                    && !self.sockets.has_work(node.replicator())
+                    && node.next_deadline() > now
+                {
+                    self.poller.rest_until(tick);
+                }
             }
         }
     }
@@ -148,7 +162,8 @@ impl<T: Table> Wiring<T> {
     fn step(&mut self, node: &mut Node<T>) -> io::Result<()> {
         let now = self.timing.millis(Instant::now());
         node.step(now, self)?;
-        self.timing.set_confirmation_time(node.confirmation_time());
+        self.confirmation_time = node.confirmation_time();
+        self.timing.set_confirmation_time(self.confirmation_time);
         self.shards.iter().for_each(|shard| shard.replace_stuck_leader());
         self.event_log.summarise(now);
         self.event_log.watch_clock(now, || node.clock_status(read_clocks()).problem);
@@ -213,6 +228,7 @@ impl<T: Table> Host<T> for Wiring<T> {
         vitals.delays.client_sent_bytes = self.traffic.sent_bytes - before.sent_bytes;
         vitals.delays.client_received_bytes = self.traffic.received_bytes - before.received_bytes;
         self.delays.record(&vitals.delays, self.timing.millis(Instant::now()));
+        self.timing.set_period(self.pace.review(vitals.delays.requests, self.confirmation_time));
         self.control.set_vitals(vitals);
     }
 }

@@ -73,6 +73,10 @@ pub trait Gateway: Send + Sync + 'static {
     }
     /// The period for a [`Holdback`](braidstream_net::Holdback).
     fn send_period(&self) -> Duration;
+    /// While the node keeps a pace, when a port thread should begin its next turn.
+    fn next_tick(&self) -> Option<Instant> {
+        None
+    }
 }
 
 type Respond = Box<dyn FnOnce(Result<Vec<u8>, String>) + Send>;

@@ -140,6 +140,7 @@ impl Worker {
     pub fn run(mut self) {
         while self.stop_by.is_none_or(|by| self.dispatch.now < by && !self.entries.is_empty()) {
             self.wait();
+            let tick = self.dispatch.shared.gateway.next_tick();
             self.handle_events();
             self.handle_messages();
             self.give_turns();
@@ -154,6 +155,9 @@ impl Worker {
             }
             self.settle_touched();
             self.dispatch.report();
+            if let Some(tick) = tick.filter(|_| self.ready.is_empty()) {
+                self.poller.rest_until(tick);
+            }
         }
     }
 
