@@ -118,10 +118,10 @@ impl Lanes {
         self.used.iter_mut().for_each(|used| *used = floor.max(*used));
     }
 
-    /// Nobody waits for upkeep, so it gets half a share.
+    /// Upkeep needs a full share, since every write is applied on each of its copies.
     #[inline]
     pub fn charge(&mut self, lane: Lane, time: Nanos) {
-        self.used[lane as usize] += time.clamp(1, MAX_CHARGE) << u8::from(lane == Lane::Upkeep);
+        self.used[lane as usize] += time.clamp(1, MAX_CHARGE);
     }
 
     /// Ports reuse a connection's number. The next one counts its requests from the start again, and
