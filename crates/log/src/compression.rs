@@ -1,9 +1,11 @@
 //! Compresses the log's large commits.
 //!
 //! A commit is large only under heavy load. Then the disk's bandwidth is dearer than the log
-//! thread's time. Small commits are left alone, and lose no latency.
+//! thread's time. Small commits are left alone, and lose no latency. Nor is anything compressed
+//! for a disk that is quicker than the compressor.
 
 use std::io;
+use std::time::Duration;
 
 use zstd::zstd_safe::{CParameter, ParamSwitch};
 
@@ -13,6 +15,36 @@ const LEVEL: i32 = 1;
 const SEARCH_STEP: u32 = 32;
 /// No larger payload is compressed, so no frame can make loading allocate more.
 const MAX_PAYLOAD_BYTES: usize = 64 << 20;
+
+/// About what compressing takes.
+const NANOS_PER_BYTE: u128 = 2;
+/// Commits also grow because a disk is behind, so a longer one is slow whatever its size.
+const MAX_QUICK_TIME: Duration = Duration::from_micros(300);
+/// A disk is quick once its quick commits lead by this many. The lead counts up to twice that.
+const QUICK_LEAD: u32 = 32;
+/// A slow commit takes this much off the lead, so a disk that falls behind is soon spared.
+const SLOW_WEIGHT: u32 = 4;
+
+/// Judges whether a disk writes and syncs large commits in less time than compressing them takes.
+/// It counts commits, since a mean time would follow the few in which the thread lost its core.
+#[derive(Default)]
+pub(crate) struct DiskSpeed {
+    lead: u32,
+}
+
+impl DiskSpeed {
+    pub fn note_commit(&mut self, bytes: usize, time: Duration) {
+        self.lead = match time < MAX_QUICK_TIME && time.as_nanos() < NANOS_PER_BYTE * bytes as u128
+        {
+            true => (self.lead + 1).min(2 * QUICK_LEAD),
+            false => self.lead.saturating_sub(SLOW_WEIGHT),
+        };
+    }
+
+    pub fn outruns_compression(&self) -> bool {
+        self.lead >= QUICK_LEAD
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Compressor {
@@ -64,6 +96,19 @@ pub(crate) fn unpacked_length(stored: &[u8]) -> Option<usize> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn compression_stops_for_a_quick_disk_and_returns_when_it_slows_down() {
+        let mut speed = DiskSpeed::default();
+        let mut is_quick_after = |commits, micros| {
+            (0..commits).for_each(|_| speed.note_commit(50_000, Duration::from_micros(micros)));
+            speed.outruns_compression()
+        };
+        assert!(!is_quick_after(1_000, 300));
+        assert!(is_quick_after(1_000, 30));
+        assert!(is_quick_after(2, 5_000));
+        assert!(!is_quick_after(8, 300));
+    }
 
     #[test]
     fn only_what_shrinks_is_compressed_and_damage_does_not_unpack() {

@@ -3,10 +3,11 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use braidstream_replication::journal::entries;
 
-use crate::compression::Compressor;
+use crate::compression::{Compressor, DiskSpeed};
 use crate::frame::{Blocks, frame_bytes};
 use crate::manifest::{Mark, Run};
 use crate::store::{Batch, Shared};
@@ -45,6 +46,9 @@ struct Writer {
     unsynced: Vec<Batch>,
     blocks: Blocks,
     compressor: Compressor,
+    disk_speed: DiskSpeed,
+    /// When the last frame went to the disk and its length, if it was large enough to compress.
+    large_frame: Option<(Instant, usize)>,
 }
 
 /// Puts a segment in the folder, reusing a free one if given: overwriting changes no metadata.
@@ -76,6 +80,8 @@ impl Log {
             unsynced: Vec::new(),
             blocks: Blocks::new(options.block_bytes),
             compressor: Compressor::default(),
+            disk_speed: DiskSpeed::default(),
+            large_frame: None,
         };
         Ok(Self { shared, origin: run.salt, writer })
     }
@@ -98,6 +104,13 @@ impl Log {
     /// Syncs what [`Log::write`] wrote, if anything, and returns the token of its last batch.
     pub fn sync(&mut self) -> Result<Option<u64>, Error> {
         self.shared.unless_failed(|| self.writer.sync(&self.shared))
+    }
+
+    /// Call it right after a sync. A simulator does not, so that its runs depend on no real clock.
+    pub(crate) fn time_disk(&mut self) {
+        if let Some((began, bytes)) = self.writer.large_frame.take() {
+            self.writer.disk_speed.note_commit(bytes, began.elapsed());
+        }
     }
 
     /// The host must have kept this before it acts on a sync.
@@ -162,8 +175,10 @@ impl Writer {
         if self.offset > 0 && is_full {
             self.rotate(shared)?;
         }
-        self.fill_blocks(payload_bytes)?;
+        let is_large = payload_bytes >= self.options.compression_floor_bytes;
+        self.fill_blocks(is_large && !self.disk_speed.outruns_compression())?;
         let length = self.blocks.bytes().len();
+        self.large_frame = is_large.then(|| (Instant::now(), length));
         let end = self.offset + length as u64;
         if end > self.file_length && length <= SMALL_FRAME_BLOCKS * block_bytes {
             let room = segment_bytes.saturating_sub(end) as usize / block_bytes;
@@ -177,12 +192,10 @@ impl Writer {
         Ok(())
     }
 
-    fn fill_blocks(&mut self, payload_bytes: usize) -> io::Result<()> {
+    fn fill_blocks(&mut self, compresses: bool) -> io::Result<()> {
         let tag = self.run.tag(self.head.segment);
         self.blocks.clear();
-        if payload_bytes >= self.options.compression_floor_bytes
-            && let Some(compressed) = self.compressor.compress(&self.unsynced)?
-        {
+        if compresses && let Some(compressed) = self.compressor.compress(&self.unsynced)? {
             self.blocks.put_compressed_frame(tag, self.written, compressed);
         } else {
             self.blocks.put_frame(tag, self.written, &self.unsynced);

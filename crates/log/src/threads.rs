@@ -123,6 +123,7 @@ fn run_log(mut log: Log, notify: &Notify) -> Result<(), Error> {
         let started = Instant::now();
         log.write()?;
         if let Some(token) = log.sync()? {
+            log.time_disk();
             notify(Event::Synced(token, log.sync_mark()));
             notify(Event::CommitTook(started.elapsed()));
         }
