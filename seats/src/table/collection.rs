@@ -7,6 +7,7 @@
 //! the head has counted. Then a read that cannot be served at once may answer "nothing", and have
 //! the request dropped and repeated, as one is when its time is in doubt.
 
+use std::cell::RefCell;
 use std::cmp::Ordering;
 use std::fmt;
 
@@ -14,7 +15,7 @@ use braidstream_replication::codec::{Reader, put_varint};
 use braidstream_replication::{Malformed, Seqno};
 use either::Either;
 
-use crate::table::disk::StoredRows;
+use crate::table::disk::{StoredRanks, StoredRows};
 use crate::table::large::Rows;
 use crate::table::sink::Sink;
 use crate::table::tree::{Direction, Summary, Tree};
@@ -22,6 +23,8 @@ use crate::table::{MAX_ROW_BYTES, Row};
 
 /// Walking past this many takes about as long as finding a row by its rank.
 const MAX_WALKED_TOMBSTONES: usize = 256;
+/// A row that is further from where the last search ended is found sooner by another search.
+const MAX_ROWS_FROM_HINT: usize = 128;
 
 /// Kinds come in pairs. The second is a collection that `restore` or `import` is still filling.
 /// Other commands find no such key.
@@ -117,24 +120,70 @@ impl<'a> Collection<'a> {
 
     /// How many rows are before this subkey, which need not exist. It takes logarithmic time.
     pub fn rank(self, subkey: &[u8]) -> usize {
-        let (mut live, mut hidden) = (self.on_disk.map_or(0, |it| it.count_before(subkey)), 0);
+        self.ranks_on_disk().and_then(|on_disk| self.rank_over(&on_disk, subkey)).unwrap_or(0)
+    }
+
+    fn ranks_on_disk(self) -> Option<Option<StoredRanks<'a>>> {
+        self.on_disk.map_or(Some(None), |rows| rows.ranks().map(Some))
+    }
+
+    /// `None` if a block is not at hand.
+    fn rank_over(self, on_disk: &Option<StoredRanks>, subkey: &[u8]) -> Option<usize> {
+        let (mut live, mut hidden) =
+            (on_disk.as_ref().map_or(Some(0), |it| it.count_before(subkey))?, 0);
         for (rows, hides) in self.trees() {
             let before = rows.summary_before(subkey);
             (live, hidden) = (live + before.live, hidden + if hides { before.existed } else { 0 });
         }
-        live.saturating_sub(hidden)
+        Some(live.saturating_sub(hidden))
     }
 
     /// The row that has this many before it.
     pub fn at_rank(self, rank: usize) -> Option<Element<'a>> {
-        // Every subkey after the wanted one has a higher rank, so it is the last that does not.
-        let is_before = |subkey: &[u8]| self.rank(subkey) <= rank;
-        let in_memory = self.trees().filter_map(|(rows, _)| {
-            Some(rows.walk(Direction::Backward, is_before, |_| true).next()?.subkey)
-        });
-        let on_disk = self.on_disk.into_iter().flat_map(|rows| rows.last_subkeys(is_before));
-        let subkey = in_memory.chain(on_disk).max().filter(|it| self.rank(it) == rank)?;
-        Some((subkey, self.get(subkey)?))
+        let on_disk = self.ranks_on_disk()?;
+        let Some(ranks) = &on_disk else { return self.bisect(&on_disk, rank) };
+        let hints = ranks.hints();
+        let near =
+            hints.iter().find_map(|hint| Some((self.near(&on_disk, hint, rank)?, Some(&hint[..]))));
+        let (element, hint) = near.or_else(|| Some((self.bisect(&on_disk, rank)?, None)))?;
+        ranks.add_hint(element.0, hint);
+        Some(element)
+    }
+
+    /// The row with this rank, if a short walk from the subkey reaches it.
+    fn near(
+        self,
+        on_disk: &Option<StoredRanks>,
+        subkey: &[u8],
+        rank: usize,
+    ) -> Option<Element<'a>> {
+        let (direction, passed) = match self.rank_over(on_disk, subkey)? {
+            own if own <= rank => (Direction::Forward, rank - own),
+            own => (Direction::Backward, own - rank - 1),
+        };
+        let rows = (passed < MAX_ROWS_FROM_HINT).then(|| self.merged(direction, subkey))?;
+        rows.take(MAX_ROWS_FROM_HINT).filter_map(|row| Some((row.subkey, row.value?))).nth(passed)
+    }
+
+    /// Every subkey after the wanted one has a higher rank, so it is the last in any layer that does
+    /// not. The layers' searches share their bounds, so each later one computes few ranks.
+    fn bisect(self, on_disk: &Option<StoredRanks>, rank: usize) -> Option<Element<'a>> {
+        let bounds = RefCell::new((Vec::new(), None::<Vec<u8>>));
+        let is_before = |subkey: &[u8]| {
+            let (low, high) = &mut *bounds.borrow_mut();
+            if subkey > &low[..] && high.as_deref().is_none_or(|high| subkey < high) {
+                let is_low = self.rank_over(on_disk, subkey)? <= rank;
+                subkey.clone_into(if is_low { low } else { high.get_or_insert_default() });
+            }
+            Some(subkey <= &low[..])
+        };
+        on_disk.as_ref().map_or(Some(()), |ranks| ranks.bisect(is_before))?;
+        for (rows, _) in self.trees() {
+            rows.walk(Direction::Backward, |subkey| is_before(subkey) == Some(true), |_| true);
+        }
+        let (subkey, _) = bounds.into_inner();
+        let row = self.merged(Direction::Forward, &subkey).next()?;
+        (self.rank_over(on_disk, &subkey)? == rank).then_some((row.subkey, row.value?))
     }
 
     /// The layers in memory, from the top down, each with whether any rows lie below it.

@@ -20,6 +20,8 @@ struct Decoded {
     seqno: Seqno,
     /// Only if `has_deadline`.
     deadline: u64,
+    /// How many rows the block creates up to and with this entry, less those that it removes.
+    net_rows: i32,
     kind: u8,
     is_row: bool,
     has_deadline: bool,
@@ -43,7 +45,10 @@ impl DataBlock {
         encoded.try_for_each(|Entry { key, subkey, seqno, deadline, kind, value, existed }| {
             let same_key = entries.last().filter(|_| subkey.is_some()).map(|last| last.key);
             let value_at = value.first().and_then(|first| encoded.0.element_offset(first));
+            let added =
+                if subkey.is_some() { i32::from(kind != 0) - i32::from(existed) } else { 0 };
             entries.push(Decoded {
+                net_rows: entries.last().map_or(0, |last| last.net_rows) + added,
                 key: same_key.unwrap_or_else(|| put(key)),
                 subkey: put(subkey.unwrap_or_default()),
                 value: (value_at.unwrap_or(0) as u32, value.len() as u32),
@@ -77,6 +82,12 @@ impl DataBlock {
     #[inline]
     pub fn entry(&self, index: usize) -> Entry<'_> {
         self.expand(&self.entries[index])
+    }
+
+    /// How many rows the entries before this one create, less those that they remove.
+    #[inline]
+    pub fn rows_before(&self, index: usize) -> i64 {
+        self.entries[..index].last().map_or(0, |last| last.net_rows.into())
     }
 
     /// How many entries come before the first for which `is_before` is false.

@@ -16,7 +16,8 @@ use braidstream_node::Reads;
 use braidstream_replication::Seqno;
 
 pub use self::expiry::Deadlines;
-pub use self::rows::StoredRows;
+use self::rows::Hints;
+pub use self::rows::{StoredRanks, StoredRows};
 pub use self::scan::BOOKMARK_BITS;
 use self::scan::Bookmarks;
 pub use self::snapshot::{MergedSnapshot, Piece};
@@ -30,6 +31,7 @@ pub struct Disk {
     footer: Footer,
     pub reads: Reads,
     bookmarks: Bookmarks,
+    hints: Hints,
 }
 
 impl Clone for Disk {
@@ -40,8 +42,8 @@ impl Clone for Disk {
 
 impl Disk {
     pub fn new(stack: Stack) -> Self {
-        let (footer, (reads, bookmarks)) = (stack.runs()[0].footer(), Default::default());
-        Self { stack, footer, reads, bookmarks }
+        let (footer, (reads, bookmarks, hints)) = (stack.runs()[0].footer(), Default::default());
+        Self { stack, footer, reads, bookmarks, hints }
     }
 
     pub fn replace_stack(&mut self, stack: Stack) {

@@ -1,5 +1,7 @@
 //! A collection's rows in the runs. Each run is one more [layer](crate::table::Collection) of them.
 
+use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -11,6 +13,9 @@ use super::cursor::{Cursor, entries_before, key_after};
 use crate::table::Row;
 use crate::table::item::RawRecord;
 use crate::table::tree::Direction;
+
+const MAX_HINTS: usize = 4;
+const MAX_HINT_BYTES: usize = 1 << 10;
 
 #[derive(Clone, Copy)]
 pub struct StoredRows<'a> {
@@ -50,35 +55,11 @@ impl<'a> StoredRows<'a> {
         })
     }
 
-    /// How many live rows are before this subkey.
-    pub fn count_before(self, subkey: &[u8]) -> usize {
-        let in_run = |run| {
-            let [all, others] = [Some(subkey), None].map(|it| self.net_rows_before(run, it));
-            Some(all? - others?)
-        };
-        self.runs().filter_map(in_run).sum::<i64>().try_into().unwrap_or(0)
-    }
-
-    /// Each run's last subkey that `is_before`, whether or not its row is live.
-    pub fn last_subkeys(self, is_before: impl Fn(&[u8]) -> bool) -> impl Iterator<Item = &'a [u8]> {
-        let reads = &self.disk.reads;
-        self.runs().filter_map(move |run| {
-            // Past a missing block the search would go astray, and ask for useless ones.
-            let is_before = |key: &[u8], subkey: Option<&[u8]>| match subkey {
-                Some(subkey) if key == self.key => !reads.is_incomplete() && is_before(subkey),
-                _ => key <= self.key,
-            };
-            let index = last_that(self.blocks(run), |index| {
-                let line = run.line(index);
-                is_before(line.key, line.subkey)
-            });
-            let block = reads.block(run, index)?;
-            let last = last_that(0..=block.len() - 1, |index| {
-                let entry = block.entry(index);
-                is_before(entry.key, entry.subkey)
-            });
-            Some(self.row_in(block.entry(last))?.subkey)
-        })
+    /// `None` if a block is not at hand.
+    pub fn ranks(self) -> Option<StoredRanks<'a>> {
+        let runs =
+            Vec::from_iter(self.runs().map(|run| Some((run, self.net_rows_before(run, None)?))));
+        Some(StoredRanks { rows: self, runs: runs.into_iter().collect::<Option<_>>()? })
     }
 
     /// The places in the stack of the runs that have its head, down to the one that starts it.
@@ -104,10 +85,10 @@ impl<'a> StoredRows<'a> {
     fn net_rows_before(self, run: &Arc<Run>, subkey: Option<&[u8]>) -> Option<i64> {
         let index = run.seek(self.key, subkey);
         let block = self.disk.reads.block(run, index)?;
-        let entries = (0..entries_before(block, (self.key, subkey))).map(|at| block.entry(at));
-        let rows = entries.filter(|entry| entry.subkey.is_some());
-        let in_block: i64 = rows.map(|row| i64::from(row.kind != 0) - i64::from(row.existed)).sum();
-        Some(run.line(index).rows_before + in_block)
+        Some(
+            run.line(index).rows_before
+                + block.rows_before(entries_before(block, (self.key, subkey))),
+        )
     }
 
     fn row_in(self, entry: Entry<'a>) -> Option<Row<'a>> {
@@ -115,12 +96,78 @@ impl<'a> StoredRows<'a> {
     }
 }
 
+/// Counts a collection's rows in the runs. Each method gives `None` if a block is not at hand.
+pub struct StoredRanks<'a> {
+    rows: StoredRows<'a>,
+    /// Each with the net number of other keys' rows before the collection's.
+    runs: Vec<(&'a Arc<Run>, i64)>,
+}
+
+impl<'a> StoredRanks<'a> {
+    /// How many live rows are before this subkey. It asks every run for its block, even if one lacks it.
+    pub fn count_before(&self, subkey: &[u8]) -> Option<usize> {
+        let mut sum = Some(0);
+        for (run, others) in &self.runs {
+            let all = self.rows.net_rows_before(run, Some(subkey));
+            sum = sum.zip(all).map(|(sum, all)| sum + all - others);
+        }
+        usize::try_from(sum?).ok()
+    }
+
+    /// Shows `is_before` the subkeys of a binary search of each run, whether or not their rows are
+    /// live. The indexes of all the runs come first, the oldest and largest run's before the others.
+    pub fn bisect(&self, mut is_before: impl FnMut(&[u8]) -> Option<bool>) -> Option<()> {
+        let StoredRows { disk, key: own } = self.rows;
+        let mut is_before = |key: &[u8], subkey: Option<&[u8]>| match subkey {
+            Some(subkey) if key == own => is_before(subkey),
+            _ => Some(key <= own),
+        };
+        let mut blocks = Vec::new();
+        for &(run, _) in self.runs.iter().rev() {
+            let index = last_that(self.rows.blocks(run), |index| {
+                let line = run.line(index);
+                is_before(line.key, line.subkey)
+            });
+            blocks.push(disk.reads.block(run, index?));
+        }
+        blocks.into_iter().try_for_each(|block| {
+            let is_entry_before = |index| {
+                let entry = block?.entry(index);
+                is_before(entry.key, entry.subkey)
+            };
+            last_that(0..=block?.len() - 1, is_entry_before).map(drop)
+        })
+    }
+
+    /// Where the last few searches of this collection ended, the latest first.
+    pub fn hints(&self) -> Vec<Vec<u8>> {
+        let hints = self.rows.disk.hints.0.borrow();
+        hints.iter().filter(|[key, _]| key == self.rows.key).map(|[_, it]| it.clone()).collect()
+    }
+
+    pub fn add_hint(&self, subkey: &[u8], replaced: Option<&[u8]>) {
+        let (mut hints, own) = (self.rows.disk.hints.0.borrow_mut(), self.rows.key);
+        if own.len() + subkey.len() <= MAX_HINT_BYTES {
+            hints.retain(|[key, it]| key != own || Some(&it[..]) != replaced);
+            hints.truncate(MAX_HINTS - 1);
+            hints.push_front([own, subkey].map(Vec::from));
+        }
+    }
+}
+
+/// Keys and subkeys. A queue is searched for its ends again and again, and they move little.
+#[derive(Default)]
+pub(super) struct Hints(RefCell<VecDeque<[Vec<u8>; 2]>>);
+
 /// A binary search, which takes the first index to hold.
-fn last_that(indexes: RangeInclusive<usize>, holds: impl Fn(usize) -> bool) -> usize {
+fn last_that(
+    indexes: RangeInclusive<usize>,
+    mut holds: impl FnMut(usize) -> Option<bool>,
+) -> Option<usize> {
     let (mut low, mut high) = indexes.into_inner();
     while low < high {
         let middle = high - (high - low) / 2;
-        (low, high) = if holds(middle) { (middle, high) } else { (low, middle - 1) };
+        (low, high) = if holds(middle)? { (middle, high) } else { (low, middle - 1) };
     }
-    low
+    Some(low)
 }
