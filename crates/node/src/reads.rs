@@ -37,6 +37,7 @@ type BlockId = (u64, usize);
 pub struct Reads {
     /// Those that have been lent out.
     blocks: FrozenMap<BlockId, Arc<DataBlock>, foldhash::fast::RandomState>,
+    lent: Cell<usize>,
     missing: RefCell<BTreeMap<BlockId, Arc<Run>>>,
     /// If not, as while a node loads, a block that is not in memory is read at once.
     defers: bool,
@@ -56,7 +57,7 @@ impl Reads {
                 drop(self.missing.borrow_mut().insert(id, Arc::clone(run)))
             }
             None => self.fail(),
-            Some(_) => {}
+            Some(_) => self.lent.update(|count| count + 1),
         }
         Some(self.blocks.insert(id, block?))
     }
@@ -64,6 +65,11 @@ impl Reads {
     /// Whether any block has not been given.
     pub fn is_incomplete(&self) -> bool {
         self.has_failed() || !self.missing.borrow().is_empty()
+    }
+
+    /// How many blocks the work has asked for, given or not.
+    pub fn count(&self) -> usize {
+        self.lent.get() + self.missing.borrow().len()
     }
 
     /// Says that the runs cannot be read, which fails the copy (rule I7).
@@ -81,6 +87,7 @@ impl Reads {
         let blocks = self.blocks.as_mut();
         if !blocks.is_empty() {
             blocks.clear();
+            self.lent.set(0);
             blocks.shrink_to(BLOCKS_PER_READ);
         }
     }
@@ -96,6 +103,7 @@ impl Reads {
     pub fn resume(&mut self) -> Option<Box<Lack>> {
         self.defers = false;
         let missing = Some(self.missing.get_mut()).filter(|it| !it.is_empty())?;
+        self.lent.set(0);
         Some(Box::new(Lack { missing: take(missing), used: take(self.blocks.as_mut()) }))
     }
 }

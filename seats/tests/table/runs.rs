@@ -164,6 +164,29 @@ fn a_hash_that_is_always_being_written_still_leaves_memory() {
 }
 
 #[test]
+fn the_search_for_overdue_keys_reads_their_newer_values_a_few_at_a_time() {
+    let (mut active, mut runs) = (Active::default(), Runs::default());
+    let seats = || (0..200u8).map(|seat| [seat]);
+    active.commit(|txn| seats().for_each(|seat| txn.set(&seat, b"", Some(NOW)).unwrap()));
+    runs.add(&mut active.table);
+    active.commit(|txn| seats().take(199).for_each(|it| txn.set(&it, &[7; 5_000], None).unwrap()));
+    runs.add(&mut active.table);
+    evict_all(&mut active.table);
+    let (Active { mut table, mut scratch, seqno }, mut more) = (active, true);
+    while more {
+        let expired = table.expire_due(NOW + 1_000, 256, &mut scratch);
+        let reads = table.reads().unwrap();
+        assert!(reads.count() < 16, "one step read {} blocks", reads.count());
+        reads.release();
+        more = expired.more;
+        if !expired.change.is_empty() {
+            table.apply(seqno + 1, expired.change);
+        }
+    }
+    assert_eq!(table.len(), 199);
+}
+
+#[test]
 fn a_table_ignores_the_runs_of_the_one_that_it_replaced() {
     let (mut active, mut runs) = (Active::default(), Runs::default());
     active.commit(|txn| txn.set(b"old", b"", None).unwrap());

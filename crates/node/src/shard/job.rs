@@ -172,10 +172,9 @@ impl<T: Table> Job<T> {
                 let circumstances = (&time, is_stale_read, is_latest, conditions);
                 evaluate(&mut tables, queued, circumstances, workspace, postpone)
             }
-            Work::Expire if !can_pin => Ok((Outcome::Expired { keys: 0, more: false }, &[][..])),
             Work::Expire => {
                 let (now, application) = (time.passed(), &mut workspace.application);
-                let (expired, lack) = tables.attempt(move |it| {
+                let (expired, lack) = tables.attempt(can_pin, move |it| {
                     it.unless_failed(move |it| it.current.expire(now, application))
                 });
                 workspace.has_panicked = expired.is_none();
@@ -196,7 +195,7 @@ impl<T: Table> Job<T> {
                     tables.unless_failed(|it| it.compact(&workspace.spools)).unwrap_or(Ok(false));
                 more.map(|more| (Outcome::Compacted { more }, &[][..]))
             }
-            // A task cannot be refused. If it has no room to pin its blocks, it waits for each in turn.
+            // Upkeep cannot be refused. If it has no room to pin its blocks, it waits for each in turn.
             Work::Task(ref it)
                 if can_pin
                     && let Some(lack) = tables.lack_for(&it.task, &it.buffer[it.bytes.clone()]) =>
@@ -280,7 +279,7 @@ fn evaluate<'w, T: Table>(
     reply.shrink_to(KEPT_BYTES);
     let is_memory_full = conditions.is_memory_full;
     let call = Call { request, body, now: time.passed(), time, is_stale_read, is_memory_full };
-    let (evaluated, lack) = tables.attempt(|tables| {
+    let (evaluated, lack) = tables.attempt(true, |tables| {
         contain(|| {
             let change = tables.current.evaluate(call, application, reply)?;
             assert!(change.is_empty() || !is_stale_read, "a stale read made a change");

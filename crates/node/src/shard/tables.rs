@@ -106,10 +106,14 @@ impl<T: Table> Tables<T> {
         contain(|| work(self)).inspect_err(|Panicked| self.fail()).ok()
     }
 
-    /// Runs work that must not wait for the disk. Returns the blocks that it lacked, if any.
+    /// Runs work which waits for the disk unless it `defers`. Returns the blocks that it lacked, if any.
     #[inline(always)]
-    pub fn attempt<R>(&mut self, work: impl FnOnce(&mut Self) -> R) -> (R, Option<Box<Lack>>) {
-        self.reads().map(Reads::defer);
+    pub fn attempt<R>(
+        &mut self,
+        defers: bool,
+        work: impl FnOnce(&mut Self) -> R,
+    ) -> (R, Option<Box<Lack>>) {
+        self.reads().filter(|_| defers).map(Reads::defer);
         (work(self), self.reads().and_then(Reads::resume))
     }
 

@@ -8,8 +8,8 @@ use braidstream_replication::Seqno;
 use super::Disk;
 use crate::table::UnixMillis;
 
-/// How many blocks one step reads.
-const BLOCKS_PER_STEP: usize = 8;
+/// How many blocks one step reads, including those that show a key to have been replaced.
+const BLOCKS_PER_STEP: usize = 12;
 const NEVER: UnixMillis = UnixMillis::MAX;
 
 /// The blocks that may have such keys.
@@ -22,8 +22,8 @@ pub struct Deadlines {
     blocks: Vec<Block>,
     /// No block is due earlier.
     first_due: UnixMillis,
-    /// The next block of the search, while one is under way.
-    next: Option<usize>,
+    /// Where the search goes on, while one is under way.
+    next: Option<(usize, Visit)>,
     /// The search of memory has its turn.
     is_waiting: bool,
 }
@@ -34,6 +34,18 @@ struct Block {
     index: usize,
     /// The keys with earlier deadlines have been replaced or deleted.
     due: UnixMillis,
+}
+
+/// How far a search has come in a block.
+#[derive(Clone, Copy)]
+struct Visit {
+    entry: usize,
+    /// The earliest deadline of the keys before that which are still there.
+    due: UnixMillis,
+}
+
+impl Visit {
+    const START: Self = Self { entry: 0, due: NEVER };
 }
 
 impl Deadlines {
@@ -59,7 +71,7 @@ impl Deadlines {
             self.runs = ids.collect();
             self.tidy();
         }
-        self.next = (self.first_due < now).then_some(0);
+        self.next = (self.first_due < now).then_some((0, Visit::START));
         self.next.is_some()
     }
 
@@ -80,14 +92,15 @@ impl Deadlines {
         mut offer: impl FnMut(&'a [u8]) -> bool,
     ) {
         let (mut next, mut visited) = (None, Vec::new());
-        let blocks = self.blocks.iter().enumerate().skip(self.next.unwrap_or(0));
-        for (at, block) in blocks.filter(|(_, block)| block.due < now) {
-            let visit = || block.visit((disk, now), &seqno_in_memory, &mut offer);
-            let Some(due) = (visited.len() < BLOCKS_PER_STEP).then(visit).flatten() else {
-                next = Some(at);
+        let (first, mut visit) = self.next.unwrap_or((0, Visit::START));
+        let max_reads = disk.reads.count() + BLOCKS_PER_STEP;
+        for (at, block) in self.blocks.iter().enumerate().skip(first).filter(|(_, it)| it.due < now)
+        {
+            if !block.visit(&mut visit, (disk, now, max_reads), &seqno_in_memory, &mut offer) {
+                next = Some((at, visit));
                 break;
-            };
-            visited.push((at, due));
+            }
+            visited.push((at, std::mem::replace(&mut visit, Visit::START).due));
         }
         if disk.reads.is_incomplete() {
             return;
@@ -107,33 +120,39 @@ fn blocks_of(run: &Arc<Run>) -> impl Iterator<Item = Block> {
 }
 
 impl Block {
-    /// Returns when it is next due, unless an offer has found no room.
+    /// Returns whether it has come to the block's end.
     fn visit<'a>(
         self,
-        (disk, now): (&'a Disk, UnixMillis),
+        visit: &mut Visit,
+        (disk, now, max_reads): (&'a Disk, UnixMillis, usize),
         seqno_in_memory: impl Fn(&[u8]) -> Option<Seqno>,
         mut offer: impl FnMut(&'a [u8]) -> bool,
-    ) -> Option<UnixMillis> {
+    ) -> bool {
+        if disk.reads.count() >= max_reads {
+            return false;
+        }
         // If a merge has replaced the run, the next search lists the new one.
         let run = disk.stack.runs().iter().find(|run| run.id() == self.run);
         let Some(block) = run.and_then(|run| disk.reads.block(run, self.index)) else {
-            return Some(NEVER);
+            return true;
         };
-        let mut due = NEVER;
-        for index in 0..block.len() {
+        for index in visit.entry..block.len() {
+            visit.entry = index;
             let Entry { key, seqno, deadline: Some(deadline), .. } = block.entry(index) else {
                 continue;
             };
-            if deadline < now {
+            if disk.reads.count() > max_reads {
+                return false;
+            } else if deadline < now {
                 let in_memory = seqno_in_memory(key);
                 if in_memory.or_else(|| Some(disk.record(key)?.seqno)) != Some(seqno) {
                     continue;
                 } else if in_memory.is_none() && !offer(key) {
-                    return None;
+                    return false;
                 }
             }
-            due = due.min(deadline);
+            visit.due = visit.due.min(deadline);
         }
-        Some(due)
+        true
     }
 }
