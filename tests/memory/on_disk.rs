@@ -135,6 +135,7 @@ fn deleting_large_values_on_disk_makes_room_under_a_data_limit() {
     });
     within(TIMEOUT, "the data is small", || usage(&rig)[0].data_bytes < MIB / 4);
     restart_all(&mut rig);
+    within(TIMEOUT, "`status` shows the deletions", || usage(&rig)[0].keys == 2_000);
     assert!(usage(&rig)[0].data_bytes < MIB / 4);
 }
 
