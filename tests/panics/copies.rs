@@ -207,10 +207,14 @@ fn status_names_the_node_to_restart_when_the_only_good_copy_is_behind() {
     std::fs::remove_dir_all(rig.cluster.data_dir(2)).unwrap();
     rig.cluster.start(2).unwrap();
 
-    let active = rig.active_of("{a}");
-    let advice = format!("if that lasts, restart node {active}");
-    rig.wait_until(|it| it.map.is_alive(2) && it.problems.iter().any(|it| it.ends_with(&advice)));
-    rig.cluster.kill(active).unwrap();
+    // Its registration begins an election, in which the partition has no active.
+    let partition = rig.partition_of("{a}");
+    let status = rig.wait_until(|it| {
+        let Some(active) = it.map.partition(partition).unwrap().active() else { return false };
+        let advice = format!("if that lasts, restart node {active}");
+        it.map.is_alive(2) && it.problems.iter().any(|it| it.ends_with(&advice))
+    });
+    rig.cluster.kill(status.map.partition(partition).unwrap().active().unwrap()).unwrap();
     rig.start_all();
     rig.verify();
     assert_eq!(insist(&rig, "MGET {a}1 {a}2"), "ada poison");
