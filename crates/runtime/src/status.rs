@@ -46,8 +46,10 @@ pub fn fill_status<T: Table>(
             Role::Replica => {
                 status.replicas += 1;
                 status.unproven += u32::from(!copy.in_step);
-                let is_catching_up = replicator.copy_status(partition).is_catching_up;
-                status.behind += u32::from(is_catching_up || !entry.assignment.counts(status.id));
+                let own = replicator.copy_status(partition);
+                // A failed copy is readmitted only once rebuilt, and there may be no good one left.
+                let awaits_readmission = !entry.assignment.counts(status.id) && !own.state_failed;
+                status.behind += u32::from(own.is_catching_up || awaits_readmission);
             }
             Role::Learner => status.learners += 1,
         }
