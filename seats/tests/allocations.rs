@@ -142,7 +142,8 @@ fn an_idle_tls_connection_holds_little() {
     let socket = listener.accept().unwrap().0;
     socket.set_nonblocking(true).unwrap();
     let socket = Arc::new(mio::net::TcpStream::from_std(socket));
-    let (mut stream, mut left) = (Stream::accept(socket, Some(&server)).unwrap(), 40_000);
+    let (mut stream, mut left) = (Stream::unbuffered(socket).unwrap(), 40_000);
+    stream.start_tls(rustls::ServerConnection::new(server).unwrap());
     while left > 0 {
         match stream.read(&mut [0; 64 << 10]) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => std::thread::yield_now(),

@@ -68,7 +68,7 @@ impl ClientAccess {
         change(&mut self.credentials.write().expect("a panic aborts"));
     }
 
-    /// What the port passes to [`Stream::accept`](crate::Stream::accept), afresh for each client.
+    /// What the [`Door`](crate::Door) greets the next client with.
     pub fn tls(&self) -> Option<Arc<ServerConfig>> {
         self.current().tls.as_ref().map(|tls| tls.server.clone())
     }

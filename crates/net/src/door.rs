@@ -14,6 +14,9 @@ use std::time::{Duration, Instant};
 use mio::net::TcpStream;
 use socket2::{SockRef, TcpKeepalive};
 
+use crate::handshakes::{Guest, HandshakeThread};
+use crate::{ClientAccess, Stream};
+
 /// An idle connection is probed after this long, so that a vanished client frees its place.
 const KEEPALIVE: Duration = Duration::from_secs(300);
 /// How long to wait for a guest's thread to close it, before the next guest is tried.
@@ -28,6 +31,18 @@ pub struct Door {
     listener: Arc<TcpListener>,
     thread: Option<JoinHandle<()>>,
 }
+
+pub struct DoorConfig {
+    pub max_clients: usize,
+    pub access: ClientAccess,
+    /// At least one. They sleep unless the port has TLS.
+    pub handshake_threads: usize,
+    pub guard: Guard,
+}
+
+/// Runs a step of one client's handshake, and contains a panic in it.
+pub type Guard = fn(&mut dyn FnMut());
+pub(crate) type Serve = Arc<dyn Fn(Stream, Place) + Send + Sync>;
 
 /// A connection's part of the port's limit, given back when it is dropped.
 pub struct Place {
@@ -62,12 +77,23 @@ struct Taken {
 }
 
 impl Door {
-    /// Calls `serve` on a thread of its own with each new socket, which is non-blocking.
+    /// Calls `serve` with each new connection, after its TLS handshake if it has one. Read it
+    /// once without waiting for an event.
     pub fn open(
         listener: TcpListener,
-        max_clients: usize,
-        serve: impl FnMut(Arc<TcpStream>, Place) + Send + 'static,
+        DoorConfig { max_clients, access, handshake_threads, guard }: DoorConfig,
+        serve: impl Fn(Stream, Place) + Send + Sync + 'static,
     ) -> io::Result<Self> {
+        let serve: Serve = Arc::new(serve);
+        let threads = (0..handshake_threads).map(|_| HandshakeThread::start(guard, serve.clone()));
+        let threads = threads.collect::<io::Result<Vec<_>>>()?;
+        let serve = move |socket, place: Place| match (Stream::unbuffered(socket), access.tls()) {
+            (Ok(stream), None) => serve(stream, place),
+            (Ok(stream), tls) => {
+                threads[place.arrival as usize % threads.len()].add(Guest { stream, place, tls });
+            }
+            (Err(error), _) => tracing::debug!(%error, "a client left before it was served"),
+        };
         listener.set_nonblocking(false)?;
         // Accepted sockets inherit it.
         SockRef::from(&listener).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;

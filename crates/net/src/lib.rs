@@ -2,8 +2,8 @@
 //!
 //! Nodes reach each other through a [`Transport`], which dials, accepts and shakes hands on a tokio
 //! runtime. The resulting [`AsyncStream`] either stays there (the control plane), or becomes a
-//! non-blocking [`Stream`] for a mio event loop ([`links`]). The client port makes its [`Stream`]s
-//! from the sockets that its [`Door`] accepts, and asks [`ClientAccess`] who they are. Other threads
+//! non-blocking [`Stream`] for a mio event loop ([`links`]). The client port gets its [`Stream`]s
+//! from its [`Door`], and asks [`ClientAccess`] who they are. Other threads
 //! reach an event loop through its [`mailbox`].
 
 mod acceptor;
@@ -11,6 +11,7 @@ mod access;
 mod chain;
 mod complaints;
 mod door;
+mod handshakes;
 mod holdback;
 mod holder;
 pub mod links;
@@ -32,7 +33,7 @@ pub use crate::acceptor::{Acceptor, Incoming};
 pub use crate::access::{ClientAccess, ClientCredentials, Login, NotAdmin, PasswordAge};
 pub use crate::chain::has_signed;
 pub use crate::complaints::Complaints;
-pub use crate::door::{Door, Place};
+pub use crate::door::{Door, DoorConfig, Guard, Place};
 pub use crate::holdback::{Holdback, LastSend};
 pub use crate::holder::{Holder, NODE_NAME, OBSERVER_NAME, name_of_node};
 pub use crate::lookup::{connect, connect_blocking};

@@ -9,14 +9,12 @@ use mio::event::Source;
 use mio::net::TcpStream;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
-use rustls::{Connection, ServerConfig, ServerConnection};
+use rustls::Connection;
 
 /// The most encrypted bytes that wait for the socket.
 const TLS_SEND_BUFFER_BYTES: usize = 128 << 10;
 /// rustls asks for 4 KiB at a time, so a buffer in between saves most of the system calls.
 const LINK_RECEIVE_BUFFER_BYTES: usize = 128 << 10;
-/// Clients come in thousands, and no budget would count it.
-const CLIENT_RECEIVE_BUFFER_BYTES: usize = 0;
 
 /// Plain TCP or TLS, behaving alike under edge-triggered events. Register it once, for both
 /// `READABLE` and `WRITABLE`.
@@ -38,38 +36,56 @@ pub struct Stream {
     unread: Vec<u8>,
 }
 
-/// Shared, so that a [`Door`](crate::Door) can shut it down from its own thread.
 #[derive(Debug)]
-struct Socket(Arc<TcpStream>);
+struct Socket {
+    /// Shared, so that a [`Door`](crate::Door) can shut it down from its own thread.
+    tcp: Arc<TcpStream>,
+    /// The last read took all that there was.
+    is_drained: bool,
+    /// The stream has bytes to return, so it needs no system call that would only say `WouldBlock`.
+    may_stop: bool,
+}
 
 impl Stream {
-    /// Wraps a client's socket. With `tls`, the handshake runs inside the first reads.
-    pub fn accept(socket: Arc<TcpStream>, tls: Option<&Arc<ServerConfig>>) -> io::Result<Self> {
-        let session = tls.map(|config| ServerConnection::new(config.clone())).transpose();
-        let session = session.map_err(io::Error::other)?.map(Connection::from);
-        Self::with_buffer(socket, session, CLIENT_RECEIVE_BUFFER_BYTES)
+    /// Wraps either end of a client's connection. Those come in thousands, so it has no buffer.
+    pub fn unbuffered(socket: Arc<TcpStream>) -> io::Result<Self> {
+        Self::with_buffer(socket, 0)
     }
 
     pub(crate) fn new(socket: TcpStream, session: Option<Connection>) -> io::Result<Self> {
-        Self::with_buffer(socket.into(), session, LINK_RECEIVE_BUFFER_BYTES)
+        let Some(session) = session else { return Self::unbuffered(socket.into()) };
+        let mut stream = Self::with_buffer(socket.into(), LINK_RECEIVE_BUFFER_BYTES)?;
+        stream.start_tls(session);
+        Ok(stream)
     }
 
-    fn with_buffer(
-        socket: Arc<TcpStream>,
-        mut session: Option<Connection>,
-        tls_receive_bytes: usize,
-    ) -> io::Result<Self> {
+    fn with_buffer(socket: Arc<TcpStream>, bytes: usize) -> io::Result<Self> {
         socket.set_nodelay(true)?;
-        let mut capacity = 0;
-        if let Some(session) = &mut session {
-            session.set_buffer_limit(Some(TLS_SEND_BUFFER_BYTES));
-            capacity = tls_receive_bytes;
+        let socket = BufReader::with_capacity(
+            bytes,
+            Socket { tcp: socket, is_drained: false, may_stop: false },
+        );
+        Ok(Self { socket, session: None, unread: Vec::new() })
+    }
+
+    /// Encrypts all that follows. What is left of the handshake runs inside the reads and writes.
+    pub fn start_tls(&mut self, session: impl Into<Connection>) {
+        let session = self.session.insert(Box::new(session.into()));
+        session.set_buffer_limit(Some(TLS_SEND_BUFFER_BYTES));
+    }
+
+    /// Gives `WouldBlock` until the handshake is over. Its last read may take in the first requests
+    /// too, and no event follows for those.
+    pub(crate) fn shake_hands(&mut self) -> io::Result<()> {
+        let Some(session) = &mut self.session else { return Ok(()) };
+        while session.is_handshaking() {
+            send_some(session, self.socket.get_mut())?;
+            if session.read_tls(&mut self.socket)? == 0 {
+                return Err(ErrorKind::UnexpectedEof.into());
+            }
+            process_records(session, self.socket.get_mut())?;
         }
-        Ok(Self {
-            socket: BufReader::with_capacity(capacity, Socket(socket)),
-            session: session.map(Box::new),
-            unread: Vec::new(),
-        })
+        Ok(())
     }
 
     /// Puts back bytes that were read before the connection became a `Stream`.
@@ -78,13 +94,13 @@ impl Stream {
     }
 
     /// For addresses and socket options. Reading or writing it directly would corrupt TLS.
-    pub fn socket(&self) -> &TcpStream {
-        &self.socket.get_ref().0
+    pub fn socket(&self) -> &Arc<TcpStream> {
+        &self.socket.get_ref().tcp
     }
 
     /// Ends the connection from another thread, unless it has been dropped.
     pub fn closer(&self) -> impl FnOnce() + Send + use<> {
-        let socket = Arc::downgrade(&self.socket.get_ref().0);
+        let socket = Arc::downgrade(&self.socket.get_ref().tcp);
         move || drop(socket.upgrade().map(|socket| socket.shutdown(Shutdown::Both)))
     }
 
@@ -106,7 +122,9 @@ impl Read for Stream {
         }
         let Some(session) = &mut self.session else { return self.socket.get_mut().read(buffer) };
         let mut filled = 0;
+        self.socket.get_mut().is_drained = false;
         while filled < buffer.len() {
+            self.socket.get_mut().may_stop = filled > 0;
             match read_tls(session, &mut self.socket, &mut buffer[filled..]) {
                 Ok(0) => break,
                 Ok(count) => filled += count,
@@ -191,17 +209,23 @@ fn send_some(session: &mut Connection, socket: &mut Socket) -> io::Result<bool> 
 
 impl Read for Socket {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        (&*self.0).read(buffer)
+        // rustls must still be told, since that is when it shrinks its buffer.
+        if self.is_drained && self.may_stop {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        let count = (&*self.tcp).read(buffer)?;
+        self.is_drained = count < buffer.len();
+        Ok(count)
     }
 }
 
 impl Write for Socket {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        (&*self.0).write(bytes)
+        (&*self.tcp).write(bytes)
     }
 
     fn write_vectored(&mut self, parts: &[io::IoSlice]) -> io::Result<usize> {
-        (&*self.0).write_vectored(parts)
+        (&*self.tcp).write_vectored(parts)
     }
 
     fn flush(&mut self) -> io::Result<()> {

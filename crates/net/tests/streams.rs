@@ -1,12 +1,21 @@
 use std::io::{ErrorKind, Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, thread};
 
 use braidstream_config::{ClientTls, NodeTls};
-use braidstream_net::{AsyncStream, NODE_NAME, Stream, Transport, bind, listen};
+use braidstream_net::{
+    AsyncStream, ClientAccess, ClientCredentials, Door, DoorConfig, NODE_NAME, Place, PortTls,
+    Stream, Transport, bind, listen,
+};
+use crossbeam_channel::{Receiver, Sender, unbounded};
 use mio::{Events, Interest, Poll, Token};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
+use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 /// A new CA, and one certificate signed by it.
@@ -106,28 +115,95 @@ async fn a_node_with_another_clusters_certificate_is_refused() {
     assert!(connect(&member, &stranger).await.0.is_err());
 }
 
+/// Notes the name that each client asked for, when the costly part of its handshake begins.
+#[derive(Debug)]
+struct Greeted(Arc<dyn ResolvesServerCert>, Sender<String>);
+
+impl ResolvesServerCert for Greeted {
+    fn resolve(&self, hello: ClientHello) -> Option<Arc<CertifiedKey>> {
+        self.1.send(hello.server_name()?.into()).ok()?;
+        self.0.resolve(hello)
+    }
+}
+
+struct TlsPort {
+    address: SocketAddr,
+    trust: Arc<ClientConfig>,
+    greeted: Receiver<String>,
+    served: Receiver<(Stream, Place)>,
+    /// Until this is dropped, the handshakes' thread is stuck behind the first client that it served.
+    brake: Option<Sender<()>>,
+    _door: Door,
+}
+
+impl TlsPort {
+    /// A door with no places for clients has this many for guests.
+    const GUESTS: usize = 32;
+
+    fn open() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let NodeTls { ca, cert, key } = certificates(folder.path());
+        let mut tls = PortTls::load(&ClientTls { cert, key }, NODE_NAME).unwrap();
+        let ((greet, greeted), (serve, served)) = (unbounded(), unbounded());
+        let (brake, braked) = unbounded();
+        let resolver = &mut Arc::make_mut(&mut tls.server).cert_resolver;
+        *resolver = Arc::new(Greeted(resolver.clone(), greet));
+        let access = ClientAccess::new(ClientCredentials { tls: Some(tls), ..Default::default() });
+        let config =
+            DoorConfig { max_clients: 0, access, handshake_threads: 1, guard: |step| step() };
+        let listener = bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let address = listener.local_addr().unwrap();
+        let door = Door::open(listener, config, move |stream, place| {
+            _ = (serve.send((stream, place)), braked.recv());
+        });
+        let trust = braidstream_net::trusting(&ca).unwrap();
+        Self { address, trust, greeted, served, brake: Some(brake), _door: door.unwrap() }
+    }
+
+    /// Connects, and sends the first message of a handshake.
+    fn dial(&self, name: &str) -> StreamOwned<ClientConnection, TcpStream> {
+        let name = name.to_owned().try_into().unwrap();
+        let mut session = ClientConnection::new(self.trust.clone(), name).unwrap();
+        let mut socket = TcpStream::connect(self.address).unwrap();
+        session.write_tls(&mut socket).unwrap();
+        StreamOwned::new(session, socket)
+    }
+}
+
 #[test]
-fn the_client_port_shakes_hands_inside_its_event_loop() {
-    let folder = tempfile::tempdir().unwrap();
-    let NodeTls { ca, cert, key } = certificates(folder.path());
-    let tls = braidstream_net::PortTls::load(&ClientTls { cert, key }, NODE_NAME).unwrap().server;
-
-    let listener = bind("127.0.0.1:0".parse().unwrap()).unwrap();
-    let socket = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-    listener.set_nonblocking(false).unwrap();
-    let accepted = listener.accept().unwrap().0;
-    accepted.set_nonblocking(true).unwrap();
-    let stream =
-        Stream::accept(mio::net::TcpStream::from_std(accepted).into(), Some(&tls)).unwrap();
-    let server = thread::spawn(|| exchange(stream, b"PONG"));
-
-    let trust = braidstream_net::trusting(&ca).unwrap();
-    let session = rustls::ClientConnection::new(trust, NODE_NAME.try_into().unwrap()).unwrap();
-    let mut client = rustls::StreamOwned::new(session, socket);
-    client.write_all(b"PING").unwrap();
+fn a_request_that_comes_with_the_end_of_the_handshake_and_of_the_input_is_answered() {
+    let port = TlsPort::open();
+    let mut client = port.dial(NODE_NAME);
+    client.conn.writer().write_all(b"PING").unwrap();
+    client.flush().unwrap();
+    client.sock.shutdown(Shutdown::Write).unwrap();
+    assert_eq!(exchange(port.served.recv().unwrap().0, b"PONG"), b"PING");
     let mut reply = [0; 4];
     client.read_exact(&mut reply).unwrap();
-    assert_eq!((&reply, server.join().unwrap()), (b"PONG", b"PING".to_vec()));
+    assert_eq!(&reply, b"PONG");
+}
+
+#[test]
+fn waiting_handshakes_are_bounded_and_run_newest_first_and_never_for_a_client_that_left() {
+    let mut port = TlsPort::open();
+    let mut oldest = port.dial(NODE_NAME);
+    oldest.flush().unwrap();
+    let served = port.served.recv().unwrap();
+    let silent = |_| TcpStream::connect(port.address).unwrap();
+    let _silent = Vec::from_iter((7..TlsPort::GUESTS).map(silent));
+    let _waiting = ["first", "second", "third"].map(|name| {
+        let waiting = port.dial(name);
+        drop(port.dial("gone"));
+        waiting
+    });
+    // The door closes the oldest only after it has passed on all that came before this one.
+    let _one_too_many = silent(0);
+    oldest.sock.read_to_end(&mut Vec::new()).unwrap();
+    drop((served, port.brake.take()));
+    assert_eq!(
+        Vec::from_iter(port.greeted.iter().take(4)),
+        [NODE_NAME, "third", "second", "first"]
+    );
 }
 
 #[test]

@@ -80,7 +80,8 @@ pub(crate) struct Connection {
 
 impl Connection {
     pub fn new(stream: Stream, admission: Admission, session: Session) -> Self {
-        let (readable, hung_up, ended, full_since) = (false, false, false, None);
+        // The end of a TLS handshake may have brought requests with it.
+        let (readable, hung_up, ended, full_since) = (true, false, false, None);
         Self {
             socket: Some(Socket { stream, admission, readable, hung_up, ended, full_since }),
             phase: Phase::Serving,

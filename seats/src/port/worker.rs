@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 use braidstream_net::{Poller, Stream};
 use braidstream_node::panics::contain;
 use braidstream_node::{Answer, Refusal, Reply, Ticket};
-use mio::net::TcpStream;
 use mio::{Interest, Token};
 use slab::Slab;
 
@@ -26,7 +25,7 @@ use crate::resp::write;
 
 /// What a port thread can be sent.
 pub(crate) enum Message {
-    Accepted(Arc<TcpStream>, Admission),
+    Accepted(Stream, Admission),
     Answers(Vec<Answer>),
     AdminAnswer(Ticket, Result<Vec<u8>, String>),
     Reply(Ticket, Vec<u8>),
@@ -230,8 +229,8 @@ impl Worker {
                         _ = contain(|| session.log_slow_request(words, time, shared));
                     }
                 }
-                Message::Accepted(socket, admission) => {
-                    if let Err(error) = self.adopt(socket, admission) {
+                Message::Accepted(stream, admission) => {
+                    if let Err(error) = self.adopt(stream, admission) {
                         tracing::debug!(%error, "a client left before it was served");
                     }
                 }
@@ -258,10 +257,9 @@ impl Worker {
         self.touch(index);
     }
 
-    fn adopt(&mut self, socket: Arc<TcpStream>, admission: Admission) -> io::Result<()> {
+    fn adopt(&mut self, mut stream: Stream, admission: Admission) -> io::Result<()> {
         let Dispatch { shared, counters, now, .. } = &mut self.dispatch;
-        let session = Session::new(shared, &socket, *now)?;
-        let mut stream = Stream::accept(socket, shared.config.access.tls().as_ref())?;
+        let session = Session::new(shared, stream.socket(), *now)?;
         let token = Token(self.entries.vacant_key());
         self.poller.registry().register(
             &mut stream,

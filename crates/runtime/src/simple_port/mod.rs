@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use braidstream_cluster::Map;
 use braidstream_net::mailbox::Outbox;
-use braidstream_net::{Door, Poller};
+use braidstream_net::{Door, DoorConfig, Poller};
+use braidstream_node::panics::contain;
 use braidstream_node::{Answer, Request};
 use braidstream_replication::PartitionId;
 use parking_lot::Mutex;
@@ -67,10 +68,15 @@ impl SimplePort {
         };
         let thread = std::thread::Builder::new().name("client".into()).spawn(serve)?;
         let arrivals = outbox.clone();
-        let door =
-            Door::open(context.listener, context.config.max_connections, move |socket, place| {
-                arrivals.send(Message::Accepted(socket, place));
-            })?;
+        let config = DoorConfig {
+            max_clients: context.config.max_connections,
+            access: context.access,
+            handshake_threads: 1,
+            guard: |step| _ = contain(step),
+        };
+        let door = Door::open(context.listener, config, move |stream, place| {
+            arrivals.send(Message::Accepted(stream, place));
+        })?;
         Ok(Self { outbox, counters, running: Mutex::new(Some((door, thread))) })
     }
 }

@@ -10,7 +10,6 @@ use braidstream_net::mailbox::Outbox;
 use braidstream_net::{ClientAccess, Place, Poller, Stream};
 use braidstream_node::panics::{Panicked, contain};
 use braidstream_node::{Answer, Refusal, Reply, Request, RequestBatch, Ticket, shard_of};
-use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use parking_lot::Mutex;
 use slab::Slab;
@@ -30,7 +29,7 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub enum Message {
-    Accepted(Arc<TcpStream>, Place),
+    Accepted(Stream, Place),
     Answers(Vec<Answer>),
     AdminReply(usize, Reply),
     Map(Map),
@@ -100,8 +99,8 @@ impl Server {
 
     fn handle(&mut self, message: Message, registry: &Registry) {
         match message {
-            Message::Accepted(socket, place) => {
-                if let Err(error) = self.accept(socket, place, registry) {
+            Message::Accepted(stream, place) => {
+                if let Err(error) = self.accept(stream, place, registry) {
                     tracing::debug!(%error, "cannot serve a client");
                 }
             }
@@ -123,8 +122,7 @@ impl Server {
         }
     }
 
-    fn accept(&mut self, socket: Arc<TcpStream>, place: Place, poll: &Registry) -> io::Result<()> {
-        let mut stream = Stream::accept(socket, self.access.tls().as_ref())?;
+    fn accept(&mut self, mut stream: Stream, place: Place, poll: &Registry) -> io::Result<()> {
         let token = Token(self.connections.vacant_key());
         poll.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
         self.connections.insert(Connection::new(stream, place, self.access.anonymous()));
