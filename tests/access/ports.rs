@@ -1,4 +1,4 @@
-//! Connections that only take up room.
+//! Connections that only take up room, and a load that comes over TLS.
 
 use std::fs;
 use std::io::{Read, Write};
@@ -91,4 +91,15 @@ fn a_full_port_answers_operators_and_takes_back_the_places_of_idle_clients() {
         assert_eq!(say(&mut clients[0], "PING"), "PONG", "a busy client keeps its place");
         ping(&rig).0 == "PONG"
     });
+}
+
+#[test]
+fn bench_sells_seats_over_tls() {
+    let mut rig = secured(1).open();
+    rig.start_all();
+    let target =
+        format!("--node {} --ca ca.pem --password {}", rig.address(0), rig.read("password"));
+    let line = format!("bench {target} --workload long-holds --rate 2000 --duration 1 --json");
+    let output = braidstream_rig::command_in(rig.folder.path(), &line).output().unwrap();
+    assert!(output.status.success(), "{}", output.stderr.escape_ascii());
 }

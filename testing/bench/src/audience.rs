@@ -9,7 +9,7 @@ use braidstream_seats::resp::{Reply, Value, key_slot};
 use clap::value_parser;
 use mio::{Events, Poll, Token};
 
-use crate::client::{Arrival, Client, Pipeline, SlotMap};
+use crate::client::{Arrival, Pipeline, SlotMap};
 use crate::options::Options;
 use crate::workload::sections_by_share;
 
@@ -49,7 +49,7 @@ pub(crate) struct Heard([u64; EVENTS.len()]);
 impl Audience {
     pub fn connect(options: &Options, count: usize, watched_percent: f64) -> Result<Self> {
         rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the open file limit")?;
-        let mut client = Client::new(options.password.clone(), FIRST_CALL_TIMEOUT);
+        let mut client = options.client(FIRST_CALL_TIMEOUT);
         let (map, poll) = (SlotMap::fetch(&mut client, &options.node)?, Poll::new()?);
         let mut subscribers = Vec::new();
         for (index, tag) in choose_sections(count, watched_percent / 100.0).iter().enumerate() {
@@ -59,7 +59,8 @@ impl Audience {
             let auth = options.password.as_deref().map(|password| vec!["AUTH", password]);
             let greetings = Vec::from_iter(auth.into_iter().chain([vec!["PSUBSCRIBE", &pattern]]));
             let address = map.nodes.address(owner);
-            let pipeline = Pipeline::open(address, &greetings, poll.registry(), Token(index));
+            let pipeline = Pipeline::open(address, &greetings, poll.registry(), Token(index))
+                .and_then(|it| it.trusting(options.ca.as_ref(), &node));
             let pipeline = pipeline.with_context(|| format!("cannot connect to {node}"))?;
             subscribers.push(Subscriber { pipeline, node, start });
         }

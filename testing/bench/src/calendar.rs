@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 const BUCKET_MS: u32 = 10;
 
-/// Items wait here for seconds at most, which bounds it by the rate.
+/// Items wait here for minutes at most, which bounds it by the rate.
 pub(crate) struct Calendar<T> {
     /// The front bucket comes due at this multiple of `BUCKET_MS`.
     first: u32,

@@ -108,7 +108,7 @@ impl<'a> LagProbes<'a> {
     }
 
     fn client(&self) -> Client {
-        Client::new(self.plan.options.password.clone(), CALL_TIMEOUT)
+        self.plan.options.client(CALL_TIMEOUT)
     }
 }
 

@@ -56,7 +56,7 @@ impl Load {
             rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the open file limit")?;
         let plan = Arc::new(Plan::new(options));
         plan.check_mass_expiry(0)?;
-        let mut client = Client::new(plan.options.password.clone(), FIRST_CALL_TIMEOUT);
+        let mut client = plan.options.client(FIRST_CALL_TIMEOUT);
         let map = SlotMap::fetch(&mut client, &plan.options.node)?;
         plan.check_open_files(map.nodes.count(), open_files)?;
         claim_seed(&mut client, &map, plan.seed)?;

@@ -1,7 +1,11 @@
 //! What a run does, as flags and as a library struct.
 
+use std::time::Duration;
+
 use clap::{Args, FromArgMatches, ValueEnum, value_parser};
 use serde::{Deserialize, Serialize};
+
+use crate::client::{Client, Trust};
 
 /// The traffic that a run sends. Each definition is fixed, so that figures stay comparable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
@@ -9,6 +13,8 @@ use serde::{Deserialize, Serialize};
 pub enum WorkloadName {
     /// Buyers hold 1 to 4 seats, then confirm them, release them or let them expire
     OnSale,
+    /// On-sale at 20,000 writes/s for 12 minutes, with holds of 5 to 10 minutes
+    LongHolds,
     /// SET with 100-byte values, Zipf 0.99 over 4 million keys
     Plain,
     /// On-sale, with 95% of the buyers in 4 sections
@@ -44,6 +50,10 @@ pub struct Options {
     #[arg(long, env = "BRAIDSTREAM_PASSWORD", hide_env_values = true)]
     pub password: Option<String>,
 
+    /// Use TLS, trusting this CA certificate
+    #[arg(long, value_name = "FILE")]
+    pub ca: Option<Trust>,
+
     /// The traffic to send
     #[arg(long, value_enum, default_value = "on-sale", ignore_case = true)]
     pub workload: WorkloadName,
@@ -55,6 +65,7 @@ pub struct Options {
     /// Seconds of measured load
     #[arg(long, default_value_t = 10, value_parser = value_parser!(u32).range(1..=86_400))]
     #[arg(default_value_if("workload", "mass-expiry", "20"))]
+    #[arg(default_value_if("workload", "long-holds", "720"))]
     pub duration: u32,
 
     /// Seconds of load before the measured ones
@@ -97,6 +108,12 @@ pub struct Options {
     /// Start the load at this Unix time, to line up runs on several machines
     #[arg(long, value_name = "SECONDS")]
     pub start_at: Option<u64>,
+}
+
+impl Options {
+    pub(crate) fn client(&self, timeout: Duration) -> Client {
+        Client::new(self.password.clone(), timeout).trusting(self.ca.clone())
+    }
 }
 
 impl Default for Options {

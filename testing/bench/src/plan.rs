@@ -16,6 +16,8 @@ const MAX_BACKLOG: usize = 1 << 20;
 /// For the threads' pollers, the slot map and the lag probes.
 const SPARE_FILES: u64 = 128;
 pub(crate) const IDLE_RATE: u64 = 20;
+/// Flat out, twelve minutes of sales would fill any cluster's memory.
+const LONG_HOLDS_RATE: u64 = 20_000;
 const SECONDS_BEFORE_JUMP: u32 = 3;
 /// On the run's clock, which starts before the holds are placed.
 pub(crate) const MASS_EXPIRY_AT_MS: u32 = 15_000;
@@ -39,7 +41,11 @@ pub(crate) struct Plan {
 impl Plan {
     pub fn new(options: Options) -> Self {
         let workload = options.workload;
-        let rate = options.rate.or((workload == WorkloadName::Idle).then_some(IDLE_RATE));
+        let rate = options.rate.or(match workload {
+            WorkloadName::Idle => Some(IDLE_RATE),
+            WorkloadName::LongHolds => Some(LONG_HOLDS_RATE),
+            _ => None,
+        });
         let (connections, pipeline) = match workload {
             WorkloadName::ManyConnections => (512, 1),
             WorkloadName::Crowd => (10_000, 1),

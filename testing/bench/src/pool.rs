@@ -179,7 +179,8 @@ impl<'a, W: Workload> Pool<'a, W> {
     fn dial(&mut self, index: usize, now_us: u64) -> io::Result<()> {
         let node = self.node_of(index);
         let (address, registry) = (self.map.nodes.address(node), self.poll.registry());
-        let pipeline = Pipeline::open(address, &self.greetings, registry, Token(index))?;
+        let pipeline = Pipeline::open(address, &self.greetings, registry, Token(index))?
+            .trusting(self.plan.options.ca.as_ref(), &self.map.nodes.name(node))?;
         self.sockets[index].connection = Some(Connection::new(pipeline, node, now_us));
         Ok(())
     }

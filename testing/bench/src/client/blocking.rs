@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use braidstream_seats::resp::{Connection, OwnedReply, SlotRange, Value, slot_ranges};
 
-use super::moved_to;
+use super::{Socket, Trust, moved_to};
 
 /// More than this means that the nodes disagree.
 const MAX_REDIRECTIONS: usize = 16;
@@ -15,13 +15,19 @@ const MAX_REDIRECTIONS: usize = 16;
 /// Keeps one connection to each node that it has called.
 pub struct Client {
     password: Option<String>,
+    trust: Option<Trust>,
     timeout: Duration,
-    connections: HashMap<String, Connection>,
+    connections: HashMap<String, Connection<Socket>>,
 }
 
 impl Client {
     pub fn new(password: Option<String>, timeout: Duration) -> Self {
-        Self { password, timeout, connections: HashMap::new() }
+        Self { password, trust: None, timeout, connections: HashMap::new() }
+    }
+
+    /// Speaks TLS, if it is given a CA.
+    pub fn trusting(self, trust: Option<Trust>) -> Self {
+        Self { trust, ..self }
     }
 
     /// Sends one request to this node. An error reply is a failure too.
@@ -45,12 +51,14 @@ impl Client {
     }
 
     /// The connection to a node, which is made if there is none.
-    pub fn connection(&mut self, node: &str) -> Result<&mut Connection> {
+    pub fn connection(&mut self, node: &str) -> Result<&mut Connection<Socket>> {
         match self.connections.entry(node.to_owned()) {
             Entry::Occupied(entry) => Ok(entry.into_mut()),
             Entry::Vacant(entry) => {
-                let mut connection = Connection::connect(node, self.timeout)
+                let tcp = braidstream_net::connect_blocking(node, self.timeout)
                     .with_context(|| format!("cannot connect to {node}"))?;
+                let session = self.trust.as_ref().map(|it| it.session(node)).transpose()?;
+                let mut connection = Connection::new(Socket { tcp, session });
                 if let Some(password) = &self.password {
                     let accepted = connection.authenticate(None, password);
                     accepted.with_context(|| format!("cannot log in to {node}"))?;

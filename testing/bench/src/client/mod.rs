@@ -4,6 +4,7 @@ mod blocking;
 mod nodes;
 mod pipeline;
 mod slot_map;
+mod tls;
 
 use braidstream_seats::resp::{SLOT_COUNT, key_slot};
 
@@ -11,6 +12,7 @@ pub use blocking::Client;
 pub use nodes::{NodeIndex, Nodes};
 pub use pipeline::{Answer, Arrival, Pipeline};
 pub(crate) use slot_map::SlotMap;
+pub use tls::{Socket, Trust};
 
 /// For each of so many equal runs of slots, the least positive number that hashes into it.
 pub fn hash_tags(runs: usize) -> Vec<u32> {

@@ -4,16 +4,19 @@ use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::SocketAddr;
 
+use braidstream_net::Stream;
 use braidstream_seats::resp::{Reply, Value, parse_reply, write};
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
+
+use super::Trust;
 
 const MIN_INPUT_BYTES: usize = 4 << 10;
 const MAX_INPUT_BYTES: usize = 16 << 20;
 
 /// `R` is the caller's note of a request. The caller bounds how many are in flight.
 pub struct Pipeline<R> {
-    stream: TcpStream,
+    stream: Stream,
     output: Vec<u8>,
     written: usize,
     has_sent: bool,
@@ -50,8 +53,7 @@ impl<R> Pipeline<R> {
         registry: &Registry,
         token: Token,
     ) -> io::Result<Self> {
-        let mut stream = TcpStream::connect(address)?;
-        stream.set_nodelay(true)?;
+        let mut stream = Stream::unbuffered(TcpStream::connect(address)?.into())?;
         registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
         let mut output = Vec::new();
         greetings.iter().for_each(|words| write::request(&mut output, words));
@@ -66,6 +68,14 @@ impl<R> Pipeline<R> {
             awaited: VecDeque::new(),
             queueing_error: None,
         })
+    }
+
+    /// Has a new connection to `node` speak TLS, if it is given a CA.
+    pub fn trusting(mut self, trust: Option<&Trust>, node: &str) -> io::Result<Self> {
+        if let Some(trust) = trust {
+            self.stream.start_tls(trust.session(node)?);
+        }
+        Ok(self)
     }
 
     pub fn is_greeted(&self) -> bool {
@@ -109,7 +119,10 @@ impl<R> Pipeline<R> {
         }
         self.output.clear();
         self.written = 0;
-        Ok(())
+        match self.stream.flush() {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(()),
+            result => result,
+        }
     }
 
     /// Reads once. Call [`Self::settle`] before reading again.

@@ -74,7 +74,7 @@ impl SlotMap {
 
     /// Refreshes the map when it is doubted, from each node in turn, until the run is over.
     pub fn keep_fresh(&self, plan: &Plan) {
-        let mut client = Client::new(plan.options.password.clone(), REFRESH_TIMEOUT);
+        let mut client = plan.options.client(REFRESH_TIMEOUT);
         let mut source = 0;
         while !plan.is_finished() {
             std::thread::sleep(REFRESH_EVERY);

@@ -6,6 +6,7 @@ use std::sync::MutexGuard;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use braidstream_bench::client::Socket;
 use braidstream_seats::resp::{Connection, OwnedReply, Value};
 
 use super::charts::sighting;
@@ -64,11 +65,11 @@ impl Run {
     }
 
     /// Returns when the connection breaks.
-    fn listen_on(&self, connection: &mut Connection, node: Node) -> Result<()> {
+    fn listen_on(&self, connection: &mut Connection<Socket>, node: Node) -> Result<()> {
         let (witness, mut listener) = (self.next_connection_id(), Listener::default());
         let messages = format!("{}*", self.keys.channel_start());
         let events = format!("__keyspace@0__:{}*", self.keys.receipt_start());
-        connection.stream().set_read_timeout(Some(ROUND))?;
+        connection.stream().tcp.set_read_timeout(Some(ROUND))?;
         let mut outcome = connection.send(&["PSUBSCRIBE", &messages, &events]);
         while outcome.is_ok() && !self.is_over() {
             outcome =
@@ -85,7 +86,7 @@ impl Run {
 }
 
 impl Listener {
-    fn follow(&self, run: &Run, node: Node, connection: &mut Connection) -> io::Result<()> {
+    fn follow(&self, run: &Run, node: Node, connection: &mut Connection<Socket>) -> io::Result<()> {
         let copies = run.routes.copies();
         let here = (0..copies.len()).filter(|partition| copies[*partition][0] == node);
         let channels = here.map(|partition| run.keys.channel(partition));
@@ -96,7 +97,7 @@ impl Listener {
         connection.send(&["PING"])
     }
 
-    fn hear(&mut self, connection: &mut Connection) -> io::Result<()> {
+    fn hear(&mut self, connection: &mut Connection<Socket>) -> io::Result<()> {
         let started = Instant::now();
         while started.elapsed() < ROUND {
             let message = match connection.receive() {

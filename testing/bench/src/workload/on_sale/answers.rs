@@ -25,7 +25,8 @@ impl OnSale {
             self.set_landmark(hold);
         }
         if matches!(hold.fate, Fate::Confirm | Fate::Release) {
-            self.deciding.add(times.answered_ms + self.rng.random_range(THINK_MS), hold);
+            self.deciding
+                .add(times.answered_ms + self.rng.random_range(self.scaled(THINK_MS)), hold);
         } else {
             self.let_expire(hold);
         }

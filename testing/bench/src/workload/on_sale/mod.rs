@@ -26,6 +26,8 @@ use crate::plan::{MASS_EXPIRY_AT_MS, Plan};
 const HOLD_MS: RangeInclusive<u32> = 5_000..=10_000;
 /// How long a buyer takes to confirm or release.
 const THINK_MS: RangeInclusive<u32> = 200..=2_000;
+/// `long-holds` multiplies both by this.
+const LONG_HOLDS_SCALE: u32 = 60;
 /// How far a hold's end may differ from what its lifetime says, for clocks that disagree.
 const CLOCK_SLACK_MS: u32 = 250;
 const RIVAL_SHARE: f64 = 0.1;
@@ -185,8 +187,14 @@ impl OnSale {
         if hold.fate == Fate::ExpireTogether {
             return MASS_EXPIRY_AT_MS.saturating_sub(sent_ms).max(1);
         }
-        let choices = u64::from(HOLD_MS.end() - HOLD_MS.start() + 1);
-        HOLD_MS.start() + (mix(!self.tickets.salt ^ u64::from(hold.serial)) % choices) as u32
+        let (shortest, longest) = self.scaled(HOLD_MS).into_inner();
+        let choices = u64::from(longest - shortest + 1);
+        shortest + (mix(!self.tickets.salt ^ u64::from(hold.serial)) % choices) as u32
+    }
+
+    fn scaled(&self, ms: RangeInclusive<u32>) -> RangeInclusive<u32> {
+        let scale = if self.workload == WorkloadName::LongHolds { LONG_HOLDS_SCALE } else { 1 };
+        ms.start() * scale..=ms.end() * scale
     }
 
     fn free(&mut self, section: u16, seats: &[u32]) {

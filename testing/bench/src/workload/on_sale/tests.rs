@@ -63,6 +63,18 @@ fn the_mix_is_as_defined_and_seats_are_sold_again() {
 }
 
 #[test]
+fn long_holds_last_minutes_and_are_checked_for_as_long() {
+    let options = Options { workload: WorkloadName::LongHolds, ..Options::default() };
+    let mut sale = OnSale::new(&Plan::new(options), 0);
+    let hold = Hold { count: 1, fate: Fate::Confirm, ..sale.new_hold(7, None) };
+    sale.check(Op::Hold(hold), &Answer::Integer(1), at(0)).unwrap();
+    assert!(sale.deciding.pop_due(11_000).is_none());
+    let read = Op::ReadHold(sale.deciding.pop_due(121_000).unwrap());
+    assert!(sale.check(read, &Answer::Null, at(299_000)).is_err());
+    assert!(sale.check(read, &Answer::Null, at(601_000)).is_ok());
+}
+
+#[test]
 fn a_confirm_must_succeed_in_time_may_fail_near_the_end_and_must_fail_after_it() {
     let mut sale = on_sale();
     let mut confirm = |ms_from_expiry: i32, yes| {
