@@ -1,65 +1,72 @@
 //! When a connection's requests arrived. Their time limit runs from then, however long they wait
 //! for their turn in the port.
 //!
-//! Input is read ahead, so that its date is known. A guess would be too old for a client that sends a
-//! request for each reply: its new requests would be refused, as fast as it could replace them.
+//! Nobody can tell how long input has waited in its sender's socket, so it is not left there. The port
+//! reads [`PIPELINE_BYTES`] ahead, and a request has the date of its read. Time spent behind more than
+//! that, in requests and replies, does not count: a long pipeline that flows is not waiting.
 
 use std::collections::VecDeque;
 use std::time::Instant;
 
-use crate::port::limits::{BACKLOG_BYTES, NEGLIGIBLE_WAIT};
+use crate::port::limits::{NEGLIGIBLE_WAIT, PIPELINE_BYTES};
+
+/// The time is noted whenever this much more has moved.
+const STEP_BYTES: usize = PIPELINE_BYTES / 16;
 
 #[derive(Default)]
 pub(crate) struct Arrivals {
     read_bytes: u64,
     /// Where each run of the input ends, and when it came.
     runs: VecDeque<(u64, Instant)>,
-    backlog: Option<UnreadInput>,
-}
-
-/// Input that could not be read ahead. It counts as having arrived when its wait began, or each
-/// window of a long pipeline would be given the whole time limit afresh.
-#[derive(Clone, Copy)]
-struct UnreadInput {
-    since: Instant,
-    /// Read and written since then.
+    /// The times of the steps within the last [`PIPELINE_BYTES`], and the bytes since the latest.
+    steps: VecDeque<Instant>,
     moved_bytes: usize,
+    /// The time of the step before those. No request counts as older.
+    floor: Option<Instant>,
+    /// Since when input has been left unread for lack of memory. It may be as old as that.
+    unread_since: Option<Instant>,
+    /// Whether the last read emptied the socket.
+    was_drained: bool,
 }
 
 impl Arrivals {
     /// `is_first` says that no whole request waits before these bytes.
-    pub fn note_read(&mut self, bytes: usize, is_first: bool, now: Instant) {
-        self.note_moved(bytes);
+    pub fn note_read(&mut self, bytes: usize, is_first: bool, is_drained: bool, now: Instant) {
         self.read_bytes += bytes as u64;
         if is_first {
             self.runs.clear();
         }
-        let date = self.backlog.map_or(now, |backlog| backlog.since);
+        let date = self.unread_since.unwrap_or(now);
         match self.runs.back_mut() {
             Some((end, began)) if date - *began < NEGLIGIBLE_WAIT => *end = self.read_bytes,
             _ => self.runs.push_back((self.read_bytes, date)),
         }
+        // A sender that was still blocked would have refilled the socket.
+        if std::mem::replace(&mut self.was_drained, is_drained) && is_drained {
+            self.unread_since = None;
+        }
     }
 
-    /// A long pipeline that flows is not waiting, though its input never runs out.
-    pub fn note_moved(&mut self, bytes: usize) {
-        self.backlog.take_if(|backlog| {
-            backlog.moved_bytes += bytes;
-            backlog.moved_bytes >= BACKLOG_BYTES
-        });
+    /// Counts a request that has started, or replies that were sent.
+    #[inline]
+    pub fn note_moved(&mut self, bytes: usize, now: Instant) {
+        self.moved_bytes += bytes;
+        while self.moved_bytes >= STEP_BYTES {
+            self.moved_bytes -= STEP_BYTES;
+            if self.steps.len() == PIPELINE_BYTES / STEP_BYTES {
+                self.floor = self.steps.pop_front();
+            }
+            self.steps.push_back(now);
+        }
     }
 
-    /// A backlog begins with input that is left in the socket. Its sender may be blocked, so it ends
-    /// only when the requests that were read have run out too.
-    pub fn note_left(&mut self, in_socket: bool, in_buffer: bool, now: Instant) {
-        self.backlog = match self.backlog {
-            None => in_socket.then_some(UnreadInput { since: now, moved_bytes: 0 }),
-            backlog => backlog.filter(|_| in_socket || in_buffer),
-        };
+    pub fn note_left_unread(&mut self, now: Instant) {
+        self.unread_since.get_or_insert(now);
     }
 
-    pub fn has_backlog(&self) -> bool {
-        self.backlog.is_some()
+    /// No request waits, in the socket or in the buffer.
+    pub fn note_caught_up(&mut self) {
+        self.unread_since = None;
     }
 
     /// The date of the request that has this much read input behind it.
@@ -67,7 +74,7 @@ impl Arrivals {
     pub fn date(&mut self, bytes_behind: usize) -> Option<Instant> {
         let position = self.read_bytes - bytes_behind as u64;
         while self.runs.pop_front_if(|(end, _)| *end < position).is_some() {}
-        self.runs.front().map(|&(_, date)| date)
+        self.runs.front().map(|&(_, date)| date).max(self.floor)
     }
 }
 
@@ -81,43 +88,38 @@ mod tests {
     fn input_has_the_date_of_its_read_unless_it_was_left_in_the_socket() {
         let start = Instant::now();
         let (mut arrivals, at) = (Arrivals::default(), |s| start + Duration::from_secs(s));
-        arrivals.note_read(10, true, at(0));
-        arrivals.note_left(false, true, at(0));
-        arrivals.note_read(10, false, at(1));
-        arrivals.note_left(true, true, at(2));
-        arrivals.note_read(10, false, at(3));
-        arrivals.note_left(false, true, at(3));
-        arrivals.note_read(10, false, at(4));
+        arrivals.note_read(10, true, true, at(0));
+        arrivals.note_read(10, false, false, at(1));
+        arrivals.note_left_unread(at(2));
+        arrivals.note_read(10, false, true, at(3));
+        arrivals.note_read(10, false, false, at(4));
         assert_eq!([30, 29, 10, 0].map(|it| arrivals.date(it)), [0, 1, 2, 2].map(|s| Some(at(s))));
-        arrivals.note_left(false, false, at(5));
-        arrivals.note_read(10, true, at(6));
+        arrivals.note_caught_up();
+        arrivals.note_read(10, true, true, at(6));
         assert_eq!(arrivals.date(0), Some(at(6)));
     }
 
     #[test]
-    #[should_panic(expected = "known bug:")]
-    fn a_backlog_outlasts_the_moment_in_which_its_sender_refills_the_socket() {
-        let (mut arrivals, start) = (Arrivals::default(), Instant::now());
-        let resumed = start + Duration::from_secs(1);
-        arrivals.note_left(true, true, start);
-        arrivals.note_read(10, true, resumed);
-        assert_eq!(arrivals.date(0), Some(start));
-        arrivals.note_left(false, false, resumed);
-        arrivals.note_read(10, true, resumed + Duration::from_micros(100));
-        assert_eq!(arrivals.date(0), Some(start), "known bug: the rest is dated anew");
+    fn a_wait_counts_only_behind_the_last_2_mib() {
+        let start = Instant::now();
+        let (mut arrivals, at) = (Arrivals::default(), |s| start + Duration::from_secs(s));
+        arrivals.note_read(10, true, true, at(0));
+        let dates = [1, 2, 3, 4].map(|second| {
+            arrivals.note_moved(PIPELINE_BYTES / 2, at(second));
+            arrivals.date(0)
+        });
+        assert_eq!(dates, [0, 0, 1, 2].map(|s| Some(at(s))));
     }
 
     #[test]
-    #[should_panic(expected = "known bug:")]
     fn a_trickle_that_follows_a_burst_is_dated_by_itself() {
         let (mut arrivals, start) = (Arrivals::default(), Instant::now());
         let later = start + Duration::from_millis(1500);
-        // Each `WATCH` holds up the next read, so something is always left.
+        // Memory is short, and each `WATCH` holds up the next read, so something is always left.
         for now in (0..=150).map(|step| start + Duration::from_millis(10 * step)) {
-            arrivals.note_read(100, true, now);
-            arrivals.note_left(true, false, now);
+            arrivals.note_read(100, true, true, now);
+            arrivals.note_left_unread(now);
         }
-        let age = later - arrivals.date(0).unwrap();
-        assert!(age < Duration::from_secs(1), "known bug: a new request is {age:?} old");
+        assert_eq!(later - arrivals.date(0).unwrap(), Duration::from_millis(10));
     }
 }

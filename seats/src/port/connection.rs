@@ -254,7 +254,7 @@ impl Connection {
         dispatch.counters.bytes_read += count as u64;
         self.session.usage.buffers.bytes_read += count as u64;
         if self.phase == Phase::Serving && count > 0 {
-            self.arrivals.note_read(count, self.needs_input, dispatch.now);
+            self.arrivals.note_read(count, self.needs_input, !socket.readable, dispatch.now);
             // Moving what is left costs no more than reading what has gone.
             if self.consumed >= self.input.len() / 2 {
                 self.input.drain(..std::mem::take(&mut self.consumed));
@@ -276,12 +276,15 @@ impl Connection {
     pub fn read_ahead(&mut self, scratch: &mut [u8], dispatch: &mut Dispatch) {
         while self.is_readable()
             && self.phase == Phase::Serving
-            && self.session.is_authenticated()
-            && !self.arrivals.has_backlog()
-            && self.input.len() - self.consumed < READ_AHEAD_BYTES
-            && dispatch.shared.budget.has_plenty()
+            && self.input.len() - self.consumed < PIPELINE_BYTES
         {
+            if !self.session.is_authenticated() || !dispatch.shared.budget.has_plenty() {
+                return self.arrivals.note_left_unread(dispatch.now);
+            }
             self.read(scratch, dispatch);
+        }
+        if self.needs_input && !self.is_readable() {
+            self.arrivals.note_caught_up();
         }
     }
 
@@ -297,7 +300,6 @@ impl Connection {
         self.stopwatch.stop(&self.output, &mut dispatch.counters.request_times, dispatch.now);
         self.send(dispatch);
         let Some(socket) = &mut self.socket else { return };
-        self.arrivals.note_left(socket.readable, !self.needs_input, dispatch.now);
         if self.phase == Phase::Serving && self.needs_input && (socket.ended || is_stopping) {
             self.phase = Phase::Closing;
         }
@@ -320,7 +322,7 @@ impl Connection {
         };
         dispatch.counters.bytes_written += count as u64;
         self.session.usage.buffers.bytes_written += count as u64;
-        self.arrivals.note_moved(count);
+        self.arrivals.note_moved(count, dispatch.now);
         count
     }
 
@@ -459,6 +461,7 @@ impl Connection {
         if !request.args.is_empty()
             && let Some(socket) = &mut self.socket
         {
+            self.arrivals.note_moved(request.consumed, dispatch.now);
             dispatch.set_arrival(self.arrivals.date(self.input.len() - self.consumed));
             dispatch.counters.requests += 1;
             self.session.usage.requests += 1;

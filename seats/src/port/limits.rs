@@ -31,16 +31,15 @@ pub const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 pub const SHORTAGE_STALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// ...which is checked this often.
 pub const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
-/// Input that has to wait for its turn is read this far, while memory is plentiful.
-pub const READ_AHEAD_BYTES: usize = 96 << 10;
+/// A request's wait behind this much of its own pipeline counts against its time limit. So input
+/// is read this far ahead, while memory is plentiful.
+pub const PIPELINE_BYTES: usize = 2 << 20;
 /// A request that is longer is read on only while memory is plentiful, or in its turn...
 pub const LONG_REQUEST_BYTES: usize = 128 << 10;
 /// ...which does not come while the node holds this much of those that have had theirs.
 pub const LONG_FLIGHT_BYTES: usize = 8 << 20;
 /// How long a thread waits for their senders, in all, between two sweeps.
 pub const LONG_PATIENCE: Duration = Duration::from_millis(250);
-/// The wait of any further input counts against its time limit until this much has moved.
-pub const BACKLOG_BYTES: usize = 2 << 20;
 /// A shorter wait is not worth a batch of its own.
 pub const NEGLIGIBLE_WAIT: Duration = Duration::from_millis(25);
 

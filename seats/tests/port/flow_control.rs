@@ -50,7 +50,7 @@ fn one_connection_cannot_fill_the_engines_queue() {
     node.wait_for(|counters| counters.requests_in_flight >= 4096);
     let counters = node.settled();
     assert_eq!(counters.requests_in_flight, 4096);
-    assert!(counters.bytes_read < 200_000, "{counters:?}");
+    assert!(counters.bytes_read < (2 << 20) + 100_000, "{counters:?}");
 }
 
 #[test]
@@ -67,6 +67,27 @@ fn requests_that_were_held_back_are_dated_from_when_they_came() {
     assert!(*node.engine.last_arrival.lock().unwrap() < Some(resumed_at));
     client.call("incr n");
     assert!(*node.engine.last_arrival.lock().unwrap() > Some(resumed_at));
+}
+
+/// Sockets do not hold this much, and what waits in the sender's cannot be dated.
+#[test]
+fn a_stalled_pipeline_has_its_own_date_to_its_end_and_so_has_what_follows_it() {
+    const REQUESTS: usize = 18_000;
+    let (node, line) = (Node::start(), format!("set k {}", "v".repeat(100)));
+    for has_follower in [false, true] {
+        let (mut client, before) = (node.connect(), node.port.counters().bytes_read);
+        node.set_paused(true);
+        flood(&client, &line, REQUESTS);
+        node.wait_for(|it| it.bytes_read - before >= (REQUESTS * (line.len() + 1)) as u64);
+        node.settled();
+        let stalled_at = Instant::now();
+        if has_follower {
+            client.send(&line);
+        }
+        node.set_paused(false);
+        (0..REQUESTS + usize::from(has_follower)).for_each(|_| assert_eq!(client.receive(), "OK"));
+        assert_eq!(*node.engine.last_arrival.lock().unwrap() > Some(stalled_at), has_follower);
+    }
 }
 
 #[test]
