@@ -40,6 +40,15 @@ fn random_pipeline(rng: &mut ChaCha8Rng) -> (Vec<Words>, Vec<u8>) {
 }
 
 #[test]
+fn an_unfinished_argument_says_how_much_of_it_is_missing() {
+    for (end, missing) in [("", 0), ("$20", 0), ("$2000\r\n", 2000), ("$2000\r\nabc", 1997)] {
+        let (mut parser, input) = (RequestParser::default(), format!("*2\r\n$1\r\nx\r\n{end}"));
+        assert!(parser.parse(input.as_bytes()).unwrap().is_none());
+        assert_eq!(parser.missing_bytes(input.as_bytes()), missing);
+    }
+}
+
+#[test]
 fn pipelines_parse_the_same_however_they_are_split() {
     for seed in 0..2_000 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);

@@ -15,6 +15,7 @@ use crate::port::acceptor::Admission;
 use crate::port::arrivals::Arrivals;
 use crate::port::dispatch::{Dispatch, Sink};
 use crate::port::limits::*;
+use crate::port::long_requests::{LongRequests, Place};
 use crate::port::output::Output;
 use crate::port::publications::Publications;
 use crate::port::session::{Buffers, Flow, Session};
@@ -60,8 +61,8 @@ pub(crate) struct Connection {
     consumed: usize,
     /// The rest of `input` holds no whole request.
     needs_input: bool,
-    /// When the long request that it is reading first had to wait for room.
-    pub long_since: Option<Instant>,
+    /// Where the long request that it is reading stands in line, once it has had to wait for room.
+    long_place: Option<Place>,
     parser: RequestParser,
     pub session: Session,
     output: Output,
@@ -88,7 +89,7 @@ impl Connection {
             input: Vec::new(),
             consumed: 0,
             needs_input: true,
-            long_since: None,
+            long_place: None,
             parser: RequestParser::default(),
             session,
             output: Output::default(),
@@ -213,6 +214,11 @@ impl Connection {
             && self.needs_input
             && self.input.len() - self.consumed >= LONG_REQUEST_BYTES
             && !dispatch.shared.budget.has_plenty()
+    }
+
+    pub fn join_long_requests(&mut self, index: usize, line: &mut LongRequests) {
+        let missing_bytes = self.parser.missing_bytes(&self.input[self.consumed..]);
+        line.add(*self.long_place.get_or_insert(line.new_place(index, missing_bytes)));
     }
 
     pub fn output(&self) -> &Output {
@@ -473,7 +479,7 @@ impl Connection {
             }
         }
         if is_long {
-            self.long_since = None;
+            self.long_place = None;
             self.shrink_input(KEPT_BUFFER_BYTES);
         }
     }

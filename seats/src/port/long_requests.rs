@@ -1,6 +1,7 @@
-//! While memory is short, a thread reads on the oldest long request that has input (rule D2).
+//! While memory is short, a thread reads on one long request at a time (rule D2). It is the one
+//! that would end first if all were read side by side, so shorter ones pass and none starves.
 //!
-//! The others wait in their sockets. If all were read side by side, they could fill the budget
+//! The others wait in their sockets. If all were really read at once, they could fill the budget
 //! before any had ended. A fast sender's socket also runs empty now and then, so near the end of
 //! the budget the thread waits for it. Those waits share one allowance, which bounds what any
 //! number of slow senders can cost the rest.
@@ -9,15 +10,17 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use crate::port::limits::{LONG_FLIGHT_BYTES, LONG_PATIENCE, LONG_REQUEST_BYTES};
+use crate::port::limits::{LONG_FLIGHT_BYTES, LONG_PATIENCE, LONG_REQUEST_BYTES, READ_BYTES};
 
-/// When a request first had to wait, and its connection.
-pub(crate) type Place = (Instant, usize);
+/// The `shared_bytes` at which a request would end, and its connection.
+pub(crate) type Place = (u64, usize);
 
 #[derive(Default)]
 pub(crate) struct LongRequests {
     /// The connections that wait to be read on.
     waiting: BTreeSet<Place>,
+    /// How much each waiting request would have got so far, if the reads had been shared equally.
+    shared_bytes: u64,
     /// The long requests that the node still holds.
     unanswered: Vec<Unanswered>,
     /// The place of the request that was read last, and until when nobody passes it.
@@ -34,6 +37,11 @@ struct Unanswered {
 }
 
 impl LongRequests {
+    /// For a request that begins to wait, and has announced this many more bytes.
+    pub fn new_place(&self, connection: usize, missing_bytes: usize) -> Place {
+        (self.shared_bytes + missing_bytes as u64, connection)
+    }
+
     pub fn add(&mut self, place: Place) {
         self.waiting.insert(place);
     }
@@ -77,6 +85,7 @@ impl LongRequests {
         if let Some((_, until)) = self.kept.take() {
             self.patience = until.saturating_duration_since(now);
         }
+        self.shared_bytes += READ_BYTES.div_ceil(self.waiting.len()) as u64;
         self.waiting.pop_first()
     }
 }
@@ -88,7 +97,7 @@ mod tests {
     #[test]
     fn kept_places_share_one_allowance() {
         let (mut requests, start) = (LongRequests::default(), Instant::now());
-        let [oldest, second, third] = [0, 1, 2].map(|connection| (start, connection));
+        let [oldest, second, third] = [0, 1, 2].map(|connection| (0, connection));
         let (half_way, end) = (start + LONG_PATIENCE / 2, start + LONG_PATIENCE);
         requests.renew_patience();
         requests.add(second);
@@ -105,13 +114,15 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known bug:")]
-    fn a_request_has_its_turn_in_time_to_be_answered() {
-        let (mut requests, start) = (LongRequests::default(), Instant::now());
-        (0..=400).for_each(|connection| requests.add((start, connection)));
-        // Each upload takes 10 ms.
-        let mut turns = (0..200).map(|turn| start + Duration::from_millis(10 * turn));
-        let has_turn = turns.any(|now| requests.next(false, now) == Some((start, 400)));
-        assert!(has_turn, "known bug: it is still unread after 2 s");
+    fn a_request_passes_longer_ones_but_a_stream_of_such_starves_none() {
+        let (mut requests, now) = (LongRequests::default(), Instant::now());
+        (0..400).for_each(|connection| requests.add(requests.new_place(connection, 8_000_000)));
+        let passes = (0..100_000).take_while(|_| {
+            let short = requests.new_place(400, READ_BYTES);
+            requests.add(short);
+            requests.next(false, now) == Some(short)
+        });
+        // Together they get about as much as the uploads have asked for.
+        assert!((40_000..50_000).contains(&passes.count()));
     }
 }

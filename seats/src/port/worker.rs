@@ -321,8 +321,7 @@ impl Worker {
         let entry = &mut self.entries[index];
         entry.starvation = None;
         if entry.connection.awaits_long_turn(&self.dispatch) {
-            let since = *entry.connection.long_since.get_or_insert(self.dispatch.now);
-            return self.long_requests.add((since, index));
+            return entry.connection.join_long_requests(index, &mut self.long_requests);
         }
         self.run_turn(index);
     }

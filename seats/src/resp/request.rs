@@ -90,6 +90,15 @@ impl RequestParser {
         }
     }
 
+    /// After `Ok(None)` for this input: how much of its unfinished argument is still to come.
+    pub fn missing_bytes(&self, input: &[u8]) -> usize {
+        let rest = &input[self.position..];
+        match header(rest, RequestError::InvalidLength) {
+            Ok(Some((length, start))) => (start + length as usize).saturating_sub(rest.len()),
+            _ => 0,
+        }
+    }
+
     fn parse_multibulk<'a>(
         &'a mut self,
         input: &'a [u8],
