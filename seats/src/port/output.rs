@@ -41,6 +41,8 @@ pub(crate) struct Output {
     ahead_bytes: usize,
     ordered: Vec<u8>,
     sent: usize,
+    /// The size of the acknowledgements that have joined them since the last send.
+    acknowledgement_bytes: usize,
     /// The reservations of large replies: of parked ones by sequence number, and of those in
     /// `ordered` by the count of sent bytes at which they have left.
     parked_reservations: BTreeMap<u32, Reserved>,
@@ -72,6 +74,15 @@ impl Output {
         encode(&mut self.parked);
         self.parked_bytes += self.parked.len() - start;
         self.places.push_back(Place::Parked(start..self.parked.len()));
+    }
+
+    /// Adds the reply to `MULTI` or to a queued command. If `EXEC` starts before that has been
+    /// sent, they leave together, which saves a packet.
+    pub fn push_acknowledgement(&mut self, reply: &[u8]) {
+        if self.places.is_empty() {
+            self.acknowledgement_bytes += reply.len();
+        }
+        self.push_with(|out| out.extend_from_slice(reply));
     }
 
     /// Fills a reserved place and returns the size of its request. `None` if no such place waits.
@@ -151,6 +162,9 @@ impl Output {
 
     /// What to write next. There may be more once that has been sent.
     pub fn sendable(&self) -> &[u8] {
+        if !self.places.is_empty() && self.ordered_bytes() == self.acknowledgement_bytes {
+            return &[];
+        }
         &self.ahead.front().unwrap_or(&self.ordered)[self.sent..]
     }
 
@@ -164,6 +178,9 @@ impl Output {
     }
 
     pub fn mark_sent(&mut self, count: usize) {
+        if count > 0 {
+            self.acknowledgement_bytes = 0;
+        }
         self.sent += count;
         self.total_sent += count as u64;
         while let Some((_, (_, length))) =

@@ -91,6 +91,18 @@ fn a_stalled_pipeline_has_its_own_date_to_its_end_and_so_has_what_follows_it() {
 }
 
 #[test]
+fn a_transaction_that_came_in_one_piece_is_answered_in_one_piece() {
+    let node = Node::start();
+    let mut client = node.connect();
+    node.set_paused(true);
+    client.send("multi\nincr n\nexec");
+    assert_eq!(node.settled().bytes_written, 0);
+    assert_eq!(node.connect().call("multi\nincr n"), "OK | QUEUED");
+    node.set_paused(false);
+    assert_eq!([(); 3].map(|()| client.receive()), ["OK", "QUEUED", "[1]"]);
+}
+
+#[test]
 fn a_client_may_write_a_long_pipeline_before_it_reads() {
     let node = Node::start();
     let (mut client, word) = (node.connect(), "w".repeat(1000));

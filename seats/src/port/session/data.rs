@@ -58,13 +58,13 @@ impl Session {
 
     pub(super) fn mark_queued(&mut self, bytes: usize, sink: &mut Sink) {
         self.transaction_bytes += bytes;
-        sink.output.push_with(|out| out.extend_from_slice(b"+QUEUED\r\n"));
+        sink.output.push_acknowledgement(b"+QUEUED\r\n");
     }
 }
 
 pub(super) fn multi(session: &mut Session, _: Args, sink: &mut Sink) -> Result<(), Failure> {
     session.is_queueing = true;
-    sink.output.push_with(write::ok);
+    sink.output.push_acknowledgement(b"+OK\r\n");
     Ok(())
 }
 
