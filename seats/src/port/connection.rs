@@ -9,7 +9,6 @@ use crate::resp::{MAX_REQUEST_BYTES, RequestParser};
 use braidstream_net::{Holdback, LastSend, Stream};
 use braidstream_node::panics::{Panicked, contain};
 use braidstream_node::{Reply, Ticket};
-use braidstream_replication::prefetch::{prefetch_all, prefetch_at};
 use mio::event::Event;
 
 use crate::port::acceptor::Admission;
@@ -256,10 +255,6 @@ impl Connection {
     }
 
     fn read(&mut self, scratch: &mut [u8], dispatch: &mut Dispatch) {
-        // Among hundreds of connections it is out of the cache, and can load during the system call.
-        prefetch_all(self);
-        prefetch_at(self.input.as_ptr().cast::<[u8; 256]>());
-        self.output.prefetch();
         let Some(socket) = &mut self.socket else { return };
         let Ok(count) = socket.read(scratch) else { return self.close() };
         dispatch.counters.bytes_read += count as u64;

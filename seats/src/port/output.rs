@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use braidstream_node::Reservation;
-use braidstream_replication::prefetch::prefetch;
 
 use crate::port::limits::KEPT_BUFFER_BYTES;
 
@@ -53,12 +52,6 @@ pub(crate) struct Output {
 }
 
 impl Output {
-    /// Starts to load where the next request and the next reply will go.
-    pub fn prefetch(&self) {
-        prefetch(self.places.as_slices().0.as_ptr());
-        prefetch(self.ordered.as_ptr_range().end);
-    }
-
     pub fn next_sequence(&self) -> u32 {
         self.first.wrapping_add(self.places.len() as u32)
     }

@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 use braidstream_net::{Poller, Stream};
 use braidstream_node::panics::contain;
 use braidstream_node::{Answer, Refusal, Reply, Ticket};
-use braidstream_replication::prefetch::prefetch_all;
 use mio::{Interest, Token};
 use slab::Slab;
 
@@ -194,7 +193,6 @@ impl Worker {
         while let Some(message) = self.poller.inbox().receive() {
             match message {
                 Message::Answers(answers) => {
-                    self.prefetch_outputs(&answers);
                     for Answer { request, outcome } in answers {
                         let Some(Entry { connection, .. }) =
                             self.entries.get_mut(request.ticket.connection as usize)
@@ -248,15 +246,6 @@ impl Worker {
                 }
             }
         }
-    }
-
-    /// Lets the cache misses of many connections overlap.
-    fn prefetch_outputs(&self, answers: &[Answer]) {
-        let index = |answer: &Answer| answer.request.ticket.connection as usize;
-        let runs = answers.chunk_by(|a, b| index(a) == index(b));
-        let entries = runs.filter_map(|run| self.entries.get(index(&run[0])));
-        entries.clone().for_each(prefetch_all);
-        entries.for_each(|entry| entry.connection.output().prefetch());
     }
 
     fn handle_reply(&mut self, ticket: Ticket, reply: Reply) {
