@@ -114,7 +114,9 @@ impl Authority {
 
     /// A new key and certificate, tried out as a node would load them.
     pub fn issue(&self, subject: Subject, days: u16) -> Result<Issued> {
-        let (mut params, key) = (subject.params(days)?, KeyPair::generate()?);
+        // It signs every handshake. The library's default, P-384, takes many times as long.
+        let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
+        let mut params = subject.params(days)?;
         params.use_authority_key_identifier_extension = true;
         let mut chain = vec![self.sign(&params, &key)?];
         // Clients may know only the root above an intermediate CA.
