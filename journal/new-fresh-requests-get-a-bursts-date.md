@@ -1,6 +1,6 @@
 # Fresh requests are refused 1.5 s after a burst
 
-Rank 2. Open.
+Rank 2. [Fixed](request-age.md#age). What follows describes 0.5.0.
 
 If one connection sends thousands of requests at once, and then goes on streaming requests with frequent `WATCH`es among them, some get `TRYAGAIN` 1.5 s after the burst, with no fault. While clients take over half of the buffers' budget, no burst is needed. Send them again.
 
@@ -10,4 +10,4 @@ If one connection sends thousands of requests at once, and then goes on streamin
 
 **Options.** A backlog that lasts longer [was tried](new-pipeline-stalls-twice.md), and made this far likelier. To end one at any short read was not tried: it makes that other bug likelier.
 
-**Test.** `a_trickle_that_follows_a_burst_is_dated_by_itself`, in `seats/src/port/arrivals.rs`, is expected to fail. It shows the likely cause.
+**Test.** `a_trickle_that_follows_a_burst_is_dated_by_itself`, in `seats/src/port/arrivals.rs`.

@@ -1,6 +1,6 @@
 # A long request waits over 2 s behind hundreds of uploads
 
-Rank 2. Open.
+Rank 2. [Fixed](request-age.md#length). What follows describes 0.5.0.
 
 While hundreds of clients upload megabytes each to one node, another client's request of over 128 KiB can wait 3 s or more, and then get `TRYAGAIN`. Smaller requests are not held up.
 
@@ -10,4 +10,4 @@ While hundreds of clients upload megabytes each to one node, another client's re
 
 **Options.** Neither was tried. Reading the shortest first could starve the longest. Discarding an overdue request as it arrives needs a parser that keeps nothing.
 
-**Test.** `a_request_has_its_turn_in_time_to_be_answered`, in `seats/src/port/long_requests.rs`, is expected to fail. It shows the queue alone.
+**Test.** `a_request_passes_longer_ones_but_a_stream_of_such_starves_none`, in `seats/src/port/long_requests.rs`. It shows the queue alone.
