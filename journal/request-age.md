@@ -9,7 +9,7 @@ they concern three queues and one eviction. What they share is a rule. Take the 
 |---|---|---|
 | [Fresh requests get a burst's date](new-fresh-requests-get-a-bursts-date.md), [a pipeline stalls twice](new-pipeline-stalls-twice.md) | Unread input is as old as its backlog | It is read, so its date is known |
 | [A long request waits behind uploads](new-long-request-waits-behind-uploads.md) | All long requests are alike | Its header says how long it is |
-| [A crowd delays a newcomer](k74-crowds.md) | The new connections ahead are cheap | The newest goes first |
+| [A crowd delays a newcomer](k74-crowds.md) | The new connections ahead are cheap | Still open |
 | [A steady reader is closed](new-steady-reader-is-closed.md) | A socket that takes nothing for 0.5 s has stopped | Still open |
 
 ## Age
@@ -28,13 +28,13 @@ Shortest first would starve long uploads. The length is that of the argument bei
 
 ## Cost
 
-Nobody knows what a new connection's script costs until it has run. Newest first serves whoever comes after a crowd at once, as with [TLS handshakes](tls-handshakes.md).
-Behind 300 endless scripts, a newcomer waited 1.3 s. Its test now passes, with a bound of 250 ms.
+Nobody knows what a new connection's script costs until it has run. Newest first would serve whoever comes after a crowd at once, as with [TLS handshakes](tls-handshakes.md).
+With that order in `Flows::enter`, the newcomer's test passed. It is not in yet: the new order leads simulator seed 1379 to a change whose time is 109 ms early, after many freezes.
 
 ## What is left
 
 - While clients' buffers take over half of their budget, nothing is read ahead, and unread input is still dated from when it was first left. Some tens of endless pipelines can bring that about.
   The date ends when the connection has caught up, or two reads in a row have emptied its socket. So fresh requests are safe, but a pipeline that stalls twice can still be late.
-- An upload waits behind hundreds that are as long as itself. A newcomer that the crowd follows closely waits for the crowd.
+- An upload waits behind hundreds that are as long as itself.
 - A slow reader's kernel tells us nothing until it has room for about 100 kB. At 25 kB/s that takes 4 s, and the request that waits for the memory has 1.5 s.
   Only a design in which nobody must be closed would end that, such as unread replies that go to disk.
