@@ -61,7 +61,7 @@ pub struct Run {
 /// Runs one seed, printing every step if `is_traced`. An error says which promise was broken.
 pub fn run(seed: u64, is_traced: bool) -> anyhow::Result<Run> {
     let mut dice = dice::Dice::new(seed);
-    let shape = shape::Shape::draw(&mut dice);
+    let shape = shape::Shape::draw(seed, &mut dice);
     match shape.has_durable_tables {
         true => finish(world::World::<true>::new(dice, shape, is_traced), seed),
         false => finish(world::World::<false>::new(dice, shape, is_traced), seed),

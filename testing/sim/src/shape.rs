@@ -19,6 +19,8 @@ const MOVES: &[Fault] = &[Fault::Shuffle, Fault::AddNode, Fault::RemoveNode, Fau
 const GENTLE_MIXES: [&[Fault]; 4] =
     [MOVES, &[Fault::SlowDisk], &[Fault::Kill, Fault::CleanStop], &[Fault::StreamViolation]];
 
+/// These all have enough members to use witnesses (T4). Of the others, one in a hundred has.
+const LARGE_CLUSTER_SEEDS: std::ops::Range<u64> = 1_000_000_000..2_000_000_000;
 /// The limit of the nodes that are not meant to fill up. No table comes near it.
 pub const MEMORY_LIMIT_BYTES: u64 = 1 << 40;
 
@@ -157,7 +159,7 @@ impl Shape {
         }
     }
 
-    pub fn draw(dice: &mut Dice) -> Self {
+    pub fn draw(seed: u64, dice: &mut Dice) -> Self {
         let is_gentle = dice.percent(8);
         let sickness = (!is_gentle && dice.percent(5)).then(|| dice.pick(&SICKNESSES));
         let is_filling = !is_gentle && sickness.is_none() && dice.percent(4);
@@ -186,7 +188,7 @@ impl Shape {
             (clock_trouble, faults) =
                 (ClockTrouble::Minority, RightClocks::FAULTS_FAR_APART.to_vec());
         }
-        let members = draw_members(dice);
+        let members = draw_members(seed, dice);
         let copies = if members >= 5 { dice.pick(&[3, 5]) } else { 3 };
         let has_memory_limits = is_filling || (!is_mild && dice.percent(6));
         let partitions = match has_memory_limits || members > 9 {
@@ -254,8 +256,8 @@ impl Shape {
 }
 
 /// A run's cost grows with the square of this, so large clusters are rare.
-fn draw_members(dice: &mut Dice) -> usize {
-    match dice.up_to(99) {
+fn draw_members(seed: u64, dice: &mut Dice) -> usize {
+    match if LARGE_CLUSTER_SEEDS.contains(&seed) { 0 } else { dice.up_to(99) } {
         0 => dice.pick(&[10, 11, 12, 16]),
         1..6 => dice.pick(&[7, 7, 8, 9]),
         _ => dice.pick(&[3, 3, 4, 4, 5, 5, 6]),
@@ -349,6 +351,8 @@ fn draw_node_settings(
         stuck_after: usual.stuck_after / pace,
         unresponsive_after: usual.unresponsive_after / pace,
         gone_after: usual.gone_after / pace,
+        // The usual lease outlasts the two above, which would hide it from the checks.
+        lease: if is_mild { usual.lease } else { 600 / pace },
         vitals_interval: usual.vitals_interval / pace,
         apply_delay: dice.pick(&[0, 2, 20]),
         hold_limit: usual.hold_limit / haste,

@@ -59,6 +59,12 @@ fn a_freeze_too_short_for_a_failover_cuts_no_hold_short() {
     freeze_a_minority(running(3), &[1], SHORT_FREEZE, 1_000);
 }
 
+/// They agree with each other, and are each other's first witnesses (rule T4).
+#[test]
+fn four_of_ten_nodes_that_freeze_together_cut_no_hold_short() {
+    freeze_a_minority(running(10), &[0, 1, 2, 3], SHORT_FREEZE, 1_000);
+}
+
 /// Sends holds to the first of the `frozen` nodes just before `thaw`. Each must be whole or absent,
 /// even if it was not acknowledged: a buyer who is told `AMBIGUOUS` may find it to be theirs.
 fn hold_across_a_thaw(mut rig: Rig, frozen: &[u32], thaw: impl Fn(&mut Rig)) -> Vec<OwnedReply> {

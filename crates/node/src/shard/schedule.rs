@@ -148,9 +148,10 @@ impl<T: Table> Shard<T> {
             }
             let first = &self.flows[id].requests[0];
             let partition = first.request().partition;
-            let round = self.slots[self.slot_of(partition)].round_for(&first.batch);
+            let slot = &self.slots[self.slot_of(partition)];
+            let round = slot.round_for(&first.batch);
             if matches!(verdict, Verdict::Run { is_stale_read } if needs_round(first.request(), is_stale_read))
-                && round > self.time.answered()
+                && !self.time.timeline.estimate().has_answers_to(round, slot.opened_before)
             {
                 self.time.want(round, partition);
                 self.flows.await_round(id, round);
@@ -226,7 +227,7 @@ impl<T: Table> Shard<T> {
     }
 
     fn next_chore(&mut self) -> Option<(usize, Work<T>)> {
-        let (answered, pressure) = (self.time.answered(), self.pressure);
+        let (answered, pressure) = (self.time.answered_by_most(), self.pressure);
         let readiness = |index: usize| {
             self.slots[index].readiness_for_expiry(answered, pressure, &self.settings)
         };

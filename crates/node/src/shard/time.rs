@@ -36,10 +36,15 @@ impl ShardTime {
         self.timeline.estimate().version
     }
 
-    /// The latest round that most members have answered.
+    /// The latest round that requests can go by.
     #[inline]
     pub fn answered(&self) -> Round {
         self.timeline.estimate().answered()
+    }
+
+    #[inline]
+    pub fn answered_by_most(&self) -> Round {
+        self.timeline.estimate().answered_by_most()
     }
 
     /// The first round that has yet to be asked.

@@ -4,6 +4,7 @@ mod asking;
 mod reset;
 mod status;
 mod steering;
+mod witnesses;
 
 use arrayvec::ArrayVec;
 use braidstream_cluster::{
@@ -16,6 +17,7 @@ use smallvec::SmallVec;
 pub use self::reset::ResetRefusal;
 pub use self::status::ClockStatus;
 use super::clock::Estimate;
+use super::lease::Lease;
 use super::readings::{MAX_TIME, Reading, Readings};
 use super::referee::Referee;
 use super::schedule::{Schedule, Wanted};
@@ -50,6 +52,8 @@ pub(crate) struct Timekeeper {
     unresponsive_after: Time,
     /// The other members whose clocks count.
     peers: Vec<NodeId>,
+    in_other_racks: Vec<NodeId>,
+    lease: Lease,
     readings: Readings,
     /// The last round of questions, and when it was asked.
     round: Round,
@@ -68,7 +72,8 @@ pub(crate) struct Timekeeper {
     relayed_offset: Option<Time>,
     referee: Referee,
     turns: Turns,
-    shards: Vec<Awaited>,
+    /// What each shard awaits of any witnesses, and of most members.
+    shards: Vec<[Awaited; 2]>,
 }
 
 /// The round that a shard waits for, and the last that it was woken for.
@@ -76,6 +81,16 @@ pub(crate) struct Timekeeper {
 struct Awaited {
     wanted: Round,
     told: Round,
+}
+
+impl Awaited {
+    fn take_news(&mut self, answered: Round) -> bool {
+        let has_news = self.told < answered.min(self.wanted);
+        if has_news {
+            self.told = answered;
+        }
+        has_news
+    }
 }
 
 impl Timekeeper {
@@ -95,6 +110,8 @@ impl Timekeeper {
             answer_timeout: 2 * settings.answer_limit as Time,
             unresponsive_after: settings.unresponsive_after as Time,
             peers: Vec::new(),
+            in_other_racks: Vec::new(),
+            lease: Lease::new(settings.lease as Time),
             readings: Readings::default(),
             round: 0,
             asked_at: clocks.monotonic,
@@ -107,7 +124,7 @@ impl Timekeeper {
             relayed_offset: None,
             referee: Referee::default(),
             turns: Turns::default(),
-            shards: vec![Awaited::default(); settings.shards],
+            shards: vec![Default::default(); settings.shards],
         }
     }
 
@@ -138,7 +155,11 @@ impl Timekeeper {
             self.round_before_lag = self.round;
             self.ask_all();
         }
-        self.peers = map.counted().map(|it| it.info.id).filter(|&id| id != self.node).collect();
+        let peers = map.counted().map(|it| it.info.id).filter(|&id| id != self.node).collect();
+        if std::mem::replace(&mut self.peers, peers) != self.peers || is_lag_new {
+            self.end_lease();
+        }
+        self.in_other_racks = witnesses::in_other_racks(map, self.node);
         self.schedule.peers = self.peers.len();
         self.readings.omits_own = !map.counts(self.node);
         self.readings.latest.retain(|peer, _| self.peers.contains(peer));
@@ -150,7 +171,8 @@ impl Timekeeper {
     }
 
     pub fn want(&mut self, shard: usize, wanted: &Wanted) {
-        self.shards[shard].wanted = wanted.round.max(wanted.round_to_all);
+        let [of_any, of_most] = &mut self.shards[shard];
+        (of_any.wanted, of_most.wanted) = (wanted.round, wanted.round_to_all);
         self.schedule.want(wanted);
         if wanted.round > self.round {
             wanted.partitions.iter().for_each(|&it| _ = self.wanted_for.try_push(it));
@@ -159,13 +181,9 @@ impl Timekeeper {
 
     /// Whether a round has been answered that the shard may be waiting for.
     pub fn take_news_for(&mut self, shard: usize) -> bool {
-        let (Awaited { wanted, told }, answered) =
-            (&mut self.shards[shard], self.estimate.answered());
-        let has_news = *told < answered.min(*wanted);
-        if has_news {
-            *told = answered;
-        }
-        has_news
+        let [of_any, of_most] = &mut self.shards[shard];
+        of_any.take_news(self.estimate.answered())
+            | of_most.take_news(self.estimate.answered_by_most())
     }
 
     /// Deals with the peers' messages.
@@ -176,6 +194,7 @@ impl Timekeeper {
         if now - self.corrected_at >= SLACK * self.correction_interval {
             self.review();
         }
+        let mut has_answers = false;
         while let Some((peer, message)) = replicator.poll_time_message() {
             match message {
                 TimeMessage::Question(question) => {
@@ -204,8 +223,8 @@ impl Timekeeper {
                 }
                 TimeMessage::Answer(answer) => {
                     if self.peers.contains(&peer) && answer.question.round <= self.round {
-                        self.readings.latest.insert(peer, Reading::new(answer, now));
-                        has_news = true;
+                        has_news |= self.take_answer(peer, Reading::new(answer, now));
+                        has_answers = true;
                     }
                 }
             }
@@ -215,6 +234,8 @@ impl Timekeeper {
             let (bounds, limit) =
                 (&self.estimate.bounds, now + self.estimate.own_offset + TOLERANCE as Time);
             self.referee.decide(bounds, limit, now, |peer, it| replicator.bound_time(peer, it));
+        } else if has_answers && self.review_witnesses() {
+            self.publish();
         }
     }
 
@@ -240,26 +261,36 @@ impl Timekeeper {
             self.clocks.monotonic - self.answer_timeout - self.schedule.routine_pause();
         self.reviewed_at = self.clocks.monotonic;
         self.readings.latest.retain(|_, reading| reading.answered_at >= last_asked);
-        self.estimate.version += 1;
         self.extend_turn();
+        let turn = self.turns.number;
         let was_behind = self.steer();
+        if self.turns.number != turn {
+            self.end_lease();
+        }
         self.was_agreed = self.was_agreed || self.is_agreed();
         let (own, lag) = (self.own_reading(), self.estimate.lag);
-        let answered = self.estimate.answered();
+        let answered = self.estimate.answered_by_most();
         self.estimate.bounds = self.bounds(&own);
-        let newest = self.estimate.answered();
-        self.schedule.note_answered(newest);
-        if newest > answered
-            && let Some(reading) = self.readings.latest.values().find(|it| it.round == newest)
-        {
-            self.round_trip = self.clocks.monotonic - reading.asked_at;
-        }
+        let newest = self.estimate.answered_by_most();
         self.estimate.steady_gap = self.gap(&own, |it| it.steady);
         self.estimate.gap = self.gap(&own, |it| it.reached(lag));
         let is_disputed = was_behind || self.estimate.steady_gap > TOLERANCE;
         if newest > answered || is_disputed {
             self.turns.note_answers(self.own_unix_time(), is_disputed, self.max_silence());
         }
+        self.review_witnesses();
+        self.publish();
+    }
+
+    fn publish(&mut self) {
+        let newest = self.estimate.answered();
+        if self.schedule.note_answered(newest)
+            && let Some(reading) = self.readings.latest.values().find(|it| it.round == newest)
+        {
+            self.round_trip = self.clocks.monotonic - reading.asked_at;
+        }
+        self.estimate.newest().into_iter().for_each(|it| self.lease.note_bounds(it));
+        self.estimate.version += 1;
         self.clock.publish(&self.estimate);
     }
 

@@ -1,9 +1,10 @@
-//! Cluster time, by which holds expire (rules T1 to T3).
+//! Cluster time, by which holds expire (rules T1 to T4).
 //!
 //! No node's clock is trusted alone. A request is evaluated only once most members have answered a
 //! question about their clocks that was asked after it came. Every majority has a right clock, and
 //! that was read between the request and its reply. So whatever most answers say was true at some
-//! moment of the request, however the other clocks have stepped, leapt or stood still.
+//! moment of the request, however the other clocks have stepped, leapt or stood still. Beyond
+//! nine members, five that agree will do for most requests, within a lease from the rest (rule T4).
 //!
 //! The [`Timekeeper`] asks, and publishes the [`Bounds`] that the answers set in a [`ClusterClock`].
 //! Each request is evaluated at a [`Moment`] taken from those.
@@ -11,6 +12,7 @@
 mod bounds;
 mod clock;
 mod keeper;
+mod lease;
 mod machine;
 mod moment;
 mod queries;
@@ -36,6 +38,9 @@ pub(crate) type Time = i64;
 
 /// Counts a process's questions about the time.
 pub(crate) type Round = u64;
+
+/// A request needs this many members' clocks, its own node's among them, or most if that is fewer.
+pub const WITNESSES: usize = 5;
 
 /// A hold may be 100 ms off. This much of that is for the doubt about its start, and the rest for
 /// what right clocks differ by.

@@ -70,9 +70,14 @@ impl Schedule {
         self.deadlines.clear();
     }
 
-    pub fn note_answered(&mut self, round: Round) {
-        self.answered = round;
+    /// Returns whether that is news.
+    pub fn note_answered(&mut self, round: Round) -> bool {
         while self.deadlines.pop_front_if(|it| it.0 <= round).is_some() {}
+        std::mem::replace(&mut self.answered, round) < round
+    }
+
+    pub fn last_round_to_all(&self) -> Round {
+        self.last_to_all.0
     }
 
     pub fn due_to_few(&self) -> Time {

@@ -21,4 +21,4 @@ pub use snapshot_watch::SnapshotWatch;
 pub use time_bounds::FIRST_UNIX_TIME;
 
 /// How far a hold may end from its time.
-const TOLERANCE: braidstream_replication::Millis = 100;
+pub const TOLERANCE: braidstream_replication::Millis = 100;

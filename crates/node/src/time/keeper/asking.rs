@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use super::Timekeeper;
 use crate::time::readings::Reading;
-use crate::time::{Clocks, TOLERANCE, Time};
+use crate::time::{Clocks, TOLERANCE, Time, WITNESSES};
 
 /// Round trips are compared in steps of this size, so that noise does not outweigh the other reasons
 /// to ask a peer.
@@ -49,6 +49,7 @@ impl Timekeeper {
         if self.schedule.due_to_all() <= now {
             replicator.ask_time(self.begin_round(read_clocks));
             self.schedule.note_asked_all(self.round, self.asked_at);
+            self.lease.note_asked_all(self.round);
             // Old answers must be dropped even if no new one comes.
             if self.reviewed_at + self.schedule.routine_pause() <= now || self.majority() == 1 {
                 self.review();
@@ -76,8 +77,9 @@ impl Timekeeper {
         sources: impl Iterator<Item = (NodeId, Millis, bool)>,
         has_copy: impl Fn(NodeId) -> bool,
     ) -> Option<SmallVec<[Candidate; 8]>> {
-        let is_own_right = !self.readings.omits_own && self.agrees_with(&self.own_reading());
-        (is_own_right && self.estimate.gap <= TOLERANCE).then_some(())?;
+        let has_lease = self.lease.covers(self.own_reading().steady + TOLERANCE as Time);
+        let is_agreed = self.is_own_clock_a_witness() && self.estimate.gap <= TOLERANCE;
+        (is_agreed && (has_lease || !self.uses_witnesses())).then_some(())?;
         let candidate = |(peer, owed_for, is_sending): (NodeId, Millis, bool)| {
             let reading = self.readings.latest.get(&peer).filter(|it| self.agrees_with(it))?;
             let round_trip = (reading.answered_at - reading.asked_at).max(owed_for as Time);
@@ -90,11 +92,24 @@ impl Timekeeper {
             })
         };
         let mut candidates: SmallVec<[_; 8]> = sources.filter_map(candidate).collect();
-        let needed = self.majority() - 1;
+        let needed = self.majority().min(WITNESSES) - 1;
         (1..=candidates.len()).contains(&needed).then_some(())?;
         candidates.sort_unstable();
+        if self.uses_witnesses() {
+            self.put_other_racks_first(&mut candidates);
+        }
         candidates.truncate(needed + 1);
         Some(candidates)
+    }
+
+    /// One is needed, and the second is its spare.
+    fn put_other_racks_first(&self, candidates: &mut [Candidate]) {
+        for start in 0..2 {
+            let rest = &mut candidates[start..];
+            if let Some(best) = rest.iter().position(|it| self.adds_a_rack(it.peer)) {
+                rest[..=best].rotate_right(1);
+            }
+        }
     }
 
     /// Whether both clocks of an answer may have been near this node's steady clock.

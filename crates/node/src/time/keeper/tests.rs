@@ -1,3 +1,5 @@
+mod witnesses;
+
 use braidstream_cluster::{ClockLeads, Command, NodeInfo};
 
 use super::*;
@@ -50,7 +52,7 @@ impl Asker {
         let Timekeeper { round, asked_at, clocks, .. } = self.0;
         let (steady, wall, answered_at) = (NOW + steady, NOW + wall, clocks.monotonic);
         let reading = Reading { round, steady, wall, lag, asked_at, answered_at };
-        self.0.readings.latest.insert(peer, reading);
+        self.0.take_answer(peer, reading);
         self.0.review();
         self.1.follow(&self.0.clock);
     }
