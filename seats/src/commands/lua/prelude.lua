@@ -263,7 +263,8 @@ globals.math = read_only(maths)
 globals.cjson = read_only(pick(native, "encode decode null"))
 globals.cmsgpack = read_only(messages)
 globals.struct = read_only(structs)
-globals.bit = read_only(pick(native, "arshift band bnot bor bswap bxor lshift rol ror rshift tobit tohex"))
+globals.bit =
+    read_only(pick(native, "arshift band bnot bor bswap bxor lshift rol ror rshift tobit tohex"))
 globals.redis = read_only(server)
 globals.server = globals.redis
 globals._G = read_only(globals)
