@@ -1,7 +1,7 @@
 # A restart just after another node's death stopped the cluster
 
-Rank 2. Fixed for [a restart on the same boot](restarts-on-the-same-boot.md), which also ended the early demotion below. It is still open if the second node
-*reboots* within about 4 s of the first one's death. The rest of this entry is as of 0.5.0.
+Rank 2. Fixed for [a restart on the same boot](restarts-on-the-same-boot.md), for whose sake the early demotion below now takes 0.5 to 1 s. It is still open
+if the second node *reboots*. The rest of this entry is as of 0.5.0.
 
 If one node of three dies, and a second one *crashes* before the first has lost its vote, all partitions wait until the first returns or an operator runs
 `force-election`. That takes a fraction of a second if the first one's process died, and about 4 s if its machine fell silent. A clean restart never does this.

@@ -41,13 +41,15 @@ The slot of proofs names the other two slots' *origins*, which change at any bre
 
 Three real nodes, of which one is killed first. It and one other restart. The time is until all 4,096 partitions have taken a write, in a debug build on a busy machine, with three runs each:
 
-| The first dies earlier by | Demoted at once | Demoted after 3 s |
-|---|---|---|
-| 0 | 2.1 to 2.2 s | 2.1 to 2.2 s |
-| 50 ms, 500 ms or 1 s | None served in 8 s | 2.0 to 2.3 s |
+| The first dies earlier by | Demoted at once | After 3 s (`27d3da40`) | **After 0.5 to 1 s** |
+|---|---|---|---|
+| 0 | 2.1 to 2.2 s | 2.1 to 2.2 s | 2.0 to 2.1 s |
+| 50 ms | None served in 8 s | 2.1 s | 2.1 s |
+| 500 ms | None | 2.0 to 2.1 s | 2.0 s |
+| 1 s | None | 2.1 to 2.3 s | None |
 
-So the early demotion is gone since `27d3da40`. Its reason was that a killed voter could not vote again without both others, which is no longer so. It has a price: if one of three dies for good, a *reboot* of
-a second within about 3 s needs an operator, where that took a fraction of a second before. A clean stop in that time waits for the demotion.
+We first dropped the early demotion. That broke something that 0.5.0 survives: one of three dies for good, and a second *reboots* 1.5 s later. So it is back, with a short
+delay. The leader looks every half second, which gives the range.
 
 ## Cost
 
@@ -68,7 +70,7 @@ Whatever a paused process could do wrong, a restarted one now can too.
   a crash of all from which one has not returned, so they serve from old data until they meet a newer node. Before, two of three that had restarted waited for the third.
 - **The record goes back in place together with the folder**, as when a virtual machine is reverted with its memory. That is noticed only if the node has restarted since that state.
 - **A sole voter** still waits for an operator, and **a reboot** still proves nothing.
-- **Three nodes that stop over more than 3 s** need the last two, since the first has lost its vote.
+- **Three nodes that stop more than half a second apart** need the last two, since the first has lost its vote.
 
 ## Tests
 

@@ -20,7 +20,8 @@ pub async fn restart_most(world: &mut World) {
     let mut most = voters[..=voters.len() / 2].to_vec();
     if percent(50) {
         world.kill(most[0]);
-        sleep(up_to(2000)).await;
+        // One of three loses its vote sooner than one of more.
+        sleep(up_to(if voters.len() == 3 { 450 } else { 2000 })).await;
         // A group that racks have kept small takes in the other members as soon as a voter dies.
         if voters.len() < MAX_VOTERS {
             most.extend(world.members(Main).into_iter().filter(|it| !voters.contains(it)));

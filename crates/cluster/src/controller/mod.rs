@@ -138,6 +138,11 @@ impl Controller {
         }
     }
 
+    /// Whether that has happened since the node's last heartbeat.
+    pub fn is_disconnected(&self, node: NodeId) -> bool {
+        self.view.nodes.get(&node).is_some_and(|tracker| tracker.connection_lost)
+    }
+
     /// Tells a new controller for how long its predecessor, `node`, had already been silent.
     pub fn handle_earlier_silence(&mut self, node: NodeId, silent_for: Millis) {
         // However long that was, the node gets some time to find the new leader.

@@ -4,8 +4,8 @@
 //! next reboot harder: with three voters, impossible. It is therefore demoted within
 //! seconds, even if no other node can replace it.
 //!
-//! It is not demoted at once, since the others may be about to die of the same cause. Any majority
-//! can then restart on the same boot (F9).
+//! One of three whose connections are refused is demoted sooner, since the failover that follows a
+//! death may bring down a second machine. A silent one is waited for: pauses are far more common.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -26,6 +26,8 @@ use crate::types::{Raft, StoredMembership, Types};
 
 /// Longer than an ordinary restart takes to register.
 const DEMOTE_AFTER: Duration = Duration::from_millis(3000);
+/// Three voters that are killed within this time all keep their votes, so any two can restart (F9).
+const DEMOTE_GONE_AFTER: Duration = Duration::from_millis(500);
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -42,7 +44,10 @@ pub async fn maintain(node: &Node, leader: &Leader) -> Infallible {
         let current = membership.get_joint_config().last().cloned().unwrap_or_default();
         dead_since.retain(|&voter, _| current.contains(&voter) && !map.is_alive(voter));
         let is_kept = |&voter: &NodeId| {
-            dead_since.entry(voter).or_insert_with(Instant::now).elapsed() < DEMOTE_AFTER
+            let is_gone = !map.is_alive(voter) && leader.controller.lock().is_disconnected(voter);
+            let delay =
+                if is_gone && current.len() == 3 { DEMOTE_GONE_AFTER } else { DEMOTE_AFTER };
+            dead_since.entry(voter).or_insert_with(Instant::now).elapsed() < delay
         };
         let kept = current.iter().copied().filter(is_kept).collect();
         let choose = |unfit: &BTreeSet<NodeId>| choose(&map, &current, &kept, unfit);

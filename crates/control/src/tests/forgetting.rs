@@ -184,7 +184,6 @@ fn a_voter_that_logged_its_own_removal_runs_raft_until_that_is_committed() {
 #[test]
 fn a_voter_restarts_as_soon_as_another_is_known_to_be_gone() {
     let mut cluster = Cluster::new(3, 0);
-    cluster.keeps_boot_records = true;
     cluster.start_all(0..3);
     for kills_leader in [true, false] {
         cluster.settle();
@@ -206,18 +205,30 @@ fn a_voter_restarts_as_soon_as_another_is_known_to_be_gone() {
     }
 }
 
-/// Both die before the leader can demote either.
 #[test]
-fn a_voter_restarts_just_after_another_has_died() {
+fn a_voter_restarts_on_the_same_boot_just_after_another_has_died() {
     let mut cluster = Cluster::new(3, 0);
     cluster.keeps_boot_records = true;
     cluster.start_all(0..3);
     cluster.settle();
     let followers = cluster.all_but(&[cluster.leader()]);
     cluster.kill_at_once(&followers);
+    cluster.start_all([followers[0]]);
+    cluster.commit_something(followers[0]);
+}
+
+/// Both die before the leader can demote either.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_voter_restarts_just_after_another_has_died() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.start_all(0..3);
+    cluster.settle();
+    let followers = cluster.all_but(&[cluster.leader()]);
+    cluster.kill_at_once(&followers);
     cluster.start(followers[0]);
     sleep(A_WHILE * 4);
-    assert!(cluster.map(followers[0]).is_bootstrapped(), "it waits for the dead voter");
+    assert!(cluster.map(followers[0]).is_bootstrapped(), "known bug: it waits for the dead voter");
 }
 
 /// Node 3 led after it had lost its vote, and only it has the entry that ends the next change.
@@ -247,7 +258,7 @@ fn a_recovery_goes_on_asking_a_voter_that_only_an_uncommitted_entry_has_dropped(
     cluster.registered(0);
 }
 
-/// The cut lasts until it has lost its vote.
+/// Its connections are refused, so the leader takes its process for gone.
 #[test]
 #[should_panic(expected = "known bug:")]
 fn a_voter_that_was_cut_off_stands_in_for_one_that_died_meanwhile() {
