@@ -26,6 +26,11 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [identity](identity.md) | Founding by command, and telling a node from its copy |
 | | [lineages](lineages.md) | The operator states a cluster's identity: moves, recoveries and fences |
 | | [recover-command](recover-command.md) | What `move` and `recover` confirm, and how backups follow a lineage |
+| | [upgrade-command](upgrade-command.md) | Why folders of earlier releases serve only after a command |
+| | [restarts-on-the-same-boot](restarts-on-the-same-boot.md) | A restart with no reboot is like a pause |
+| | [five-copies](five-copies.md), [preferred-racks](preferred-racks.md), [three-regions](three-regions.md) | Surviving two nodes or a region, and what it costs |
+| | [stopped-partitions](stopped-partitions.md), [cut-off-nodes](cut-off-nodes.md) | Who tells a node that waiting is useless |
+| | [name-addresses](name-addresses.md) | Trying all of a name's addresses |
 | | [control-simulation](control-simulation.md) | The real Raft hosting on a paused clock, and the seven faults that it showed |
 | | [lost-site](lost-site.md) | Survivors take over by a snapshot from a later era |
 | | [which-side-stops](which-side-stops.md) | Ranking two sides when they meet, which lineages replaced |
@@ -35,9 +40,15 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [ask-first](ask-first.md) | Ask the members before every request, and log nothing unconfirmed |
 | | [slews](slews.md) | The steady clock counts on the raw oscillator, and follows the wall clocks by at most 100 ppm |
 | | [clock-spread](clock-spread.md) | Why a move of the median is not a step |
+| | [clock-leads](clock-leads.md) | The map remembers where each wall clock was |
 | | [boot-record](boot-record.md) | What a machine remembers between processes, and `reset-clock` |
 | | [who-counts](who-counts.md) | Which members count, and where a new process gets its time |
 | Speed | [speed](speed.md) | One replicator against shards that share nothing, and the thread that was really full |
+| | [one-pace](one-pace.md) | The roofline, and one pace for a node that is short of cores |
+| | [witnesses](witnesses.md) | Asking fewer members for the time, and reads in one round trip |
+| | [unpipelined-clients](unpipelined-clients.md) | The kernel is the limit, and io_uring saves too little |
+| | [tls-handshakes](tls-handshakes.md) | Handshakes on their own threads, newest first |
+| | [request-age](request-age.md) | What replaced the port's guesses at a request's age |
 | | [node](node.md) | One owner for each table, spare threads for slow jobs, and sends that are held back |
 | | [one-machine](one-machine.md) | Checkpoints that never pause, the number of shards, and a disk that eight nodes share |
 | | [scheduler](scheduler.md) | Lanes by a connection's mean cost, and what crowds did to the old and the new order |
@@ -52,6 +63,9 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [checkpoints](checkpoints.md) | Deltas against whole images, and catch-up of a hot partition |
 | | [sorted-runs](sorted-runs.md) | Our own files against RocksDB and fjall, and what reading from disk will need |
 | Storage | [store-recovery](store-recovery.md) | Telling a torn log from a damaged one |
+| | [reads-from-disk](reads-from-disk.md) | Tables over runs: eviction, repeated jobs, ranks, scans and expiry |
+| | [merges](merges.md), [copies-as-files](copies-as-files.md) | Merging runs, a full disk, and catch-up from files |
+| | [collection-types](collection-types.md) | Sorted sets, sets, lists and streams as rows |
 | Clients | [client-port](client-port.md) | Batches, order and push-back |
 | | [dead-node-reminders](dead-node-reminders.md) | Telling libraries about a dead node, since undone |
 | | [events](events.md) | Messages ride on replies, and the copy that staged a change tells of it |
@@ -88,36 +102,29 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 | Rank | State | Bug |
 |---|---|---|
-| 1 | Partly fixed | [Two processes behind one host name both voted](new-displaced-process-votes.md) |
 | 2 | Partly fixed | [phpredis 5.3 crashes when a node is added or returns](k40-phpredis-crashes.md) |
 | 1 | No fix exists | [phpredis runs half of a transaction when its node fails](new-phpredis-splits-a-transaction.md) |
 | 2 | Partly fixed | [A restart just after another node's death stopped the cluster](k52-restart-after-a-death.md) |
 | 2 | Open | [Unexplained pauses on overloaded machines](k73-unexplained-pauses.md) |
-| 2 | Partly fixed | [A node that had lost only its control connections kept its clients](new-control-cut-keeps-clients.md) |
 | 2 | Partly fixed | [A node that returns with an empty disk is given waiting moves, and passes its limit](new-empty-disk-takes-waiting-moves.md) |
 | 2 | Partly fixed | [A command with an unknown outcome can take effect when the Raft majority returns](new-failed-command-commits-late.md) |
-| 2 | Open | [Fresh requests are refused 1.5 s after a burst](new-fresh-requests-get-a-bursts-date.md) |
 | 2 | Partly fixed | [A hot key's readers get a healthy node called slow](new-hot-reads-called-slow.md) |
 | 2 | Open | [A node that is cut off loses its vote, and cannot stand in for one that dies meanwhile](new-live-voter-demoted.md) |
 | 2 | Partly fixed | [On slow disks that a loader fills, other clients' small writes wait](new-loader-fails-small-writes.md) |
-| 2 | Open | [A long request waits over 2 s behind hundreds of uploads](new-long-request-waits-behind-uploads.md) |
 | 2 | Open | [A narrowed uplink is named late under large writes](new-narrow-uplink-named-late.md) |
 | 2 | Partly fixed | [A node with a narrow uplink is not named if clients wait for their answers](new-narrow-uplink-not-named.md) |
 | 2 | Open | [When all lines are equal and full, the loader's node is called slow](new-overload-on-equal-lines-called-slow.md) |
 | 2 | Partly fixed | [Large writes are refused when most disks are very late](new-pace-collapses-on-slow-commits.md) |
 | 2 | Partly fixed | [A stall of a second makes a returning node pass its memory limit for good](new-passing-stall-fills-node.md) |
-| 2 | Open | [The end of a long pipeline can be answered after 2.9 s](new-pipeline-stalls-twice.md) |
+| 2 | Partly fixed | [The end of a long pipeline can be answered after 2.9 s](new-pipeline-stalls-twice.md) |
 | 3 | No fix exists | [A plain transaction was dropped with nil, long after a redirected `WATCH`](new-plain-transaction-gets-nil.md) |
 | 2 | Open | [While a clock is in doubt, a read of many ending holds is refused](new-reads-of-a-row-starve.md) |
 | 2 | Open | [Clients that retry hide a narrow uplink](new-retries-hide-a-narrow-uplink.md) |
 | 2 | Partly fixed | [One slow wall clock delays or refuses holds, with all nodes up](new-slow-clock-delays-holds.md) |
-| 2 | Open | [One emptied disk stops a partition whose other copy was never filled](new-unfilled-copy-counts-as-lost.md) |
 | 3 | Partly fixed | [With many partitions, the log outgrows its bound](k70-log-outruns-rounds.md) |
 | 3 | Partly fixed | [Crowds cost more than the full-size tests allow](k74-crowds.md) |
-| 3 | Open | [A node that is cut off keeps its sharded subscribers](new-cut-off-node-keeps-subscribers.md) |
 | 3 | Partly fixed | [Beside a dead node, `TIME` can stay refused though the wall clocks are equal](new-equal-clocks-refuse-time.md) |
 | 3 | Partly fixed | [A frozen node among the seeds holds up new phpredis and redis-rb clients](new-frozen-seed-holds-up-clients.md) |
-| 3 | Open | [When checkpoints hang beside large checkpoint files, the folder passes its bound](new-full-log-passes-the-bound.md) |
 | 3 | Partly fixed | [node-redis fails a few commands with no key when a drained node stops](new-node-redis-keyless-errors.md) |
 | 3 | Partly fixed | [Four tests of real nodes failed on a machine that stalled](new-node-tests-on-a-stalling-machine.md) |
 | 3 | Open | [phpredis shuns a node that has restarted](new-phpredis-shuns-a-restarted-node.md) |
@@ -129,6 +136,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Partly fixed | [Sharded subscribers of valkey-py and iovalkey do not follow a move](new-subscribers-that-do-not-follow.md) |
 | 3 | Partly fixed | [Tests of the crates failed on a machine that stalls](new-tests-on-a-stalled-machine.md) |
 | 3 | Partly fixed | [Another program's write into the open log file is not noticed](new-write-to-open-log-unnoticed.md) |
+| 1 | Fixed | [Two processes behind one host name both voted](new-displaced-process-votes.md) |
 | 1 | Fixed | [Setting slow clocks right in a rolling restart, beside a dead node, ends holds early](new-restarts-beside-a-dead-node-end-holds.md) |
 | 1 | Fixed | [After a takeover, the old log could win the new era's term](new-old-log-takes-the-new-term.md) |
 | 1 | Fixed | [A library that moves to another connection leaves its `WATCH` behind](new-watch-left-behind.md) |
@@ -191,6 +199,10 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [A cluster stopped for a forced node that it had removed, if they met while it restarted](new-winner-restarts.md) |
 | 1 | Fixed | [A lone old node outranked the real cluster, which stopped](new-word-outranks-cluster.md) |
 | 1 | Fixed | [Wrong clocks that were outvoted one at a time spoiled a backup](new-wrong-clocks-in-turn.md) |
+| 2 | Fixed | [One emptied disk stops a partition whose other copy was never filled](new-unfilled-copy-counts-as-lost.md) |
+| 2 | Fixed | [A long request waits over 2 s behind hundreds of uploads](new-long-request-waits-behind-uploads.md) |
+| 2 | Fixed | [Fresh requests are refused 1.5 s after a burst](new-fresh-requests-get-a-bursts-date.md) |
+| 2 | Fixed | [A node that had lost only its control connections kept its clients](new-control-cut-keeps-clients.md) |
 | 2 | Fixed | [One old disk keeps a cluster from electing after a move back](new-old-disk-holds-back-move-back.md) |
 | 2 | Fixed | [A removed founder's entry ties a drill to its original](new-drill-tied-by-removed-founder.md) |
 | 2 | Fixed | [A drill's `backup` was accepted once the nodes that gave it away stopped answering](new-drill-passes-the-backups-wait.md) |
@@ -285,6 +297,8 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [A backup could miss a step back of all the clocks](new-unnoticed-step-back.md) |
 | 2 | Fixed | [A request that has waited can find a hold beside a write from after its end](new-waiting-request-sees-an-ended-hold.md) |
 | 2 | Fixed | [A third node that starts just as it is removed never leaves](new-withdrawn-node-cannot-leave.md) |
+| 3 | Fixed | [When checkpoints hang beside large checkpoint files, the folder passes its bound](new-full-log-passes-the-bound.md) |
+| 3 | Fixed | [A node that is cut off keeps its sharded subscribers](new-cut-off-node-keeps-subscribers.md) |
 | 3 | Fixed | [A step of decades that is taken back in a restart makes holds last 57 years](new-huge-step-mended-by-reboots.md) |
 | 3 | Fixed | [`backup` can take the real cluster for a copy after a node has moved](new-real-cluster-called-a-copy.md) |
 | 3 | Fixed | [A founder that moves with old entries in its config is taken for a copy](new-moved-founder-taken-for-a-copy.md) |
@@ -416,9 +430,8 @@ The figures are in [scale](../docs/scale.md), [performance](../docs/performance.
 
 ### Checks still owed
 
-- The data simulator passed 99,997 of 100,000 seeds on `cbb57f9`. The [other three](simulator-faults-and-hardware.md#after-the-last-fixes-to-the-clocks) are open faults of the clocks.
-- The control simulator passed 99,998 of 100,000 seeds with lineages. Of the [other two](control-simulation.md#lineages), one is fixed, and one is [open](new-unfilled-copy-counts-as-lost.md).
-- Rows and sorted runs have had only minutes of independent testing, with no network or clock faults, and no power cut inside an upgrade.
+- Neither simulator has run 100,000 seeds since data moved to disk and restarts kept their proofs.
+- An independent tester checked data on disk through 401 faults, but with no clock faults, no loss of unsynced pages, and at most 1.5 GB a node.
 - Of the 26 full-size tests, 23 passed on `69380f6`, mostly beside other load. One of those, the replica that takes a tenth, failed beside the whole test suite, and passed alone. [Two of isolation's](k74-crowds.md) failed.
   `a_node_loading_4_gb_refuses_every_stream` failed 5 runs of 5, once on a quiet machine. In the four that were read, its fill got `MOVED`, which it does not follow. In three, the logs show a node called slow for a sync of 276 to 1,055 ms. So it has shown nothing about loading on this release.
 - The whole of `scripts/mutations` has not been run on this release, nor the kinds of fault of seed 71 in that order.
