@@ -34,3 +34,15 @@ They were first sent in the snapshots' lane (`84c296c4`). The simulator objected
 
 That version never woke a stream when its next batch had been read: only a new write did. 2,500 seeds passed, because their partitions stay busy. Once new faults had reshuffled the seeds, one of them
 caught up at ten records a second (`07172e07`).
+
+## What it gains
+
+These are only hints: one run each, on four shared cores, and the new build had debug checks on. The load was a third of the one that showed the slowing, and neither build slowed its writes.
+`scripts/costs --nodes 3 --partitions 1 --rate 100000 --duration 26 --returns empty` refills one node.
+
+| | In step after, s | Snapshots | Sent, MiB |
+|---|---|---|---|
+| 0.5.0 | 6.9 | 2 | 340 |
+| `d6d54c13` | 5.8 | 1 | 246 |
+
+The aim of refilling four times as fast is not shown, and nothing was tuned. A snapshot still has only about 512 KiB in flight, which is the first thing to try.

@@ -40,6 +40,17 @@ All three were about a full disk, and the design on paper missed each.
    Punching holes in files would free each run by itself. It was not tried: not every file system can, and freeing blocks [stalls the log's syncs](store-io.md).
 3. **A round can be far larger than its log**, since a new expiry rewrites the whole value. A round now waits for running merges when space is short. No test aims at that.
 
+## What a write costs the disk
+
+These are only hints: one run each of `scripts/costs --nodes 3 --partitions 2048 --rate 80000 --duration 45` on four shared cores, which is too short for merges. They are bytes over three copies.
+
+| | Log | Checkpoints |
+|---|---|---|
+| 0.5.0 | 873 | 239 |
+| `d6d54c13` | 783 | 150 |
+
+**The aim of 650 is missed.** The log's format has not changed: at this rate commits are small, and so are padded and mostly not compressed. Each level of merges will add about as much as the checkpoints.
+
 ## Limits
 
 - On a full disk, merges rewrite much to free little. Deleting 305 MiB in the run above rewrote over 340.
