@@ -2,7 +2,7 @@
 
 use std::ffi::{c_int, c_long, c_void};
 use std::sync::LazyLock;
-use std::sync::atomic::{AtomicPtr, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicPtr, Ordering};
 
 use crate::knobs::{Knob, SLEW_DURATION_FACTOR};
 use crate::{knob, original};
@@ -71,6 +71,17 @@ fn shifted([seconds, nanos]: Timespec, micros: i64) -> Timespec {
     [i64::try_from(time / SECOND).unwrap_or(i64::MAX), (time % SECOND) as i64]
 }
 
+/// The kernel's monotonic clocks never go back. A slew back would make these do so: it moves in whole
+/// microseconds, and a delay of the reader or the harness makes many of them arrive at once.
+fn keep_monotonic(clock: c_int, time: Timespec) -> Timespec {
+    static LATEST_NANOS: [AtomicI64; 3] = [const { AtomicI64::new(0) }; 3];
+    let slewed = [MONOTONIC, MONOTONIC_COARSE, BOOTTIME];
+    let Some(index) = slewed.iter().position(|&it| it == clock) else { return time };
+    let nanos = time[0] * SECOND as i64 + time[1];
+    let nanos = LATEST_NANOS[index].fetch_max(nanos, Ordering::Relaxed).max(nanos);
+    [nanos / SECOND as i64, nanos % SECOND as i64]
+}
+
 #[unsafe(no_mangle)]
 unsafe extern "C" fn clock_gettime(clock: c_int, time: *mut Timespec) -> c_int {
     loop {
@@ -83,7 +94,7 @@ unsafe extern "C" fn clock_gettime(clock: c_int, time: *mut Timespec) -> c_int {
         // A thread that was frozen just here has a reading and a shift that do not belong together.
         if shift == step_micros(clock) {
             // SAFETY: the call above has filled it in.
-            unsafe { *time = shifted(*time, shift + slew_micros(clock)) };
+            unsafe { *time = keep_monotonic(clock, shifted(*time, shift + slew_micros(clock))) };
             return 0;
         }
     }

@@ -68,3 +68,40 @@ impl Lab {
         self.write_knobs(node, both.as_flattened(), super::place(Knob::MonotonicMicros).start)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+    use std::{env, fs, thread};
+
+    use super::super::{KNOBS_BYTES, KNOBS_VARIABLE, SHIM, place};
+    use super::*;
+
+    /// Runs the calling test again in a process under the shim.
+    fn rerun_in_a_slew_back() {
+        let folder = tempfile::tempdir().unwrap();
+        let [shim, knobs] = ["shim.so", "knobs"].map(|name| folder.path().join(name));
+        let now = Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap().as_micros() as i64;
+        let mut bytes = [0; KNOBS_BYTES];
+        for (knob, value) in [(Knob::SlewStartMicros, now), (Knob::SlewToMicros, -10_000_000)] {
+            bytes[place(knob)].copy_from_slice(&value.to_ne_bytes());
+        }
+        fs::write(&shim, SHIM).unwrap();
+        fs::write(&knobs, bytes).unwrap();
+        let output = Command::new(env::current_exe().unwrap())
+            .args(["--exact", thread::current().name().unwrap()])
+            .envs([("LD_PRELOAD", shim), (KNOBS_VARIABLE, knobs)])
+            .output();
+        let report = String::from_utf8(output.unwrap().stdout).unwrap();
+        assert!(report.contains("1 passed"), "{report}");
+    }
+
+    #[test]
+    fn a_slew_never_sets_the_monotonic_clock_back() {
+        if env::var_os(KNOBS_VARIABLE).is_none() {
+            return rerun_in_a_slew_back();
+        }
+        let readings = Vec::from_iter((0..100_000).map(|_| Instant::now()));
+        assert_eq!(readings.windows(2).filter(|pair| pair[1] < pair[0]).count(), 0);
+    }
+}
