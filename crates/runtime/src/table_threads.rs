@@ -210,7 +210,7 @@ impl<T: Table> TableThreads<T> {
             if let Some(job) = job {
                 drop(state);
                 let (began, finished) = (now, job.run(workspace));
-                (state, now) = (self.shard.lock(), queue.timing.nanos());
+                (state, now) = (self.shard.lock(), queue.timing.nanos().max(began));
                 if now - began >= SLOW_REQUEST.as_nanos() as Nanos
                     && let Some((request, body)) = finished.request()
                 {
