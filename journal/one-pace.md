@@ -31,7 +31,7 @@ The load's own CPU for a write moves with that, 3.9 and 3.0 µs, so the tables s
 
 ## A fixed pace
 
-The trial took its settings from the environment. These are single runs of 8 s, in which hardly a checkpoint ran.
+`4482da7a` took its settings from the environment. These are single runs of 8 s, in which hardly a checkpoint ran.
 
 | Offered | Setting | Writes/s | p50 / p99 (ms) | CPU a write (µs) | The load's | Link thread waits for a core |
 |---|---|---|---|---|---|---|
@@ -63,3 +63,51 @@ The trial took its settings from the environment. These are single runs of 8 s, 
 [An earlier pace](pacing.md) grew with the rate. That caps clients who await their replies, even beside idle cores: 400 of them get 50,000 replies a second at 8 ms each.
 The kernel knows whether cores are short, so the period now follows the link thread's wait for one. It is also bounded by the number of replies that wait for commits,
 so a few clients on a busy machine are not slowed.
+
+The log also stops compressing while its disk is quicker than the compressor. That was 5% of the profile, and was not timed alone.
+It helps files in memory, and perhaps the quickest drives. Other disks compress as before.
+
+## The result, and three more trials
+
+**The goal is missed, and no gain in rate over 0.5.0 is shown.** "Paced" is the design of `6c430681`. These are single runs of 12 to 16 s on one machine, with no wrong answer.
+A checkpoint began in each, except in two of 0.5.0's: at 300,000, and the first flat out. The trials were:
+
+- **One loop.** While the node keeps a pace, its one table thread takes the links' and the port's turns whenever it has no job.
+  Their own threads take a turn that is 0.5 ms late, or 2 ms where the table says so.
+- **Slices.** Time slices of 1 ms, with the checkpoint and headroom threads as batch threads at nice 10.
+- **Pinned.** Each node has one core to itself.
+
+| Offered | Build | Writes/s | p50 / p99 (ms) | CPU a write (µs) | The load's | Refused |
+|---|---|---|---|---|---|---|
+| 300,000 | 0.5.0 | | 4.8 / 11 | 25.5 | 4.0 | |
+| | **Paced** | | 7.5 / 14 | 22.0 | 3.0 | |
+| | One loop | | 5.6 / 12 | 22.7 | 3.1 | |
+| 450,000 | **Paced** | | 12 / 65 | 16.8 | 3.0 | |
+| | Slices | | 11 / 21 | 16.8 | 3.2 | |
+| | Slices, pinned | | 9.7 / 121 | 14.8 | 3.1 | |
+| | One loop | | 13 / 29 | 16.6 | 3.3 | |
+| | One loop, period fixed at 1 ms | | 13 / 34 | 16.6 | 3.1 | |
+| | The same, and slices | | 9.8 / 17 | 15.7 | 2.8 | |
+| 600,000 | Slices | 584,000 | 18 / 1,614 | 13.1 | 2.5 | 34,000 |
+| | Slices, one loop at 1 ms | | 17 / 80 | 13.1 | 2.7 | |
+| | The same, 2 ms late | | 17 / 60 | 12.9 | 2.6 | |
+| Flat out | 0.5.0, twice | 500,000, 661,000 | 29 / 565, 26 / 377 | 15.9, 11.9 | 3.9, 2.9 | 78,000, 22,000 |
+| | **Paced** | 667,000 | 35 / 179 | 11.8 | 3.0 | |
+| | One loop | 666,000 | 35 / 156 | 11.9 | 3.0 | |
+| | One loop at 1 ms, 2 ms late | 731,000 | 35 / 145 | 10.8 | 2.7 | |
+
+- **What is gained** is behaviour under overload: no refusals, and a p99 of a half to a third. Most of that came with the share for upkeep.
+- **What it costs** is about 3 ms at 300,000, for a saving of CPU that is within the noise.
+- **Pinning** looked like the best change in the first trial. With checkpoints it has the worst tail at 450,000, probably because the busiest node can borrow no core.
+- **One loop and slices** look worth having, and are not merged. Together they were the only run that held 450,000.
+
+## Wrong guesses
+
+- **That small batches were the main cost.** They are at 300,000, where the nodes use all the CPU that they find. But 0.5.0's batches grow by themselves
+  as it nears its limit, so a pace cannot raise that limit by much. Twice the rate needs half the work for each record.
+- **That scheduling a request is dear**, so that one job for a run of requests would save 1 µs. Most of the scheduler's samples are cache misses on tables and keys, which such a job would have too.
+
+## Not built
+
+Acknowledging and journaling whole frames would remove a part of the link thread's 21%. A replica would still visit each partition's state to check and keep a record,
+and the active to commit it. In a later profile checkpoints took 9%, and applying changes at least as much. Replicas that fold and longer rounds should therefore come first.
