@@ -235,6 +235,10 @@ impl<const DURABLE: bool> World<DURABLE> {
             if let Ok(reply) = reply {
                 self.check_fullness(self.history.operation(ticket), reply)?;
             }
+            if reply == Err(Refusal::CopyFailed) {
+                let node = self.history.operation(ticket).node;
+                ensure!(self.machine(node).was_corrupted, "an intact copy refuses as failed");
+            }
             self.history.end(ticket, reply, self.now, &mut self.ledgers, &mut self.coverage)?;
             let Ok(reply) = outcome else { continue };
             let is_large = reply.bytes.len() > self.shape.node.large_reply_bytes;

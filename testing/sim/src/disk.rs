@@ -92,7 +92,9 @@ impl<const DURABLE: bool> World<DURABLE> {
         copies[0].1.ballast_bytes = self.shape.ballast_bytes.filter(|_| !DURABLE).unwrap_or(0);
         for (partition, (_, table)) in self.partition_ids().zip(&copies) {
             self.note_table_size(id.node, partition, table.held_bytes())?;
-            self.ledgers[usize::from(partition)].check_keys(&table.seats, table.applied)?;
+            let was_corrupted = self.machine(id.node).was_corrupted;
+            let ledger = &self.ledgers[usize::from(partition)];
+            ledger.check_keys(&table.seats, table.applied, was_corrupted)?;
             self.coverage.count_if(DURABLE && table.applied > 0, Reached::DurableTablesLoaded);
         }
         trace!(self, "node {} loaded {outlines:?} with damage {:?}", id.node, loaded.damage);

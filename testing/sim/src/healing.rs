@@ -160,7 +160,7 @@ impl<const DURABLE: bool> World<DURABLE> {
             let shards = &machine.process.as_ref().context("every member runs")?.shards;
             let table = shards[shard_of(partition, shards.len())].shard.table(partition);
             let seats = &table.context("a job is under way")?.seats;
-            self.ledgers[usize::from(partition)].check_keys(seats, expected)?;
+            self.ledgers[usize::from(partition)].check_keys(seats, expected, false)?;
             if is_held {
                 digests.push(Table::snapshot(seats, 0)?.digest().context("a block is bad")?);
             }

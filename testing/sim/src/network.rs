@@ -225,6 +225,10 @@ impl<const DURABLE: bool> World<DURABLE> {
         let watch = &mut connection.watch;
         let contents =
             watch.check_frame(end.side, &bytes, &self.ledgers, snapshots, &mut self.coverage)?;
+        ensure!(
+            !contents.asks_for_rebuild || self.machines[from as usize].was_corrupted,
+            "an intact copy asks for a rebuild"
+        );
         if self.network.violations_wanted > 0
             && let Some(stream) = tamper(&mut bytes, &mut self.dice)
         {

@@ -229,15 +229,16 @@ impl<const DURABLE: bool> World<DURABLE> {
     ) -> Result<()> {
         let partition = job.partition();
         threads.shard.finish(job.run(&mut threads.workspace), threads.clock, None);
+        let was_corrupted = self.machine(node).was_corrupted;
         let Some(table) = threads.shard.table(partition) else {
-            ensure!(self.machine(node).was_corrupted, "a table has failed, or a job kept it");
+            ensure!(was_corrupted, "a table has failed, or a job kept it");
             return Ok(());
         };
         self.coverage.count_if(table.seats.is_cold(), Reached::JobsOnAColdTable);
         self.note_table_size(node, partition, table.held_bytes())?;
         let ledger = &self.ledgers[usize::from(partition)];
         (table.visited_at.take().into_iter().chain([table.applied]))
-            .try_for_each(|seqno| ledger.check_keys(&table.seats, seqno))
+            .try_for_each(|seqno| ledger.check_keys(&table.seats, seqno, was_corrupted))
             .with_context(|| format!("partition {partition}"))
     }
 }

@@ -225,11 +225,12 @@ impl Ledger {
         Ok(())
     }
 
-    /// A table that stands at `seqno` must have the true state there.
-    pub fn check_keys(&self, table: &Table, seqno: Seqno) -> Result<()> {
+    /// A table that stands at `seqno` must have the true state there. Only a corrupted disk
+    /// may keep it from being read.
+    pub fn check_keys(&self, table: &Table, seqno: Seqno, was_corrupted: bool) -> Result<()> {
         let committed = self.committed.get(seqno as usize).filter(|it| !it.is_aborted);
         let committed = committed.with_context(|| format!("a table is at {seqno}, uncommitted"))?;
-        model::check_table(table, &committed.state)
+        model::check_table(table, &committed.state, was_corrupted)
             .with_context(|| format!("a table at {seqno} is not in its committed state"))
     }
 

@@ -41,6 +41,7 @@ struct Flow {
 #[derive(Default)]
 pub struct Contents {
     pub is_hello: bool,
+    pub asks_for_rebuild: bool,
     opens: Vec<StreamId>,
     data_bytes: u64,
 }
@@ -174,6 +175,7 @@ impl LinkWatch {
                 Ok(())
             }
             message => {
+                contents.asks_for_rebuild |= matches!(message, ToProducer::Rebuild);
                 let ledger = &ledgers[usize::from(part.partition)];
                 flow.stream(part)?.check_from_consumer(&message, self.nodes[side], ledger)
             }

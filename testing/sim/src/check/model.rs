@@ -224,14 +224,16 @@ pub fn apply_change(state: &mut State, change: &[u8]) -> Result<()> {
     Ok(())
 }
 
-pub fn check_table(table: &Table, expected: &State) -> Result<()> {
+pub fn check_table(table: &Table, expected: &State, was_corrupted: bool) -> Result<()> {
     if !table.is_cold() {
         return check_keys(table, expected);
     }
     // The table itself would keep the blocks, and spare its next job the reads.
     let mut copy = braidstream_replication::State::fork(table);
     let verdict = check_keys(&copy, expected);
-    if copy.reads().is_some_and(|reads| reads.has_failed()) { Ok(()) } else { verdict }
+    let has_failed = copy.reads().is_some_and(|reads| reads.has_failed());
+    ensure!(!has_failed || was_corrupted, "a block is unreadable on an intact disk");
+    if has_failed { Ok(()) } else { verdict }
 }
 
 fn check_keys(table: &Table, expected: &State) -> Result<()> {
