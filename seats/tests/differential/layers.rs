@@ -33,7 +33,8 @@ fn collections_that_are_partly_staged_and_partly_on_disk_answer_as_in_memory() {
             let (expected, actual) = (plain.send(&request), layered.send(&request));
             let is_random = request[0].contains("RAND") || request[0] == "SPOP";
             assert!(
-                expected == actual || (is_random && crate::agree(&request[0], &expected, &actual)),
+                expected == actual
+                    || (is_random && crate::agree_loosely(&request[0], &expected, &actual)),
                 "request {index}, {request:?}\nIn memory: {}\nIn layers: {}",
                 expected.escape_ascii(),
                 actual.escape_ascii(),

@@ -76,7 +76,7 @@ fn compare_family(family: &'static Family) {
         let mut generator = Generator::new(seed);
         generator.family = Some(family);
         let requests: Vec<_> = (0..4_000).flat_map(|_| generator.requests()).collect();
-        compare(&Valkey::start(), PROTOCOLS[seed as usize % 2], &requests);
+        compare_by(agree_loosely, &Valkey::start(), PROTOCOLS[seed as usize % 2], &requests);
     };
     // One run shows each seed's first difference.
     let failed =
@@ -127,6 +127,15 @@ fn only_small_differences_in_time_are_forgiven() {
 }
 
 fn compare(valkey: &Valkey, protocol: Protocol, requests: &[Request]) {
+    compare_by(agree, valkey, protocol, requests);
+}
+
+fn compare_by(
+    agree: fn(&str, &[u8], &[u8]) -> bool,
+    valkey: &Valkey,
+    protocol: Protocol,
+    requests: &[Request],
+) {
     let (mut reference, mut subject) = (valkey.connect(protocol), braidstream(protocol));
     for (index, request) in requests.iter().enumerate() {
         let (expected, actual) = (reference.call(request), subject.call(request));
@@ -153,13 +162,18 @@ fn agree(command: &str, expected: &[u8], actual: &[u8]) -> bool {
     let time = |reply| parse_reply(reply).ok()??.0.as_integer().filter(|time| *time > 0);
     let minute = if command.starts_with('P') { 60_000 } else { 60 };
     let is_close = || Some(time(expected)?.abs_diff(time(actual)?) < minute);
-    let essence = |reply| loosely::essence(command, reply);
     with_command_named(expected) == actual
-        || without_negative_zero(expected).as_bytes() == actual
-        || essence(expected).is_some_and(|it| Some(it) == essence(actual))
         || command == "EVAL"
             && with_shortest_digits(expected).is_some_and(|it| it.as_bytes() == actual)
         || CLOCK_COMMANDS.contains(&command) && is_close() == Some(true)
+}
+
+/// For the families, whose collections may be large and whose commands may choose at random.
+fn agree_loosely(command: &str, expected: &[u8], actual: &[u8]) -> bool {
+    let essence = |reply| loosely::essence(command, reply);
+    agree(command, expected, actual)
+        || without_negative_zero(expected).as_bytes() == actual
+        || essence(expected).is_some_and(|it| Some(it) == essence(actual))
 }
 
 /// Braidstream names the unknown command that a script calls, which in `scripts.txt` is `nope`.
