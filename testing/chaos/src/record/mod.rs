@@ -38,9 +38,9 @@ pub const HEALING_TIME: Duration = Duration::from_secs(60);
 const RATE_PER_THREAD: u64 = 50_000;
 const MAX_THREADS: u64 = 16;
 /// The charts' requests come on top of the load's rate.
-const CHART_SHARE: f64 = 0.1;
+const CHART_SHARE: f64 = 1.0 / 6.0;
 /// The checker keeps what subscribers heard of them in memory.
-const MAX_CHART_RATE: f64 = 4_000.0;
+const MAX_CHART_RATE: f64 = 6_700.0;
 
 pub struct Load {
     pub password: Option<String>,
