@@ -36,6 +36,24 @@ fn every_kind_of_valkey_key_that_cannot_be_taken_is_named_and_skipped_only_on_re
     ["seat", "order"].into_iter().for_each(|key| assert_copied(&rig, &mut valkey, key.as_bytes()));
 }
 
+/// Only a module has such a type. With `ECHO` in place of `TYPE`, a key's name stands in for it.
+#[test]
+#[ignore = "needs valkey-server"]
+fn a_valkey_key_of_an_unknown_type_is_named_and_skipped_only_on_request() {
+    let options = ["--rename-command", "TYPE", "REALTYPE", "--rename-command", "ECHO", "TYPE"];
+    let (mut valkey, rig) = (Valkey::single(&options), start(1));
+    ["SET string ada", "SADD ReJSON-RL a"].into_iter().for_each(|line| drop(valkey.say(line)));
+
+    let refusal = run_import(&rig, &valkey.flags()).unwrap_err();
+    assert_says(&refusal, "Nothing was imported");
+    assert_eq!(key_count(&rig), 0);
+    let report = run_import(&rig, &format!("{} --skip-unsupported", valkey.flags())).unwrap();
+    for text in [refusal, report] {
+        assert_says(&text, "1 of type ReJSON-RL, such as \"ReJSON-RL\"");
+    }
+    assert_eq!(key_count(&rig), 1);
+}
+
 #[test]
 #[ignore = "needs valkey-server"]
 fn a_valkey_that_is_locked_resharding_or_on_another_time_is_refused_with_the_cause() {

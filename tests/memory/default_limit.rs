@@ -10,7 +10,7 @@ use crate::limits::{MIB, TIMEOUT};
 use crate::writer::{Request, Writer};
 
 #[test]
-fn a_node_under_a_resource_limit_refuses_writes_before_an_allocation_fails() {
+fn a_node_under_a_resource_limit_takes_more_data_than_that_and_no_allocation_fails() {
     let _turn = Turn::shared();
     for flag in ["-v", "-d"] {
         let folder = tempfile::tempdir().unwrap();
