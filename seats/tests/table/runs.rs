@@ -186,6 +186,38 @@ fn the_search_for_overdue_keys_reads_their_newer_values_a_few_at_a_time() {
     assert_eq!(table.len(), 199);
 }
 
+const LONG: &[u8] = &[7; 3_000];
+
+#[test]
+fn a_hash_that_is_made_anew_has_none_of_its_old_rows() {
+    let (mut active, mut runs) = (Active::default(), Runs::default());
+    for name in [b"ada", b"bob"] {
+        active.commit(|txn| {
+            txn.delete(b"fans");
+            txn.hash_set(b"fans", [(&name[..], LONG)]).unwrap();
+        });
+        runs.add(&mut active.table);
+    }
+    evict_all(&mut active.table);
+    let mut txn = active.table.begin(NOW, &mut active.scratch);
+    let fans = txn.get(b"fans").unwrap().value.as_hash().unwrap();
+    assert_eq!([fans.get(b"ada"), fans.get(b"bob")], [None, Some(LONG)]);
+}
+
+/// Publishing checks what each row says about the runs below it.
+#[test]
+fn a_row_is_still_new_to_the_runs_after_an_image_with_it_was_dropped() {
+    let (mut active, mut runs) = (Active::default(), Runs::default());
+    let set =
+        |active: &mut Active, name| active.commit(|txn| _ = txn.hash_set(b"fans", [(name, LONG)]));
+    set(&mut active, &b"ada"[..]);
+    runs.add(&mut active.table);
+    set(&mut active, b"bob");
+    runs.freeze(&mut active.table);
+    set(&mut active, b"bob");
+    runs.add(&mut active.table);
+}
+
 #[test]
 fn a_table_ignores_the_runs_of_the_one_that_it_replaced() {
     let (mut active, mut runs) = (Active::default(), Runs::default());
