@@ -1,0 +1,83 @@
+# Reads from disk
+
+## The problem
+
+Every key was in memory, so last year's sales made tonight's holds get `OOM`, and a restart loaded everything. [Sorted runs](sorted-runs.md) made checkpoints readable in
+pieces. This step makes the table lie over them (`a93b502`).
+
+Unless an option below has a figure or a commit, it was weighed on paper and not built.
+
+## The design
+
+One invariant carries it: **memory has the newest version of every key that it has at all, and every key that changed since the newest run.** So an item is evictable exactly if its
+seqno is not above that run's, and needs no dirty bit. A table that has evicted nothing never looks at its runs.
+
+### A missing block
+
+| Option | Verdict |
+|---|---|
+| Read it on the table's thread, and let a spare thread take over | It stops the whole partition for each read, and the other partitions for 5 ms. Kept only for loading, and for upkeep that finds no room to pin its blocks. |
+| Make every read return a `Result`, or be `async` | It changes every command, and Lua cannot be suspended across a call. |
+| **Answer "nothing", note the block, and repeat the job** | Kept. No command changed, and an `MGET` finds all its missing blocks in one attempt. |
+
+The price is that an evaluation must do the same when it is repeated. We checked that for the time, and forgot randomness: see below.
+
+### Applying without reading
+
+A change says whether each key existed, so the number of keys stays exact with no read. Only a new expiry and an edit of a hash or collection read the old value or head.
+A partial snapshot says nothing of the kind, so its receiver reads the keys that it replaces.
+
+Nothing says how large the old value was. We took it to have had the mean size, and guessed that merges would correct that soon enough. A simulator seed then deleted two large values among
+small ones, and the node stayed full for ever. A node with a `data_limit` now reads each replaced key (`6e1b0dd`). Without one, the real disk decides when a node is full, and the estimate only guides moves.
+
+### Rows
+
+A rank is a sum over layers, and each row says whether it hides a live one below. A row that is written both before and after a checkpoint would need two such flags while that
+checkpoint is on its way. So a collection that is on disk starts a new tree after each image, and drops whole trees. One that is all in memory stays one tree, and is as quick as before.
+
+Evicting a collection by copying out its unwritten rows would take seconds for the hot ones that matter. Starting a new tree takes no time.
+
+### Eviction
+
+There is no LRU among items: a hand goes round the pages and drops whatever is written, holds last. Keys that are read often stay in the block cache.
+Marking items on each read would have made reads write to pages that snapshots share.
+
+### Expiry and scans
+
+The search for overdue keys reads a run's blocks only if a key with a deadline has been evicted from it. So an on-sale whose holds fit reads none.
+
+`SCAN` goes through memory in hash order, and then through the runs in key order. A cursor that names a block would need no state, but each merge would restart it, and a slow scan of a busy
+partition might never end. So the table remembers the key.
+
+## What it costs
+
+`scripts/costs --dir /dev/shm --rate 700000 --duration 22` ran 8 nodes on an idle 32-core AMD EPYC, in turns. All the data fits in memory there. No run had an error.
+
+| | CPU a write, µs | p99, ms |
+|---|---|---|
+| Before (`91ac686`) | 32.1, 30.4, 30.1 | 10.4, 7.3, 7.7 |
+| After (`dad1959`) | 30.2, 30.3, 29.6 | 7.1, 7.4, 9.3 |
+
+[memory.md](../docs/memory.md#measured) has the runs of `scripts/on-disk` at `2c11b37`, on that machine. With 5 GB on each node, the on-sale kept 91% of its rate, but over 20 s, where the aim was 5 minutes.
+Each of these others is one run too:
+
+- At `dad1959`, over 30 s, it fell from 430,000 to 365,000 writes/s, with 6 million `OOM` replies. Writes have waited for checkpoints since, and other things changed too.
+- At 100,000 writes/s for 10 s, the p99 was 22.7 ms straight after the fill, and then 5.0 ms beside 10,000 cold reads a second. So the fill's aftermath outweighs the reads, and this does not show what they cost.
+- Refilling an empty node took 23 s by items (`dad1959`, 5,995 MiB of files), and 19 s by files (`2c11b37`, 4,859 MiB). In the second run a node reached 3,235 MiB, far past its bound of 1,843. A smaller run showed that to be the receiver.
+- **30 GB on one node was not reached.** The script was cut off after 190 s and after 270 s, with no output. A tenth of that took 10 s to fill. We have not found out whether it was slow or stuck.
+
+## What went wrong
+
+- **A snapshot of a cold table first encoded its unwritten part as a run in memory**, so that one merge would serve for everything. For a partition that had just been rewritten, that
+  is a second copy. With the receiver's block cache full of replaced values too, a node took 1,359 MiB against a bound of 1,177. The snapshot now merges the items themselves, and the cache shrinks for a snapshot that is arriving.
+- **`math.random` was seeded anew in each attempt**, so a script drew until it met a key in memory. A fan with half the tickets won 366 of 400 draws. The seed is now part of the request (`ef21a4f`).
+- **Finding a row by its rank** searched each run by itself, and stopped at the first block that any search of the request lacked. `SRANDMEMBER` of 100 among 400,000 cold members never finished in its 1.5 s.
+  With shared bounds, searches that go on side by side and sums kept in each block, it took 70 to 106 ms in a test build on a busy machine. We did not time those three apart.
+- **One step of the search for overdue keys** read the newer version of every key in eight blocks. With large values that passed the budget for pinned blocks each time, and the partition stopped expiring.
+- **Writes that outran the checkpoints got `OOM`** after 750 ms, by a rule that was made for memory that nothing would free. They now wait.
+
+## Limits
+
+- A bad block is found only when something reads it. If that is on the only copy that is up to date, the partition waits. Simulator seeds show it after faults of two disks.
+- Each run costs a new key one probe of a filter. In one profile of the on-sale over 14 million sold seats, that was about 3% of the node's CPU.
+- Replicas still apply their changes. Folding them at a checkpoint was not tried.
