@@ -32,7 +32,7 @@ Three runs on the bare sockets, in microseconds of CPU for a request:
 | 9.0, 8.8, 9.2 | 7.6, 7.4, 8.0 | 8.1, 6.8, 7.3 |
 
 The cost is in TCP, and not in entering the kernel. The best design saves about 1.7 us, or 5% of a write. It would need a second path, since containers often forbid io_uring,
-and a standing receive takes away the port's way of pushing back, which is to stop reading. So it was not built into the port. URINGCOMMIT has the benchmark.
+and a standing receive takes away the port's way of pushing back, which is to stop reading. So it was not built into the port. `722d4fd4` has the benchmark.
 
 ## What was tried in the port
 
@@ -47,7 +47,7 @@ and a standing receive takes away the port's way of pushing back, which is to st
 
 - **One packet for a transaction.** The port answered `MULTI` and the queued commands at once, and `EXEC` later. Now they leave together. In one run at 10,000 writes/s that cut the packets from 3.4 to 3.1 a request.
   We expected some percent of the rate, and it was 2% lower, within the noise. It stays for the packets, which limit some networks.
-- **Prefetching** a connection's state before its read and its answers gained nothing. PREFETCHCOMMIT has it.
+- **Prefetching** a connection's state before its read and its answers gained nothing. `81f61e19` has it.
 
 ## What to try next
 
