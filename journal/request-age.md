@@ -20,6 +20,7 @@ One rule says the rest of the promise: no request is older than the moment since
 Asking the kernel (`FIONREAD`, or receive timestamps) was rejected unbuilt. It knows only what is in our socket, and the bytes in doubt wait in the sender's.
 
 **Cost.** A connection that outruns the node holds 2 MiB of input, in a buffer of up to four times that. This comes out of the first half of the buffers' budget, so it never brings on rations.
+Its effect on the rate of deep pipelines was not timed.
 
 ## Length
 

@@ -35,3 +35,6 @@ The tester's storm: 12,000 Python clients in 20 processes dial one node with two
 We had expected 2 s, at 150 us a handshake. A profile showed the thread in P-384 arithmetic. Part is the key exchange, whose curve these clients choose.
 The rest was our own signature: `init` took the certificate library's default curve. New node certificates now have P-256 keys, as most public ones do, which also halves the
 P-384 signatures that a client checks. The CA keeps P-384. Older certificates work as before, and `certs reissue` replaces them.
+
+**The full storm has not been run with those keys,** so their gain is not known. A storm of 900 clients on four shared cores says little: all got in after 8 s with the old keys, and only 463 with the new ones,
+while a simulator ran on the same cores. In the first run the clients took over 80% of the CPU. The connected client waited at most 20 and 35 ms.

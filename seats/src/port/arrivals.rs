@@ -112,6 +112,19 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known bug:")]
+    fn unread_input_keeps_its_date_while_its_sender_refills_the_socket() {
+        let (mut arrivals, start) = (Arrivals::default(), Instant::now());
+        let resumed = start + Duration::from_secs(1);
+        arrivals.note_left_unread(start);
+        arrivals.note_read(10, true, true, resumed);
+        assert_eq!(arrivals.date(0), Some(start));
+        arrivals.note_caught_up();
+        arrivals.note_read(10, true, true, resumed + Duration::from_micros(100));
+        assert_eq!(arrivals.date(0), Some(start), "known bug: the rest is dated anew");
+    }
+
+    #[test]
     fn a_trickle_that_follows_a_burst_is_dated_by_itself() {
         let (mut arrivals, start) = (Arrivals::default(), Instant::now());
         let later = start + Duration::from_millis(1500);
