@@ -40,7 +40,6 @@ pub(crate) struct Timekeeper {
     floor: Time,
     /// The map's: how far from the other right clocks that of a silent member may be.
     silent_spread: Time,
-    first_lead: Time,
     /// The steady clock may move by a millisecond this often, to make up for its oscillator.
     correction_interval: Time,
     corrected_at: Time,
@@ -102,7 +101,6 @@ impl Timekeeper {
             clock,
             clocks,
             floor: 0,
-            first_lead: 0,
             silent_spread: MAX_CLOCK_SPREAD,
             correction_interval: (1_000_000 / Time::from(settings.clock_correction_ppm.max(1)))
                 .max(1),
@@ -134,7 +132,6 @@ impl Timekeeper {
         let TimeBase { lag, floor } = map.time_base();
         let (before, is_lag_new) = (self.own_unix_time(), self.estimate.lag != lag);
         (self.estimate.lag, self.floor) = (lag, floor);
-        self.first_lead = map.clock_leads().first_leads.get(&self.node).copied().unwrap_or(0);
         self.silent_spread = map.clock_leads().silent_spread();
         if let Some(saved) = self.estimate.saved.take() {
             (self.estimate.own_offset, self.corrected_at) = (saved.offset, saved.corrected_at);

@@ -11,7 +11,6 @@ use crate::time::{SLACK, Time};
 /// Each step back costs a backup some of its moments, so a slew is followed in steps this large.
 const MIN_STEP_BACK: Time = 30;
 
-static X: std::sync::LazyLock<i64> = std::sync::LazyLock::new(|| std::env::var("X").map_or(0, |it| it.parse().unwrap()));
 impl Timekeeper {
     /// Returns whether the clock was behind.
     pub(super) fn steer(&mut self) -> bool {
@@ -25,11 +24,11 @@ impl Timekeeper {
         } else if moved > SLACK {
             let took = |it: &Reading| it.answered_at - it.asked_at;
             let round_trip = self.readings.ceiling(self.majority(), 0, took);
-            self.catch_up_limit = round_trip.map(|it| offset + it * if *X & 1 == 1 { 2 } else { 1 });
+            self.catch_up_limit = round_trip.map(|it| offset + it);
         }
         // The answers were one delay old, and after each freeze the next would add to that. The wall
         // clock may say how old, but only once, or its steps forward would be followed.
-        let wall = self.own_wall() - if *X & 4 == 4 { self.first_lead } else { 0 };
+        let wall = self.own_wall();
         if self.catch_up_limit.take_if(|limit| (offset - SLACK..=*limit).contains(&wall)).is_some()
         {
             self.estimate.own_offset = offset.max(wall);
@@ -42,7 +41,6 @@ impl Timekeeper {
     fn corrected_offset(&self) -> Time {
         let own = self.reached_by_most().into_iter().fold(self.estimate.own_offset, Time::max);
         let steady = self.readings.ceiling(self.majority(), own, Reading::greatest_offset);
-        let steady = steady.filter(|&most| !(*X & 2 == 2 && own <= most + 60 && own <= self.own_wall() + SLACK && self.recent().floor(self.majority(), self.own_wall(), |it| self.greatest_wall(it)).is_some_and(|it| own <= it + SLACK)));
         let limits = self.step_back(own).into_iter().chain(steady).chain(self.relayed_offset);
         limits.filter(|&most| own > most + SLACK).fold(own, Time::min)
     }
