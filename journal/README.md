@@ -104,6 +104,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 |---|---|---|
 | 2 | Partly fixed | [phpredis 5.3 crashes when a node is added or returns](k40-phpredis-crashes.md) |
 | 1 | No fix exists | [phpredis runs half of a transaction when its node fails](new-phpredis-splits-a-transaction.md) |
+| 2 | Open | [Many freezes on slow links leave cluster time behind](freezes-add-up.md) |
 | 2 | Partly fixed | [A restart just after another node's death stopped the cluster](k52-restart-after-a-death.md) |
 | 2 | Open | [Unexplained pauses on overloaded machines](k73-unexplained-pauses.md) |
 | 2 | Partly fixed | [A node that returns with an empty disk is given waiting moves, and passes its limit](new-empty-disk-takes-waiting-moves.md) |
@@ -431,6 +432,7 @@ The figures are in [scale](../docs/scale.md), [performance](../docs/performance.
 ### Checks still owed
 
 - Neither simulator has run 100,000 seeds since data moved to disk and restarts kept their proofs.
+- The simulator does not notice a removed [lease](witnesses.md). Only unit tests guard that rule.
 - An independent tester checked data on disk through 401 faults, but with no clock faults, no loss of unsynced pages, and at most 1.5 GB a node.
 - Of the 26 full-size tests, 23 passed on `69380f6`, mostly beside other load. One of those, the replica that takes a tenth, failed beside the whole test suite, and passed alone. [Two of isolation's](k74-crowds.md) failed.
   `a_node_loading_4_gb_refuses_every_stream` failed 5 runs of 5, once on a quiet machine. In the four that were read, its fill got `MOVED`, which it does not follow. In three, the logs show a node called slow for a sync of 276 to 1,055 ms. So it has shown nothing about loading on this release.
