@@ -51,6 +51,17 @@ Three real nodes, of which one is killed first. It and one other restart. The ti
 We first dropped the early demotion. That broke something that 0.5.0 survives: one of three dies for good, and a second *reboots* 1.5 s later. So it is back, with a short
 delay. The leader looks every half second, which gives the range.
 
+## A folder that is known to have gone back
+
+At first such a folder only lost its proofs, and F4 takes just one of the unproven copies for old. With five copies, a commit was on three. Two of those
+came back with old folders, logged that they had, and were elected from with the two that never had the commit. Now their copies count as lost until they are proven.
+
+| Question | Chosen | Rejected, on paper |
+|---|---|---|
+| What is the evidence? | The log ends before the recorded position | Any failure to continue the record: so does a newer folder that ran elsewhere, or one with a single damaged partition. |
+| Where is it kept? | A journal entry, which the same repair clears as damage | The boot record: the next sync overwrites it, and a reboot loses it. |
+| Is it damage? | It has its own mark, which the election after `recover` ignores | The same mark: `recover` from restored folders would wait, or would have to ignore real damage. |
+
 ## Cost
 
 Eight nodes and the load on 32 cores, with the records in `/dev/shm`. Four runs each, in turn, with every answer checked. The `pwrite` alone takes 1 µs from Python.

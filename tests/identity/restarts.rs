@@ -1,11 +1,12 @@
 //! Rule F9: a restart on the same boot needs no operator, and an old disk is caught all the same.
 
 use std::fs;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use braidstream_cluster::WaitReason;
-use braidstream_rig::{assert_says, stdout_of};
+use braidstream_rig::{Setup, assert_says, stdout_of};
 
 use crate::site::Site;
 
@@ -89,6 +90,55 @@ fn a_machine_whose_node_has_run_elsewhere_is_not_believed() {
         site.start(SUSPECT).unwrap();
         write_and_put_back(site, &folders);
     });
+}
+
+/// Kills all, and gives `nodes` the folders that they had before the seat "late" was sold.
+fn sell_and_restore(site: &mut Site, nodes: Range<u32>) {
+    let folders = Vec::from_iter(nodes.map(|node| site.data_dir(node)));
+    site.rig.verify();
+    site.kill_all().unwrap();
+    folders.iter().for_each(|it| copy(it, &aside(it)));
+    site.start_all().unwrap();
+    site.settle();
+    site.sell(0, "late");
+    site.rig.verify();
+    site.kill_all().unwrap();
+    folders.iter().for_each(|it| put_back(it));
+}
+
+#[test]
+fn two_old_folders_of_five_wait_for_the_fifth_copy_even_after_a_reboot() {
+    let mut site = Site { rig: Setup::nodes(5).edit(|config| config.copies = 5).start() };
+    sell_and_restore(&mut site, 0..2);
+    let assert_all_wait = |site: &mut Site| {
+        site.start_each(0..MISSING);
+        let status = site.rig.wait_until(|status| {
+            let waiting = status.waiting.iter().filter(|it| it.reason.needs_operator());
+            let waiting: usize = waiting.map(|it| it.partitions.len()).sum();
+            let has_restarted = |id| status.node(id).is_some_and(|it| it.incarnation > 0);
+            (0..MISSING).all(has_restarted)
+                && !status.map.is_alive(MISSING)
+                && waiting == status.without_active
+        });
+        assert_eq!(status.without_active, status.partitions);
+    };
+    assert_all_wait(&mut site);
+    (0..MISSING).for_each(|node| site.pause(node).unwrap());
+    site.power_off_all().unwrap();
+    assert_all_wait(&mut site);
+
+    site.start(MISSING).unwrap();
+    site.wait_healthy(braidstream_rig::PATIENCE).unwrap();
+    site.assert_is_sold(0, "late");
+}
+
+#[test]
+fn recover_goes_on_from_folders_that_are_all_known_to_be_old() {
+    let mut site = Site::running(3, 0);
+    sell_and_restore(&mut site, 0..3);
+    site.start_all().unwrap();
+    site.recover_whole(0..3);
+    site.await_seats(0);
 }
 
 #[test]

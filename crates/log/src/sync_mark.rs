@@ -14,6 +14,12 @@ pub struct SyncMark {
 }
 
 impl<R> Loaded<R> {
+    /// Whether the folder has certainly gone back. A log that merely lacks the mark's run may
+    /// have moved on, on another machine.
+    pub fn ends_before(&self, mark: SyncMark) -> bool {
+        self.store.appended < mark.position
+    }
+
     /// Keeps the mark's origin, if the log is undamaged and reaches the mark. Otherwise the new
     /// run is its own origin.
     pub fn continue_from(&mut self, mark: SyncMark) -> bool {

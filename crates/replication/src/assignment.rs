@@ -93,6 +93,8 @@ pub struct Position {
     pub proven: bool,
     /// Loading found damage, and the copy has not been proven since.
     pub damaged: bool,
+    /// Its disk is known to have gone back to an older state, and it has not been proven since.
+    pub gone_back: bool,
 }
 
 impl Position {

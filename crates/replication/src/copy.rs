@@ -154,7 +154,7 @@ impl<S: State> Copy<S> {
 
     /// Whether the journal holds anything about this copy.
     pub fn is_stored(&self) -> bool {
-        self.stored.promised > 0 || self.stored.damaged || self.stored.log.last() > 0
+        self.stored.promised > 0 || self.stored.needs_repair() || self.stored.log.last() > 0
     }
 
     /// Whether this is the active, on `own_node`, and a copy that counts has no stream from it.
@@ -201,6 +201,7 @@ impl<S: State> Copy<S> {
             seqno: self.stored.log.last(),
             proven: self.is_proven,
             damaged: self.stored.damaged,
+            gone_back: self.stored.gone_back,
         }
     }
 

@@ -14,6 +14,7 @@ const DURABLE: u8 = 0x06;
 const DELTA: u8 = 0x07;
 const CHECKPOINTED: u8 = 0x08;
 const RECEIPT: u8 = 0x09;
+const GONE_BACK: u8 = 0x0a;
 
 /// One step in a copy's life, as the journal keeps it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,6 +24,8 @@ pub enum Entry<'a> {
     Rollback(Seqno),
     /// Keeps the knowledge that entries were lost, through restarts, until `Repaired`.
     Damaged,
+    /// Likewise keeps the knowledge that the whole journal went back to an older state.
+    GoneBack,
     Repaired,
     Delete,
     /// In place of a snapshot in the image of a state that keeps itself on disk.
@@ -48,6 +51,7 @@ impl<'a> Entry<'a> {
             Self::Promise(epoch) => put(PROMISE, Body(&[epoch], &[])),
             Self::Rollback(last) => put(ROLLBACK, Body(&[last], &[])),
             Self::Damaged => put(DAMAGED, Body(&[], &[])),
+            Self::GoneBack => put(GONE_BACK, Body(&[], &[])),
             Self::Repaired => put(REPAIRED, Body(&[], &[])),
             Self::Delete => put(DELETE, Body(&[], &[])),
             Self::Durable(seqno, ref history) => put(DURABLE, Body(&[seqno], &history.to_bytes())),
@@ -92,6 +96,7 @@ impl<'a> Entry<'a> {
             PROMISE => Self::Promise(reader.varint()?),
             ROLLBACK => Self::Rollback(reader.varint()?),
             DAMAGED => Self::Damaged,
+            GONE_BACK => Self::GoneBack,
             REPAIRED => Self::Repaired,
             DELETE => Self::Delete,
             DURABLE => Self::Durable(reader.varint()?, History::read(&mut reader)?),

@@ -14,6 +14,7 @@ pub struct StoredCopy<S> {
     pub(crate) log: Log<S>,
     pub(crate) promised: Epoch,
     pub(crate) damaged: bool,
+    pub(crate) gone_back: bool,
     /// It is not journaled, since the next start builds the state again from the log.
     pub(crate) state_failed: bool,
 }
@@ -21,8 +22,17 @@ pub struct StoredCopy<S> {
 impl<S> StoredCopy<S> {
     /// The same copy, with its state in another form.
     pub fn map_state<T>(self, convert: impl FnOnce(S) -> T) -> StoredCopy<T> {
-        let Self { log, promised, damaged, state_failed } = self;
-        StoredCopy { log: log.map_state(convert), promised, damaged, state_failed }
+        let Self { log, promised, damaged, gone_back, state_failed } = self;
+        StoredCopy { log: log.map_state(convert), promised, damaged, gone_back, state_failed }
+    }
+
+    /// Notes that the journal ends before a point that the host knows to have been synced.
+    pub fn mark_gone_back(&mut self) {
+        self.gone_back = true;
+    }
+
+    pub(crate) fn needs_repair(&self) -> bool {
+        self.damaged || self.gone_back
     }
 
     /// Whether its state is unfit for use.
@@ -46,6 +56,7 @@ impl<S: State> StoredCopy<S> {
             log: Log::at(seqno, history, state),
             promised: 0,
             damaged: false,
+            gone_back: false,
             state_failed: false,
         })
     }
@@ -68,6 +79,7 @@ impl<S: State> StoredCopy<S> {
     /// Forgets everything. Returns the state, to be dropped.
     pub fn clear(&mut self) -> S {
         (self.promised, self.damaged, self.log.checkpointed) = (0, false, 0);
+        self.gone_back = false;
         self.log.abandon_snapshot();
         self.log.restart_at(0, History::default());
         let empty = self.log.state.empty();
@@ -80,6 +92,9 @@ impl<S: State> StoredCopy<S> {
         let (commit, mut image) = (log.commit(), CopyImage::default());
         image.queue(&Entry::Promise(self.promised));
         image.queue(if self.damaged { &Entry::Damaged } else { &Entry::Repaired });
+        if self.gone_back {
+            image.queue(&Entry::GoneBack);
+        }
         let history = log.history().up_to(commit);
         if S::IS_DURABLE {
             image.syncing = Some(log.state.image(0, commit));
@@ -119,7 +134,8 @@ impl<S: State> Replay for StoredCopy<S> {
             Entry::Promise(epoch) => self.promised = epoch,
             Entry::Rollback(last) => self.log.roll_back(last).or(Err(Malformed))?,
             Entry::Damaged => self.damaged = true,
-            Entry::Repaired => self.damaged = false,
+            Entry::GoneBack => self.gone_back = true,
+            Entry::Repaired => (self.damaged, self.gone_back) = (false, false),
             Entry::Delete => drop(self.clear()),
             Entry::Durable(seqno, history) if S::IS_DURABLE && history.fits(seqno) => {
                 self.log.restart_at(seqno, history);

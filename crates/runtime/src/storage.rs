@@ -83,10 +83,11 @@ impl Storage {
             let spools = spools(&config);
             let open = |partition| Restored::open(&application, partition, &spools);
             let mut loaded = load_with(folder, options, threads, &this.progress, &open)?;
-            let copies = loaded.copies.drain(..).map(Restored::finish).collect::<Result<_, _>>()?;
+            let copies: Vec<_> =
+                loaded.copies.drain(..).map(Restored::finish).collect::<Result<_, _>>()?;
             anyhow::Ok((copies, loaded))
         });
-        let (copies, mut loaded) = loop {
+        let (mut copies, mut loaded) = loop {
             match tokio::time::timeout(PROGRESS_INTERVAL, &mut loading).await {
                 Ok(loaded) => break loaded?.context("cannot load the data folder")?,
                 Err(_) => {
@@ -98,7 +99,11 @@ impl Storage {
         for damage in &loaded.damage {
             tracing::error!(%damage, "the data folder is damaged; repairing from the peers");
         }
-        if self.record.sync_mark().is_some_and(|mark| !loaded.continue_from(mark)) {
+        let last_sync = self.record.sync_mark();
+        if last_sync.is_some_and(|mark| loaded.ends_before(mark)) {
+            copies.iter_mut().for_each(|(copy, _)| copy.mark_gone_back());
+        }
+        if last_sync.is_some_and(|mark| !loaded.continue_from(mark)) {
             tracing::warn!(
                 "the data folder lacks some of what the last process here synced, so its copies are unproven"
             );

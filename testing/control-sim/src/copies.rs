@@ -16,7 +16,10 @@ pub fn advance(process: &Process) {
         let report = match partition.active() {
             None if partition.assignment.is_held_by(process.node) => {
                 let (branch_epoch, proven) = (process.disk.branch(id), process.is_proven(id));
-                Report::Position(epoch, Position { branch_epoch, seqno: 1, proven, damaged: false })
+                Report::Position(
+                    epoch,
+                    Position { branch_epoch, seqno: 1, proven, damaged: false, gone_back: false },
+                )
             }
             Some(active) if active == process.node => {
                 Report::Progress(epoch, replicate(process, &map, id, partition))

@@ -82,13 +82,18 @@ impl<const DURABLE: bool> World<DURABLE> {
             Ok(loaded) => loaded,
             Err(error) => return self.stop_for(id, &error),
         };
-        if let Some(mark) = self.machine(id.node).boot_record.sync_mark {
+        let last_sync = self.machine(id.node).boot_record.sync_mark;
+        let has_gone_back = last_sync.is_some_and(|mark| loaded.ends_before(mark));
+        if let Some(mark) = last_sync {
             loaded.continue_from(mark);
         }
         let (copies, outlines): (Vec<_>, Vec<_>) =
             loaded.copies.into_iter().map(|copy| (copy.0, copy.1)).unzip();
         let mut copies =
             copies.into_iter().map(Restored::finish).collect::<io::Result<Vec<_>>>()?;
+        if has_gone_back {
+            copies.iter_mut().for_each(|(copy, _)| copy.mark_gone_back());
+        }
         copies[0].1.ballast_bytes = self.shape.ballast_bytes.filter(|_| !DURABLE).unwrap_or(0);
         for (partition, (_, table)) in self.partition_ids().zip(&copies) {
             self.note_table_size(id.node, partition, table.held_bytes())?;

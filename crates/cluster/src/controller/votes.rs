@@ -38,8 +38,11 @@ impl<'a> Votes<'a> {
 
     /// The copies that are known to have lost something.
     pub fn lost(&self) -> NodeList {
+        // An operator who recovers from restored folders has chosen their older state.
+        let is_recovering = self.partition.forcing.is_some();
         let has_lost = |position: &Position| {
-            !position.proven && (position.damaged || position.branch_epoch == 0)
+            let is_old = position.gone_back && !is_recovering;
+            !position.proven && (is_old || position.damaged || position.branch_epoch == 0)
         };
         let Partition { assignment, established, witnesses, .. } = self.partition;
         let have_gone_back = !self.holds_established_branch() && self.silent().is_empty();

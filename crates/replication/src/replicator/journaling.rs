@@ -48,7 +48,8 @@ impl Journal {
     /// The copy is proven only once this is synced, or a crash would make it damaged again.
     #[inline]
     pub fn mark_repaired<S>(&mut self, partition: PartitionId, copy: &mut StoredCopy<S>) {
-        if std::mem::take(&mut copy.damaged) {
+        if copy.needs_repair() {
+            (copy.damaged, copy.gone_back) = (false, false);
             self.append(partition, &Entry::Repaired);
         }
     }

@@ -36,8 +36,11 @@ impl<S: State> Replicator<S> {
             self.retire(stored.log.abandon_snapshot());
             if stored.damaged {
                 self.journal.append(partition, &Entry::Damaged);
-                self.copies[usize::from(partition)].is_proven = false;
             }
+            if stored.gone_back {
+                self.journal.append(partition, &Entry::GoneBack);
+            }
+            self.copies[usize::from(partition)].is_proven &= !stored.needs_repair();
             self.events.extend(stored.state_failed.then_some(Event::StateFailed { partition }));
             self.copies[usize::from(partition)].stored = stored;
             self.follow_assignment(partition, true);
@@ -114,7 +117,7 @@ impl<S: State> Replicator<S> {
         let abandoned = copy.abandon_snapshot();
         self.proposed.push(partition);
         self.have_proofs_changed |= !copy.is_proven;
-        copy.is_proven |= !copy.stored.damaged;
+        copy.is_proven |= !copy.stored.needs_repair();
         self.journal.mark_repaired(partition, &mut copy.stored);
         self.retire(abandoned);
     }

@@ -22,7 +22,7 @@ impl braidstream_log::Restore for Survey {}
 impl Replay for Survey {
     fn replay(&mut self, entry: &[u8]) -> Result<(), Malformed> {
         match Entry::read(entry)? {
-            Entry::Promise(_) | Entry::Damaged | Entry::Repaired => {}
+            Entry::Promise(_) | Entry::Damaged | Entry::GoneBack | Entry::Repaired => {}
             Entry::Durable(seqno, _) => self.durable_at = Some(seqno),
             // Records that were not yet committed are nowhere else, however large they are.
             Entry::Data(Data::Changes { after, .. })

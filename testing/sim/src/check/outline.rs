@@ -70,7 +70,11 @@ impl Outline {
             Entry::Delta { to, history, .. } => {
                 self.arriving = Some(Box::new(Self::of(&history, to)));
             }
-            Entry::Damaged | Entry::Repaired | Entry::Checkpointed | Entry::Receipt(_) => {}
+            Entry::Damaged
+            | Entry::GoneBack
+            | Entry::Repaired
+            | Entry::Checkpointed
+            | Entry::Receipt(_) => {}
         }
         Ok(())
     }

@@ -55,6 +55,7 @@ impl Copy {
             seqno: self.log.len() as u64,
             proven: self.proven,
             damaged: self.damaged,
+            gone_back: false,
         }
     }
 
