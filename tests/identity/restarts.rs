@@ -133,12 +133,32 @@ fn two_old_folders_of_five_wait_for_the_fifth_copy_even_after_a_reboot() {
 }
 
 #[test]
-fn recover_goes_on_from_folders_that_are_all_known_to_be_old() {
+fn folders_that_are_all_known_to_be_old_serve_once_the_loss_is_accepted() {
     let mut site = Site::running(3, 0);
     sell_and_restore(&mut site, 0..3);
     site.start_all().unwrap();
-    site.recover_whole(0..3);
+    site.rig.wait_until(|status| {
+        let lost = status.waiting.iter().filter(|it| it.reason == WaitReason::CopiesLost);
+        let lost = lost.filter(|it| it.nodes.len() == 3).map(|it| it.partitions.len());
+        status.partitions > 0 && lost.sum::<usize>() == status.partitions
+    });
+    site.run(0, "force-election --accept-data-loss");
     site.await_seats(0);
+}
+
+#[test]
+fn a_second_drill_on_the_same_machines_recovers_from_the_same_folders() {
+    let mut live = Site::running(3, 0);
+    live.kill_all().unwrap();
+    let mut drill = live.copy();
+    for _ in 0..2 {
+        drill.start_all().unwrap();
+        drill.recover_copy(0..3);
+        drill.await_seats(0);
+        drill.settle();
+        drill.kill_all().unwrap();
+        (0..3).for_each(|node| drill.take_data_from(&live, node));
+    }
 }
 
 #[test]
