@@ -169,7 +169,8 @@ impl<T: Table> Shard<T> {
         let held = Holdings {
             unapplied: self.unapplied_bytes - self.given_up_bytes,
             given_up: self.given_up_bytes,
-            data: self.usage.memory_bytes,
+            memory: self.usage.memory_bytes,
+            data: self.usage.data_bytes,
             committed: self.committed_bytes,
         };
         self.budgets.writes.update(&mut self.told, held, now);

@@ -42,10 +42,13 @@ pub struct WriteBudget(Arc<Shared>);
 #[derive(Debug)]
 struct Shared {
     limit: u64,
-    /// What the data and the changes may come to. Fullness goes round by the node, and comes late.
+    /// What the tables and the changes may come to, in memory and in all. Shards learn that the
+    /// node is full only after a delay.
+    memory_limit: u64,
     data_limit: u64,
     unapplied: AtomicU64,
     given_up: AtomicU64,
+    memory: AtomicU64,
     data: AtomicU64,
     ceiling: u64,
     /// The limit, less what the process has no room for.
@@ -104,6 +107,8 @@ pub(crate) struct Holdings {
     pub unapplied: u64,
     /// What closed partitions keep for as long as they lack a majority, and stuck ones. It takes memory, and none of the pace.
     pub given_up: u64,
+    pub memory: u64,
+    /// With what is on disk.
     pub data: u64,
     /// All that has been unapplied, and is no longer.
     pub committed: u64,
@@ -112,17 +117,20 @@ pub(crate) struct Holdings {
 impl WriteBudget {
     pub fn new(settings: &Settings) -> Self {
         let limit = settings.write_budget_bytes;
-        let data_limit = settings.memory_limit_bytes.saturating_add(limit / 8);
-        let (unapplied, given_up, data, reserve) = Default::default();
+        let [memory_limit, data_limit] = [settings.memory_limit_bytes, settings.data_limit_bytes]
+            .map(|it| it.saturating_add(limit / 8));
+        let (unapplied, given_up, memory, data, reserve) = Default::default();
         let (pace, line) = (Pace::new(limit), Line::new(settings.hold_limit));
         let (open_limit, state) = (pace.limit().into(), State { pace, line, reserve }.into());
         let (ceiling, resident_limit) =
             (resident_ceiling(settings.memory_limit_bytes), limit.into());
         Self(Arc::new(Shared {
             limit,
+            memory_limit,
             data_limit,
             unapplied,
             given_up,
+            memory,
             data,
             ceiling,
             resident_limit,
@@ -229,12 +237,15 @@ impl WriteBudget {
 
     #[inline]
     fn limit(&self, conditions: Conditions) -> u64 {
-        let Shared { data_limit, data, given_up, resident_limit, .. } = &*self.0;
+        let Shared { memory_limit, memory, data_limit, data, given_up, resident_limit, .. } =
+            &*self.0;
         let limit = resident_limit.load(Relaxed);
         let room = match conditions {
             Conditions { is_congested: true, .. } => 0,
             Conditions { is_memory_full: true, .. } => limit,
-            _ => data_limit.saturating_sub(data.load(Relaxed)).min(limit),
+            _ => limit
+                .min(memory_limit.saturating_sub(memory.load(Relaxed)))
+                .min(data_limit.saturating_sub(data.load(Relaxed))),
         };
         room.saturating_sub(given_up.load(Relaxed))
     }
@@ -246,10 +257,12 @@ impl WriteBudget {
         if told.unapplied.abs_diff(held.unapplied) > step
             || told.given_up != held.given_up
             || held.committed - told.committed > step
+            || told.memory.abs_diff(held.memory) > step
             || told.data.abs_diff(held.data) > step
             || (held.unapplied == 0 && told.unapplied > 0)
         {
             // In this order, what has been applied is never in neither.
+            self.0.memory.fetch_add(held.memory.wrapping_sub(told.memory), Relaxed);
             self.0.data.fetch_add(held.data.wrapping_sub(told.data), Relaxed);
             self.0.given_up.fetch_add(held.given_up.wrapping_sub(told.given_up), Relaxed);
             self.0.unapplied.fetch_add(held.unapplied.wrapping_sub(told.unapplied), Relaxed);
@@ -323,12 +336,23 @@ mod tests {
     }
 
     #[test]
+    fn it_shrinks_near_the_data_limit_though_the_data_is_on_disk() {
+        let budget = at_full_pace(&Settings { data_limit_bytes: 100 * MIB, ..Settings::default() });
+        let mut told = Holdings::default();
+        let admitted = |data| {
+            budget.update(&mut told, Holdings { data, ..<_>::default() }, 0);
+            take_all(&budget, 0, 8 * MIB, USUAL).len()
+        };
+        assert_eq!([0, 99 * MIB, 107 * MIB].map(admitted), [4, 1, 0]);
+    }
+
+    #[test]
     fn it_shrinks_near_the_memory_limit_but_not_for_deletions() {
         let budget =
             at_full_pace(&Settings { memory_limit_bytes: 100 * MIB, ..Settings::default() });
         let mut told = Holdings::default();
-        let mut admitted = |data, conditions| {
-            budget.update(&mut told, Holdings { data, ..<_>::default() }, 0);
+        let mut admitted = |memory, conditions| {
+            budget.update(&mut told, Holdings { memory, ..<_>::default() }, 0);
             take_all(&budget, 0, 8 * MIB, conditions).len()
         };
         assert_eq!([0, 99 * MIB, 107 * MIB].map(|data| admitted(data, USUAL)), [4, 1, 0]);
