@@ -64,6 +64,7 @@ Each of these others is one run too:
 - At `dad1959`, over 30 s, it fell from 430,000 to 365,000 writes/s, with 6 million `OOM` replies. Writes have waited for checkpoints since, and other things changed too.
 - At 100,000 writes/s for 10 s, the p99 was 22.7 ms straight after the fill, and then 5.0 ms beside 10,000 cold reads a second. So the fill's aftermath outweighs the reads, and this does not show what they cost.
 - Refilling an empty node took 23 s by items (`dad1959`, 5,995 MiB of files), and 19 s by files (`2c11b37`, 4,859 MiB). In the second run a node reached 3,235 MiB, far past its bound of 1,843. A smaller run showed that to be the receiver.
+  Chunks that waited for its disk were bounded for each partition, but not in sum. They now count in the node's backlog. With a limit of 128 MiB and 1.3 GB in 256 partitions, a test build on a busy machine then peaked at 540 MiB, against 1,159 and 1,142 before and a bound of 678.
 - **30 GB on one node was not reached.** The script was cut off after 190 s and after 270 s, with no output. A tenth of that took 10 s to fill. We have not found out whether it was slow or stuck.
 
 ## What went wrong

@@ -7,6 +7,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use braidstream_replication::codec::{Reader, put_varint};
@@ -48,7 +49,7 @@ pub(crate) struct Transfer {
 
 #[derive(Default)]
 pub(crate) struct Progress {
-    chunks: VecDeque<Vec<u8>>,
+    chunks: VecDeque<Chunk>,
     /// Of those, and of the one being written.
     queued_bytes: usize,
     pub is_refused: bool,
@@ -56,6 +57,25 @@ pub(crate) struct Progress {
     pub is_dropped: bool,
     /// Once its file is complete and synced.
     stack: Option<Stack>,
+}
+
+/// It counts in [`Store::incoming_bytes`](crate::Store::incoming_bytes) until it is written or dropped.
+struct Chunk {
+    bytes: Vec<u8>,
+    total: Arc<AtomicU64>,
+}
+
+impl Chunk {
+    fn new(bytes: &[u8], total: &Arc<AtomicU64>) -> Self {
+        total.fetch_add(bytes.len() as u64, Relaxed);
+        Self { bytes: bytes.to_vec(), total: Arc::clone(total) }
+    }
+}
+
+impl Drop for Chunk {
+    fn drop(&mut self) {
+        self.total.fetch_sub(self.bytes.len() as u64, Relaxed);
+    }
 }
 
 impl Inlet {
@@ -71,7 +91,7 @@ impl Incoming {
     /// [`Store::poll_incoming`](crate::Store::poll_incoming) tells when it has been dealt with.
     pub fn push(&self, chunk: &[u8]) {
         let mut progress = self.transfer.progress.lock();
-        progress.chunks.push_back(chunk.to_vec());
+        progress.chunks.push_back(Chunk::new(chunk, &self.shared.incoming_bytes));
         progress.queued_bytes += chunk.len();
         drop(progress);
         self.shared.wake_intake();
@@ -166,7 +186,8 @@ impl Intake {
                 continue;
             };
             let file = self.files.push_back_mut(file);
-            let Some(bytes) = transfer.progress.lock().chunks.front().map(Vec::len) else {
+            let Some(bytes) = transfer.progress.lock().chunks.front().map(|it| it.bytes.len())
+            else {
                 continue;
             };
             let needed = owed + (bytes + file.writer.unwritten_bytes()) as u64;
@@ -186,7 +207,7 @@ impl ArrivingFile {
 
     fn take_next(&mut self, shared: &Shared, transfer: &Transfer) -> io::Result<()> {
         let chunk = transfer.progress.lock().chunks.pop_front().expect("it was seen");
-        let is_last = self.assemble(&shared.files, transfer, &chunk);
+        let is_last = self.assemble(&shared.files, transfer, &chunk.bytes);
         self.has_ended = is_last != Ok(false);
         if is_last == Ok(true)
             || self.writer.unwritten_bytes() >= shared.files.options.transfer_bytes
@@ -197,7 +218,7 @@ impl ArrivingFile {
         let stack = (is_last == Ok(true)).then(|| self.finish(shared)).transpose()?;
         let mut progress = transfer.progress.lock();
         (progress.stack, progress.is_refused) = (stack, is_last.is_err());
-        progress.queued_bytes -= if is_last.is_ok() { chunk.len() } else { 0 };
+        progress.queued_bytes -= if is_last.is_ok() { chunk.bytes.len() } else { 0 };
         drop(progress);
         shared.state.lock().advanced_transfers.push_back(self.transfer.clone());
         Ok(())

@@ -193,6 +193,7 @@ pub(crate) struct Shared {
     pub checkpointer_has_work: Condvar,
     pub intake_has_work: Condvar,
     pub queued_bytes: AtomicUsize,
+    pub incoming_bytes: Arc<AtomicU64>,
     /// For each partition, where the last written batch with an entry for it ends.
     pub last_entry: Vec<AtomicU64>,
     pub data_bytes: AtomicU64,
@@ -205,6 +206,7 @@ pub(crate) struct Shared {
 impl Shared {
     pub fn new(files: Arc<Files>, state: State, last_entry: Vec<AtomicU64>) -> Self {
         Self {
+            incoming_bytes: Arc::default(),
             files,
             state: Mutex::new(state),
             log_has_work: Condvar::new(),
@@ -311,6 +313,11 @@ impl Store {
         if !self.shared.is_memory_short.swap(is_short, Relaxed) && is_short {
             self.shared.checkpointer_has_work.notify_one();
         }
+    }
+
+    /// What all the runs that are arriving have in memory, waiting to be written. The host must bound it.
+    pub fn incoming_bytes(&self) -> u64 {
+        self.shared.incoming_bytes.load(Relaxed)
     }
 
     /// Bounds the block cache. Blocks that somebody holds stay, even past that.

@@ -189,7 +189,8 @@ impl<T: Table> Node<T> {
         }
         self.count_syncs();
         // Syncs return credit and admit requests, so holding them back lets the tables catch up.
-        if self.outbox.lock().backlog() < self.settings.backlog_bytes {
+        let incoming_bytes = self.store.as_ref().map_or(0, Store::incoming_bytes);
+        if self.outbox.lock().backlog() + incoming_bytes < self.settings.backlog_bytes {
             self.replicator.handle_synced(self.last_counted);
         }
         host.receive(&mut self.replicator);
