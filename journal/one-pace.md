@@ -101,6 +101,10 @@ A checkpoint began in each, except in two of 0.5.0's: at 300,000, and the first 
 - **Pinning** looked like the best change in the first trial. With checkpoints it has the worst tail at 450,000, probably because the busiest node can borrow no core.
 - **One loop and slices** look worth having, and are not merged. Together they were the only run that held 450,000.
 
+[Three later turns with 0.5.0](../docs/performance.md#eight-nodes-on-eight-cores) agree. Flat out, the paced build took 1.11, 1.10 and 0.92 times as much.
+At 375,000 its median was 3 to 7 ms longer, and it met the bound once, where 0.5.0 did twice. So the pace by itself has not earned its place:
+if one loop and slices do not make it win, take it out. An idle write was also about 0.1 ms slower. No pace runs then, and the cause was not looked for.
+
 ## Wrong guesses
 
 - **That small batches were the main cost.** They are at 300,000, where the nodes use all the CPU that they find. But 0.5.0's batches grow by themselves
