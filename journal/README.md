@@ -431,7 +431,7 @@ The figures are in [scale](../docs/scale.md), [performance](../docs/performance.
 
 ### Checks still owed
 
-- Neither simulator has run 100,000 seeds since data moved to disk and restarts kept their proofs.
+- Neither simulator has run 100,000 seeds since data moved to disk and restarts kept their proofs. Shorter searches found a few failing seeds: [freezes](freezes-add-up.md), a bad block on the only current copy, and seed 1,000,000,445, whose bad block is not traced.
 - The simulator does not notice a removed [lease](witnesses.md). Only unit tests guard that rule.
 - An independent tester checked data on disk through 401 faults, but with no clock faults, no loss of unsynced pages, and at most 1.5 GB a node.
 - Of the 26 full-size tests, 23 passed on `69380f6`, mostly beside other load. One of those, the replica that takes a tenth, failed beside the whole test suite, and passed alone. [Two of isolation's](k74-crowds.md) failed.
