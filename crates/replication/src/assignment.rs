@@ -94,6 +94,7 @@ pub struct Position {
     /// Loading found damage, and the copy has not been proven since.
     pub damaged: bool,
     /// Its disk is known to have gone back to an older state, and it has not been proven since.
+    #[serde(default)]
     pub gone_back: bool,
 }
 
