@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use braidstream_chaos::lab::Lab;
 use braidstream_chaos::lab::network::Trouble;
+use braidstream_cluster::WaitReason;
 use braidstream_config::{ClusterId, Config};
 use braidstream_local::{Cluster, Process, Signal};
 use serde_json::Value;
@@ -73,7 +74,24 @@ fn observers_stop_beside_a_cluster_that_was_founded_anew() {
 #[test]
 fn observers_stop_beside_a_cluster_that_went_back_to_old_folders() {
     observers_stop_and_claim_nothing(|site, cluster| {
+        // Without a reboot, the node itself would notice.
+        cluster.power_off_all().unwrap();
         fs::rename(site.path("old"), cluster.data_dir(0)).unwrap();
+    });
+}
+
+#[test]
+fn observers_stop_beside_a_cluster_that_was_forced_to_serve_from_old_folders() {
+    observers_stop_and_claim_nothing(|site, cluster| {
+        fs::rename(site.path("old"), cluster.data_dir(0)).unwrap();
+        cluster.start_all().unwrap();
+        wait_for(|| {
+            let waiting = cluster.admin().status().ok()?.waiting;
+            let lost = waiting.iter().filter(|it| it.reason == WaitReason::CopiesLost);
+            (lost.map(|it| it.partitions.len()).sum::<usize>() == 4).then_some(())
+        });
+        site.run(&format!("force-election --accept-data-loss {}", node(cluster)));
+        cluster.wait_healthy(PATIENCE).unwrap();
     });
 }
 
