@@ -434,6 +434,7 @@ The figures are in [scale](../docs/scale.md), [performance](../docs/performance.
 - Neither simulator has run 100,000 seeds since data moved to disk and restarts kept their proofs. Shorter searches found a few failing seeds: [freezes](freezes-add-up.md), a bad block on the only current copy, and seed 1,000,000,445, whose bad block is not traced.
 - The simulator does not notice a removed [lease](witnesses.md). Only unit tests guard that rule.
 - An independent tester checked data on disk through 401 faults, but with no clock faults, no loss of unsynced pages, and at most 1.5 GB a node.
+- Another checked restarts on the same boot, five copies and witnesses, but not `force-election` or `recover` during a lease. It lost writes only with two old folders among five copies, and has not tested [that fix](restarts-on-the-same-boot.md#a-folder-that-is-known-to-have-gone-back).
 - Of the 26 full-size tests, 23 passed on `69380f6`, mostly beside other load. One of those, the replica that takes a tenth, failed beside the whole test suite, and passed alone. [Two of isolation's](k74-crowds.md) failed.
   `a_node_loading_4_gb_refuses_every_stream` failed 5 runs of 5, once on a quiet machine. In the four that were read, its fill got `MOVED`, which it does not follow. In three, the logs show a node called slow for a sync of 276 to 1,055 ms. So it has shown nothing about loading on this release.
 - The whole of `scripts/mutations` has not been run on this release, nor the kinds of fault of seed 71 in that order.
