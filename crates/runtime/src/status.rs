@@ -33,6 +33,7 @@ pub fn fill_status<T: Table>(
     fill_links(node, status);
     fill_counters(node, wiring, status);
     for (partition, entry) in node.map().partitions() {
+        status.stopped_partitions += usize::from(entry.is_stopped);
         let Some(copy) = partition_status(node, partition) else { continue };
         status.without_room += u32::from(replicator.copy_status(partition).lacks_room);
         status

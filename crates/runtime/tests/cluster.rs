@@ -24,7 +24,8 @@ fn one_address_is_enough_to_find_the_whole_cluster() {
 #[test]
 fn any_doubt_about_one_node_makes_the_cluster_unhealthy() {
     type Spoil = fn(&mut NodeStatus);
-    let cases: [(Spoil, &str); 9] = [
+    let cases: [(Spoil, &str); 10] = [
+        (|node| node.stopped_partitions = 2, "2 partitions have no active"),
         (|node| node.state = NodeState::Loading, "node 2 is loading"),
         (|node| node.usage.is_full = true, "node 2 is full"),
         (|node| node.clock_problem = Some("has a bad clock".into()), "node 2 has a bad clock"),

@@ -94,6 +94,7 @@ impl ClusterStatus {
             let down = || NodeStatus { id, state: NodeState::Down, ..NodeStatus::default() };
             status.nodes.push(answer.unwrap_or_else(|_| down()));
         }
+        status.count_late_maps();
         status.judge_panics();
         status.judge_conditions();
         status.judge_versions();
@@ -141,6 +142,13 @@ impl ClusterStatus {
         } else {
             None
         }
+    }
+
+    /// To a node's clients, a stopped partition has no active until that node has the newer map.
+    fn count_late_maps(&mut self) {
+        let live = self.nodes.iter().filter(|node| self.map.is_alive(node.id));
+        self.without_active =
+            live.map(|node| node.stopped_partitions).fold(self.without_active, usize::max);
     }
 
     /// A node with failed copies stays ready. One partition can fail on all its nodes, and they must

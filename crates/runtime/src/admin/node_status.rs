@@ -80,6 +80,8 @@ pub struct NodeStatus {
     pub without_room: u32,
     /// The partitions whose copies here a panic has left unfit for use, until they are rebuilt.
     pub failed_copies: Vec<PartitionId>,
+    /// The partitions that its own map calls stopped. It refuses their requests.
+    pub stopped_partitions: usize,
     /// It lacks links to most of the members that count, so its actives cannot serve.
     pub outnumbered: bool,
     /// Actives here that are not established, or that have a copy, learners aside, not in step.
@@ -246,6 +248,7 @@ impl NodeStatus {
         if standing.is_suspended() {
             (self.actives, self.replicas, self.learners) = (0, 0, 0);
             (self.unproven, self.behind, self.not_in_step) = (0, 0, 0);
+            self.stopped_partitions = 0;
             self.partitions.clear();
         }
         match standing {
