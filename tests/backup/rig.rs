@@ -185,28 +185,24 @@ pub type Contents = BTreeMap<String, (Vec<String>, i64)>;
 pub fn contents(cluster: &Cluster) -> Contents {
     let (mut client, mut contents) = (Client::new(None, PATIENCE), Contents::new());
     let text = |reply: &OwnedReply| reply.as_bytes().unwrap().escape_ascii().to_string();
-    for node in cluster.ids().into_iter().map(|id| cluster.client_address(id)) {
-        let mut cursor = "0".to_owned();
-        loop {
-            let page = client.call(&node, &["SCAN", &cursor]).unwrap();
-            let [next, keys] = page.as_array().unwrap() else { panic!("{page:?}") };
-            for key in keys.as_array().unwrap() {
-                let mut ask = |command: &str| {
-                    client.call_via(&node, &[command.as_bytes(), key.as_bytes().unwrap()]).unwrap()
-                };
-                let value = match ask("GET") {
-                    Value::Error(_) => {
-                        ask("HGETALL").as_array().unwrap().iter().map(text).collect()
-                    }
-                    string => vec![text(&string)],
-                };
-                contents.insert(text(key), (value, ask("PEXPIRETIME").as_integer().unwrap()));
-            }
-            cursor = text(next);
-            if cursor == "0" {
-                break;
-            }
+    let (node, mut cursor) = (cluster.client_address(cluster.ids()[0]), "0".to_owned());
+    loop {
+        // A healthy cluster may still be handing actives back, which would end a `SCAN`.
+        let page = client.call_via(&node, &["CLUSTERSCAN", &cursor]).unwrap();
+        let Some([next, keys]) = page.as_array() else { panic!("{page:?}") };
+        for key in keys.as_array().unwrap() {
+            let mut ask = |command: &str| {
+                client.call_via(&node, &[command.as_bytes(), key.as_bytes().unwrap()]).unwrap()
+            };
+            let value = match ask("GET") {
+                Value::Error(_) => ask("HGETALL").as_array().unwrap().iter().map(text).collect(),
+                string => vec![text(&string)],
+            };
+            contents.insert(text(key), (value, ask("PEXPIRETIME").as_integer().unwrap()));
+        }
+        cursor = text(next);
+        if cursor == "0" {
+            return contents;
         }
     }
-    contents
 }
