@@ -9,11 +9,12 @@ use crate::guard::{Run, Runs};
 use crate::wire::{Reply, Request};
 
 /// Tells `witness` of a newer run of `node`, as a process would that died just afterwards.
-fn claim(cluster: &Cluster, node: NodeId, witness: NodeId, timeout: Duration) -> Option<Run> {
+/// Returns that run, and whether the witness answered.
+fn claim(cluster: &Cluster, node: NodeId, witness: NodeId, timeout: Duration) -> (Run, bool) {
     let run = Run::after(cluster.control(node).node().runs.known().get(node), 0);
     let request = Request::Recovery(Runs::of(node, run));
     let reply = cluster.on(node, async |it| it.node().peers.call(witness, request, timeout).await);
-    matches!(reply, Ok(Reply::Recovery { .. })).then_some(run)
+    (run, matches!(reply, Ok(Reply::Recovery { .. })))
 }
 
 #[test]
@@ -22,8 +23,9 @@ fn a_process_that_a_dead_one_has_outbid_goes_on_serving_and_votes_again() {
     let outbid = cluster.leader();
     let [witness, third] = cluster.all_but(&[outbid])[..] else { unreachable!() };
     let service = cluster.control(outbid).service();
-    let dead = claim(&cluster, outbid, witness, PATIENCE);
-    assert!(dead.is_some());
+    // The claim uses the live process's connections. It closes them once it hears that it is
+    // outbid, which can be before the answer comes.
+    let dead = Some(claim(&cluster, outbid, witness, PATIENCE).0);
     eventually("it has claimed the vote again", || {
         let node = cluster.control(outbid).node();
         (node.store.state().own_run > dead && node.voter.raft.get().is_some()).then_some(())
@@ -39,5 +41,6 @@ fn a_process_that_a_dead_one_has_outbid_goes_on_serving_and_votes_again() {
 fn a_voter_answers_a_new_run_only_once_its_disk_has_it() {
     let cluster = Cluster::running(3);
     let store = cluster.control(1).node().store.clone();
-    assert_eq!(store.stall(|| claim(&cluster, 0, 1, Duration::from_millis(100))), None);
+    let (_, is_answered) = store.stall(|| claim(&cluster, 0, 1, Duration::from_millis(100)));
+    assert!(!is_answered);
 }
