@@ -22,6 +22,9 @@ const MAP_SHARED: c_int = 1;
 const EIO: c_int = 5;
 const ENOSPC: c_int = 28;
 const BLOCK_BYTES: usize = 4096;
+/// A volatile write reaches the disk in this many pieces, so that a power loss can tear it. One
+/// direct write for each block would carry only 17 MB/s.
+const MOST_PIECES: usize = 8;
 /// Widens the time in which a power loss finds data unsynced, or half written.
 const VOLATILE_SYNC_DELAY: Duration = Duration::from_millis(5);
 const LONGEST_SLOWDOWN: Duration = Duration::from_secs(2);
@@ -63,7 +66,7 @@ static KNOBS: LazyLock<&[AtomicI64]> = LazyLock::new(|| {
     }
 });
 
-/// Blocks that were written and not synced, in order. A node syncs every few MiB.
+/// Pieces that were written and not synced, in order. A node syncs every few MiB.
 static UNSYNCED: Mutex<Vec<Unsynced>> = Mutex::new(Vec::new());
 
 /// When a throttled disk will have finished what it has been given.
@@ -72,11 +75,19 @@ static BUSY_UNTIL: LazyLock<Mutex<Instant>> = LazyLock::new(|| Mutex::new(Instan
 #[repr(align(4096))]
 struct Block([u8; BLOCK_BYTES]);
 
+impl Block {
+    fn padded(bytes: &[u8]) -> Self {
+        let mut block = Self([0; BLOCK_BYTES]);
+        block.0[..bytes.len()].copy_from_slice(bytes);
+        block
+    }
+}
+
 struct Unsynced {
     inode: u64,
     offset: i64,
     length: usize,
-    block: Box<Block>,
+    blocks: Vec<Block>,
 }
 
 unsafe fn original<F>(name: &CStr) -> F {
@@ -148,10 +159,10 @@ fn hold(file: &File, bytes: &[u8], offset: i64) -> std::io::Result<()> {
         file.set_len(end)?;
     }
     let mut unsynced = UNSYNCED.lock().expect("a panic aborts");
-    for (piece, offset) in bytes.chunks(BLOCK_BYTES).zip((offset..).step_by(BLOCK_BYTES)) {
-        let mut block = Box::new(Block([0; BLOCK_BYTES]));
-        block.0[..piece.len()].copy_from_slice(piece);
-        unsynced.push(Unsynced { inode: metadata.ino(), offset, length: piece.len(), block });
+    let size = bytes.len().div_ceil(MOST_PIECES).max(1).next_multiple_of(BLOCK_BYTES);
+    for (piece, offset) in bytes.chunks(size).zip((offset..).step_by(size)) {
+        let blocks = piece.chunks(BLOCK_BYTES).map(Block::padded).collect();
+        unsynced.push(Unsynced { inode: metadata.ino(), offset, length: piece.len(), blocks });
     }
     Ok(())
 }
@@ -162,12 +173,12 @@ fn write_out(descriptor: c_int) -> bool {
     let mut unsynced = UNSYNCED.lock().expect("a panic aborts");
     let pieces: Vec<_> = unsynced.extract_if(.., |piece| piece.inode == metadata.ino()).collect();
     drop(unsynced);
-    pieces.iter().enumerate().all(|(index, Unsynced { offset, length, block, .. })| {
+    pieces.iter().enumerate().all(|(index, Unsynced { offset, length, blocks, .. })| {
         if index == 0 || index == pieces.len() / 2 {
             sleep(VOLATILE_SYNC_DELAY);
         }
-        // SAFETY: the block holds `length` bytes.
-        unsafe { PWRITE(descriptor, block.0.as_ptr(), *length, *offset) == *length as isize }
+        // SAFETY: the blocks hold `length` bytes.
+        unsafe { PWRITE(descriptor, blocks.as_ptr().cast(), *length, *offset) == *length as isize }
     })
 }
 
