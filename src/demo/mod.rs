@@ -2,8 +2,8 @@
 
 mod report;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -28,6 +28,8 @@ const BYTES_PER_RATE: u64 = 20_000;
 
 const IDLE_SAMPLE_TIME: Duration = Duration::from_millis(500);
 const STEADY_TIME: Duration = Duration::from_secs(5);
+/// Nodes that are further behind the load than this are overloaded.
+const MOST_BACKLOG: Duration = Duration::from_millis(100);
 /// Keeps the events in different seconds of the timeline.
 const BREATHER: Duration = Duration::from_secs(2);
 const DOWNTIME: Duration = Duration::from_secs(3);
@@ -64,7 +66,8 @@ pub fn run(args: Args) -> Result<()> {
         Some(rate) => rate,
         None => default_rate(idle_cores()?, default_memory_limit()),
     };
-    let outcome = Demo { cluster, interrupted }.perform(rate)?;
+    let least_rate = args.rate.unwrap_or(rate.div_ceil(10));
+    let outcome = Demo { cluster, interrupted }.perform(rate, least_rate)?;
     outcome.print()?;
     outcome.verdict()
 }
@@ -89,22 +92,11 @@ fn default_rate(cores: u64, memory_bytes: u64) -> u64 {
 }
 
 impl Demo {
-    fn perform(mut self, rate: u64) -> Result<Outcome> {
+    fn perform(mut self, rate: u64, least_rate: u64) -> Result<Outcome> {
         self.cluster.start_all()?;
         let start = self.wait_until("the start", ClusterStatus::is_settled)?;
 
-        print(&format!("running an on-sale at {rate} writes/s"))?;
-        let node = self.cluster.client_address(0);
-        let options = Options {
-            node,
-            password: None,
-            rate: Some(rate),
-            duration: 3600,
-            ..Options::default()
-        };
-        let load = Load::start(options, |second| drop(print(&second.to_string())))?;
-        let clock = Instant::now();
-        self.pause(STEADY_TIME)?;
+        let (load, clock) = self.start_on_sale(rate, least_rate)?;
         let moves = self.move_partitions(clock)?;
         self.pause(BREATHER)?;
         let crash = self.crash_and_restart()?;
@@ -116,6 +108,35 @@ impl Demo {
         let verification = self.cluster.admin().verify(|_, _| {})?;
         self.cluster.check_running()?;
         Ok(Outcome { start, moves, crash, load, end, verification })
+    }
+
+    /// Returns a load that has run steadily, and when it began. Idle cores do not show a slow disk
+    /// or host, so a rate that the nodes cannot keep up with is halved, down to `least_rate`.
+    fn start_on_sale(&mut self, rate: u64, least_rate: u64) -> Result<(Load, Instant)> {
+        print(&format!("running an on-sale at {rate} writes/s"))?;
+        let options = Options {
+            node: self.cluster.client_address(0),
+            password: None,
+            rate: Some(rate),
+            duration: 3600,
+            ..Options::default()
+        };
+        let (report_backlog, backlogs) = mpsc::channel();
+        let load = Load::start(options, move |second| {
+            report_backlog.send(second.backlog).ok();
+            drop(print(&second.to_string()));
+        })?;
+        let began = Instant::now();
+        self.pause(STEADY_TIME)?;
+        let backlog = backlogs.try_iter().last().unwrap_or(u64::MAX);
+        if backlog as f64 <= rate as f64 * MOST_BACKLOG.as_secs_f64() || rate / 2 < least_rate {
+            return Ok((load, began));
+        }
+        print("this machine cannot keep up with that rate")?;
+        load.stop();
+        load.finish()?.verdict()?;
+        self.wait_until("the start", ClusterStatus::is_settled)?;
+        self.start_on_sale(rate / 2, least_rate)
     }
 
     fn move_partitions(&mut self, clock: Instant) -> Result<Moves> {
