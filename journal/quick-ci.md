@@ -95,3 +95,15 @@ We had guessed that eight cores of their own would do. They now run alone again,
 
 In the third run, the load generator's `a_node_that_hangs_is_left_once_it_has_lost_its_slots` did not follow a move within its 500 ms. It ran in the most crowded moment, as 34 tests of real nodes started.
 Its bound had been restored, but it had not been put among the timed tests. It is now, unchanged, with the rest of its program. We did not show that want of CPU was the cause.
+
+## Five more that failed now and then
+
+Running one test hundreds of times, sixteen at once on a busy machine, finds in a minute what CI meets once a week.
+
+| Test | Failures | Cause | Change |
+|---|---|---|---|
+| `partitions_that_lost_two_copies_wait_until_an_operator_accepts_the_loss` | 2 of 240, and then 0 of 400 | `status` went by the newest map. A node with an older one refused the partition for up to 15 ms more. | `status` counts what each live node calls stopped. The test is unchanged. |
+| `a_waiting_follower_outlasts_the_only_node_that_answers` | Once | It read the keys with `SCAN` while actives were going home, and got the documented error. | The backup tests read with `CLUSTERSCAN`. |
+| `a_process_that_a_dead_one_has_outbid_goes_on_serving_and_votes_again` | 136 of 400 | The test's claim used the live process's connections, which that closes on being outbid. | It awaits the claim's effect, and not its answer. |
+| `power_losses_during_checkpoints_lose_no_seat` | 2 of 3 | The shim wrote 4 KiB at a time with direct I/O, so the log grew too slowly for a round to begin. Running it alone (`5e9e2ae4`) cost over two minutes. | The shim tears a write into eight pieces at most. The test took 46 s on a busy machine. |
+| The demo | Once | The cores were idle, but the host was slow. | The demo halves a rate that the nodes cannot keep up with. |
