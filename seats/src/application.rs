@@ -89,6 +89,7 @@ impl braidstream_node::Table for Table {
         if !published.is_empty() {
             messages::attach(&published, reply, reply_start);
         }
+        self.wait_queues.note_writes(&mut txn);
         call.time.merge(txn.time());
         let events = txn.events.take();
         let change = txn.finish().expect("the executor undoes a change that is too large");
@@ -112,6 +113,7 @@ impl braidstream_node::Table for Table {
 
     fn discard_staged(&mut self) {
         self.discard_pending();
+        self.wait_queues.wake_all();
     }
 
     #[inline]
@@ -209,6 +211,7 @@ impl braidstream_node::Table for Table {
             let mut events = board::wants_key_events().then(KeyEvents::default);
             let note_key = |effect: Effect| {
                 keys += 1;
+                effect.key().inspect(|key| self.wait_queues.note_expired(key));
                 if let Some((events, key)) = events.as_mut().zip(effect.key()) {
                     events.push(Event::Expired, key);
                 }

@@ -1,6 +1,7 @@
 //! The seat-hold store: RESP, tables, commands, Lua and the client port.
 
 mod application;
+mod blocking;
 pub mod bulk;
 pub mod commands;
 mod cpu_timer;

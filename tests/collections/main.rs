@@ -1,5 +1,6 @@
 //! Collections on real nodes.
 
+mod blocking;
 mod every_type;
 mod large_hashes;
 #[path = "../support/samples.rs"]

@@ -71,6 +71,19 @@ fn a_sharded_subscription_is_redirected_and_ends_when_its_slot_leaves() {
 }
 
 #[test]
+fn pubsub_describes_the_subscribers_of_its_node() {
+    let rig = Rig::start(1);
+    let _subscribers =
+        ["SUBSCRIBE a", "SUBSCRIBE a", "SUBSCRIBE b", "PSUBSCRIBE a*", "SSUBSCRIBE s"]
+            .map(|line| on_each_node(&rig, line));
+    assert_eq!(rig.say("PUBSUB NUMSUB a b s"), "a 2 b 1 s 0");
+    assert_eq!(rig.say("PUBSUB SHARDNUMSUB a s"), "a 0 s 1");
+    assert_eq!(rig.say("PUBSUB CHANNELS [as]*"), "a");
+    assert_eq!(rig.say("PUBSUB SHARDCHANNELS"), "s");
+    assert_eq!(rig.say("PUBSUB NUMPAT"), "1");
+}
+
+#[test]
 fn a_subscriber_that_does_not_read_is_dropped_and_the_others_miss_nothing() {
     let rig = Rig::start(1);
     let [mut stuck, mut reader] = [(); 2].map(|()| on_each_node(&rig, "SUBSCRIBE big").remove(0));

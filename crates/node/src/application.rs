@@ -55,6 +55,7 @@ pub trait Table: Sized + Send + 'static {
     /// Shows an uncommitted change to later requests, until it is applied or discarded.
     fn stage(&mut self, seqno: Seqno, change: &[u8]) -> io::Result<()>;
 
+    /// Ends each tenure, even if nothing is staged.
     fn discard_staged(&mut self);
 
     /// Applies a committed change, staged or not. Seqnos rise. Every copy must get the same result.

@@ -6,7 +6,7 @@
 use crate::resp::{Args, key_slot};
 use braidstream_replication::codec::{put_bytes, put_varint};
 
-use crate::commands::program::{NO_SLOT, Opcode};
+use crate::commands::program::{Command, NO_SLOT, Opcode};
 use crate::commands::{MAX_KEY_BYTES, Refusal, Script, Spec};
 
 /// Where a program has to run.
@@ -53,6 +53,25 @@ pub fn command(
     Ok(Route { slot, writes: spec.writes })
 }
 
+/// A blocking command, for the waiter with this number.
+pub(crate) fn attempt(
+    waiter: u64,
+    spec: &Spec,
+    args: Args<'_>,
+    out: &mut Vec<u8>,
+) -> Result<Route, Refusal> {
+    let start = out.len();
+    put_waiter(out, waiter);
+    command(spec, args, None, out).inspect_err(|_| out.truncate(start))
+}
+
+/// The same command again, with other `words` after its name.
+pub(super) fn next_attempt(waiter: u64, last: &Command, words: Args<'_>, out: &mut Vec<u8>) {
+    put_waiter(out, waiter);
+    put_head(out, last.spec, last.key_count);
+    put_words(out, words);
+}
+
 /// A step whose reply is already known.
 pub(crate) fn reply(reply: &[u8], out: &mut Vec<u8>) {
     out.push(Opcode::Reply as u8);
@@ -84,6 +103,12 @@ pub fn scan(cursor: u64, args: Args<'_>, out: &mut Vec<u8>) {
     put_words(out, args.skip(2));
 }
 
+/// Deletes the keys that a step of a [`scan`] would visit. The reply is the next cursor, as an integer.
+pub(crate) fn flush(cursor: u64, out: &mut Vec<u8>) {
+    out.push(Opcode::Flush as u8);
+    put_varint(out, cursor);
+}
+
 /// Counts one partition's keys. The reply is an integer.
 pub fn key_count(out: &mut Vec<u8>) {
     out.push(Opcode::Count as u8);
@@ -105,6 +130,11 @@ pub(crate) fn common_slot<'a>(
         }
     }
     Ok(common)
+}
+
+fn put_waiter(out: &mut Vec<u8>, waiter: u64) {
+    out.push(Opcode::Attempt as u8);
+    put_varint(out, waiter);
 }
 
 #[inline]

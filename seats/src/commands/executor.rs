@@ -5,6 +5,7 @@ use crate::table::{Txn, WriteError};
 use braidstream_replication::MAX_CHANGE_BYTES;
 use braidstream_replication::codec::{Reader, put_bytes, put_varint};
 
+use crate::commands::blocking;
 use crate::commands::call::{Call, Failure, Limits, Outcome, check_reply_size};
 use crate::commands::handlers::keys;
 use crate::commands::lua::{Invocation, ScriptRunner};
@@ -86,12 +87,16 @@ impl Executor {
     fn step(&mut self, call: &mut Call, step: Step) -> Outcome {
         match step {
             Step::Command(command) => self.command(call, command)?,
+            Step::Attempt(waiter, command) => {
+                blocking::attempt(call, waiter, &command, command.words.index(&mut self.spans)?)?;
+            }
             Step::Time => write::time(call.out, call.txn.time().unix_time()),
             Step::Reply(reply) => call.out.extend_from_slice(reply),
             Step::Count => write::integer(call.out, call.txn.key_count() as i64),
             Step::Scan { cursor, options } => {
                 keys::scan(call, cursor, options.index(&mut self.spans)?)?;
             }
+            Step::Flush { cursor } => keys::flush(call, cursor)?,
             Step::Watch(keys) => watch(call, keys.index(&mut self.spans)?),
             Step::Exec { watches, steps } => self.transaction(call, Reader(watches), steps)?,
         }

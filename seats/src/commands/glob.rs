@@ -1,10 +1,24 @@
 //! The patterns of `MATCH`: `*`, `?`, `[set]`, `[^set]`, `[a-z]` and `\` to escape.
 
 use crate::commands::call::{Limits, Outcome};
+use crate::commands::handlers::collections::LOOKUP_WORK;
 
 /// For a pattern and a text too short to reach the limit on work.
 pub(crate) fn is_match(pattern: &[u8], text: &[u8]) -> bool {
     matches(pattern, text, &mut Limits::new(false)).unwrap_or(false)
+}
+
+/// The names that match, or `None` past one request's limit on work.
+pub(crate) fn filter<'a>(
+    pattern: &[u8],
+    names: impl Iterator<Item = &'a [u8]>,
+) -> Option<Vec<&'a [u8]>> {
+    let (mut limits, mut found) = (Limits::new(false), Vec::new());
+    for name in names {
+        limits.charge(LOOKUP_WORK).ok()?;
+        found.extend(matches(pattern, name, &mut limits).ok()?.then_some(name));
+    }
+    Some(found)
 }
 
 pub(super) fn matches(mut pattern: &[u8], mut text: &[u8], limits: &mut Limits) -> Outcome<bool> {

@@ -4,6 +4,7 @@
 //! [`lookup`], checks it, and appends it to a batch as a flat *program*, using [`encode`] or a
 //! [`Transaction`]. On a table thread, an [`Executor`] evaluates each program as one change.
 
+mod blocking;
 mod call;
 pub mod encode;
 mod executor;

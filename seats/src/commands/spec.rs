@@ -2,13 +2,15 @@
 
 use std::sync::LazyLock;
 
+use crate::commands::blocking::Blocking::{self, Move, MultiPop, Pop, Streams};
 use crate::commands::call::Handler;
 use crate::commands::handlers::{
-    bit_fields, bits, bulk, collections, expiry, float_counters, hashes, keys, lists, publish,
-    ranges, renaming, sets, sorted_sets, streams, strings,
+    bit_fields, bits, bulk, expiry, float_counters, hashes, keys, lists, publish, ranges, renaming,
+    sets, sorted_sets, streams, strings,
 };
 use crate::commands::{CommandInfo, Keys};
 use crate::resp::Args;
+use crate::table::Kind::{List, SortedSet};
 
 /// What word 1 of a script command holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +31,7 @@ pub struct Spec {
     pub(crate) grows: bool,
     /// Whether it may pick elements at random.
     pub(crate) is_random: bool,
+    pub(crate) blocking: Option<Blocking>,
     /// Set for all but the scripts.
     pub(crate) handler: Option<Handler>,
 }
@@ -42,6 +45,10 @@ impl Spec {
 
     const fn random(self) -> Self {
         Self { is_random: true, ..self }
+    }
+
+    const fn blocks(self, how: Blocking) -> Self {
+        Self { blocking: Some(how), ..self }
     }
 
     /// Its position in [`COMMANDS`].
@@ -61,6 +68,7 @@ const fn read(name: &'static str, arity: i8, keys: Keys, handler: Handler) -> Sp
         script: None,
         grows: false,
         is_random: false,
+        blocking: None,
         handler: Some(handler),
     }
 }
@@ -74,6 +82,7 @@ const fn change(name: &'static str, arity: i8, keys: Keys, handler: Handler) -> 
         script: None,
         grows: false,
         is_random: false,
+        blocking: None,
         handler: Some(handler),
     }
 }
@@ -85,7 +94,15 @@ const fn grow(name: &'static str, arity: i8, keys: Keys, handler: Handler) -> Sp
         &["write", "denyoom"]
     };
     let info = CommandInfo { name, arity, flags, keys };
-    Spec { info, writes: true, script: None, grows: true, is_random: false, handler: Some(handler) }
+    Spec {
+        info,
+        writes: true,
+        script: None,
+        grows: true,
+        is_random: false,
+        blocking: None,
+        handler: Some(handler),
+    }
 }
 
 /// It counts as a write, so that no read-only script or stale replica sends it.
@@ -97,6 +114,7 @@ const fn message(name: &'static str, keys: Keys, handler: Handler) -> Spec {
         script: None,
         grows: false,
         is_random: false,
+        blocking: None,
         handler: Some(handler),
     }
 }
@@ -108,7 +126,15 @@ const fn script(name: &'static str, source: ScriptSource, writes: bool) -> Spec 
         &["readonly", "noscript", "movablekeys"]
     };
     let info = CommandInfo { name, arity: -3, flags, keys: Keys::Counted { at: 2, step: 1 } };
-    Spec { info, writes, script: Some(source), grows: false, is_random: true, handler: None }
+    Spec {
+        info,
+        writes,
+        script: Some(source),
+        grows: false,
+        is_random: true,
+        blocking: None,
+        handler: None,
+    }
 }
 
 const KEY: Keys = Keys::One;
@@ -225,9 +251,9 @@ pub static COMMANDS: &[Spec] = &[
     grow("zunionstore", -4, Keys::OneAndListed, sorted_sets::algebra::zunionstore),
     grow("zinterstore", -4, Keys::OneAndListed, sorted_sets::algebra::zinterstore),
     grow("zdiffstore", -4, Keys::OneAndListed, sorted_sets::algebra::zdiffstore),
-    change("bzpopmin", -3, ALL_BUT_LAST, collections::blocking),
-    change("bzpopmax", -3, ALL_BUT_LAST, collections::blocking),
-    change("bzmpop", -5, Keys::Listed { at: 2 }, collections::blocking),
+    change("bzpopmin", -3, ALL_BUT_LAST, sorted_sets::bzpopmin).blocks(Pop(SortedSet)),
+    change("bzpopmax", -3, ALL_BUT_LAST, sorted_sets::bzpopmax).blocks(Pop(SortedSet)),
+    change("bzmpop", -5, Keys::Listed { at: 2 }, sorted_sets::bzmpop).blocks(MultiPop(SortedSet)),
     grow("sadd", -3, KEY, sets::sadd),
     change("srem", -3, KEY, sets::srem),
     change("smove", 4, TWO_KEYS, sets::smove),
@@ -262,11 +288,11 @@ pub static COMMANDS: &[Spec] = &[
     grow("linsert", 5, KEY, lists::linsert),
     change("lrem", 4, KEY, lists::lrem),
     change("ltrim", 4, KEY, lists::ltrim),
-    change("blpop", -3, ALL_BUT_LAST, collections::blocking),
-    change("brpop", -3, ALL_BUT_LAST, collections::blocking),
-    change("blmove", 6, TWO_KEYS, collections::blocking),
-    change("brpoplpush", 4, TWO_KEYS, collections::blocking),
-    change("blmpop", -5, Keys::Listed { at: 2 }, collections::blocking),
+    change("blpop", -3, ALL_BUT_LAST, lists::blpop).blocks(Pop(List)),
+    change("brpop", -3, ALL_BUT_LAST, lists::brpop).blocks(Pop(List)),
+    grow("blmove", 6, TWO_KEYS, lists::blmove).blocks(Move),
+    grow("brpoplpush", 4, TWO_KEYS, lists::brpoplpush).blocks(Move),
+    change("blmpop", -5, Keys::Listed { at: 2 }, lists::blmpop).blocks(MultiPop(List)),
     grow("xadd", -5, KEY, streams::entries::xadd),
     change("xtrim", -4, KEY, streams::entries::xtrim),
     change("xdel", -3, KEY, streams::entries::xdel),
@@ -274,8 +300,8 @@ pub static COMMANDS: &[Spec] = &[
     read("xrange", -4, KEY, streams::entries::xrange),
     read("xrevrange", -4, KEY, streams::entries::xrevrange),
     grow("xsetid", -3, KEY, streams::entries::xsetid),
-    read("xread", -4, Keys::Streams, streams::reads::xread),
-    change("xreadgroup", -7, Keys::Streams, streams::reads::xreadgroup),
+    read("xread", -4, Keys::Streams, streams::reads::xread).blocks(Streams),
+    change("xreadgroup", -7, Keys::Streams, streams::reads::xreadgroup).blocks(Streams),
     change("xgroup", -2, AFTER_SUBCOMMAND, streams::groups::xgroup),
     read("xinfo", -2, AFTER_SUBCOMMAND, streams::info::xinfo),
     change("xack", -4, KEY, streams::pending::xack),

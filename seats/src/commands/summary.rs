@@ -28,9 +28,10 @@ struct Summary {
 impl Summary {
     fn step(&mut self, step: Step) {
         match step {
-            Step::Command(command) => self.command(command),
+            Step::Command(command) | Step::Attempt(_, command) => self.command(command),
             Step::Time => self.push(b"TIME"),
             Step::Reply(_) => {}
+            Step::Flush { .. } => self.push(b"FLUSHALL"),
             Step::Count => self.push(b"DBSIZE"),
             Step::Scan { cursor, options } => {
                 self.push_all(&[b"SCAN", cursor.to_string().as_bytes()], options);

@@ -60,6 +60,12 @@ impl Arrivals {
         }
     }
 
+    /// Time behind a blocked command does not count, since the client asked for that.
+    pub fn note_unblocked(&mut self, now: Instant) {
+        self.steps.clear();
+        self.floor = Some(now);
+    }
+
     pub fn note_left_unread(&mut self, now: Instant) {
         self.unread_since.get_or_insert(now);
     }

@@ -18,7 +18,7 @@ use crate::port::limits::*;
 use crate::port::long_requests::{LongRequests, Place};
 use crate::port::output::Output;
 use crate::port::publications::Publications;
-use crate::port::session::{Buffers, Flow, Session};
+use crate::port::session::{Buffers, Flow, Progress, Session};
 use crate::port::stopwatch::Stopwatch;
 
 /// Each reply moves the estimate of a reply's size this fraction of the way to its own.
@@ -126,6 +126,17 @@ impl Connection {
         if event.is_writable() || event.is_error() {
             socket.full_since = None;
         }
+        self.end_wait_if_closing(false);
+    }
+
+    /// A client that has gone must take nothing more, by its blocking command or by those behind it.
+    #[inline]
+    fn end_wait_if_closing(&mut self, is_stopping: bool) {
+        let has_gone = |socket: &Socket| socket.hung_up || socket.ended;
+        if self.session.has_wait() && (is_stopping || self.socket.as_ref().is_some_and(has_gone)) {
+            self.session.cancel_wait();
+            self.phase = Phase::Closing;
+        }
     }
 
     /// Requests that only wait to be refused would take the places of other connections' requests.
@@ -150,8 +161,18 @@ impl Connection {
     }
 
     fn take_reply(&mut self, ticket: Ticket, reply: Reply, dispatch: &mut Dispatch) {
-        let (connection, sequence) = (ticket.connection as usize, ticket.sequence);
+        let (connection, mut sequence) = (ticket.connection as usize, ticket.sequence);
         let (Reply { bytes: mut reply, reservation }, is_open) = (reply, self.socket.is_some());
+        match self.session.note_reply(sequence, &reply, dispatch) {
+            Progress::Answered => {}
+            Progress::Blocked => reply.clear(),
+            Progress::StillBlocked => return,
+            Progress::Unblocked => {
+                self.arrivals.note_unblocked(dispatch.now);
+                sequence =
+                    Sink { dispatch, output: &mut self.output, connection }.reserve(0).sequence;
+            }
+        }
         let (is_part, length) = (self.session.is_gathering(sequence), reply.len());
         if let Some((messages, rest)) = messages::detach(&reply) {
             self.publications.add(sequence, messages);
@@ -247,6 +268,7 @@ impl Connection {
                 break;
             }
         }
+        self.end_wait_if_closing(false);
         self.stopwatch.start(std::mem::take(&mut self.session.untimed), &self.output, dispatch.now);
     }
 
@@ -303,13 +325,15 @@ impl Connection {
 
     /// Writes what it can, and moves on towards closing if the time has come.
     pub fn settle(&mut self, is_stopping: bool, dispatch: &mut Dispatch) {
+        self.end_wait_if_closing(is_stopping);
         self.stopwatch.stop(&self.output, &mut dispatch.counters.request_times, dispatch.now);
         self.send(dispatch);
+        let is_idle = self.is_idle();
         let Some(socket) = &mut self.socket else { return };
         if self.phase == Phase::Serving && self.needs_input && (socket.ended || is_stopping) {
             self.phase = Phase::Closing;
         }
-        let is_flushed = self.output.open_requests() == 0 && socket.full_since.is_none();
+        let is_flushed = is_idle && socket.full_since.is_none();
         if self.phase == Phase::Closing && is_flushed {
             self.phase = Phase::Lingering(dispatch.now);
             let _ = socket.stream.socket().shutdown(Shutdown::Write);
@@ -389,7 +413,7 @@ impl Connection {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.output.open_requests() == 0
+        self.output.open_requests() == 0 && !self.session.has_wait()
     }
 
     /// Closed, with no reply to come.

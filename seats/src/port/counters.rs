@@ -34,6 +34,8 @@ pub struct Counters {
     pub requests: u64,
     /// With the node now.
     pub requests_in_flight: u64,
+    /// Connections that wait in a blocking command now.
+    pub blocked: u64,
     pub protocol_errors: u64,
     pub auth_failures: u64,
     pub bytes_read: u64,
@@ -77,6 +79,7 @@ impl Add for Counters {
             connections_evicted: self.connections_evicted + other.connections_evicted,
             requests: self.requests + other.requests,
             requests_in_flight: self.requests_in_flight + other.requests_in_flight,
+            blocked: self.blocked + other.blocked,
             protocol_errors: self.protocol_errors + other.protocol_errors,
             auth_failures: self.auth_failures + other.auth_failures,
             bytes_read: self.bytes_read + other.bytes_read,

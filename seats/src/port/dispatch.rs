@@ -1,5 +1,6 @@
 //! One thread's requests on their way to the node, and the count of those not yet answered.
 
+use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
 use std::time::Instant;
@@ -12,6 +13,7 @@ use braidstream_node::{Request, RequestBatch, Ticket, shard_of};
 use braidstream_runtime::AdminAnswer;
 
 use crate::Tag;
+use crate::blocking::Waiter;
 use crate::port::counters::Counters;
 use crate::port::hot_keys::KeySampler;
 use crate::port::limits::{
@@ -31,6 +33,8 @@ pub(crate) struct Dispatch {
     pub now: Instant,
     /// Where the next program is built.
     pub program: Vec<u8>,
+    /// Of the blocked commands, each with its waiter's number.
+    pub timeouts: BTreeMap<(Instant, u64), Arc<Waiter>>,
     thread: usize,
     pub holdback: Holdback,
     /// One for each shard. Waking one costs about as much as a send, so they are held back too.
@@ -53,6 +57,7 @@ impl Dispatch {
             keys: KeySampler::new(thread as u64, Instant::now()),
             now: Instant::now(),
             program: Vec::new(),
+            timeouts: BTreeMap::new(),
             thread,
             holdback: Holdback::default(),
             batched: 0,
@@ -96,6 +101,33 @@ impl Dispatch {
         }
     }
 
+    /// Adds [`Self::program`] to its shard's batch, and empties it.
+    #[inline]
+    pub fn send(&mut self, request: Request) {
+        let shard = shard_of(request.partition, self.batches.len());
+        let batch = &mut self.batches[shard];
+        if batch.is_empty() {
+            batch.arrived_at = self.shared.gateway.millis(self.arrival.unwrap_or(self.now));
+        }
+        batch.push(request, &self.program);
+        self.program.clear();
+        self.batched += 1;
+        if self.batched >= BATCH_REQUESTS {
+            self.send_batches();
+        }
+    }
+
+    pub fn next_timeout(&self) -> Option<Instant> {
+        self.timeouts.first_key_value().map(|(&(at, _), _)| at)
+    }
+
+    pub fn time_out_waiters(&mut self) {
+        while let Some(first) = self.timeouts.first_entry().filter(|it| it.key().0 <= self.now) {
+            let ((at, _), waiter) = first.remove_entry();
+            waiter.time_out(at);
+        }
+    }
+
     pub fn send_batches_if_due(&mut self) {
         if self.batched > 0 && self.holdback.admit(&mut self.last_send) {
             self.send_batches();
@@ -132,28 +164,20 @@ pub(crate) struct Sink<'a> {
 impl Sink<'_> {
     /// Sends [`Dispatch::program`] to the node, and empties it.
     pub fn submit(&mut self, route: Route, protocol: Protocol, allows_stale: bool) {
+        let request = self.request(route, protocol, allows_stale);
+        self.dispatch.send(request);
+    }
+
+    /// Keeps a place for the reply to [`Dispatch::program`], which must then be sent.
+    #[inline]
+    pub fn request(&mut self, route: Route, protocol: Protocol, allows_stale: bool) -> Request {
         let tag = Tag { slot: route.slot.unwrap_or(0), protocol };
         // At a removed node it goes by slot 0, and so is redirected.
         let is_keyless = route.slot.is_none() && !self.dispatch.shared.is_removed();
         let (may_write, allows_stale) = (route.writes && !is_keyless, allows_stale && !is_keyless);
         let ticket = self.reserve(self.dispatch.program.len());
-        let dispatch = &mut *self.dispatch;
-        let partition = partition_of(tag.slot, dispatch.shared.config.partitions);
-        let shard = shard_of(partition, dispatch.batches.len());
-        let batch = &mut dispatch.batches[shard];
-        if batch.is_empty() {
-            batch.arrived_at =
-                dispatch.shared.gateway.millis(dispatch.arrival.unwrap_or(dispatch.now));
-        }
-        batch.push(
-            Request { ticket, partition, may_write, allows_stale, is_keyless, tag: tag.into() },
-            &dispatch.program,
-        );
-        dispatch.program.clear();
-        dispatch.batched += 1;
-        if dispatch.batched >= BATCH_REQUESTS {
-            dispatch.send_batches();
-        }
+        let partition = partition_of(tag.slot, self.dispatch.shared.config.partitions);
+        Request { ticket, partition, may_write, allows_stale, is_keyless, tag: tag.into() }
     }
 
     pub fn submit_admin(&mut self, json: &[u8], login: &Login) {
@@ -189,7 +213,7 @@ impl Sink<'_> {
         self.output.push_with(|out| write::error(out, text));
     }
 
-    fn reserve(&mut self, request_bytes: usize) -> Ticket {
+    pub fn reserve(&mut self, request_bytes: usize) -> Ticket {
         self.dispatch.requests += 1;
         self.dispatch.request_bytes += request_bytes;
         let (thread, connection) = (self.dispatch.thread as u8, self.connection as u32);

@@ -56,8 +56,10 @@ pub const KEPT_BUFFER_BYTES: usize = 16 << 10;
 
 /// The longest request, and the most unsent replies, before a connection has given the password.
 pub const UNAUTHENTICATED_BYTES: usize = 16 << 10;
-/// The longest name of a client, of its library or of its version.
+/// The longest name of a client, of its library or of its version, and the longest pattern of `KEYS`.
 pub const NAME_BYTES: usize = 1024;
+/// `KEYS` is refused on a node that serves more.
+pub const LISTED_KEYS: i64 = 100_000;
 /// What one connection's subscriptions may take, with this much for each beside its name.
 pub const SUBSCRIPTION_BYTES: usize = 4 << 20;
 pub const SUBSCRIPTION_OVERHEAD_BYTES: usize = 256;

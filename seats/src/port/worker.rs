@@ -145,6 +145,7 @@ impl Worker {
             self.give_turns();
             self.give_long_requests_turns();
             self.release_held();
+            self.dispatch.time_out_waiters();
             self.dispatch.send_batches_if_due();
             if self.dispatch.now >= self.next_sweep {
                 self.sweep();
@@ -171,7 +172,10 @@ impl Worker {
         };
         let has_plenty = self.dispatch.shared.budget.has_plenty();
         let long_turn = self.long_requests.next_turn(has_plenty, self.dispatch.now);
-        let deadline = long_turn.map_or(deadline, |it| it.min(deadline));
+        let deadline = [long_turn, self.dispatch.next_timeout()]
+            .into_iter()
+            .flatten()
+            .fold(deadline, Ord::min);
         self.poller
             .wait(deadline, self.dispatch.holdback.release())
             .expect("cannot poll the clients");

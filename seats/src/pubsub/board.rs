@@ -111,8 +111,22 @@ pub fn find(message: Message, found: &mut Vec<Arc<Topic>>, mut matches: impl FnM
 }
 
 pub fn all_topics() -> Vec<Arc<Topic>> {
+    Kind::ALL.map(topics_of).concat()
+}
+
+pub fn topics_of(kind: Kind) -> Vec<Arc<Topic>> {
+    BOARD.read().topics[kind as usize].values().flatten().cloned().collect()
+}
+
+/// Of a channel, which is its own fixed start.
+pub fn subscriber_count(kind: Kind, channel: &[u8]) -> usize {
     let board = BOARD.read();
-    board.topics.iter().flat_map(HashMap::values).flatten().cloned().collect()
+    board.topics[kind as usize]
+        .get(channel)
+        .into_iter()
+        .flatten()
+        .map(|it| it.mailboxes.len())
+        .sum()
 }
 
 /// What every channel of a topic starts with.

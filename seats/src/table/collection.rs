@@ -28,7 +28,18 @@ const MAX_ROWS_FROM_HINT: usize = 128;
 
 /// Kinds come in pairs. The second is a collection that `restore` or `import` is still filling.
 /// Other commands find no such key.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, strum::FromRepr, strum::IntoStaticStr)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    strum::FromRepr,
+    strum::IntoStaticStr,
+)]
 #[strum(serialize_all = "lowercase")]
 #[repr(u8)]
 pub enum Kind {

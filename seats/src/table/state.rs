@@ -4,6 +4,7 @@ use braidstream_log::run;
 use braidstream_node::Moment;
 use braidstream_replication::{Malformed, Seqno, State};
 
+use crate::blocking::WaitQueues;
 use crate::pubsub::key_events::StagedEvents;
 use crate::table::change::{Encoder, is_valid};
 use crate::table::disk::Deadlines;
@@ -33,6 +34,7 @@ pub struct Table {
     pub(crate) pending: Pending,
     mark: Option<Box<Mark>>,
     pub(crate) events: StagedEvents,
+    pub(crate) wait_queues: WaitQueues,
     pub(super) deadlines: Box<Deadlines>,
     pub(super) hand: EvictionHand,
 }

@@ -5,6 +5,7 @@ use std::mem::take;
 use braidstream_node::Moment;
 use braidstream_replication::{MAX_CHANGE_BYTES, Seqno};
 
+use crate::blocking::WaitQueues;
 use crate::table::change::{EFFECT_OVERHEAD_BYTES, UNVOUCHED};
 use crate::table::draft::Content;
 use crate::table::fields::{Edit, packed_size};
@@ -343,6 +344,20 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
     /// The newest change that the reads so far have seen. The answer waits for its commit (W5).
     pub fn depends_on(&self) -> Seqno {
         self.depends_on
+    }
+
+    pub(crate) fn written_keys(&self) -> impl Iterator<Item = &[u8]> {
+        self.scratch.writes().iter().map(|write| write.key().bytes)
+    }
+
+    /// Whether a read has missed a block, so that the evaluation will be dropped (rule D4).
+    #[inline]
+    pub(crate) fn lacks_blocks(&self) -> bool {
+        self.base.table.items.residency.cold().is_some_and(|disk| disk.reads.is_incomplete())
+    }
+
+    pub(crate) fn wait_queues(&self) -> &'table WaitQueues {
+        &self.base.table.wait_queues
     }
 
     /// An upper bound of the change's size, which is 0 exactly if nothing has been written.

@@ -31,7 +31,6 @@ fn work_past_the_limit_is_refused_and_has_no_effect() {
         assert_error(&session.say(line), "ask for fewer elements");
     }
     assert_error(&session.say(&format!("ZADD {{s}}line 1 a 2 {}", "x".repeat(5 << 20))), "larger");
-    assert_error(&session.say("BZPOPMIN {s}line 0"), "blocking reads are not supported");
     assert_eq!(session.seqno, seqno);
     session.expect(
         "ZINTERCARD 4 {s}line {s}line {s}line {s}line LIMIT 5 => 5
@@ -109,6 +108,5 @@ fn stream_ids_and_idle_times_follow_the_clock_and_polls_are_seldom_written() {
     );
     session.now = 1_000;
     session.expect("XADD out * order 3 => 5000-2\nXTRIM out MAXLEN ~ 0 LIMIT 2 => 2");
-    assert_error(&session.say("XREAD BLOCK 5 STREAMS out $"), "blocking reads are not supported");
     assert_error(&session.say("XREADGROUP GROUP streams streams STREAMS a b > >"), "CROSSSLOT");
 }

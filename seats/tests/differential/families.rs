@@ -142,6 +142,25 @@ pub const STREAMS: Family = Family {
 };
 
 #[rustfmt::skip]
+pub const BLOCKING: Family = Family {
+    templates: &[
+        "BLPOP key wait", "BRPOP key key wait", "BLMPOP wait keys end", "BLMPOP wait keys end COUNT count",
+        "BLMOVE key key end end wait", "BRPOPLPUSH key key wait", "BZPOPMIN key key wait",
+        "BZPOPMAX key wait", "BZMPOP wait keys end", "BZMPOP wait keys end COUNT count",
+        "XREAD BLOCK wait STREAMS key from", "XREADGROUP GROUP g ada BLOCK wait STREAMS key from",
+        "RPUSH key many", "ZADD key many-scored", "XADD key new-id field value", "DEL key", "DEL key key",
+        "XGROUP CREATE key g 0",
+    ],
+    loose: &[],
+    placeholders: &[
+        ("wait", "0|0|1|5|5|0.5|odd-wait"),
+        ("odd-wait", "-1|-0.0001|x|| 1|1e3|1e16|inf|-inf|nan|9223372036854775807"),
+        ("end", "LEFT|RIGHT|left|MIN|max"),
+        ("from", "0|$|+|>|>"),
+    ],
+};
+
+#[rustfmt::skip]
 pub const RENAMES: Family = Family {
     templates: &[
         "RENAME key key", "RENAMENX key key", "COPY key key", "COPY key key how", "SET key value",

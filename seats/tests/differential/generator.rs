@@ -1,5 +1,7 @@
 //! Random requests, mostly valid, on a few keys of one slot. It knows nothing of the servers.
 
+use braidstream_seats::commands::lookup;
+use braidstream_seats::resp::ArgsBuf;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -79,6 +81,13 @@ const OTHER_TYPES: &[&str] = &[
     "GET key", "HLEN key", "SCARD key", "ZCARD key", "LLEN key", "XLEN key",
 ];
 
+/// A misplaced word can pass for a key, whose slot a standalone Valkey does not check.
+fn has_stray_key(request: &Request) -> bool {
+    let words = ArgsBuf::from_iter(&request[if request[0].starts_with("EVAL") { 4 } else { 0 }..]);
+    let keys = lookup(&words.args()[0]).and_then(|spec| spec.info.keys(words.args()).ok());
+    keys.into_iter().flatten().any(|key| !KEYS.iter().any(|it| it.as_bytes() == key))
+}
+
 pub struct Generator {
     rng: ChaCha8Rng,
     times_given: u64,
@@ -108,6 +117,19 @@ impl Generator {
                 vec![self.fill(&format!("{command} key"))]
             }
             _ => vec![self.command()],
+        }
+    }
+
+    /// The same, with each command that could block put in a transaction.
+    pub fn requests_without_waits(&mut self) -> Vec<Request> {
+        let requests = self.requests();
+        match &requests[..] {
+            _ if requests.iter().any(has_stray_key) => Vec::new(),
+            [only] if !only[0].starts_with("EVAL") && !CLOCK_COMMANDS.contains(&&*only[0]) => {
+                vec![self.fill("MULTI"), only.clone(), self.fill("EXEC")]
+            }
+            [first, _, rest @ ..] if first[0] == "WATCH" => rest.to_vec(),
+            _ => requests,
         }
     }
 
@@ -164,7 +186,7 @@ impl Generator {
         requests
     }
 
-    fn fill(&mut self, template: &str) -> Request {
+    pub fn fill(&mut self, template: &str) -> Request {
         template.split(' ').flat_map(|word| self.expand(word)).collect()
     }
 

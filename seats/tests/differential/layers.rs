@@ -5,7 +5,7 @@ use braidstream_node::Eviction;
 use braidstream_replication::Snapshot;
 use braidstream_seats::table::Table;
 
-use crate::families::{LISTS, RENAMES, SETS, SORTED_SETS, STREAMS};
+use crate::families::{BLOCKING, LISTS, RENAMES, SETS, SORTED_SETS, STREAMS};
 use crate::generator::Generator;
 use crate::support::Session;
 
@@ -25,7 +25,7 @@ fn spill(session: &mut Session, stack: &mut Stack) {
 
 #[test]
 fn collections_that_are_partly_staged_and_partly_on_disk_answer_as_in_memory() {
-    for (seed, family) in (0..).zip([&SORTED_SETS, &SETS, &LISTS, &STREAMS, &RENAMES]) {
+    for (seed, family) in (0..).zip([&SORTED_SETS, &SETS, &LISTS, &STREAMS, &RENAMES, &BLOCKING]) {
         let (mut plain, mut layered, mut stack) = <(Session, Session, Stack)>::default();
         let mut generator = Generator::new(seed);
         (generator.family, layered.in_flight) = (Some(family), 3);

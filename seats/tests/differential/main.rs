@@ -12,9 +12,13 @@ mod families;
 mod generator;
 mod layers;
 mod loosely;
+#[expect(dead_code, reason = "the port's own tests use the rest")]
+#[path = "../port/node.rs"]
+mod node;
 mod servers;
 #[path = "../support/mod.rs"]
 mod support;
+mod waiting;
 
 use braidstream_seats::resp::{Protocol, parse_reply};
 
@@ -70,17 +74,36 @@ fn renames_and_small_jobs_behave_as_in_valkey() {
     compare_family(&families::NUMBERS);
 }
 
+#[test]
+#[ignore = "needs valkey-server"]
+fn blocking_reads_in_transactions_and_scripts_behave_as_in_valkey() {
+    compare_drawn(&families::BLOCKING, Generator::requests_without_waits);
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn blocked_clients_are_woken_as_in_valkey() {
+    (0..seeds()).for_each(|seed| waiting::compare(seed, PROTOCOLS[seed as usize % 2]));
+}
+
+fn seeds() -> u64 {
+    std::env::var("SEEDS").map_or(4, |it| it.parse().unwrap())
+}
+
 fn compare_family(family: &'static Family) {
-    let seeds = std::env::var("SEEDS").map_or(4, |it| it.parse().unwrap());
+    compare_drawn(family, Generator::requests);
+}
+
+fn compare_drawn(family: &'static Family, draw: fn(&mut Generator) -> Vec<Request>) {
     let compare_seed = |seed| {
         let mut generator = Generator::new(seed);
         generator.family = Some(family);
-        let requests: Vec<_> = (0..4_000).flat_map(|_| generator.requests()).collect();
+        let requests: Vec<_> = (0..4_000).flat_map(|_| draw(&mut generator)).collect();
         compare_by(agree_loosely, &Valkey::start(), PROTOCOLS[seed as usize % 2], &requests);
     };
     // One run shows each seed's first difference.
     let failed =
-        (0..seeds).filter(|&seed| std::panic::catch_unwind(|| compare_seed(seed)).is_err());
+        (0..seeds()).filter(|&seed| std::panic::catch_unwind(|| compare_seed(seed)).is_err());
     assert_eq!(Vec::from_iter(failed), [0; 0]);
 }
 

@@ -64,16 +64,25 @@ impl Server for ValkeySession {
 
 impl Server for TcpStream {
     fn call(&mut self, request: &Request) -> Vec<u8> {
-        let (mut bytes, mut reply, mut piece) = (Vec::new(), Vec::new(), [0; 4096]);
-        write::request(&mut bytes, request);
-        self.write_all(&bytes).unwrap();
-        while parse_reply(&reply).unwrap().is_none() {
-            let length = self.read(&mut piece).unwrap();
-            assert!(length > 0, "the server hung up on {request:?}");
-            reply.extend(&piece[..length]);
-        }
-        reply
+        send(self, request);
+        receive(self)
     }
+}
+
+pub fn send(stream: &mut TcpStream, request: &Request) {
+    let mut bytes = Vec::new();
+    write::request(&mut bytes, request);
+    stream.write_all(&bytes).unwrap();
+}
+
+pub fn receive(stream: &mut TcpStream) -> Vec<u8> {
+    let (mut reply, mut piece) = (Vec::new(), [0; 4096]);
+    while parse_reply(&reply).unwrap().is_none() {
+        let length = stream.read(&mut piece).unwrap();
+        assert!(length > 0, "the server hung up");
+        reply.extend(&piece[..length]);
+    }
+    reply
 }
 
 /// An empty executor, or the cluster of the node named by `BRAIDSTREAM_NODE`.
@@ -90,7 +99,7 @@ pub fn braidstream(protocol: Protocol) -> Box<dyn Server> {
 }
 
 /// Connects, and deletes the test's keys.
-fn connect(address: &str, protocol: Protocol) -> TcpStream {
+pub fn connect(address: &str, protocol: Protocol) -> TcpStream {
     let mut stream = TcpStream::connect(address).unwrap();
     stream.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
     if protocol == Protocol::Resp3 {
@@ -103,7 +112,7 @@ fn connect(address: &str, protocol: Protocol) -> TcpStream {
 /// A `valkey-server` of the test's own, found through `VALKEY_SERVER` or `PATH`.
 pub struct Valkey {
     process: Child,
-    address: String,
+    pub address: String,
     _folder: tempfile::TempDir,
     _ports: PortBlock,
 }

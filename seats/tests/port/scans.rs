@@ -99,3 +99,43 @@ fn a_scan_returns_the_longest_keys_in_replies_of_bounded_size() {
         }
     }
 }
+
+fn listed(reply: &str) -> BTreeSet<String> {
+    reply.trim_matches(['[', ']']).split_whitespace().map(String::from).collect()
+}
+
+#[test]
+fn keys_lists_all_that_match_or_fails() {
+    let node = Node::start();
+    let mut client = node.connect();
+    let mut all = fill(&mut client);
+    assert_eq!(listed(&client.call("keys *")), all);
+    all.retain(|key| key.ends_with("99"));
+    assert_eq!(listed(&client.call("keys *99")), all);
+
+    node.engine.refusing.lock().unwrap().push((37, Refusal::Moved(1)));
+    assert!(client.call("keys *").starts_with("-TRYAGAIN"));
+    node.engine.refusing.lock().unwrap().clear();
+
+    for batch in 0..100 {
+        let pairs = String::from_iter((0..1_000).map(|n| format!(" {{{batch}}}{n} v")));
+        assert_eq!(client.call(&format!("mset{pairs}")), "OK");
+    }
+    assert!(client.call("keys k1").contains("too many for KEYS"));
+}
+
+#[test]
+fn a_flush_deletes_every_key_or_says_that_some_may_be_left() {
+    let node = Node::start();
+    let mut client = node.connect();
+    fill(&mut client);
+    assert_eq!(client.call("zadd line 1 ada\nflushall now"), "1 | -ERR syntax error");
+    node.engine.refusing.lock().unwrap().push((3, Refusal::Unavailable));
+    let reply = client.call("flushall");
+    assert!(reply.starts_with("-AMBIGUOUS") && !reply.contains("nothing was applied"), "{reply}");
+    node.engine.refusing.lock().unwrap().clear();
+    assert_eq!(
+        client.call("set before 1\nflushdb async\nset after 1\nkeys *"),
+        "OK | OK | OK | [after]"
+    );
+}

@@ -9,6 +9,7 @@ use braidstream_replication::MAX_CHANGE_BYTES;
 
 use super::{SYNTAX, keys};
 use crate::Event;
+use crate::commands::blocking;
 use crate::commands::call::{Call, Failure, Limits, Outcome, WRONG_TYPE, integer, is_option};
 use crate::resp::{Args, ArgsBuf, parse_integer};
 use crate::table::{
@@ -178,14 +179,13 @@ pub const NO_KEYS: &str = "ERR numkeys should be greater than 0";
 
 /// `numkeys key... end [COUNT count]`
 pub struct MultiPop<'a> {
-    /// The first that exists.
-    pub key: Option<&'a [u8]>,
+    pub keys: Args<'a>,
     pub is_from_end: bool,
     pub count: usize,
 }
 
 impl<'a> MultiPop<'a> {
-    pub fn parse(txn: &mut Txn, args: Args<'a>, kind: Kind, ends: [&str; 2]) -> Outcome<Self> {
+    pub fn parse(args: Args<'a>, ends: [&str; 2]) -> Outcome<Self> {
         let key_count = at_least(1, &args[0], NO_KEYS)?;
         let (keys, options) = (args.skip(1).take(key_count), args.skip(1).skip(key_count));
         let is_from_end = is_second_of(options.get(0).ok_or(SYNTAX)?, ends)?;
@@ -196,15 +196,27 @@ impl<'a> MultiPop<'a> {
             (Some(count), 3) => count,
             _ => return Err(SYNTAX),
         };
-        let key = keys.iter().find(|key| txn.get(key).is_some());
-        key.map(|key| read(txn, key, kind)).transpose()?;
-        Ok(Self { key, is_from_end, count })
+        Ok(Self { keys, is_from_end, count })
+    }
+
+    pub fn parse_after_timeout(args: Args<'a>, ends: [&str; 2]) -> Outcome<Self> {
+        let request = Self::parse(args.skip(1), ends)?;
+        blocking::seconds(&args[0]).map(|_| request)
     }
 }
 
-pub const BLOCKING: Failure =
-    Failure::text("ERR blocking reads are not supported yet; poll with the non-blocking form");
+/// The key that `BLPOP key... timeout` and its kin pop from.
+pub fn blocking_pop_key<'a>(
+    txn: &mut Txn,
+    args: Args<'a>,
+    kind: Kind,
+) -> Outcome<Option<&'a [u8]>> {
+    blocking::seconds(&args[args.len() - 1])?;
+    first_existing(txn, args.take(args.len() - 1), kind)
+}
 
-pub fn blocking(_: &mut Call, _: Args) -> Outcome {
-    Err(BLOCKING)
+pub fn first_existing<'a>(txn: &mut Txn, keys: Args<'a>, kind: Kind) -> Outcome<Option<&'a [u8]>> {
+    let key = keys.iter().find(|key| txn.get(key).is_some());
+    key.map(|key| read(txn, key, kind)).transpose()?;
+    Ok(key)
 }

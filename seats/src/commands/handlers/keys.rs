@@ -38,6 +38,14 @@ fn type_name(value: Value) -> &'static str {
     value.kind().map_or("string", Kind::name)
 }
 
+/// One step of `FLUSHALL`. As on Valkey, it causes no keyspace events.
+pub fn flush(call: &mut Call, cursor: u64) -> Outcome {
+    let mut visited = ArgsBuf::default();
+    let next = call.txn.scan(cursor, |key, _| visited.push(key));
+    visited.args().iter().for_each(|key| _ = call.txn.delete(key));
+    call.reply_integer(next as i64)
+}
+
 /// One step of `SCAN`, whose size is the table's choice. `COUNT` is only checked.
 pub fn scan(call: &mut Call, cursor: u64, options: Args) -> Outcome {
     let options = ScanOptions::parse(options, None)?;

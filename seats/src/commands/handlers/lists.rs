@@ -2,13 +2,13 @@
 
 use super::SYNTAX;
 use super::collections::{
-    self, LOOKUP_WORK, MultiPop, VISIT_WORK, at_least, copied, indexes, is_second_of, negatable,
-    notify_removal, or_all, pop_count, read, seek_work,
+    self, LOOKUP_WORK, MultiPop, VISIT_WORK, at_least, blocking_pop_key, copied, first_existing,
+    indexes, is_second_of, negatable, notify_removal, or_all, pop_count, read, seek_work,
 };
 use super::keys::NO_SUCH_KEY;
 use crate::Event;
-use crate::commands::Refusal;
 use crate::commands::call::{Call, Failure, Limits, Outcome, integer, is_option};
+use crate::commands::{Refusal, blocking};
 use crate::resp::{Args, write};
 use crate::table::Collection;
 use crate::table::Kind::List;
@@ -107,9 +107,33 @@ fn pop_from_one(call: &mut Call, args: Args, is_right: bool) -> Outcome {
     pop(call, &args[0], pop_count(args)?, is_right)
 }
 
+pub fn blpop(call: &mut Call, args: Args) -> Outcome {
+    pop_with_key(call, args, LEFT)
+}
+
+pub fn brpop(call: &mut Call, args: Args) -> Outcome {
+    pop_with_key(call, args, RIGHT)
+}
+
+fn pop_with_key(call: &mut Call, args: Args, is_right: bool) -> Outcome {
+    let Some(key) = blocking_pop_key(call.txn, args, List)? else { return call.reply_null_array() };
+    write::array(call.out, 2);
+    write::bulk(call.out, key);
+    pop(call, key, None, is_right)
+}
+
 pub fn lmpop(call: &mut Call, args: Args) -> Outcome {
-    let request = MultiPop::parse(call.txn, args, List, ENDS)?;
-    let Some(key) = request.key else { return call.reply_null_array() };
+    pop_from_first(call, MultiPop::parse(args, ENDS)?)
+}
+
+pub fn blmpop(call: &mut Call, args: Args) -> Outcome {
+    pop_from_first(call, MultiPop::parse_after_timeout(args, ENDS)?)
+}
+
+fn pop_from_first(call: &mut Call, request: MultiPop) -> Outcome {
+    let Some(key) = first_existing(call.txn, request.keys, List)? else {
+        return call.reply_null_array();
+    };
     write::array(call.out, 2);
     write::bulk(call.out, key);
     pop(call, key, Some(request.count), request.is_from_end)
@@ -137,6 +161,17 @@ pub fn lmove(call: &mut Call, args: Args) -> Outcome {
 
 pub fn rpoplpush(call: &mut Call, args: Args) -> Outcome {
     move_element(call, args, RIGHT, LEFT)
+}
+
+pub fn blmove(call: &mut Call, args: Args) -> Outcome {
+    let (from, to) = (is_second_of(&args[2], ENDS)?, is_second_of(&args[3], ENDS)?);
+    blocking::seconds(&args[4])?;
+    move_element(call, args, from, to)
+}
+
+pub fn brpoplpush(call: &mut Call, args: Args) -> Outcome {
+    blocking::seconds(&args[2])?;
+    rpoplpush(call, args)
 }
 
 fn move_element(call: &mut Call, args: Args, is_from_right: bool, is_to_right: bool) -> Outcome {

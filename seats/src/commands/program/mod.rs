@@ -6,7 +6,8 @@
 //! ```text
 //! program := step
 //! step    := EXEC bytes(watches) count (length step)* | WATCH words | SCAN cursor words | COUNT
-//!          | REPLY reply | TIME | command-id key-count [seed] [slot sha bytes(body)] words
+//!          | FLUSH cursor | REPLY reply | TIME | ATTEMPT waiter command | command
+//! command := command-id key-count [seed] [slot sha bytes(body)] words
 //! words   := bytes(word)*
 //! ```
 //!
@@ -36,6 +37,8 @@ pub(super) enum Opcode {
     Scan,
     Watch,
     Exec,
+    Attempt,
+    Flush,
 }
 
 /// Stands for the slot of a script that declares no key.
@@ -43,6 +46,8 @@ pub(super) const NO_SLOT: u16 = u16::MAX;
 
 pub(super) enum Step<'a> {
     Command(Command<'a>),
+    /// Of a blocking command, for the waiter with this number.
+    Attempt(u64, Command<'a>),
     Time,
     /// A reply that the port has already made.
     Reply(&'a [u8]),
@@ -51,6 +56,10 @@ pub(super) enum Step<'a> {
     Scan {
         cursor: u64,
         options: Words<'a>,
+    },
+    /// One step of `FLUSHALL`.
+    Flush {
+        cursor: u64,
     },
     Watch(Words<'a>),
     Exec {
@@ -82,10 +91,14 @@ impl<'a> Step<'a> {
         let first = reader.byte()?;
         Ok(match Opcode::from_repr(first) {
             None => Self::Command(Command::decode(first, reader)?),
+            Some(Opcode::Attempt) => {
+                Self::Attempt(reader.varint()?, Command::decode(reader.byte()?, reader)?)
+            }
             Some(Opcode::Time) => Self::Time,
             Some(Opcode::Reply) => Self::Reply(reader.0),
             Some(Opcode::Count) => Self::Count,
             Some(Opcode::Scan) => Self::Scan { cursor: reader.varint()?, options: Words(reader.0) },
+            Some(Opcode::Flush) => Self::Flush { cursor: reader.varint()? },
             Some(Opcode::Watch) => Self::Watch(Words(reader.0)),
             Some(Opcode::Exec) => Self::Exec {
                 watches: reader.bytes()?,
@@ -113,7 +126,7 @@ impl<'a> Command<'a> {
     }
 
     #[inline]
-    fn keys(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+    pub fn keys(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
         let (keys, mut words) = (self.spec.info.keys, self.words.iter());
         let (all, count, length) = (self.words, self.key_count, OnceCell::new());
         let position = move |index| {
@@ -196,7 +209,9 @@ impl<'a> Words<'a> {
 #[inline]
 pub fn for_each_key<'a>(program: &'a [u8], mut visit: impl FnMut(&'a [u8]) -> ControlFlow<()>) {
     let mut visit_step = |step: Result<Step<'a>, Malformed>| match step {
-        Ok(Step::Command(command)) => command.keys().try_for_each(&mut visit),
+        Ok(Step::Command(command) | Step::Attempt(_, command)) => {
+            command.keys().try_for_each(&mut visit)
+        }
         _ => ControlFlow::Continue(()),
     };
     let _ = match Step::decode(program) {

@@ -21,10 +21,12 @@ type Words = Vec<String>;
 #[derive(Clone, Debug)]
 enum Request {
     Command(&'static Spec, Words),
+    Attempt(&'static Spec, Words),
     UnknownScript,
     Ping,
     Time,
     Count,
+    Flush,
     Scan(Words),
     Watch(Words),
     Exec(Vec<Request>),
@@ -36,6 +38,7 @@ fn requests_with(opcode: Opcode) -> BoxedStrategy<Request> {
     match opcode {
         Opcode::Time => Just(Request::Time).boxed(),
         Opcode::Reply => Just(Request::UnknownScript).boxed(),
+        Opcode::Flush => Just(Request::Flush).boxed(),
         Opcode::Count => Just(Request::Count).boxed(),
         Opcode::Scan => (any::<u64>(), vec(word(), 0..4))
             .prop_map(move |(at, rest)| {
@@ -45,6 +48,14 @@ fn requests_with(opcode: Opcode) -> BoxedStrategy<Request> {
         Opcode::Watch => vec(word(), 1..4)
             .prop_map(move |keys| Request::Watch(after(vec!["WATCH".into()], keys)))
             .boxed(),
+        Opcode::Attempt => {
+            Union::new(COMMANDS.iter().filter(|spec| spec.blocking.is_some()).map(command))
+                .prop_map(|request| match request {
+                    Request::Command(spec, words) => Request::Attempt(spec, words),
+                    other => other,
+                })
+                .boxed()
+        }
         Opcode::Exec => {
             let queued = prop_oneof![
                 3 => Union::new(COMMANDS.iter().map(command)),
@@ -103,12 +114,16 @@ impl Request {
             Self::Command(spec, words) => {
                 encode::command(spec, args(words).args(), Some(script), out).unwrap();
             }
+            Self::Attempt(spec, words) => {
+                encode::attempt(u64::MAX, spec, args(words).args(), out).unwrap();
+            }
             Self::UnknownScript => {
                 let (spec, words) = unknown_script();
                 encode::command(spec, words.args(), None, out).unwrap();
             }
             Self::Ping => encode::reply(b"+PONG\r\n", out),
             Self::Time => encode::time(out),
+            Self::Flush => encode::flush(0, out),
             Self::Count => encode::key_count(out),
             Self::Scan(words) => encode::scan(words[1].parse().unwrap(), args(words).args(), out),
             Self::Watch(words) => _ = encode::watch(args(words).args(), out).unwrap(),
@@ -139,9 +154,13 @@ impl Request {
 
     fn summary(&self) -> Words {
         match self {
-            Self::Command(_, words) | Self::Scan(words) | Self::Watch(words) => words.clone(),
+            Self::Command(_, words)
+            | Self::Attempt(_, words)
+            | Self::Scan(words)
+            | Self::Watch(words) => words.clone(),
             Self::UnknownScript | Self::Ping => Vec::new(),
             Self::Time => vec!["TIME".into()],
+            Self::Flush => vec!["FLUSHALL".into()],
             Self::Count => vec!["DBSIZE".into()],
             Self::Exec(requests) => {
                 let lines = requests.iter().map(|request| request.summary().join(" "));
@@ -152,7 +171,7 @@ impl Request {
 
     fn keys(&self) -> Vec<Vec<u8>> {
         match self {
-            Self::Command(spec, words) => {
+            Self::Command(spec, words) | Self::Attempt(spec, words) => {
                 spec.info.keys(ArgsBuf::from_iter(words).args()).unwrap().map(Vec::from).collect()
             }
             Self::Exec(requests) => requests.iter().flat_map(Self::keys).collect(),

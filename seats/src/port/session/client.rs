@@ -259,9 +259,11 @@ pub(super) fn client(session: &mut Session, args: Args, sink: &mut Sink) -> Resu
             output.push_with(write::ok);
         }
         ("list", _) => return client_list::list(session, args, sink),
+        ("unblock", 3 | 4) => return client_list::unblock(session, args, sink),
         ("kill", 3..) => return client_list::kill(session, args, sink),
         (
-            "id" | "getname" | "setname" | "setinfo" | "info" | "kill" | "tracking" | "caching",
+            "id" | "getname" | "setname" | "setinfo" | "info" | "kill" | "tracking" | "caching"
+            | "unblock",
             _,
         ) => {
             return Err(subcommand.wrong_arity());

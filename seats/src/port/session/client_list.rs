@@ -1,4 +1,4 @@
-//! `CLIENT LIST` and `CLIENT KILL`, from what every thread's connections have last shown of themselves.
+//! `CLIENT LIST`, `KILL` and `UNBLOCK`, from what every thread's connections have last shown of themselves.
 //!
 //! A list of many connections takes long to write, so that is done on a thread of its own.
 
@@ -15,10 +15,12 @@ use braidstream_net::{ClientAccess, Login, PasswordAge};
 use braidstream_node::panics::contain;
 use mio::net::TcpStream;
 
+use crate::blocking::{Cancellation, Waiter};
 use crate::resp::{Args, Protocol, write};
 
 use super::client::{Identity, protocol_number};
 use super::client_filter::Filter;
+use super::server::integer;
 use super::{Failure, Session};
 use crate::port::dispatch::Sink;
 use crate::port::shared::lock;
@@ -53,6 +55,7 @@ pub(super) struct Shown {
     queued: Option<u64>,
     transaction_bytes: usize,
     subscriptions: [usize; 3],
+    blocked: Option<Arc<Waiter>>,
     usage: Usage,
 }
 
@@ -116,6 +119,7 @@ impl Session {
             queued: self.is_queueing.then(|| self.transaction.step_count()),
             transaction_bytes: self.transaction_bytes,
             subscriptions: self.subscription_counts(),
+            blocked: self.blocked_waiter(),
             usage: self.usage,
         });
     }
@@ -126,6 +130,17 @@ impl Session {
         let mut line = String::new();
         self.client().iter().for_each(|client| client.describe(access, now, &mut line));
         line
+    }
+
+    pub(super) fn require_admin(
+        &self,
+        command: &str,
+        access: &ClientAccess,
+    ) -> Result<(), Failure> {
+        match &self.login {
+            Some(login) if access.require_admin(login).is_ok() => Ok(()),
+            _ => Err(Failure(format!("NOPERM {command} needs the admin password"))),
+        }
     }
 
     pub(super) fn is_killed(&self) -> bool {
@@ -191,6 +206,8 @@ impl Client {
         let Buffers { allocated_bytes, bytes_read, bytes_written, .. } = buffers;
         let [age, idle] = [self.opened, last_request].map(|since| (now - since).as_secs());
         let flags = match (shown.queued.is_some(), shown.reads_stale) {
+            (_, false) if shown.blocked.is_some() => "b",
+            (_, true) if shown.blocked.is_some() => "br",
             (false, false) => "N",
             (false, true) => "r",
             (true, false) => "x",
@@ -226,9 +243,7 @@ pub(super) fn list(session: &mut Session, args: Args, sink: &mut Sink) -> Result
 
 pub(super) fn kill(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
     let access = &sink.dispatch.shared.config.access;
-    if session.login.as_ref().is_none_or(|login| access.require_admin(login).is_err()) {
-        return Err("NOPERM CLIENT KILL needs the admin password".into());
-    }
+    session.require_admin("CLIENT KILL", access)?;
     let is_one_address = args.len() == 3;
     let filter = match is_one_address {
         true => Filter::address(&args[2]),
@@ -247,6 +262,22 @@ pub(super) fn kill(session: &mut Session, args: Args, sink: &mut Sink) -> Result
             (false, _) => write::integer(reply, count as i64),
         }
     });
+    Ok(())
+}
+
+pub(super) fn unblock(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
+    let shared = &sink.dispatch.shared;
+    session.require_admin("CLIENT UNBLOCK", &shared.config.access)?;
+    let how = match args.get(3).map(<[u8]>::to_ascii_lowercase).as_deref() {
+        None | Some(b"timeout") => Cancellation::WithNil,
+        Some(b"error") => Cancellation::WithError("UNBLOCKED client unblocked via CLIENT UNBLOCK"),
+        _ => return Err("ERR CLIENT UNBLOCK reason should be TIMEOUT or ERROR".into()),
+    };
+    let id = integer(&args[2])?.cast_unsigned();
+    let client = lock(&shared.clients.clients).get(&id).cloned();
+    let waiter = client.and_then(|client| lock(&client.shown).as_ref()?.blocked.clone());
+    let was_blocked = waiter.inspect(|waiter| waiter.cancel(how)).is_some();
+    sink.output.push_with(|out| write::integer(out, was_blocked.into()));
     Ok(())
 }
 

@@ -33,6 +33,9 @@ impl Session {
             return Ok(());
         }
         self.check_plain_command(spec, args)?;
+        if let Some(timeout) = spec.blocking.and_then(|it| it.timeout(args.skip(1))) {
+            return self.start_wait(spec, args, timeout, sink);
+        }
         let mut route = encode::command(spec, args, script.as_deref(), &mut sink.dispatch.program)?;
         // redis-py sends a `PUBLISH` to its channel's slot, and goes on doing so until that is moved.
         if route.slot.is_none() && sink.dispatch.shared.is_removed() {

@@ -4,6 +4,7 @@ use crate::commands::{Route, encode};
 use crate::resp::{Args, Reply, Value, parse_reply, write};
 
 use super::cluster::NO_MAP;
+use super::keyspace::Sweep;
 use super::scan::Step;
 use super::{Failure, Session};
 use crate::port::dispatch::Sink;
@@ -25,11 +26,12 @@ pub(super) enum Purpose {
     /// The one part is the reply.
     Relay,
     Scan(Step),
+    Sweep(Sweep),
 }
 
 impl Session {
     pub fn is_waiting(&self) -> bool {
-        self.gather.is_some()
+        self.gather.is_some() || self.has_wait()
     }
 
     /// Whether this reply is for [`Session::gather`], and not for the client.
@@ -77,20 +79,23 @@ impl Session {
 
     fn finish_if_gathered(&mut self, sink: &mut Sink) {
         let Some(gather) = self.gather.take_if(|gather| gather.missing == 0) else { return };
-        sink.output.push_with(|out| {
-            let outcome = match &gather.purpose {
-                Purpose::Watch { slot } => self
-                    .finish_watch(*slot, &gather.parts[0], out)
-                    .inspect_err(|_| self.watches.note_failure(Some(*slot))),
-                Purpose::Relay => return out.extend_from_slice(&gather.parts[0]),
-                Purpose::CountKeys => finish_count(&gather.parts, out),
-                Purpose::Scan(step) => step.finish(&gather.parts, out),
-            };
-            if let Err(Failure(text)) = outcome {
-                sink.dispatch.counters.errors.count(&text);
-                write::error(out, text);
+        let (Gather { purpose, mut parts, .. }, mut reply) = (*gather, Vec::new());
+        let outcome = match purpose {
+            Purpose::Watch { slot } => self
+                .finish_watch(slot, &parts[0], &mut reply)
+                .inspect_err(|_| self.watches.note_failure(Some(slot))),
+            Purpose::Relay => {
+                reply = parts.swap_remove(0);
+                Ok(())
             }
-        });
+            Purpose::CountKeys => total_keys(&parts).map(|total| write::integer(&mut reply, total)),
+            Purpose::Scan(step) => step.finish(&parts, &mut reply),
+            Purpose::Sweep(sweep) => return sweep.go_on(&parts, self, sink),
+        };
+        match outcome {
+            Ok(()) => sink.output.push_with(|out| out.extend_from_slice(&reply)),
+            Err(Failure(text)) => sink.fail(text),
+        }
     }
 
     fn finish_watch(&mut self, slot: u16, part: &[u8], out: &mut Vec<u8>) -> Result<(), Failure> {
@@ -130,7 +135,7 @@ pub(super) fn count_keys(session: &mut Session, _: Args, sink: &mut Sink) -> Res
     Ok(())
 }
 
-fn read_of(partition: u16, partitions: usize) -> Route {
+pub(super) fn read_of(partition: u16, partitions: usize) -> Route {
     Route { slot: Some(*slots_of(partition, partitions).start()), writes: false }
 }
 
@@ -147,11 +152,10 @@ pub(super) fn has_moved(part: &[u8]) -> bool {
     part.starts_with(b"-MOVED ")
 }
 
-fn finish_count(parts: &[Vec<u8>], out: &mut Vec<u8>) -> Result<(), Failure> {
+pub(super) fn total_keys(parts: &[Vec<u8>]) -> Result<i64, Failure> {
     let mut total = 0;
     for part in parts.iter().filter(|part| !has_moved(part)) {
         total += decode(part)?.as_integer().ok_or(UNEXPECTED)?;
     }
-    write::integer(out, total);
-    Ok(())
+    Ok(total)
 }

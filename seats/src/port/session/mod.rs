@@ -1,11 +1,14 @@
 //! What a connection's commands mean, and the state that they leave on it.
 
+mod blocking;
+mod channels;
 mod client;
 mod client_filter;
 mod client_list;
 mod cluster;
 mod data;
 mod gather;
+mod keyspace;
 mod own;
 mod scan;
 mod script;
@@ -26,6 +29,8 @@ use mio::net::TcpStream;
 use crate::commands::{Refusal, Transaction, lookup};
 use crate::resp::{Args, Protocol, write};
 
+pub(crate) use self::blocking::Progress;
+use self::blocking::Wait;
 use self::client::Identity;
 pub(crate) use self::client_list::{Buffers, ClientList};
 use self::client_list::{Client, Listing, Usage};
@@ -99,6 +104,7 @@ pub(crate) struct Session {
     transaction_bytes: usize,
     /// The command that is waiting for partitions. No later one starts meanwhile.
     gather: Option<Box<Gather>>,
+    wait: Option<Box<Wait>>,
     tracking: Tracking,
     subscriptions: Option<Box<Subscriptions>>,
 }
@@ -127,6 +133,7 @@ impl Session {
             transaction: Transaction::default(),
             transaction_bytes: 0,
             gather: None,
+            wait: None,
             tracking: Tracking::Off,
             subscriptions: None,
         };
@@ -136,6 +143,7 @@ impl Session {
 
     pub fn close(&mut self) {
         self.listing = None;
+        self.cancel_wait();
         self.unsubscribe_all();
         self.end_transaction();
     }
@@ -147,6 +155,7 @@ impl Session {
     pub fn allocated_bytes(&self) -> usize {
         self.transaction.byte_len()
             + self.watches.allocated_bytes()
+            + self.wait.as_ref().map_or(0, |it| it.bytes)
             + self.subscriptions.as_ref().map_or(0, |it| it.bytes)
     }
 

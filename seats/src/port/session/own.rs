@@ -4,8 +4,8 @@ use crate::commands::{COMMANDS, CommandInfo, Keys};
 use crate::resp::{Args, write};
 
 use super::{
-    Failure, Session, Subcommand, client, cluster, data, gather, scan, script, server, slow_log,
-    subscriptions,
+    Failure, Session, Subcommand, channels, client, cluster, data, gather, keyspace, scan, script,
+    server, slow_log, subscriptions,
 };
 use crate::port::dispatch::{Dispatch, Sink};
 
@@ -49,6 +49,7 @@ const NO_AUTH: Flags = &["no_auth"];
 const LOGIN: Flags = &["no_auth", "no_multi"];
 const PUBSUB: Flags = &["pubsub", "no_multi"];
 const KEYSPACE: Flags = &["readonly", "no_multi"];
+const FLUSH: Flags = &["write", "admin", "no_multi"];
 
 const fn own(name: &'static str, arity: i8, flags: Flags, action: Action) -> Own {
     Own { info: CommandInfo { name, arity, flags, keys: Keys::None }, action }
@@ -88,6 +89,10 @@ static OWN: &[Own] = &[
     own("scan", -2, KEYSPACE, Action::Control(scan::scan)),
     keyed("clusterscan", -2, KEYSPACE, Keys::One, scan::cluster_scan),
     own("dbsize", 1, KEYSPACE, Action::Control(gather::count_keys)),
+    own("keys", 2, KEYSPACE, Action::Control(keyspace::keys)),
+    own("flushall", -1, FLUSH, Action::Control(keyspace::flush)),
+    own("flushdb", -1, FLUSH, Action::Control(keyspace::flush)),
+    own("pubsub", -2, ANYWHERE, Action::Reply(channels::pubsub)),
     own("subscribe", -2, PUBSUB, Action::Control(subscriptions::subscribe)),
     own("psubscribe", -2, PUBSUB, Action::Control(subscriptions::subscribe)),
     keyed("ssubscribe", -2, PUBSUB, Keys::All { step: 1 }, subscriptions::subscribe),

@@ -204,7 +204,7 @@ fn count(args: Args) -> usize {
 }
 
 /// Adds one partition's keys to `keys`, and returns its position, which is 0 at its end.
-fn read_page<'a>(part: &'a [u8], keys: &mut Vec<&'a [u8]>) -> Result<u64, Failure> {
+pub(super) fn read_page<'a>(part: &'a [u8], keys: &mut Vec<&'a [u8]>) -> Result<u64, Failure> {
     let reply = decode(part)?;
     let Some([Value::Bulk(cursor), Value::Array(found)]) = reply.as_array() else {
         return Err(UNEXPECTED.into());

@@ -170,8 +170,8 @@ fn info_sections(session: &Session, dispatch: &Dispatch) -> [(&'static str, Stri
         (dispatch.now - shared.started).as_secs(),
     );
     let clients = format!(
-        "connected_clients:{} maxclients:{}",
-        counters.connections, shared.config.max_connections
+        "connected_clients:{} maxclients:{} blocked_clients:{}",
+        counters.connections, shared.config.max_connections, counters.blocked
     );
     let stats = format!(
         "total_connections_received:{} total_commands_processed:{} total_net_input_bytes:{} \

@@ -58,6 +58,11 @@ impl Id {
         self.0.checked_add(1).map(Self)
     }
 
+    /// Every id after this one.
+    pub fn later(self) -> RangeInclusive<Self> {
+        self.next().map_or(Self::MAX..=Self::ZERO, |first| first..=Self::MAX)
+    }
+
     pub fn previous(self) -> Option<Self> {
         self.0.checked_sub(1).map(Self)
     }

@@ -4,7 +4,10 @@ pub mod algebra;
 pub mod ranges;
 
 use super::SYNTAX;
-use super::collections::{self, LOOKUP_WORK, MultiPop, copied, notify_removal, pop_count, read};
+use super::collections::{
+    self, LOOKUP_WORK, MultiPop, blocking_pop_key, copied, first_existing, notify_removal,
+    pop_count, read,
+};
 use super::sampling::random_members;
 use super::scan_options::scan_elements;
 use crate::Event;
@@ -170,24 +173,74 @@ pub fn zpopmax(call: &mut Call, args: Args) -> Outcome {
 fn pop_from_one(call: &mut Call, args: Args, is_max: bool) -> Outcome {
     let count = pop_count(args)?;
     let is_nested = count.is_some() && call.protocol == Protocol::Resp3;
-    pop(call, &args[0], (count.unwrap_or(1), is_max), is_nested)
+    pop(
+        call,
+        &args[0],
+        (count.unwrap_or(1), is_max),
+        if is_nested { Shape::Nested } else { Shape::Flat },
+    )
 }
+
+pub fn bzpopmin(call: &mut Call, args: Args) -> Outcome {
+    pop_with_key(call, args, false)
+}
+
+pub fn bzpopmax(call: &mut Call, args: Args) -> Outcome {
+    pop_with_key(call, args, true)
+}
+
+fn pop_with_key(call: &mut Call, args: Args, is_max: bool) -> Outcome {
+    let Some(key) = blocking_pop_key(call.txn, args, SortedSet)? else {
+        return call.reply_null_array();
+    };
+    write::array(call.out, 3);
+    write::bulk(call.out, key);
+    pop(call, key, (1, is_max), Shape::Bare)
+}
+
+const ENDS: [&str; 2] = ["min", "max"];
 
 pub fn zmpop(call: &mut Call, args: Args) -> Outcome {
-    let request = MultiPop::parse(call.txn, args, SortedSet, ["min", "max"])?;
-    let Some(key) = request.key else { return call.reply_null_array() };
-    write::array(call.out, 2);
-    write::bulk(call.out, key);
-    pop(call, key, (request.count, request.is_from_end), true)
+    pop_from_first(call, MultiPop::parse(args, ENDS)?)
 }
 
-fn pop(call: &mut Call, key: &[u8], (count, is_max): (usize, bool), is_nested: bool) -> Outcome {
+pub fn bzmpop(call: &mut Call, args: Args) -> Outcome {
+    pop_from_first(call, MultiPop::parse_after_timeout(args, ENDS)?)
+}
+
+fn pop_from_first(call: &mut Call, request: MultiPop) -> Outcome {
+    let Some(key) = first_existing(call.txn, request.keys, SortedSet)? else {
+        return call.reply_null_array();
+    };
+    write::array(call.out, 2);
+    write::bulk(call.out, key);
+    pop(call, key, (request.count, request.is_from_end), Shape::Nested)
+}
+
+/// How popped members and their scores are written.
+#[derive(PartialEq)]
+enum Shape {
+    Nested,
+    Flat,
+    /// The caller has begun the array.
+    Bare,
+}
+
+fn pop(call: &mut Call, key: &[u8], (count, is_max): (usize, bool), shape: Shape) -> Outcome {
     let (txn, mut reply) = call.split();
     let all = in_order(read(txn, key, SortedSet)?);
     let mut scores = Vec::new();
     let taken = all.slice(0..count, is_max).map(scored).inspect(|it| scores.push(it.1));
     let members = copied(reply.limits, taken.map(|(member, _)| member))?;
-    reply.scored(scores.len(), members.args().iter().zip(scores), is_nested)?;
+    let pairs = members.args().iter().zip(scores);
+    if shape == Shape::Bare {
+        for (member, score) in pairs {
+            reply.bulk(member)?;
+            reply.score(Some(score));
+        }
+    } else {
+        reply.scored(pairs.len(), pairs, shape == Shape::Nested)?;
+    }
     let count = collections::remove(call, (key, SortedSet), members.args())?;
     notify_removal(call.txn, if is_max { Event::ZPopMax } else { Event::ZPopMin }, key, count);
     Ok(())

@@ -1,14 +1,18 @@
 //! `XREAD` and `XREADGROUP`.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use super::groups::Member;
 use super::progress::Progress;
 use super::{count, exact_id, first_ids, no_key_or_group, put, read};
+use crate::blocking::{Need, Want};
+use crate::commands::blocking;
 use crate::commands::call::{Call, Failure, Outcome, is_option, quoted};
-use crate::commands::handlers::collections::{BLOCKING, LOOKUP_WORK, or_all};
+use crate::commands::handlers::collections::{LOOKUP_WORK, or_all};
 use crate::commands::handlers::{SYNTAX, ensure};
-use crate::resp::{Args, Protocol, write};
+use crate::resp::{Args, ArgsBuf, Protocol, write};
+use crate::table::Txn;
 use crate::table::stream::{Delivery, Group, Id, Name, Stream};
 
 struct Request<'a> {
@@ -18,12 +22,13 @@ struct Request<'a> {
     /// The group and the consumer.
     reader: Option<(&'a [u8], &'a [u8])>,
     needs_ack: bool,
+    timeout: Option<Duration>,
 }
 
 /// Which entries of one stream are wanted.
 enum Wanted {
     /// For a group, only those that are pending with the consumer.
-    Ids(RangeInclusive<Id>),
+    After(Id),
     Undelivered,
 }
 
@@ -37,10 +42,53 @@ pub fn xreadgroup(call: &mut Call, args: Args) -> Outcome {
     request.serve(call)
 }
 
+/// How long either command may wait. One that asks for a consumer's history never does.
+pub fn timeout(args: Args) -> Option<Duration> {
+    let Request { reader, ids, timeout, .. } = Request::parse(args, true).ok()?;
+    timeout.filter(|_| reader.is_none() || ids.iter().all(|id| id == b">"))
+}
+
+/// What a request that has a [`timeout`] waits for.
+pub fn needs(txn: &mut Txn, args: Args) -> Vec<Need> {
+    let Ok(request) = Request::parse(args, true) else { return Vec::new() };
+    let need = |(key, id): (&[u8], _)| {
+        let want = match request.reader {
+            Some((group, _)) => Want::Undelivered(group.into()),
+            None => Want::EntryAfter(last_seen(read(txn, key).ok(), id).ok()?),
+        };
+        Some(Need { key: key.into(), want })
+    };
+    request.keys.iter().zip(request.ids.iter()).filter_map(need).collect()
+}
+
+/// The request with each `$` replaced by the id that it means now, if it has any.
+pub fn with_fixed_ids(args: Args, needs: &[Need]) -> Option<ArgsBuf> {
+    let first_id = args.len() - needs.len();
+    let fix = |(word, need): (&[u8], &Need)| match need.want {
+        Want::EntryAfter(id) if word == b"$" => Some(id.to_string()),
+        _ => None,
+    };
+    let ids = args.skip(first_id).iter().zip(needs);
+    ids.clone().find_map(fix)?;
+    let mut fixed = ArgsBuf::from_iter(args.take(first_id).iter());
+    ids.for_each(|it| fixed.push(fix(it).as_ref().map_or(it.0, String::as_bytes)));
+    Some(fixed)
+}
+
+/// The id after which `XREAD` starts.
+fn last_seen(stream: Option<Stream>, word: &[u8]) -> Outcome<Id> {
+    let last_id = || stream.and_then(Stream::state).unwrap_or_default().last_id;
+    match word {
+        b"$" => Ok(last_id()),
+        b"+" => Ok(last_id().previous().unwrap_or_default()),
+        _ => exact_id(word),
+    }
+}
+
 impl<'a> Request<'a> {
     /// It must find the same keys as [`Keys::Streams`](crate::commands::Keys::Streams).
     fn parse(mut words: Args<'a>, is_for_group: bool) -> Outcome<Self> {
-        let (mut most, mut reader, mut needs_ack) = (0, None, true);
+        let (mut most, mut reader, mut needs_ack, mut timeout) = (0, None, true, None);
         let ensure_for_group = |option: &str| {
             let ending = "option is only supported by XREADGROUP. You called XREAD instead.";
             is_for_group.then_some(()).ok_or_else(|| error(format!("The {option} {ending}")))
@@ -48,7 +96,7 @@ impl<'a> Request<'a> {
         while words.len() < 2 || !is_option(&words[0], "streams") {
             let is = |option, values| words.len() > values && is_option(&words[0], option);
             if is("block", 1) {
-                return Err(BLOCKING);
+                (timeout, words) = (Some(blocking::milliseconds(&words[1])?), words.skip(2));
             } else if is("count", 1) {
                 (most, words) = (count(&words[1])?, words.skip(2));
             } else if is("group", 2) {
@@ -70,11 +118,10 @@ impl<'a> Request<'a> {
             )));
         }
         let (keys, ids) = (lists.take(lists.len() / 2), lists.skip(lists.len() / 2));
-        Ok(Self { keys, ids, most: or_all(most), reader, needs_ack })
+        Ok(Self { keys, ids, most: or_all(most), reader, needs_ack, timeout })
     }
 
     fn wanted(&self, stream: Stream, key: &[u8], word: &[u8]) -> Outcome<Wanted> {
-        let last_id = || stream.state().unwrap_or_default().last_id;
         let seen = match (word, self.reader) {
             (_, Some((group, _))) if stream.group(group).is_none() => {
                 return Err(no_key_or_group(key, group, " in XREADGROUP with GROUP option"));
@@ -82,11 +129,9 @@ impl<'a> Request<'a> {
             (b">", Some(_)) => return Ok(Wanted::Undelivered),
             (b">", None) => return Err(UNDELIVERED_WITHOUT_GROUP),
             (b"$" | b"+", Some(_)) => return Err(meaningless(&quoted(word))),
-            (b"$", None) => last_id(),
-            (b"+", None) => last_id().previous().unwrap_or_default(),
-            _ => exact_id(word)?,
+            _ => last_seen(Some(stream), word)?,
         };
-        Ok(Wanted::Ids(after(seen)))
+        Ok(Wanted::After(seen))
     }
 
     fn serve(&self, call: &mut Call) -> Outcome {
@@ -122,12 +167,12 @@ impl<'a> Request<'a> {
         let (txn, mut reply) = call.split();
         let stream = read(txn, key)?;
         match (wanted, member) {
-            (Wanted::Ids(ids), None) => {
-                let rows = stream.entries(ids);
+            (Wanted::After(id), None) => {
+                let rows = stream.entries(id.later());
                 reply.entries(&rows, self.most, false).map(|()| !rows.is_empty())
             }
-            (Wanted::Ids(ids), Some(member)) => {
-                self.deliver_again(call, member, ids).map(|()| true)
+            (Wanted::After(id), Some(member)) => {
+                self.deliver_again(call, member, id.later()).map(|()| true)
             }
             (_, Some(member)) if let Some(group) = stream.group(member.group) => {
                 self.deliver(call, member, group)
@@ -140,7 +185,7 @@ impl<'a> Request<'a> {
     fn deliver(&self, call: &mut Call, member: Member, group: Group) -> Outcome<bool> {
         let (txn, mut reply) = call.split();
         let (time, stream) = (txn.time().unix_time(), read(txn, member.key)?);
-        let rows = stream.entries(after(group.last_delivered_id));
+        let rows = stream.entries(group.last_delivered_id.later());
         let ids = first_ids(&mut reply, &rows, self.most)?;
         if !ids.is_empty() {
             reply.entries(&rows, self.most, false)?;
@@ -178,10 +223,6 @@ impl Member<'_> {
         let delivery = Delivery { time, count, consumer: self.consumer };
         put(call, self.key, Name::Pending(self.group, id), delivery.encode())
     }
-}
-
-fn after(id: Id) -> RangeInclusive<Id> {
-    id.next().map_or(Id::MAX..=Id::ZERO, |first| first..=Id::MAX)
 }
 
 fn error(text: String) -> Failure {

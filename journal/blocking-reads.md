@@ -1,0 +1,39 @@
+# Blocking reads
+
+## The problem
+
+BullMQ, Celery and a stream's consumers all wait for work with `BZPOPMIN`, `BRPOP` or `XREADGROUP BLOCK`. Each of them failed here.
+But the node answers every request within 2 s, may evaluate it several times, and may drop the result. A wait fits none of that.
+
+## Where to wait
+
+| Option | Verdict |
+|---|---|
+| Poll from the port | It costs a replicated read for each waiter and period, and keeps no order. Not built. |
+| Park the request in its shard | Flows, lanes, deadlines and rule T2's question about the time would each need a case for it, in code that every application shares. Not built. |
+| Serve waiters inside the push's own change, as Valkey does | It saves a commit. But one request would answer for several connections, share its limits with them, and have to give them back whenever its evaluation is dropped. `tail` would never see the element. Not built. |
+| **A series of ordinary requests, with a queue in the table** | Kept. The node is unchanged, so a pop is a write and a nil is a read under the rules that exist (W8). |
+
+The price is a second commit between a push and its pop, in which a plain `LPOP` can take the element.
+
+## What makes it safe
+
+- **One attempt at a time.** Sending the next as soon as the last was evaluated would be quicker. But the end of a tenure has both redone, and each could then pop.
+- **The turn is checked at evaluation.** Lanes reorder connections, so sending in order only makes the check pass nearly always.
+- **The end of a tenure wakes everybody.** That one hook covers moves, lost majorities, and an aborted pop whose element comes back. The port watches no map.
+- **Being due is a mark on the waiter, which only its own attempt clears.** The first plan kept a count of elements for each queue. A dropped `LPOP` would have set that to 0, and left a waiter asleep.
+- **The timeout sends one more attempt.** A nil from the port's timer could come from a node that was deposed long before.
+- **`$` is fixed by the first confirmed reply.** An id taken at evaluation could be that of an entry that is then aborted.
+
+A seeded simulation in `seats/src/blocking/tests.rs` reorders, drops, repeats and refuses attempts. `testing/mutations/blocking.toml` breaks five parts of the rule.
+
+## A wrong guess
+
+We took a needless attempt to be harmless, and let it run the command. The comparison with Valkey, with eight clients, broke that within 80 requests.
+A client waited in `BZPOPMAX b z`, `b` became a list, and another waiter's error passed the turn on. The first client got `WRONGTYPE`, and on Valkey went on waiting.
+Now only the first attempt runs the command regardless. The others first look whether there is anything for them.
+
+## `KEYS` and `FLUSHALL`
+
+One change that empties a table would be atomic and quick. It would also be a new effect for replicas, partial snapshots, runs, `tail` and backups.
+So a flush deletes a page of a scan at a time, with the effects that exist. `KEYS` counts first, so that its refusal is quick.

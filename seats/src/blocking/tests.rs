@@ -1,0 +1,205 @@
+//! A seeded simulation of one table, its node and its port. Attempts are evaluated and answered in any
+//! order, and some are dropped, repeated or refused.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use braidstream_node::{Call, Request, Table as _, Ticket};
+use parking_lot::Mutex;
+
+use super::{Cancellation, STILL_WAITING, Waiter};
+use crate::commands::{Executor, encode, lookup};
+use crate::resp::{ArgsBuf, parse_reply};
+use crate::table::{Scratch, Table};
+
+const KEYS: [&str; 2] = ["{q}a", "{q}b"];
+
+struct Client {
+    waiter: Arc<Waiter>,
+    keys: &'static [&'static str],
+    is_queued: bool,
+    has_gone: bool,
+}
+
+#[derive(Default)]
+struct World {
+    table: Table,
+    workspace: (Executor, Scratch),
+    seqno: u64,
+    clients: BTreeMap<u64, Client>,
+    sent: Arc<Mutex<Vec<Message>>>,
+    replies: Vec<Message>,
+    pushed: u32,
+    received: Vec<u32>,
+}
+
+/// A waiter's number, and a program or a reply.
+type Message = (u64, Vec<u8>);
+
+impl World {
+    fn evaluate(&mut self, body: &[u8]) -> (Vec<u8>, Vec<u8>) {
+        let ticket = Ticket { thread: 0, connection: 0, sequence: 0 };
+        let (may_write, allows_stale, is_keyless) = (true, false, false);
+        let request = Request { ticket, partition: 0, may_write, allows_stale, is_keyless, tag: 0 };
+        let (time, mut reply) = (&1.into(), Vec::new());
+        let call =
+            Call { request, body, now: 1, time, is_stale_read: false, is_memory_full: false };
+        let change = self.table.evaluate(call, &mut self.workspace, &mut reply).unwrap().to_vec();
+        (reply, change)
+    }
+
+    fn commit(&mut self, change: &[u8]) {
+        if !change.is_empty() {
+            self.seqno += 1;
+            self.table.apply(self.seqno, change).unwrap();
+        }
+    }
+
+    fn command(&mut self, line: &str) -> (Vec<u8>, Vec<u8>) {
+        let (words, mut program) = (ArgsBuf::from_iter(line.split(' ')), Vec::new());
+        let spec = lookup(&words.args()[0]).unwrap();
+        encode::command(spec, words.args(), None, &mut program).unwrap();
+        self.evaluate(&program)
+    }
+
+    fn are_empty(&mut self, keys: &[&str]) -> bool {
+        self.command(&format!("EXISTS {}", keys.join(" "))).0 == b":0\r\n"
+    }
+
+    fn push(&mut self, key: &str, count: u32) {
+        let elements = String::from_iter((0..count).map(|it| format!(" {}", self.pushed + it)));
+        self.pushed += count;
+        let (_, change) = self.command(&format!("RPUSH {key}{elements}"));
+        self.commit(&change);
+    }
+
+    fn abort_a_pop(&mut self, key: &str, random: &mut fastrand::Rng) {
+        let (_, change) = self.command(&format!("DEL {key}"));
+        if !change.is_empty() {
+            Table::stage(&mut self.table, self.seqno + 1, &change);
+            self.block(if key == KEYS[0] { &KEYS[..1] } else { &KEYS[1..] });
+            let newest = self.sent.lock().len() - 1;
+            self.run_attempt(newest, None);
+            if random.bool() {
+                self.answer(self.replies.len() - 1);
+            }
+        }
+        self.table.discard_staged();
+    }
+
+    fn block(&mut self, keys: &'static [&'static str]) {
+        let (number, sent, mut program) = (Waiter::next_number(), self.sent.clone(), Vec::new());
+        let words = ArgsBuf::from_iter([&["BLPOP"], keys, &["0"]].concat());
+        encode::attempt(number, lookup(b"blpop").unwrap(), words.args(), &mut program).unwrap();
+        let submit = move |program: &[u8], _| sent.lock().push((number, program.to_vec()));
+        submit(&program, Instant::now());
+        let waiter = Waiter::new(number, program, Box::new(submit));
+        self.clients.insert(number, Client { waiter, keys, is_queued: false, has_gone: false });
+    }
+
+    /// With a `fault`, the result is dropped. The attempt is then repeated if that is true, or refused.
+    fn run_attempt(&mut self, index: usize, fault: Option<bool>) {
+        let (number, program) = self.sent.lock().remove(index);
+        let (reply, change) = self.evaluate(&program);
+        let client = self.clients.get_mut(&number).expect("an attempt came after the last answer");
+        client.is_queued = reply[0] == STILL_WAITING;
+        let Client { keys, has_gone, .. } = *client;
+        assert!(change.is_empty() || !has_gone, "a client that had gone took an element");
+        assert!(reply != b"*-1\r\n" || self.are_empty(keys), "nil beside an element");
+        if let Some((key, _)) = popped(&reply) {
+            let mut earlier = self.clients.range(..number).map(|(_, client)| client);
+            assert!(!earlier.any(|it| it.is_queued && it.keys.contains(&&*key)), "out of turn");
+        }
+        match fault {
+            Some(true) => self.sent.lock().push((number, program)),
+            Some(false) => self.replies.push((number, b"-TRYAGAIN\r\n".into())),
+            None => {
+                self.commit(&change);
+                self.replies.push((number, reply));
+            }
+        }
+    }
+
+    fn answer(&mut self, index: usize) {
+        let (number, reply) = self.replies.remove(index);
+        if let [STILL_WAITING, program @ ..] = &reply[..] {
+            return self.clients[&number].waiter.keep_waiting(program);
+        }
+        self.clients.remove(&number).expect("two last answers").waiter.finish(reply[0] == b'-');
+        self.received.extend(popped(&reply).map(|(_, element)| element));
+    }
+
+    fn settle(&mut self) {
+        for round in 0.. {
+            assert!(round < 1_000, "waiters are woken for nothing, over and over");
+            while !self.sent.lock().is_empty() {
+                self.run_attempt(0, None);
+            }
+            if self.replies.is_empty() {
+                break;
+            }
+            (0..self.replies.len()).rev().for_each(|index| self.answer(index));
+        }
+        for keys in Vec::from_iter(self.clients.values().map(|client| client.keys)) {
+            assert!(self.are_empty(keys), "a waiter sleeps beside an element");
+        }
+    }
+
+    fn step(&mut self, random: &mut fastrand::Rng) {
+        let (key, sent) = (KEYS[random.usize(..2)], self.sent.lock().len());
+        let index = random.usize(..=self.clients.len());
+        match (random.u32(..40), self.clients.values_mut().nth(index)) {
+            (0..6, _) => self.block([&KEYS[..1], &KEYS[1..], &KEYS[..]][random.usize(..3)]),
+            (6..8, _) => self.push(key, random.u32(1..4)),
+            (8, Some(client)) => client.waiter.time_out(Instant::now()),
+            (9, Some(client)) => {
+                client.has_gone = true;
+                client.waiter.cancel(Cancellation::WithError("ERR gone"));
+            }
+            (10, _) => self.abort_a_pop(key, random),
+            (11, _) => self.settle(),
+            (12..26, _) if sent > 0 => {
+                self.run_attempt(
+                    random.usize(..sent),
+                    (random.u32(..4) == 0).then(|| random.bool()),
+                );
+            }
+            _ if !self.replies.is_empty() => self.answer(random.usize(..self.replies.len())),
+            _ => {}
+        }
+    }
+}
+
+fn popped(reply: &[u8]) -> Option<(String, u32)> {
+    let (reply, _) = parse_reply(reply).ok()??;
+    let [key, element] = reply.as_array()? else { return None };
+    Some((key.as_str()?.into(), element.as_str()?.parse().ok()?))
+}
+
+#[test]
+fn each_element_goes_to_one_waiter_in_turn_and_none_sleeps_beside_one() {
+    for seed in 0..300 {
+        let (mut world, mut random) = (World::default(), fastrand::Rng::with_seed(seed));
+        (0..400).for_each(|_| world.step(&mut random));
+        world.settle();
+        while !world.are_empty(&KEYS) {
+            world.block(&KEYS);
+            world.settle();
+        }
+        world.received.sort_unstable();
+        assert_eq!(world.received, Vec::from_iter(0..world.pushed), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_push_wakes_only_as_many_waiters_as_it_can_serve() {
+    let mut world = World::default();
+    (0..1_000).for_each(|_| world.block(&KEYS));
+    world.settle();
+    world.push(KEYS[0], 3);
+    assert_eq!(world.sent.lock().len(), 3);
+    world.push(KEYS[0], 897);
+    world.settle();
+    assert_eq!(world.clients.len(), 100);
+}

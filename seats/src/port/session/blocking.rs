@@ -1,0 +1,126 @@
+//! A connection's side of a [blocking command](crate::blocking).
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use braidstream_node::{RequestBatch, shard_of};
+
+use super::{Failure, Session};
+use crate::blocking::{Cancellation, STILL_WAITING, Waiter};
+use crate::commands::{Spec, encode};
+use crate::port::dispatch::{Dispatch, Sink};
+use crate::resp::Args;
+
+/// About what a place in one key's queue takes, if nobody else waits there.
+const BYTES_PER_KEY: usize = 1024;
+const CLOSING: &str = "TRYAGAIN the connection is closing; nothing was applied";
+
+/// No later request of the connection starts while it has this.
+pub(super) struct Wait {
+    waiter: Arc<Waiter>,
+    /// Of every attempt.
+    sequence: u32,
+    deadline: Option<Instant>,
+    /// Its first attempt has found nothing.
+    is_blocked: bool,
+    pub bytes: usize,
+}
+
+/// What a reply means for the connection's output. A blocked command keeps no place there, so it
+/// counts against no limit on requests, and holds up no subscriber's messages.
+pub(crate) enum Progress {
+    /// It fills its request's place as usual.
+    Answered,
+    /// The place is to be filled with nothing.
+    Blocked,
+    StillBlocked,
+    /// It needs a new place.
+    Unblocked,
+}
+
+impl Session {
+    pub(super) fn start_wait(
+        &mut self,
+        spec: &Spec,
+        args: Args,
+        timeout: Duration,
+        sink: &mut Sink,
+    ) -> Result<(), Failure> {
+        let (number, keys) = (Waiter::next_number(), spec.info.keys(args)?.len());
+        let route = encode::attempt(number, spec, args, &mut sink.dispatch.program)?;
+        // Only the active sees a write as it is evaluated, so this is never a stale read.
+        let request = sink.request(route, self.protocol, false);
+        let (gateway, program) = (sink.dispatch.shared.gateway.clone(), &sink.dispatch.program);
+        let submit = move |program: &[u8], arrival| {
+            let mut batch = RequestBatch::default();
+            batch.arrived_at = gateway.millis(arrival);
+            batch.push(request, program);
+            gateway.submit(shard_of(request.partition, gateway.shards()), batch);
+        };
+        self.wait = Some(Box::new(Wait {
+            waiter: Waiter::new(number, program.clone(), Box::new(submit)),
+            sequence: request.ticket.sequence,
+            deadline: Instant::now().checked_add(timeout).filter(|_| !timeout.is_zero()),
+            is_blocked: false,
+            bytes: 2 * program.len() + keys * BYTES_PER_KEY,
+        }));
+        sink.dispatch.send(request);
+        Ok(())
+    }
+
+    #[inline]
+    pub fn note_reply(&mut self, sequence: u32, reply: &[u8], dispatch: &mut Dispatch) -> Progress {
+        match self.wait.take_if(|wait| wait.sequence == sequence) {
+            None => Progress::Answered,
+            Some(wait) => match reply {
+                [STILL_WAITING, program @ ..] => self.keep_waiting(wait, program, dispatch),
+                _ => self.end_wait(&wait, reply, dispatch),
+            },
+        }
+    }
+
+    fn keep_waiting(
+        &mut self,
+        wait: Box<Wait>,
+        program: &[u8],
+        dispatch: &mut Dispatch,
+    ) -> Progress {
+        let Wait { waiter, deadline, is_blocked, .. } = &mut **self.wait.insert(wait);
+        waiter.keep_waiting(program);
+        if std::mem::replace(is_blocked, true) {
+            return Progress::StillBlocked;
+        }
+        dispatch.timeouts.extend(deadline.map(|at| ((at, waiter.number), waiter.clone())));
+        dispatch.counters.blocked += 1;
+        self.show();
+        Progress::Blocked
+    }
+
+    fn end_wait(&self, wait: &Wait, reply: &[u8], dispatch: &mut Dispatch) -> Progress {
+        wait.waiter.finish(reply.starts_with(b"-"));
+        if !wait.is_blocked {
+            return Progress::Answered;
+        }
+        if let Some(at) = wait.deadline {
+            dispatch.timeouts.remove(&(at, wait.waiter.number));
+        }
+        dispatch.counters.blocked -= 1;
+        self.show();
+        Progress::Unblocked
+    }
+
+    pub fn has_wait(&self) -> bool {
+        self.wait.is_some()
+    }
+
+    /// The node still answers, with the element if that was taken just before.
+    pub fn cancel_wait(&self) {
+        if let Some(wait) = &self.wait {
+            wait.waiter.cancel(Cancellation::WithError(CLOSING));
+        }
+    }
+
+    pub(super) fn blocked_waiter(&self) -> Option<Arc<Waiter>> {
+        self.wait.as_ref().filter(|wait| wait.is_blocked).map(|wait| wait.waiter.clone())
+    }
+}

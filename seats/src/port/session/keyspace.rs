@@ -1,0 +1,145 @@
+//! `KEYS` and `FLUSHALL`, which go through this node's partitions in short steps, so that no other
+//! request waits long for them.
+
+use foldhash::HashSet;
+
+use super::cluster::NO_MAP;
+use super::gather::{Purpose, UNEXPECTED, decode, has_moved, read_of, total_keys};
+use super::scan::read_page;
+use super::{Failure, Session};
+use crate::commands::{MAX_REPLY_BYTES, Route, encode};
+use crate::port::dispatch::Sink;
+use crate::port::limits::{LISTED_KEYS, NAME_BYTES};
+use crate::resp::{Args, ArgsBuf, write};
+use crate::table::scan_cursor_at;
+
+/// How many partitions are asked at once.
+const ROUND_PARTITIONS: usize = 64;
+const MOVED_MEANWHILE: &str = "TRYAGAIN partitions have moved meanwhile";
+
+pub(super) struct Sweep {
+    goal: Goal,
+    /// The partitions that are not done, each with its cursor. A round asks the last ones.
+    left: Vec<(u16, u64)>,
+    /// The view's count at the start.
+    reshuffles: u64,
+}
+
+enum Goal {
+    /// `KEYS` first checks that there are few enough. It holds the words of the `SCAN` that follows.
+    Count(ArgsBuf),
+    /// A scan can give a key twice.
+    List {
+        scan: ArgsBuf,
+        keys: HashSet<Box<[u8]>>,
+        bytes: usize,
+    },
+    Flush,
+}
+
+pub(super) fn keys(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
+    if args[1].len() > NAME_BYTES {
+        return Err(Failure(format!("ERR a pattern of KEYS may have at most {NAME_BYTES} bytes")));
+    }
+    let scan = ArgsBuf::from_iter([&b"SCAN"[..], b"0", b"MATCH", &args[1]]);
+    Sweep::start(Goal::Count(scan), session, sink)
+}
+
+pub(super) fn flush(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
+    let name = String::from_utf8_lossy(&args[0]).to_uppercase();
+    session.require_admin(&name, &sink.dispatch.shared.config.access)?;
+    let mode = args.get(1).map(<[u8]>::to_ascii_lowercase);
+    if args.len() > 2 || !matches!(mode.as_deref(), None | Some(b"sync" | b"async")) {
+        return Err("ERR syntax error".into());
+    }
+    tracing::warn!(operator = %session.address, "{name} is deleting this node's keys");
+    Sweep::start(Goal::Flush, session, sink)
+}
+
+impl Sweep {
+    fn start(goal: Goal, session: &mut Session, sink: &mut Sink) -> Result<(), Failure> {
+        let view = sink.dispatch.shared.view();
+        if !view.has_map() {
+            return Err(NO_MAP.into());
+        }
+        let left = view.my_partitions().map(|partition| (partition, 0)).collect();
+        Self { goal, left, reshuffles: view.reshuffles }.ask(session, sink);
+        Ok(())
+    }
+
+    fn ask(self, session: &mut Session, sink: &mut Sink) {
+        let most = if matches!(self.goal, Goal::Count(_)) { usize::MAX } else { ROUND_PARTITIONS };
+        let asked = self.left.len().min(most);
+        for &(partition, cursor) in &self.left[self.left.len() - asked..] {
+            let program = &mut sink.dispatch.program;
+            match &self.goal {
+                Goal::Count(_) => encode::key_count(program),
+                Goal::List { scan, .. } => encode::scan(cursor, scan.args(), program),
+                Goal::Flush => encode::flush(cursor, program),
+            }
+            let read = read_of(partition, sink.dispatch.shared.config.partitions);
+            let route = Route { writes: matches!(self.goal, Goal::Flush), ..read };
+            sink.submit(route, session.protocol, false);
+        }
+        session.await_parts(Purpose::Sweep(self), asked, sink);
+    }
+
+    /// Takes a round's answers, and either replies or starts the next.
+    pub fn go_on(mut self, parts: &[Vec<u8>], session: &mut Session, sink: &mut Sink) {
+        let has_same_partitions = sink.dispatch.shared.view().reshuffles == self.reshuffles
+            && !parts.iter().any(|part| has_moved(part));
+        let outcome =
+            if has_same_partitions { self.take(parts) } else { Err(MOVED_MEANWHILE.into()) };
+        match (outcome, &self.goal) {
+            // The step's own error may say that nothing was applied, but other steps were.
+            (Err(Failure(cause)), Goal::Flush) => {
+                let cause = cause.split(';').next().unwrap_or_default();
+                sink.fail(format!(
+                    "AMBIGUOUS some keys may be left, so repeat the flush ({cause})"
+                ));
+            }
+            (Err(Failure(text)), _) => sink.fail(text),
+            (Ok(()), _) if !self.left.is_empty() => self.ask(session, sink),
+            (Ok(()), Goal::List { keys, .. }) => sink.output.push_with(|out| {
+                write::array(out, keys.len());
+                keys.iter().for_each(|key| write::bulk(out, key));
+            }),
+            (Ok(()), _) => sink.output.push_with(write::ok),
+        }
+    }
+
+    fn take(&mut self, parts: &[Vec<u8>]) -> Result<(), Failure> {
+        if let Goal::Count(scan) = &mut self.goal {
+            if total_keys(parts)? > LISTED_KEYS {
+                let text = format!("ERR this node has over {LISTED_KEYS} keys, too many for KEYS");
+                return Err(Failure(text + "; use SCAN or CLUSTERSCAN"));
+            }
+            self.goal = Goal::List { scan: std::mem::take(scan), keys: <_>::default(), bytes: 0 };
+            return Ok(());
+        }
+        let asked = self.left.split_off(self.left.len() - parts.len());
+        for ((partition, _), part) in asked.into_iter().zip(parts) {
+            self.left.extend(self.goal.take_step(part)?.map(|cursor| (partition, cursor)));
+        }
+        Ok(())
+    }
+}
+
+impl Goal {
+    /// Returns the partition's next cursor, unless it is done.
+    fn take_step(&mut self, part: &[u8]) -> Result<Option<u64>, Failure> {
+        let Self::List { keys, bytes, .. } = self else {
+            let cursor = decode(part)?.as_integer().ok_or(UNEXPECTED)?;
+            return Ok((cursor != 0).then_some(cursor as u64));
+        };
+        let mut page = Vec::new();
+        let position = read_page(part, &mut page)?;
+        keys.extend(page.into_iter().map(Box::from));
+        *bytes += part.len();
+        if *bytes > MAX_REPLY_BYTES {
+            let text = format!("ERR reply is too large, the limit is {MAX_REPLY_BYTES} bytes");
+            return Err(Failure(text));
+        }
+        Ok((position != 0).then(|| scan_cursor_at(position)))
+    }
+}
