@@ -435,6 +435,7 @@ The figures are in [scale](../docs/scale.md), [performance](../docs/performance.
 - The simulator does not notice a removed [lease](witnesses.md). Only unit tests guard that rule.
 - An independent tester checked data on disk through 401 faults, but with no clock faults, no loss of unsynced pages, and at most 1.5 GB a node.
 - Another checked restarts on the same boot, five copies and witnesses, but not `force-election` or `recover` during a lease. It lost writes only with two old folders among five copies, and has not tested [that fix](restarts-on-the-same-boot.md#a-folder-that-is-known-to-have-gone-back).
+- `power_losses_during_checkpoints_lose_no_seat` waited in vain for a checkpoint in two CI runs of three, beside the tests that write gigabytes. Its fake disk makes a call for each 4 KiB, and those took up to 7 ms on a busy disk. That is the likely cause, but it is not proven. CI now runs the unchanged test alone.
 - Of the 26 full-size tests, 23 passed on `69380f6`, mostly beside other load. One of those, the replica that takes a tenth, failed beside the whole test suite, and passed alone. [Two of isolation's](k74-crowds.md) failed.
   `a_node_loading_4_gb_refuses_every_stream` failed 5 runs of 5, once on a quiet machine. In the four that were read, its fill got `MOVED`, which it does not follow. In three, the logs show a node called slow for a sync of 276 to 1,055 ms. So it has shown nothing about loading on this release.
 - The whole of `scripts/mutations` has not been run on this release, nor the kinds of fault of seed 71 in that order.
