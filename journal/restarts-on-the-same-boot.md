@@ -78,7 +78,7 @@ Eight nodes and the load on 32 cores, with the records in `/dev/shm`. Four runs 
 Whatever a paused process could do wrong, a restarted one now can too.
 
 - **Most nodes come back on old machines, out of the others' reach.** That is so after `recover --replace` gave them up, or after they all moved behind the same addresses. To them it looks exactly like
-  a crash of all from which one has not returned, so they serve from old data until they meet a newer node. Before, two of three that had restarted waited for the third.
+  a crash of all from which one has not returned, so they serve from old data until they meet a newer node. Before, two of three that had restarted waited for the third. [No fix is possible](old-machines.md).
 - **The record goes back in place together with the folder**, as when a virtual machine is reverted with its memory. That is noticed only if the node has restarted since that state.
 - **A sole voter** still waits for an operator, and **a reboot** still proves nothing.
 - **Three nodes that stop more than half a second apart** need the last two, since the first has lost its vote.

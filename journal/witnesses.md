@@ -33,7 +33,7 @@ The options that lost were reasoned about, and not built.
 ## What it costs
 
 - Five machines that go wrong alike can break the promise about holds until a routine round notices.
-- Five that are cut off together can serve for one lease. `recover` waits for that if its map has ten members or more. `force-election` does not.
+- Five that are cut off together can serve for one lease. At first only `recover` waited for that. [Every forced election now does](forced-leases.md).
 - An absolute expiry on a large cluster is evaluated twice, since only the first evaluation shows that it needs most members.
 
 ## Measurements
@@ -66,8 +66,8 @@ The host was busy, most of all in the first new run.
 ## Checks
 
 The simulator noticed a read that is confirmed by the round of questions before it at seed 660. It noticed four witnesses, and witnesses of the round before, at the first large seed.
-**It did not notice a missing lease in 300 large seeds.** It needs a fault that cuts off five nodes together, with most of a partition's copies.
-So only unit tests guard the lease, the racks, the tenure's round and the length of `recover`'s wait. Each fails under its mutation in `testing/mutations/witnesses.toml`.
+**It did not notice a missing lease in 300 large seeds.** That took a fault which cuts off five nodes together, with a partition's copies.
+Only unit tests guard the racks and the tenure's round. Each fails under its mutation in `testing/mutations/witnesses.toml`.
 
 Of 1,500 seeds with 10 to 16 members, two failed. In one, a bad block was never mended, which was not traced. In the other, [freezes in turn](new-freezes-lose-time.md) raised the lag.
 With 11 members and clocks 382 ms apart, that happened in 2 of 300 seeds before change 2, and in 1 after change 3.

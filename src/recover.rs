@@ -99,6 +99,9 @@ pub fn run(args: Args) -> Result<()> {
              {cause}. Once that is mended, `braidstream force-election` finishes"
         )
     })?;
+    if intent != Intent::Copy && !plan.left_out.is_empty() {
+        print(&clean_up(&plan))?;
+    }
     Ok(print(&format!("recovered as lineage {lineage}"))?)
 }
 
@@ -167,12 +170,24 @@ fn describe(plan: &RecoveryPlan, intent: &Intent) -> String {
         for (id, old) in plan.left_out.iter().filter(|(id, _)| plan.survivors.contains(id)) {
             lines.push(format!("node {id} has moved. Make sure that it is off at {old}"));
         }
+        if !plan.left_out.is_empty() {
+            lines.push(format!("by going on you state that no old node runs. {}", clean_up(plan)));
+        }
     }
     if !plan.blank.is_empty() {
         lines.push(format!("with an empty data folder: {}", name_nodes(&plan.blank)));
     }
     lines.extend(describe_partitions(plan));
     lines.join("\n")
+}
+
+/// Nodes that are off cannot be told of the recovery: journal/old-machines.md.
+fn clean_up(plan: &RecoveryPlan) -> String {
+    format!(
+        "At {}, disable the old nodes' units and move their `data` away before clients can reach \
+         them again. Old nodes that start out of the survivors' reach sell the same seats twice",
+        Vec::from_iter(plan.left_out.values().map(String::as_str)).join(", ")
+    )
 }
 
 /// The nodes cannot open their copies until they have a leader, so those have only been counted.

@@ -9,9 +9,12 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use braidstream_chaos::lab::network::{Plane, Trouble};
+use braidstream_cluster::is_majority;
 use braidstream_config::{ByteSize, Config};
+use braidstream_control::Forcing;
 use braidstream_rig::{PATIENCE, eventually, until};
-use braidstream_runtime::admin::{ClusterStatus, NodeState, NodeStatus};
+use braidstream_runtime::admin::{ClusterStatus, NodeState, NodeStatus, Operation, Request};
 
 use crate::operator::Nodes;
 use crate::site::Site;
@@ -39,6 +42,45 @@ fn it_does_not_go_on_without_copies_that_answer_the_operator() {
     (3..5).for_each(|node| site.kill(node).unwrap());
     site.run(0, ACCEPT);
     site.await_seats(0);
+}
+
+/// Forces the election of a partition on the nodes of `side`, as an operator would who cannot reach
+/// them. They get no maps, but keep their links. Once the new active sells, the old one must not.
+fn assert_one_side_sells(nodes: u32, side: &[u32]) {
+    let mut site = Site::new(nodes);
+    site.rig.lab.network.interpose(&mut site.rig.lab.cluster).unwrap();
+    site.rig.start_all();
+    let map = site.settle().map;
+    site.rig.network.trouble(Trouble::Severed, |it| {
+        it.plane == Plane::Control && side.contains(&it.from) != side.contains(&it.to)
+    });
+    let is_cut_off = |node| side.contains(&node);
+    let mut partitions = map.partitions().filter(|(_, it)| is_cut_off(it.home));
+    let (id, entry) =
+        partitions.find(|(_, it)| is_majority(&it.assignment.copies, is_cut_off)).unwrap();
+    let dry_run =
+        Request::Operate(Operation::Force { dry_run: true, accepted: Default::default() });
+    eventually("the election is forced", || {
+        let reply = site.rig.ask(0, &["BRAID", str::from_utf8(&dry_run.to_json()).unwrap()])?;
+        let plan: Forcing = serde_json::from_str(reply.as_str()?).ok()?;
+        plan.losses.iter().find(|it| it.partition == id)?;
+        site.admin().force(plan).ok()
+    });
+    let seat = site.rig.key(id, "seat");
+    let sells =
+        |node| site.rig.ask(node, &["SET", &seat, "1"]).is_some_and(|it| it.as_str() == Some("OK"));
+    until("the new active sells", || (0..nodes).filter(|&it| !is_cut_off(it)).any(sells));
+    assert!(!sells(entry.home), "both sides sell");
+}
+
+#[test]
+fn a_forced_election_stops_an_active_that_gets_no_maps_but_keeps_its_links() {
+    assert_one_side_sells(5, &[3, 4]);
+}
+
+#[test]
+fn a_forced_election_outwaits_the_lease_of_five_nodes_that_are_cut_off() {
+    assert_one_side_sells(11, &[6, 7, 8, 9, 10]);
 }
 
 /// Answers each caller with a TLS alert, as a node does that the command cannot talk to.

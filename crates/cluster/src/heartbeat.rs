@@ -26,6 +26,9 @@ pub struct Vitals {
     /// It does not count yet, and has not had the time from most members.
     #[serde(default)]
     pub clock_is_unconfirmed: bool,
+    /// The version of the map that its data path goes by.
+    #[serde(default)]
+    pub map_version: u64,
 }
 
 /// How long a node's work has taken since its last vitals (rule H1). Work that is still not done
@@ -127,13 +130,14 @@ impl Reporter {
         }
     }
 
-    /// Any change but that of the lag, the clock, the delays and the space is news. So are a stall of the
-    /// process, which may not be running when its next heartbeat is due, and the end of its
-    /// stalls.
+    /// Any change but that of the lag, the clock, the delays, the space and the map is news. So are a
+    /// stall of the process, which may not be running when its next heartbeat is due, and the end of
+    /// its stalls.
     pub fn set_vitals(&mut self, vitals: Vitals) {
         self.vitals_are_news |=
             vitals.delays.process_ms.max(self.vitals.delays.process_ms) >= NEWSWORTHY_STALL;
         (self.vitals.lag_ms, self.vitals.clocks) = (vitals.lag_ms, vitals.clocks);
+        self.vitals.map_version = vitals.map_version;
         self.vitals.delays.clone_from(&vitals.delays);
         self.vitals.space.clone_from(&vitals.space);
         self.vitals_are_news |= self.vitals != vitals;

@@ -45,8 +45,8 @@ pub use slowness::{Overload, OverloadMeter, SlowCause, Slowness};
 pub use space::Space;
 pub use succession::Succession;
 pub use time_base::{
-    ClockLeads, ClockReport, MAX_CLOCK_SKEW, MAX_CLOCK_SPREAD, MAX_RIGHT_LEAD, MAX_STEP_BACK,
-    TimeBase, step_forward,
+    ClockLeads, ClockReport, LEASE, MAX_CLOCK_SKEW, MAX_CLOCK_SPREAD, MAX_RIGHT_LEAD,
+    MAX_STEP_BACK, TimeBase, WITNESSES, step_forward,
 };
 pub use tolerance::Tolerance;
 pub use voters::{MAX_VOTERS, awaited_voters, voters, voters_without};

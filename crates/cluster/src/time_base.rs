@@ -2,8 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use braidstream_replication::NodeId;
+use braidstream_replication::{Millis, NodeId};
 use serde::{Deserialize, Serialize};
+
+/// A request needs this many members' clocks, its own node's among them, or most if that is fewer.
+pub const WITNESSES: usize = 5;
+/// How long a node may go by a few witnesses after most members have answered it (rule T4).
+pub const LEASE: Millis = 3_000;
 
 /// Wall clocks that are at most this many milliseconds apart agree.
 pub const MAX_CLOCK_SPREAD: i64 = 60;

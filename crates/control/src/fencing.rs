@@ -3,24 +3,40 @@
 //! An old node that calls a survivor hears of it in the handshake. But it may never call one: its
 //! side may have removed the survivors, or they may have moved.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use braidstream_replication::NodeId;
-use futures_util::future::join_all;
-use tokio::time::sleep;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep_until};
 
 use crate::node::Node;
 use crate::standing::Standing;
-
-const INTERVAL: Duration = Duration::from_secs(1);
+use crate::voter::SILENT_VOTER_WAIT;
 
 /// It never ends, since the old machines may be restored from snapshots at any later time.
+///
+/// Old nodes that restart must be called while they still wait for their silent voters. So a dead
+/// machine, whose call takes seconds to fail, holds up no other.
 pub async fn announce(node: Arc<Node>) {
+    let (mut calls, mut being_called) = (FuturesUnordered::new(), BTreeSet::new());
+    let call = async |(id, address): (NodeId, String)| {
+        node.admission.visit(id, &address).await;
+        (id, address)
+    };
+    let mut next_round = Instant::now();
     loop {
-        let addresses = addresses_to_call(&node);
-        join_all(addresses.iter().map(|(id, address)| node.admission.visit(*id, address))).await;
-        sleep(INTERVAL).await;
+        tokio::select! {
+            Some(done) = calls.next() => {
+                being_called.remove(&done);
+            }
+            () = sleep_until(next_round) => {
+                next_round = Instant::now() + SILENT_VOTER_WAIT / 2;
+                let due = addresses_to_call(&node).into_iter();
+                calls.extend(due.filter(|it| being_called.insert(it.clone())).map(&call));
+            }
+        }
     }
 }
 

@@ -93,6 +93,8 @@ pub struct RaftStatus {
     /// `None` unless this node has heard from a leader lately.
     pub leader: Option<NodeId>,
     pub voters: Vec<NodeId>,
+    /// A leader needs most of each. There are two while the voters are being changed.
+    pub voter_sets: Vec<BTreeSet<NodeId>>,
     /// The peers that were last found to run a version with another control protocol.
     pub incompatible_peers: Vec<NodeId>,
 }
@@ -230,9 +232,13 @@ impl Control {
     }
 
     pub fn raft_status(&self) -> RaftStatus {
-        let voters = self.node().store.state().membership().voter_ids().collect();
-        let incompatible_peers = self.node().admission.directory.incompatible();
-        RaftStatus { leader: self.node().route.fresh_leader(), voters, incompatible_peers }
+        let membership = self.node().store.state().membership();
+        RaftStatus {
+            leader: self.node().route.fresh_leader(),
+            voters: membership.voter_ids().collect(),
+            voter_sets: membership.get_joint_config().clone(),
+            incompatible_peers: self.node().admission.directory.incompatible(),
+        }
     }
 
     /// The controller's view of the partitions. When this or any other request to the leader

@@ -133,6 +133,12 @@ fn why_without_leader(node: &Node, lineage: &Lineage) -> String {
             .into()
     } else if !voter::is_ready(node) && !missing.is_empty() {
         format!("waits to hear from the Raft voters {missing:?}")
+    } else if node.voter.lacks_committed_entries() {
+        format!(
+            "finds that the Raft voters' disks lack changes that another node has seen. Put their \
+             latest data folders back, or run `braidstream recover --replace {}` on all the nodes",
+            lineage.id
+        )
     } else {
         "waits for a Raft leader to register it".into()
     }

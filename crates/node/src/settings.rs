@@ -24,7 +24,7 @@ pub struct Settings {
     /// clocks, in parts per million. Any faster change of theirs is a step, or a slew.
     pub clock_correction_ppm: u32,
     /// How long a node of a large cluster may go by a few witnesses after most members have answered
-    /// it. A recovery waits as long as the default (rule T4).
+    /// it. It must not exceed the default, for which a forced election waits (rule T4).
     pub lease: Millis,
     /// How often the node reports its vitals.
     pub vitals_interval: Millis,
@@ -69,7 +69,7 @@ impl Default for Settings {
             unresponsive_after: 800,
             gone_after: 500,
             clock_correction_ppm: 100,
-            lease: 3_000,
+            lease: braidstream_cluster::LEASE,
             vitals_interval: 100,
             apply_delay: 2,
             expiry_interval: 1_000,

@@ -12,6 +12,7 @@ use crate::faults::{Fault, Storm, THEMES};
 use crate::history::Site::{self, Main, Second};
 use crate::network::MachineId;
 use crate::recover::{Run, recover};
+use crate::restarts::settled_voters;
 use crate::tally::{self, Event};
 use crate::world::{CHECK_INTERVAL, TIME_LIMIT, World, member};
 
@@ -125,6 +126,31 @@ pub async fn move_cluster(world: &mut World) {
     meet(world);
     await_fences(world, Second).await;
     go_on(world).await;
+}
+
+/// The cluster moves. Two of its three old machines then start their nodes again, with no reboot, and
+/// in reach of the new ones. They must be fenced before they serve, though the third never answers.
+pub async fn restart_old_site(world: &mut World) {
+    retire_non_members(world);
+    let old = world.members(Main);
+    if old.len() != 3 || settled_voters(world).await.is_none() {
+        return;
+    }
+    tally::count(Event::OldSiteRestarted);
+    let new = copy_folders(world, &old, Main);
+    lose(world, &old, true);
+    recover(world, Main, &new, replacing(world, &[Main])).await;
+    world.settle(Main).await;
+    world.network.join(&old[..2], &new);
+    sleep(2 * A_WHILE + spread(&[4000])).await;
+    world.start_all(&old[..2]);
+    sleep(2 * A_WHILE).await;
+    for &machine in &old[..2] {
+        let has_served = world.process(machine).is_some_and(|it| it.incarnation.get().is_some());
+        assert!(!has_served, "machine {machine} served before it was fenced");
+    }
+    meet(world);
+    await_fences(world, Second).await;
 }
 
 /// Half of the voters or more are lost, the rest recover, and the lost ones return.

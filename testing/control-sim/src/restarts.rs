@@ -14,21 +14,27 @@ use crate::tally::{self, Event};
 use crate::workload;
 use crate::world::{CHECK_INTERVAL, TIME_LIMIT, World};
 
+/// The manual's promise for one voter of three.
+const VOTE_OUTLASTS_DEATH_BY: Duration = Duration::from_millis(500);
+
 /// They must commit by themselves, even if one died a moment before the rest, or dies again as it starts.
+/// Only if that one has lost its vote meanwhile must they wait instead, until the missing voter is back.
 pub async fn restart_most(world: &mut World) {
     let Some(voters) = settled_voters(world).await else { return };
     let mut most = voters[..=voters.len() / 2].to_vec();
+    let first_death = Instant::now();
     if percent(50) {
         world.kill(most[0]);
-        // One of three loses its vote sooner than one of more.
-        sleep(up_to(if voters.len() == 3 { 450 } else { 2000 })).await;
+        sleep(up_to(2000)).await;
         // A group that racks have kept small takes in the other members as soon as a voter dies.
         if voters.len() < MAX_VOTERS {
             most.extend(world.members(Main).into_iter().filter(|it| !voters.contains(it)));
         }
     }
     let most = &most[..];
+    let may_lose_vote = voters.len() == 3 && first_death.elapsed() >= VOTE_OUTLASTS_DEATH_BY;
     kill_all(world);
+    let version = world.history.newest(Main).version();
     world.start_all(most);
     while percent(60) {
         let machine = pick(most);
@@ -40,12 +46,50 @@ pub async fn restart_most(world: &mut World) {
         world.start_all(most);
     }
     let deadline = Instant::now() + TIME_LIMIT;
-    while world.on(pick(most), workload::commit).await != Ok(true) {
+    let mut must_wait = false;
+    loop {
+        must_wait |= may_lose_vote && are_too_few_voters(world, most);
+        let commits = world.on(pick(most), workload::commit).await == Ok(true);
+        let has_gone_on = commits || world.history.newest(Main).version() > version;
+        assert!(!(must_wait && has_gone_on), "too few voters go on: {}", world.states(Main));
+        if commits || must_wait && Instant::now() >= deadline {
+            break;
+        }
         assert!(Instant::now() < deadline, "most voters wait for the rest: {}", world.states(Main));
         world.start_all(most);
         sleep(CHECK_INTERVAL).await;
     }
-    tally::count(Event::BareMajorityRestarted);
+    tally::count(if must_wait {
+        Event::DemotedVoterRestarted
+    } else {
+        Event::BareMajorityRestarted
+    });
+    world.settle(Main).await;
+}
+
+/// Whether one of these machines has logged a set of voters of which they are no majority.
+fn are_too_few_voters(world: &World, machines: &[MachineId]) -> bool {
+    let controls = machines.iter().filter_map(|&it| world.process(it)?.control());
+    controls.flat_map(|it| it.raft_status().voter_sets).any(|voters| {
+        machines.iter().filter(|&&it| voters.contains(&world.node(it))).count() * 2 <= voters.len()
+    })
+}
+
+/// After a power loss, two of the three voters that had some entries have old disks. The third starts
+/// a moment late, or much later if a non-voter has seen those entries. None may be lost.
+pub async fn reboot_with_two_old_disks(world: &mut World) {
+    let Some(voters) = settled_voters(world).await else { return };
+    let (&[first, second, holder, a, b], all) = (&voters[..], world.members(Main)) else { return };
+    tally::count(Event::TwoOldVoters);
+    let old_disks = [first, second].map(|it| (it, world.machines[it].disk.copy()));
+    let all_but = |some: &[_]| Vec::from_iter(all.iter().copied().filter(|it| !some.contains(it)));
+    [a, b].into_iter().for_each(|it| world.reboot(it));
+    commit_for(world, &all_but(&[a, b]), Duration::from_millis(2500)).await;
+    all.iter().for_each(|&it| world.reboot(it));
+    old_disks.into_iter().for_each(|(it, disk)| world.machines[it].disk = disk);
+    world.may_need_force = true;
+    world.start_all(&all_but(&[holder]));
+    sleep(up_to(if all.len() > voters.len() { 5000 } else { 700 })).await;
     world.settle(Main).await;
 }
 
@@ -83,7 +127,7 @@ pub async fn restart_most_without_an_entry(world: &mut World) {
 }
 
 /// In random order, if there are three or more.
-async fn settled_voters(world: &World) -> Option<Vec<MachineId>> {
+pub async fn settled_voters(world: &World) -> Option<Vec<MachineId>> {
     // A change of the voters may not have reached every disk.
     sleep(Duration::from_secs(1)).await;
     let ids = world.process(world.leader()?)?.control()?.raft_status().voters;

@@ -35,6 +35,8 @@ pub async fn run(seed: u64) -> Tally {
         8..=11 => names::repoint_for_some(&mut world).await,
         12 => restarts::restart_most(&mut world).await,
         13..=15 => restarts::restart_most_without_an_entry(&mut world).await,
+        16 | 17 => restarts::reboot_with_two_old_disks(&mut world).await,
+        18 => disasters::restart_old_site(&mut world).await,
         _ => {}
     }
     world.in_use().into_iter().for_each(|it| world.kill(it));

@@ -17,7 +17,10 @@ pub enum Event {
     SecondFounding,
     RaftMessage,
     BareMajorityRestarted,
+    DemotedVoterRestarted,
+    TwoOldVoters,
     RanOnAnotherMachine,
+    OldSiteRestarted,
     Drill,
     DrillFolderReturned,
     WholeMove,
@@ -58,7 +61,7 @@ thread_local! {
 impl Tally {
     /// The events and faults that a search of this many seeds must reach.
     pub fn expected_kinds(seeds: usize) -> Vec<String> {
-        let rare = ["AbandonedRecoveryNamed", "Burst"];
+        let rare = ["AbandonedRecoveryNamed", "Burst", "DemotedVoterRestarted"];
         let events = Event::iter().map(|it| format!("{it:?}"));
         let kinds = events.chain(Fault::iter().map(|it| format!("{it:?}")));
         kinds.filter(|kind| seeds >= 100_000 || !rare.contains(&kind.as_str())).collect()

@@ -71,7 +71,14 @@ async fn set_vitals(process: Arc<Process>, control: Control) {
             .filter(|it| it.id != process.node && !map.was_given_up(it.id));
         let links_up = peers.filter(|it| is_linked(&it.control_address)).map(|it| it.id).collect();
         let space = braidstream_cluster::Space { room: 1 << 30, ..Default::default() };
-        control.set_vitals(Vitals { loaded: true, links_up, space, ..Vitals::default() });
+        let map_version = map.version();
+        control.set_vitals(Vitals {
+            loaded: true,
+            links_up,
+            space,
+            map_version,
+            ..Vitals::default()
+        });
         copies::advance(&process);
         sleep(VITALS_INTERVAL).await;
     }

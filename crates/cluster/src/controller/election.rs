@@ -24,6 +24,9 @@ impl Reconciler<'_> {
                 Decision::Idle
             };
         }
+        if partition.forcing.is_some() && !view.lease_wait.is_over(&view.map) {
+            return Decision::Requeue;
+        }
         let decisive_since = *self.timers.decisive_since.get_or_insert(view.now);
         if view.now - decisive_since < self.grace(&votes) {
             return Decision::Requeue;

@@ -7,6 +7,7 @@ mod eviction;
 mod force;
 mod health;
 mod leadership;
+mod leases;
 mod liveness;
 mod moves;
 mod outliers;
@@ -26,6 +27,7 @@ use clocks::WallClocks;
 use distances::Distances;
 pub use force::{ForcePlan, PossibleLoss, nothing_is_lost_unless};
 pub use health::{Health, WaitReason, Waiting, name_nodes};
+use leases::LeaseWait;
 use moves::Throttle;
 use outliers::OutlierDetector;
 use reconciler::{Decision, Reconciler, Timers};
@@ -72,6 +74,7 @@ impl Controller {
                 nodes: BTreeMap::new(),
                 outnumbered: BTreeSet::new(),
                 distances: Distances::default(),
+                lease_wait: LeaseWait::default(),
             },
             outliers: OutlierDetector::new(now),
             wall_clocks: WallClocks::default(),
@@ -122,6 +125,7 @@ impl Controller {
         let Some(tracker) = self.view.nodes.get_mut(&node) else {
             return HeartbeatReply { wants_all: false };
         };
+        self.view.lease_wait.note_heartbeat(node, heartbeat.vitals.map_version);
         let condition = tracker.condition();
         self.dirty.extend(tracker.take(heartbeat));
         if tracker.condition() != condition {

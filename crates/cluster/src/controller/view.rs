@@ -8,6 +8,7 @@ use braidstream_replication::{
 };
 
 use super::distances::Distances;
+use super::leases::LeaseWait;
 use crate::partition::nodes_where;
 use crate::{Heartbeat, Map, MemberState, Partition, Settings, Vitals};
 
@@ -106,6 +107,7 @@ pub(super) struct View {
     /// The live nodes that lack links to most members, while some other node has them.
     pub outnumbered: BTreeSet<NodeId>,
     pub distances: Distances,
+    pub lease_wait: LeaseWait,
 }
 
 impl View {
@@ -141,6 +143,7 @@ impl View {
             tracker.history = history;
             tracker.state_since = self.now;
         }
+        self.lease_wait.note_map(&self.map);
         self.note_readmissions(&older);
         self.note_slowness(&older);
         older
@@ -192,9 +195,10 @@ impl View {
     pub fn advance_to(&mut self, now: Millis) {
         let elapsed = now.saturating_sub(self.now);
         self.now += elapsed;
+        // Polls are due twice per interval, so a longer gap was a pause, or a leap of the clock.
+        let listened = elapsed.min(self.settings.heartbeat_interval);
+        self.lease_wait.advance(listened);
         if elapsed > 0 && self.hears_others() {
-            // Polls are due twice per interval, so a longer gap was a pause of this process.
-            let listened = elapsed.min(self.settings.heartbeat_interval);
             self.nodes.values_mut().for_each(|tracker| tracker.silent_for += listened);
         }
     }

@@ -9,19 +9,21 @@ use crate::partition::{majority_of, nodes_where};
 
 /// The answers that a partition's copies and next copies have given in its present epoch.
 pub(super) struct Votes<'a> {
+    view: &'a View,
     partition: &'a Partition,
     pub answers: ArrayVec<(NodeId, Position), MAX_COPIES>,
 }
 
 impl<'a> Votes<'a> {
-    pub fn collect(view: &View, id: PartitionId, partition: &'a Partition) -> Self {
+    pub fn collect(view: &'a View, id: PartitionId, partition: &'a Partition) -> Self {
         let answer = |node| Some((node, view.position(id, partition.assignment.epoch, node)?));
-        Self { partition, answers: partition.all_copies().into_iter().filter_map(answer).collect() }
+        let answers = partition.all_copies().into_iter().filter_map(answer).collect();
+        Self { view, partition, answers }
     }
 
     pub fn without(&self, is_left_out: impl Fn(NodeId) -> bool) -> Self {
         let answers = self.answers.iter().copied().filter(|answer| !is_left_out(answer.0));
-        Self { partition: self.partition, answers: answers.collect() }
+        Self { answers: answers.collect(), ..*self }
     }
 
     pub fn has_answered(&self, node: NodeId) -> bool {
@@ -84,11 +86,27 @@ impl<'a> Votes<'a> {
         let copies = &self.partition.assignment.copies;
         let silent = nodes_where(nodes, |node| !self.has_answered(node)).len();
         let unproven = nodes_where(nodes, |node| !self.is_proven(node)).len() - silent;
-        // A proven copy has forgotten nothing. Of the others, one may be on an old disk that looks
-        // sound. A sole copy is trusted, since there is no other to wait for.
-        let old_disks = usize::from(copies.len() > 1);
-        let forgetful = unproven.min(self.lost().len().max(old_disks));
-        silent + forgetful < majority_of(copies)
+        // Any unproven copy may be on an old disk that looks sound. They are trusted only where a
+        // wait might never end: if nobody is left to wait for, or after a power loss, all but one.
+        let forgetful = match silent {
+            0 => self.lost().len(),
+            _ if self.is_power_loss_with_one_dead() => 1,
+            _ => unproven,
+        };
+        silent + unproven.min(forgetful) < majority_of(copies)
+    }
+
+    /// Whether this looks just like a power loss on all the copies, from which one does not return.
+    /// Five copies must outlast that, though two old disks look the same: journal/two-old-disks.md.
+    fn is_power_loss_with_one_dead(&self) -> bool {
+        let (view, copies) = (self.view, &self.partition.assignment.copies);
+        let [missing] = nodes_where(copies, |node| !self.has_answered(node))[..] else {
+            return false;
+        };
+        let hears_it = |node| view.vitals(node).is_some_and(|it| it.links_up.contains(&missing));
+        !view.map.is_alive(missing)
+            && self.lost().is_empty()
+            && !copies.iter().any(|&node| self.is_proven(node) || hears_it(node))
     }
 
     /// A log with such a branch has all that was committed before the witnesses took over.

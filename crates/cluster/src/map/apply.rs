@@ -250,6 +250,9 @@ impl Map {
         if !applies {
             return;
         }
+        if matches!(step, Step::Force { .. }) {
+            self.last_forced = self.version + 1;
+        }
         let partition = self.partition_mut(*id);
         partition.take(step);
         for node in partition.all_copies() {

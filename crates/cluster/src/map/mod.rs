@@ -56,6 +56,7 @@ pub struct Map {
     /// What the policy was when there were last no moves. Cancelling them brings it back.
     policy_before_moves: Arc<Policy>,
     clock_leads: Arc<ClockLeads>,
+    last_forced: u64,
 }
 
 /// The progress of the current rebalance, or of the last one.
@@ -80,6 +81,12 @@ impl Map {
     /// Rises with every command that is not refused.
     pub fn version(&self) -> u64 {
         self.version
+    }
+
+    /// The version that the last forced election or recovery made, or 0. A node with an older map
+    /// may take itself for an active that has been replaced, so it is not told the time (T4).
+    pub fn last_forced(&self) -> u64 {
+        self.last_forced
     }
 
     /// The formats that every member knows. It is 0 until the map has a lineage.

@@ -33,7 +33,7 @@ impl Map {
         let former = &self.control_addresses() | &self.abandoned_addresses;
         self.set_lineage(lineage);
         self.drop_moves();
-        (self.version, self.last_incarnation) = (start, start);
+        (self.version, self.last_incarnation, self.last_forced) = (start, start, start);
         for (&id, member) in Arc::make_mut(&mut self.members) {
             if let Some(info) = survivors.iter().find(|info| info.id == id) {
                 member.info = info.clone();

@@ -1,9 +1,9 @@
 //! When an election is decided, for whom, and when it waits.
 
-use braidstream_cluster::{Rebalance, Settings, WaitReason};
+use braidstream_cluster::{LEASE, Lineage, LineageId, Rebalance, Settings, WaitReason};
 use braidstream_replication::NodeId;
 
-use crate::model::World;
+use crate::model::{LEADER, World, info};
 
 #[track_caller]
 fn assert_waits(world: &mut World, reason: WaitReason, nodes: &[NodeId]) {
@@ -389,4 +389,106 @@ fn five_copies_need_three_that_are_proven_or_any_four() {
     assert_waits(&mut world, WaitReason::NodesDown, &[0, 1]);
     world.start(1);
     world.run_until(500, World::all_serve);
+}
+
+/// Only nodes 0, 1 and 4 had the last commits. All three are dead, and 0 and 1 now have old disks.
+fn with_two_old_disks_of_five() -> World {
+    let mut world = World::with_five_copies(5, 1);
+    assert_eq!(world.partition(0).active(), Some(0));
+    world.stalled.extend([2, 3]);
+    world.run(500);
+    [0, 1, 4].into_iter().for_each(|node| world.kill(node));
+    (0..2).for_each(|node| world.node(node).disk = world.node(2).disk.clone());
+    world.stalled.clear();
+    world
+}
+
+#[test]
+fn two_old_disks_of_five_wait_for_a_copy_that_is_loading() {
+    let mut world = with_two_old_disks_of_five();
+    (0..4).for_each(|node| world.start(node));
+    world.start_loading(4, 5000);
+    assert_waits(&mut world, WaitReason::Loading, &[4]);
+    world.settle();
+}
+
+#[test]
+fn two_old_disks_of_five_wait_for_a_copy_whose_disk_is_slow() {
+    let mut world = with_two_old_disks_of_five();
+    world.hang_disk(4);
+    (0..5).for_each(|node| world.start(node));
+    assert_waits(&mut world, WaitReason::Electing, &[4]);
+    world.end_sickness();
+    world.settle();
+}
+
+#[test]
+fn two_old_disks_of_five_wait_for_a_copy_that_only_the_leader_does_not_hear() {
+    let mut world = with_two_old_disks_of_five();
+    world.start(4);
+    world.run(100);
+    world.cut(4, LEADER);
+    (0..4).for_each(|node| world.start(node));
+    assert_waits(&mut world, WaitReason::NodesDown, &[4]);
+    world.cuts.clear();
+    world.settle();
+}
+
+#[test]
+fn two_old_disks_of_five_wait_for_a_dead_copy_unless_all_look_rebooted_and_whole() {
+    for (rebooted, wiped) in [(0..2, None), (0..3, None), (0..4, Some(0))] {
+        let mut world = with_two_old_disks_of_five();
+        wiped.into_iter().for_each(|node| wipe(&mut world, node));
+        rebooted.for_each(|node| world.start(node));
+        assert_waits(&mut world, WaitReason::NodesDown, &[4]);
+        world.start(4);
+        world.settle();
+    }
+}
+
+/// Five nodes with all the copies are gone, and the operator has just forced the election.
+fn forced_among(nodes: NodeId) -> World {
+    let mut world = World::running(nodes, 1);
+    (0..5).for_each(|node| world.kill(node));
+    world.run(10_000);
+    world.committed[0].0.clear();
+    world.apply(world.controller.plan_force().command);
+    world
+}
+
+#[test]
+fn a_forced_election_waits_for_a_lease_from_ten_members_on() {
+    forced_among(9).run_until(500, World::all_serve);
+    assert!(forced_among(10).run_until(2 * LEASE, World::all_serve) > LEASE);
+}
+
+#[test]
+fn the_wait_for_a_lease_counts_from_when_the_last_live_member_has_the_map() {
+    let mut world = forced_among(11);
+    world.frozen.insert(10);
+    world.run(1000);
+    world.frozen.clear();
+    assert!(world.run_until(2 * LEASE, World::all_serve) > LEASE);
+}
+
+#[test]
+fn neither_a_leap_nor_a_new_leader_shortens_the_wait_for_a_lease() {
+    let mut world = forced_among(10);
+    world.change_leader();
+    world.run(200);
+    world.now += 10 * LEASE;
+    assert!(world.run_until(2 * LEASE, World::all_serve) > LEASE);
+}
+
+#[test]
+fn a_recovery_waits_for_a_lease_if_it_leaves_members_out() {
+    let wait = |survivors| {
+        let mut world = World::running(10, 1);
+        (survivors..10).for_each(|node| world.kill(node));
+        let lineage = Lineage { id: LineageId(2), replaces: [LineageId(1)].into(), origin: None };
+        world.map.recover(lineage, &Vec::from_iter((0..survivors).map(info)), 1 << 32);
+        world.change_leader();
+        world.run_until(2 * LEASE, World::all_serve)
+    };
+    assert!(wait(5) > LEASE && wait(10) < 500);
 }

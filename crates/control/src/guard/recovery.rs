@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 pub struct DurableState<B, L> {
     pub promised: B,
     pub last_log: L,
+    /// An entry that it knows to be committed. A non-voter has no log, but knows of these.
+    pub committed: Option<L>,
     /// The voters as of `last_log`: two sets while they are being changed.
     pub voter_sets: Vec<BTreeSet<NodeId>>,
     /// The disk is known to lack what its node may have promised: it has never held an entry from a
@@ -23,11 +25,13 @@ pub struct Recovery<B, L> {
     me: NodeId,
     own: DurableState<B, L>,
     answers: BTreeMap<NodeId, DurableState<B, L>>,
+    /// The nodes that did not answer when they were last asked.
+    silent: BTreeSet<NodeId>,
 }
 
 impl<B: Ord + Copy, L: Ord + Copy> Recovery<B, L> {
     pub fn new(me: NodeId, own: DurableState<B, L>) -> Self {
-        Self { me, own, answers: BTreeMap::new() }
+        Self { me, own, answers: BTreeMap::new(), silent: BTreeSet::new() }
     }
 
     /// Any answer since this run began is good enough, so the one that asks least of candidates is
@@ -37,6 +41,15 @@ impl<B: Ord + Copy, L: Ord + Copy> Recovery<B, L> {
         if node != self.me && self.answers.get(&node).is_none_or(is_better) {
             self.answers.insert(node, answer);
         }
+        self.silent.remove(&node);
+    }
+
+    pub fn note_silence(&mut self, node: NodeId) {
+        self.silent.insert(node);
+    }
+
+    pub fn has_heard_all(&self) -> bool {
+        self.other_voters().iter().all(|voter| self.answers.contains_key(voter))
     }
 
     /// The other voters, according to the newest log heard of.
@@ -87,6 +100,17 @@ impl<B: Ord + Copy, L: Ord + Copy> Recovery<B, L> {
             })
     }
 
+    /// Whether a log that ends at `last_log` lacks a committed entry, or one that a running voter
+    /// could bring by leading. [`Self::allows`] would take two old disks' word that it was never committed.
+    pub fn knows_better_than(&self, last_log: L) -> bool {
+        self.answers.iter().any(|(node, answer)| {
+            let could_lead = !answer.is_blank
+                && !self.silent.contains(node)
+                && answer.voter_sets.iter().any(|voters| voters.contains(node));
+            answer.committed > Some(last_log) || (could_lead && answer.last_log > last_log)
+        })
+    }
+
     /// Whether a log that ends at `last_log` has this node as its only voter. [`Self::allows`] then
     /// rests on no other node's word.
     pub fn is_alone(&self, last_log: L) -> bool {
@@ -109,7 +133,8 @@ mod tests {
 
     fn durable_state(last_log: u8, voter_sets: &[&[NodeId]]) -> DurableState<u8, u8> {
         let voter_sets = voter_sets.iter().map(|set| set.iter().copied().collect()).collect();
-        DurableState { promised: last_log, last_log, voter_sets, is_blank: last_log == 0 }
+        let is_blank = last_log == 0;
+        DurableState { promised: last_log, last_log, committed: None, voter_sets, is_blank }
     }
 
     fn answers_needed(voters: &[NodeId], last_log: u8) -> usize {
@@ -154,6 +179,15 @@ mod tests {
         assert!(recovery.allows(4) && !recovery.allows(3));
         recovery.hear(4, durable_state(3, voters));
         assert!(recovery.allows(3) && !recovery.allows(2));
+    }
+
+    #[test]
+    fn a_newer_log_goes_first_until_its_voter_falls_silent() {
+        let mut recovery = Recovery::new(0, durable_state(3, &[&[0, 1, 2, 3, 4]]));
+        recovery.hear(1, durable_state(4, &[&[0, 1, 2, 3, 4]]));
+        assert!(recovery.knows_better_than(3) && !recovery.knows_better_than(4));
+        recovery.note_silence(1);
+        assert!(!recovery.knows_better_than(3));
     }
 
     #[test]

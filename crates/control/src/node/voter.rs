@@ -80,6 +80,11 @@ impl Voter {
         is_alone && !self.may_lead_alone.load(Ordering::Relaxed)
     }
 
+    /// Whether every log that this node has heard of is known to have gone back.
+    pub fn lacks_committed_entries(&self) -> bool {
+        self.recovery.borrow().as_ref().is_some_and(|it| it.knows_better_than(it.newest_log()))
+    }
+
     /// A group may go on from a blank log only when it is being founded (N1). A sole voter may go on
     /// only on the operator's word, and while no peer knows of other voters.
     pub fn may_build_on(&self, recovery: &Recovery, last_log: Option<LogId>) -> bool {
@@ -91,8 +96,9 @@ impl Voter {
 
     pub fn allows(&self, last_log: Option<LogId>) -> bool {
         let is_resumed = self.is_resumed.load(Ordering::Relaxed);
+        let is_enough = |it: &Recovery| it.allows(last_log) && !it.knows_better_than(last_log);
         let allows =
-            |it: &Recovery| self.may_build_on(it, last_log) && (is_resumed || it.allows(last_log));
+            |it: &Recovery| self.may_build_on(it, last_log) && (is_resumed || is_enough(it));
         self.recovery.borrow().as_ref().is_some_and(allows)
     }
 

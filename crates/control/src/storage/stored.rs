@@ -212,6 +212,7 @@ impl Stored {
         DurableState {
             promised: self.vote.leader_id,
             last_log: own_log.max(*membership.log_id()),
+            committed: Some(self.heard.log_id.max(self.snapshot.log_id)),
             voter_sets: membership.get_joint_config().clone(),
             is_blank: own_log <= Some(FOUNDING) || self.is_replaced(),
         }

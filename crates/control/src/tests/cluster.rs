@@ -135,7 +135,14 @@ impl Cluster {
             loop {
                 let links_up = (0..others).filter(|&peer| peer != id).collect();
                 let space = braidstream_cluster::Space { room: 1 << 30, ..Default::default() };
-                ticked.set_vitals(Vitals { loaded: true, links_up, space, ..Vitals::default() });
+                let map_version = ticked.maps().borrow().version();
+                ticked.set_vitals(Vitals {
+                    loaded: true,
+                    links_up,
+                    space,
+                    map_version,
+                    ..Vitals::default()
+                });
                 tokio::time::sleep(Duration::from_millis(100)).await;
             }
         });

@@ -8,7 +8,7 @@ use braidstream_replication::NodeId;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::guard::Runs;
 use crate::inheritance::Recovered;
@@ -25,8 +25,8 @@ const MAX_LENGTH: Duration = Duration::from_secs(3);
 /// Version 0.1.0 let a cluster of one founder grow. If it has, the other members dial the founder
 /// within this time, and are asked too.
 const SOLE_VOTER_WAIT: Duration = Duration::from_millis(500);
-/// A voter that could resume gives the silent ones this long to say that it has been replaced.
-const SILENT_VOTER_WAIT: Duration = Duration::from_secs(1);
+/// A starting voter gives the silent ones this long to say that they know better.
+pub const SILENT_VOTER_WAIT: Duration = Duration::from_secs(1);
 
 pub async fn answer(node: &Node, asker: NodeId, runs: &Runs) -> Reply {
     // Whatever this node does after the answer must carry the asker's run, even after a restart.
@@ -66,10 +66,21 @@ pub async fn recover(node: &Node) -> io::Result<()> {
         let promise = Change::Vote(Vote::new(ballot.term, ballot.node_id));
         node.store.change_and_sync(promise).await?;
     }
+    timeout(SILENT_VOTER_WAIT, hear_the_rest(node)).await.ok();
     let needed_log = node.voter.recovery.borrow().as_ref().and_then(Recovery::newest_log);
     let recovered = node.store.state().own_run.map(|run| Recovered { run, needed_log });
     node.process.inheritance.update(|it| it.recovered = recovered);
     Ok(())
+}
+
+/// The answers so far are enough if only one disk is old. One more may show that two are.
+async fn hear_the_rest(node: &Node) {
+    let mut answers = node.voter.recovery.subscribe();
+    tokio::select! {
+        biased;
+        _ = answers.wait_for(|it| it.as_ref().is_some_and(Recovery::has_heard_all)) => {}
+        () = ask_everyone(node) => {}
+    }
 }
 
 fn is_sole_voter(node: &Node) -> bool {
@@ -163,7 +174,10 @@ pub fn missing(node: &Node) -> Vec<NodeId> {
 /// Returns whether `peer` answered.
 async fn ask(node: &Node, peer: NodeId) -> bool {
     let reply = node.peers.call(peer, Request::Recovery(node.runs.known()), PATIENCE).await;
-    let Ok(Reply::Recovery { durable_state, roster, runs }) = reply else { return false };
+    let Ok(Reply::Recovery { durable_state, roster, runs }) = reply else {
+        node.voter.recovery.send_modify(|it| it.iter_mut().for_each(|it| it.note_silence(peer)));
+        return false;
+    };
     if node.runs.learn(&runs).await.is_err() {
         return false;
     }

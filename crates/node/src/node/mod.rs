@@ -260,6 +260,11 @@ impl<T: Table> Node<T> {
         let older = std::mem::replace(&mut self.map, map.clone());
         self.time.handle_map(map);
         self.replicator.set_lineage(map.lineage().map_or(0, |lineage| lineage.id.0));
+        if map.last_forced() != older.last_forced() {
+            self.replicator.require_map_version(map.last_forced());
+            // The peers and the controller wait to hear that this node has that map.
+            self.vitals_due = self.now;
+        }
         for (partition, entry) in map.changed_since(&older) {
             self.replicator.assign(partition, &entry.assignment);
             self.review_fullness(partition);
@@ -426,6 +431,7 @@ impl<T: Table> Node<T> {
             links_up,
             space: self.space(),
             clocks: Some(self.time.report()),
+            map_version: self.map.version(),
             clock_is_unconfirmed: self.time.is_unconfirmed(),
             lag_ms: links.iter().map(|link| link.live_lag).max().unwrap_or(0),
             delays: self.meter.take(&links, requests, sent_bytes, now),

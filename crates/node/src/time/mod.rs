@@ -23,6 +23,7 @@ mod turns;
 
 use bounds::Bounds;
 pub(crate) use bounds::Timeline;
+pub use braidstream_cluster::WITNESSES;
 pub(crate) use clock::Estimate;
 pub use clock::{ClusterClock, SavedClock};
 pub(crate) use keeper::Timekeeper;
@@ -38,9 +39,6 @@ pub(crate) type Time = i64;
 
 /// Counts a process's questions about the time.
 pub(crate) type Round = u64;
-
-/// A request needs this many members' clocks, its own node's among them, or most if that is fewer.
-pub const WITNESSES: usize = 5;
 
 /// A hold may be 100 ms off. This much of that is for the doubt about its start, and the rest for
 /// what right clocks differ by.

@@ -5,11 +5,18 @@ use crate::wire::LinkMessage;
 use crate::{NodeId, State};
 
 impl<S: State> Replicator<S> {
-    /// Tells each new link's peer the version, and again whenever it changes if the peer `is_down`.
+    /// A peer's messages about the time wait until it has announced this version, or a later one.
+    pub fn require_map_version(&mut self, version: u64) {
+        self.required_map_version = version;
+    }
+
+    /// Tells each new link's peer the version, and again once a later one is required. A peer that
+    /// `is_down` is told of every change.
     pub fn announce_map_version(&mut self, version: u64, is_down: impl Fn(NodeId) -> bool) {
         for link in self.links.values_mut().filter(|link| !link.is_observer()) {
             let Some(peer) = link.peer_node() else { continue };
-            if link.announced_map_version.is_none_or(|told| told < version && is_down(peer)) {
+            let needed = if is_down(peer) { version } else { self.required_map_version };
+            if link.announced_map_version.is_none_or(|told| told < needed) {
                 link.announced_map_version = Some(version);
                 LinkMessage::MapVersion(version).put(&mut link.control);
             }

@@ -57,6 +57,7 @@ const PREFETCHED: usize = 16;
 pub struct Replicator<S: State> {
     identity: Identity,
     lineage: u64,
+    required_map_version: u64,
     settings: Settings,
     now: Millis,
     is_loaded: bool,
@@ -117,6 +118,7 @@ impl<S: State> Replicator<S> {
         Self {
             identity,
             lineage: 0,
+            required_map_version: 0,
             settings,
             now,
             is_loaded: false,

@@ -47,7 +47,9 @@ impl<S: State> Replicator<S> {
 
     /// The last message of a kind that came on some link. A host that keeps no time may ignore them.
     pub fn poll_time_message(&mut self) -> Option<(NodeId, TimeMessage)> {
+        let required = self.required_map_version;
         self.links.values_mut().find_map(|link| {
+            (link.is_observer() || link.peer_map_version.unwrap_or(0) >= required).then_some(())?;
             let message = link.heard_times.iter_mut().find_map(Option::take)?;
             Some((link.peer_node()?, message))
         })

@@ -8,15 +8,12 @@ use anyhow::{Context, Result, ensure};
 use braidstream_cluster::{LineageId, NodeInfo};
 use braidstream_control::{Intent, RecoveryPlan, Remains, plan_recovery, prepare_recovery};
 use braidstream_net::NotAdmin;
-use braidstream_node::{Settings, WITNESSES};
 
 use crate::admin::client::{POLL_INTERVAL, SLOW_TIMEOUT, in_parallel};
 use crate::admin::{Admin, Request};
 
 /// Long enough for a node to open its port, or to notice that its leader is gone.
 const SETTLING_TIME: Duration = Duration::from_secs(3);
-/// For what the witnesses' clocks may be off by, and for the survivors' links to close.
-const LEASE_MARGIN: Duration = Duration::from_millis(500);
 const UNCHANGED: &str = "nothing was changed";
 const UNFINISHED: &str = "the recovery is not finished; run the same command again";
 
@@ -97,40 +94,11 @@ impl Admin {
         })?;
         in_parallel(steps, prepare).into_iter().collect::<Result<()>>().context(UNFINISHED)?;
 
-        // No survivor answers the old lineage any more, so none can renew a lease there.
-        let left_out = plan.left_out.keys().filter(|id| !plan.survivors.contains(id));
-        sleep(longest_lease(intent, plan.survivors.len(), left_out.count()));
-
         // Every node has synced the new lineage, so it may now be announced.
         let begin = |seed: &String| self.call(seed, &Request::BeginLineage(lineage), SLOW_TIMEOUT);
         in_parallel(&self.seeds, begin).into_iter().collect::<Result<()>>().context(
             "the recovery may not be finished; start every named node, and run the same command \
              again unless `status` shows a Raft leader",
         )
-    }
-}
-
-/// How long the members that are left out may serve without hearing the survivors (rule T4).
-fn longest_lease(intent: &Intent, survivors: usize, left_out: usize) -> Duration {
-    let has_leases = survivors + left_out >= 2 * WITNESSES;
-    match intent {
-        Intent::Replace(_) if has_leases && left_out > 0 => {
-            Duration::from_millis(Settings::default().lease) + LEASE_MARGIN
-        }
-        _ => Duration::ZERO,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_recovery_waits_only_for_leases_that_may_exist() {
-        let wait = |survivors, left_out| {
-            longest_lease(&Intent::Replace(Default::default()), survivors, left_out).as_millis()
-        };
-        assert!(wait(5, 5) > Settings::default().lease.into());
-        assert_eq!([wait(4, 5), wait(10, 0)], [0, 0]);
     }
 }

@@ -101,6 +101,7 @@ impl World {
                 lead,
                 may_be_behind: false,
             }),
+            map_version: process.map.version(),
             clock_is_unconfirmed: self.unconfirmed.contains(&node),
         });
         if reporter.has_news() || process.next_heartbeat <= self.now {

@@ -143,6 +143,7 @@ impl Group {
 
     fn durable_state(&self, voter: &Voter) -> DurableState<Ballot, LogId> {
         DurableState {
+            committed: None,
             promised: voter.promised,
             last_log: last_id(&voter.log),
             voter_sets: vec![(0..NodeId::from(self.bounds.voters)).collect()],

@@ -1,0 +1,43 @@
+# Old machines that restart out of reach (rules F9 and N3)
+
+Narrowed. The rest has no fix. Models did all of this work.
+
+## The problem
+
+`recover --replace` goes on without nodes that are off, or from copies of their folders. If two of three old nodes then start again with no reboot,
+[their boot records](restarts-on-the-same-boot.md) let them elect a leader, and they sell from old data.
+
+## Why no node can prevent it
+
+Take nodes A, B and C, and two runs.
+
+| | Run 1 | Run 2 |
+|---|---|---|
+| 1 | All three are killed at once. | The same |
+| 2 | C's machine stays off. | C is cut off from A and B. It starts, is recovered, and sells seat 7. |
+| 3 | A and B start, and a client asks for seat 7. | The same |
+
+A and B have the same disks, boot records and clocks in both, and hear the same from C: nothing. They ran no process during step 2, so nobody could tell them.
+They must sell in run 1, since any two of three that were killed together must serve again. So they sell in run 2.
+
+Giving up that promise would not end the fault. After a whole move, all three old nodes can start, and that is just like a power loss.
+Two that were only paused or cut off never stopped at all. Only something outside the nodes can help, and so the operator must.
+
+## What was narrowed
+
+Survivors call the old addresses, and two restarted voters wait 1 s for the third. But the calls were a second apart, and each round waited for its slowest call.
+With one old machine dead, that took seconds, so old nodes could sell although a survivor *could* reach them.
+Each address is now called by itself, every half second. `restart_old_site` in the control simulator checks that the two are fenced before they serve.
+
+`recover` used to ask only that the old nodes be off. It now names their addresses before it asks and again at its end, and says to disable their units and move their data away.
+The runbooks say the same. All three old nodes wait for nobody, so they can still serve until the next call.
+
+A `move` of one node at a time leaves no such pair. The second node's old folder has the first move, so it refuses the first node's old address.
+
+| Option, reasoned about and not built | Why not |
+|---|---|
+| A boot record expires after a time T | Old nodes that start sooner still sell, and a bad deploy that takes longer to mend needs an operator. |
+| `recover` also waits for T | That is sound for two of three. But T must cover a crash that people mend, and every lost site would then be down for that long. |
+| A clean stop gives up the vote | It helps only after a whole move, and only if not all three start. Every planned stop would need all three back. |
+| Clients carry the lineage | Redis clients carry nothing, and those that reach only the old side never learn it. |
+| An arbiter outside the cluster | It is a fourth voter, and can be out of reach too. A voter at a third site already makes `recover` needless. |

@@ -1,0 +1,60 @@
+# Five copies, and two old disks (rules F4 and F5)
+
+Fixed, but for one case that has no fix. Models did all of this work.
+
+## The problem
+
+A write is on A, B and E, and C and D lack it. A and B come back with old disks, after reboots or on other machines, so no [boot record](restarts-on-the-same-boot.md) shows it.
+An election took only one unproven copy for old, so any four answers decided it. It lost the write whenever E's was the missing one.
+
+| E's answer is missing, and | What tells it from a power loss with one dead node | Now |
+|---|---|---|
+| E is loading. The election waited 0 ms for it. | E is up. | Waits |
+| E's disk is slow. It waited 20 to 300 ms, and ignored the answer of a node that is marked as slow. | E is up. | Waits |
+| Only the leader does not hear E. | A copy has a link to it. | Waits |
+| C or D never lost power. | That copy is proven. | Waits |
+| A is empty, damaged or known to have gone back, and only B looks sound. | Only three copies have come back. | Waits |
+| Another copy is missing too, but had been excluded (F7). | The same | Waits |
+| All four have rebooted and look whole, and none hears E. | Nothing | **Loses the write** |
+
+The rule is now that *every* unproven copy may have forgotten, with two exceptions: nobody is left to wait for, or it is the last row.
+For three copies or fewer, that decides exactly what the old rule did.
+
+## The voters
+
+Five Raft voters had the same fault, and there it needed no absent node. Three answers with older logs outvoted E's newer one, so that an entry which only E holds could not block
+elections after E's death. A map that goes back can forget a move, and with it the copies that have the writes. A rebooted voter now:
+
+- gives silent voters 1 s to answer, and asks the non-voters meanwhile;
+- votes for no log that is older than that of a voter which still answers, since that one can lead;
+- votes for no log that lacks an entry which any answer knows to be committed. Non-voters keep the map, so they know of such entries.
+
+## Why the last row has no fix
+
+| | Run 1 | Run 2 |
+|---|---|---|
+| 1 | All five lose power. | C and D lose power. The disks of A and B are copied. |
+| 2 | | A, B and E acknowledge a write, and lose power. A and B get the copied disks. |
+| 3 | A to D start. E never does. | A to D start. E starts later. |
+
+In step 3, A to D have the same bytes in both runs, and hear nothing from E. They must serve in run 1, since any four copies must recover from a power loss.
+They do so after some time, and in run 2 E starts after that. So a wait of any length only moves the case, and a process that has not started yet is no different from a dead one.
+Three copies have the same limit when both holders of a write go back.
+
+| Option, reasoned about and not built | Why not |
+|---|---|
+| Wait for all five after a power loss | It gives up that promise. |
+| Commit on four of five | Any four answers would then have a sound holder. But two deaths would stop writes. |
+| Each copy records how far the others had got | C and D were off while the write was made. |
+
+## Cost
+
+- If three or four of five copies lose power at once and one of them stays dead, the partition now waits for an operator, though a power loss on all five would not.
+  That is odd, but here refusing is possible. `status` says that nothing is lost unless a disk was restored.
+- After a power loss, a partition waits for its slowest copy to load. With a voter missing, the first leader comes 1 s later.
+
+The voters still go on without E when C and D have not rebooted. If that leaves an old map, the partitions on A, B and E wait by the rule above, but a move that only the lost entries had is forgotten.
+
+## Tests
+
+`two_old_disks_of_five_*` in `crates/cluster/tests/cluster/elections.rs`, and `reboot_with_two_old_disks` in the control simulator. `testing/mutations/old_disks.toml` breaks each part.
