@@ -4,6 +4,7 @@
 //! Faults that are drawn one at a time almost never line up like that.
 
 use anyhow::Result;
+use braidstream_cluster::WITNESSES;
 use braidstream_replication::{Epoch, Millis, NodeId, PartitionId, Seqno};
 
 use crate::check::{COUNTER, Command};
@@ -63,6 +64,25 @@ impl<const DURABLE: bool> World<DURABLE> {
         self.declare_dead(stranded, until)?;
         let step = Step::WriteToSuccessor { stranded, epoch };
         self.schedule(0, Event::Aim(Aim { partition, give_up_at: until, step }));
+        Some(())
+    }
+
+    /// The active keeps its copies and enough witnesses. Only its lease ends its service (T4).
+    pub fn cut_off_witnesses(&mut self, partition: PartitionId) -> Option<()> {
+        let (active, replicas) = self.active_and_shuffled_replicas(partition)?;
+        let mut nodes = Vec::from_iter(self.control.map.counted().map(|it| it.info.id));
+        self.dice.shuffle(&mut nodes);
+        nodes.sort_by_key(|node| *node != active && !replicas.contains(node));
+        let (witnesses, rest) = nodes.split_at_checked(WITNESSES)?;
+        let until = self.now + self.shape.node.lease + 2 * STEP_TIME;
+        for &witness in witnesses {
+            for &other in rest {
+                self.cut(witness, other, until);
+                self.cut(other, witness, until);
+            }
+            self.machine(witness).control_is_cut_until = until;
+            self.depose_leader_on(witness);
+        }
         Some(())
     }
 

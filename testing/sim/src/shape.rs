@@ -189,6 +189,9 @@ impl Shape {
                 (ClockTrouble::Minority, RightClocks::FAULTS_FAR_APART.to_vec());
         }
         let members = draw_members(seed, dice);
+        if members > 9 && !is_mild && !matches!(right_clocks, RightClocks::FarApart(_)) {
+            faults.extend([Fault::WitnessesCutOff].repeat(1 + faults.len() / 8));
+        }
         let copies = if members >= 5 { dice.pick(&[3, 5]) } else { 3 };
         let has_memory_limits = is_filling || (!is_mild && dice.percent(6));
         let partitions = match has_memory_limits || members > 9 {
@@ -284,8 +287,11 @@ fn draw_memory_limit(dice: &mut Dice, partitions: usize, copies_held: usize) -> 
 /// Leaving most faults out lets the rest meet in ways that the full mix would crowd out.
 fn draw_faults(dice: &mut Dice) -> Vec<Fault> {
     let share_percent = dice.pick(&[15, 30, 60]);
-    let mut faults = vec![dice.pick(Fault::VARIANTS)];
-    for &fault in Fault::VARIANTS {
+    let mut kinds = Fault::VARIANTS.to_vec();
+    // That one is only for large clusters.
+    kinds.retain(|&it| it != Fault::WitnessesCutOff);
+    let mut faults = vec![dice.pick(&kinds)];
+    for fault in kinds {
         if dice.percent(share_percent) {
             faults.extend(std::iter::repeat_n(fault, dice.pick(&[1, 1, 3])));
         }
