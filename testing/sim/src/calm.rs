@@ -25,15 +25,6 @@ impl<const DURABLE: bool> World<DURABLE> {
             return Ok(());
         }
         self.wait_for_mending()?;
-        eprintln!(
-            "{} {}",
-            if self.history.times.was_outvoted && std::env::var("STEP").is_err() {
-                "OUTVOTED"
-            } else {
-                "GAIN"
-            },
-            self.time_gained()
-        );
         self.check_no_time_was_gained()?;
         self.wrong_clocks.clear();
         self.expect_clocks_to_be_saved();
@@ -43,7 +34,6 @@ impl<const DURABLE: bool> World<DURABLE> {
             let is_served = self.check_holds_end(partition)?;
             self.settle()?;
             if is_served {
-                self.step_all();
                 return Ok(());
             }
         }

@@ -295,14 +295,6 @@ impl<const DURABLE: bool> World<DURABLE> {
         Some(())
     }
 
-    pub fn step_all(&mut self) {
-        let Ok(size) = std::env::var("STEP") else { return };
-        self.note_step_of_most(size.parse().unwrap(), 0);
-        for node in self.node_ids() {
-            self.set_clock_right(node);
-        }
-    }
-
     /// To 1970, to days or decades from true time, or back from there.
     fn draw_huge_step(&mut self) -> Option<i64> {
         let first = FIRST_UNIX_TIME as i64;

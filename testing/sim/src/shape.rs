@@ -160,14 +160,14 @@ impl Shape {
     }
 
     pub fn draw(seed: u64, dice: &mut Dice) -> Self {
-        let is_gentle = false;
-        let sickness = (false).then(|| dice.pick(&SICKNESSES));
-        let is_filling = !is_gentle && false;
+        let is_gentle = dice.percent(8);
+        let sickness = (!is_gentle && dice.percent(5)).then(|| dice.pick(&SICKNESSES));
+        let is_filling = !is_gentle && sickness.is_none() && dice.percent(4);
         // These have production's timeouts, and no trouble but their faults.
         let is_mild = is_gentle || is_filling || sickness.is_some();
         let pace = if is_mild { 1 } else { dice.pick(&[1, 2, 4, 4]) };
         // Long runs go through more epochs than a copy remembers.
-        let is_long = false;
+        let is_long = !is_mild && dice.percent(3);
         let mut faults = match () {
             _ if is_gentle => dice.pick(&GENTLE_MIXES).to_vec(),
             _ if is_filling => MOVES.to_vec(),
@@ -177,7 +177,7 @@ impl Shape {
             faults.extend([Fault::FalseSuspicion; 8]);
         }
         let mut clock_trouble = ClockTrouble::draw(dice);
-        let is_about_clocks = true;
+        let is_about_clocks = !is_mild && !is_long && dice.percent(25);
         if is_about_clocks {
             let repeats = 1 + faults.len() / 8;
             faults.extend(clock_trouble.faults().repeat(repeats));
@@ -188,13 +188,10 @@ impl Shape {
             (clock_trouble, faults) =
                 (ClockTrouble::Minority, RightClocks::FAULTS_FAR_APART.to_vec());
         }
-        let right_clocks = match std::env::var("RC").unwrap().as_str() {
-            "eq" => RightClocks::Equal,
-            "w" => RightClocks::Within(30),
-            n => RightClocks::FarApart(n.parse().unwrap()),
-        };
-        (clock_trouble, faults) = (ClockTrouble::Minority, RightClocks::FAULTS_FAR_APART.to_vec());
-        let members = dice.pick(&[3, 4, 5, 7]);
+        let members = draw_members(seed, dice);
+        if members > 9 && !is_mild && !matches!(right_clocks, RightClocks::FarApart(_)) {
+            faults.extend([Fault::WitnessesCutOff].repeat(1 + faults.len() / 8));
+        }
         let copies = if members >= 5 { dice.pick(&[3, 5]) } else { 3 };
         let has_memory_limits = is_filling || (!is_mild && dice.percent(6));
         let partitions = match has_memory_limits || members > 9 {
@@ -225,7 +222,7 @@ impl Shape {
             pace,
             socket_bytes: dice.pick(&[64, 512, 64 << 10]),
             sites: Sites::One,
-            network_delay: std::env::var("ND").unwrap().parse().unwrap(),
+            network_delay: dice.pick(&[1, 3, 8, if is_mild { 8 } else { 30 }]),
             sync_delay: dice.pick(&[1, 4, 15, if is_mild { 15 } else { 50 }]),
             queue_delay: dice.pick(&[0, 1, 1, 5, if is_mild { 5 } else { 20 }]),
             quick_job_nanos: dice.pick(&[1_000, 600_000]),
@@ -241,7 +238,7 @@ impl Shape {
             faults,
             clock_trouble,
             right_clocks,
-            storms: std::env::var("ST").unwrap().parse().unwrap(),
+            storms: if is_about_clocks { dice.pick(&[1, 1, 2, 3]) } else { 1 },
             fault_gap: if is_mild { 1_500 } else { dice.pick(&[150, 400, 1_000]) / pace },
             ambush_percent: if is_mild { 0 } else { dice.pick(&[0, 10, 30]) },
             request_gap: dice.pick(&[20, 60, 150]) / pace,

@@ -40,9 +40,6 @@ pub(crate) struct Timekeeper {
     floor: Time,
     /// The map's: how far from the other right clocks that of a silent member may be.
     silent_spread: Time,
-    first_leads: std::collections::BTreeMap<NodeId, Time>,
-    small_step: Time,
-    last_most: Time,
     /// The steady clock may move by a millisecond this often, to make up for its oscillator.
     correction_interval: Time,
     corrected_at: Time,
@@ -104,9 +101,6 @@ impl Timekeeper {
             clock,
             clocks,
             floor: 0,
-            first_leads: Default::default(),
-            small_step: 0,
-            last_most: 0,
             silent_spread: MAX_CLOCK_SPREAD,
             correction_interval: (1_000_000 / Time::from(settings.clock_correction_ppm.max(1)))
                 .max(1),
@@ -139,7 +133,6 @@ impl Timekeeper {
         let (before, is_lag_new) = (self.own_unix_time(), self.estimate.lag != lag);
         (self.estimate.lag, self.floor) = (lag, floor);
         self.silent_spread = map.clock_leads().silent_spread();
-        self.first_leads.clone_from(&map.clock_leads().first_leads);
         if let Some(saved) = self.estimate.saved.take() {
             (self.estimate.own_offset, self.corrected_at) = (saved.offset, saved.corrected_at);
             self.was_agreed = true;
@@ -160,7 +153,6 @@ impl Timekeeper {
         // A new lag sets steady clocks back, which outdates their readings.
         if is_lag_new {
             self.round_before_lag = self.round;
-            self.small_step = 0;
             self.ask_all();
         }
         let peers = map.counted().map(|it| it.info.id).filter(|&id| id != self.node).collect();
@@ -341,11 +333,6 @@ impl Timekeeper {
                     || greatest_lead > MAX_LEAD
                     || fresh.floor(majority, own.wall, |it| it.wall)? < lag,
                 upper: fresh.ceiling(majority, when_asked, |it| it.steady)?,
-                wall_upper: if *steering::X & 128 == 0 {
-                    0
-                } else {
-                    fresh.ceiling(majority, asked_at + self.own_wall(), |it| it.wall - lag)?
-                },
                 reached: fresh.floor(majority, own.steady, |it| it.steady)?,
                 // A wall clock that is behind may be one of most that were set back (rule T3).
                 passed: fresh.floor(majority, own.reached(lag), |it| it.reached(lag))?,

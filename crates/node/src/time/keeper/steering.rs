@@ -3,7 +3,6 @@
 //! Everything here is an offset: a cluster time minus this node's monotonic clock.
 
 use braidstream_cluster::{MAX_CLOCK_SKEW, MAX_CLOCK_SPREAD, MAX_STEP_BACK};
-use braidstream_replication::NodeId;
 
 use super::Timekeeper;
 use crate::time::readings::{Reading, Selection};
@@ -11,9 +10,6 @@ use crate::time::{SLACK, Time};
 
 /// Each step back costs a backup some of its moments, so a slew is followed in steps this large.
 const MIN_STEP_BACK: Time = 30;
-
-pub static X: std::sync::LazyLock<i64> =
-    std::sync::LazyLock::new(|| std::env::var("X").map_or(0, |it| it.parse().unwrap()));
 
 impl Timekeeper {
     /// Returns whether the clock was behind.
@@ -28,108 +24,16 @@ impl Timekeeper {
         } else if moved > SLACK {
             let took = |it: &Reading| it.answered_at - it.asked_at;
             let round_trip = self.readings.ceiling(self.majority(), 0, took);
-            self.catch_up_limit = round_trip.map(|it| {
-                offset + it * (1 + (*X & 1)) + if *X & 2 != 0 { MAX_CLOCK_SPREAD } else { 0 }
-            });
-        }
-        if *X & 32 != 0 {
-            self.finish_catching_up();
-            self.note_common_gain();
-            return moved > SLACK;
+            self.catch_up_limit = round_trip.map(|it| offset + it);
         }
         // The answers were one delay old, and after each freeze the next would add to that. The wall
         // clock may say how old, but only once, or its steps forward would be followed.
-        let first =
-            |id| if *X & 4 != 0 { self.first_leads.get(&id).copied().unwrap_or(0) } else { 0 };
-        let wall = self.own_wall() - first(self.node);
-        if self.catch_up_limit.is_none() {
-            let own = wall - offset;
-            let gains = self
-                .readings
-                .latest
-                .iter()
-                .map(|(&id, it)| it.wall - self.estimate.lag - it.steady - first(id));
-            let mut gains = Vec::from_iter(gains.chain([own]));
-            gains.sort_unstable();
-            if *X & 8 != 0 && own.abs() <= 70 {
-                self.small_step = own.max(0);
-            }
-            if *X & 16 != 0
-                && let Some(&most) = gains.get(self.majority() - 1)
-                && (own - most).abs() <= 70
-            {
-                self.small_step = own.min(most).max(0);
-            }
-        }
-        let wall = wall - self.small_step;
-        let near = self.readings.those(|it| it.greatest_offset() >= offset - SLACK);
-        let goal = if *X & 2 != 0 {
-            near.ceiling(self.majority(), wall, Reading::greatest_offset)
-        } else {
-            Some(wall)
-        };
-        if let Some(goal) = goal
-            && self
-                .catch_up_limit
-                .take_if(|limit| (offset - SLACK..=*limit).contains(&wall))
-                .is_some()
+        let wall = self.own_wall();
+        if self.catch_up_limit.take_if(|limit| (offset - SLACK..=*limit).contains(&wall)).is_some()
         {
-            self.estimate.own_offset = offset.max(wall.min(goal));
+            self.estimate.own_offset = offset.max(wall);
         }
         moved > SLACK
-    }
-
-    /// The answers were one delay old, and after each freeze the next would add to that. So the clock
-    /// goes on to where it stood beside its wall clock. It does that once, or it would follow steps.
-    fn finish_catching_up(&mut self) -> Option<()> {
-        let (limit, own) = (self.catch_up_limit?, self.estimate.own_offset);
-        let wall = self.own_wall() - self.small_step;
-        let places = [wall, wall - self.first_lead(self.node)];
-        let goal = places.into_iter().find(|it| (own - SLACK..=limit).contains(it))?;
-        // An answer from before the freeze would stop it short.
-        let current = self.readings.those(|it| it.greatest_offset() >= own - SLACK);
-        let most = current.ceiling(self.majority(), goal, Reading::greatest_offset)?;
-        (self.estimate.own_offset, self.catch_up_limit) = (own.max(goal.min(most)), None);
-        Some(())
-    }
-
-    /// A gain that only this node shows is a wrong wall clock, or a freeze too short to notice.
-    fn note_common_gain(&mut self) {
-        let own = self.gain(self.node, &self.own_reading());
-        let peers = self.readings.latest.iter().map(|(&peer, it)| self.gain(peer, it));
-        let mut gains = Vec::from_iter(peers.chain([own]));
-        gains.sort_unstable();
-        if *X >= 256
-            && let Some(&most) = gains.get(self.majority() - 1)
-        {
-            let is_usable = self.catch_up_limit.is_none() && (own - most).abs() <= 70;
-            let rise = most - std::mem::replace(&mut self.last_most, most);
-            let step = match () {
-                _ if *X & 1024 != 0 => most,
-                _ if is_usable => self.small_step.max(own),
-                _ if *X & 512 != 0 => self.small_step + rise,
-                _ => self.small_step,
-            };
-            self.small_step = step.min(most).max(0);
-        }
-        if *X & 64 != 0
-            && self.catch_up_limit.is_none()
-            && let Some(&most) = gains.get(self.majority() - 1)
-            && (own - most).abs() <= 70
-        {
-            self.small_step = own.min(most).max(0);
-        }
-    }
-
-    /// What a member's wall clock has gained on its steady clock. It may have been set right since
-    /// its first lead was taken.
-    fn gain(&self, node: NodeId, reading: &Reading) -> Time {
-        let lead = reading.wall - self.estimate.lag - reading.steady;
-        std::cmp::min_by_key(lead, lead - self.first_lead(node), |it| it.abs())
-    }
-
-    fn first_lead(&self, node: NodeId) -> Time {
-        self.first_leads.get(&node).copied().unwrap_or(0)
     }
 
     /// Moves only as far as most members show to be needed, so never past a right clock. Going back
