@@ -38,6 +38,9 @@ impl RightClocks {
     pub const FAULTS_FAR_APART: [Fault; 3] =
         [Fault::ClockJump, Fault::Freeze, Fault::ClockSetRight];
 
+    pub const THAT_DIFFER: [Self; 3] =
+        [Self::Within(MAX_SPREAD / 2), Self::FarApart(-300), Self::FarApart(300)];
+
     pub fn draw(dice: &mut Dice) -> Self {
         let sign = dice.pick(&[-1, 1]);
         match dice.up_to(9) {

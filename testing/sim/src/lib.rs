@@ -49,6 +49,7 @@ pub use faults::Fault;
 pub use hardware::Rates;
 pub use scenario::{Load, Outcome, Scenario, Traffic};
 pub use search::{Summary, current_seed, search};
+pub use shape::FREEZE_SEEDS;
 
 /// What a seed that broke no promise reached.
 #[derive(Debug, PartialEq, Eq)]

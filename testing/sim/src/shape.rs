@@ -21,6 +21,8 @@ const GENTLE_MIXES: [&[Fault]; 4] =
 
 /// These all have enough members to use witnesses (T4). Of the others, one in a hundred has.
 const LARGE_CLUSTER_SEEDS: std::ops::Range<u64> = 1_000_000_000..2_000_000_000;
+/// These have many storms of freezes, on slow links and among wall clocks that differ (T3).
+pub const FREEZE_SEEDS: std::ops::Range<u64> = 3_000_000_000..4_000_000_000;
 /// The limit of the nodes that are not meant to fill up. No table comes near it.
 pub const MEMORY_LIMIT_BYTES: u64 = 1 << 40;
 
@@ -160,14 +162,16 @@ impl Shape {
     }
 
     pub fn draw(seed: u64, dice: &mut Dice) -> Self {
-        let is_gentle = dice.percent(8);
-        let sickness = (!is_gentle && dice.percent(5)).then(|| dice.pick(&SICKNESSES));
-        let is_filling = !is_gentle && sickness.is_none() && dice.percent(4);
+        let only_freezes = FREEZE_SEEDS.contains(&seed);
+        let is_gentle = !only_freezes && dice.percent(8);
+        let may_be_mild = !only_freezes && !is_gentle;
+        let sickness = (may_be_mild && dice.percent(5)).then(|| dice.pick(&SICKNESSES));
+        let is_filling = may_be_mild && sickness.is_none() && dice.percent(4);
         // These have production's timeouts, and no trouble but their faults.
         let is_mild = is_gentle || is_filling || sickness.is_some();
         let pace = if is_mild { 1 } else { dice.pick(&[1, 2, 4, 4]) };
         // Long runs go through more epochs than a copy remembers.
-        let is_long = !is_mild && dice.percent(3);
+        let is_long = !is_mild && !only_freezes && dice.percent(3);
         let mut faults = match () {
             _ if is_gentle => dice.pick(&GENTLE_MIXES).to_vec(),
             _ if is_filling => MOVES.to_vec(),
@@ -182,14 +186,18 @@ impl Shape {
             let repeats = 1 + faults.len() / 8;
             faults.extend(clock_trouble.faults().repeat(repeats));
         }
-        let right_clocks =
-            if is_about_clocks { RightClocks::draw(dice) } else { RightClocks::Equal };
-        if let RightClocks::FarApart(_) = right_clocks {
+        let right_clocks = match () {
+            _ if only_freezes => dice.pick(&RightClocks::THAT_DIFFER),
+            _ if is_about_clocks => RightClocks::draw(dice),
+            _ => RightClocks::Equal,
+        };
+        let only_clocks_fail = only_freezes || matches!(right_clocks, RightClocks::FarApart(_));
+        if only_clocks_fail {
             (clock_trouble, faults) =
                 (ClockTrouble::Minority, RightClocks::FAULTS_FAR_APART.to_vec());
         }
         let members = draw_members(seed, dice);
-        if members > 9 && !is_mild && !matches!(right_clocks, RightClocks::FarApart(_)) {
+        if members > 9 && !is_mild && !only_clocks_fail {
             faults.extend([Fault::WitnessesCutOff].repeat(1 + faults.len() / 8));
         }
         let copies = if members >= 5 { dice.pick(&[3, 5]) } else { 3 };
@@ -222,7 +230,10 @@ impl Shape {
             pace,
             socket_bytes: dice.pick(&[64, 512, 64 << 10]),
             sites: Sites::One,
-            network_delay: dice.pick(&[1, 3, 8, if is_mild { 8 } else { 30 }]),
+            network_delay: match only_freezes {
+                true => 30,
+                false => dice.pick(&[1, 3, 8, if is_mild { 8 } else { 30 }]),
+            },
             sync_delay: dice.pick(&[1, 4, 15, if is_mild { 15 } else { 50 }]),
             queue_delay: dice.pick(&[0, 1, 1, 5, if is_mild { 5 } else { 20 }]),
             quick_job_nanos: dice.pick(&[1_000, 600_000]),
@@ -238,7 +249,11 @@ impl Shape {
             faults,
             clock_trouble,
             right_clocks,
-            storms: if is_about_clocks { dice.pick(&[1, 1, 2, 3]) } else { 1 },
+            storms: match () {
+                _ if only_freezes => 8,
+                _ if is_about_clocks => dice.pick(&[1, 1, 2, 3]),
+                _ => 1,
+            },
             fault_gap: if is_mild { 1_500 } else { dice.pick(&[150, 400, 1_000]) / pace },
             ambush_percent: if is_mild { 0 } else { dice.pick(&[0, 10, 30]) },
             request_gap: dice.pick(&[20, 60, 150]) / pace,

@@ -1,12 +1,19 @@
 //! The fixed set of seeds.
 
-use braidstream_sim::{run, search};
+use braidstream_sim::{FREEZE_SEEDS, run, search};
 
 #[test]
 fn the_fixed_seeds_keep_every_promise_and_reach_every_kind_of_event() {
     let threads = std::thread::available_parallelism().unwrap().get().min(8);
     let summary = search(0..2_500, threads, 10);
     assert!(summary.has_passed(), "{summary}");
+}
+
+#[test]
+fn storms_of_freezes_on_slow_links_keep_every_promise() {
+    for seed in FREEZE_SEEDS.take(6) {
+        run(seed, false).unwrap();
+    }
 }
 
 #[test]

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use braidstream_cluster::MAX_RIGHT_LEAD;
+
 use super::{ClusterClock, Estimate, Moment, Round, TOLERANCE, Time};
 use crate::UnixMillis;
 
@@ -14,7 +16,9 @@ pub(crate) struct Bounds {
     pub round: Round,
     /// Most of their steady clocks were at or before this.
     pub upper: Time,
-    /// Most of them had reached this.
+    /// The same for their wall clocks, less the lag.
+    pub wall_upper: Time,
+    /// Most of their steady clocks had reached this.
     pub reached: Time,
     /// Most members had reached this by both of their clocks.
     pub passed: Time,
@@ -86,7 +90,18 @@ impl Timeline {
             [bounds.passed, bounds.reached, upper].map(|it| it.max(0) as u64);
         let (lag, is_split) = (self.estimate.lag, self.estimate.steady_gap > TOLERANCE);
         let (is_lag_in_doubt, now) = (bounds.is_lag_in_doubt, upper.max(passed));
-        Some(Moment { passed, reached, lag, is_lag_in_doubt, is_split, ..now.into() })
+        // Freezes that are too short to notice leave the steady clocks behind the wall clocks.
+        let spare = (MAX_RIGHT_LEAD + bounds.upper - bounds.wall_upper).max(0);
+        let earliest_stamp = upper.saturating_sub(spare as u64);
+        Some(Moment {
+            passed,
+            reached,
+            earliest_stamp,
+            lag,
+            is_lag_in_doubt,
+            is_split,
+            ..now.into()
+        })
     }
 
     /// The same on a partition whose last request went by `latest`.

@@ -1,6 +1,7 @@
 //! Asks the members for their clocks, answers them, and keeps this node's clock with most of theirs.
 
 mod asking;
+mod catch_up;
 mod reset;
 mod status;
 mod steering;
@@ -14,6 +15,7 @@ use braidstream_replication::wire::{TimeAnswer, TimeBound, TimeMessage};
 use braidstream_replication::{NodeId, PartitionId, Replicator, State};
 use smallvec::SmallVec;
 
+use self::catch_up::CatchUp;
 pub use self::reset::ResetRefusal;
 pub use self::status::ClockStatus;
 use super::clock::Estimate;
@@ -66,8 +68,7 @@ pub(crate) struct Timekeeper {
     reviewed_at: Time,
     /// How long most members took to answer the last round that they have.
     round_trip: Time,
-    /// The steady clock was found behind, and its offset may have to rise as far as this.
-    catch_up_limit: Option<Time>,
+    catch_up: CatchUp,
     /// A peer has found the steady clock's offset to be at most this, and it has yet to go back.
     relayed_offset: Option<Time>,
     referee: Referee,
@@ -120,7 +121,7 @@ impl Timekeeper {
             round_before_lag: 0,
             reviewed_at: clocks.monotonic,
             round_trip: 0,
-            catch_up_limit: None,
+            catch_up: CatchUp::default(),
             relayed_offset: None,
             referee: Referee::default(),
             turns: Turns::default(),
@@ -133,6 +134,7 @@ impl Timekeeper {
         let (before, is_lag_new) = (self.own_unix_time(), self.estimate.lag != lag);
         (self.estimate.lag, self.floor) = (lag, floor);
         self.silent_spread = map.clock_leads().silent_spread();
+        self.catch_up.first_leads.clone_from(&map.clock_leads().first_leads);
         if let Some(saved) = self.estimate.saved.take() {
             (self.estimate.own_offset, self.corrected_at) = (saved.offset, saved.corrected_at);
             self.was_agreed = true;
@@ -152,7 +154,7 @@ impl Timekeeper {
         }
         // A new lag sets steady clocks back, which outdates their readings.
         if is_lag_new {
-            self.round_before_lag = self.round;
+            (self.round_before_lag, self.catch_up.small_step) = (self.round, 0);
             self.ask_all();
         }
         let peers = map.counted().map(|it| it.info.id).filter(|&id| id != self.node).collect();
@@ -326,6 +328,7 @@ impl Timekeeper {
             let fresh = readings.those(|it| it.round >= round);
             // This node's clock was read both when it asked and now, and either is an answer.
             let when_asked = asked_at + self.estimate.own_offset;
+            let wall_when_asked = asked_at + self.own_wall();
             let [least_lead, greatest_lead] = self.leads(own, |it| it.round >= round)?;
             Some(Bounds {
                 round,
@@ -333,6 +336,7 @@ impl Timekeeper {
                     || greatest_lead > MAX_LEAD
                     || fresh.floor(majority, own.wall, |it| it.wall)? < lag,
                 upper: fresh.ceiling(majority, when_asked, |it| it.steady)?,
+                wall_upper: fresh.ceiling(majority, wall_when_asked, |it| it.wall - lag)?,
                 reached: fresh.floor(majority, own.steady, |it| it.steady)?,
                 // A wall clock that is behind may be one of most that were set back (rule T3).
                 passed: fresh.floor(majority, own.reached(lag), |it| it.reached(lag))?,

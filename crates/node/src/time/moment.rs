@@ -18,6 +18,8 @@ pub struct Moment {
     pub(super) passed: UnixMillis,
     /// And this by their steady clocks.
     pub(super) reached: UnixMillis,
+    /// A change with an earlier time would trail most wall clocks too far. It is not after `now`.
+    pub(super) earliest_stamp: UnixMillis,
     /// Most members' steady clocks were not past this when the request came. It is not before `passed`.
     pub(super) now: UnixMillis,
     /// The same for every request that has run before it on its partition, even one that came later.
@@ -39,6 +41,7 @@ impl From<UnixMillis> for Moment {
         Self {
             passed: now,
             reached: now,
+            earliest_stamp: now,
             now,
             latest: now,
             lag,
@@ -119,7 +122,7 @@ impl Moment {
     /// request did. `None` if the members that answer cannot agree on any.
     #[inline]
     pub fn stamp(&self) -> Option<UnixMillis> {
-        (self.lead_over(self.reached) == 0).then(|| self.now.min(self.reached))
+        (self.wait_for_stamp() == 0).then(|| self.now.min(self.reached))
     }
 
     /// Unix time minus cluster time.
@@ -157,7 +160,7 @@ impl Moment {
     #[inline]
     pub(crate) fn note_change(&self) {
         if !self.is_split {
-            self.doubt(self.lead_over(self.reached));
+            self.doubt(self.wait_for_stamp());
         }
     }
 
@@ -181,6 +184,11 @@ impl Moment {
         let has_ended = deadline < self.passed;
         self.tells_time.update(|it| it || has_ended);
         has_ended
+    }
+
+    #[inline]
+    fn wait_for_stamp(&self) -> u64 {
+        self.lead_over(self.reached).max(self.earliest_stamp.saturating_sub(self.reached))
     }
 
     #[inline]

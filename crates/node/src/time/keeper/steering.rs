@@ -20,19 +20,12 @@ impl Timekeeper {
         let moved = offset - std::mem::replace(&mut self.estimate.own_offset, offset);
         if moved < 0 {
             self.turns.jump(before, self.own_unix_time(), self.max_silence());
-            self.catch_up_limit = None;
+            self.catch_up.limit = None;
         } else if moved > SLACK {
-            let took = |it: &Reading| it.answered_at - it.asked_at;
-            let round_trip = self.readings.ceiling(self.majority(), 0, took);
-            self.catch_up_limit = round_trip.map(|it| offset + it);
+            self.begin_catching_up();
         }
-        // The answers were one delay old, and after each freeze the next would add to that. The wall
-        // clock may say how old, but only once, or its steps forward would be followed.
-        let wall = self.own_wall();
-        if self.catch_up_limit.take_if(|limit| (offset - SLACK..=*limit).contains(&wall)).is_some()
-        {
-            self.estimate.own_offset = offset.max(wall);
-        }
+        self.finish_catching_up();
+        self.note_small_step();
         moved > SLACK
     }
 

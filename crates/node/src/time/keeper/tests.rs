@@ -1,3 +1,4 @@
+mod freezes;
 mod witnesses;
 
 use braidstream_cluster::{ClockLeads, Command, NodeInfo};

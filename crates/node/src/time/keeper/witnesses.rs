@@ -56,9 +56,11 @@ impl Timekeeper {
         let (&&Reading { round, asked_at, .. }, own) = (witnesses.last()?, self.own_reading());
         let when_asked = asked_at + self.estimate.own_offset;
         let with_own = || witnesses.iter().copied().chain([&own]);
+        let latest_wall = witnesses.iter().map(|it| it.wall).max()?;
         let bounds = Bounds {
             round,
             upper: witnesses.iter().map(|it| it.steady).max()?.max(when_asked),
+            wall_upper: (latest_wall - self.estimate.lag).max(asked_at + self.own_wall()),
             reached: with_own().map(|it| it.steady).min()?,
             passed: with_own().map(|it| it.reached(self.estimate.lag)).min()?,
             // Most wall clocks may have stepped, and none of these.

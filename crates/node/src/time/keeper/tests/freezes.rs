@@ -1,0 +1,100 @@
+//! Three nodes on slow links, which freeze in turn.
+
+use super::*;
+
+/// Each way.
+const DELAY: Time = 30;
+
+struct Trio([Asker; 3]);
+
+impl Trio {
+    /// The steady clocks start at these errors, and the wall clocks have always had these leads.
+    fn new(errors: [Time; 3], leads: [Time; 3]) -> Self {
+        Self([0, 1, 2].map(|node| {
+            let (mut asker, mut map) = (Asker::one_of(3), map_of(3, 0));
+            let first_leads = (0..3).map(|id| (id, leads[(node + id as usize) % 3])).collect();
+            let recorded = ClockLeads { revision: 1, first_leads, ..Default::default() };
+            map.apply(&Command::SetClockLeads(recorded)).unwrap();
+            asker.0.handle_map(&map);
+            asker.0.estimate.own_offset += errors[node];
+            asker.0.clocks.wall += errors[node] + leads[node];
+            asker
+        }))
+    }
+
+    fn advance(&mut self, monotonic: Time, wall: Time) {
+        for Asker(keeper, _) in &mut self.0 {
+            keeper.clocks.monotonic += monotonic;
+            keeper.clocks.wall += wall;
+        }
+    }
+
+    /// Each node calls itself 0, and the next ones 1 and 2.
+    fn exchange(&mut self) {
+        self.0.iter_mut().for_each(Asker::ask);
+        self.advance(DELAY, DELAY);
+        let answers = self.0.each_ref().map(|it| it.0.own_reading());
+        self.advance(DELAY, DELAY);
+        for (node, asker) in self.0.iter_mut().enumerate() {
+            for peer in [1, 2] {
+                let answer = answers[(node + peer as usize) % 3];
+                asker.hear(peer, answer.steady - NOW, answer.wall - NOW);
+            }
+        }
+    }
+
+    /// Returns what each steady clock has gained by it.
+    fn freeze_in_turn(&mut self) -> [Time; 3] {
+        let leads = |trio: &Self| trio.0.each_ref().map(|it| it.0.own_lead(it.0.clocks));
+        self.exchange();
+        let before = leads(self);
+        for node in 0..3 {
+            self.advance(300, 300);
+            let frozen = &mut self.0[node].0.clocks;
+            (frozen.monotonic, frozen.wall) = (frozen.monotonic - 300, frozen.wall - 300);
+            self.exchange();
+            self.0[node].0.clocks.wall += 300;
+            self.exchange();
+        }
+        [0, 1, 2].map(|node| before[node] - leads(self)[node])
+    }
+}
+
+#[test]
+fn freezes_lose_no_time_among_right_clocks_that_differ() {
+    let mut trio = Trio::new([0; 3], [0; 3]);
+    // It is too far from the answers for a round trip to explain.
+    trio.0[0].0.clocks.wall += 50;
+    assert_eq!(trio.freeze_in_turn(), [DELAY, 0, 0], "it stops where the answers refute it");
+    assert_eq!([(); 3].map(|()| trio.freeze_in_turn()), [[0; 3]; 3]);
+}
+
+#[test]
+fn freezes_lose_no_time_beside_a_wall_clock_that_was_always_off() {
+    for lead in [-400, 400] {
+        let mut trio = Trio::new([0, 10, -10], [lead, 0, 0]);
+        assert_eq!([(); 3].map(|()| trio.freeze_in_turn()), [[0; 3]; 3]);
+    }
+}
+
+#[test]
+fn freezes_take_up_no_step_that_is_too_small_for_the_lag() {
+    let mut trio = Trio::new([0; 3], [0; 3]);
+    for _ in 0..3 {
+        trio.advance(0, 20);
+        assert_eq!(trio.freeze_in_turn(), [0; 3]);
+    }
+}
+
+#[test]
+fn a_change_waits_for_a_time_near_most_wall_clocks_when_the_steady_ones_trail_them() {
+    let mut asker = Asker::one_of(5);
+    for time in [0, 60] {
+        assert_eq!(asker.stamp(1), None);
+        asker.0.clocks = Clocks { monotonic: time + 60, wall: NOW + time + 120 };
+        asker.hear(1, time, time + 60);
+        asker.hear(2, time + 50, time + 110);
+        asker.ask();
+    }
+    assert_eq!(asker.stamp(1), Some(Some(60)));
+}
