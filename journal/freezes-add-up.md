@@ -1,6 +1,6 @@
-# On slow links, freezes take cluster time down for good
+# On slow links, freezes took cluster time down for good
 
-Open. A model did this work.
+Fixed. A model did this work.
 
 ## The problem
 
@@ -28,7 +28,7 @@ Two guesses were wrong. The first was that these are [freezes too short to notic
 and at most 16 on one. But nodes 6 and 8 came out of freezes of 8 s, which they noticed, 58 and 60 ms behind. So nothing shows that no node can know, and the checks stay.
 The second was that it takes clocks that are far apart.
 
-## Options
+## The first options
 
 `c0b6b845` has them, and a simulator with only freezes and steps of a minority, five or seven members, and three storms. Its variables are `X` for the option,
 `RC` for the clocks, and `ND=30` for the links. These are the failures among seeds 10,000 to 10,199. An empty cell was not run.
@@ -41,7 +41,54 @@ The second was that it takes clocks that are far apart.
 | 4 | A thawed node goes on to its wall clock less its first lead | | 9 | | |
 | 6 | The last two together | | 1 | | |
 
-Option 1 is the one to pursue. It is not adopted yet because its cost is unmeasured: freezes could take up twice as large a step of the wall clocks,
-which ends holds early. These runs have no step of most clocks. Today's fault only loses time.
+Option 1 looked like the fix. That was a third wrong guess: three storms were too few to tell.
 
-Withholding the stamp was rejected on paper. When 14,931 failed, five of seven wall clocks were wrong, so no majority showed the loss. Holds would be late all the same.
+## With eight storms
+
+`5cbd1fc2` has these, with `ST=8` for the storms and 3 to 7 members. The middle columns count failures among seeds 10,000 to 10,059.
+For the last, `STEP=10` moves all wall clocks forward by 10 ms after each storm. It shows the most that cluster time gained, by which a hold would end early. Up to about 9 ms of that is the correction for drift.
+
+| `X` | A thawed node goes on to | `eq` | `w` | `-300` | Gain (ms) |
+|---|---|---|---|---|---|
+| 0 | Its wall clock, if within a round trip | 3 | 15 | 15 | 10 |
+| 1 | The same, within two | 0 | 6 | 6 | 24 |
+| 2 | The same, within a round trip and 60 ms, as far as the answers allow | 0 | 0 | 2 | |
+| 6 | As 2, less its first lead | 0 | 3 | 0 | |
+| 14 | As 6, less what its own wall clock had gained | 0 | 4 | 1 | |
+| 22 | As 6, less what its own and most others had gained | 0 | 3 | 0 | |
+| 162 | As 2, or else as 6 | 0 | 0 | 0 | 40 |
+| 226 | As 162, less what its own and most others had gained | 0 | 0 | 0 | 24 |
+| **418** | As 226, but only most clocks can take such a gain back | 0 | 0 | 0 | 15 |
+| 674 | As 418, less what most gained during the freeze | 0 | 3 | 1 | 12 |
+| 1186 | As 162, less what most have gained | 0 | 2 | 0 | 9 |
+
+The rows from 162 on also have the new rule for a change's time, whose own effect on these runs was not measured.
+
+A first lead alone (6) is wrong for a clock that was off at the founding, and then set right. The last two rows lose time again. We think that a steady clock which
+went back to the others is to blame, since it shows the same gain as one whose wall clock has stepped. That was not traced.
+
+## The fix
+
+**A thawed node returns to its own place** (418, in `keeper/catch_up.rs`). That is its wall clock, less the lead that it always had, less the steps that the lag lacks.
+No delay enters into that, so no loss is handed on to the next node.
+
+Why this ends no hold early:
+
+1. An end needs most members past the deadline by both clocks. So no move of a steady clock ends a hold before most wall clocks, less the lag, show its deadline.
+2. While no wall clock has stepped, a node's place is fixed: it is its wall clock, or where its steady clock first stood. Returning there any number of times adds nothing up.
+3. A step of most wall clocks before the freeze is subtracted. The old rule took that up, if it was within a round trip.
+4. If the node's own wall clock is wrong, the node still stops where most answers would refute it, one delay ahead. That is one wrong clock, and nobody follows it.
+
+**A change's time also keeps to the wall clocks.** It may be at most 70 ms before most of them, which leaves 30 ms for a right clock's error. It need never be after the request's start,
+so this only narrows the 60 ms that it had, and one fast wall clock cannot hold up a write for longer. On slow links it can cost another round of questions.
+So steady clocks that trail, for whatever reason, no longer add their loss to those 60 ms.
+
+## What is left
+
+- [Freezes that are too short to notice](clock-leads.md#what-cannot-be-fixed) still lose time. A node gets that back in its next long freeze, unless most have lost as much.
+  In the runs of 418, cluster time was at worst 7, 43 and 46 ms behind. Of the 43, 30 are the right clocks' own error.
+- A step of most wall clocks *during* a node's freeze is taken up by that node, by at most one delay. So it was before. The last two rows show what it costs to prevent that.
+
+## Tests
+
+`keeper/tests/freezes.rs` has four, each with a mutation. The simulator's seeds from 3,000,000,000 are these storms, and the first 600 pass. Its checks are unchanged.

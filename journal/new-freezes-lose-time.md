@@ -1,6 +1,6 @@
 # On slow links, repeated freezes made holds last longer
 
-Rank 2. Fixed for wall clocks that are equal. [The rest is open](freezes-add-up.md).
+Rank 2. Fixed for wall clocks that are equal. [The rest came later](freezes-add-up.md), and changed the rule below.
 
 Each freeze of a machine could cost cluster time one link's delay. With links of 40 ms, nine freezes of one machine after another made a hold 150 ms late,
 and twenty 600 ms.
