@@ -17,8 +17,6 @@ pub(crate) struct Catalog {
     pub files: BTreeMap<u64, u64>,
     /// The same of those that it does not name, but whose runs somebody holds.
     superseded: BTreeMap<u64, u64>,
-    /// It rises whenever a new merge may have become due.
-    pub version: u64,
     pub largest_stack_bytes: u64,
 }
 
@@ -29,8 +27,7 @@ impl Catalog {
         files: BTreeMap<u64, u64>,
     ) -> io::Result<Self> {
         let (shared, superseded) = (Arc::clone(shared), BTreeMap::new());
-        let mut catalog =
-            Self { shared, manifest, files, superseded, version: 0, largest_stack_bytes: 0 };
+        let mut catalog = Self { shared, manifest, files, superseded, largest_stack_bytes: 0 };
         catalog.review().map(|()| catalog)
     }
 
@@ -61,7 +58,7 @@ impl Catalog {
         }
         self.files.retain(|file, _| !unnamed.contains_key(file));
         self.superseded.extend(unnamed);
-        self.version += 1;
+        self.shared.wake_merger();
 
         let slots = &self.manifest.slots;
         self.largest_stack_bytes = slots.iter().map(Slot::stack_bytes).max().unwrap_or(0);
@@ -80,7 +77,7 @@ impl Catalog {
         let files = &self.shared.files;
         for (file, length) in self.superseded.extract_if(.., |&file, _| !files.is_pinned(file)) {
             files.retire(file, length)?;
-            self.version += 1;
+            self.shared.wake_merger();
         }
         let bytes = self.files.values().chain(self.superseded.values()).sum();
         self.shared.state.lock().stats.checkpoint_bytes = bytes;

@@ -176,7 +176,8 @@ impl Intake {
         let mut state = shared.state.lock();
         state.arriving_bytes = self.files.iter().map(|file| file.writer.written_bytes()).sum();
         state.has_chunks = false;
-        let (begun, owed) = (std::mem::take(&mut state.begun_transfers), state.owed_to_merges);
+        let (begun, owed) =
+            (std::mem::take(&mut state.begun_transfers), state.owed_to_merges.unwrap_or(0));
         drop(state);
         self.files.extend(begun.into_iter().map(|it| ArrivingFile::new(&shared.files, it)));
         for _ in 0..self.files.len() {

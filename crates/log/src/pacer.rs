@@ -1,4 +1,4 @@
-//! How fast a checkpoint round may write, and how fast the log may while a round is late.
+//! How fast rounds and merges may write, and how fast the log may while a round is late.
 //!
 //! The log and the checkpoints share one disk. A round spreads its writes over about the time in
 //! which the log grows by as much. It does not pause for slow commits: a late round has more to
@@ -14,7 +14,7 @@ struct Pace {
     per_log_byte: f64,
 }
 
-/// Deltas are no larger than the log that they replace, so this keeps up unless images are merged.
+/// This keeps up while deltas are no larger than the compressed log that they replace.
 const STEADY: Pace = Pace { per_second: (32 << 20) as f64, per_log_byte: 1.0 };
 /// Under random overwrites, merging writes about twice what the deltas do.
 const FULL: Pace = Pace { per_second: (64 << 20) as f64, per_log_byte: 6.0 };
@@ -83,39 +83,59 @@ pub(crate) fn log_pause(stats: Stats, written_bytes: u64, floor_bytes: u64) -> D
     SLOWEST_FLOOR_TIME.mul_f64(floors * braking * braking).min(MAX_PAUSE)
 }
 
-/// A token bucket for checkpoint bytes, filled by time and by the log's growth.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Work {
+    Rounds,
+    Merges,
+}
+
+/// A token bucket for checkpoint bytes, filled by time and by the log's growth. Rounds and merges
+/// have one each, so that no merge makes a round late.
 pub(crate) struct Pacer {
+    work: Work,
     allowance: f64,
     seen: Stats,
     seen_at: Instant,
 }
 
 impl Pacer {
-    pub fn new(now: Instant) -> Self {
-        Self { allowance: 0.0, seen: Stats::default(), seen_at: now }
+    pub fn new(work: Work, now: Instant) -> Self {
+        Self { work, allowance: 0.0, seen: Stats::default(), seen_at: now }
     }
 
     pub fn must_wait(&mut self, stats: Stats, now: Instant) -> bool {
         let Stats { log_bytes, checkpoint_bytes, data_bytes, frozen_bytes, .. } = stats;
         let is_large = frozen_bytes > MIN_LARGE_COPY_BYTES.max(data_bytes / DATA_PER_LARGE_COPY);
-        let logged = match is_large {
+        let is_urgent = match self.work {
+            Work::Rounds => {
+                is_large || (stats.checkpoint_running && stats.synced > stats.round_deadline)
+            }
+            Work::Merges => stats.deepest_stack > DEEP_STACK_RUNS,
+        };
+        let logged = match is_urgent {
             true => (stats.synced - self.seen.synced) as f64,
             false => (stats.log_written_bytes - self.seen.log_written_bytes) as f64,
         };
-        let spent = (stats.checkpoint_written_bytes - self.seen.checkpoint_written_bytes) as f64;
+        let spent = (self.written_bytes(&stats) - self.written_bytes(&self.seen)) as f64;
         let seconds = (now - self.seen_at).as_secs_f64();
         let is_bloated = log_bytes + checkpoint_bytes > data_bytes + data_bytes / 4 + SLACK_BYTES;
-        let are_merges_late =
-            stats.deepest_stack > DEEP_STACK_RUNS || (stats.runs > 0 && stats.disk_room == 0);
-        let pace = if is_bloated || is_large || are_merges_late { FULL } else { STEADY };
+        let is_disk_full = stats.runs > 0 && stats.disk_room == 0;
+        let pace = if is_bloated || is_urgent || is_disk_full { FULL } else { STEADY };
         let earned = logged * pace.per_log_byte + seconds * pace.per_second;
         self.allowance = (self.allowance + earned - spent).min(MAX_BURST_BYTES);
         (self.seen, self.seen_at) = (stats, now);
-        // Writes wait for the round, or soon will.
-        if stats.is_log_full || stats.is_memory_short {
+        // Writes wait for this work, or soon will.
+        if stats.is_log_full || (stats.is_memory_short && self.work == Work::Rounds) {
             self.allowance = 0.0;
         }
         self.allowance < 0.0
+    }
+
+    fn written_bytes(&self, stats: &Stats) -> u64 {
+        match self.work {
+            Work::Rounds => stats.checkpoint_written_bytes - stats.merge_written_bytes,
+            Work::Merges => stats.merge_written_bytes,
+        }
     }
 }
 
@@ -126,7 +146,7 @@ mod tests {
     /// The MiB that a round writes in a second in which `mib` are logged, with 8 GiB of data.
     fn written_while_logging(mib: u64, log_gib: u64, checkpoint_gib: u64) -> u64 {
         let start = Instant::now();
-        let mut pacer = Pacer::new(start);
+        let mut pacer = Pacer::new(Work::Rounds, start);
         let (log_bytes, checkpoint_bytes) = (log_gib << 30, checkpoint_gib << 30);
         let mut stats =
             Stats { log_bytes, checkpoint_bytes, data_bytes: 8 << 30, ..Stats::default() };
@@ -152,7 +172,24 @@ mod tests {
             let written =
                 Stats { synced: 1 << 20, checkpoint_written_bytes: 4 << 20, ..<_>::default() };
             let stats = Stats { frozen_bytes, data_bytes, ..written };
-            assert_eq!(Pacer::new(start).must_wait(stats, start), must_wait);
+            assert_eq!(Pacer::new(Work::Rounds, start).must_wait(stats, start), must_wait);
+        }
+    }
+
+    #[test]
+    fn a_late_round_outruns_writes_that_compress_well_whatever_merges_write() {
+        let start = Instant::now();
+        let written = Stats {
+            synced: 1 << 20,
+            checkpoint_running: true,
+            checkpoint_written_bytes: 104 << 20,
+            merge_written_bytes: 100 << 20,
+            ..Stats::default()
+        };
+        for (round_deadline, must_wait) in [(2 << 20, true), (1 << 19, false)] {
+            let stats = Stats { round_deadline, ..written };
+            assert_eq!(Pacer::new(Work::Rounds, start).must_wait(stats, start), must_wait);
+            assert!(Pacer::new(Work::Merges, start).must_wait(stats, start));
         }
     }
 

@@ -15,7 +15,7 @@ use crate::files::Files;
 use crate::intake::{Arrived, Inlet, Transfer};
 use crate::manifest::Mark;
 use crate::run::Stack;
-use crate::space::Space;
+use crate::space::{Space, Supply};
 
 /// Each frozen image pins copy-on-write memory, so only this many wait to be written.
 const MAX_QUEUED_IMAGES: usize = 3;
@@ -82,6 +82,8 @@ pub struct Stats {
     /// How often [`Offer::Beneath`] was given.
     pub images_beneath: u64,
     pub checkpoint_running: bool,
+    /// The running round is late once the log is synced past here.
+    pub round_deadline: Position,
     /// See [`Store::is_log_full`].
     pub is_log_full: bool,
     /// What [`Store::set_memory_short`] was last told.
@@ -139,10 +141,13 @@ pub(crate) struct State {
     /// The most data, in memory or as whole images, that the log has been written beside. A
     /// deletion must not lower the limits under a log that is already there.
     pub peak_data_bytes: u64,
-    /// The size of the checkpoint files that are being written.
-    pub open_file_bytes: u64,
-    /// About what the running merges have yet to write.
-    pub owed_to_merges: u64,
+    /// The sizes of the checkpoint files that are being written.
+    pub round_file_bytes: u64,
+    pub merge_file_bytes: u64,
+    /// About what the running merges have yet to write, if there are any.
+    pub owed_to_merges: Option<u64>,
+    /// It rises whenever a new merge may have become due.
+    pub catalog_version: u64,
     /// As last measured.
     pub space: Space,
     pub stacks: VecDeque<(PartitionId, Stack)>,
@@ -192,6 +197,7 @@ pub(crate) struct Shared {
     pub log_has_work: Condvar,
     pub checkpointer_has_work: Condvar,
     pub intake_has_work: Condvar,
+    pub merger_has_work: Condvar,
     pub queued_bytes: AtomicUsize,
     pub incoming_bytes: Arc<AtomicU64>,
     /// For each partition, where the last written batch with an entry for it ends.
@@ -212,6 +218,7 @@ impl Shared {
             log_has_work: Condvar::new(),
             checkpointer_has_work: Condvar::new(),
             intake_has_work: Condvar::new(),
+            merger_has_work: Condvar::new(),
             queued_bytes: 0.into(),
             last_entry,
             data_bytes: 0.into(),
@@ -227,9 +234,13 @@ impl Shared {
         self.intake_has_work.notify_one();
     }
 
-    /// Whether writes may be waiting for the round.
-    pub fn is_hurried(&self) -> bool {
-        self.is_log_full.load(Relaxed) || self.is_memory_short.load(Relaxed)
+    pub fn wake_merger(&self) {
+        self.state.lock().catalog_version += 1;
+        self.merger_has_work.notify_one();
+    }
+
+    pub fn supply(&self) -> Supply {
+        Supply::of(self.disk_room.load(Relaxed), self.state.lock().stats.checkpoint_bytes)
     }
 
     pub fn measure_space(&self) -> std::io::Result<Space> {
@@ -239,7 +250,8 @@ impl Shared {
             + state.head_bytes
             + state.free_segments.len() as u64 * self.files.options.segment_bytes;
         let file_bytes = state.stats.checkpoint_bytes
-            + state.open_file_bytes
+            + state.round_file_bytes
+            + state.merge_file_bytes
             + state.arriving_bytes
             + spare_bytes;
         state.space = Space { free, capacity: free + log_bytes + file_bytes };

@@ -1,4 +1,4 @@
-//! The threads that drive the log, the checkpointer and the intake in a real node.
+//! The threads that drive the log, the checkpointer, the merges and the intake in a real node.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -7,7 +7,10 @@ use std::time::{Duration, Instant};
 
 use parking_lot::MutexGuard;
 
-use crate::pacer::{Pacer, bounding_bytes, braking_range, folder_limit, log_limit, log_pause};
+use crate::merges::Merger;
+use crate::pacer::{
+    Pacer, Work, bounding_bytes, braking_range, folder_limit, log_limit, log_pause,
+};
 use crate::store::{Shared, State};
 use crate::{Cause, Checkpointer, Damage, Error, FileName, Intake, Log, Stats, SyncMark};
 
@@ -48,7 +51,7 @@ impl Threads {
     /// `notify` runs on all the threads, and must not block.
     pub fn spawn(
         log: Log,
-        checkpointer: Checkpointer,
+        mut checkpointer: Checkpointer,
         notify: impl Fn(Event) + Send + Sync + 'static,
     ) -> Result<Self, Error> {
         let mut threads = Self { shared: Arc::clone(&log.shared), handles: Vec::new() };
@@ -56,6 +59,8 @@ impl Threads {
         threads.start("log", Arc::clone(&notify), |notify| run_log(log, notify))?;
         let intake = checkpointer.intake();
         threads.start("intake", Arc::clone(&notify), |notify| run_intake(intake, notify))?;
+        let merger = checkpointer.merger.take().expect("only the threads take it");
+        threads.start("merge", Arc::clone(&notify), |notify| run_merger(merger, notify))?;
         threads.start("checkpoint", notify, |notify| run_checkpointer(checkpointer, notify))?;
         Ok(threads)
     }
@@ -78,6 +83,7 @@ impl Drop for Threads {
         self.shared.log_has_work.notify_one();
         self.shared.checkpointer_has_work.notify_one();
         self.shared.wake_intake();
+        self.shared.wake_merger();
         for handle in self.handles.drain(..) {
             // The panic hook has already reported a thread that panicked.
             let _ = handle.join();
@@ -165,14 +171,14 @@ fn is_log_full(state: &State, shared: &Shared) -> bool {
     let closed: u64 = state.closed_segments.iter().chain(slack).map(|(_, bytes)| bytes).sum();
     let head = state.head_bytes + state.slack.get(&state.head.segment).unwrap_or(&0);
     let folder_bytes = closed + head + state.stats.checkpoint_bytes;
-    !state.space.lets_log_grow(state.owed_to_merges, &shared.files.options)
+    !state.space.lets_log_grow(state.owed_to_merges.unwrap_or(0), &shared.files.options)
         || (closed >= log_limit(data_bytes, floor_bytes)
             && folder_bytes >= folder_limit(data_bytes, floor_bytes))
 }
 
 fn run_checkpointer(mut checkpointer: Checkpointer, notify: &Notify) -> Result<(), Error> {
     let shared = Arc::clone(&checkpointer.shared);
-    let mut pacer = Pacer::new(Instant::now());
+    let mut pacer = Pacer::new(Work::Rounds, Instant::now());
     let mut image_wait = FIRST_IMAGE_WAIT;
     let (mut scrubbed_at, mut looked_at) = (Instant::now(), Instant::now());
     while !shared.has_failed() {
@@ -200,6 +206,26 @@ fn run_checkpointer(mut checkpointer: Checkpointer, notify: &Notify) -> Result<(
         }
         if state.stopping {
             break;
+        }
+    }
+    Ok(())
+}
+
+fn run_merger(mut merger: Merger, notify: &Notify) -> Result<(), Error> {
+    let (shared, mut pacer) =
+        (Arc::clone(&merger.shared), Pacer::new(Work::Merges, Instant::now()));
+    let mut merges_done = 0;
+    while !shared.has_failed() && !shared.state.lock().stopping {
+        let version = shared.state.lock().catalog_version;
+        let worked = shared.unless_failed(|| merger.step())?;
+        let mut state = shared.state.lock();
+        if std::mem::replace(&mut merges_done, state.stats.merges_done) < merges_done {
+            MutexGuard::unlocked(&mut state, || report(&shared, notify));
+        }
+        let is_idle = |it: &mut State| !worked && !it.stopping && it.catalog_version == version;
+        shared.merger_has_work.wait_while_for(&mut state, is_idle, IDLE_WAIT);
+        while !state.stopping && pacer.must_wait(shared.stats(&state), Instant::now()) {
+            shared.merger_has_work.wait_for(&mut state, PACING_WAIT);
         }
     }
     Ok(())

@@ -1,4 +1,4 @@
-//! Merges runs on disk, a bounded step at a time, so that no round waits long for one.
+//! Merges runs on disk, a bounded step at a time.
 //!
 //! A merge changes nothing until its file is synced and a new manifest names it. A restart forgets
 //! the merges that were under way.
@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use braidstream_replication::journal::{Replay, put_entry};
 use braidstream_replication::{Malformed, PartitionId};
+use parking_lot::Mutex;
 
 use crate::catalog::Catalog;
 use crate::files::Files;
@@ -18,6 +19,7 @@ use crate::frame::Scanner;
 use crate::image_file::ImageWriter;
 use crate::layer::{Layer, LayerReader};
 use crate::manifest::Slot;
+use crate::rounds::Rounds;
 use crate::run::{BadBlock, MergedRun, Run};
 use crate::space::{Space, Supply};
 use crate::store::Shared;
@@ -26,7 +28,10 @@ use crate::{FileName, Options};
 /// A step passes at most one entry for each this many bytes of a transfer, even if it writes none.
 const BYTES_PER_ENTRY: usize = 32;
 
-pub(crate) struct Merges {
+pub(crate) struct Merger {
+    pub shared: Arc<Shared>,
+    /// They have the catalog. It is locked only to plan, begin and publish.
+    rounds: Arc<Mutex<Rounds>>,
     /// One for small merges and one for large. A large one can take minutes, in which stacks would
     /// grow deep. Its result also lives far longer, and so should not keep small ones' files alive.
     lanes: [Lane; 2],
@@ -73,12 +78,12 @@ impl Replacement {
     }
 }
 
-impl Merges {
-    pub fn new(files: &Arc<Files>) -> Self {
+impl Merger {
+    pub fn new(shared: &Arc<Shared>, rounds: &Arc<Mutex<Rounds>>) -> Self {
         let lanes = [(); 2].map(|()| {
             let (waiting, current, done, inputs) = Default::default();
             Lane {
-                writer: ImageWriter::new(files),
+                writer: ImageWriter::new(&shared.files),
                 waiting,
                 current,
                 done,
@@ -86,22 +91,34 @@ impl Merges {
                 expected_bytes: 0,
             }
         });
-        Self { lanes, turn: 0, planned_for: (0, Supply::Plentiful) }
+        let (shared, rounds) = (Arc::clone(shared), Arc::clone(rounds));
+        Self { shared, rounds, lanes, turn: 0, planned_for: (0, Supply::Plentiful) }
     }
 
-    pub fn is_running(&self) -> bool {
+    /// Does a bounded piece of work. Returns `false` if no merge is due, or none fits.
+    pub fn step(&mut self) -> io::Result<bool> {
+        let (space, options) = (self.shared.measure_space()?, self.shared.files.options);
+        let unwritten: usize = self.lanes.iter().map(|lane| lane.writer.unwritten_bytes()).sum();
+        if space.spendable_to_free(&options) > unwritten as u64 {
+            self.plan(&options, space);
+        } else if self.is_running() {
+            self.abandon()?;
+        }
+        let has_work = self.is_running();
+        if has_work {
+            self.step_lane()?;
+        }
+        let mut state = self.shared.state.lock();
+        state.merge_file_bytes = self.lanes.iter().map(|lane| lane.writer.written_bytes()).sum();
+        state.owed_to_merges = self.is_running().then(|| self.owed_bytes());
+        Ok(has_work)
+    }
+
+    fn is_running(&self) -> bool {
         self.lanes.iter().any(|lane| !lane.inputs.is_empty())
     }
 
-    pub fn written_bytes(&self) -> u64 {
-        self.lanes.iter().map(|lane| lane.writer.written_bytes()).sum()
-    }
-
-    pub fn unwritten_bytes(&self) -> u64 {
-        self.lanes.iter().map(|lane| lane.writer.unwritten_bytes() as u64).sum()
-    }
-
-    pub fn owed_bytes(&self) -> u64 {
+    fn owed_bytes(&self) -> u64 {
         self.lanes
             .iter()
             .map(|lane| lane.expected_bytes.saturating_sub(lane.writer.written_bytes()))
@@ -109,13 +126,16 @@ impl Merges {
     }
 
     /// Gives each idle lane about a file's worth of merges, if the disk has room for them.
-    pub fn plan(&mut self, catalog: &Catalog, options: &Options, space: Space, supply: Supply) {
-        let now = (catalog.version, supply);
+    fn plan(&mut self, options: &Options, space: Space) {
+        let supply = self.shared.supply();
+        let now = (self.shared.state.lock().catalog_version, supply);
         if self.lanes.iter().all(|lane| !lane.inputs.is_empty())
             || std::mem::replace(&mut self.planned_for, now) == now
         {
             return;
         }
+        let rounds = Arc::clone(&self.rounds);
+        let catalog = &rounds.lock().catalog;
         let slots = &catalog.manifest.slots;
         let mut planned = plan::for_depth(slots, |run| self.is_busy(run));
         // Those merges free files too, which would otherwise be emptied run by run.
@@ -169,25 +189,24 @@ impl Merges {
         self.lanes.iter().any(|lane| lane.inputs.contains(&run.id()))
     }
 
-    /// Does a bounded piece of work. Returns the merges that it has published.
-    pub fn step(&mut self, shared: &Shared, catalog: &mut Catalog) -> io::Result<Vec<Replacement>> {
+    fn step_lane(&mut self) -> io::Result<()> {
         self.turn ^= usize::from(!self.lanes[self.turn ^ 1].inputs.is_empty());
-        let lane = &mut self.lanes[self.turn];
+        let (lane, shared) = (&mut self.lanes[self.turn], &self.shared);
         if lane.writer.unwritten_bytes() >= shared.files.options.transfer_bytes {
-            lane.write(shared)?;
+            lane.write(shared)
         } else if lane.current.is_some() {
-            lane.merge_some(&shared.files)?;
+            lane.merge_some(&shared.files)
         } else if let Some(task) = lane.waiting.pop_front() {
-            lane.begin(task, &shared.files, catalog)?;
+            let below = task.runs_below(&self.rounds.lock().catalog);
+            below.map_or(Ok(()), |below| lane.begin(task, &below, &shared.files))
         } else {
             self.planned_for.0 = 0;
-            return lane.publish(shared, catalog);
+            lane.publish(shared, &self.rounds)
         }
-        Ok(Vec::new())
     }
 
     /// Gives back the space of all unpublished merges.
-    pub fn abandon(&mut self) -> io::Result<()> {
+    fn abandon(&mut self) -> io::Result<()> {
         self.lanes.iter_mut().try_for_each(|lane| {
             (lane.waiting, lane.current, lane.done, lane.inputs) = Default::default();
             lane.expected_bytes = 0;
@@ -198,13 +217,10 @@ impl Merges {
 
 impl Lane {
     /// The new layer has the entries of the newest one, which say where the copy stood.
-    fn begin(&mut self, task: Task, files: &Files, catalog: &Catalog) -> io::Result<()> {
-        let stack = &catalog.manifest.slots[usize::from(task.partition)].runs;
-        let oldest = task.runs.last().expect("a merge has runs").id();
-        let Some(depth) = stack.iter().position(|run| run.id() == oldest) else { return Ok(()) };
+    fn begin(&mut self, task: Task, below: &[Arc<Run>], files: &Files) -> io::Result<()> {
         let [before, _] = LayerReader::around_run(task.partition, task.runs[0].layer);
         let Ok(batch) = task.read_entries(before, files) else { return Ok(()) };
-        let (mut layer, merged) = (self.writer.end(), MergedRun::new(&task.runs, &stack[..depth]));
+        let (mut layer, merged) = (self.writer.end(), MergedRun::new(&task.runs, below));
         self.writer.put_entries(&mut layer, &batch)?;
         self.current = Some((task, layer, merged));
         Ok(())
@@ -243,20 +259,30 @@ impl Lane {
         Ok(())
     }
 
-    fn publish(&mut self, shared: &Shared, catalog: &mut Catalog) -> io::Result<Vec<Replacement>> {
+    fn publish(&mut self, shared: &Shared, rounds: &Mutex<Rounds>) -> io::Result<()> {
         self.write(shared)?;
-        catalog.files.extend(self.writer.close()?);
-        for merge in &self.done {
-            merge.apply(&mut catalog.manifest.slots[usize::from(merge.partition)]);
+        let (file, done) = (self.writer.close()?, std::mem::take(&mut self.done));
+        let mut rounds = rounds.lock();
+        rounds.catalog.files.extend(file);
+        for merge in &done {
+            merge.apply(&mut rounds.catalog.manifest.slots[usize::from(merge.partition)]);
         }
-        catalog.publish(&Vec::from_iter(self.done.iter().map(|merge| merge.partition)))?;
-        shared.state.lock().stats.merges_done += self.done.len() as u64;
+        rounds.catalog.publish(&Vec::from_iter(done.iter().map(|merge| merge.partition)))?;
+        done.iter().for_each(|merge| rounds.note_merged(merge));
+        shared.state.lock().stats.merges_done += done.len() as u64;
         (self.inputs, self.expected_bytes) = Default::default();
-        Ok(std::mem::take(&mut self.done))
+        Ok(())
     }
 }
 
 impl Task {
+    /// `None` if a whole image has replaced its runs.
+    fn runs_below(&self, catalog: &Catalog) -> Option<Vec<Arc<Run>>> {
+        let stack = &catalog.manifest.slots[usize::from(self.partition)].runs;
+        let oldest = self.runs.last().expect("a merge has runs").id();
+        Some(stack[..stack.iter().position(|run| run.id() == oldest)?].to_vec())
+    }
+
     /// The entries on one side of the newest run, as a batch.
     fn read_entries(&self, mut reader: LayerReader, files: &Files) -> Result<Vec<u8>, BadBlock> {
         let mut copy = Batch(self.partition, Vec::new());
